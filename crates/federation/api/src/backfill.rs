@@ -15,10 +15,7 @@ use halyard_protocol::rooms::{FindUnknown, Moment, PassKeyless, ReadEarlierGaps,
 use quick_cache::sync::Cache;
 use ruma::{OwnedEventId, OwnedServerName, RoomId, api::federation::backfill::get_backfill};
 use serde_json::value::RawValue;
-use tokio::{
-    sync::OwnedSemaphorePermit,
-    time::{Instant, timeout},
-};
+use tokio::time::{Instant, timeout};
 
 use crate::{
     branch::Branch,
@@ -48,7 +45,6 @@ type Open = HashMap<OwnedEventId, OwnedEventId>;
 struct Page<'a> {
     fetch: Fetch<'a>,
     events: Vec<Box<RawValue>>,
-    _permit: OwnedSemaphorePermit,
 }
 
 /// Stores events from just before the commit at `gap`, or fails if no server gives any.
@@ -115,12 +111,13 @@ async fn ask<'a>(
     server: OwnedServerName,
 ) -> Result<Page<'a>> {
     let rules = rules_of(&admit(services, room, &server).await?)?;
-    let permit = services.peers.fetch_permit(&server).await;
+    // Given back with the answer, since the page may wait long for another server.
+    let _permit = services.peers.fetch_permit(&server).await;
     let fetch = Fetch { services, server, room: room.into(), rules, is_news: false };
     SILENT.insert(fetch.server.clone(), Instant::now());
     let events = page_behind(&fetch, open).await?;
     SILENT.remove(&fetch.server);
-    Ok(Page { fetch, events, _permit: permit })
+    Ok(Page { fetch, events })
 }
 
 async fn page_behind(fetch: &Fetch<'_>, open: &Open) -> Result<Vec<Box<RawValue>>> {
@@ -133,7 +130,8 @@ async fn page_behind(fetch: &Fetch<'_>, open: &Open) -> Result<Vec<Box<RawValue>
 
 /// A side branch can lead round what we hold into an earlier gap, whose history would then be listed in
 /// this one. So the earlier gaps that the page reaches under get a page first, and its walk ends at that.
-async fn fill(Page { fetch, events, _permit }: Page<'_>, gap: Position, open: &Open) -> Result<()> {
+async fn fill(Page { fetch, events }: Page<'_>, gap: Position, open: &Open) -> Result<()> {
+    let _permit = fetch.services.peers.fetch_permit(&fetch.server).await;
     let mut branch = gather(&fetch, open, events.clone()).await?;
     let moments = branch.events().filter_map(|event| event.signed.pdu.parse::<Moment>().ok());
     let depth = moments.map(|it| it.depth).min().unwrap_or(u64::MAX);

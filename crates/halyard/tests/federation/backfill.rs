@@ -634,3 +634,33 @@ async fn history_that_waited_for_a_key_is_listed_in_its_place() -> Result<()> {
     assert_eq!(tokio::time::timeout(Duration::from_secs(60), filled).await??, said);
     Ok(())
 }
+
+/// A node makes eight fetches at once from one server, and a pruned page waits for up to 20 s.
+#[tokio::test]
+async fn pages_that_wait_for_a_hung_founder_hold_up_no_other_fetch() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "11", "public")?;
+    s.near.build(&room, Draft::join(NED)).await?;
+    let said = s.far.build(&room, Draft::message(FAY, "hello")).await?;
+    let mut pruned = json!(s.far.pdu(&room, &said).await?.json);
+    pruned["content"] = json!({});
+    let answer = json!({ "origin": s.near.name(), "origin_server_ts": 0, "pdus": [pruned] });
+    s.near.answer(&format!("/v1/backfill/{room}"), answer);
+    s.alice.join_via(&room, s.far.name()).await?;
+    let parent = s.withheld(Draft::message(NED, "parent"), &s.base).await?;
+
+    let _hung = [(); 8].map(|()| s.far.hold_answer("/backfill/"));
+    let given = [(); 8].map(|()| s.near.hold_answer("/backfill/"));
+    let paging = futures::future::join_all([(); 8].map(|()| history(&s.alice, &room, 10)));
+    let fetching = async {
+        for answer in given {
+            drop(answer.await?);
+        }
+        let child = s.near.send(&s.room, Draft::message(NED, "child").after([&parent]));
+        tokio::time::timeout(Duration::from_secs(15), child).await?
+    };
+    tokio::select! {
+        _ = paging => anyhow::bail!("the pages did not wait"),
+        sent = fetching => sent.map(drop),
+    }
+}
