@@ -2,7 +2,10 @@
 
 use halyard_graph::testing::member;
 use halyard_model::{Cursor, Json};
-use halyard_protocol::history::{ReadEvent, ReadRelations};
+use halyard_protocol::{
+    history::{ReadEvent, ReadRelations},
+    rooms::{ReadQuestions, Unreadable},
+};
 use ruma::RoomVersionId::{V10, V11};
 
 use crate::*;
@@ -91,4 +94,23 @@ fn what_gets_its_content_back_loses_it_again_to_a_redaction_in_a_gap() {
     assert_eq!(commit.deltas[0].new.as_ref().unwrap().content, Json::empty_object());
     scene.push(&[&topic]);
     assert!(scene.is_redacted(&topic));
+}
+
+/// A server whose join a merge undoes is given messages pruned, whatever the history visibility.
+#[test]
+fn a_leavers_message_in_shared_history_is_asked_for_once_we_have_rejoined() {
+    let (mut scene, _) = Scene::joined(V11);
+    let said = scene.push_stripped(message(BOB, "hello"));
+    scene.remote(member(BOB, BOB, "leave"));
+    let asked = |scene: &Scene| {
+        let events = vec![Unreadable { event: said.clone(), is_hidden: false }];
+        let (room, user) = (scene.history.room.clone(), ANN.try_into().unwrap());
+        let questions = scene.partition.read(ReadQuestions { room, user, events }).unwrap();
+        Vec::from_iter(questions.into_iter().map(|it| it.server.to_string()))
+    };
+    assert_eq!(asked(&scene), [""; 0]);
+    scene.remote(member(ANN, ANN, "leave"));
+    let rejoin = scene.history.append(member(ANN, ANN, "join"));
+    scene.receive(scene.history.join(&rejoin));
+    assert_eq!(asked(&scene), ["a.test"]);
 }
