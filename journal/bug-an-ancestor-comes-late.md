@@ -27,5 +27,7 @@ With `A <- B <- C`, where C is our join or cites A too, A comes in a transaction
 `known_issues/sync/fetched_history_precedes_its_parent.py` shows it.
 
 There is [room after A](bug-a-late-event-was-listed-before-the-start.md), but a gap is fetched only when a client reaches its front. That client's
-token may by then be before A, and it would never meet B. A wrong order was preferred to a missing message. A fix must fetch at each
-event that lacks a parent, and leave room for any number of pages there. That was not built.
+token may by then be before A, and it would never meet B. Listing all fetched history after its parents was built. The script then passed, but a client that
+pages one event at a time got C and A, and never B. So it was taken back: a wrong order is better than a missing message.
+
+A fix must fetch before a client passes each event that lacks a parent, and leave room for any number of pages there. Even then, a client that passes while B cannot be had must get A before B, or miss one of them.
