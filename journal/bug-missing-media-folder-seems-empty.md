@@ -20,8 +20,6 @@ The folder is there if it has `files/`, and is looked up afresh for each read an
 `NoSuchBucket`. A node notes in its data directory that it has created the folder, and does not create it again. A link that leads nowhere
 stops no start.
 
-A node that only serves clients has no data directory. If it starts on an empty mount point, it cannot tell that from a new folder.
-
 ## Test
 
 `a_folder_that_is_missing_fails_until_it_is_back` and the two tests after it, in `crates/api/media/src/shelf.rs`.

@@ -150,9 +150,8 @@ impl Node {
             // A worker may have to stand in for the relays.
             halyard_relay::start(&cluster, &feed);
             if let Some(address) = node.client_listen {
-                let data_dir = node.keeps_data().then_some(&*node.data_dir);
                 let media =
-                    config.media.open(data_dir).context("cannot open the store for media")?;
+                    config.media.open(&node.data_dir).context("cannot open the store for media")?;
                 let services = self.start_worker(cluster.clone(), feed)?;
                 signing_key::keep_archived(&cluster, &services.feed, &services.peers).await;
                 halyard_push::start(services.clone());

@@ -2,12 +2,7 @@
 //!
 //! The folder is there if it has `files/`, which an empty mount point lacks.
 
-use std::{
-    fs,
-    io::{self, Write},
-    os::unix::ffi::OsStrExt,
-    path::Path,
-};
+use std::{fs, io, os::unix::ffi::OsStrExt, path::Path};
 
 use anyhow::Context;
 use object_store::local::LocalFileSystem;
@@ -15,9 +10,9 @@ use object_store::local::LocalFileSystem;
 const FILES: &str = "files";
 
 /// Creates the folder, unless the file `note` says that this was done before. It may then be away.
-pub fn create_folder_once(folder: &Path, note: Option<&Path>) -> anyhow::Result<()> {
+pub fn create_folder_once(folder: &Path, note: &Path) -> anyhow::Result<()> {
     let name = folder.as_os_str().as_bytes();
-    if note.is_some_and(|note| fs::read(note).is_ok_and(|noted| noted == name)) {
+    if fs::read(note).is_ok_and(|noted| noted == name) {
         return Ok(());
     }
     // It was made once, and leads to a disk that is away.
@@ -29,10 +24,9 @@ pub fn create_folder_once(folder: &Path, note: Option<&Path>) -> anyhow::Result<
         [folder, &folder.join("..")].into_iter().try_for_each(|it| fs::File::open(it)?.sync_all())
     };
     create().with_context(|| format!("cannot create {}", folder.display()))?;
-    // A full disk must not stop the start.
-    if let Some(note) = note
-        && let Err(error) = fs::File::create(note).and_then(|mut file| file.write_all(name))
-    {
+    // Neither a full disk nor a node without a disk of its own may stop the start.
+    let prepared = note.parent().map_or(Ok(()), fs::create_dir_all);
+    if let Err(error) = prepared.and_then(|()| fs::write(note, name)) {
         tracing::warn!(%error, "cannot write {}", note.display());
     }
     Ok(())

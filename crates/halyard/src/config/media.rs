@@ -82,10 +82,9 @@ impl Media {
         }
     }
 
-    /// `data_dir` is the node's, if it keeps data.
-    pub fn open(&self, data_dir: Option<&Path>) -> Result<&'static halyard_media::Media> {
+    pub fn open(&self, data_dir: &Path) -> Result<&'static halyard_media::Media> {
         if let Some(folder) = &self.folder {
-            create_folder_once(folder, data_dir.map(|it| it.join(NOTE_OF_FOLDER)).as_deref())?;
+            create_folder_once(folder, &data_dir.join(NOTE_OF_FOLDER))?;
         }
         let place = match self.s3.clone() {
             None => self.folder.clone().map(Place::Folder),

@@ -68,7 +68,7 @@ address = {address}
 {client_listen}
 # Prometheus metrics, and a status page that asks for the admin password.
 {admin_listen}
-# With the log or store role: this node's data.
+# This node's data. Without the log or store role, at most a note of the folder for media.
 data_dir = {data_dir}
 # Refuse writes once the data reaches this size, as when the disk is nearly full.
 {disk_quota}
