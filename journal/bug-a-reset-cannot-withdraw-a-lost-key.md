@@ -14,5 +14,9 @@ None is possible for keys at large, for the reason that holds for [a lost room](
 the token would have to list every key that its device holds. Sending a tombstone for each well-known key that a room lacks was rejected.
 It cannot name a member, and it would give every room an empty `m.room.tombstone` and `m.room.encryption`, which a client may take for set.
 
+Nor can the client be made to forget the room instead. Neither sync has a field that says "drop what you hold", and a leave with a new join
+is merged like any other state. Only a 401 without `soft_logout` makes a client clear its store, and that destroys its keys for encrypted
+history too.
+
 ## Test
 `known_issues/federation/lost_key_is_never_withdrawn.py`.

@@ -16,6 +16,8 @@ range. The fault check's client now applies only what it is sent. This changes t
 A room in which the user's every membership was lost is unknown to the server, so only the reset's marker tells of it. No server can do
 better from a token of bounded size. After a restore its data is the same whichever rooms the user joined since, and they may have been
 made since, so the token would have to spell out their ids. Any backup may be restored, so that is every room of the user's, in each URL.
+A digest of them would show that some room is lost, and not which. Logging the device out would then clear the room, but also its keys for
+encrypted history.
 
 ## Test
 `after_lost_history_a_connection_is_reset_and_told_of_the_rooms_that_its_user_is_out_of` in `crates/sync/worker/tests/sync/sliding.rs`.
