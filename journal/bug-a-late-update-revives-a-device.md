@@ -18,8 +18,8 @@ An update only tells a server to fetch the list, so any order gives the same res
 keys is followed by one. That costs a request for each change and each server that caches the user's devices.
 
 That alone was worse than the bug. Synapse fetches nothing for an update that comes while it is fetching, so the second of two quick changes
-was lost there until the user's next. The same could always happen to its first fetch, as after a join. So the worker that gives out a list
-checks it after 1, 4, 16 and 75 s, and each time that it is out of date queues another update for that server. A newer fetch replaces the older.
+was lost there until the user's next. The same could always happen to its first fetch, as after a join. So a list that is given out is
+checked after 1, 4, 16 and 75 s, and each time that it is out of date another update is queued for that server. A newer fetch replaces the older.
 
 The model-run test of these fixes found one more loss. Synapse tells its clients only of the devices in a list that it fetches, so the logout of
 a user's last device reached none. Four seconds after a server has fetched an empty list, it is therefore sent an update that changes nothing and
@@ -28,15 +28,14 @@ names that list in `prev_id`. A row makes that happen once, since a server that 
 Keeping `prev_id` for new devices alone is not safe. Synapse keeps its old stream id when a fetched list equals its copy, as after a login and
 logout, and would then apply the late login. Nor is it for logouts alone: a late one would delete a device that has since taken that id.
 
-## What is left
-
-The checks are in the worker's memory, for at most 65,536 lists. If it stops between an overtaken fetch and its check, Synapse has the older
-list until the user's next change, or tells no client of an empty one. Storing them would make each fetch a commit, and one change brings a fetch from every server.
-`known_issues/sync/overtaken_device_list_stays.py` shows it.
+The checks were at first in the worker's memory, and the model-run test of federation found that they were lost when it stopped. The fetch is now a row in the
+user's partition, written before the answer, and a job checks it. That costs a commit for each fetch, and two a second for a user while a server's copy is behind.
+A partition that takes no writes must still give out keys, so the answer waits only 2 s for the row, and the write then goes on alone.
 
 ## Test
 
 `each_change_of_keys_is_announced_once_in_an_unbroken_stream` in `crates/store/accounts/tests/accounts/keys.rs`, and
-`a_server_that_fetched_a_list_just_before_a_change_is_told_again`, `a_server_that_fetched_an_empty_list_gets_an_update_that_it_can_apply` and
+`a_server_that_fetched_a_list_just_before_a_change_is_told_again`, `a_server_that_fetched_a_list_is_told_again_after_a_restart`,
+`a_server_that_fetched_an_empty_list_gets_an_update_that_it_can_apply` and
 `a_change_of_cross_signing_keys_has_a_server_fetch_the_list` in
 `crates/halyard/tests/accounts/federation.rs`. Against Synapse, a stalled request and two changes 0.3 s apart each left a wrong list before, and not after.

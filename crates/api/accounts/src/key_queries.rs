@@ -3,12 +3,13 @@
 //! Another server's keys are asked for each time and never cached, so a lost device-list update
 //! cannot leave us handing out a stale list.
 
+use std::time::Duration;
+
 use futures::future::{join, try_join_all};
 use halyard_http::{ApiResult, Client, Ctx, Routes, Services, Signed, SpeltOut};
 use halyard_identity::RESERVED_KEY;
 use halyard_model::{Error, Json, Result};
-use halyard_peers::KeysFetched;
-use halyard_protocol::accounts::{AddOwnSignatures, ReadKeys, UserKeys};
+use halyard_protocol::accounts::{AddOwnSignatures, NoteCopy, ReadKeys, UserKeys};
 use itertools::Itertools;
 use ruma::{
     OwnedDeviceId, OwnedUserId, UInt, UserId,
@@ -111,6 +112,8 @@ async fn answer_server(
     Ok(response)
 }
 
+const COPY_NOTED_WITHIN: Duration = Duration::from_secs(2);
+
 async fn list_devices_for_server(
     ctx: Ctx,
     Signed { origin, body }: Signed<server_devices::Request>,
@@ -119,8 +122,11 @@ async fn list_devices_for_server(
         return Err(Error::invalid_param("That is not one of our users").into());
     }
     let (user, keys) = read_local(&ctx, vec![body.user_id], false).await?.remove(0);
-    let fetched = KeysFetched { server: origin, user: user.clone(), stream_id: keys.stream_id };
-    ctx.peers.note_keys_fetched(fetched);
+    let (stream_id, is_empty) = (keys.stream_id, keys.devices.is_empty());
+    let note = NoteCopy { user: user.clone(), server: origin, stream_id, is_empty };
+    // A partition that takes no writes, as on full disks, must still give out keys.
+    let noting = tokio::spawn(async move { ctx.cluster.write(note).await });
+    let _ = tokio::time::timeout(COPY_NOTED_WITHIN, noting).await;
     let mut response = server_devices::Response::new(user, UInt::new_saturating(keys.stream_id));
     let describe = |(device, keys)| server_devices::UserDevice::new(device, Raw::from(&keys));
     response.devices = keys.devices.into_iter().map(describe).collect();

@@ -23,7 +23,7 @@ pub use keyring::{KeyArchive, adopt_keys, former_keys};
 pub use outage::Outage;
 use quick_cache::sync::Cache;
 pub use requests::{Download, Receipt, by_size};
-use ruma::{MilliSecondsSinceUnixEpoch, OwnedServerName, OwnedUserId, ServerName};
+use ruma::{MilliSecondsSinceUnixEpoch, OwnedServerName, ServerName};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast};
 pub use transport::{Limits, bad_answer};
 
@@ -64,7 +64,6 @@ struct Shared {
     /// One permit a core for checking signatures in bulk.
     cores: Arc<Semaphore>,
     heard: broadcast::Sender<OwnedServerName>,
-    keys_fetched: broadcast::Sender<KeysFetched>,
     fetches: Cache<OwnedServerName, Arc<Fetches>>,
 }
 
@@ -92,7 +91,6 @@ impl Peers {
                 std::thread::available_parallelism().map_or(1, usize::from),
             )),
             heard: broadcast::Sender::new(1024),
-            keys_fetched: broadcast::Sender::new(4096),
             fetches: Cache::new(SERVERS_REMEMBERED),
         })))
     }
@@ -109,16 +107,6 @@ impl Peers {
     pub fn note_heard(&self, server: &OwnedServerName) {
         // Nobody may be listening.
         let _ = self.0.heard.send(server.clone());
-    }
-
-    pub fn note_keys_fetched(&self, fetched: KeysFetched) {
-        // Nobody may be listening.
-        let _ = self.0.keys_fetched.send(fetched);
-    }
-
-    /// Each list of devices that this node gives to another server.
-    pub fn keys_fetched(&self) -> broadcast::Receiver<KeysFetched> {
-        self.0.keys_fetched.subscribe()
     }
 
     /// Waits for one of the few permits that each server has to make us fetch history from it.
@@ -141,11 +129,4 @@ pub fn now_ms() -> u64 {
 /// that it was away.
 pub fn back_off(failing_for: Duration) -> Duration {
     (failing_for / 4).clamp(Duration::from_millis(200), Duration::from_secs(600))
-}
-
-#[derive(Clone, Debug)]
-pub struct KeysFetched {
-    pub server: OwnedServerName,
-    pub user: OwnedUserId,
-    pub stream_id: u64,
 }

@@ -8,10 +8,8 @@
 
 mod aside;
 mod backlog;
-mod copies;
 mod destination;
 mod nudges;
-mod overtaken;
 mod queue;
 mod shift;
 
@@ -45,7 +43,6 @@ pub fn start(cluster: Cluster, feed: Feed, peers: Peers) {
     let strangers = Arc::new(Semaphore::new(STRANGERS_RETRIED));
     let sender = Sender { cluster, feed, peers, shift: Arc::default(), strangers };
     nudges::start(&sender);
-    overtaken::start(&sender);
     sender.cluster.network().spawn(sender.clone().follow_map());
 }
 

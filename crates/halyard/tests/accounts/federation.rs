@@ -226,6 +226,23 @@ async fn a_server_that_fetched_a_list_just_before_a_change_is_told_again() -> Re
     Ok(())
 }
 
+#[tokio::test]
+async fn a_server_that_fetched_a_list_is_told_again_after_a_restart() -> Result<()> {
+    let mut stage = Stage::new().await?;
+    stage.far.join(&stage.room().await?, CARA).await?;
+    let path = format!("/v1/user/devices/{}", stage.bob.user_id);
+    upload_identity(&stage.bob).await?;
+    let other = stage.server.homeserver.login("bob").await?;
+    stage.far.request(Method::GET, &path, None).await?.ok()?;
+    stage.server.restart().await?;
+    upload_identity(&other).await?;
+    eventually("the update has come twice", async || {
+        let updates = stream_ids(&stage.far, 1).await?;
+        Ok(updates.iter().filter(|ids| ids[0] == 2).count() > 1)
+    })
+    .await
+}
+
 /// Synapse tells its clients only of the devices in a list that it fetches.
 #[tokio::test]
 async fn a_server_that_fetched_an_empty_list_gets_an_update_that_it_can_apply() -> Result<()> {

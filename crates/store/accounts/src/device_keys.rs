@@ -3,26 +3,25 @@
 use halyard_model::{AccountChange, Error, Json, KeyCounts, Result};
 use halyard_partition::{Builder, Rows, Txn};
 use halyard_protocol::{
-    accounts::{NoteEmptyCopies, NoteRemoteKeys, ReadKeys, UploadKeys, UserKeys},
+    accounts::{NoteRemoteKeys, ReadKeys, UploadKeys, UserKeys},
     outgoing::fetch_keys_again,
 };
 use ruma::{
-    DeviceId, OwnedDeviceId, OwnedServerName, UInt, UserId,
+    DeviceId, OwnedDeviceId, UInt, UserId,
     api::federation::transactions::edu::{DeviceListUpdateContent, Edu, SigningKeyUpdateContent},
     serde::{JsonObject, Raw},
 };
 use serde_json::json;
 
 use crate::{
-    AnnounceKeys, devices, pre_keys,
+    AnnounceKeys, copies, devices, pre_keys,
     signed::SignedKey,
-    tables::{ACCOUNTS, DEVICES, DeviceRow, EMPTY_COPIES, KEY_COUNTS, KEY_STREAMS, SIGNING_KEYS},
+    tables::{DEVICES, DeviceRow, KEY_COUNTS, KEY_STREAMS, SIGNING_KEYS},
 };
 
 pub fn register(builder: &mut Builder) {
     builder
         .command(upload)
-        .slow_command(note_empty_copies)
         .command(|txn, NoteRemoteKeys { user }| {
             txn.enqueue_awaited(&AnnounceKeys { user, edus: Vec::new() });
             Ok(())
@@ -121,16 +120,9 @@ pub fn announce(txn: &mut Txn, user: &UserId, devices: Vec<OwnedDeviceId>, signi
     txn.publish_account(user, AccountChange::KeysChanged);
     // Awaited, so that a sync which starts after the upload's answer lists the user as changed.
     if !edus.is_empty() {
+        copies::outdate(txn, user);
         txn.enqueue_awaited(&AnnounceKeys { user: user.to_owned(), edus });
     }
-}
-
-fn note_empty_copies(txn: &mut Txn, command: NoteEmptyCopies) -> Result<Vec<OwnedServerName>> {
-    let NoteEmptyCopies { user, stream_id, mut servers } = command;
-    let exists = ACCOUNTS.contains(txn, &user);
-    servers.retain(|server| exists && EMPTY_COPIES.get(txn, (&user, server)) != Some(stream_id));
-    servers.iter().for_each(|server| EMPTY_COPIES.put(txn, (&user, server), &stream_id));
-    Ok(servers)
 }
 
 fn read(rows: &Rows, user: &UserId, with_names: bool) -> UserKeys {

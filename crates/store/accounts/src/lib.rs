@@ -12,6 +12,7 @@ mod accounts;
 mod aliases;
 mod announcements;
 mod backup;
+mod copies;
 mod cross_signing;
 mod device_keys;
 mod devices;
@@ -43,6 +44,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     aliases::register(builder);
     announcements::register(builder, server_name);
     backup::register(builder);
+    copies::register(builder);
     cross_signing::register(builder);
     device_keys::register(builder);
     devices::register(builder);

@@ -93,8 +93,19 @@ pub const CURSOR_EPOCHS: Table<(User, AppId, PushKey), Epoch> = Table::new(172).
 
 /// For each loss of history, the user after whom the newest page of retold keys began.
 pub const RETOLD: Table<u64, Option<User>> = Table::new(173);
-/// The stream id of the last empty list of the user's devices that a server fetched.
-pub const EMPTY_COPIES: Table<(User, OwnedServerName), u64> = Table::new(174);
+/// The last list of the user's devices that a server fetched.
+pub const COPIES: Table<(User, OwnedServerName), CopyRow> = Table::new(175);
+/// Since when one of a user's copies may have needed an update. Each has one job.
+pub const CHECKING_COPIES: Table<User, u64> = Table::new(169);
+
+#[derive(Serialize, Deserialize)]
+pub struct CopyRow {
+    pub stream_id: u64,
+    pub fetched_ms: u64,
+    pub times_told: usize,
+    /// It is empty, and no update has followed it yet.
+    pub is_unconfirmed: bool,
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct AccountRow {

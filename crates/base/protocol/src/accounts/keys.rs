@@ -35,15 +35,22 @@ pub struct ClaimKeys {
 }
 request!(Command ClaimKeys by user -> Vec<(OwnedDeviceId, PreKey)>);
 
-/// These servers have fetched `user`'s list at `stream_id`, when it was empty. Replies with those of
-/// which that is news.
+/// `server` is being given `user`'s list of devices, as it was at `stream_id`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct NoteEmptyCopies {
+pub struct NoteCopy {
     pub user: OwnedUserId,
+    pub server: OwnedServerName,
     pub stream_id: u64,
-    pub servers: Vec<OwnedServerName>,
+    pub is_empty: bool,
 }
-request!(Command NoteEmptyCopies by user -> Vec<OwnedServerName>);
+request!(Command NoteCopy by user -> ());
+
+/// Queues the updates that are due to servers which have lately fetched `user`'s list.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CheckCopies {
+    pub user: OwnedUserId,
+}
+request!(Command CheckCopies by user -> ());
 
 /// Has other servers fetch the keys of a partition's users again, once for each `loss`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

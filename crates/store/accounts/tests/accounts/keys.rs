@@ -124,14 +124,3 @@ fn each_change_of_keys_is_announced_once_in_an_unbroken_stream() {
     });
     assert_eq!(stream.collect::<Vec<_>>(), [json!([1, null, false]), json!([2, null, true])]);
 }
-
-#[test]
-fn a_servers_empty_copy_of_a_list_is_news_once() {
-    let (mut store, servers) =
-        (with_devices(&["PHONE"]), vec![ruma::owned_server_name!("far.test")]);
-    let nobody = ruma::owned_user_id!("@nobody:hs.test");
-    let news = [(ann(), 2), (ann(), 2), (ann(), 4), (nobody, 0)].map(|(user, stream_id)| {
-        store.write(NoteEmptyCopies { user, stream_id, servers: servers.clone() }).unwrap().len()
-    });
-    assert_eq!(news, [1, 0, 1, 0]);
-}
