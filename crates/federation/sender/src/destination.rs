@@ -217,9 +217,10 @@ impl Destination {
             if is_stranger && place.is_none() {
                 place = sender.strangers.try_acquire().ok();
             }
-            let is_expired = failing_since.get_or_insert(started).elapsed() > TRIED_AT_LEAST
-                && queued_at_ms + KEPT_FOR_MS < now_ms();
-            if is_expired || (is_stranger && place.is_none()) {
+            let failing_for = failing_since.get_or_insert(started).elapsed();
+            if is_expired(now_ms().saturating_sub(queued_at_ms), failing_for)
+                || (is_stranger && place.is_none())
+            {
                 return None;
             }
             if !std::mem::replace(&mut self.backlog().stalled, true) {
@@ -334,6 +335,10 @@ impl Destination {
     }
 }
 
+fn is_expired(age_ms: u64, failing_for: Duration) -> bool {
+    age_ms > KEPT_FOR_MS && failing_for > TRIED_AT_LEAST
+}
+
 /// A redaction does not reach what is set aside, which is on another partition. An event is there
 /// under its room's id.
 async fn as_it_reads(sender: &Sender, (name, payload): &Missed) -> Result<Payload> {
@@ -343,4 +348,17 @@ async fn as_it_reads(sender: &Sender, (name, payload): &Missed) -> Result<Payloa
     let read = ReadIfRedacted { room, pdu: pdu.clone() };
     let redacted = sender.cluster.read(&*sender.feed.fresh().await?, read).await?;
     Ok(Payload::Pdu(redacted.unwrap_or_else(|| pdu.clone())))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_payload_is_set_aside_after_seven_days_but_not_because_a_clock_jumped() {
+        let expired = [(6, 2000), (8, 59), (8, 61)].map(|(days, minutes)| {
+            is_expired(days * 24 * 3600 * 1000, Duration::from_secs(minutes * 60))
+        });
+        assert_eq!(expired, [false, false, true]);
+    }
 }
