@@ -25,14 +25,14 @@ ours it cites every tip, a stale one too.
 
 ## What is left
 
-Other software does not cite its events so, nor can a server that has left the room. Nor do we, if ours lost but its tip changes what
-resolution gives for another key. If we soft-fail such an event, we stay without it until somebody on a server that took it speaks.
+Other software does not cite its events so, nor can a server that has left the room. Any Halyard that took such an event now
+[cites it once the room is silent](bug-a-silent-room-stays-forked.md). If there is none and we soft-fail it, we stay without it until somebody on a server that took it speaks.
 
 No rule on our side can mend that. Two Synapses that got the events in different orders differ from each other, so we cannot equal
 both. Taking the event once it would pass only changes which of them we differ from, and `interop/run verdicts` holds us to the one that saw our
 order. Making every soft-failed winner a tip would let a stranger in by a [backdated join](bug-backdated-join-reads-history.md).
 
-A third Halyard that took the event could cite it. That was not built, since every one of them would, in every room where two changes cross.
+Asking the author's server for its tips does not help either. We hold the event already, and would only have that server's word that it should count.
 
 `known_issues/sync/peers_soft_failed_change_stays_out.py` shows it.
 

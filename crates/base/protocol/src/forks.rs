@@ -10,6 +10,8 @@ use crate::request;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CiteContested {
     pub room: OwnedRoomId,
+    /// Or rather, if the tips differ in state and nothing has happened in the room.
+    pub after_silence: bool,
 }
 request!(Command CiteContested by room -> ());
 

@@ -3,6 +3,9 @@
 //! Whether an event soft-fails depends on what a server got before it. One that did keeps it out of
 //! its state until an event cites it, and in a quiet room none does. So if a change of ours crosses
 //! one that bears on its authorisation, and wins here, we cite it with an empty event.
+//!
+//! Nobody may be left to do that for another's change, and Synapse drops an event for good if one
+//! fetch of its parents fails. So a room that has fallen silent with its state forked gets one too.
 
 use std::{collections::BTreeSet, sync::LazyLock};
 
@@ -12,8 +15,9 @@ use ruma::{OwnedUserId, events::TimelineEventType};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    EventNo, Graph, Node,
+    EventNo, Graph, Head, Node,
     graph::{JOIN_RULES, POWER_LEVELS},
+    local::MAX_PARENTS,
     storage::State,
 };
 
@@ -34,6 +38,16 @@ impl Contested {
     pub fn add(&mut self, later: Self) {
         self.ours = (&self.ours | &later.ours).into_iter().rev().take(AT_MOST).collect();
         self.known = later.known;
+    }
+}
+
+impl Head {
+    /// Whether other servers may differ from us until someone speaks, and one event would end that.
+    pub fn awaits_merge(&self) -> bool {
+        self.tips.len() <= MAX_PARENTS
+            && self.is_forked()
+            && self.has_local_members()
+            && self.has_remote_members()
     }
 }
 
@@ -78,7 +92,21 @@ impl Graph<'_> {
         if !self.head.has_remote_members() || !self.is_uncited(contested) {
             return Ok(());
         }
-        for sender in self.safest_senders(contested) {
+        self.cite_tips(self.safest_senders(contested), now_ms)
+    }
+
+    /// Does nothing if none of our users may send the empty event.
+    pub fn merge_tips(&mut self, now_ms: u64) -> Result<()> {
+        let slots = self.storage.member_slots(&self.server.identity.server_name).into_iter();
+        let members = slots.filter_map(|slot| self.at_slot(self.head.current, slot));
+        let members = members.filter(|it| it.pdu.membership == Some(Membership::Join));
+        let members = members.filter_map(|it| Some(it.pdu.member()?.to_owned())).take(AT_MOST);
+        let safest = self.safest_senders(&Contested::default());
+        self.cite_tips(safest.into_iter().chain(members).collect(), now_ms)
+    }
+
+    fn cite_tips(&mut self, senders: Vec<OwnedUserId>, now_ms: u64) -> Result<()> {
+        for sender in senders {
             let (kind, content) = (EMPTY_EVENT.into(), Json::empty_object());
             let draft = Draft { sender, kind, state_key: None, content };
             if self.prepare(&draft, &[], now_ms).is_ok() {

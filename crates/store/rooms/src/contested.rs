@@ -1,8 +1,9 @@
-//! Waits for anyone to cite our [contested](halyard_graph::Contested) changes, and then does it.
+//! Waits for anyone to cite our [contested](halyard_graph::Contested) changes, or the tips of a
+//! forked room, and then does it.
 
 use std::time::Duration;
 
-use halyard_graph::{Contested, Server};
+use halyard_graph::{Contested, EventNo, Head, Server};
 use halyard_model::Result;
 use halyard_partition::{Builder, Job, Table, Txn};
 use halyard_protocol::forks::CiteContested;
@@ -13,6 +14,10 @@ use crate::{commands::now_ms, turn::Turn};
 
 /// Each has one job.
 const CONTESTED: Table<(OwnedRoomId,), Contested> = Table::new(106);
+/// A forked room's last event when the wait began. Each has one job.
+const FORKED: Table<(OwnedRoomId,), EventNo> = Table::new(108);
+/// Every Halyard in a room sees the same silence. About so many end it, whatever the room's size.
+const CITING_SERVERS: usize = 4;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct AwaitCitation(OwnedRoomId);
@@ -23,10 +28,29 @@ impl Job for AwaitCitation {
     const DELAY: Duration = Duration::from_secs(10);
 }
 
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct AwaitSilence(OwnedRoomId);
+
+impl Job for AwaitSilence {
+    const NAME: &'static str = "AwaitSilence";
+    const RUNS_APART: bool = true;
+    const DELAY: Duration = Duration::from_secs(30);
+}
+
 pub fn register(builder: &mut Builder) {
     builder.job(|cluster, AwaitCitation(room)| async move {
-        cluster.write(CiteContested { room }).await
+        cluster.write(CiteContested { room, after_silence: false }).await
     });
+    builder.job(|cluster, AwaitSilence(room)| async move {
+        cluster.write(CiteContested { room, after_silence: true }).await
+    });
+}
+
+pub fn note_fork(txn: &mut Txn, room: &RoomId, head: &Head) {
+    if head.awaits_merge() && !FORKED.contains(txn, (room,)) {
+        FORKED.put(txn, (room,), &head.last_event());
+        txn.enqueue(&AwaitSilence(room.into()));
+    }
 }
 
 pub fn note(txn: &mut Txn, room: &RoomId, contested: Contested) {
@@ -38,8 +62,25 @@ pub fn note(txn: &mut Txn, room: &RoomId, contested: Contested) {
     CONTESTED.put(txn, (room,), &all);
 }
 
-pub fn cite(server: &Server, txn: &mut Txn, CiteContested { room }: CiteContested) -> Result<()> {
+pub fn cite(server: &Server, txn: &mut Txn, command: CiteContested) -> Result<()> {
+    let CiteContested { room, after_silence } = command;
+    if after_silence {
+        return merge_if_silent(server, txn, &room);
+    }
     let Some(contested) = CONTESTED.get(txn, (&room,)) else { return Ok(()) };
     CONTESTED.delete(txn, (&room,));
     Turn::new(server, txn, &room).run(|graph| graph.cite(&contested, now_ms()))
+}
+
+fn merge_if_silent(server: &Server, txn: &mut Txn, room: &RoomId) -> Result<()> {
+    let Some(known) = FORKED.get(txn, (room,)) else { return Ok(()) };
+    FORKED.delete(txn, (room,));
+    let mut turn = Turn::new(server, txn, room);
+    let Some(head) = turn.head().filter(|head| head.awaits_merge()).cloned() else { return Ok(()) };
+    let rounds = halyard_history::servers(turn.txn, room).len().div_ceil(CITING_SERVERS);
+    if head.last_event() == known && now_ms().is_multiple_of(rounds as u64) {
+        return turn.run(|graph| graph.merge_tips(now_ms()));
+    }
+    note_fork(turn.txn, room, &head);
+    Ok(())
 }

@@ -70,6 +70,7 @@ impl<'a> Turn<'a> {
         if let Some((writes, change)) = graph.finish()? {
             unsent::redact(self.txn, self.room, &writes.head.version, &change.redacted);
             tables::write(self.txn, self.room, &cache.head, &writes);
+            contested::note_fork(self.txn, self.room, &writes.head);
             if let tips @ 2.. = writes.head.tip_count() {
                 metrics::histogram!("halyard_room_tips").record(tips as f64);
             }

@@ -19,8 +19,12 @@ impl Scene {
 
     /// Whether the wait ends with a new event.
     fn cites(&mut self) -> bool {
-        let newest = self.newest();
-        self.partition.write(CiteContested { room: self.history.room.clone() }).unwrap();
+        self.cites_after(false)
+    }
+
+    fn cites_after(&mut self, after_silence: bool) -> bool {
+        let (newest, room) = (self.newest(), self.history.room.clone());
+        self.partition.write(CiteContested { room, after_silence }).unwrap();
         self.newest() != newest
     }
 
@@ -44,8 +48,7 @@ fn a_contested_change_is_cited_once_by_an_event_that_no_client_sees() {
 
 #[test]
 fn a_change_is_not_cited_if_it_lost_or_what_crossed_it_has_no_bearing_on_it() {
-    let topic = setting(ADMIN, "topic", json!({"topic": "new"}));
-    for crossing in [member(ADMIN, ANN, "ban"), member(BOB, BOB, "leave"), topic] {
+    for crossing in [member(ADMIN, ANN, "ban"), member(BOB, BOB, "leave"), topic()] {
         assert!(!Scene::crossed_by(crossing).cites());
     }
 }
@@ -55,4 +58,27 @@ fn a_change_is_not_cited_if_someone_has_spoken() {
     let mut scene = Scene::crossed_by(closing());
     scene.send(message(ANN, "hello")).unwrap();
     assert!(!scene.cites());
+}
+
+fn topic() -> Draft {
+    setting(ADMIN, "topic", json!({"topic": "new"}))
+}
+
+#[test]
+fn a_fork_of_state_is_merged_once_after_a_silence() {
+    let mut scene = Scene::crossed_by(topic());
+    assert!(scene.cites_after(true));
+    assert_eq!((scene.tips().as_array().unwrap().len(), scene.commit()), (1, None));
+    assert!(!scene.cites_after(true));
+}
+
+#[test]
+fn a_fork_is_not_merged_while_events_come_or_once_someone_has_merged_it() {
+    let mut scene = Scene::crossed_by(topic());
+    scene.remote(message(ADMIN, "on one side"));
+    assert_eq!([(); 2].map(|()| scene.cites_after(true)), [false, true]);
+
+    let mut scene = Scene::crossed_by(topic());
+    scene.send(message(ANN, "hello")).unwrap();
+    assert_eq!([(); 2].map(|()| scene.cites_after(true)), [false, false]);
 }
