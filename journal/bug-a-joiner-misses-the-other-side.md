@@ -24,17 +24,18 @@ the state that is claimed for it, has a key that current state lacks, a later va
 follow from. No ancestor of the join has, unless resolution has dropped a value. A member could already make an old state a tip
 with an event of its own, so no server gains a power.
 
+Where no Halyard sees both sides, nothing tells us to ask, and the protocol has no request for a server's tips. But a template from `make_leave` names
+them. So an errand asks the host a minute after the join, and then after half the time that has passed, which makes about 23 requests in seven days. It hands the
+tips that we lack to the code that takes transactions, so the host can do nothing that it could not do by sending them.
+
 ## What is left
 
-Where no Halyard sees both sides, the joiner waits until somebody speaks. `known_issues/sync/joiner_misses_other_side.py` shows it.
-
-The protocol has an event sent only by its author, to the servers that it knew of, and has no request for a server's tips. All that
-reaches us is the same as if there had been no split, so nothing tells us to ask. A template from `make_join` or `make_leave` does name
-tips. But a split has no bound, so we would have to keep asking every server of every room that we join until it knows of us, the dead ones for ever. That
-was not built.
+A split has no bound, and nothing marks its end. So the other side comes late, by a minute or by half the split's length, and not at all if that is over
+seven days or the joiner has left. `the_other_side_of_a_split_comes_a_minute_or_half_its_length_late` asserts that.
 
 ## Test
 
 `a_server_whose_join_we_hear_of_late_gets_what_was_said_meanwhile`,
 `a_server_gets_a_change_of_state_from_a_side_that_did_not_know_of_it` and
 `a_side_that_is_shorter_than_the_one_we_joined_through_counts` in `crates/halyard/tests/unaware.rs`.
+`the_other_side_of_a_split_in_which_we_joined_is_fetched` in `crates/halyard/tests/federation/following.rs`.

@@ -23,24 +23,25 @@ The user's own server asks. `make_leave` is refused if the user has nothing to l
 Every server answers it, and it changes nothing. An errand asks the inviter's server or the knock's host, and the next server that we
 know only if that one has left. The user is then shown a leave, or the cited invite or knock if we hold it.
 
-Only a server that has had the invite or the knock can end it: Synapse answers from its old state once it has left the room. No other invite is
-shown while a decline is still owed. The model-run test of this fix found both.
+Synapse answers from its old state once it has left the room, so at first only a server that had had the invite or the knock could end it. An invite then stayed
+if a ban crossed it and the inviter's server left. The model-run test of federation found that, and `interop/run honest` a failed invite that stayed in the same way.
+Any other server that we know of now counts too, if it answers `make_join` as one that is in the room, which such a Synapse does not. Its template
+counts only on the same condition, since `interop/run honest` found one that upheld an invite which the room had lost.
+
+A room's ACL gives the same 403 as the auth rules, and so ended an invite that stood. A refusal now counts only if a `make_join` in a wrong room version does not get one too.
+No other invite is shown while a decline is still owed.
 
 The answer may be behind, so an end on its word can be undone. What the user declined, or a kick ended, is never brought back.
 
 The first question comes after 10 s, since an inviter stores the invite only once it has our answer. Each next waits half as long as all
-before, which makes about 27 requests in seven days. A removal that we cannot take starts them afresh. Invites that an earlier release
+before, and a day at most. They go on for as long as the invite or the knock is shown. A removal that we cannot take starts them afresh. Invites that an earlier release
 stored are not asked about until such a removal comes.
 
 ## What is left
 
-A change that no event tells of shows late: by up to half the age of the invite, and not at all after seven days.
-
-An invite stays if a ban crosses it and the inviter's server leaves. The ban does not cite the invite, so no server in the room is known to have had it, and
-their refusals do not count. Counting every refusal was the first form of this fix, and let a Synapse that had left end invites that stood. Counting that of
-the ban's sender has not been built: a late ban from a Synapse that has since left would do the same. The model-run test of federation found it, and
-`known_issues/federation/crossed_invite_outlives_ban.py` shows it.
+A change that no event tells of shows late: by up to half the age of the invite, or a day. Nothing tells us when to ask, so any number of questions leaves
+some delay. `the_end_of_an_invite_shows_up_to_half_its_age_or_a_day_late` asserts it.
 
 ## Test
 
-`crates/halyard/tests/federation/pending.rs`.
+`crates/halyard/tests/federation/pending.rs`, and `an_invite_is_still_asked_about_after_a_week` in `following.rs` beside it.

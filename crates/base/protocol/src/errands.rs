@@ -29,6 +29,8 @@ pub enum Task {
     Confirm,
     /// The items are events of the subject, a server, whose history it did not give.
     Refetch,
+    /// The items are servers through which the subject, our user, has brought us into the room.
+    Follow,
 }
 
 /// What a user was shown of an invite or a knock, and the servers that know best whether it stands.

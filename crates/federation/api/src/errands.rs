@@ -16,7 +16,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use crate::{omitted, parking, pending, unsent};
+use crate::{following, omitted, parking, pending, unsent};
 
 /// After its last item was added. Events are then kept on, but tried more seldom.
 const KEPT_FOR_MS: u64 = 7 * 24 * 3600 * 1000;
@@ -79,7 +79,7 @@ fn share_of(Errand { room, task, subject }: &Errand) -> &str {
     match task {
         Task::Judge | Task::Refetch => parking::origin_of(subject),
         Task::Invite => subject.split_once(':').map_or(subject, |(_, server)| server),
-        Task::CompleteState | Task::Leave | Task::Confirm => room.as_str(),
+        Task::CompleteState | Task::Leave | Task::Confirm | Task::Follow => room.as_str(),
     }
 }
 
@@ -162,8 +162,11 @@ async fn attempt(ctx: &Ctx, errand: &Errand, tried_for: Duration, pace: &mut Pac
     };
     pace.rest += Duration::from_millis(read.bytes / BYTES_A_MS_OF_PAUSE);
     let (count, age_ms) = (items.len(), now_ms().abs_diff(read.last_added_ms));
-    pace.pause =
-        (errand.task == Task::Confirm).then(|| pending::pause(Duration::from_millis(age_ms)));
+    pace.pause = match errand.task {
+        Task::Confirm => Some(pending::pause(Duration::from_millis(age_ms))),
+        Task::Follow => Some(following::pause(Duration::from_millis(age_ms))),
+        _ => None,
+    };
     let is_kept = is_kept(errand.task, age_ms, tried_for);
     let left = match carry_out(ctx, errand, items, age_ms).await {
         Ok(left) if is_kept || left.is_empty() => left,
@@ -182,7 +185,7 @@ async fn attempt(ctx: &Ctx, errand: &Errand, tried_for: Duration, pace: &mut Pac
 /// The senders of events had a 200, and a key can return at any time. So what waits for one is never
 /// given up.
 fn is_kept(task: Task, age_ms: u64, tried_for: Duration) -> bool {
-    matches!(task, Task::Judge | Task::CompleteState | Task::Confirm)
+    matches!(task, Task::Judge | Task::CompleteState | Task::Confirm | Task::Follow)
         || age_ms < KEPT_FOR_MS
         || tried_for < TRIED_AT_LEAST
 }
@@ -197,6 +200,9 @@ async fn carry_out(ctx: &Ctx, errand: &Errand, items: Vec<Json>, age_ms: u64) ->
         Task::Leave => unsent::leave_again(ctx, room, subject, items, age_ms).await,
         Task::Confirm => {
             pending::confirm(ctx, room, subject, items, Duration::from_millis(age_ms)).await
+        }
+        Task::Follow => {
+            following::follow(ctx, room, subject, items, Duration::from_millis(age_ms)).await
         }
     }
 }

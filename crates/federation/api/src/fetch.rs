@@ -272,7 +272,7 @@ impl Fetch<'_> {
         Ok(passed)
     }
 
-    async fn unknown(
+    pub async fn unknown(
         &self,
         events: Vec<OwnedEventId>,
         as_parents: bool,
@@ -407,7 +407,7 @@ impl Fetch<'_> {
         Ok(())
     }
 
-    async fn fetch_each(&self, ids: Vec<OwnedEventId>) -> Result<Vec<Box<RawValue>>> {
+    pub async fn fetch_each(&self, ids: Vec<OwnedEventId>) -> Result<Vec<Box<RawValue>>> {
         let limits = Limits { response_bytes: 128 << 10, ..Limits::USUAL };
         let requests = stream::iter(ids).map(|id| async move {
             let request = get_event::v1::Request::new(id);

@@ -33,6 +33,7 @@ use tokio::time::sleep;
 
 use crate::{
     fetch::{Fetch, unless_refused},
+    following,
     joining::{LONGEST_JOIN, mark_failed_join, while_marked},
     omitted::join_command,
     pending, preview,
@@ -321,6 +322,8 @@ impl Guest<'_> {
             if let Err(error) = stamped(None, fetch.commit_parents(&join)).await {
                 tracing::debug!(%room, %error, "a join will follow a gap");
             }
+        } else {
+            following::start(self.services, room, &self.draft.sender, &server).await?;
         }
         let in_state: HashSet<_> = answer.state.iter().map(|event| event.get()).collect();
         let chain = answer.auth_chain.into_iter().filter(|event| !in_state.contains(event.get()));

@@ -9,6 +9,7 @@ mod branch;
 mod edus;
 mod errands;
 mod fetch;
+mod following;
 mod guest;
 mod history;
 mod host;
@@ -21,6 +22,7 @@ mod parking;
 mod pending;
 mod preview;
 mod room;
+mod standing;
 mod transaction;
 mod unsent;
 

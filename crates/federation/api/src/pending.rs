@@ -1,44 +1,41 @@
 //! Asks whether an invite or a knock still stands, in a room that we are not in.
 //!
 //! Such a room's events do not reach us, and a merge can end a membership, or bring one back, with no
-//! event at all. But a server in the room hands out a template for a leave only if the user has
-//! something to leave, and the template cites that. The server may be behind, so a membership that
+//! event at all. So we [ask](crate::standing). The server may be behind, so a membership that
 //! is ended on its word comes back on its word too.
 
 use std::time::Duration;
 
 use halyard_http::Services;
 use halyard_model::{Error, Json, Membership, Result};
-use halyard_peers::{bad_answer, now_ms};
+use halyard_peers::now_ms;
 use halyard_protocol::{
     errands::{AddErrand, Errand, Pending, ReadErrand, ShowPending, Task},
     rooms::{ReadRoomVersion, RecordMembership, RecordOwnMembership},
 };
 use itertools::Itertools;
-use ruma::{
-    OwnedEventId, OwnedServerName, OwnedUserId, RoomId, ServerName, UserId,
-    api::federation::membership::prepare_leave_event::v1 as make_leave,
-};
-use serde::Deserialize;
+use ruma::{OwnedEventId, OwnedServerName, OwnedUserId, RoomId, UserId};
 use serde_json::json;
 
 use crate::{
     guest::{Guest, SERVERS_TRIED, own_leave},
     joining::between_handshakes,
     room::{is_resident, member_event},
+    standing::{Answer, Door, Question},
 };
 
 /// An inviter stores the invite only once it has our answer.
 const FIRST_ASKED_AFTER: Duration = Duration::from_secs(10);
-const ASKED_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
+const LONGEST_PAUSE: Duration = Duration::from_secs(24 * 3600);
+/// What has ended may come back.
+const ENDED_IS_ASKED_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
 /// Only an invite that crossed the user's leave can outlast it.
 const DECLINED_IS_ASKED_FOR: Duration = Duration::from_secs(600);
 const ITEMS_KEPT: usize = 8;
-const MAX_AUTH_EVENTS: usize = 10;
 
 /// How long to wait before asking again, `age` after the last change.
 pub fn pause(age: Duration) -> Duration {
-    FIRST_ASKED_AFTER.checked_sub(age).unwrap_or(age / 2)
+    FIRST_ASKED_AFTER.checked_sub(age).unwrap_or(age / 2).min(LONGEST_PAUSE)
 }
 
 pub async fn watch(services: &Services, room: &RoomId, user: &UserId, it: Pending) -> Result<()> {
@@ -96,10 +93,9 @@ pub async fn confirm(
         parse(&items)?.into_iter().rev().partition(|item| Some(&item.shown) == seen.as_ref());
     let is_open = is_pending || !about_own.is_empty();
     let is_over = match own {
-        // Its host may be the only server through which it can be taken back.
-        _ if membership == Some(Some(Membership::Knock)) => false,
+        _ if is_pending => false,
         Some(own) if !is_open && own.sender == user => age > DECLINED_IS_ASKED_FOR,
-        _ => age > ASKED_FOR,
+        _ => age > ENDED_IS_ASKED_FOR,
     };
     if is_over || is_resident(services, room).await? {
         return Ok(Vec::new());
@@ -119,14 +115,22 @@ pub async fn confirm(
     };
     servers.retain(|server| *server != services.server_name);
     servers.truncate(SERVERS_TRIED);
+    let question = Question { services, room, user: &user };
     for server in &servers {
-        match (ask(services, room, &user, server).await, seen.clone()) {
-            (Ok(Answer::Cites(cited)), seen) => {
+        match (question.ask(server).await, seen.clone()) {
+            (Ok(Answer::Template(_)), _) if question.door(server).await? == Door::Gone => continue,
+            (Ok(Answer::Template(template)), seen) => {
+                let cited = template.auth_events;
                 let show = ShowPending { room: room.into(), user: user.clone(), seen, cited };
                 services.cluster.write(show).await?
             }
-            // Synapse answers from its old state once it has left, which may be from before the offer.
-            (Ok(Answer::NothingToLeave), _) if !witnesses.contains(server) => continue,
+            // The state of a server that has left may be from before the offer.
+            (Ok(Answer::NothingToLeave), _)
+                if !witnesses.contains(server)
+                    && (!is_pending || question.door(server).await? == Door::Gone) =>
+            {
+                continue;
+            }
             (Ok(Answer::NothingToLeave), Some(seen)) if is_pending => {
                 end(&guest, seen, servers.clone()).await?
             }
@@ -138,36 +142,6 @@ pub async fn confirm(
         }
     }
     Ok(items)
-}
-
-enum Answer {
-    Cites(Vec<OwnedEventId>),
-    NothingToLeave,
-    /// It is not in the room.
-    CannotTell,
-}
-
-async fn ask(services: &Services, room: &RoomId, user: &UserId, at: &ServerName) -> Result<Answer> {
-    #[derive(Deserialize)]
-    struct Template {
-        auth_events: Vec<OwnedEventId>,
-    }
-
-    match services.peers.send(at, make_leave::Request::new(room.into(), user.into())).await {
-        Ok(answer) => {
-            let template: Template =
-                serde_json::from_str(answer.event.get()).map_err(bad_answer)?;
-            let mut cited = template.auth_events;
-            cited.retain(|id| id.as_str().len() <= ruma::ID_MAX_BYTES);
-            cited.truncate(MAX_AUTH_EVENTS);
-            Ok(Answer::Cites(cited))
-        }
-        Err(Error::Refused { status: 403, code, .. }) if code == "M_FORBIDDEN" => {
-            Ok(Answer::NothingToLeave)
-        }
-        Err(error) if error.is_refusal() => Ok(Answer::CannotTell),
-        Err(error) => Err(error),
-    }
 }
 
 /// Shows the user a leave that is no part of the room. It does not cite what it ends, which can
@@ -185,4 +159,16 @@ async fn end(guest: &Guest<'_>, ended: OwnedEventId, via: Vec<OwnedServerName>) 
         services.cluster.write(RecordOwnMembership { record, seen: Some(ended) }).await
     };
     between_handshakes(services, room, &draft.sender, ending).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A known issue. This fails once it is fixed.
+    #[test]
+    fn the_end_of_an_invite_shows_up_to_half_its_age_or_a_day_late() {
+        let hours = |count: u64| Duration::from_secs(count * 3600);
+        assert_eq!([2, 48, 1000].map(|age| pause(hours(age))), [1, 24, 24].map(hours));
+    }
 }

@@ -22,6 +22,8 @@ use crate::{
 
 /// A client whose join failed may well try again, and then needs no leave.
 const RETRY_EXPECTED_FOR_MS: u64 = 2000;
+/// A host that is slow may still be taking a join or a knock whose answer we have given up on.
+const HANDSHAKE_EXPECTED_FOR_MS: u64 = 600_000;
 /// An inviter that lost our answer has no invite to end, until it has made that invite again.
 const INVITE_EXPECTED_FOR_MS: u64 = 3_600_000;
 
@@ -156,7 +158,9 @@ pub async fn leave_again(
             };
             between_handshakes(services, room, &sender, send).await
         };
-        let may_be_early = has_stalled || item.ended.is_some() && age_ms < INVITE_EXPECTED_FOR_MS;
+        let expected_for_ms =
+            if item.ended.is_some() { INVITE_EXPECTED_FOR_MS } else { HANDSHAKE_EXPECTED_FOR_MS };
+        let may_be_early = has_stalled || age_ms < expected_for_ms;
         match tell.await {
             Ok(()) => return Ok(Vec::new()),
             Err(error) if error.is_refusal() && !may_be_early => {}

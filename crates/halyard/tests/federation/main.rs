@@ -5,6 +5,7 @@ mod backfill;
 mod converging;
 mod dishonest;
 mod fetching;
+mod following;
 mod outage;
 mod pending;
 mod receiving;
@@ -38,8 +39,12 @@ struct Stage {
 
 impl Stage {
     async fn start(topology: Topology) -> Result<Self> {
+        Self::launch(Launch::new(env!("CARGO_BIN_EXE_halyard"), topology)).await
+    }
+
+    async fn launch(launch: Launch) -> Result<Self> {
         let remotes = Remotes::start(&["far.test", "near.test", "stranger.test"]).await?;
-        let server = Launch::new(env!("CARGO_BIN_EXE_halyard"), topology).start(&remotes).await?;
+        let server = launch.start(&remotes).await?;
         let [far, near, stranger] = [0, 1, 2].map(|index| remotes.servers()[index].clone());
         let alice = server.homeserver.register("alice").await?;
         let room = alice.create_room(json!({ "preset": "public_chat" })).await?;

@@ -3,16 +3,16 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use halyard_sim::{Draft, Topology, escape};
+use halyard_sim::{Draft, Method, RemoteServer, Topology, escape};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
-use crate::{FAY, NED, Stage, removals::section};
+use crate::{FAY, NED, Stage, eventually, removals::section};
 
-const PATIENCE: Duration = Duration::from_secs(90);
+pub const PATIENCE: Duration = Duration::from_secs(90);
 
 impl Stage {
-    async fn until_listed_under(&self, room: &str, wanted: &str) -> Result<()> {
+    pub async fn until_listed_under(&self, room: &str, wanted: &str) -> Result<()> {
         let wait = async {
             while section(&self.alice, room).await? != wanted {
                 sleep(Duration::from_millis(100)).await;
@@ -22,7 +22,11 @@ impl Stage {
         timeout(PATIENCE, wait).await.context(wanted.to_owned())?
     }
 
-    fn leave_template(&self, room: &str) -> String {
+    pub fn join_template(&self, room: &str) -> String {
+        format!("/v1/make_join/{room}/{}", self.alice.user_id)
+    }
+
+    pub fn leave_template(&self, room: &str) -> String {
         format!("/v1/make_leave/{room}/{}", self.alice.user_id)
     }
 
@@ -145,6 +149,72 @@ async fn a_removal_that_keeps_coming_does_not_put_off_the_question() -> Result<(
 }
 
 #[tokio::test]
+async fn another_server_in_the_room_ends_an_invite_once_the_inviters_has_left() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.near.create_room(NED, "11", "public")?;
+    s.far.build(&room, Draft::join(FAY)).await?;
+    s.far.invite(&room, FAY, &s.alice.user_id).await?;
+    s.far.forget(&s.leave_template(&room));
+    s.near.refuse(&s.leave_template(&room));
+    s.until_listed_under(&room, "leave").await
+}
+
+#[tokio::test]
+async fn an_inviters_server_that_has_left_upholds_no_invite() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.near.create_room(NED, "11", "public")?;
+    s.far.build(&room, Draft::join(FAY)).await?;
+    let invite = s.far.invite(&room, FAY, &s.alice.user_id).await?;
+    s.far.answer(&s.leave_template(&room), json!({ "event": { "auth_events": [invite] } }));
+    s.far.forget(&s.join_template(&room));
+    s.near.refuse(&s.leave_template(&room));
+    s.until_listed_under(&room, "leave").await
+}
+
+#[tokio::test]
+async fn a_server_that_denies_ours_does_not_end_an_invite() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "11", "invite")?;
+    s.far.invite(&room, FAY, &s.alice.user_id).await?;
+    s.far.refuse(&s.leave_template(&room));
+    s.far.refuse(&s.join_template(&room));
+    for _ in 0..2 {
+        drop(timeout(PATIENCE, s.far.hold_answer("/make_leave/")).await??);
+    }
+    assert_eq!(section(&s.alice, &room).await?, "invite");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_join_that_a_slow_host_takes_after_we_gave_up_is_taken_back() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let (room, alice) = (s.far.create_room(FAY, "11", "public")?, &s.alice.user_id);
+    s.far.refuse(&s.leave_template(&room));
+    let [template, refusal, leave] =
+        ["/make_join/", "/make_leave/", "/send_leave/"].map(|path| s.far.hold_answer(path));
+    let path = format!("/join/{}?via={}", escape(&room), s.far.name());
+    let host_stalls = async {
+        let _template = template.await?;
+        s.far.set_offline(true);
+        Ok(())
+    };
+    let body = json!({});
+    let (reply, ()) =
+        tokio::try_join!(s.alice.request_once(Method::POST, &path, Some(&body)), host_stalls)?;
+    assert_ne!(reply.status, 200);
+    s.far.set_offline(false);
+
+    drop(timeout(PATIENCE, refusal).await??);
+    let event = json!({
+        "type": "m.room.member", "room_id": room, "sender": alice, "state_key": alice,
+        "content": { "membership": "leave" }, "prev_events": [], "auth_events": [], "depth": 1,
+    });
+    s.far.answer(&s.leave_template(&room), json!({ "event": event, "room_version": "11" }));
+    timeout(PATIENCE, leave).await?.map(drop).context("the leave")
+}
+
+/// Synapse hands out no template for a join once it has left, but answers about a leave from its old state.
+#[tokio::test]
 async fn a_server_that_may_never_have_had_an_invite_does_not_end_it() -> Result<()> {
     let s = Stage::start(Topology::Serve).await?;
     let room = s.near.create_room(NED, "11", "public")?;
@@ -152,6 +222,7 @@ async fn a_server_that_may_never_have_had_an_invite_does_not_end_it() -> Result<
     s.far.invite(&room, FAY, &s.alice.user_id).await?;
     s.far.forget(&s.leave_template(&room));
     s.near.refuse(&s.leave_template(&room));
+    s.near.forget(&s.join_template(&room));
     for _ in 0..2 {
         drop(timeout(PATIENCE, s.near.hold_answer("/make_leave/")).await??);
     }
@@ -171,5 +242,27 @@ async fn no_other_invite_is_shown_while_a_decline_is_owed() -> Result<()> {
     s.alice.leave(&room).await?;
     sleep(Duration::from_secs(14)).await;
     assert_eq!(section(&s.alice, &room).await?, "leave");
+    Ok(())
+}
+
+/// A known issue. This fails once it is fixed.
+#[tokio::test]
+async fn an_invitees_new_keys_reach_no_server_of_the_room_but_the_inviters() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let (room, bob) =
+        (s.far.create_room(FAY, "11", "public")?, s.server.homeserver.register("bob").await?);
+    s.near.build(&room, Draft::join(NED)).await?;
+    s.far.invite(&room, FAY, &bob.user_id).await?;
+    let keys = json!({
+        "user_id": bob.user_id, "device_id": bob.device_id, "algorithms": [], "keys": {}, "signatures": {},
+    });
+    bob.post("/keys/upload", json!({ "device_keys": keys })).await?;
+    let has = |server: &RemoteServer, kind: &str| {
+        server.received_edus().iter().any(|edu| edu["edu_type"] == kind)
+    };
+    eventually("the update", || has(&s.far, "m.device_list_update")).await?;
+    bob.put("/sendToDevice/mark/1", json!({ "messages": { NED: { "*": {} } } })).await?;
+    eventually("a later message", || has(&s.near, "m.direct_to_device")).await?;
+    assert!(!has(&s.near, "m.device_list_update"));
     Ok(())
 }

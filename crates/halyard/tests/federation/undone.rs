@@ -105,3 +105,21 @@ async fn a_rejoin_follows_the_queued_leave_which_overtakes_no_message() -> Resul
     assert_eq!(parent.content()["membership"], "leave");
     Ok(())
 }
+
+/// A known issue. This fails once it is fixed.
+#[tokio::test]
+async fn a_rejoin_that_overtakes_a_stuck_leave_is_undone_when_the_room_closes() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "11", "public")?;
+    s.alice.join_via(&room, s.far.name()).await?;
+    // Templates are asked for without a body, and the join's own is smaller than this.
+    s.far.limit_requests(10_000);
+    let path = format!("/rooms/{}/leave", escape(&room));
+    s.alice.post(&path, json!({ "reason": "x".repeat(20_000) })).await?;
+    s.alice.join_via(&room, s.far.name()).await?;
+    assert_eq!(section(&s.alice, &room).await?, "join");
+
+    s.far.send(&room, Draft::join_rule(FAY, "invite")).await?;
+    assert_eq!(section(&s.alice, &room).await?, "leave");
+    Ok(())
+}

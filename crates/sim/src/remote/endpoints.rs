@@ -99,7 +99,7 @@ impl RemoteServer {
     }
 
     /// Gives a fixed answer at a path relative to `/_matrix/federation`, such as
-    /// `/v1/user/keys/query`.
+    /// `/v1/user/keys/query`. One that ends in `?` and a parameter is for requests that start with that.
     pub fn answer(&self, path: &str, body: Value) {
         self.0.canned.lock().insert(path.to_owned(), body);
     }
@@ -188,9 +188,11 @@ impl RemoteServer {
         mut body: Value,
     ) -> Result<Option<Value>> {
         let path = percent_decode_str(path).decode_utf8()?;
-        if let Some(answer) = self.0.canned.lock().get(&*path) {
+        let narrow = query.first().map(|(name, value)| format!("{path}?{name}={value}"));
+        let canned = |path: &str| self.0.canned.lock().get(path).cloned();
+        if let Some(answer) = narrow.as_deref().and_then(canned).or_else(|| canned(&path)) {
             ensure!(!answer.is_null(), "the script refuses this");
-            return Ok(Some(answer.clone()).filter(|answer| *answer != false));
+            return Ok(Some(answer).filter(|answer| *answer != false));
         }
         let values = |name| query.iter().filter(move |pair| pair.0 == name).map(|pair| &*pair.1);
         let segments = path.split('/').skip(2).filter(|part| !part.is_empty()).collect_vec();
