@@ -29,7 +29,8 @@ the leave, and soft-fails the older ones, whose sender has left by then.
 ## What is left
 
 After the 10 s the join goes ahead, and can still cross the leave. It cannot be refused, since a template also does not cite a leave that a ban and an unban have
-replaced. Such a rejoin takes those 10 s.
+replaced. Such a rejoin takes those 10 s. Refusing only where the template cites the old join would lock the user out of a host that has dropped the leave for good, as Synapse
+can. `a_rejoin_that_overtakes_a_stuck_leave_is_undone_when_the_room_closes` asserts the fault.
 
 ## Test
 

@@ -23,5 +23,5 @@ To-device messages, receipts and refused payloads are [kept too](bug-to-device-m
 
 ## Test
 
-`a_server_that_we_gave_up_on_gets_the_newest_event_when_it_is_back` in `crates/halyard/tests/unaware.rs`. No test moves a
-clock.
+`a_server_that_we_gave_up_on_gets_the_newest_event_when_it_is_back` in `crates/halyard/tests/unaware.rs`. The rule for the
+seven days has `a_payload_is_set_aside_after_seven_days_but_not_because_a_clock_jumped` in `crates/federation/sender`.

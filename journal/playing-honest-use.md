@@ -17,6 +17,11 @@ With debug builds on busy cores. Each run lacked some of the fixes below.
 | The same, stopped after 432 and not judging history | 429 | State 1, membership 1, devices 1 |
 | `--rooms 100 --synapse`, with `PATIENCE_S=20` | 91 | State 4, membership 2, history 2, devices 1 |
 | The same, not judging history | 98 | State 1, membership 1 |
+| Seeds 0 to 983 in five runs, release build, `PATIENCE_S=25` | 981 | Membership 2, history 1 |
+| Seeds 0 to 107 in three runs with `--synapse`, release build, `PATIENCE_S=75` | 101 | State 4, membership 1, history 1, devices 1 |
+| The same with a debug build and the default patience, once [silent forks were cited](bug-a-silent-room-stays-forked.md) | 105 | Membership 1, history 1, devices 1 |
+
+Every failure of the last three is [traced](tracing-honest-faults-of-state.md).
 
 `--gentle` plays only rooms in which each server keeps a member. CI runs four, which shows that the test works and little else: release 0.2.0 passed 24 of 24.
 
@@ -31,6 +36,6 @@ With debug builds on busy cores. Each run lacked some of the fixes below.
 | A join is unknown to a third server until someone speaks | Once in 432 rooms. The joiner's server could not give that server the history behind it, so it was refused with a 200, and was not sent again. It is [now kept](bug-an-event-without-history-is-dropped.md) |
 | A device is not known | Once in 432 rooms, and [fixed](bug-a-late-server-still-misses-keys.md) |
 | State differs until someone speaks | One cause is [a soft failure](bug-a-soft-failed-event-wins-elsewhere.md). |
-| With Synapse: state differs for good, or one of its users' devices is not known | [Some are Synapse's own](tracing-honest-faults-of-state.md), and the rest are not traced |
+| With Synapse: state differs for good, or one of its users' devices is not known | Those that were traced are [Synapse's own](tracing-honest-faults-of-state.md) |
 
 It also found that [a knock could not be taken back](bug-a-knock-is-never-taken-back.md).

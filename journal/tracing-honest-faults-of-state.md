@@ -12,6 +12,10 @@ Synapse's own tables. With Synapse, `PATIENCE_S` must be over a minute: it tries
 | Synapse's last user left, and it gave no history | [Fixed](bug-a-last-leave-is-refused.md) |
 | A server's own events followed one that it passed on | [Fixed](bug-a-passed-on-event-took-a-branch-with-it.md) |
 | One server soft-failed what another kept as a tip | [Fixed for our own changes that win](bug-a-soft-failed-event-wins-elsewhere.md). Three traced rooms were of the kinds that are left |
+| A leave for a failed join was asked for before the host had taken that join | [Fixed](bug-a-slow-host-keeps-a-failed-join.md) |
+| The inviter's server had left, and either could not tell or, being Synapse, upheld the invite from its old state. Two rooms | [Fixed](bug-an-invite-or-knock-differs-from-the-room.md) |
+| In version 12 a stale tip undid a join on two servers. The joiner's later events, which they soft-failed, kept it on his own | [He now leaves](bug-a-user-removed-by-a-merge-is-not-told.md), if he is that server's only member |
+| A third server brought a speaker's leave before their messages | [The same as this](bug-a-message-behind-a-leave-is-never-shown.md) |
 
 ## Synapse's
 
@@ -20,6 +24,10 @@ Synapse's own tables. With Synapse, `PATIENCE_S` must be over a minute: it tries
 | Made a join on a parent whose state it did not have, and then differed for good | The parent was an invite that it held from outside. It sent the join 11 s before it fetched the invite's ancestors, which had new join rules. Both servers had the same two tips, and their true states resolve to ours |
 | Forgot a tip of its own when it rejoined | Its user's leave, which it sent to us after the rejoin, was no longer among its tips, and nothing cited it |
 | Acknowledged events and did not store them | A join and nine messages around it were in none of its tables |
+| Dropped a change of state when its one fetch of the parents failed | Its log says so in two rooms, and a third looked the same. [An empty event of ours](bug-a-silent-room-stays-forked.md) now mends it |
+| Soft-failed a member's messages | Its log has their sender as not in the room. It had dropped other events there after failed fetches |
+| Sent its user's new device to only one of the other two servers | Twice. The other had just joined, and was never sent the update. Nothing tells a server in that place, whatever it runs |
+| Kept a message empty | It backfilled from a server that had joined later, and so could hold that message only pruned |
 
 ## What cannot be had
 
