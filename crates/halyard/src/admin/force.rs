@@ -118,9 +118,18 @@ fn awaited(survey: &Survey, group: GroupId) -> impl Iterator<Item = &String> {
     })
 }
 
+/// A run that was cut short took only a minority into the new generation. The others wait to be
+/// called by a leader, whom that cannot elect.
+fn is_stranded(survey: &Survey, group: GroupId) -> bool {
+    let left_behind =
+        survey.replicas(group).filter(|(_, it)| it.phase == Phase::Waiting(Vec::new()));
+    survey.is_sealed && 2 * left_behind.count() >= survey.replicas(group).count().max(1)
+}
+
 fn stuck_groups(survey: &Survey) -> Vec<GroupId> {
     let is_stuck = |group: &GroupId| {
-        survey.leader(*group).is_none() && awaited(survey, *group).next().is_some()
+        survey.leader(*group).is_none()
+            && (awaited(survey, *group).next().is_some() || is_stranded(survey, *group))
     };
     survey.groups().map(|(group, ..)| group).filter(is_stuck).collect()
 }

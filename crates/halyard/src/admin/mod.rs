@@ -13,6 +13,8 @@ mod lost;
 mod remote;
 mod status;
 
+pub use calls::Force;
+
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, bail};

@@ -7,12 +7,14 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use halyard::{config::Config, node::DISK_FAILED};
+use halyard::{admin::Force, config::Config, node::DISK_FAILED};
 use halyard_cluster::admin::{self, Request};
 use halyard_log::recovery::{Peek, Suspend};
 use halyard_model::ClusterMap;
+use halyard_replica::{Generation, GroupId};
 use halyard_sim::{Dialect, Method};
 use nix::sys::signal::Signal;
+use serde_json::{Value, json};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::{
@@ -277,6 +279,40 @@ pub async fn seal(site: &Site) -> Result<()> {
     let config = Config::load(&site.config("log-1"))?;
     config.network("operator")?.call(&config.log_addresses()[0], Suspend).await?;
     site.until("status", "a forced recovery has not finished").await
+}
+
+#[tokio::test]
+async fn forcing_finishes_after_a_crash_took_one_copy_of_three_into_its_generation() -> Result<()> {
+    let mut site = Site::of(&[&LOGS[..1], &STORES, &SYNCS[..1]].concat()).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    let (said, status) = (load.said(), site.settle().await?);
+    let address = crate::site::node(&status, STORES[0]).and_then(|it| it["address"].as_str());
+    let until = async |site: &Site, store: &str, is_awaited: fn(&Value) -> bool| {
+        let is_so = async || {
+            let status: Value = serde_json::from_str(&site.admin("status --json").await?)?;
+            Ok(is_awaited(&status["groups"][1]["replicas"][store]))
+        };
+        crate::site::eventually("a replica reaches its phase", is_so).await
+    };
+    seal(&site).await?;
+    site.kill(&STORES).await?;
+    site.start(&STORES[..2])?;
+    until(&site, STORES[0], |it| it["waits_for"] == json!([STORES[2]])).await?;
+    let network = Config::load(&site.config(LOGS[0]))?.network("operator")?;
+    network
+        .call(address.context("no address")?, Force(GroupId(0), Generation::of(0).next()))
+        .await?;
+    until(&site, STORES[0], |it| it["phase"].as_str().is_some_and(|it| it != "waiting")).await?;
+    site.kill(&STORES[..2]).await?;
+    site.start(&STORES)?;
+    for store in &STORES[1..] {
+        until(&site, store, |it| it["phase"] == "waiting" && it["waits_for"] == json!([])).await?;
+    }
+
+    site.admin(FORCE).await?;
+    load.take_reset().await?;
+    assert_eq!(load.said(), said);
+    load.step().await
 }
 
 #[tokio::test]
