@@ -158,6 +158,10 @@ impl Hosted {
     /// Waits until this replica can answer as of `horizon`.
     pub async fn reach_horizon(&self, store: &Store, horizon: &Horizon) -> Result<(), Declined> {
         self.audit_if_unknown(store, horizon.era, horizon.position).await?;
+        // The reader follows another log, such as a replaced one, whose commits are not these.
+        if !self.admits(horizon.era, horizon.position) {
+            return Err(self.elsewhere());
+        }
         self.reach(horizon.ordered.commit).await?;
         // The commits that the log lacks may have been acknowledged, and it orders none now.
         let is_after_loss = matches!(
@@ -177,6 +181,10 @@ impl Hosted {
         Ok(Stamping::new(stamp, log, if told.commit > audited.commit { told } else { audited }))
     }
 
+    fn admits(&self, era: Era, position: Position) -> bool {
+        matches!(&*self.findings.latest.read(), Some(Ok(log)) if log.admits(era, position))
+    }
+
     /// Afterwards an era that the findings do not admit is lost, and not merely new.
     pub async fn audit_if_unknown(
         &self,
@@ -184,11 +192,7 @@ impl Hosted {
         era: Era,
         position: Position,
     ) -> Result<(), Declined> {
-        let is_audited = matches!(
-            &*self.findings.latest.read(),
-            Some(Ok(frontier)) if frontier.admits(era, position)
-        );
-        if !is_audited {
+        if !self.admits(era, position) {
             self.reach(CommitNo(0)).await?;
             match Box::pin(timeout(LOG_WAIT, audit(&store.0.cluster, self))).await {
                 Ok(Ok(Finding::Agrees | Finding::Behind)) => {}

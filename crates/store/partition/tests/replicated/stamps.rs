@@ -4,13 +4,16 @@ use std::{process::Command, sync::Arc, time::Duration};
 
 use halyard_cluster::stamped;
 use halyard_log::recovery::{Peek, Progress, Renew, Suspend};
-use halyard_model::{Frontier, Result};
+use halyard_model::{Epoch, Frontier, Result};
 use halyard_partition::{Builder, Table, Txn};
-use halyard_protocol::{Declined, Disorder, Stamp, Write, new_request_id, request};
+use halyard_protocol::{
+    Allowance, Declined, Disorder, Read, Stamp, Write, new_request_id, request,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     PROCESS,
+    counters::Count,
     rig::{PARTITION, Rig, STORES, soon},
 };
 
@@ -128,4 +131,18 @@ async fn positions_that_the_log_lost_neither_let_a_stray_in_nor_keep_a_key_shut(
     assert_eq!(write(&rig, Stamp::of_job(again.position, &again), 2).await, Ok(Some(1)));
     deliver_strays(&rig, stray, &lost).await;
     assert_eq!(write(&rig, Stamp::of_request(&*frontier(&rig).await), 3).await, Ok(Some(2)));
+}
+
+#[tokio::test]
+async fn no_read_is_answered_as_of_another_log() {
+    let (_shared, rig) = (PROCESS.read().await, Rig::start().await);
+    let is_answered = async |log: &Frontier| {
+        let allowance = Allowance { bytes: 1024, is_raised: false, gives_way: false };
+        let query = Count { counter: "@ann:hs.test".try_into().unwrap() };
+        let read = Read { partition: PARTITION, horizon: log.horizon(PARTITION), allowance, query };
+        matches!(rig.client.network().call(rig.address_of(STORES[0]), read).await, Ok(Ok(_)))
+    };
+    let own = frontier(&rig).await;
+    until(async || is_answered(&own).await.then_some(())).await;
+    assert!(!is_answered(&Frontier { epoch: Epoch(!own.epoch.0), ..(*own).clone() }).await);
 }
