@@ -17,10 +17,13 @@ A request that reads a mass change takes turns from then on: each of its steps f
 four between two looks at its sockets. That p99 was then 0.12 s. Answers with only messages are not affected. A turn lasts for the whole
 step, or 200 readers with different `event_fields` would each take a thread, and hold other rooms for 4.7 s.
 
-**Still open:** devices that come from a dead worker are loaded before they read the change, and take no turns for that. Another room's p99 is then 0.6 s.
-That this is the cause was read from the code, and no fix has been tried.
+## Ruled out
+
+When a worker was killed too, `crowded-merge` gave other rooms a p99 of up to 0.6 s, and we blamed the dead worker's devices, which take no turns while they are loaded.
+It was the simulator's own lateness: its bystander shared threads with the 3,000 readers. In three runs on a busy machine it reported 0.8 to 2.1 s, while two
+bystanders in another process, one on each worker, never waited over 120 ms through the merge and the kill. A bystander now has a thread and connections of its own.
 
 ## Test
 
 `the_readers_of_a_merge_let_other_tasks_pass` in `crates/sync/worker/tests/sync/floods.rs` counts the answers before another task's step.
-`halyard sim time crowded-merge` times it. `devices_that_come_from_another_worker_do_not_let_other_tasks_pass` asserts what is left.
+`halyard sim time crowded-merge` times it.

@@ -1,11 +1,11 @@
 # A dead worker's devices in other rooms waited for the readers of a merge
 
-Found by the model-run test of scale.
+Found by reading, while [a figure of the simulator](bug-a-merge-fills-the-run-queue.md#ruled-out) was traced.
 
 ## How it showed
 
-One of two one-core workers was killed while 3,000 devices read a merge of 20,000 memberships. Another room's p99 was under 40 ms in some
-runs of `halyard sim time crowded-merge`, and 313 to 581 ms in others, against 200. The bystander's worker was drawn at random.
+In the worker's tests, 600 readers of a merge came from a dead worker, and then a device of another room. 388 of the readers were answered before it.
+No timed run showed it: there the bystander tends to come before the crowd.
 
 ## Cause
 

@@ -7,6 +7,7 @@ use std::{
 
 use anyhow::Result;
 use serde_json::json;
+use tokio::{runtime::Builder, task::spawn_blocking};
 
 use super::{
     Figures,
@@ -128,8 +129,10 @@ async fn beside<T>(
     work: impl Future<Output = Result<T>>,
 ) -> Result<(T, Vec<Duration>)> {
     let (stop, mut stopped) = tokio::sync::oneshot::channel::<()>();
-    // On a task of its own, so that the time which `work` spends computing is not counted.
-    let watching = tokio::spawn(async move {
+    let homeserver = bystander.device.homeserver.with_own_connections();
+    bystander.syncer.device.homeserver = homeserver.clone();
+    bystander.device.homeserver = homeserver;
+    let chatting = async move {
         let mut times = Vec::new();
         loop {
             if let Some(forker) = &mut forker {
@@ -140,7 +143,10 @@ async fn beside<T>(
                 return anyhow::Ok(times);
             }
         }
-    });
+    };
+    // On a thread of its own, or its wait behind the tasks of `work` would count as the server's.
+    let runtime = || Builder::new_current_thread().enable_all().build();
+    let watching = spawn_blocking(move || runtime()?.block_on(chatting));
     let done = work.await?;
     drop(stop);
     Ok((done, watching.await??))

@@ -3,13 +3,8 @@
 
 use std::{
     collections::{BTreeSet, HashSet},
-    future::poll_fn,
     ops::Range,
     pin::pin,
-    sync::{
-        Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
-    },
     time::Duration,
 };
 
@@ -242,40 +237,4 @@ async fn a_device_from_a_dead_worker_does_not_wait_for_those_that_read_a_merge()
     let mut rooms = answers.map(|answer| answer["rooms"]["join"].clone());
     let before = rooms.position(|rooms| rooms.get(room("other").as_str()).is_some()).unwrap();
     assert!(before < READERS / 4, "{before} readers of the merge were answered first");
-}
-
-/// A known issue: this asserts the fault.
-#[tokio::test(start_paused = true)]
-async fn devices_that_come_from_another_worker_do_not_let_other_tasks_pass() {
-    let world = World::new();
-    let (dead, mut readers) = (world.worker(), Vec::new());
-    for number in 0..200 {
-        readers.push(reader(&world, &dead, &format!("reader{number}")).await);
-    }
-    world.send("r", (0..8).flat_map(names).map(|name| member(&name, "join")));
-    let (worker, steps, mut polls) =
-        (world.worker(), Arc::new(AtomicUsize::new(0)), JoinSet::new());
-    for client in readers {
-        let (worker, steps) = (worker.clone(), steps.clone());
-        polls.spawn(async move {
-            let mut answer = pin!(client.ask(&worker));
-            // The first step only reads the request.
-            let mut has_begun = false;
-            with_tab(pin!(poll_fn(|cx| {
-                steps.fetch_add(std::mem::replace(&mut has_begun, true).into(), Relaxed);
-                answer.as_mut().poll(cx)
-            })))
-            .await
-        });
-    }
-    let mut most = 0;
-    while !polls.is_empty() {
-        // It yields once.
-        tokio::time::advance(Duration::from_micros(100)).await;
-        most = most.max(steps.swap(0, Relaxed));
-        while let Some(answer) = polls.try_join_next() {
-            answer.unwrap().unwrap();
-        }
-    }
-    assert!(most > 32, "only {most} steps came before another task's");
 }
