@@ -7,6 +7,7 @@ use halyard_check::{
     Setup,
     judge::judge,
     play,
+    record::SECOND,
     schedule::{Kind, Ordeal, Schedule},
 };
 use tempfile::TempDir;
@@ -48,4 +49,22 @@ async fn the_promises_hold_while_nodes_fail_and_an_operator_works() {
         failures.extend(failure.map(|how| format!("seed {seed}, kept in {:?}: {how}", dir.keep())));
     }
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+/// A known issue: this asserts the fault. Such a transaction makes about a dozen calls in a row.
+#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+async fn a_transaction_that_fetches_parents_takes_over_two_seconds_while_every_link_is_slow() {
+    let mut schedule = Schedule::new(Ordeal::SlowLinks, 1);
+    // The first of these has the tolerable lag.
+    schedule.episodes.retain(|it| matches!(it.faults[0].kind, Kind::LagAll(_)));
+    schedule.episodes.truncate(1);
+    schedule.episodes[0].lasts *= 2;
+    let dir = TempDir::with_prefix("halyard-faults-").unwrap();
+    let executable = env!("CARGO_BIN_EXE_halyard").into();
+    let setup = Setup { executable, dir: dir.path().into(), faketime: None, previous: None };
+    let record = play(&schedule, &setup).await.unwrap();
+    let fetching = record.messages.iter().filter(|it| record.after_gaps.contains(&it.label));
+    let longest = fetching.map(|it| it.span.end - it.span.start).max().unwrap();
+    println!("the longest took {longest} µs");
+    assert!(longest > 2 * SECOND);
 }
