@@ -41,6 +41,7 @@ pub struct Node {
     /// Those of `halyard node`, unless it is a whole server.
     pub arguments: Vec<OsString>,
     dir: PathBuf,
+    is_on_old_disk: bool,
     pid: watch::Sender<Option<nix::unistd::Pid>>,
     supervisor: Option<Supervisor>,
 }
@@ -64,6 +65,7 @@ impl Node {
             is_lost: false,
             executable: setup.executable.clone(),
             dir: setup.dir.clone(),
+            is_on_old_disk: false,
             pid: watch::Sender::default(),
             supervisor: None,
         }
@@ -150,6 +152,7 @@ impl Node {
         for (from, to) in [("data", "spare"), ("old", "data"), ("spare", "old")] {
             fs::rename(self.path(from), self.path(to))?;
         }
+        self.is_on_old_disk ^= true;
         Ok(())
     }
 
@@ -161,7 +164,9 @@ impl Node {
     }
 
     async fn await_exit(&mut self, exits: JoinHandle<Result<Vec<String>>>) -> Result<()> {
-        let exits = exits.await??;
+        let mut exits = exits.await??;
+        // The documented end of a node that is called by a leader with the newer disks' history.
+        exits.retain(|how| !(self.is_on_old_disk && how == "exit status: 75"));
         if !self.may_exit {
             self.unprovoked_exits.extend(exits.iter().map(|how| format!("{}: {how}", self.name)));
         }

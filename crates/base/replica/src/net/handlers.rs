@@ -181,7 +181,10 @@ async fn vote(host: Arc<Replicas>, ask: AskVote) -> Result<VoteResponse<Types>, 
     }
     // Raft would compare the candidate's log with ours, which may have lost its end.
     let is_behind = ask.request.last_log_id < *replica.floor.lock();
-    if is_behind || !replica.admits(ask.request.vote.leader_id.term) {
+    // Raft would prefer a rival's log if it ends in a later term.
+    let applied = raft.metrics().borrow_watched().last_applied;
+    let is_rival = ask.request.last_log_id.zip(applied).is_some_and(|(a, b)| are_apart(a, b));
+    if is_behind || is_rival || !replica.admits(ask.request.vote.leader_id.term) {
         return Err(Refusal::Recovering);
     }
     match ask.is_pre_vote {

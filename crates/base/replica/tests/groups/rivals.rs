@@ -91,6 +91,39 @@ fn a_replica_that_slept_while_the_others_went_back_stops_and_keeps_its_rows() {
     cluster.assert_holds_all(4);
 }
 
+/// Its last entry is of a later term than theirs, so Raft alone would elect it.
+#[test]
+fn four_newer_disks_do_not_elect_the_fifth_that_runs_on_an_old_one() {
+    let mut cluster = copied(5);
+    cluster.write(50);
+    cluster.settle();
+    let newer_term = cluster.status(0).term;
+    swap(&mut cluster, 0..5);
+    // The first that is wanted campaigns first, but must not be leading when the others return.
+    cluster.want(&[1, 0, 2, 3, 4]);
+    eventually("node 1 leads", || cluster.leads(1).then_some(()));
+    while cluster.status(1).term <= newer_term {
+        (0..5).for_each(|node| cluster.kill(node));
+        (0..5).for_each(|node| cluster.start(node));
+        eventually("node 1 leads", || cluster.leads(1).then_some(()));
+    }
+    let opened = cluster.status(1).last_index;
+    eventually("node 0 follows", || (cluster.status(0).applied_index >= opened).then_some(()));
+    (1..5).rev().for_each(|node| cluster.kill(node));
+    cluster.want(&[0, 1, 2, 3, 4]);
+
+    (1..5).for_each(|node| cluster.swap_disks(node));
+    (1..5).for_each(|node| cluster.start(node));
+    eventually("one of the four leads", || {
+        for node in 1..5 {
+            assert_eq!(cluster.node(node).host.disk().failed().now_or_never(), None);
+        }
+        (1..5).find(|node| cluster.leads(*node))
+    });
+    cluster.write_through(&[1, 2, 3, 4], 1, 1);
+    eventually("node 0 stops", || cluster.node(0).host.disk().failed().now_or_never());
+}
+
 #[test]
 fn a_newer_disk_is_kept_however_far_the_old_ones_have_run_on() {
     let mut cluster = copied(3);
