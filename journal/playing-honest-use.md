@@ -20,8 +20,10 @@ With debug builds on busy cores. Each run lacked some of the fixes below.
 | Seeds 0 to 983 in five runs, release build, `PATIENCE_S=25` | 981 | Membership 2, history 1 |
 | Seeds 0 to 107 in three runs with `--synapse`, release build, `PATIENCE_S=75` | 101 | State 4, membership 1, history 1, devices 1 |
 | The same with a debug build and the default patience, once [silent forks were cited](bug-a-silent-room-stays-forked.md) | 105 | Membership 1, history 1, devices 1 |
+| The same with all the fixes | 105 | Membership 1, history 1, devices 1 |
+| Three Halyards with all the fixes, debug build, stopped after 288 | 287 | Membership 1 |
 
-Every failure of the last three is [traced](tracing-honest-faults-of-state.md).
+The failures of the last five are [traced](tracing-honest-faults-of-state.md).
 
 `--gentle` plays only rooms in which each server keeps a member. CI runs four, which shows that the test works and little else: release 0.2.0 passed 24 of 24.
 

@@ -15,6 +15,7 @@ Synapse's own tables. With Synapse, `PATIENCE_S` must be over a minute: it tries
 | A leave for a failed join was asked for before the host had taken that join | [Fixed](bug-a-slow-host-keeps-a-failed-join.md) |
 | The inviter's server had left, and either could not tell or, being Synapse, upheld the invite from its old state. Two rooms | [Fixed](bug-an-invite-or-knock-differs-from-the-room.md) |
 | In version 12 a stale tip undid a join on two servers. The joiner's later events, which they soft-failed, kept it on his own | [He now leaves](bug-a-user-removed-by-a-merge-is-not-told.md), if he is that server's only member |
+| In version 12 a rejoin crossed the room's closing, and stood only on the joiner's server. The room was then opened again | [Open](bug-a-user-removed-by-a-merge-is-not-told.md#what-is-left) |
 | A third server brought a speaker's leave before their messages | [The same as this](bug-a-message-behind-a-leave-is-never-shown.md) |
 
 ## Synapse's
@@ -26,8 +27,9 @@ Synapse's own tables. With Synapse, `PATIENCE_S` must be over a minute: it tries
 | Acknowledged events and did not store them | A join and nine messages around it were in none of its tables |
 | Dropped a change of state when its one fetch of the parents failed | Its log says so in two rooms, and a third looked the same. [An empty event of ours](bug-a-silent-room-stays-forked.md) now mends it |
 | Soft-failed a member's messages | Its log has their sender as not in the room. It had dropped other events there after failed fetches |
-| Sent its user's new device to only one of the other two servers | Twice. The other had just joined, and was never sent the update. Nothing tells a server in that place, whatever it runs |
-| Kept a message empty | It backfilled from a server that had joined later, and so could hold that message only pruned |
+| Sent its user's new device to only one of the other two servers | Three times. The other had just joined, and was never sent the update. Nothing tells a server in that place, whatever it runs |
+| Kept a message empty | Twice. It backfilled the message from a server that did not write it. In the room that was read closely, that one had joined later, and could hold it only pruned |
+| Dropped the ban of its only member, who stayed joined there | Its log rejects the ban for a parent that it had been given, since it did not try again to fetch that one's ancestors. Nothing later is sent to a server that is out |
 
 ## What cannot be had
 
