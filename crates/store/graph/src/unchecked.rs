@@ -147,7 +147,8 @@ impl Graph<'_> {
         if returned.is_empty() {
             return Ok(());
         }
-        let (mut known, mut bridges, mut reaches_tip) = (Known::new(), Vec::new(), false);
+        let (mut known, mut bridges) = (Known::new(), Vec::new());
+        let (mut reaches_tip, mut meets_gap) = (false, false);
         let (mut changed, mut void) = (HashSet::new(), HashSet::new());
         let cited = HashSet::<_>::from_iter(waiting.values().flat_map(|event| &event.parents));
         for step in self.steps(&returned, waiting) {
@@ -167,8 +168,9 @@ impl Graph<'_> {
             if !has_returned && !parents.iter().any(|id| changed.contains(id)) {
                 continue;
             }
-            let Some(((ancestors, before), old)) = self.behind(parents, &known)?.zip(event.states)
-            else {
+            let Some(old) = event.states else { continue };
+            let Some((ancestors, before)) = self.behind(parents, &known)? else {
+                meets_gap |= !has_returned;
                 continue;
             };
             // Every server that had the late event has rejected what it forbids.
@@ -203,8 +205,9 @@ impl Graph<'_> {
                 self.store(Node { states, ..(*self.node(event.no)).clone() });
             }
         }
-        // Behind a further gap, the late event must stay a tip to count at all.
-        for (no, ancestors, _) in bridges.into_iter().filter(|(.., same)| *same || reaches_tip) {
+        // Only behind a further gap must the late event stay a tip, to count at all.
+        let is_taken_in = reaches_tip || !meets_gap;
+        for (no, ancestors, _) in bridges.into_iter().filter(|(.., same)| *same || is_taken_in) {
             self.end_tips_behind(&self.node(no), &ancestors);
             self.confirm_claims(&[no])?;
         }

@@ -6,6 +6,7 @@ mod failing;
 mod resolution;
 mod rules;
 mod signing;
+mod waiting;
 
 use halyard_graph::{
     Change, Resolver,

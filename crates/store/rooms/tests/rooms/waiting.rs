@@ -120,3 +120,18 @@ fn what_waited_behind_another_waiting_event_is_listed_in_its_place() {
     let place = |event| scene.partition.read(ReadEvent { room: room.clone(), event }).unwrap();
     assert!([first, second, later].map(|id| place(id).unwrap().cursor).is_sorted());
 }
+
+/// A tip with the older rule would win, since the weaker sender's change is resolved last.
+#[test]
+fn a_change_that_was_overwritten_while_it_waited_does_not_come_back() {
+    let (mut scene, _) = Scene::joined(V11);
+    let rule = |sender, rule: &str| setting(sender, "join_rules", json!({"join_rule": rule}));
+    scene.remote(member(CARA, CARA, "join"));
+    scene.remote(scene.history.power_levels(ADMIN, &[(CARA, 50)]));
+    let opening = scene.history.append(rule(CARA, "knock"));
+    let closing = scene.history.append(rule(ADMIN, "invite"));
+    scene.pass_over(&opening, &[], &closing);
+    scene.remote(message(ADMIN, "keep it closed"));
+    let change = scene.push(&[&opening]);
+    assert_eq!(change.as_deref().map(deltas).unwrap_or_default(), []);
+}
