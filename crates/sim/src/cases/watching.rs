@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::Result;
 use serde_json::json;
-use tokio::{runtime::Builder, task::spawn_blocking};
+use tokio::{runtime::Builder, sync::oneshot};
 
 use super::{
     Figures,
@@ -128,7 +128,7 @@ async fn beside<T>(
     mut forker: Option<Forker>,
     work: impl Future<Output = Result<T>>,
 ) -> Result<(T, Vec<Duration>)> {
-    let (stop, mut stopped) = tokio::sync::oneshot::channel::<()>();
+    let (stop, mut stopped) = oneshot::channel::<()>();
     let homeserver = bystander.device.homeserver.with_own_connections();
     bystander.syncer.device.homeserver = homeserver.clone();
     bystander.device.homeserver = homeserver;
@@ -146,10 +146,11 @@ async fn beside<T>(
     };
     // On a thread of its own, or its wait behind the tasks of `work` would count as the server's.
     let runtime = || Builder::new_current_thread().enable_all().build();
-    let watching = spawn_blocking(move || runtime()?.block_on(chatting));
+    let (tell, watching) = oneshot::channel();
+    std::thread::spawn(move || tell.send(runtime().map(|runtime| runtime.block_on(chatting))));
     let done = work.await?;
     drop(stop);
-    Ok((done, watching.await??))
+    Ok((done, watching.await???))
 }
 
 impl Figures {
