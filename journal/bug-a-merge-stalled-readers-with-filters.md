@@ -13,6 +13,7 @@ A list remembers what each of the last four filters left out, and a block its la
 the filter, so that no client can pass its own for another's. Readers who all have different filters still each pay for theirs.
 That stays open. Keeping more renderings only moves the bound, at a copy of the merge for each. The spec would allow the shared rendering with
 every field, but Private promises that a device gets nothing that its filter excludes.
+Such readers hold up no other room: beside 200 of them, its p99 was 76 ms in one run of `crowded-merge`. The merge's other readers take turns with them, and were not timed apart.
 
 ## Test
 `a_merge_is_rendered_once_under_any_filter_and_though_some_share_another_room` in `crates/sync/worker/tests/sync/floods.rs`.
