@@ -204,6 +204,11 @@ impl Disk {
         self.space() != Space::Enough
     }
 
+    /// For work that reads rows and takes only moments. It counts as waiting for the disk until this is dropped.
+    pub fn watch_reads(&self) -> impl Drop {
+        self.0.health.hold()
+    }
+
     /// For how long the writes that are under way have waited for the disk.
     pub fn waited(&self) -> Duration {
         self.0.health.stalls.lock().waited(Instant::now())

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 /// No working disk takes this long over one round of writes.
 const STALL: Duration = Duration::from_secs(1);
-/// Nor does it keep a group waiting this long for its rows to be flushed or merged.
+/// Nor does it keep a group waiting this long for its rows to be flushed, merged or read.
 const STALL_OF_CHORES: Duration = Duration::from_secs(5);
 /// So that nodes whose disks are all slow do not pass the lead around.
 const REMEMBERED: Duration = Duration::from_secs(10);
@@ -13,7 +13,7 @@ const REMEMBERED: Duration = Duration::from_secs(10);
 pub struct Stalls {
     round_began: Option<Instant>,
     last_ended: Option<Instant>,
-    /// Since when each write of rows that is held up has waited for the background threads.
+    /// Since when each write of rows that is held up has waited for the background threads, and each watched read has run.
     held: Vec<Instant>,
 }
 
@@ -58,6 +58,15 @@ impl Stalls {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    /// A known issue: this fails once it is mended.
+    #[test]
+    fn a_read_that_hangs_counts_only_after_five_seconds() {
+        let (mut stalls, start) = (Stalls::default(), Instant::now());
+        stalls.hold(start);
+        let is_recent = |ms| stalls.is_recent(start + Duration::from_millis(ms));
+        assert_eq!([4900, 5000].map(is_recent), [false, true]);
+    }
 
     #[test]
     fn a_long_round_counts_while_it_lasts_and_for_a_while_after() {

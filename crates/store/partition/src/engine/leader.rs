@@ -133,8 +133,12 @@ impl<'a> Leader<'a> {
         self.pay();
         std::iter::from_fn(|| tasks.try_recv().ok()).for_each(|task| self.turns.push(task));
         let slice_ends = Instant::now() + SLICE;
-        while self.has_work() && Instant::now() < slice_ends {
-            self.work();
+        if self.has_work() {
+            // One read that hangs stops all of the partition's owners.
+            let _watched = self.store.0.host.disk().watch_reads();
+            while self.has_work() && Instant::now() < slice_ends {
+                self.work();
+            }
         }
         self.propose()?;
         let has_work = self.has_work();

@@ -1,6 +1,6 @@
 //! The smallest application that uses every part of a partition.
 
-use std::sync::atomic::{AtomicUsize, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
 
 use halyard_cluster::Cluster;
 use halyard_model::{AccountChange, Error, Result};
@@ -35,6 +35,15 @@ pub struct Add {
     pub stuck: bool,
 }
 request!(Command Add by counter -> u64);
+
+/// The first [`ReadBadSector`] waits while a test holds this, on the leader's own task, as for a read that hangs.
+pub static BAD_SECTOR: RwLock<()> = RwLock::new(());
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReadBadSector {
+    pub counter: OwnedUserId,
+}
+request!(Command ReadBadSector by counter -> ());
 
 pub fn counter(name: &str) -> OwnedUserId {
     UserId::parse(format!("@{name}:test")).unwrap()
@@ -81,6 +90,13 @@ impl Job for Stuck {
 pub static STUCK: AtomicUsize = AtomicUsize::new(0);
 
 pub fn register(builder: &mut Builder) {
+    builder.command(|_, ReadBadSector { .. }| {
+        static IS_MET: AtomicBool = AtomicBool::new(false);
+        if !IS_MET.swap(true, SeqCst) {
+            tokio::task::block_in_place(|| drop(BAD_SECTOR.read()));
+        }
+        Ok(())
+    });
     builder.job(|_, Stuck| {
         STUCK.fetch_add(1, SeqCst);
         std::future::pending()

@@ -14,7 +14,7 @@ use parking_lot::Mutex;
 use tokio::{sync::RwLock, time::timeout};
 
 use crate::{
-    counters::{Add, Count, GATE, add, counter},
+    counters::{Add, BAD_SECTOR, Count, GATE, ReadBadSector, add, counter},
     rig::{PARTITION, Rig, STORES, soon},
 };
 
@@ -136,6 +136,15 @@ async fn a_slow_owner_delays_only_itself_and_its_queue_is_bounded() {
     assert_eq!(rig.count("slow").await, (0, 0));
     drop(closed);
     rig.reaches("slow", 1).await;
+}
+
+#[tokio::test]
+#[expect(clippy::await_holding_lock, reason = "it is meant to block another thread")]
+async fn a_leader_whose_read_hangs_gives_way() {
+    let (_shared, rig) = (PROCESS.read().await, Rig::start().await);
+    let _hung = BAD_SECTOR.write();
+    let command = ReadBadSector { counter: counter("quiet") };
+    soon(async { while rig.client.write(command.clone()).await.is_err() {} }).await;
 }
 
 #[tokio::test]
