@@ -136,6 +136,9 @@ impl Occasion<'_> {
         // A client may drop a room when it is told that its user is out.
         let told = viewer.upto(last.since.position().unwrap_or_default());
         let base = claims.base().filter(|base| !is_joined || told.has_stayed_since(*base));
+        // So an invite or a knock begins it afresh, even under a subscription that was there all along.
+        let base =
+            base.filter(|base| !is_listed(own.value) || is_listed(viewer.membership_at(*base)));
         // It may also have been told by an answer whose `pos` it did not keep.
         let full_state = is_joined && base.is_some_and(|base| !viewer.has_stayed_since(base));
         let (changed_at, change) = self.settings_change;

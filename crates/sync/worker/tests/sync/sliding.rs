@@ -222,3 +222,21 @@ async fn a_new_connection_corrects_the_members_that_a_short_room_had() {
     assert_eq!(entry(&ann.sync(&worker, &body).await, "0")["limited"], false);
     assert!(!ann.rooms[room("0").as_str()].state.contains_key(&bob));
 }
+
+#[tokio::test(start_paused = true)]
+async fn an_invite_to_a_room_that_was_subscribed_before_is_initial() {
+    let world = World::new();
+    let (worker, mut slider) = (world.worker(), Slider::new(&world, "ann"));
+    let wants = json!({"timeline_limit": 1, "required_state": []});
+    let request = json!({"room_subscriptions": {room("r").as_str(): wants}});
+    world.send("r", [member("bob", "join")]);
+    slider.sync(&worker, &request).await;
+    for _ in 0..2 {
+        world.send("r", [member("ann", "invite")]);
+        let response = slider.sync(&worker, &request).await;
+        assert_eq!(response["rooms"][room("r").as_str()]["initial"], true);
+        assert!(slider.sync(&worker, &request).await["rooms"][room("r").as_str()].is_null());
+        world.send("r", [member("ann", "leave")]);
+        slider.sync(&worker, &request).await;
+    }
+}
