@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use halyard_cluster::Cluster;
-use halyard_model::Result;
+use halyard_model::{Result, now_ms};
 use halyard_protocol::accounts::{CreateAccount, CreateRegistrationToken, Devices, SetPassword};
 use ruma::OwnedUserId;
 
-use crate::{now_ts, passwords, registration::token_hash};
+use crate::{passwords, registration::token_hash};
 
 pub async fn create_account(cluster: &Cluster, user: OwnedUserId, password: String) -> Result<()> {
     let password_hash = Some(passwords::hash(password).await?);
@@ -27,7 +27,7 @@ pub async fn create_registration_token(
     lifetime: Duration,
 ) -> Result<String> {
     let token = format!("{:032x}", rand::random::<u128>());
-    let expires_ts = now_ts().saturating_add(lifetime.as_secs().saturating_mul(1000));
+    let expires_ts = now_ms().saturating_add(lifetime.as_secs().saturating_mul(1000));
     cluster
         .write(CreateRegistrationToken { token_hash: token_hash(&token), uses, expires_ts })
         .await?;

@@ -32,7 +32,7 @@ use halyard_model::{Error, Result};
 use halyard_protocol::Command;
 pub use reauthentication::require_password;
 pub use remote::ask as ask_server;
-use ruma::{MilliSecondsSinceUnixEpoch, UserId};
+use ruma::UserId;
 
 /// How many commands one request may have under way at once.
 const FAN_OUT: usize = 256;
@@ -70,8 +70,4 @@ fn check_own(caller: &UserId, named: &UserId) -> Result<()> {
 async fn write_all<C: Command>(services: &Services, commands: Vec<C>) -> Result<Vec<C::Reply>> {
     let writes: Vec<_> = commands.into_iter().map(|each| services.cluster.write(each)).collect();
     stream::iter(writes).buffered(FAN_OUT).try_collect().await
-}
-
-fn now_ts() -> u64 {
-    MilliSecondsSinceUnixEpoch::now().get().into()
 }

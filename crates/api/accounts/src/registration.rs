@@ -2,7 +2,7 @@
 
 use futures::future::OptionFuture;
 use halyard_http::{ApiResult, Ctx, Open, Routes, Services};
-use halyard_model::{Error, Membership, Result};
+use halyard_model::{Error, Membership, Result, now_ms};
 use halyard_protocol::accounts::{
     CreateAccount, FindRegistrationToken, IsAdmitted, ReadCredentials, RefundRegistrationToken,
     SpendRegistrationToken, name_in_use,
@@ -18,7 +18,7 @@ use ruma::{
     },
 };
 
-use crate::{now_ts, passwords, reauthentication::challenge, sessions::new_login};
+use crate::{passwords, reauthentication::challenge, sessions::new_login};
 
 pub fn routes() -> Routes {
     Routes::new().ruma(register).ruma(check_availability).ruma(check_token)
@@ -67,7 +67,7 @@ async fn register(
     let password_hash = OptionFuture::from(body.password.map(passwords::hash)).await.transpose()?;
     if let Some(token) = registration_token {
         let token_hash = token_hash(token);
-        let spend = SpendRegistrationToken { token_hash, user: user.clone(), now_ts: now_ts() };
+        let spend = SpendRegistrationToken { token_hash, user: user.clone(), now_ts: now_ms() };
         if !ctx.cluster.write(spend).await? {
             let failure = "The registration token is unknown, used up or expired";
             return Err(challenge(AuthType::RegistrationToken, auth, Some(failure)));
@@ -127,7 +127,7 @@ async fn check_registration_possible(services: &Services) -> Result<()> {
 
 async fn find_token(services: &Services, token_hash: Option<String>) -> Result<bool> {
     let frontier = services.feed.fresh().await?;
-    let query = FindRegistrationToken { token_hash, now_ts: now_ts() };
+    let query = FindRegistrationToken { token_hash, now_ts: now_ms() };
     Ok(services.cluster.read_all(&frontier, query).await?.contains(&true))
 }
 

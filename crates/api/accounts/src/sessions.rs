@@ -2,7 +2,7 @@
 
 use halyard_http::{ApiResult, Client, Ctx, Extract, Incoming, Open, Routes, Services};
 use halyard_identity::RESERVED_KEY;
-use halyard_model::{AccessToken, Error, Life, Result, Session};
+use halyard_model::{AccessToken, Error, Life, Result, Session, now_ms};
 use halyard_protocol::accounts::{
     CheckedPassword, DeleteDevices, Devices, Login, ReadCredentials, ReadLife, SetPassword,
     StartSession,
@@ -17,7 +17,7 @@ use ruma::{
     serde::JsonObject,
 };
 
-use crate::{devices::check_name, now_ts, passwords, reauthentication::require_password};
+use crate::{devices::check_name, passwords, reauthentication::require_password};
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -51,7 +51,7 @@ pub fn login_with_secret(
     check_name(display_name.as_deref())?;
     let token = AccessToken::issue_for(user, secret, life);
     let session = Session { device, token_hash: AccessToken::hash(&token) };
-    Ok((Login { session, display_name, ts: now_ts(), life }, token))
+    Ok((Login { session, display_name, ts: now_ms(), life }, token))
 }
 
 fn check_device_id(device: &DeviceId) -> Result<()> {

@@ -9,7 +9,7 @@ use futures::{
 use halyard_answer::Viewer;
 use halyard_model::{
     Cursor, Effort, Epoch, Error, Frontier, Hint, Json, Membership, PartitionId, Position, Result,
-    StateKey,
+    StateKey, now_ms,
 };
 use halyard_protocol::{
     At,
@@ -17,7 +17,7 @@ use halyard_protocol::{
     history::{Entry, ReadChanges, ReadEvent, ReadState, ReadTimeline},
     push::{AdvancePusher, DropPusher, PusherId, ReadPusher, StoredPusher},
 };
-use ruma::{MilliSecondsSinceUnixEpoch, OwnedRoomId};
+use ruma::OwnedRoomId;
 use serde_json::Value;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -348,10 +348,6 @@ impl<'a> Task<'a> {
         let found = self.shared.ctx.read(query).await?;
         Ok(found.is_some_and(|entry| entry.event.event.unsigned.redacted_because.is_some()))
     }
-}
-
-fn now_ms() -> u64 {
-    MilliSecondsSinceUnixEpoch::now().get().into()
 }
 
 fn is_stale(written_ms: u64) -> bool {

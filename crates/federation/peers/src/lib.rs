@@ -19,11 +19,12 @@ pub use events::{Checked, Pdu};
 use halyard_identity::Identity;
 #[cfg(doc)]
 use halyard_model::Error;
+pub use halyard_model::now_ms;
 pub use keyring::{KeyArchive, adopt_keys, former_keys};
 pub use outage::Outage;
 use quick_cache::sync::Cache;
 pub use requests::{Download, Receipt, by_size};
-use ruma::{MilliSecondsSinceUnixEpoch, OwnedServerName, ServerName};
+use ruma::{OwnedServerName, ServerName};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast};
 pub use transport::{Limits, bad_answer};
 
@@ -119,10 +120,6 @@ impl Peers {
 fn entry<T: Default>(cache: &Cache<OwnedServerName, Arc<T>>, server: &ServerName) -> Arc<T> {
     let Ok(entry) = cache.get_or_insert_with(server, || Ok::<_, Infallible>(Arc::default()));
     entry
-}
-
-pub fn now_ms() -> u64 {
-    MilliSecondsSinceUnixEpoch::now().0.into()
 }
 
 /// How long to leave a failing server alone. Its return is noticed within a quarter of the time

@@ -1,14 +1,14 @@
 //! The writes to a room. Those that may need a resolution, or are bulky, ask for time first.
 
 use halyard_graph::{Graph, Head, Server};
-use halyard_model::{Error, Json, Result};
+use halyard_model::{Error, Json, Result, now_ms};
 use halyard_partition::Txn;
 use halyard_protocol::Disorder;
 use halyard_protocol::rooms::{
     CreateRoom, Draft, ImportRoom, PrepareEvent, ReceiveEvents, ReceiveFrom, Received,
     RecordMembership, RecordOwnMembership, SendEvent, SendEvents, Source,
 };
-use ruma::{MilliSecondsSinceUnixEpoch, OwnedEventId, RoomVersionId};
+use ruma::{OwnedEventId, RoomVersionId};
 use serde_json::Value;
 
 use crate::{
@@ -208,8 +208,4 @@ fn draft_turn<'a>(
         turn.txn.need_time()?;
     }
     Ok(turn)
-}
-
-pub fn now_ms() -> u64 {
-    MilliSecondsSinceUnixEpoch::now().get().into()
 }

@@ -4,13 +4,13 @@
 use std::time::Duration;
 
 use halyard_graph::{Contested, EventNo, Head, Server};
-use halyard_model::Result;
+use halyard_model::{Result, now_ms};
 use halyard_partition::{Builder, Job, Table, Txn};
 use halyard_protocol::forks::CiteContested;
 use ruma::{OwnedRoomId, RoomId};
 use serde::{Deserialize, Serialize};
 
-use crate::{commands::now_ms, turn::Turn};
+use crate::turn::Turn;
 
 /// Each has one job.
 const CONTESTED: Table<(OwnedRoomId,), Contested> = Table::new(106);
