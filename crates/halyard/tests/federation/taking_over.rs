@@ -2,7 +2,7 @@
 
 use std::process::{Command, Output};
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use halyard_sim::{Dialect, Draft, Launch, Launched, Method, Remotes, Topology, escape};
 use ruma::{
     serde::{Base64, base64::Standard},
@@ -23,15 +23,14 @@ async fn published(url: &str) -> Result<Value> {
 }
 
 fn adopt(server: &Launched, document: &Value) -> Result<Output> {
-    let file = server.data_dir().join("former.json");
-    std::fs::write(&file, document.to_string())?;
+    admin_with_file(server, &["adopt-keys"], &document.to_string())
+}
+
+fn admin_with_file(server: &Launched, command: &[&str], text: &str) -> Result<Output> {
+    let file = server.data_dir().join("former");
+    std::fs::write(&file, text)?;
     let mut admin = Command::new(HALYARD);
-    Ok(admin
-        .args(["admin", "--dir"])
-        .arg(server.data_dir())
-        .arg("adopt-keys")
-        .arg(file)
-        .output()?)
+    Ok(admin.args(["admin", "--dir"]).arg(server.data_dir()).args(command).arg(file).output()?)
 }
 
 /// A true document, whose key is new but has the id `id`.
@@ -96,8 +95,15 @@ async fn users_rejoin_their_rooms_once_the_former_servers_keys_are_adopted() -> 
         server.restart().await?;
     }
 
-    // The room's state came with Alice's join, and Bob is in it.
-    let mut syncer = server.homeserver.register("bob").await?.syncer(Dialect::StateAfter, false);
+    // The room's state came with Alice's join, and Bob is in it. So only the operator can give out his name.
+    let refusal = server.homeserver.register("bob").await.err().context("a stranger is Bob")?;
+    assert!(format!("{refusal:#}").contains("M_USER_IN_USE"), "{refusal:#}");
+    let imported =
+        String::from_utf8(admin_with_file(&server, &["accounts", "import"], "bob")?.stdout)?;
+    let mut bob = alice.clone();
+    let fields = Vec::from_iter(imported.split_whitespace().map(String::from));
+    [bob.user_id, bob.device_id, bob.access_token] = fields.try_into().expect("one device");
+    let mut syncer = bob.syncer(Dialect::StateAfter, false);
     syncer.sync().await?;
     assert!(syncer.view.membership(&rooms[0], BOB).is_some_and(|it| it == "join"));
 
