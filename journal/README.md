@@ -158,12 +158,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | Bug | Found by | Today |
 |---|---|---|
 | [Other servers hold back the events of a node whose clock is over seven days ahead](bug-a-clock-far-ahead-holds-events.md) | Model-run test of federation | Open |
-| [A member's first stay is listed before the room's creation](bug-a-first-stay-is-listed-before-the-start.md) | Model-run test of the fixes to federation | Open |
 | [An invite that never entered its room appears when we leave](bug-a-held-invite-appears-later.md) | Model's review of [invites that overtake](invites-that-overtake.md) | Open |
-| [A keyword rule gives no highlight in the unread count](bug-a-keyword-is-not-highlighted.md) | Model-run test of sync | Open |
-| [A message that was fetched without its content stays empty if its sender has left](bug-a-leavers-message-stays-empty.md) | Model-run test of the fixes to federation | Open |
-| [A message is never shown if its sender's leave came first, across a gap](bug-a-message-behind-a-leave-is-never-shown.md) | Model-run test of the fixes to federation | Open |
-| [While one partition's history is lost, a refused write stops reads of a healthy one](bug-a-refused-write-stops-reads.md) | Model-run test of the fixes to recovery | Open |
 | [The host of a rejoin can add a member](bug-a-rejoins-host-adds-a-member.md) | Model's review of [what peers are trusted with](a-dishonest-peer.md#finding-8) | Open |
 | [A reset does not withdraw a key that only the lost history had](bug-a-reset-cannot-withdraw-a-lost-key.md) | Model-run test of clients | Open |
 | [A restore forgets a signing key that came after the backup](bug-a-restore-forgets-a-later-key.md) | Model-run test of the operator's tools | Open |
@@ -171,17 +166,21 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A user who left another server's room after a backup is in it again after the restore](bug-a-restore-undoes-a-remote-leave.md) | Model's reading of the code | Open |
 | [With one member down, the restart of a second stops a group of three](bug-a-second-restart-stops-a-group.md) | Model-run test of storage | Open |
 | [The tip before a gap can undo what happened in the gap](bug-a-stale-tip-before-a-gap.md) | Model's review of [claimed state](claimed-state.md) | Open |
-| [A change of profile that was given up on replaces a later name for one room](bug-a-stalled-profile-replaced-a-rooms-name.md) | Model-run test of recorded requests | Open |
 | [A dishonest author can keep his message from a new member](bug-an-author-picks-his-readers.md) | Model's review of [claimed state](claimed-state.md) | Open |
+| [An invitee's new keys reach only the inviter's server](bug-an-invitees-keys-reach-one-server.md) | Reading the code | Open |
 | [A repeated import gives the tokens of devices that are in use](bug-import-gives-a-live-token.md) | Model-run reading of the journal and the docs | Open |
 | [One user can fill the stores' disks](bug-one-user-fills-the-disk.md) | Model-run reading of the journal and the docs | Open |
 | [Redacted text stays in the data folder](bug-redacted-text-stays-on-disk.md) | Model-run reading of the journal and the docs | Open |
 | [A repeated `createRoom` makes a second room](bug-repeated-create-room.md) | Model-run reading of the journal and the docs | Open |
+| [While every link is slow, a write of many steps takes over 2 s](bug-slow-links-delay-a-fetch.md) | Fault check's `slow-links` ordeal | Open |
+| [The stalls on 240 machines, played on one](bug-stalls-on-240-machines.md) | Simulator's runs on many machines | Open |
+| [A member's first stay is listed before the room's creation](bug-a-first-stay-is-listed-before-the-start.md) | Model-run test of the fixes to federation | In part |
 | [A server that joined through us never got the state that we could not check](bug-a-join-through-us-lacks-unchecked-state.md) | Model-run test of the fixes to federation | In part |
 | [A server that joined during a split never got the other side](bug-a-joiner-misses-the-other-side.md) | Model-run test of federation | In part |
-| [Synapse gave out the keys of a device that had logged out](bug-a-late-update-revives-a-device.md) | Model-run test of clients | In part |
-| [The answers to a merge held up other rooms for a second](bug-a-merge-fills-the-run-queue.md) | Model-run test of scale | In part |
+| [A keyword rule gave no highlight in the unread count](bug-a-keyword-is-not-highlighted.md) | Model-run test of sync | In part |
+| [A stranger could register a lost account's name, and have its rooms](bug-a-lost-name-is-free.md) | Model-run test of the operator's tools | In part |
 | [A merge stalled workers whose readers used sliding sync or a filter](bug-a-merge-stalled-readers-with-filters.md) | Model-run test of scale | In part |
+| [An event that was passed on without its content stayed empty](bug-a-relayed-event-stayed-empty.md) | Model's review of [what peers are trusted with](a-dishonest-peer.md#finding-5) | In part |
 | [A restore on a machine whose clock was behind could rank below the disks that it replaced](bug-a-restore-by-a-slow-clock.md) | Model-run review of recovery | In part |
 | [A restore gave out one-time keys a second time](bug-a-restore-hands-out-a-key-twice.md) | Model-run test of the operator's tools | In part |
 | [With a partition down, a rolling restart of the log held all writes for 8 s](bug-a-rolling-restart-waits-in-doubt.md) | Model-run test of the fixes to recovery | In part |
@@ -204,6 +203,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A server that was put out was sent a redaction without its target](bug-a-bare-redaction-named-no-target.md) | Model-run test of clients | Fixed |
 | [A crash during a knock held a room's changes for ten minutes, and a failed join lost events](bug-a-crash-in-a-handshake-holds-a-room.md) | `interop/run honest` | Fixed |
 | [A node that crashed during forcing set aside copies that were needed](bug-a-crash-in-forcing-destroys-a-copy.md) | Model-run test of the operator's tools | Fixed |
+| [A crash during forcing left a partition that no further forcing would touch](bug-a-crash-in-forcing-strands-a-partition.md) | Model-run test of the operator's tools | Fixed |
 | [An invite that the room had lost stayed on the invitee's server](bug-a-crossed-invite-stays.md) | Model-run test of the fixes to federation | Fixed |
 | [A joiner was shown a hidden message without its content](bug-a-crossing-message-was-shown-empty.md) | Model-run test of clients | Fixed |
 | [A relay that had lost its way to the log delayed a large commit by 10 s](bug-a-cut-off-relay-delays-large-bodies.md) | Model-run test of recorded requests | Fixed |
@@ -220,6 +220,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [An event that a fetch could not check was never asked for again](bug-a-fetched-event-without-a-key-is-lost.md) | Model-run test of the fixes to federation | Fixed |
 | [In a group of five, a write could be acknowledged with two copies](bug-a-forgotten-acknowledgement-counts.md) | Model-run review of recovery | Fixed |
 | [One to-device message with a small fraction stopped all that we sent to a Synapse](bug-a-fraction-blocks-a-peer.md) | Model-run test of federation | Fixed |
+| [Of many events whose history was refused, the newest were dropped](bug-a-full-errand-dropped-the-newest-events.md) | Model's reading of [the fix that keeps them](bug-an-event-without-history-is-dropped.md) | Fixed |
 | [A disk of a restored cluster outranked the empty group that was forced in its place](bug-a-given-up-disk-outranks-an-empty-group.md) | Model-run test of the fixes to recovery | Fixed |
 | [A disk that forcing had given up could rejoin with its rows](bug-a-given-up-disk-returns.md) | Model-run test of the operator's tools | Fixed |
 | [A message that a member may not see counted as unread](bug-a-hidden-message-was-unread.md) | Model-run test of sync | Fixed |
@@ -230,22 +231,29 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A knock could put members out or let one in, and a member could rename the creator](bug-a-knock-cites-the-start.md) | Model-run tests of federation and of its fixes | Fixed |
 | [A knock on a room of version 12 could not be taken back](bug-a-knock-is-never-taken-back.md) | `interop/run honest` | Fixed |
 | [A newer disk that lagged, and returned first, joined the old history](bug-a-lagging-disk-joins-the-old-history.md) | Model-run test of the fixes to recovery | Fixed |
+| [One large upload of keys made every later backup unrestorable](bug-a-large-upload-spoils-backups.md) | Model-run test of the operator's tools | Fixed |
 | [A server's last leave was refused, because it then gave no history](bug-a-last-leave-is-refused.md) | `interop/run honest --synapse` | Fixed |
+| [A change that had waited for its key undid a later one, on every server](bug-a-late-change-undoes-a-later-one.md) | Model-run test of federation | Fixed |
 | [A message from the other side of a split was listed before the room's creation](bug-a-late-event-was-listed-before-the-start.md) | Model-run test of clients | Fixed |
 | [A leave that was owed to another server was dropped, or undid the user's next join](bug-a-late-leave-is-lost-or-crosses-a-join.md) | Model-run test of the fixes to federation | Fixed |
 | [A late redaction lowered a count, and sync did not say so](bug-a-late-redaction-left-the-count.md) | Model-run test of sync | Fixed |
 | [A server whose join we heard of late still missed some changes of keys](bug-a-late-server-still-misses-keys.md) | Model-run test of the fixes to federation | Fixed |
 | [A store that came late let the others take writes on old disks](bug-a-late-store-hides-lost-history.md) | Model-run review of the fix for [writes on old disks](bug-writes-are-taken-on-old-disks.md) | Fixed |
+| [Synapse gave out the keys of a device that had logged out](bug-a-late-update-revives-a-device.md) | Model-run test of clients | Fixed |
 | [A node that could answer but open no connection was handed the lead for ever](bug-a-leader-that-cannot-call.md) | Model-run test of the operator's tools | Fixed |
 | [A leave in a healthy room made syncs need a quiet partition that was down](bug-a-leave-needs-a-quiet-partition.md) | Model-run test of sync | Fixed |
 | [Someone who had left could speak and redact by dating it before our join](bug-a-leaver-speaks-and-redacts.md) | Model-run test of the fixes to the graph | Fixed |
+| [A message that was fetched without its content stayed empty if its sender had left](bug-a-leavers-message-stays-empty.md) | Model-run test of the fixes to federation | Fixed |
 | [After forcing without a partition, nobody could sync](bug-a-left-out-partition-stops-every-sync.md) | Model-run test of the fixes to recovery | Fixed |
 | [An `is_dm` list missed the leave of a direct chat](bug-a-list-of-direct-chats-missed-a-leave.md) | Model-run test of clients | Fixed |
 | [After a move from Synapse, a stranger could take a locked user's rooms](bug-a-locked-name-is-free-after-synapse.md) | Model-run test of the operator's tools | Fixed |
 | [Forcing failed if a log node crashed during it](bug-a-log-node-crashes-during-forcing.md) | Model-run review of recovery | Fixed |
 | [Inside a long commit, `state` lacked the value at the timeline's start](bug-a-long-commit-lost-state-at-the-start.md) | Model-run test of sync | Fixed |
+| [The answers to a merge held up other rooms for a second](bug-a-merge-fills-the-run-queue.md) | Model-run test of scale | Fixed |
+| [A message was never shown if its sender's leave came first, across a gap](bug-a-message-behind-a-leave-is-never-shown.md) | Model-run test of the fixes to federation | Fixed |
 | [A member who came back could not page to a message that crossed their leave](bug-a-message-that-crossed-a-leave-was-hidden.md) | `interop/run honest` | Fixed |
 | [After one log node had moved, another could wait for it for ever](bug-a-moved-log-node-is-not-found.md) | Model-run test of the operator's tools | Fixed |
+| [Running nodes went back to the machines that the log had left](bug-a-moved-log-returns.md) | Model-run test that checks a record of clients' requests | Fixed |
 | [A cluster could not be forced while a node that it needs had a new address](bug-a-moved-node-cannot-be-forced.md) | Model-run test of the fixes to recovery | Fixed |
 | [A neighbour's join through another server put a member's messages out of order](bug-a-neighbours-join-scrambles-messages.md) | Model-run test with real clients | Fixed |
 | [A device that was added while a server's join was on its way was never announced to that server](bug-a-new-device-is-not-told-to-a-newcomer.md) | Model-run test of federation | Fixed |
@@ -258,10 +266,11 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [One quiet room on a dead partition stopped all of a user's pushes](bug-a-quiet-dead-room-stops-pushes.md) | Model-run test of clients | Fixed |
 | [An answer held things that were newer than its token](bug-a-read-is-newer-than-its-token.md) | Model's reading of the code | Fixed |
 | [A rebuild never ended if one snapshot took longer than 20,000 entries](bug-a-rebuild-never-ends.md) | Model-run test of storage | Fixed |
+| [A redaction that crossed our rejoin acted, but was not synced](bug-a-redaction-that-crossed-a-rejoin-was-not-synced.md) | Model's reading of the fixes to federation | Fixed |
+| [While one partition's history is lost, a refused write stops reads of a healthy one](bug-a-refused-write-stops-reads.md) | Model-run test of the fixes to recovery | Fixed |
 | [A backlog that arrives after a rejoin revived a member whom a merge had removed](bug-a-rejoin-revives-an-undone-member.md) | Model-run test of the fixes to sync and handshakes | Fixed |
 | [A rejoined room came to a sliding client without its state](bug-a-rejoined-room-came-without-its-state.md) | Model-run test of clients | Fixed |
 | [A server that came back lacked what it had refused while it was out](bug-a-rejoiner-lacks-what-it-refused.md) | `interop/run honest` | Fixed |
-| [An event that was passed on without its content stayed empty](bug-a-relayed-event-stayed-empty.md) | Model's review of [what peers are trusted with](a-dishonest-peer.md#finding-5) | Fixed |
 | [An invite that was tried again came back to a user who had declined it](bug-a-repeated-invite-outdates-a-decline.md) | Model-run test of the fixes to federation | Fixed |
 | [A signing key that nobody had fetched was forgotten when it was replaced](bug-a-replaced-key-is-forgotten.md) | Model-run test of the operator's tools | Fixed |
 | [Redacting a restored mention took another's highlight](bug-a-restored-mention-hides-another.md) | Model-run test of the fixes to the graph | Fixed |
@@ -271,21 +280,29 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A merge stalled workers if some of the deleted shared a second encrypted room](bug-a-second-encrypted-room-stalled-a-merge.md) | Model-run test of scale | Fixed |
 | [After a second forcing, running nodes took no new map](bug-a-second-forcing-leaves-stale-maps.md) | Model-run test of the operator's tools | Fixed |
 | [A user who was invited twice stayed invited after a kick](bug-a-second-invite-outlives-a-kick.md) | Model-run test of the fixes | Fixed |
+| [Servers differed for as long as a forked room was silent](bug-a-silent-room-stays-forked.md) | `interop/run honest` | Fixed |
 | [A sliding client missed a kick that an invite followed](bug-a-sliding-client-missed-a-kick.md) | Model-run test of recorded requests | Fixed |
 | [Stores that booted one after another took writes on old disks](bug-a-slow-boot-ends-the-doubt.md) | Model-run test of the fixes to recovery | Fixed |
 | [History stayed empty because the server that had it whole was slow once](bug-a-slow-founder-left-history-empty.md) | Model-run test of the fixes to federation | Fixed |
+| [A join that had failed here stood in the room, if its host was slow](bug-a-slow-host-keeps-a-failed-join.md) | `interop/run honest` | Fixed |
 | [A message kept its text if its sender was kicked while redacting it](bug-a-soft-failed-redaction-was-ignored.md) | Model-run comparison with Synapse | Fixed |
 | [A store with the old signing key started together with the rest](bug-a-stale-key-starts-with-the-rest.md) | Model-run test of the operator's tools | Fixed |
+| [A change of profile that was given up on replaced a later name for one room](bug-a-stalled-profile-replaced-a-rooms-name.md) | Model-run test of recorded requests | Fixed |
 | [A join that waited for its key was lost on every server if the room closed meanwhile](bug-a-stored-join-is-resolved-away.md) | Model-run test of the fixes to federation | Fixed |
 | [A user who never joined got other events in `leave`](bug-a-stranger-got-more-than-the-ban.md) | Model-run test of clients and connectors | Fixed |
 | [A subscription left a client with an invite that its user had ignored](bug-a-subscription-kept-an-ignored-invite.md) | Property test of sliding sync | Fixed |
+| [A dead worker's devices in other rooms waited for the readers of a merge](bug-a-takeover-waited-for-a-merge.md) | Reading | Fixed |
+| [A thumbnail took more memory than the docs allow, and some were sideways](bug-a-thumbnail-took-too-much-memory.md) | Model-run test of clients | Fixed |
 | [A token that a rollback had cut off was accepted after 1,024 further reigns](bug-a-token-of-a-forgotten-reign.md) | Model-run review of recovery | Fixed |
 | [A newer disk was overwritten once the old ones had run on for 20,000 entries](bug-a-trimmed-log-hides-a-rival.md) | Model-run review of the fix for [newer disks](bug-newer-disks-are-overwritten.md) | Fixed |
 | [Someone who had left or was banned was still shown typing](bug-a-typist-had-left.md) | Model-run test of sync | Fixed |
 | [A join that had waited for its key never counted, if anything else happened around it](bug-a-waiting-join-is-stranded.md) | Model-run test of the fixes to federation | Fixed |
 | [A message that waited for a key was listed after its descendants](bug-a-waiting-message-is-listed-last.md) | Model-run test of the fixes to the graph | Fixed |
+| [Pages that waited for a hung server held up a healthy one](bug-a-waiting-page-held-a-healthy-server.md) | Model-run test of clients and other servers | Fixed |
+| [A worker that followed a replaced log was answered by the stores](bug-a-worker-serves-a-replaced-log.md) | Model-run test that checks a record of clients' requests | Fixed |
 | [Keys that were adopted as a cluster started were lost](bug-adopted-keys-are-lost.md) | Model-run test of the operator's tools | Fixed |
 | [A store that was added after a change of key signed with the expired one](bug-an-added-store-signs-with-the-old-key.md) | Model-run test of the operator's tools | Fixed |
+| [Redacting an event that never counted lowered a count](bug-an-admitted-event-lowered-a-count.md) | Model-run reading of the fixes | Fixed |
 | [After a restart, broken links between the log's leader and the stores stopped all writes](bug-an-audit-takes-no-detour.md) | Model-run test of recorded requests | Fixed |
 | [A redaction that overtook its target was never listed](bug-an-early-redaction-was-not-listed.md) | Model-run test of sync | Fixed |
 | [The estimate of current state could hide an honest message](bug-an-estimate-hid-a-message.md) | Model's review of [judging a branch in one commit](judging-a-branch-in-one-commit.md) | Fixed |
@@ -293,11 +310,13 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [An event whose signer's key could not be fetched was dropped for good, with 200](bug-an-event-without-a-key-is-dropped.md) | Model-run test of recorded requests | Fixed |
 | [An event whose history was refused got a 200 and was dropped](bug-an-event-without-history-is-dropped.md) | `interop/run honest` | Fixed |
 | [A sliding client kept an invite over its knock, though the sender was now ignored](bug-an-ignored-invite-stayed-over-a-knock.md) | Model-run test of the fixes to sync | Fixed |
+| [An import skipped names that look like a rule or a comment](bug-an-import-skipped-odd-names.md) | Model-run test of operations | Fixed |
 | [A running device never got an invite from someone who was no longer ignored](bug-an-invite-was-missed-after-unignoring.md) | Model-run test of sync | Fixed |
 | [A group on old disks had a returning newer copy deleted](bug-an-old-history-deletes-a-newer-copy.md) | Model-run test of the fixes to recovery | Fixed |
 | [A `pos` of the last release went on counting ignored invites](bug-an-old-pos-counted-ignored-invites.md) | Model-run test of the fixes to sync | Fixed |
 | [A room that an earlier release had joined kept two bugs of history](bug-an-old-room-replayed-its-history.md) | Model-run test of the operator's tools | Fixed |
 | [A user's own state event left their unread count](bug-an-own-state-event-left-the-count.md) | Model-run test of accounts | Fixed |
+| [A server whose join was undone got the history before that join without its content](bug-an-undone-join-emptied-shared-history.md) | Model-run test of clients and other servers | Fixed |
 | [A server whose join was undone could read the other side's messages](bug-an-undone-joiner-reads-the-other-side.md) | Model-run test of federation | Fixed |
 | [Another server kept a join that failed here, or an invite that was declined here](bug-another-server-keeps-a-membership-that-ended.md) | Model-run test of recorded requests | Fixed |
 | [Any panic aborted the node](bug-any-panic-aborts.md) | Model-run test of stress | Fixed |
@@ -333,6 +352,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A ban of what is no user id stopped another member's client from syncing](bug-hero-is-no-user.md) | Model-run test of clients | Fixed |
 | [Hidden events cut a timeline short, by how much depending on the worker](bug-hidden-events-cut-a-timeline-short.md) | Property test of sliding sync | Fixed |
 | [Hidden replies took a thread and an edit away, and were counted](bug-hidden-replies-took-a-thread-away.md) | Model-run test of accounts | Fixed |
+| [History ended at the newest event of a server that is gone](bug-history-ends-at-a-dead-server.md) | Model-run test of clients and other servers | Fixed |
 | [A message that crossed a join replayed the room's history as new](bug-history-replayed-after-a-join.md) | Model-run test of federation | Fixed |
 | [A message from before our join was hidden because its sender had left](bug-history-soft-failed-after-a-join.md) | Model-written test of random honest use | Fixed |
 | [A leader whose disk hung kept the lead, and the status was in order](bug-hung-disk-keeps-the-lead.md) | Model-run test of recorded requests | Fixed |
@@ -356,6 +376,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [One full disk hung the drains and rebuilds of other stores](bug-moves-wait-for-a-full-disk.md) | Model-run test of storage | Fixed |
 | [`createRoom` took another room's alias as canonical](bug-new-room-borrows-an-alias.md) | Model-run test of clients and connectors | Fixed |
 | [After lost history, putting the newer disks back one node at a time destroyed them](bug-newer-disks-are-overwritten.md) | Model-run tests of storage and of the operator's tools | Fixed |
+| [Four newer disks elected a fifth that was old, and their nodes exited](bug-newer-disks-elect-an-old-one.md) | Fault check's `staggered` ordeal | Fixed |
 | [After a forced recovery new messages were not pushed](bug-no-push-after-forcing.md) | Model-run test of the operator's tools | Fixed |
 | [After a forced recovery, new events and to-device messages were not sent to other servers](bug-nothing-is-sent-after-forcing.md) | Model-run test of the operator's tools | Fixed |
 | [An admin of an old room could publish its private successor](bug-old-room-publishes-its-successor.md) | Model-run test of the fixes to the client API | Fixed |
