@@ -47,7 +47,7 @@ pub struct Branch {
 pub struct Waiting {
     /// Newest first.
     pub events: Vec<SignedEvent>,
-    /// Their other parents, each with a child. There are none once a limit is reached.
+    /// Their other parents, each with a child. There are none once a limit is reached, nor before our join.
     pub ends: HashMap<OwnedEventId, OwnedEventId>,
 }
 
@@ -140,7 +140,11 @@ impl Branch {
     }
 
     fn is_history(&self, event: &Pdu) -> bool {
-        let written = || event.signed.pdu.parse::<Moment>();
+        self.precedes_entry(&event.signed.pdu)
+    }
+
+    fn precedes_entry(&self, pdu: &Json) -> bool {
+        let written = || pdu.parse::<Moment>();
         self.entry.is_some_and(|entry| written().is_ok_and(|it| it.precedes(entry)))
     }
 
@@ -257,7 +261,8 @@ impl Branch {
                 continue;
             }
             let pdu = self.unchecked[&id].clone();
-            for parent in pdu.parse().map_or(Vec::new(), |Parents { prev_events }| prev_events) {
+            let parents = pdu.parse().ok().filter(|_| !self.precedes_entry(&pdu));
+            for parent in parents.map_or(Vec::new(), |Parents { prev_events }| prev_events) {
                 if self.unchecked.contains_key(&parent) {
                     pending.push_back(parent);
                 } else if !self.holds(&parent) {

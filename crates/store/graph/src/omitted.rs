@@ -14,7 +14,7 @@ use std::{
 use halyard_identity::named;
 use halyard_model::{Json, Membership, Result, SignedEvent, Visibility};
 use halyard_protocol::rooms::{GraphEvents, ReceiveEvents, Source};
-use ruma::{EventId, OwnedEventId, events::TimelineEventType};
+use ruma::{EventId, OwnedEventId, OwnedServerName, events::TimelineEventType};
 use ruma_state_res::events::RoomPowerLevelsIntField;
 
 use crate::{
@@ -96,6 +96,19 @@ impl Graph<'_> {
             }
         }
         GraphEvents { events, auth_chain }
+    }
+
+    /// The other servers that have a member by those of the `waiting` events which our join `lacked`.
+    pub fn omitted_servers(
+        &self,
+        waiting: &[Json],
+        lacked: &HashSet<OwnedEventId>,
+    ) -> BTreeSet<OwnedServerName> {
+        let events = waiting.iter().filter_map(|pdu| self.identified(pdu));
+        let joins = events.filter(|it| it.membership == Some(Membership::Join));
+        let joins =
+            joins.filter(|it| lacked.contains(it.id()) && !self.is_local(&it.fields.sender));
+        joins.map(|join| join.fields.sender.server_name().to_owned()).collect()
     }
 
     pub(crate) fn identified(&self, pdu: &Json) -> Option<Pdu> {

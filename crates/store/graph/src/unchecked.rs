@@ -40,6 +40,7 @@ impl Graph<'_> {
     pub fn pass_over(&mut self, unchecked: &[SignedEvent]) -> Result<Waiting> {
         let unplaced = unchecked.iter().filter(|event| self.state_after(&event.id).is_none());
         let unplaced = unplaced.filter_map(|it| Pdu::parse(it.clone()).ok());
+        let unplaced = unplaced.filter(|event| !self.is_behind_our_join(event));
         let mut waiting = Waiting::from_iter(unplaced.map(|Pdu { signed, fields, .. }| {
             (signed.id, PassedOver { parents: fields.prev_events, depth: fields.depth, since: 0 })
         }));
@@ -58,6 +59,16 @@ impl Graph<'_> {
             }
         }
         Ok(waiting)
+    }
+
+    /// No tip lies behind such an event, and what we hold of that history may lack state that our join
+    /// has. So it gives no state to derive others from.
+    fn is_behind_our_join(&self, event: &Pdu) -> bool {
+        let parents = &event.fields.prev_events;
+        let mut held = parents.iter().filter_map(|id| self.find(id));
+        parents.is_empty()
+            || self.entry().is_some_and(|join| event.moment().precedes(join.pdu.moment()))
+                && !held.any(|parent| parent.states.is_some() && !self.is_past(&parent))
     }
 
     fn end_tips_behind(&mut self, event: &Node, ancestors: &[OwnedEventId]) {
@@ -86,13 +97,32 @@ impl Graph<'_> {
         let (mut ancestors, mut states) = (HashSet::new(), Vec::new());
         for parent in parents {
             let placed = || Some((vec![parent.clone()], self.state_after(parent)?));
-            let Some((nearest, state)) = known.get(parent).cloned().or_else(placed) else {
+            let shared = || Some((Vec::new(), self.state_beside_our_join(parent, parents)?));
+            let Some((nearest, state)) = known.get(parent).cloned().or_else(shared).or_else(placed)
+            else {
                 return Ok(None);
             };
             ancestors.extend(nearest);
             states.push(state);
         }
         Ok(Some((ancestors.into_iter().collect(), self.resolve(states)?)))
+    }
+
+    /// The state before our join, if `parent` is one of its parents and `parents` include them all.
+    /// It is what an event that crossed the join starts from: those parents are history, which we hold
+    /// only on claims that may lack what waits, if at all.
+    fn state_beside_our_join(
+        &self,
+        parent: &OwnedEventId,
+        parents: &[OwnedEventId],
+    ) -> Option<State> {
+        if self.find(parent).is_some_and(|it| it.states.is_some() && !self.is_past(&it)) {
+            return None;
+        }
+        let join = self.entry()?;
+        let cited = &join.pdu.fields.prev_events;
+        let is_shared = cited.contains(parent) && cited.iter().all(|id| parents.contains(id));
+        join.states.filter(|_| is_shared).map(|states| states.before)
     }
 
     /// Places the events of `request` that were passed over, even if they come only as auth events.
@@ -123,9 +153,11 @@ impl Graph<'_> {
                 let state = state.filter(|it| !it.stands_in()).map(|it| it.id().clone());
                 part.state_before.push((first, state.collect()));
             }
+            let first_placement = self.placed.len();
             if let Received::Missing { .. } = self.receive(&part)? {
                 break;
             }
+            self.sync_late_redactions(first_placement);
             self.derive_again(waiting)?;
         }
         Ok(())

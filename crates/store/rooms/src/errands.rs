@@ -1,7 +1,7 @@
 //! Stores the rooms' [errands](halyard_protocol::errands), which sync nodes run.
 
 use halyard_model::{Error, Hint, Json, Result};
-use halyard_partition::{Builder, Job, Table, Txn, View};
+use halyard_partition::{Builder, Job, Rows, Table, Txn, View};
 use halyard_protocol::errands::{
     AddErrand, Errand, ListErrands, Load, ReadErrand, SettleErrand, Task, runner,
 };
@@ -113,6 +113,9 @@ fn settle(txn: &mut Txn, SettleErrand { errand, read, left }: SettleErrand) -> R
 }
 
 pub fn read(view: &View, ReadErrand { errand }: ReadErrand) -> Result<Option<(Load, Vec<Json>)>> {
-    let items = || ITEMS.scan(view, key(&errand)).map(|row| row.value).collect();
-    Ok(ERRANDS.get(view, key(&errand)).map(|(_, load)| (load, items())))
+    Ok(ERRANDS.get(view, key(&errand)).map(|(_, load)| (load, items(view, &errand))))
+}
+
+pub fn items(rows: &Rows, errand: &Errand) -> Vec<Json> {
+    ITEMS.scan(rows, key(errand)).map(|row| row.value).collect()
 }

@@ -1,16 +1,16 @@
 //! Remembers the state that a join had to do without, and puts each event of it back when it comes,
 //! by whatever way. It does the same for the events that later history had to pass over.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 
 use halyard_graph::{Head, Server};
-use halyard_model::{Error, Result, SignedEvent};
+use halyard_model::{Error, Json, Result, SignedEvent};
 use halyard_partition::{Table, Txn, View};
 use halyard_protocol::{
     errands::{Errand, JoinRoom, PassOver, PassedOver, ReadErrand, ReadOmitted, Task},
     rooms::{GraphEvents, ReceiveEvents, Received, Source},
 };
-use ruma::{EventId, OwnedEventId, OwnedRoomId};
+use ruma::{EventId, OwnedEventId, OwnedRoomId, RoomId};
 
 use crate::{
     errands,
@@ -71,6 +71,22 @@ pub fn read(
     let lacked = |id: &EventId| OMITTED.contains(view, (&room, id));
     queries::read(server, view, &room, |graph| Ok(graph.omitted_for_peers(&waiting, lacked)))?
         .ok_or_else(unknown_room)
+}
+
+/// Sends the `events` by which our last member leaves to the servers of the omitted members too. They
+/// have heard of our join, and the state that would name them is not completed any more.
+pub fn send_farewell(turn: &mut Turn, room: &RoomId, events: Vec<Json>) -> Result<()> {
+    if events.is_empty() || !INCOMPLETE.contains(turn.txn, (room,)) {
+        return Ok(());
+    }
+    let waiting = errands::items(turn.txn, &Errand::new(room, Task::CompleteState, ""));
+    let lacked = HashSet::<_>::from_iter(OMITTED.scan(turn.txn, (room,)).map(|row| row.key.1));
+    let mut servers = turn.run(|graph| Ok(graph.omitted_servers(&waiting, &lacked)))?;
+    for told in halyard_history::servers(turn.txn, room) {
+        servers.remove(&told);
+    }
+    halyard_outgoing::send_pdus(turn.txn, Vec::from_iter(servers), events);
+    Ok(())
 }
 
 pub fn pass_over(

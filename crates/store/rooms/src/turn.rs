@@ -9,7 +9,7 @@ use ruma::{EventId, RoomId, RoomVersionId, UserId};
 
 use crate::{
     cache::{CachedRows, RoomCache},
-    contested, hosted, invites, pending,
+    contested, hosted, invites, omitted, pending,
     tables::{self, HEADS, RoomRows},
     traffic::Traffic,
     unsent, withdrawal,
@@ -94,6 +94,8 @@ impl<'a> Turn<'a> {
             if !had_local_members && !has_local_members {
                 pending::watch(self.txn, self.room, pending::among(self.server, &change.deltas));
             }
+            let is_last_out = had_local_members && !has_local_members;
+            let farewell = if is_last_out { change.outgoing.clone() } else { Vec::new() };
             self.publish(change, is_federated, &mut cache.history);
             for invite in crossed {
                 withdrawal::send(self.server, self.txn, &writes.head.version, invite)?;
@@ -101,7 +103,8 @@ impl<'a> Turn<'a> {
             traffic.except_remaining(|| halyard_history::servers(self.txn, self.room));
             self.cache.insert(cache).absorb(writes);
             self.new_head = None;
-            if had_local_members && !has_local_members {
+            if is_last_out {
+                omitted::send_farewell(self, self.room, farewell)?;
                 self.step_outside(is_federated)?;
             }
             if is_news_of_fork {

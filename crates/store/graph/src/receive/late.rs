@@ -59,6 +59,16 @@ impl Graph<'_> {
         }
     }
 
+    /// Makes news of the late redactions among the placements from `first` on, if they erase anything.
+    pub(crate) fn sync_late_redactions(&mut self, first: usize) {
+        for index in first..self.placed.len() {
+            let Placement { event, shown, .. } = self.placed[index];
+            if matches!(shown, Shown::Late(_)) && self.erases_earlier_event(&self.node(event)) {
+                self.placed[index].shown = Shown::Live;
+            }
+        }
+    }
+
     /// A device may hold the target, and need never page to where this would be listed.
     fn erases_earlier_event(&self, event: &Node) -> bool {
         let target = event.pdu.redacts(&self.rules).and_then(|id| self.find(&id));

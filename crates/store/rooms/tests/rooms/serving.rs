@@ -30,7 +30,7 @@ impl Scene {
     }
 
     /// The events that have been queued for a server.
-    fn sent_to(&self, server: &str) -> Vec<Value> {
+    pub fn sent_to(&self, server: &str) -> Vec<Value> {
         let addressed_to = Addressees::One(server.try_into().unwrap());
         let page = self.partition.read(ReadQueue { after: CommitNo(0), addressed_to }).unwrap();
         let payloads = page

@@ -40,6 +40,19 @@ fn a_join_that_was_passed_over_counts_thousands_of_events_later() {
 }
 
 impl Scene {
+    /// Ann joins while `omitted` cannot be checked.
+    fn join_lacking(&mut self, omitted: &OwnedEventId) {
+        let join = self.history.append(member(ANN, ANN, "join"));
+        let mut receive = self.history.join(&join);
+        receive.outliers.retain(|event| event.id != *omitted);
+        receive.state_before[0].1.retain(|id| id != omitted);
+        let (omitted, omitted_state) =
+            (vec![self.history.signed(omitted).pdu], vec![omitted.clone()]);
+        let (user, guards) = (ANN.try_into().unwrap(), Vec::new());
+        self.partition.write(JoinRoom { user, receive, omitted, omitted_state, guards }).unwrap();
+        self.commit();
+    }
+
     /// Delivers `child`, whose only parent `waiting` cannot be checked, and nor can `others`.
     fn pass_over(
         &mut self,
@@ -87,20 +100,11 @@ fn our_invite_of_someone_whose_join_was_waiting_ends_when_it_returns() {
 fn an_omitted_ban_that_did_not_stand_in_ends_a_join_that_was_made_meanwhile() {
     let mut scene = Scene::outside(V11);
     let ban = scene.history.append(member(ADMIN, BEN, "ban"));
-    let join = scene.history.append(member(ANN, ANN, "join"));
-    let mut receive = scene.history.join(&join);
-    receive.outliers.retain(|event| event.id != ban);
-    receive.state_before[0].1.retain(|id| *id != ban);
-    let (user, signed) = (ANN.try_into().unwrap(), scene.history.signed(&ban));
-    let (omitted, omitted_state) = (vec![signed.pdu.clone()], vec![ban.clone()]);
-    scene
-        .partition
-        .write(JoinRoom { user, receive, omitted, omitted_state, guards: Vec::new() })
-        .unwrap();
-    scene.commit();
+    scene.join_lacking(&ban);
     scene.send(member(BEN, BEN, "join")).unwrap();
     scene.commit();
-    let request = ReceiveEvents { outliers: vec![signed], ..scene.history.push(&[]) };
+    let request =
+        ReceiveEvents { outliers: vec![scene.history.signed(&ban)], ..scene.history.push(&[]) };
     assert_eq!(deltas(&scene.receive(request).unwrap()), [(BEN, Some(&ban))]);
 }
 
@@ -134,4 +138,83 @@ fn a_change_that_was_overwritten_while_it_waited_does_not_come_back() {
     scene.remote(message(ADMIN, "keep it closed"));
     let change = scene.push(&[&opening]);
     assert_eq!(change.as_deref().map(deltas).unwrap_or_default(), []);
+}
+
+/// A message that crossed the join made a fetch find all this behind it.
+#[test]
+fn an_omitted_member_returns_although_the_history_before_our_join_was_waiting() {
+    let mut scene = Scene::outside(V11);
+    let join = scene.history.append(member(CARA, CARA, "join"));
+    let events = Vec::from_iter(scene.history.events.iter().map(|id| scene.history.signed(id)));
+    scene.join_lacking(&join);
+    scene.partition.write(PassOver { room: scene.history.room.clone(), events }).unwrap();
+    let outliers = vec![scene.history.signed(&join)];
+    let request = ReceiveEvents { outliers, ..scene.history.push(&[]) };
+    assert_eq!(deltas(&scene.receive(request).unwrap()), [(CARA, Some(&join))]);
+}
+
+#[test]
+fn our_last_leave_goes_to_the_server_of_an_omitted_member() {
+    for (omitted, expected) in [(member(CARA, CARA, "join"), 1), (member(ADMIN, CARA, "ban"), 0)] {
+        let mut scene = Scene::outside(V11);
+        let omitted = scene.history.append(omitted);
+        scene.join_lacking(&omitted);
+        scene.send(member(ANN, ANN, "leave")).unwrap();
+        let leaves = |server| {
+            scene.sent_to(server).iter().filter(|it| it["content"]["membership"] == "leave").count()
+        };
+        assert_eq!([leaves("a.test"), leaves("c.test")], [1, expected]);
+    }
+}
+
+#[test]
+fn a_redaction_that_was_passed_over_is_synced_if_it_erases_what_devices_hold() {
+    let (mut scene, _) = Scene::joined(V11);
+    scene.remote(member(CARA, CARA, "join"));
+    let secret = scene.remote(message(CARA, "a secret"));
+    let erasing = scene.history.append(redaction(CARA, &secret));
+    let sorry = scene.history.append(message(CARA, "sorry"));
+    let later = scene.history.append(message(BOB, "later"));
+    scene.receive(scene.claiming(&later, &later));
+    let room = scene.history.room.clone();
+    let events = [&sorry, &erasing].map(|id| scene.history.signed(id)).into();
+    scene.partition.write(PassOver { room: room.clone(), events }).unwrap();
+    scene.commit();
+    assert_eq!(timeline(&scene.push(&[&erasing]).unwrap()), [&erasing]);
+    assert_eq!(scene.push(&[&sorry]), None);
+    let place = |event| scene.partition.read(ReadEvent { room: room.clone(), event }).unwrap();
+    assert!([secret, sorry, later].map(|id| place(id).unwrap().cursor).is_sorted());
+}
+
+/// Her join and ours have the same parent, which we do not hold.
+#[test]
+fn a_waiting_join_that_crossed_ours_counts_although_the_room_has_closed() {
+    let mut scene = Scene::outside(V11);
+    let parent = scene.history.append(message(BOB, "hello"));
+    let crossing = scene.history.add(&[&parent], member(CARA, CARA, "join"));
+    let join = scene.history.add(&[&parent], member(ANN, ANN, "join"));
+    scene.receive(scene.history.join(&join));
+    let closing = setting(ADMIN, "join_rules", json!({"join_rule": "invite"}));
+    let closing = scene.history.add(&[&join, &crossing], closing);
+    scene.pass_over(&crossing, &[], &closing);
+    let change = scene.receive(scene.claiming(&crossing, &crossing));
+    assert_eq!(change.as_deref().map(deltas).unwrap_or_default(), [(CARA, Some(&crossing))]);
+    assert_eq!(scene.tips(), json!([closing]));
+}
+
+/// The parent of both is then held on a state without her.
+#[test]
+fn an_omitted_members_change_that_crossed_our_join_counts_although_its_parent_came_first() {
+    let mut scene = Scene::outside(V11);
+    let omitted = scene.history.append(member(CARA, CARA, "join"));
+    let parent = scene.history.append(scene.history.power_levels(ADMIN, &[(CARA, 50)]));
+    scene.join_lacking(&omitted);
+    let join = scene.history.last();
+    let crossing = scene.history.add(&[&parent], setting(CARA, "topic", json!({"topic": "new"})));
+    let merge = scene.history.add(&[&join, &crossing], message(BOB, "hello"));
+    scene.pass_over(&omitted, &[], &parent);
+    scene.pass_over(&crossing, &[&omitted], &merge);
+    let outliers = vec![scene.history.signed(&omitted)];
+    let change = scene.receive(ReceiveEvents { outliers, ..scene.history.push(&[&crossing]) });
+    assert!(deltas(&change.unwrap()).contains(&("", Some(&crossing))));
 }
