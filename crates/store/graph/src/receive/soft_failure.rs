@@ -50,15 +50,22 @@ impl Graph<'_> {
     pub(super) fn is_history(&self, event: &Node) -> bool {
         let Marks { late, precedes, .. } = self.marks(event.id());
         let came_first = |shown: &EventNo| event.states.is_none() || *shown < event.no;
-        let is_by_member = |shown: EventNo| {
-            let shown = self.node(shown);
-            let mut states = shown.states.into_iter().flat_map(|it| [it.before, it.after]);
-            states
-                .any(|it| self.membership_of(it, shown.sender().as_str()) == Some(Membership::Join))
-        };
         late && event.is_message()
             && (self.entry_after(event).is_some()
-                || precedes.filter(came_first).is_some_and(is_by_member))
+                || precedes.filter(came_first).is_some_and(|shown| self.is_by_member(shown)))
+    }
+
+    /// The event's own state may be its server's claim. So our state must have the sender joined too,
+    /// or have had a member of that server since the event came.
+    fn is_by_member(&self, shown: EventNo) -> bool {
+        let shown = self.node(shown);
+        let sender = shown.sender();
+        let is_joined =
+            |state| self.membership_of(state, sender.as_str()) == Some(Membership::Join);
+        shown.states.is_some_and(|it| is_joined(it.before) || is_joined(it.after))
+            && (self.is_local(sender)
+                || is_joined(self.head.published)
+                || self.storage.departure(sender.server_name()) >= shown.no)
     }
 
     /// For an event that the estimate fails: whether all that it is judged by is as last resolved.

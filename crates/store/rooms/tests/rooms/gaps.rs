@@ -65,6 +65,34 @@ fn a_banned_users_message_is_not_listed_for_a_knock_or_for_being_cited_afterward
     }
 }
 
+/// `rules <- {Mal leaves <- ban <- knock, spam <- withdrawal}`, where the spam comes last.
+#[test]
+fn a_banned_users_message_is_not_listed_for_a_claim_that_a_knocker_is_joined() {
+    const MAL: &str = "@mal:b.test";
+    let (mut scene, _) = Scene::joined(V11);
+    scene.remote(member(MAL, MAL, "join"));
+    let rules = scene.remote(setting(ADMIN, "join_rules", json!({"join_rule": "knock"})));
+    let left = scene.remote(member(MAL, MAL, "leave"));
+    let ban = scene.remote(member(ADMIN, BOB, "ban"));
+    let knock = scene.remote(member(MAL, MAL, "knock"));
+    let spam = scene.history.add(&[&rules], message(BOB, "spam"));
+    let withdrawal = scene.history.add(&[&spam], member(MAL, MAL, "leave"));
+    scene.receive(scene.claiming(&withdrawal, &withdrawal));
+    scene.push(&[&spam]);
+    assert_eq!(scene.listed_from(&rules), [rules, left, ban, knock, withdrawal]);
+}
+
+/// `join <- goodbye <- Bob leaves`, where he is his server's last member and the leave comes first.
+#[test]
+fn a_message_in_the_gap_behind_its_senders_leave_is_listed() {
+    let (mut scene, join) = Scene::joined(V11);
+    let goodbye = scene.history.append(message(BOB, "goodbye"));
+    let leave = scene.history.append(member(BOB, BOB, "leave"));
+    scene.receive(scene.claiming(&leave, &leave));
+    scene.push(&[&goodbye]);
+    assert_eq!(scene.listed_from(&join), [join, goodbye, leave]);
+}
+
 /// `said <- Ann leaves <- {redaction, two messages <- Ann rejoins}`, where the redaction comes last.
 #[test]
 fn a_redaction_that_crosses_our_rejoin_is_synced() {
