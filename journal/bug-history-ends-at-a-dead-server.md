@@ -18,10 +18,10 @@ The messages between Cat's were placed on claimed states, from which her join ha
 ## Fix
 
 An id is a hash, so even an unchecked event proves its parents. The newest of a run of such events is noted in a new table, and the gap goes on from the parents of
-the oldest. Each run costs a request of its own, and the state after it. Noted events are asked for again when a client reaches the front of a gap that lacks nothing else. They are then listed
-after their parents, so that client meets them only when it pages there anew.
+the oldest. Each run costs a request of its own, and the state after it. Noted events are asked for again when a client reaches the front of a gap and no server gives more of it. They are then listed
+after their parents ([with two exceptions](bug-history-behind-a-missing-key-is-out-of-order.md)), so that client meets them only when it pages there anew.
 
-A backfilled event that fails a state which it inherits from a claim is tried again with its own auth events, for the keys that this state lacks. Nothing is replaced, so a ban still holds, and
+A backfilled event that fails a state which it inherits from a claim is tried again with its own auth events, for the keys that this state lacks. No ban is replaced, and
 the server that gave the page could as well have claimed that state.
 
 For the two minutes in which a key is awaited, a page that needs it is still not taken.

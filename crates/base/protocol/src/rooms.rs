@@ -298,6 +298,14 @@ pub struct ReadEarlierGaps {
 }
 request!(Query ReadEarlierGaps by room -> Vec<HashMap<OwnedEventId, OwnedEventId>>);
 
+/// The same for the events that backfill has passed over in the gap at `position`, for want of a key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadKeyless {
+    pub room: OwnedRoomId,
+    pub position: Position,
+}
+request!(Query ReadKeyless by room -> HashMap<OwnedEventId, OwnedEventId>);
+
 /// Lets the gap before the commit of `listed` go on past events that wait for a key.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PassKeyless {

@@ -1,5 +1,7 @@
 //! Fetches the history in a gap of a room's timeline, one page when a client asks for it.
 
+pub mod visibility;
+
 use std::{
     collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     sync::LazyLock,
@@ -11,8 +13,11 @@ use halyard_http::Services;
 use halyard_identity::rules_of;
 use halyard_model::{Error, Position, Result};
 use halyard_peers::Pdu;
-use halyard_protocol::rooms::{FindUnknown, Moment, PassKeyless, ReadEarlierGaps, ReadGap, Source};
+use halyard_protocol::rooms::{
+    FindUnknown, Moment, PassKeyless, ReadEarlierGaps, ReadGap, ReadKeyless, Source,
+};
 use quick_cache::sync::Cache;
+use rand::seq::IteratorRandom;
 use ruma::{OwnedEventId, OwnedServerName, RoomId, api::federation::backfill::get_backfill};
 use serde_json::value::RawValue;
 use tokio::time::{Instant, timeout};
@@ -42,6 +47,34 @@ static SILENT: LazyLock<Cache<OwnedServerName, Instant>> = LazyLock::new(|| Cach
 /// Missing parents, each with an event of the commit that they go before.
 type Open = HashMap<OwnedEventId, OwnedEventId>;
 
+/// What a gap lacks.
+struct Lacking {
+    parents: Open,
+    /// What was passed over for want of a key.
+    keyless: Open,
+}
+
+impl Lacking {
+    async fn read(services: &Services, room: &RoomId, position: Position) -> Result<Self> {
+        let parents = services.read(ReadGap { room: room.into(), position }).await?;
+        let keyless = services.read(ReadKeyless { room: room.into(), position }).await?;
+        Ok(Self { parents, keyless })
+    }
+
+    fn ids(&self) -> [HashSet<&OwnedEventId>; 2] {
+        [&self.parents, &self.keyless].map(|open| open.keys().collect())
+    }
+}
+
+/// One try at a gap, from some of what it lacks.
+struct Attempt<'a> {
+    gap: Position,
+    lacking: &'a Lacking,
+    open: &'a Open,
+    /// These were passed over before.
+    is_retry: bool,
+}
+
 struct Page<'a> {
     fetch: Fetch<'a>,
     events: Vec<Box<RawValue>>,
@@ -54,18 +87,41 @@ pub async fn backfill(services: &Services, room: &RoomId, gap: Position) -> Resu
     if servers.is_empty() {
         return Err(nothing());
     }
-    let open = services.read(ReadGap { room: room.into(), position: gap }).await?;
-    if open.is_empty() {
-        return Err(nothing());
-    }
+    let lacking = &Lacking::read(services, room, gap).await?;
     // The server that made the room is the likeliest to have all of it.
     servers
         .sort_by_cached_key(|server| (Some(&**server) != room.server_name(), SILENT.get(server)));
+    // A page begins with the newest that it is asked from, which may be a dead server's. So what was
+    // passed over comes last, and at the very last one run by itself.
+    let Lacking { parents, keyless } = lacking;
+    let one = keyless.clone().into_iter().choose(&mut rand::rng()).filter(|_| keyless.len() > 1);
+    let mut failure = None;
+    for (open, is_retry) in [(parents, false), (keyless, true), (&Open::from_iter(one), true)] {
+        if !open.is_empty() {
+            let attempt = Attempt { gap, lacking, open, is_retry };
+            match ask_in_turn(services, room, &attempt, &mut servers).await {
+                Ok(()) => return Ok(()),
+                Err(error) => failure = failure.or(Some(error)),
+            }
+        }
+    }
+    Err(failure.unwrap_or_else(nothing))
+}
+
+/// Leaves in `willing` the servers that answered, so that the client waits for no other twice.
+async fn ask_in_turn(
+    services: &Services,
+    room: &RoomId,
+    attempt: &Attempt<'_>,
+    willing: &mut Vec<OwnedServerName>,
+) -> Result<()> {
     let began = Instant::now();
-    let servers = servers.into_iter().take(MAX_SERVERS_ASKED).enumerate();
+    let candidates = std::mem::take(willing);
+    let servers = candidates.iter().take(MAX_SERVERS_ASKED).cloned().enumerate();
     let mut servers = servers.take_while(|_| began.elapsed() < MAX_ASKING_TIME);
     let (mut asking, mut tried, mut failure) = (FuturesUnordered::new(), 0, nothing());
     let (mut awaited, mut pages) = (BTreeSet::new(), BTreeMap::<usize, Page>::new());
+    let mut answered = BTreeSet::new();
     while tried < MAX_PAGES_TRIED {
         let is_due = |turn: &usize, page: &mut Page| {
             awaited.first().is_none_or(|first| first > turn)
@@ -75,17 +131,21 @@ pub async fn backfill(services: &Services, room: &RoomId, gap: Position) -> Resu
         let due = pages.extract_if(.., is_due).next();
         let filled = if let Some((_, page)) = due {
             tried += 1;
-            fill(page, gap, &open).await
+            fill(page, attempt).await
         } else {
             if pages.is_empty()
                 && let Some((turn, server)) = servers.next()
             {
                 awaited.insert(turn);
-                asking.push(ask(services, room, &open, server).map(move |answer| (turn, answer)));
+                let answer = ask(services, room, attempt.open, server);
+                asking.push(answer.map(move |answer| (turn, answer)));
             }
             let Ok(next) = timeout(ASK_ANOTHER_AFTER, asking.next()).await else { continue };
             let Some((turn, answer)) = next else { break };
             awaited.remove(&turn);
+            if answer.as_ref().err().is_none_or(Error::is_refusal) {
+                answered.insert(turn);
+            }
             match answer {
                 Ok(page) => {
                     pages.insert(turn, page);
@@ -101,6 +161,7 @@ pub async fn backfill(services: &Services, room: &RoomId, gap: Position) -> Resu
             Err(error) => failure = error,
         }
     }
+    willing.extend(answered.into_iter().map(|turn| candidates[turn].clone()));
     Err(failure)
 }
 
@@ -130,7 +191,8 @@ async fn page_behind(fetch: &Fetch<'_>, open: &Open) -> Result<Vec<Box<RawValue>
 
 /// A side branch can lead round what we hold into an earlier gap, whose history would then be listed in
 /// this one. So the earlier gaps that the page reaches under get a page first, and its walk ends at that.
-async fn fill(Page { fetch, events }: Page<'_>, gap: Position, open: &Open) -> Result<()> {
+async fn fill(Page { fetch, events }: Page<'_>, attempt: &Attempt<'_>) -> Result<()> {
+    let &Attempt { gap, lacking, open, is_retry } = attempt;
     let _permit = fetch.services.peers.fetch_permit(&fetch.server).await;
     let mut branch = gather(&fetch, open, events.clone()).await?;
     let moments = branch.events().filter_map(|event| event.signed.pdu.parse::<Moment>().ok());
@@ -150,10 +212,9 @@ async fn fill(Page { fetch, events }: Page<'_>, gap: Position, open: &Open) -> R
         let _ = timeout(MAX_EARLIER_TIME, filling).await;
         branch = gather(&fetch, open, events).await?;
     }
-    commit(&fetch, open, branch).await?;
-    let left = fetch.services.read(ReadGap { room: fetch.room.clone(), position: gap }).await?;
-    let is_stuck = left.len() == open.len() && left.keys().all(|id| open.contains_key(id));
-    if is_stuck { Err(nothing()) } else { Ok(()) }
+    commit(&fetch, open, branch, is_retry).await?;
+    let left = Lacking::read(fetch.services, &fetch.room, gap).await?;
+    if left.ids() == lacking.ids() { Err(nothing()) } else { Ok(()) }
 }
 
 /// A page `may_be_pruned` once the servers ahead of this one have had their turn.
@@ -162,7 +223,7 @@ async fn fill_earlier(fetch: &Fetch<'_>, open: &Open, may_be_pruned: bool) -> Re
     if !may_be_pruned && has_pruned(&page) {
         return Err(nothing());
     }
-    commit(fetch, open, gather(fetch, open, page).await?).await
+    commit(fetch, open, gather(fetch, open, page).await?, false).await
 }
 
 async fn gather(fetch: &Fetch<'_>, open: &Open, page: Vec<Box<RawValue>>) -> Result<Branch> {
@@ -171,19 +232,20 @@ async fn gather(fetch: &Fetch<'_>, open: &Open, page: Vec<Box<RawValue>>) -> Res
     Ok(branch)
 }
 
-async fn commit(fetch: &Fetch<'_>, open: &Open, mut branch: Branch) -> Result<()> {
+async fn commit(fetch: &Fetch<'_>, open: &Open, mut branch: Branch, is_retry: bool) -> Result<()> {
     let child = open.values().next().ok_or_else(nothing)?;
     fetch.commit(&mut branch, Source::Backfill(child.clone())).await?;
-    pass_keyless(fetch, open, child, branch).await
+    pass_keyless(fetch, open, child, branch, is_retry).await
 }
 
 /// An id is a hash, so even an event that cannot be checked proves its parents. The next page begins
-/// at those.
+/// at those, unless the gap has gone on from there before.
 async fn pass_keyless(
     fetch: &Fetch<'_>,
     open: &Open,
     listed: &OwnedEventId,
-    mut branch: Branch,
+    branch: Branch,
+    is_retry: bool,
 ) -> Result<()> {
     let cited = branch.events().flat_map(|event| &event.prev_events).chain(open.keys());
     let keyless = Vec::from_iter(cited.filter(|id| branch.unchecked.contains_key(*id)).cloned());
@@ -193,8 +255,11 @@ async fn pass_keyless(
     let (room, events) = (fetch.room.clone(), branch.unchecked.keys().cloned().collect());
     let lacking = fetch.services.read(FindUnknown { room, events, as_parents: true }).await?;
     let lacking = HashSet::<_>::from_iter(lacking);
-    branch.unchecked.retain(|id, _| lacking.contains(id));
-    let behind = branch.waiting_from(keyless.iter().cloned()).ends.into_keys().collect();
+    // Without the branch's outliers, since a parent that came only as state is still missing.
+    let mut waiting = Branch::default();
+    waiting.unchecked.extend(branch.unchecked.into_iter().filter(|(id, _)| lacking.contains(id)));
+    let runs = keyless.iter().filter(|_| !is_retry).cloned();
+    let behind = waiting.waiting_from(runs).ends.into_keys().collect();
     let (room, listed) = (fetch.room.clone(), listed.clone());
     fetch.services.cluster.write(PassKeyless { room, listed, keyless, behind }).await
 }

@@ -179,6 +179,11 @@ impl Branch {
         self.open.contains_key(id) && !self.is_given_up(id) && !self.history.contains(id)
     }
 
+    /// An event that is left out of every claim for want of a key, even if that has come since.
+    pub fn lost_unchecked(&self, id: &EventId) -> Option<&Json> {
+        self.unchecked.get(id).filter(|_| self.lost.contains(id))
+    }
+
     fn is_given_up(&self, id: &EventId) -> bool {
         self.lost.contains(id) || self.set_aside.contains_key(id)
     }

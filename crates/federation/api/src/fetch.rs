@@ -23,6 +23,7 @@ use serde_json::value::RawValue;
 use tokio::time::{Instant, timeout};
 
 use crate::{
+    backfill::visibility::{hold_back, lacks_visibility},
     branch::{Branch, Waiting},
     history::MAX_MISSING_EVENTS,
     originals::{restore_originals, restore_state},
@@ -325,6 +326,11 @@ impl Fetch<'_> {
                     None => self.state_for_removal(branch, &event).await?,
                 };
                 match state.filter(|_| branch.event(&event).is_some()) {
+                    Some(state)
+                        if !self.is_news && lacks_visibility(self, branch, &state).await? =>
+                    {
+                        hold_back(branch, &event);
+                    }
                     Some(state) => branch.bridge(event, state),
                     None => branch.set_aside(&event),
                 }

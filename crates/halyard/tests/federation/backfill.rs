@@ -625,13 +625,7 @@ async fn history_that_waited_for_a_key_is_listed_in_its_place() -> Result<()> {
     assert_eq!(history(&alice, &room, 10).await?.len(), 3);
 
     away.withhold_keys(false);
-    let filled = async {
-        while history(&alice, &room, 10).await?.len() < said.len() {
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
-        history(&alice, &room, 10).await
-    };
-    assert_eq!(tokio::time::timeout(Duration::from_secs(60), filled).await??, said);
+    assert_eq!(history_of(&alice, &room, said.len()).await?, said);
     Ok(())
 }
 
@@ -663,4 +657,117 @@ async fn pages_that_wait_for_a_hung_founder_hold_up_no_other_fetch() -> Result<(
         _ = paging => anyhow::bail!("the pages did not wait"),
         sent = fetching => sent.map(drop),
     }
+}
+
+/// Pages back again and again, until `device` has `count` messages.
+async fn history_of(device: &Device, room: &str, count: usize) -> Result<Vec<String>> {
+    let filled = async {
+        while history(device, room, 10).await?.len() < count {
+            tokio::time::sleep(Duration::from_millis(100)).await;
+        }
+        history(device, room, 10).await
+    };
+    tokio::time::timeout(Duration::from_secs(60), filled).await?
+}
+
+/// Dan's server gives no key at first. More lies under his second setting than a page holds.
+#[tokio::test]
+async fn history_under_a_visibility_that_cannot_be_checked_waits_for_the_key() -> Result<()> {
+    let remotes = Remotes::start(&["far.test", "away.test"]).await?;
+    let server =
+        Launch::new(env!("CARGO_BIN_EXE_halyard"), Topology::Serve).start(&remotes).await?;
+    let [far, away] = remotes.servers() else { unreachable!() };
+    let (fay, dan) = (far.user("fay"), away.user("dan"));
+    let room = far.create_room(&fay, "11", "public")?;
+    let set = |user, value| {
+        Draft::state(user, "m.room.history_visibility", "", json!({ "history_visibility": value }))
+    };
+    let levels = json!({ "users": { &fay: 100, &dan: 100 } });
+    far.build(&room, Draft::state(&fay, "m.room.power_levels", "", levels)).await?;
+    away.build(&room, Draft::join(&dan)).await?;
+    far.build(&room, Draft::message(&fay, "first")).await?;
+    away.build(&room, set(&dan, "shared")).await?;
+    far.build(&room, Draft::message(&fay, "shared")).await?;
+    far.build(&room, set(&fay, "shared")).await?;
+    far.build(&room, Draft::message(&fay, "between")).await?;
+    away.build(&room, set(&dan, "invited")).await?;
+    // So that a page ends just after a state event.
+    for number in 0..110 {
+        far.build(&room, Draft::state(&fay, "m.room.topic", &number.to_string(), json!({})))
+            .await?;
+    }
+    far.build(&room, Draft::message(&fay, "secret")).await?;
+    far.build(&room, set(&fay, "shared")).await?;
+    far.build(&room, Draft::message(&fay, "last")).await?;
+    away.withhold_keys(true);
+    let alice = server.homeserver.register("alice").await?;
+    alice.join_via(&room, far.name()).await?;
+    assert_eq!(history(&alice, &room, 100).await?, ["first", "between", "last"]);
+
+    away.withhold_keys(false);
+    assert_eq!(history_of(&alice, &room, 4).await?, ["first", "shared", "between", "last"]);
+    Ok(())
+}
+
+/// Dan's server is away when Alice first pages back. Nobody gives the room's oldest history, and Ned's
+/// server, whose message is a page newer than Dan's, never comes back.
+#[tokio::test]
+async fn what_can_never_be_fetched_does_not_hold_back_history_that_waited_for_a_key() -> Result<()>
+{
+    let remotes = Remotes::start(&["far.test", "away.test", "gone.test"]).await?;
+    let server =
+        Launch::new(env!("CARGO_BIN_EXE_halyard"), Topology::Serve).start(&remotes).await?;
+    let [far, away, gone] = remotes.servers() else { unreachable!() };
+    let (fay, dan, ned) = (far.user("fay"), away.user("dan"), gone.user("ned"));
+    let room = far.create_room(&fay, "11", "public")?;
+    let lost = far.build(&room, Draft::message(&fay, "lost")).await?;
+    far.build(&room, Draft::message(&fay, "first")).await?;
+    away.build(&room, Draft::join(&dan)).await?;
+    away.build(&room, Draft::message(&dan, "second")).await?;
+    let mut said = vec!["first".to_owned(), "second".to_owned()];
+    for number in 0..100 {
+        said.push(number.to_string());
+        far.build(&room, Draft::message(&fay, &number.to_string())).await?;
+    }
+    gone.build(&room, Draft::join(&ned)).await?;
+    far.set_hidden(&room, &lost, true)?;
+    away.withhold_keys(true);
+    gone.withhold_keys(true);
+    let alice = server.homeserver.register("alice").await?;
+    alice.join_via(&room, far.name()).await?;
+    assert_eq!(history(&alice, &room, 100).await?.len(), said.len() - 1);
+
+    away.withhold_keys(false);
+    assert_eq!(history_of(&alice, &room, said.len()).await?, said);
+    Ok(())
+}
+
+/// Fay's message crosses the invite, so the state at their merge has Cat's earlier leave.
+#[tokio::test]
+async fn a_return_by_an_invite_that_waited_for_a_key_and_was_crossed_is_listed() -> Result<()> {
+    let remotes = Remotes::start(&["far.test", "near.test", "away.test"]).await?;
+    let server =
+        Launch::new(env!("CARGO_BIN_EXE_halyard"), Topology::Serve).start(&remotes).await?;
+    let [far, near, away] = remotes.servers() else { unreachable!() };
+    let (fay, cat, dan) = (far.user("fay"), near.user("cat"), away.user("dan"));
+    let room = far.create_room(&fay, "11", "public")?;
+    away.build(&room, Draft::join(&dan)).await?;
+    near.build(&room, Draft::join(&cat)).await?;
+    near.build(&room, Draft::member(&cat, &cat, "leave")).await?;
+    far.build(&room, Draft::join_rule(&fay, "invite")).await?;
+    let fork = far.build(&room, Draft::message(&fay, "fork")).await?;
+    away.build(&room, Draft::member(&dan, &cat, "invite")).await?;
+    far.build(&room, Draft::message(&fay, "crossing").after([fork])).await?;
+    far.build(&room, Draft::message(&fay, "merge")).await?;
+    near.build(&room, Draft::join(&cat)).await?;
+    near.build(&room, Draft::message(&cat, "back")).await?;
+    far.build(&room, Draft::join_rule(&fay, "public")).await?;
+    away.withhold_keys(true);
+    let alice = server.homeserver.register("alice").await?;
+    alice.join_via(&room, far.name()).await?;
+    assert_eq!(history(&alice, &room, 10).await?, ["fork", "crossing", "merge"]);
+
+    away.withhold_keys(false);
+    assert_eq!(history_of(&alice, &room, 4).await?, ["fork", "crossing", "merge", "back"]);
+    Ok(())
 }

@@ -9,10 +9,13 @@ use std::{
     sync::Arc,
 };
 
-use halyard_model::{Error, Result};
+use halyard_model::{Error, Membership, Result};
 use ruma::OwnedEventId;
 
-use crate::{EventNo, Graph, Node, chain::Counts, graph::CREATE, pdu::Pdu, storage::State};
+use crate::{
+    EventNo, Graph, Node, chain::Counts, doubt::MAX_CHANGES_SEARCHED, graph::CREATE, pdu::Pdu,
+    storage::State,
+};
 
 /// The claims of any further children are never confirmed, which only leaves a tip standing.
 const MAX_ORPHANS: usize = 32;
@@ -100,15 +103,22 @@ impl Graph<'_> {
     }
 
     /// The same for history. A claim is stored without what could not be checked then, so the keys that
-    /// it lacks are taken from the event's auth events. Nothing that it holds is replaced.
+    /// it lacks are taken from the event's auth events. At a merge, the other parent may have filled one with
+    /// an older membership, which gives way too, unless it is a ban.
     pub(crate) fn state_with_lacking_auth(
         &mut self,
         event: &Node,
         inherited: State,
     ) -> Option<State> {
+        let is_lacking = |&(slot, cited): &(u32, EventNo)| {
+            self.at_slot(inherited, slot).is_none_or(|held| {
+                let earlier = self.memberships_up_to(self.node(cited)).skip(1);
+                held.pdu.membership.is_some_and(|it| it != Membership::Ban)
+                    && earlier.take(MAX_CHANGES_SEARCHED).any(|it| it.no == held.no)
+            })
+        };
         let cited = event.auth.iter().filter_map(|no| entry(&self.node(*no)));
-        let lacking =
-            Vec::from_iter(cited.filter(|(slot, _)| self.forest.get(inherited, *slot) == 0));
+        let lacking = Vec::from_iter(cited.filter(is_lacking));
         if lacking.is_empty() || !self.descends_from_claim(event) {
             return None;
         }

@@ -11,7 +11,8 @@ use halyard_partition::{Rows, Txn, View};
 use halyard_protocol::{
     history::{ReadEvent, ReadTimeline},
     rooms::{
-        FindStripped, PassKeyless, Question, ReadEarlierGaps, ReadGap, ReadQuestions, ReceiveEvents,
+        FindStripped, PassKeyless, Question, ReadEarlierGaps, ReadGap, ReadKeyless, ReadQuestions,
+        ReceiveEvents,
     },
 };
 use ruma::{OwnedEventId, RoomId};
@@ -50,12 +51,20 @@ pub fn read_gap(
             open.extend(unrecorded.map(|parent| (parent, id.clone())));
         }
         open.retain(|id, _| !graph.holds(id, true) && !KEYLESS.contains(view, (&room, id)));
-        // Each page would begin with these, so they are tried again only when all else is there.
-        if open.is_empty() {
-            let keyless = KEYLESS.scan(view, (&room,)).map(|row| (row.key.1, row.value));
-            open = in_gap(view, &room, position, keyless)?;
-            open.retain(|id, _| !graph.holds(id, true));
-        }
+        Ok(())
+    })?;
+    Ok(open)
+}
+
+pub fn read_keyless(
+    server: &Server,
+    view: &View,
+    ReadKeyless { room, position }: ReadKeyless,
+) -> Result<HashMap<OwnedEventId, OwnedEventId>> {
+    let keyless = KEYLESS.scan(view, (&room,)).map(|row| (row.key.1, row.value));
+    let mut open = in_gap(view, &room, position, keyless)?;
+    read(server, view, &room, |graph| {
+        open.retain(|id, _| !graph.holds(id, true));
         Ok(())
     })?;
     Ok(open)

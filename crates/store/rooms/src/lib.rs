@@ -60,6 +60,7 @@ pub fn register(builder: &mut Builder, server: Server) {
         .query(query(&server, queries::read_graph))
         .query(query(&server, queries::read_outline))
         .query(query(&server, gaps::read_gap))
+        .query(query(&server, gaps::read_keyless))
         .query(query(&server, gaps::read_earlier_gaps))
         .query(query(&server, gaps::find_stripped))
         .query(query(&server, gaps::read_questions))
