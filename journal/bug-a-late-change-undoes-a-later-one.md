@@ -22,3 +22,7 @@ derivation met an event with another missing parent and reached no tip, so that 
 `a_change_that_was_overwritten_while_it_waited_does_not_come_back` in `crates/store/rooms/tests/rooms/waiting.rs`.
 `crates/store/graph/tests/graph/waiting.rs` withholds one server's events from seeded histories, and requires the tips and state
 of plain delivery once they have come. Without the fix, 16 of its first 300 seeds fail.
+
+With `HALYARD_SEEDS` raised, seed 844 is the first to end with another state. There a join that its true state forbids follows an
+event on a claim. A claim is no ground for rejecting an event, so the join is taken, and it is not judged again when the claim turns
+out to be true. It cites outdated join rules, which an honest server does not do.

@@ -2,8 +2,9 @@
 //!
 //! Its id is a hash, so it proves which parents it has even unsigned. If a child's claimed state is
 //! just what those parents give, the tips behind it end as if it had been rejected. Otherwise our next
-//! event would cite them, and every server would resolve it away. When it can be checked, the states
-//! after it are worked out again.
+//! event would cite them, and every server would resolve it away. A claim lacks the keys that such
+//! events set, so if that is all, the child gets what the parents give instead. When the event can be
+//! checked, the states after it are worked out again.
 
 use std::{
     collections::{HashMap, HashSet},
@@ -49,14 +50,25 @@ impl Graph<'_> {
         let orphans = Vec::from_iter(waiting.keys().flat_map(|id| self.caveats(id).orphans));
         let since = orphans.iter().copied().min().unwrap_or(self.head.last_event);
         waiting.values_mut().for_each(|event| event.since = since);
+        let mut lacking = Waiting::new();
         for orphan in orphans {
             let orphan = self.node(orphan);
-            if let Some(((ancestors, derived), states)) =
-                self.behind(&orphan.pdu.fields.prev_events, &passed)?.zip(orphan.states)
-                && self.forest.diff(derived, states.before).is_empty()
-            {
+            let (parents, depth) = (&orphan.pdu.fields.prev_events, orphan.pdu.fields.depth);
+            let Some(((ancestors, derived), states)) =
+                self.behind(parents, &passed)?.zip(orphan.states)
+            else {
+                continue;
+            };
+            let differences = self.forest.diff(derived, states.before);
+            if differences.is_empty() {
                 self.end_tips_behind(&orphan, &ancestors);
+            } else if differences.iter().all(|slot| slot.new == 0) {
+                let event = PassedOver { parents: parents.clone(), depth, since };
+                lacking.insert(orphan.id().clone(), event);
             }
+        }
+        if !lacking.is_empty() {
+            self.derive_from(&lacking, &waiting, true)?;
         }
         Ok(waiting)
     }
@@ -179,11 +191,22 @@ impl Graph<'_> {
         if returned.is_empty() {
             return Ok(());
         }
+        let changes_state = returned.keys().filter_map(|id| self.find(id)).any(|it| it.is_state());
+        self.derive_from(&returned, waiting, changes_state)
+    }
+
+    /// Works out the states of the placed events `returned`, and of their descendants.
+    fn derive_from(
+        &mut self,
+        returned: &Waiting,
+        waiting: &Waiting,
+        changes_state: bool,
+    ) -> Result<()> {
         let (mut known, mut bridges) = (Known::new(), Vec::new());
         let (mut reaches_tip, mut meets_gap) = (false, false);
         let (mut changed, mut void) = (HashSet::new(), HashSet::new());
         let cited = HashSet::<_>::from_iter(waiting.values().flat_map(|event| &event.parents));
-        for step in self.steps(&returned, waiting) {
+        for step in self.steps(returned, waiting, changes_state) {
             let event = match step {
                 Either::Left(no) => self.node_in_passing(no),
                 Either::Right((id, PassedOver { parents, .. })) => {
@@ -260,11 +283,12 @@ impl Graph<'_> {
         &self,
         returned: &Waiting,
         waiting: &'w Waiting,
+        changes_state: bool,
     ) -> Vec<Either<EventNo, (&'w OwnedEventId, &'w PassedOver)>> {
         let since = returned.values().fold(self.head.last_event, |all, it| all.min(it.since));
         let returned = Vec::from_iter(returned.keys().filter_map(|id| self.find(id)));
         // Other events change no state, so only their children need to be found.
-        let last = match returned.iter().any(|event| event.is_state()) {
+        let last = match changes_state {
             true => self.head.last_event,
             false => self.head.last_event.min(since + MAX_EVENTS_AMENDED),
         };

@@ -59,7 +59,7 @@ impl Scene {
         waiting: &OwnedEventId,
         others: &[&OwnedEventId],
         child: &OwnedEventId,
-    ) {
+    ) -> Option<Arc<RoomCommit>> {
         let is_checked = |id: &OwnedEventId| id != waiting && !others.contains(&id);
         let mut request = self.history.push(&[child]);
         self.history.bridge_gap(&mut request, child);
@@ -68,7 +68,7 @@ impl Scene {
         self.receive(request);
         let (room, events) = (self.history.room.clone(), vec![self.history.signed(waiting)]);
         self.partition.write(PassOver { room, events }).unwrap();
-        self.commit();
+        self.commit()
     }
 }
 
@@ -217,4 +217,18 @@ fn an_omitted_members_change_that_crossed_our_join_counts_although_its_parent_ca
     let outliers = vec![scene.history.signed(&omitted)];
     let change = scene.receive(ReceiveEvents { outliers, ..scene.history.push(&[&crossing]) });
     assert!(deltas(&change.unwrap()).contains(&("", Some(&crossing))));
+}
+
+/// The state that is claimed for the closing has no topic, since the newer one cannot be checked.
+#[test]
+fn no_tip_stays_behind_a_waiting_event_that_overwrites_a_key() {
+    let (mut scene, _) = Scene::joined(V11);
+    scene.remote(setting(ADMIN, "topic", json!({"topic": "old"})));
+    let topic = scene.history.append(setting(ADMIN, "topic", json!({"topic": "new"})));
+    let closing = setting(ADMIN, "join_rules", json!({"join_rule": "invite"}));
+    let closing = scene.history.append(closing);
+    let change = scene.pass_over(&topic, &[], &closing);
+    assert_eq!(scene.tips(), json!([closing]));
+    assert_eq!(change, None, "the old topic stands meanwhile");
+    assert_eq!(deltas(&scene.push(&[&topic]).unwrap()), [("", Some(&topic))]);
 }
