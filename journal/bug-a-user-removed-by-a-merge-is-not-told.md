@@ -34,21 +34,18 @@ server, rules this out.
 
 Synapse rejected that event, since it could not fetch the parents. Such a server may now read from any event that we held before it.
 
-Synapse itself tells nobody. So [the errand that follows a join](bug-a-joiner-misses-the-other-side.md) also heeds a refusal, and the user then leaves by an event of
-their own. That rests on a word and cannot be taken back, so each innocent reason for a 403 is ruled out first:
-
-| The server | Is told apart because |
-|---|---|
-| Denies ours, by ACL or by its settings | It also gives 403, and not 400, to a `make_join` in a room version that the room does not have |
-| Has left, and answers from its old state | It gives 404 to `make_join` |
-| Is behind, or was restored | The host had the join. One that has lost it would let the user in again, unless the room has closed too |
-| Still owes us a kick, and messages before it | Our question wakes its queue, and we ask again after 5 s |
-| Lies | Every other server must say the same, and the user must be our only member |
-
 ## What is left
 
-The user stays joined here if another of our users is in the room, a server of the room is out of reach, or the room is open again. Acting then would let one
-server's word part people who still hear each other, and no server gives us an event in proof. `our_only_member_leaves_a_room_if_every_other_server_has_undone_the_join` asserts these too.
+Synapse itself tells nobody, so our user stays joined here if no other server of the room is a Halyard. `known_issues/sync/undone_join_stays_here.py` shows it.
+We had [the errand that follows a join](bug-a-joiner-misses-the-other-side.md) sign a leave for our only member, once every other server had said twice, 5 s apart,
+that they had nothing to leave and might not join. The model-run test of that change broke it in two ways, and it was undone:
+
+| The host | Gave the same answers, and then |
+|---|---|
+| Still owed us a kick, behind 800 messages | The leave overtook them, and about 400 were lost |
+| Had been restored to a backup from before the invite | It took the leave, where her next message would have healed it |
+
+No server gives us an event in proof, no wait is long enough for every queue, and a leave cannot be taken back. It also let a host end a membership on its word.
 
 Synapse wants the state behind the parents of what we send it, so it is not told if the cause follows directly on our own join, whose parents we lack.
 `known_issues/sync/undone_join_stays_there.py` shows it. No other event would do, since it must cite that side, and Synapse has no request by which it would ask. Fetching
@@ -58,7 +55,7 @@ A server can be put out by a merge of part of the graph, although all of it toge
 soft-failed. Taking them would let any outsider into a room that was once public, by a backdated join and one event that merges it.
 
 If the other side has only messages and none is as deep as the join, the joiner's server can take it for a replay of the
-past (`past.rs`), and he stays joined there until that server has asked. Depth is all that tells such a side from the join's ancestors, unless clocks are trusted.
+past (`past.rs`), and he stays joined there. Depth is all that tells such a side from the join's ancestors, unless clocks are trusted.
 `a_side_of_shallow_messages_undoes_our_join_only_once_an_event_cites_it` asserts that fault.
 
 ## Test
@@ -69,4 +66,4 @@ past (`past.rs`), and he stays joined there until that server has asked. Depth i
 `a_server_whose_user_is_kicked_in_the_merge_that_closes_the_room_gets_both`,
 `a_server_whose_join_is_undone_by_a_handshake_that_we_host_is_told` and
 `a_server_whose_own_leave_outlasts_its_rejoin_is_told_that_the_room_closed` in `crates/halyard/tests/federation/removals.rs`.
-`crates/halyard/tests/federation/undone.rs` and `following.rs`.
+`crates/halyard/tests/federation/undone.rs`.

@@ -14,7 +14,7 @@ Synapse's own tables. With Synapse, `PATIENCE_S` must be over a minute: it tries
 | One server soft-failed what another kept as a tip | [Fixed for our own changes that win](bug-a-soft-failed-event-wins-elsewhere.md). Three traced rooms were of the kinds that are left |
 | A leave for a failed join was asked for before the host had taken that join | [Fixed](bug-a-slow-host-keeps-a-failed-join.md) |
 | The inviter's server had left, and either could not tell or, being Synapse, upheld the invite from its old state. Two rooms | [Fixed](bug-an-invite-or-knock-differs-from-the-room.md) |
-| In version 12 a stale tip undid a join on two servers. The joiner's later events, which they soft-failed, kept it on his own | [He now leaves](bug-a-user-removed-by-a-merge-is-not-told.md), if he is that server's only member |
+| In version 12 a stale tip undid a join on two servers. The joiner's later events, which they soft-failed, kept it on his own | [Open](bug-a-user-removed-by-a-merge-is-not-told.md#what-is-left) |
 | In version 12 a rejoin crossed the room's closing, and stood only on the joiner's server. The room was then opened again | [Open](bug-a-user-removed-by-a-merge-is-not-told.md#what-is-left) |
 | A third server brought a speaker's leave before their messages | [The same as this](bug-a-message-behind-a-leave-is-never-shown.md) |
 

@@ -2,35 +2,26 @@
 //!
 //! That side's authors did not know of us, and other software passes nothing on. So for a while after
 //! a join we [ask](crate::standing) for the host's tips, and take those that we lack as if it had sent them.
-//!
-//! If the merge has undone the join, no server gives us an event that shows it, and we have only
-//! their word. The user then leaves, which is true in our copy of the room and harmless in theirs.
 
-use std::{iter::once, time::Duration};
+use std::time::Duration;
 
 use halyard_http::{Ctx, Services};
 use halyard_identity::rules_of;
-use halyard_model::{Error, Json, Membership, Result};
-use halyard_protocol::{
-    errands::{AddErrand, Errand, Task},
-    rooms::SendEvent,
-};
+use halyard_model::{Error, Json, Result};
+use halyard_protocol::errands::{AddErrand, Errand, Task};
 use itertools::Itertools;
 use ruma::{OwnedEventId, OwnedServerName, OwnedUserId, RoomId, ServerName, UserId};
-use tokio::time::sleep;
 
 use crate::{
     fetch::{Fetch, unless_refused},
-    guest::{SERVERS_TRIED, own_leave},
-    room::{admit, current_state, is_joined, member_event, servers},
-    standing::{Answer, Door, Question},
-    transaction::judge,
+    guest::SERVERS_TRIED,
+    parking::judge_or_park,
+    room::{admit, is_joined, servers},
+    standing::{Answer, Question},
 };
 
 const FIRST_ASKED_AFTER: Duration = Duration::from_secs(60);
 const ASKED_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
-/// Our question wakes the queue of a server that still owes us a kick, and the messages before it.
-const REMOVAL_EXPECTED_FOR: Duration = Duration::from_secs(5);
 
 /// How long to wait before asking again, `age` after the join.
 pub fn pause(age: Duration) -> Duration {
@@ -66,32 +57,18 @@ pub async fn follow(
     }
     let known: Vec<OwnedServerName> =
         hosts.iter().rev().map(Json::parse).try_collect().map_err(Error::bad_json)?;
-    let members = others(ctx, room).await?;
+    let mut members = servers(ctx, room).await?;
+    members.retain(|server| *server != ctx.server_name);
     let known = Vec::from_iter(known.into_iter().filter(|host| members.contains(host)));
     let question = Question { services: ctx, room, user: &user };
     let asked = Vec::from_iter(known.iter().chain(&members).unique().take(SERVERS_TRIED));
     for server in asked {
-        match question.ask(server).await {
-            Ok(Answer::Template(template)) => {
-                unless_refused(take_tips(ctx, room, server, template.prev_events).await)?;
-                break;
-            }
-            Ok(Answer::NothingToLeave)
-                if known.contains(server)
-                    && unless_refused(leave_if_out(question, server).await)? == Some(true) =>
-            {
-                return Ok(Vec::new());
-            }
-            _ => {}
+        if let Ok(Answer::Template(template)) = question.ask(server).await {
+            unless_refused(take_tips(ctx, room, server, template.prev_events).await)?;
+            break;
         }
     }
     Ok(hosts)
-}
-
-async fn others(services: &Services, room: &RoomId) -> Result<Vec<OwnedServerName>> {
-    let mut servers = servers(services, room).await?;
-    servers.retain(|server| *server != services.server_name);
-    Ok(servers)
 }
 
 async fn take_tips(
@@ -105,53 +82,9 @@ async fn take_tips(
         Fetch { services: ctx, server: server.clone(), room: room.into(), rules, is_news: true };
     let tips = fetch.fetch_each(fetch.unknown(tips, true).await?).await?;
     if !tips.is_empty() {
-        judge(ctx, server, room, tips).await?;
+        judge_or_park(ctx, server, room, tips).await?;
     }
     Ok(())
-}
-
-/// Says whether the user has left. A lie must cost nobody a room in which anyone hears them, so they
-/// must be our only member.
-async fn leave_if_out(question: Question<'_>, host: &OwnedServerName) -> Result<bool> {
-    let Question { services, room, user } = question;
-    let seen = member_event(services, room, user).await?.map(|it| it.id.clone());
-    if !is_out_everywhere(question, host).await? {
-        return Ok(false);
-    }
-    sleep(REMOVAL_EXPECTED_FOR).await;
-    let is_neighbour = |key: &str| {
-        <&UserId>::try_from(key).is_ok_and(|other| other != user && services.is_local(other))
-    };
-    let has_neighbours = current_state(services, room, None).await?.iter().any(|event| {
-        event.membership == Some(Membership::Join)
-            && event.state_key.as_deref().is_some_and(is_neighbour)
-    });
-    if has_neighbours || !is_out_everywhere(question, host).await? {
-        return Ok(false);
-    }
-    if member_event(services, room, user).await?.map(|it| it.id.clone()) != seen {
-        return Ok(false);
-    }
-    tracing::info!(%room, %user, "leaving a room whose other servers have undone the join");
-    let (room, draft, target_is) = (room.into(), own_leave(user), vec![Membership::Join]);
-    let leave = SendEvent { room, draft, transaction: None, target_is, member_of: Vec::new() };
-    services.cluster.write(leave).await.map(|_| true)
-}
-
-/// A server that would let the user in may only be behind. The host is not, since it had the join.
-async fn is_out_everywhere(question: Question<'_>, host: &OwnedServerName) -> Result<bool> {
-    let mut servers = others(question.services, question.room).await?;
-    servers.retain(|server| server != host);
-    for server in once(host).chain(&servers) {
-        let is_out = match question.ask(server).await? {
-            Answer::NothingToLeave => question.door(server).await? == Door::Shut,
-            Answer::Template(_) | Answer::CannotTell => false,
-        };
-        if !is_out {
-            return Ok(false);
-        }
-    }
-    Ok(true)
 }
 
 #[cfg(test)]

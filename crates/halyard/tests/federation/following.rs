@@ -5,12 +5,12 @@
 use std::{fs, process::Command, time::Duration};
 
 use anyhow::{Result, ensure};
-use halyard_sim::{Draft, Launch, Topology};
+use halyard_sim::{Draft, Launch, Method, Topology, escape};
 use serde_json::json;
 use tempfile::TempDir;
 use tokio::time::timeout;
 
-use crate::{FAY, NED, Stage, pending::PATIENCE, removals::section};
+use crate::{FAY, NED, Stage, pending::PATIENCE};
 
 const LATER: &str = "
 #include <sys/syscall.h>
@@ -56,13 +56,15 @@ impl Stage {
         Ok((room, fork))
     }
 
-    /// Both servers answer as if the room had closed without Alice.
-    fn shut_out(&self, room: &str) {
-        for server in [&self.far, &self.near] {
-            server.refuse(&self.leave_template(room));
-            server.refuse(&self.join_template(room));
-            server.forget(&format!("{}?ver=2", self.join_template(room)));
-        }
+    async fn until_held(&self, room: &str, id: &str) -> Result<()> {
+        let path = format!("/rooms/{}/event/{}", escape(room), escape(id));
+        let wait = async {
+            while self.alice.request(Method::GET, &path, None).await?.status != 200 {
+                tokio::time::sleep(Duration::from_millis(50)).await;
+            }
+            Ok(())
+        };
+        timeout(PATIENCE, wait).await?
     }
 }
 
@@ -73,37 +75,25 @@ async fn the_other_side_of_a_split_in_which_we_joined_is_fetched() -> Result<()>
     let topic = Draft::state(NED, "m.room.topic", "", json!({ "topic": "new" }));
     let topic = s.near.build(&room, topic.after([fork])).await?;
     clock.skip(&mut s, MINUTE).await?;
-    let wait = async {
-        while !s.alice.state(&room).await?.iter().any(|event| event["event_id"] == topic) {
-            tokio::time::sleep(Duration::from_millis(50)).await;
-        }
-        Ok(())
-    };
-    timeout(PATIENCE, wait).await?
+    s.until_held(&room, &topic).await?;
+    assert!(s.alice.state(&room).await?.iter().any(|event| event["event_id"] == topic));
+    Ok(())
 }
 
-/// Each room but the first lacks one reason to believe it.
 #[tokio::test]
-async fn our_only_member_leaves_a_room_if_every_other_server_has_undone_the_join() -> Result<()> {
+async fn an_event_of_that_side_whose_key_is_missing_is_judged_once_the_key_comes() -> Result<()> {
     let (clock, mut s) = Clock::with_stage().await?;
-    let mut rooms = Vec::new();
-    for _ in 0..5 {
-        rooms.push(s.join_far().await?.0);
-    }
-    let [undone, kept_by_one, open, denied, shared] = &rooms[..] else { unreachable!() };
-    s.server.homeserver.register("bob").await?.join(shared).await?;
-    rooms.iter().for_each(|room| s.shut_out(room));
-    s.near.answer(&s.leave_template(kept_by_one), json!({ "event": { "auth_events": [] } }));
-    s.far.answer(&s.join_template(open), json!({ "event": {} }));
-    s.far.refuse(&format!("{}?ver=2", s.join_template(denied)));
-
+    s.stranger.withhold_keys(true);
+    let (room, fork) = s.join_far().await?;
+    let join = Draft::join(&s.stranger.user("sam"));
+    let waiting = s.stranger.build(&room, join.after([fork])).await?;
+    let tip = s.far.build(&room, Draft::message(FAY, "tip").after([waiting.clone()])).await?;
     clock.skip(&mut s, MINUTE).await?;
-    s.until_listed_under(undone, "leave").await?;
-    tokio::time::sleep(Duration::from_secs(2)).await;
-    for room in &rooms[1..] {
-        assert_eq!(section(&s.alice, room).await?, "join");
-    }
-    Ok(())
+    s.until_held(&room, &tip).await?;
+
+    s.stranger.withhold_keys(false);
+    s.server.restart().await?;
+    s.until_held(&room, &waiting).await
 }
 
 #[tokio::test]
