@@ -79,8 +79,10 @@ impl Session {
         }
         self.start_in_turn(&[role]).await?;
         sleep(CALM).await;
-        for (pause, name) in self.turns(&[role]) {
+        for (back, (pause, name)) in self.turns(&[role]).into_iter().enumerate() {
             sleep(pause).await;
+            // Four of five go on without the last.
+            self.rig.node(&name).may_meet_rival = role == Role::Log && back == 4;
             self.rig.node(&name).swap_disks().await?;
             self.rig.node(&name).start()?;
         }

@@ -34,6 +34,8 @@ pub struct Node {
     pub environment: BTreeMap<&'static str, OsString>,
     /// The documentation lets a node exit when it meets damage.
     pub may_exit: bool,
+    /// And once, with 75, when a leader with another history calls it. This holds until it is next stopped.
+    pub may_meet_rival: bool,
     pub unprovoked_exits: Vec<String>,
     /// Gone for good, so that no repair starts it.
     pub is_lost: bool,
@@ -41,7 +43,6 @@ pub struct Node {
     /// Those of `halyard node`, unless it is a whole server.
     pub arguments: Vec<OsString>,
     dir: PathBuf,
-    is_on_old_disk: bool,
     pid: watch::Sender<Option<nix::unistd::Pid>>,
     supervisor: Option<Supervisor>,
 }
@@ -61,11 +62,11 @@ impl Node {
             machine,
             environment: BTreeMap::new(),
             may_exit: false,
+            may_meet_rival: false,
             unprovoked_exits: Vec::new(),
             is_lost: false,
             executable: setup.executable.clone(),
             dir: setup.dir.clone(),
-            is_on_old_disk: false,
             pid: watch::Sender::default(),
             supervisor: None,
         }
@@ -152,7 +153,6 @@ impl Node {
         for (from, to) in [("data", "spare"), ("old", "data"), ("spare", "old")] {
             fs::rename(self.path(from), self.path(to))?;
         }
-        self.is_on_old_disk ^= true;
         Ok(())
     }
 
@@ -165,8 +165,9 @@ impl Node {
 
     async fn await_exit(&mut self, exits: JoinHandle<Result<Vec<String>>>) -> Result<()> {
         let mut exits = exits.await??;
-        // The documented end of a node that is called by a leader with the newer disks' history.
-        exits.retain(|how| !(self.is_on_old_disk && how == "exit status: 75"));
+        if std::mem::take(&mut self.may_meet_rival) {
+            exits.pop_if(|how| how == "exit status: 75");
+        }
         if !self.may_exit {
             self.unprovoked_exits.extend(exits.iter().map(|how| format!("{}: {how}", self.name)));
         }

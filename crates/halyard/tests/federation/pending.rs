@@ -215,7 +215,7 @@ async fn a_join_that_a_slow_host_takes_after_we_gave_up_is_taken_back() -> Resul
 
 /// Synapse hands out no template for a join once it has left, but answers about a leave from its old state.
 #[tokio::test]
-async fn a_server_that_may_never_have_had_an_invite_does_not_end_it() -> Result<()> {
+async fn a_server_that_has_left_and_may_never_have_had_an_invite_does_not_end_it() -> Result<()> {
     let s = Stage::start(Topology::Serve).await?;
     let room = s.near.create_room(NED, "11", "public")?;
     s.far.build(&room, Draft::join(FAY)).await?;
