@@ -1,0 +1,28 @@
+# A worker that started under a log's old disks does not follow the newer ones
+
+Found by the model-run test of the operator's tools. It is open, and release 0.2.0 has it too.
+
+## How it shows
+
+The cluster starts with the log on old disks, and the status says that history is lost. The operator starts the log on its newer disks. Each worker that
+started meanwhile gives 503 until it is restarted, and the status says `the log lacks what was served by NODE`.
+
+## Cause
+
+The worker has followed the reign that the old disks began after the loss. The right log does not have that reign, and within an epoch a worker follows
+no log that lacks what it has passed on.
+
+## The attempt
+
+`Tail::take` let a tail whose last reign is one after a loss jump to any log. The script then held, twice of twice. It was taken back, for what the code
+shows and no run has tested:
+
+- A node takes only a map with a higher version than its own. Both logs give out the same versions, so it could keep the old disks' map.
+- Caches rely on a position meaning one thing within an epoch.
+- A reign after a loss also begins when the log is right and the stores are old. A worker in it would then follow a log that really has gone back.
+
+Each could turn a refusal, which the status names and a restart ends, into a wrong answer. A fix has to drop all that a restart drops.
+
+## Test
+
+`known_issues/operator/newer_log_disks_leave_workers_out.py`, which is expected to fail.
