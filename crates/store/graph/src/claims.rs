@@ -119,11 +119,22 @@ impl Graph<'_> {
         };
         let cited = event.auth.iter().filter_map(|no| entry(&self.node(*no)));
         let lacking = Vec::from_iter(cited.filter(is_lacking));
-        if lacking.is_empty() || !self.descends_from_claim(event) {
+        let is_omitted = |&(slot, cited): &(u32, EventNo)| self.may_be_omitted(slot, cited);
+        if lacking.is_empty() || !lacking.iter().all(is_omitted) && !self.descends_from_claim(event)
+        {
             return None;
         }
         let state = self.forest.with(inherited, lacking);
         self.check_against(event, state).is_ok().then_some(state)
+    }
+
+    /// Whether a join may have done without this event for a whole stay: it never came as news, and yet
+    /// current state has it or a successor.
+    fn may_be_omitted(&self, slot: u32, cited: EventNo) -> bool {
+        let event = self.node(cited);
+        let held = self.at_slot(self.head.current, slot).into_iter();
+        let mut line = held.flat_map(|it| self.memberships_up_to(it)).take(MAX_CHANGES_SEARCHED);
+        (event.states.is_none() || self.is_past(&event)) && line.any(|it| it.no == cited)
     }
 
     /// The search ends at our own events, which were resolved against our tips.

@@ -145,11 +145,12 @@ impl Graph<'_> {
         // What has just come as outliers has no state, and does not count.
         let oldest = join.max(self.last_event_at_start.saturating_sub(MAX_EVENTS_AMENDED));
         let tips = self.head.tips.range(join..).map(|(tip, _)| *tip);
-        let mut amended = HashMap::new();
+        let (mut amended, join_depth) = (HashMap::new(), self.node(join).pdu.fields.depth);
         self.resolutions.unsettled = true;
         for no in BTreeSet::from_iter((oldest..=last).chain(tips)) {
             let event = self.node(no);
-            let Some(states) = event.states.filter(|_| !self.is_past(&event)) else { continue };
+            let is_before_join = event.pdu.fields.depth < join_depth && self.is_past(&event);
+            let Some(states) = event.states.filter(|_| !is_before_join) else { continue };
             let mut both = [states.before, states.after];
             for state in &mut both {
                 if !amended.contains_key(state) {

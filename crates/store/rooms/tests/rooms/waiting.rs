@@ -232,3 +232,43 @@ fn no_tip_stays_behind_a_waiting_event_that_overwrites_a_key() {
     assert_eq!(change, None, "the old topic stands meanwhile");
     assert_eq!(deltas(&scene.push(&[&topic]).unwrap()), [("", Some(&topic))]);
 }
+
+/// No state of the first stay has her, and the history of our absence continues those.
+#[test]
+fn a_member_whom_a_whole_stay_lacked_is_heard_in_the_history_after_it() {
+    let mut scene = Scene::outside(V11);
+    let omitted = scene.history.append(member(CARA, CARA, "join"));
+    scene.join_lacking(&omitted);
+    scene.remote(member(ADMIN, ANN, "leave"));
+    let said = scene.history.append(message(CARA, "while they were away"));
+    let rejoin = scene.history.append(member(ANN, ANN, "join"));
+    scene.receive(scene.history.join(&rejoin));
+    scene.receive(ReceiveEvents {
+        source: Source::Backfill(rejoin),
+        ..scene.history.push(&[&said])
+    });
+    let read = ReadEvent { room: scene.history.room.clone(), event: said };
+    assert!(scene.partition.read(read).unwrap().is_some());
+}
+
+/// Dan's join is soft-failed when it returns, so his message is of the past.
+#[test]
+fn an_omitted_member_stays_although_her_message_follows_one_that_returned_earlier() {
+    const DAN: &str = "@dan:d.test";
+    let mut scene = Scene::outside(V11);
+    let omitted = scene.history.append(member(CARA, CARA, "join"));
+    scene.join_lacking(&omitted);
+    let [join, first, second] =
+        [member(DAN, DAN, "join"), message(DAN, "one"), message(CARA, "two")]
+            .map(|draft| scene.history.append(draft));
+    let closing = setting(ADMIN, "join_rules", json!({"join_rule": "invite"}));
+    let closing = scene.history.append(closing);
+    scene.pass_over(&second, &[&omitted, &join], &closing);
+    let events = [&second, &first, &join].map(|id| scene.history.signed(id)).into();
+    scene.partition.write(PassOver { room: scene.history.room.clone(), events }).unwrap();
+    scene.commit();
+    assert_eq!(deltas(&scene.push(&[&join, &first]).unwrap()), [(DAN, Some(&join))]);
+    let outliers = vec![scene.history.signed(&omitted)];
+    let change = scene.receive(ReceiveEvents { outliers, ..scene.history.push(&[&second]) });
+    assert_eq!(change.as_deref().map(deltas).unwrap_or_default(), [(CARA, Some(&omitted))]);
+}
