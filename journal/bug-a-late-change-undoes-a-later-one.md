@@ -26,3 +26,4 @@ of plain delivery once they have come. Without the fix, 16 of its first 300 seed
 With `HALYARD_SEEDS` raised, seed 844 is the first to end with another state. There a join that its true state forbids follows an
 event on a claim. A claim is no ground for rejecting an event, so the join is taken, and it is not judged again when the claim turns
 out to be true. It cites outdated join rules, which an honest server does not do.
+`a_join_on_outdated_rules_is_taken_behind_an_event_that_waits_for_its_key` asserts that fault.

@@ -7,7 +7,7 @@ use halyard_graph::{
     testing::{History, MemoryRoom, draft},
 };
 use halyard_protocol::{errands::PassedOver, rooms::Received};
-use ruma::OwnedEventId;
+use ruma::{OwnedEventId, RoomVersionId};
 use serde_json::{Value, json};
 
 use crate::{cases, receive, room_for};
@@ -77,31 +77,42 @@ fn merge_all(history: &mut History) {
     }
 }
 
+/// Returns the history, the room at its end, and how many events were passed over.
+fn play(seed: u64, version: RoomVersionId) -> (History, MemoryRoom, usize) {
+    let mut history = History::random(seed, version, 30);
+    merge_all(&mut history);
+    let join = history.deliveries(seed, false).swap_remove(0);
+    let mut room = room_for(&history, StandardResolver);
+    receive(&mut room, &join);
+    let mut outage =
+        Outage { history: &history, room, withheld: Vec::new(), passed_over: HashMap::new() };
+    let events = history.events.iter().skip_while(|id| **id != join.events[0].id).skip(1);
+    for (place, event) in events.enumerate() {
+        let pdu: Value = history.signed(event).pdu.parse().unwrap();
+        let is_signer = pdu["sender"].as_str().unwrap().ends_with(":b.test");
+        outage.deliver(event, is_signer && place as u64 >= seed % 20);
+    }
+    let waited = outage.passed_over.len();
+    outage.end([1, 3, 50][seed as usize / 7 % 3]);
+    let room = outage.room;
+    (history, room, waited)
+}
+
 #[test]
 fn a_room_ends_as_if_no_event_had_waited_for_a_key() {
     let mut waited = 0;
     for (seed, version) in cases() {
-        let mut history = History::random(seed, version, 30);
-        merge_all(&mut history);
-        let join = history.deliveries(seed, false).swap_remove(0);
-        let mut room = room_for(&history, StandardResolver);
-        receive(&mut room, &join);
-        let mut outage =
-            Outage { history: &history, room, withheld: Vec::new(), passed_over: HashMap::new() };
-        let events = history.events.iter().skip_while(|id| **id != join.events[0].id).skip(1);
-        for (place, event) in events.enumerate() {
-            let pdu: Value = history.signed(event).pdu.parse().unwrap();
-            let is_signer = pdu["sender"].as_str().unwrap().ends_with(":b.test");
-            outage.deliver(event, is_signer && place as u64 >= seed % 20);
-        }
-        waited += outage.passed_over.len();
-        outage.end([1, 3, 50][seed as usize / 7 % 3]);
-        assert_eq!(outage.room.tips(), [history.last()], "seed {seed}");
-        assert_eq!(
-            &outage.room.current_state(),
-            history.state_after(&history.last()),
-            "seed {seed}"
-        );
+        let (history, room, count) = play(seed, version);
+        waited += count;
+        assert_eq!(room.tips(), [history.last()], "seed {seed}");
+        assert_eq!(&room.current_state(), history.state_after(&history.last()), "seed {seed}");
     }
     assert!(waited > 0);
+}
+
+/// A known issue: this fails once it is mended.
+#[test]
+fn a_join_on_outdated_rules_is_taken_behind_an_event_that_waits_for_its_key() {
+    let (history, room, _) = play(844, RoomVersionId::V11);
+    assert_ne!(&room.current_state(), history.state_after(&history.last()));
 }
