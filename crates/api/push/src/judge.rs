@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use halyard_answer::render_event;
 use halyard_budget::contain;
-use halyard_model::{AccountData, Effort, Event, MEMBER, StateKey};
+use halyard_model::{AccountData, Event, MEMBER, StateKey};
 use ruma::{
     OwnedEventId, OwnedRoomId, OwnedUserId, UserId,
     events::room::power_levels::{RoomPowerLevels, RoomPowerLevelsEventContent},
@@ -12,7 +12,7 @@ use ruma::{
 };
 use serde_json::{Map, Value, json};
 
-use crate::rules;
+use crate::{effort::Effort, rules};
 
 /// The state that a [`Scene`] of this event needs, besides its user's member event.
 pub fn keys(event: &Event) -> Vec<StateKey> {

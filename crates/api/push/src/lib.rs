@@ -4,7 +4,9 @@
 //! learns from the thin records which of their rooms changed, and reads those from the pusher's
 //! stored cursor. A node that has no pusher does not follow the records.
 
+mod effort;
 mod endpoints;
+mod glob;
 mod judge;
 mod places;
 mod pusher;

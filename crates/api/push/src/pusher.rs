@@ -8,7 +8,7 @@ use futures::{
 };
 use halyard_answer::Viewer;
 use halyard_model::{
-    Cursor, Effort, Epoch, Error, Frontier, Hint, Json, Membership, PartitionId, Position, Result,
+    Cursor, Epoch, Error, Frontier, Hint, Json, Membership, PartitionId, Position, Result,
     StateKey, now_ms,
 };
 use halyard_protocol::{
@@ -22,6 +22,7 @@ use serde_json::Value;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
+    effort::Effort,
     judge::{self, Notification, Rules, Scene},
     registry::{DueRooms, Span, Watcher},
     slots::{RETRY_PAUSE, Shared},

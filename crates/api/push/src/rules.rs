@@ -6,15 +6,16 @@
 use std::collections::HashMap;
 
 use halyard_answer::split_path;
-use halyard_model::{
-    Effort,
-    glob::{Extent, Text},
-};
 use ruma::{
     UserId,
     push::{Action, AnyPushRuleRef, PushCondition, PushConditionRoomCtx, Ruleset, ScalarJsonValue},
 };
 use serde_json::Value;
+
+use crate::{
+    effort::Effort,
+    glob::{Extent, Text},
+};
 
 /// The [`Effort`] of a rule or a condition, apart from its passes over a text or a list.
 const STEPS_A_TEST: usize = 32;

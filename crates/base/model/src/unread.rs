@@ -9,24 +9,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use ruma::{OwnedEventId, OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
 
-use crate::{Effort, Keywords, RoomCommit, Tally};
+use crate::{RoomCommit, Tally};
 
 /// How many of a member's unread threads are counted one by one.
 pub const THREADS_LISTED: usize = 100;
 
 /// The users whom a member ignores.
 pub type Ignored = BTreeSet<OwnedUserId>;
-
-/// Those of a member's settings that make one event count differently from the next.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Preferences {
-    pub ignored: Ignored,
-    pub keywords: Keywords,
-}
-
-impl Preferences {
-    pub const NONE: Self = Self { ignored: Ignored::new(), keywords: Keywords::NONE };
-}
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Count {
@@ -132,7 +121,7 @@ impl Backlog {
         }
     }
 
-    pub fn may_hold(&self, number: u64) -> bool {
+    fn may_hold(&self, number: u64) -> bool {
         !self.is_empty() && self.read < number && number <= self.newest
     }
 
@@ -158,7 +147,7 @@ impl Backlog {
     }
 }
 
-/// All that one member has not read in one room, before the push rules that mute it.
+/// All that one member has not read in one room, before their push rules.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unread {
     /// The room's tally when this was true.
@@ -190,28 +179,13 @@ impl Unread {
 
     /// The counts after the room's next commit. `None` if only the store can tell, as when the
     /// member has read part of a mixed backlog.
-    pub fn after(
-        mut self,
-        commit: &RoomCommit,
-        user: &UserId,
-        Preferences { ignored, keywords }: &Preferences,
-        effort: &Effort,
-    ) -> Option<Self> {
+    pub fn after(mut self, commit: &RoomCommit, user: &UserId, ignored: &Ignored) -> Option<Self> {
         let UnreadChanges { raised, withdrawn, thread_marks, hidden_from } = &commit.unread;
         let recounts = raised.iter().any(|alert| alert.number <= self.tally.notifying);
         (!recounts && !hidden_from.contains(user)).then_some(())?;
-        let mut has_keyword = false;
-        for shown in commit.timeline.iter().filter(|_| !keywords.is_empty()) {
-            has_keyword |= keywords.highlight(&shown.event, effort)?;
-        }
-        // Among several, nothing here says which number an event has.
-        (!has_keyword || commit.timeline.len() == 1).then_some(())?;
-        self.add_plain_messages(commit, ignored, has_keyword)?;
+        self.add_plain_messages(commit, ignored)?;
         for alert in raised {
-            let mut count = alert.count_for(user, ignored);
-            if has_keyword {
-                count.highlights = count.notifications;
-            }
+            let count = alert.count_for(user, ignored);
             let backlog = match &alert.thread {
                 _ if count.notifications == 0 => continue,
                 // It may be one of those that are counted together.
@@ -230,9 +204,6 @@ impl Unread {
                 None => Some(&mut self.main),
             };
             if let Some(backlog) = backlog {
-                // What it said is gone.
-                let may_have_keyword = !keywords.is_empty() && backlog.count.highlights > 0;
-                (!(may_have_keyword && backlog.may_hold(alert.number))).then_some(())?;
                 backlog.withdraw(alert.number, alert.count_for(user, ignored))?;
             }
         }
@@ -251,12 +222,7 @@ impl Unread {
     }
 
     /// They are what the tally has gained beyond the commit's alerts.
-    fn add_plain_messages(
-        &mut self,
-        commit: &RoomCommit,
-        ignored: &Ignored,
-        has_keyword: bool,
-    ) -> Option<()> {
+    fn add_plain_messages(&mut self, commit: &RoomCommit, ignored: &Ignored) -> Option<()> {
         let (before, raised) = (self.tally, &commit.unread.raised);
         self.tally = commit.totals.tally;
         let room_mentions = raised.iter().filter(|alert| alert.everyone == Urgency::Highlight);
@@ -267,7 +233,7 @@ impl Unread {
         if plain > 0 && !ignored.is_empty() && senders.clone().any(|one| ignored.contains(one)) {
             return senders.all(|one| ignored.contains(one)).then_some(());
         }
-        let count = Count { notifications: plain, highlights: has_keyword.into() };
+        let count = Count { notifications: plain, highlights: 0 };
         self.main.add(before.notifying + 1, self.tally.notifying, count);
         Some(())
     }

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use halyard_model::{
-    Cursor, Delta, Epoch, Event, Membership, PartitionId, Position, Preferences, Receipt, Replaced,
+    Cursor, Delta, Epoch, Event, Ignored, Membership, PartitionId, Position, Receipt, Replaced,
     RoomTotals, Roster, StateKey, TimelineEvent, Unread,
 };
 use halyard_wire::{Lane, Message};
@@ -99,13 +99,9 @@ impl MemberRoom {
 pub struct CountUnread {
     pub room: OwnedRoomId,
     pub user: OwnedUserId,
-    pub preferences: Arc<Preferences>,
+    pub ignored: Arc<Ignored>,
 }
-request!(Query CountUnread by room -> Unread {
-    fn is_long(&self) -> bool {
-        !self.preferences.keywords.is_empty()
-    }
-});
+request!(Query CountUnread by room -> Unread);
 
 /// Current state as it was at `at`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -170,26 +170,6 @@ async fn muting_a_room_reaches_a_device_that_is_already_syncing() -> Result<()> 
 }
 
 #[tokio::test]
-async fn a_keyword_highlights_even_in_a_room_that_is_muted_but_for_mentions() -> Result<()> {
-    let mut chat = Chat::new().await?;
-    chat.say(false, None).await?;
-    chat.expect([1, 0]).await?;
-    let keyword = "/pushrules/global/content/hello";
-    let rule = json!({ "pattern": "hello", "actions": ["notify", { "set_tweak": "highlight" }] });
-    chat.stage.bob.put(keyword, rule).await?;
-    chat.expect([1, 1]).await?;
-    chat.stage.ann.say(&chat.room, "Othello").await?;
-    chat.say(false, None).await?;
-    chat.expect([3, 2]).await?;
-    let mute = format!("/pushrules/global/room/{}", escape(&chat.room));
-    chat.stage.bob.put(&mute, json!({ "actions": [] })).await?;
-    chat.say(false, None).await?;
-    chat.expect([3, 3]).await?;
-    chat.stage.bob.call(Method::DELETE, keyword, None).await?;
-    chat.expect([0, 0]).await
-}
-
-#[tokio::test]
 async fn a_room_is_listed_when_something_hidden_changes_its_counts() -> Result<()> {
     let mut chat = Chat::new().await?;
     chat.filter = json!({ "room": { "timeline": { "types": [] }, "ephemeral": { "types": [] } } });

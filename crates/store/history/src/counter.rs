@@ -134,10 +134,11 @@ impl<'a> Counter<'a> {
         let mut named = self.members_among(txn, named);
         stored.shown.audience.shuts_out().for_each(|user| _ = named.remove(user));
         let alert = Alert { everyone, named, ..counted.clone() };
-        // Even if they are equal, since it may now have someone's keyword.
-        alerts::replace(txn, self.room, &counted, &alert);
-        self.changes.withdrawn.push(counted);
-        self.changes.raised.push(alert);
+        if alert != counted {
+            alerts::replace(txn, self.room, &counted, &alert);
+            self.changes.withdrawn.push(counted);
+            self.changes.raised.push(alert);
+        }
     }
 
     /// How a stored event is counted, if it is.

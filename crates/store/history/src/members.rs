@@ -6,7 +6,7 @@ use std::{
 };
 
 use halyard_model::{
-    CommitNo, Delta, Event, Hint, Membership, Preferences, Result, RoomTotals, Roster, StateKey,
+    CommitNo, Delta, Event, Hint, Ignored, Membership, Result, RoomTotals, Roster, StateKey,
 };
 use halyard_partition::{Builder, Rows, THIS_COMMIT, Table, Txn, Versioned, View};
 use halyard_protocol::{
@@ -224,7 +224,7 @@ pub fn rooms_of(view: &View, query: RoomsOf) -> Result<Vec<Vec<MemberRoom>>> {
         });
         let with_counts = |own: MemberRoom| {
             let count =
-                || unread::count(view, &own.room, user, &Preferences::NONE, own.latest.value.tally);
+                || unread::count(view, &own.room, user, &Ignored::new(), own.latest.value.tally);
             let unread = (query.counted && own.membership() == Some(Membership::Join)).then(count);
             let inviters = if query.counted { inviters(view, user, &own) } else { Vec::new() };
             MemberRoom { unread, inviters, ..own }

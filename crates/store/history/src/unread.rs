@@ -1,15 +1,9 @@
 //! Counts what a member has not read: the room's tally less the tally at their mark, corrected for
-//! the room's exceptions, their own mentions and keywords, and those whom they ignore.
+//! the room's exceptions, their own mentions and those whom they ignore.
 
-use std::{
-    collections::{BTreeMap, BTreeSet, HashMap},
-    sync::Arc,
-};
+use std::collections::{BTreeMap, BTreeSet, HashMap};
 
-use halyard_model::{
-    Backlog, Count, Effort, Event, Ignored, Keywords, Preferences, ReadMark, Result, Tally, Unread,
-    Urgency,
-};
+use halyard_model::{Backlog, Count, Ignored, ReadMark, Result, Tally, Unread, Urgency};
 use halyard_partition::View;
 use halyard_protocol::history::CountUnread;
 use itertools::Itertools;
@@ -23,24 +17,16 @@ use crate::{
 
 /// Bounds each scan but that of a member's own mentions. What lies further back counts as plain messages of the main timeline.
 const MOST_SCANNED: usize = 5000;
-/// How many of a room's newest events are searched for a member's keywords.
-const MOST_SEARCHED: usize = 1000;
 /// So few unread events are read without first asking whether that can find anything.
 const FEW_EVENTS: u64 = 32;
 
 pub fn read(view: &View, query: CountUnread) -> Result<Unread> {
     let tally = totals::at(view, &query.room, view.upto()).tally;
-    Ok(count(view, &query.room, &query.user, &query.preferences, tally))
+    Ok(count(view, &query.room, &query.user, &query.ignored, tally))
 }
 
 /// `tally` is the room's at the horizon.
-pub fn count(
-    view: &View,
-    room: &RoomId,
-    user: &UserId,
-    Preferences { ignored, keywords }: &Preferences,
-    tally: Tally,
-) -> Unread {
+pub fn count(view: &View, room: &RoomId, user: &UserId, ignored: &Ignored, tally: Tally) -> Unread {
     let mut unread = Unread { tally, ..Unread::default() };
     let Some(mark) = (tally.notifying > 0).then(|| marks::main(view, room, user)).flatten() else {
         return unread;
@@ -68,7 +54,6 @@ pub fn count(
     let reader = Reader { view, room, user, ignored, hidden, tally, mark };
     unread.main = reader.main(&exceptions);
     unread.threads = reader.threads(&exceptions, threads_read);
-    reader.add_keywords(&mut unread, keywords);
     unread.unlist_oldest_threads();
     unread
 }
@@ -88,13 +73,6 @@ struct Reader<'a> {
 struct Correction {
     tallied: Count,
     right: Count,
-}
-
-/// An event that notified someone.
-struct Numbered {
-    number: u64,
-    tallied: Urgency,
-    event: Arc<Event>,
 }
 
 impl Reader<'_> {
@@ -152,63 +130,19 @@ impl Reader<'_> {
         {
             return Vec::new();
         }
-        let events = self.numbered_after(read, MOST_SCANNED);
-        let ignored = events.filter(|it| self.ignored.contains(&it.event.sender));
-        let correct = |it: Numbered| {
-            (it.number, Correction { tallied: it.tallied.count(), right: Count::default() })
-        };
-        ignored.map(correct).collect()
-    }
-
-    /// Makes a highlight of each unread event that has a keyword, and is none already.
-    fn add_keywords(&self, unread: &mut Unread, keywords: &Keywords) {
-        let backlogs = unread.threads.values().chain([&unread.main]);
-        let oldest = backlogs.filter(|it| !it.is_empty()).map(|it| it.read).min();
-        let Some(oldest) = oldest.filter(|_| !keywords.is_empty()) else { return };
-        let Self { view, room, user, .. } = *self;
-        let effort = Effort::quick();
-        for Numbered { number, tallied, event } in self.numbered_after(oldest, MOST_SEARCHED) {
-            match keywords.highlight(&event, &effort) {
-                Some(true) if !self.ignored.contains(&event.sender) => {}
-                Some(_) => continue,
-                None => break,
-            }
-            let exception = alerts::get(view, room, number);
-            let count = match &exception {
-                Some(exception) => self.count_of(exception),
-                None if marks::mentions(view, room, user, number - 1, number).count() > 0 => {
-                    continue;
-                }
-                None => tallied.count(),
-            };
-            let backlog = match exception.and_then(|it| it.alert.thread) {
-                Some(root) => unread.threads.get_mut(&root),
-                None => Some(&mut unread.main),
-            };
-            if let Some(backlog) = backlog.filter(|it| it.may_hold(number)) {
-                backlog.count.highlights += count.notifications - count.highlights;
-            }
-        }
-    }
-
-    /// Those of the room's `most` newest events that have a number above `read`, newest first.
-    fn numbered_after(&self, read: u64, most: usize) -> impl Iterator<Item = Numbered> {
         let events =
             timeline::newest_first(self.view, self.room).map(|Stored { shown, tally, .. }| {
-                (!shown.backfill).then_some((tally, Some(shown.event)))
+                (!shown.backfill).then(|| (tally, self.ignored.contains(&shown.event.sender)))
             });
-        let events = events.chain([Some((Tally::default(), None))]).take(most + 1).flatten();
+        let events = events.chain([Some((Tally::default(), false))]).take(MOST_SCANNED).flatten();
         // A pair is an event and the one before it.
-        let pairs =
-            events.tuple_windows().take_while(move |((tally, _), _)| tally.notifying > read);
-        pairs.filter_map(|((tally, event), (before, _))| {
-            let tallied = before.urgency_of_step_to(tally);
-            (tallied != Urgency::Silent).then_some(Numbered {
-                number: tally.notifying,
-                tallied,
-                event: event?,
-            })
-        })
+        let pairs = events.tuple_windows().take_while(|((tally, _), _)| tally.notifying > read);
+        let correct = |((tally, is_ignored), (before, _)): ((Tally, bool), (Tally, bool))| {
+            let tallied = before.urgency_of_step_to(tally).count();
+            (is_ignored && tallied.notifications > 0)
+                .then_some((tally.notifying, Correction { tallied, right: Count::default() }))
+        };
+        pairs.filter_map(correct).collect()
     }
 
     fn threads(&self, exceptions: &[Exception], all_read: u64) -> BTreeMap<OwnedEventId, Backlog> {

@@ -50,7 +50,7 @@ impl Joined {
         summary: Option<Summary>,
         SettingsChange { ignored, rules }: SettingsChange,
     ) -> Result<Self> {
-        let all = room.unread(question.settings.preferences.as_ref()).await?;
+        let all = room.unread(question.settings.ignored.as_ref()).await?;
         let is_recounted =
             (ignored && all.tally.notifying > 0) || (rules && all.total().notifications > 0);
         let audible = |count| question.settings.audible(room.id(), count);

@@ -1,8 +1,8 @@
-//! The account data that shapes every sync: who is ignored, which words highlight, and which rooms are muted.
+//! The account data that shapes every sync: who is ignored, and which rooms are muted.
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use halyard_model::{AccountData, Count, Ignored, Json, Keywords, Preferences};
+use halyard_model::{AccountData, Count, Ignored, Json};
 use ruma::{RoomId, UserId, push::Ruleset};
 use serde_json::{Value, json};
 
@@ -11,8 +11,8 @@ const PUSH_RULES: &str = "m.push_rules";
 
 #[derive(Clone, Debug, Default)]
 pub struct Settings {
-    /// `None` if there are none.
-    pub(crate) preferences: Option<Arc<Preferences>>,
+    /// `None` is nobody.
+    pub(crate) ignored: Option<Arc<Ignored>>,
     /// The master push rule is on.
     silent: bool,
     muted: BTreeMap<String, Mute>,
@@ -20,7 +20,7 @@ pub struct Settings {
 
 #[derive(Clone, Copy, Debug)]
 enum Mute {
-    /// By an override rule, which comes before the rules for mentions and keywords.
+    /// By an override rule, which comes before the rules for mentions.
     Wholly,
     /// By a room rule, which comes after them.
     ButForMentions,
@@ -66,21 +66,14 @@ impl Settings {
                 let users = content["ignored_users"].as_object();
                 let users = users.into_iter().flat_map(|users| users.keys());
                 let users = Ignored::from_iter(users.filter_map(|user| UserId::parse(user).ok()));
-                self.prefer(|it| it.ignored = users);
+                self.ignored = (!users.is_empty()).then(|| Arc::new(users));
             }
             PUSH_RULES => self.take_in_rules(&content["global"]),
             _ => {}
         }
     }
 
-    fn prefer(&mut self, change: impl FnOnce(&mut Preferences)) {
-        let mut preferences = self.preferences.take().map(Arc::unwrap_or_clone).unwrap_or_default();
-        change(&mut preferences);
-        self.preferences = (preferences != Preferences::NONE).then(|| Arc::new(preferences));
-    }
-
     fn take_in_rules(&mut self, rules: &Value) {
-        self.prefer(|it| it.keywords = Keywords::in_rules(&rules["content"]));
         let silencing = |kind: &str| {
             let notifies = |rule: &Value| {
                 rule["actions"].as_array().is_some_and(|all| all.iter().any(|one| one == "notify"))
@@ -100,11 +93,11 @@ impl Settings {
     }
 
     pub fn ignores_anyone(&self) -> bool {
-        self.preferences.as_ref().is_some_and(|it| !it.ignored.is_empty())
+        self.ignored.is_some()
     }
 
     pub fn ignores(&self, user: &UserId) -> bool {
-        self.preferences.as_ref().is_some_and(|it| it.ignored.contains(user))
+        self.ignored.as_ref().is_some_and(|ignored| ignored.contains(user))
     }
 
     /// What is left of `count` in a room that may be muted.

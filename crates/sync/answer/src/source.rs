@@ -8,7 +8,7 @@ use std::{sync::Arc, task::Poll};
 
 use futures::{StreamExt, poll, stream::FuturesOrdered};
 use halyard_model::{
-    AccountData, Cursor, Membership, Position, Preferences, Receipt, Result, RoomTotals, Unread,
+    AccountData, Cursor, Ignored, Membership, Position, Receipt, Result, RoomTotals, Unread,
 };
 use halyard_protocol::At;
 use ruma::{EventId, OwnedUserId, RoomId};
@@ -120,10 +120,8 @@ pub trait RoomSource: Sync {
     fn heroes(&self, at: Position) -> impl Future<Output = Result<Arc<Vec<Arc<Shown>>>>> + Send;
 
     /// As of the position that the answer is for.
-    fn unread(
-        &self,
-        preferences: Option<&Arc<Preferences>>,
-    ) -> impl Future<Output = Result<Unread>> + Send;
+    fn unread(&self, ignored: Option<&Arc<Ignored>>)
+    -> impl Future<Output = Result<Unread>> + Send;
 
     /// Whether an event that notified anyone was redacted in the range.
     fn withdraws(

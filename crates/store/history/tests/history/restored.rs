@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use halyard_history::RoomChange;
-use halyard_model::{Effort, Preferences};
+use halyard_model::Ignored;
 use serde_json::json;
 
 use crate::room::{Room, message, state, user};
@@ -24,13 +24,13 @@ fn a_message_that_gets_its_content_is_counted_as_it_then_reads() {
         room.send([message("first", "ann", mention.clone())]);
         let pruned = room.send([message("late", "ann", json!({}))]);
         room.receipt("cara", "late").unwrap();
-        let none = Preferences::NONE;
-        let mut carried = room.unread_at(pruned, "bob", &none);
+        let nobody = Ignored::new();
+        let mut carried = room.unread_at(pruned, "bob", &nobody);
         // As a worker does: it asks the store only if the commit does not tell.
         let mut check = |room: &Room, expected| {
             let (now, bob) = (room.0.position(), user("bob"));
-            let followed = carried.clone().after(&room.body(now), &bob, &none, &Effort::brief());
-            carried = followed.unwrap_or_else(|| room.unread_at(now, "bob", &none));
+            let followed = carried.clone().after(&room.body(now), &bob, &nobody);
+            carried = followed.unwrap_or_else(|| room.unread_at(now, "bob", &nobody));
             let followed = (carried.total().notifications, carried.total().highlights);
             let counts = [followed, room.unread("bob"), room.unread("cara")];
             assert_eq!(counts, [expected, expected, (0, 0)], "{content}");

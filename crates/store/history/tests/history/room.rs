@@ -4,8 +4,8 @@ use std::sync::Arc;
 
 use halyard_history::{HistoryMemo, RoomChange};
 use halyard_model::{
-    Audience, Commit, Cursor, Delta, Event, Json, Position, Preferences, Receipt, Result,
-    RoomCommit, TimelineEvent, Unread, Unsigned,
+    Audience, Commit, Cursor, Delta, Event, Ignored, Json, Position, Receipt, Result, RoomCommit,
+    TimelineEvent, Unread, Unsigned,
 };
 use halyard_partition::testing::MemoryPartition;
 use halyard_protocol::history::{CountUnread, MemberRoom, Page, ReadTimeline, RoomOf, SetReceipt};
@@ -126,14 +126,14 @@ impl Room {
         self.0.read(RoomOf { room: room_id(), user: user(name) }).unwrap().unwrap()
     }
 
-    pub fn unread_at(&self, at: Position, name: &str, preferences: &Preferences) -> Unread {
-        let preferences = Arc::new(preferences.clone());
-        self.0.read_at(at, CountUnread { room: room_id(), user: user(name), preferences }).unwrap()
+    pub fn unread_at(&self, at: Position, name: &str, ignored: &Ignored) -> Unread {
+        let ignored = Arc::new(ignored.clone());
+        self.0.read_at(at, CountUnread { room: room_id(), user: user(name), ignored }).unwrap()
     }
 
     /// Notifications and highlights.
     pub fn unread(&self, name: &str) -> (u64, u64) {
-        let count = self.unread_at(self.0.position(), name, &Preferences::NONE).total();
+        let count = self.unread_at(self.0.position(), name, &Ignored::new()).total();
         (count.notifications, count.highlights)
     }
 }

@@ -1,7 +1,7 @@
 use halyard_history::RoomChange;
 use halyard_model::{
-    Audience, Count, Effort, Error, Event, Keywords, Membership, Position, Preferences,
-    THREADS_LISTED, TimelineEvent, Unread, Visibility,
+    Audience, Count, Error, Event, Ignored, Membership, Position, THREADS_LISTED, TimelineEvent,
+    Visibility,
 };
 use halyard_protocol::history::{AdmitReader, Forget, ReadReceipts, RoomOf};
 use serde_json::json;
@@ -119,7 +119,7 @@ fn a_mark_or_a_forgetting_that_is_overwritten_after_the_horizon_stays_within_it(
         room.0.read_at(horizon, RoomOf { room: room_id(), user: user(name) }).unwrap().unwrap()
     };
     assert!(standing("bob").forgotten);
-    assert_eq!(room.unread_at(horizon, "ann", &Preferences::NONE).total(), Count::default());
+    assert_eq!(room.unread_at(horizon, "ann", &Ignored::new()).total(), Count::default());
 }
 
 #[test]
@@ -131,7 +131,7 @@ fn counts_are_those_of_the_horizon_however_often_the_mark_has_moved_since() {
         room.send([message(&format!("answer{number}"), "bob", json!({}))]);
     }
     for horizon in horizons {
-        assert_eq!(room.unread_at(horizon, "bob", &Preferences::NONE).total().notifications, 1);
+        assert_eq!(room.unread_at(horizon, "bob", &Ignored::new()).total().notifications, 1);
     }
 }
 
@@ -140,17 +140,16 @@ fn threads_beyond_those_listed_still_count_and_come_up_as_others_are_read() {
     let mut room = Room::with(&["ann", "bob"]);
     let roots = Vec::from_iter((0..THREADS_LISTED + 2).map(|number| format!("root{number}")));
     room.send(roots.iter().map(|root| message(root, "bob", json!({}))));
-    let mut followed = room.unread_at(room.0.position(), "bob", &Preferences::NONE);
+    let mut followed = room.unread_at(room.0.position(), "bob", &Ignored::new());
     for root in &roots {
         let relation = json!({ "rel_type": "m.thread", "event_id": format!("${root}") });
         let at =
             room.send([message(&format!("in{root}"), "ann", json!({ "m.relates_to": relation }))]);
-        let stored = || room.unread_at(at, "bob", &Preferences::NONE);
-        followed = followed
-            .after(&room.body(at), &user("bob"), &Preferences::NONE, &Effort::brief())
-            .unwrap_or_else(stored);
+        let stored = || room.unread_at(at, "bob", &Ignored::new());
+        followed =
+            followed.after(&room.body(at), &user("bob"), &Ignored::new()).unwrap_or_else(stored);
     }
-    let listed = |room: &Room| room.unread_at(room.0.position(), "bob", &Preferences::NONE).threads;
+    let listed = |room: &Room| room.unread_at(room.0.position(), "bob", &Ignored::new()).threads;
     assert_eq!(followed.total().notifications, roots.len() as u64);
     assert_eq!(room.unread("bob"), (roots.len() as u64, 0));
     assert_eq!(followed.threads, listed(&room));
@@ -176,13 +175,12 @@ fn a_worker_leaves_it_to_the_store_when_an_unlisted_thread_may_come_up() {
         message(name, "ann", json!({ "m.relates_to": relation }))
     };
     room.send(roots.iter().map(|root| reply(&format!("in{root}"), root)));
-    let none = &Preferences::NONE;
-    let mut before = room.unread_at(room.0.position(), "bob", none);
+    let nobody = &Ignored::new();
+    let mut before = room.unread_at(room.0.position(), "bob", nobody);
     for (root, is_listed) in [("root7", true), ("root0", false)] {
         let at = room.send([reply(&format!("again{root}"), root)]);
-        let stored = room.unread_at(at, "bob", none);
-        let followed =
-            before.after(&room.body(at), &user("bob"), none, &Effort::brief()).map(|it| it.threads);
+        let stored = room.unread_at(at, "bob", nobody);
+        let followed = before.after(&room.body(at), &user("bob"), nobody).map(|it| it.threads);
         assert_eq!(stored.threads[&id(root)].count.notifications, 2);
         assert_eq!(followed.as_ref(), is_listed.then_some(&stored.threads));
         before = stored;
@@ -195,7 +193,7 @@ fn an_event_counts_only_for_those_who_may_see_it() {
     let mention = json!({ "m.mentions": { "user_ids": ["@bob:here"] } });
     for content in [json!({}), reply, mention] {
         let mut room = Room::with(&["ann", "bob", "cara"]);
-        let none = &Preferences::NONE;
+        let nobody = &Ignored::new();
         let say = |name| message(name, "ann", content.clone());
         let before_bob =
             Audience { visibility: Visibility::Joined, exceptions: vec![(user("bob"), None)] };
@@ -208,10 +206,10 @@ fn an_event_counts_only_for_those_who_may_see_it() {
         ];
         for (at, counts) in steps {
             for (name, count) in ["bob", "cara"].into_iter().zip(counts) {
-                let stored = room.unread_at(at, name, none).total();
+                let stored = room.unread_at(at, name, nobody).total();
                 assert_eq!(stored.notifications, count, "{name} at {at} with {content}");
-                let before = room.unread_at(at.previous(), name, none);
-                let carried = before.after(&room.body(at), &user(name), none, &Effort::brief());
+                let before = room.unread_at(at.previous(), name, nobody);
+                let carried = before.after(&room.body(at), &user(name), nobody);
                 assert!(carried.map_or(name == "bob", |it| it.total() == stored));
             }
         }
@@ -229,10 +227,10 @@ fn an_event_that_never_counted_lowers_no_count_when_it_is_admitted_and_redacted(
     room.send([say("seen")]);
     let events = vec![(id("hidden"), Membership::Join)];
     room.0.write(AdmitReader { room: room_id(), user: user("bob"), events }).unwrap();
-    let before = room.unread_at(room.0.position(), "bob", &Preferences::NONE);
+    let before = room.unread_at(room.0.position(), "bob", &Ignored::new());
     let at = room.redact(say("hidden"));
     assert_eq!(room.unread("bob"), (1, 0));
-    let carried = before.after(&room.body(at), &user("bob"), &Preferences::NONE, &Effort::brief());
+    let carried = before.after(&room.body(at), &user("bob"), &Ignored::new());
     assert_eq!(carried.map_or(1, |it| it.total().notifications), 1);
 }
 
@@ -259,52 +257,4 @@ fn every_unread_mention_is_a_highlight_however_many_follow() {
     room.send((0..5050).map(say));
     room.redact(say(0));
     assert_eq!(room.unread("bob"), (5049, 5049));
-}
-
-fn with_keywords(rules: &[(&str, bool)]) -> Preferences {
-    let rules = rules.iter().map(|(pattern, value)| {
-        let actions = json!(["notify", { "set_tweak": "highlight", "value": value }]);
-        json!({ "pattern": pattern, "enabled": true, "actions": actions })
-    });
-    Preferences { keywords: Keywords::in_rules(&rules.collect()), ..Preferences::NONE }
-}
-
-#[test]
-fn the_first_keyword_that_a_message_has_decides() {
-    let mut room = Room::with(&["ann", "bob"]);
-    let preferences = with_keywords(&[("stale", false), ("cake", true)]);
-    for (body, highlights) in [("stale cake", 0), ("cake", 1), ("stale", 1)] {
-        let at = room.send([message(body, "ann", json!({ "body": body }))]);
-        assert_eq!(room.unread_at(at, "bob", &preferences).total().highlights, highlights);
-    }
-}
-
-#[test]
-fn a_message_that_gets_its_content_late_is_searched_for_keywords() {
-    let mut room = Room::with(&["ann", "bob"]);
-    let preferences = &with_keywords(&[("cake", true)]);
-    let at = room.send([message("late", "ann", json!({}))]);
-    let before = room.unread_at(at, "bob", preferences);
-    let redacted = vec![message("late", "ann", json!({ "body": "cake" })).into()];
-    let at = room.commit(RoomChange { redacted, ..RoomChange::default() });
-    let stored = room.unread_at(at, "bob", preferences).total();
-    assert_eq!(stored, Count { notifications: 1, highlights: 1 });
-    let carried = before.after(&room.body(at), &user("bob"), preferences, &Effort::brief());
-    assert!(carried.is_none_or(|it| it.total() == stored));
-}
-
-#[test]
-fn a_worker_leaves_slow_keywords_to_the_store_which_passes_over_only_that_message() {
-    let mut room = Room::with(&["ann", "bob"]);
-    let preferences = &with_keywords(&[vec![("a*z", true); 100], vec![("cake", true)]].concat());
-    let at = room.send([message("short", "ann", json!({ "body": "cake" }))]);
-    let before = room.unread_at(at, "bob", preferences);
-    let long = |name| message(name, "ann", json!({ "body": "z cake ".repeat(9000) }));
-    let (first, second) = (room.send([long("first")]), room.send([long("second")]));
-    let effort = Effort::brief();
-    let after =
-        |unread: Unread, at| unread.after(&room.body(at), &user("bob"), preferences, &effort);
-    assert_eq!([first, second].into_iter().try_fold(before, after), None);
-    let stored = room.unread_at(second, "bob", preferences).total();
-    assert_eq!(stored, Count { notifications: 3, highlights: 1 });
 }

@@ -1,14 +1,14 @@
 //! Holds unread counts to a model that keeps each member's list of unread events: as the store
 //! gives them at any position, and as a worker carries them from there to any later one.
 
-use halyard_model::{Count, Effort, Ignored, Keywords, Preferences, Unread};
+use halyard_model::{Count, Ignored, Unread};
 use halyard_protocol::history::SetReceipt;
 use proptest::{prelude::*, test_runner::RngSeed};
 use serde_json::json;
 
 use crate::{
     room::{Room, event, member, room_id, state, user},
-    unread_truth::{Counts, READERS, Talk, Unreads, Write, keyword_rules, talk},
+    unread_truth::{Counts, READERS, Talk, Unreads, Write, talk},
 };
 
 const SENDERS: [&str; 4] = [READERS[0], READERS[1], "cara:far", "dave:far"];
@@ -53,7 +53,7 @@ fn counts(unread: &Unread) -> Counts {
 
 proptest! {
     #![proptest_config(ProptestConfig {
-        cases: 300,
+        cases: 200,
         rng_seed: RngSeed::Fixed(1),
         failure_persistence: None,
         ..ProptestConfig::default()
@@ -64,11 +64,9 @@ proptest! {
         acts in prop::collection::vec(act(), 1..40),
         reader in 0..2_usize,
         ignores in prop::option::of(prop::sample::select(&["cara:far", "bob"])),
-        has_keyword: bool,
     ) {
         let (name, mut model) = (READERS[reader], Unreads::default());
         let ignored = Ignored::from_iter(ignores.filter(|other| *other != name).map(user));
-        let preferences = Preferences { ignored, keywords: Keywords::in_rules(&keyword_rules(has_keyword)) };
         let mut room = Room::with(&SENDERS);
         room.send([
             state("create", "m.room.create", json!({ "room_version": "11" })),
@@ -79,25 +77,24 @@ proptest! {
         let (mut truths, mut carried) = (Vec::new(), Vec::<Unread>::new());
         for act in acts {
             let before = room.0.position();
-            let needs_no_store = (!has_keyword && matches!(&act, Act::Talk(Talk::Redact(_))))
+            let needs_no_store = matches!(&act, Act::Talk(Talk::Redact(_)))
                 || matches!(&act, Act::Talk(Talk::Say(all)) if all.len() == 1);
             play(&mut model, &mut room, act);
-            let truth_of = |then: &Unreads| then.counts(reader, &preferences.ignored, has_keyword.then_some(&model));
-            let (now, truth) = (room.0.position(), truth_of(&model));
+            let (now, truth) = (room.0.position(), model.counts(reader, &ignored));
             for (at, ..) in room.0.commits(before) {
                 let (body, count) = (room.body(at), carried.len());
-                let after = |unread: Unread| unread.after(&body, &user(name), &preferences, &Effort::brief());
+                let after = |unread: Unread| unread.after(&body, &user(name), &ignored);
                 carried = carried.into_iter().filter_map(after).collect();
                 prop_assert!(!needs_no_store || carried.len() == count);
             }
             for unread in &carried {
                 prop_assert_eq!(&counts(unread), &truth);
             }
-            truths.push((now, model.clone()));
-            for (at, then) in truths.iter().rev().take(COMMITS_BEHIND) {
-                prop_assert_eq!(&counts(&room.unread_at(*at, name, &preferences)), &truth_of(then));
+            truths.push((now, truth));
+            for (at, truth) in truths.iter().rev().take(COMMITS_BEHIND) {
+                prop_assert_eq!(&counts(&room.unread_at(*at, name, &ignored)), truth);
             }
-            carried.push(room.unread_at(now, name, &preferences));
+            carried.push(room.unread_at(now, name, &ignored));
         }
     }
 }

@@ -12,11 +12,6 @@ use serde_json::{Value, json};
 pub const READERS: [&str; 2] = ["ann", "bob"];
 const BOB: usize = 1;
 
-/// Content rules, which highlight the keyword that some messages have if they are enabled.
-pub fn keyword_rules(enabled: bool) -> Value {
-    json!([{ "pattern": "c?ke", "enabled": enabled, "actions": ["notify", { "set_tweak": "highlight" }] }])
-}
-
 fn reader_id(reader: usize) -> OwnedUserId {
     format!("@{}:here", READERS[reader]).try_into().unwrap()
 }
@@ -38,7 +33,6 @@ pub struct Saying {
     about: usize,
     names: Option<usize>,
     names_room: bool,
-    has_keyword: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -52,14 +46,7 @@ impl Talk {
     /// Every room begins with it, so that there is something to relate to.
     pub fn first() -> Self {
         let kind = Kind::Message;
-        Self::Say(vec![Saying {
-            sender: 2,
-            kind,
-            about: 0,
-            names: None,
-            names_room: false,
-            has_keyword: false,
-        }])
+        Self::Say(vec![Saying { sender: 2, kind, about: 0, names: None, names_room: false }])
     }
 }
 
@@ -76,15 +63,13 @@ pub fn talk() -> impl Strategy<Value = Talk> {
     let kind = prop::sample::select(&[Message, Message, Notice, Reply, Reply, Edit, Reaction]);
     let sender = prop::sample::select(&[0, 1, 2, 2, 2, 3, 3, 3]);
     let names = prop::option::weighted(0.3, 0..2_usize);
-    let (names_room, has_keyword) = (prop::bool::weighted(0.2), prop::bool::weighted(0.3));
-    let saying = (sender, kind, 0..99_usize, names, names_room, has_keyword).prop_map(
-        |(sender, kind, about, names, names_room, has_keyword)| Saying {
+    let saying = (sender, kind, 0..99_usize, names, prop::bool::weighted(0.2)).prop_map(
+        |(sender, kind, about, names, names_room)| Saying {
             sender,
             kind,
             about,
             names,
             names_room,
-            has_keyword,
         },
     );
     prop_oneof![
@@ -125,7 +110,7 @@ impl Unreads {
     }
 
     fn say(&mut self, saying: Saying, make: MakeEvent) -> Event {
-        let Saying { sender, kind, about, names, names_room, has_keyword } = saying;
+        let Saying { sender, kind, about, names, names_room } = saying;
         let named = Vec::from_iter(names.map(reader_id));
         let mut content = json!({ "m.mentions": { "user_ids": named, "room": names_room } });
         let (event_type, rel_type) = match kind {
@@ -135,7 +120,6 @@ impl Unreads {
             Kind::Reaction => ("m.reaction", Some("m.annotation")),
         };
         content["msgtype"] = json!(if kind == Kind::Notice { "m.notice" } else { "m.text" });
-        content["body"] = json!(if has_keyword { "Some CAKE?" } else { "pancakes" });
         // Replies keep to a few threads.
         let choices = if kind == Kind::Reply { self.0.len().min(3) } else { self.0.len() };
         let parent = rel_type.map(|_| about % choices);
@@ -165,7 +149,7 @@ impl Unreads {
             Talk::Say(all) => Write::Send(all.into_iter().map(|it| self.say(it, make)).collect()),
             Talk::Redact(event) => {
                 let said = &mut self.0[len - 1 - event % len];
-                (said.unread_by, said.parent, said.saying.has_keyword) = ([false; 2], None, false);
+                (said.unread_by, said.parent) = ([false; 2], None);
                 let mut pruned = Event { content: Json::empty_object(), ..said.event.clone() };
                 pruned.unsigned.redacted_because = Some(Json::empty_object());
                 Write::Redact(pruned.into())
@@ -188,9 +172,7 @@ impl Unreads {
         Some(self.0[self.0[event].thread?].event.id.to_string())
     }
 
-    /// A reader with the keyword has the room as it is now in `searched`, since a redaction removes
-    /// an event's words from the past too.
-    pub fn counts(&self, reader: usize, ignored: &Ignored, searched: Option<&Self>) -> Counts {
+    pub fn counts(&self, reader: usize, ignored: &Ignored) -> Counts {
         let mut counts = Counts::new();
         for (number, Said { event, saying, unread_by, .. }) in self.0.iter().enumerate() {
             let is_mention =
@@ -202,9 +184,7 @@ impl Unreads {
             };
             if notifies && unread_by[reader] && !ignored.contains(&event.sender) {
                 let count = counts.entry(self.root_of(number)).or_default();
-                let highlights =
-                    is_mention || searched.is_some_and(|now| now.0[number].saying.has_keyword);
-                *count = *count + Count { notifications: 1, highlights: highlights.into() };
+                *count = *count + Count { notifications: 1, highlights: is_mention.into() };
             }
         }
         counts

@@ -9,8 +9,8 @@ use halyard_answer::{
 };
 use halyard_budget::take_turns;
 use halyard_model::{
-    AccountData, Cursor, Error, Frontier, MEMBER, Membership, Position, Preferences, Receipt,
-    Result, RoomTotals, StateKey, Unread,
+    AccountData, Cursor, Error, Frontier, Ignored, MEMBER, Membership, Position, Receipt, Result,
+    RoomTotals, StateKey, Unread,
 };
 use halyard_protocol::{
     At, Owned, Query,
@@ -412,29 +412,24 @@ impl<B: Backend> RoomSource for View<'_, B> {
         self.remembered(Fact::Heroes(at), read).await
     }
 
-    async fn unread(&self, preferences: Option<&Arc<Preferences>>) -> Result<Unread> {
+    async fn unread(&self, ignored: Option<&Arc<Ignored>>) -> Result<Unread> {
         let unread = match self.followed.as_ref().and_then(|glance| glance.counted.as_ref()) {
-            Some(known) if known.preferences.as_ref() == preferences => {
-                return Ok(known.unread.clone());
-            }
-            // None changes a count of zero.
-            Some(Counted { unread, preferences: None, .. })
-                if unread.total().notifications == 0 =>
-            {
+            Some(known) if known.ignored.as_ref() == ignored => return Ok(known.unread.clone()),
+            // Ignoring people cannot lower a count of zero.
+            Some(Counted { unread, ignored: None, .. }) if unread.total().notifications == 0 => {
                 unread.clone()
             }
             _ => {
-                let (user, preferences) =
-                    (self.user.id.clone(), preferences.cloned().unwrap_or_default());
-                let query = CountUnread { room: self.room(), user, preferences };
+                let (user, ignored) = (self.user.id.clone(), ignored.cloned().unwrap_or_default());
+                let query = CountUnread { room: self.room(), user, ignored };
                 Box::pin(self.shared.read(self.frontier, query)).await?
             }
         };
         if let Some(glance) = &self.followed {
-            let (position, preferences) = (self.frontier.position, preferences.cloned());
+            let (position, ignored) = (self.frontier.position, ignored.cloned());
             glance
                 .room
-                .note_count(self.user, Counted { position, unread: unread.clone(), preferences });
+                .note_count(self.user, Counted { position, unread: unread.clone(), ignored });
         }
         Ok(unread)
     }

@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use halyard_model::{Effort, Position, Preferences, RoomCommit, Unread};
+use halyard_model::{Ignored, Position, RoomCommit, Unread};
 use halyard_protocol::At;
 use ruma::UserId;
 
@@ -16,14 +16,8 @@ const MOST_COMMITS: usize = 128;
 pub struct Counted {
     pub position: Position,
     pub unread: Unread,
-    /// Those by which it was counted. `None` if there are none.
-    pub preferences: Option<Arc<Preferences>>,
-}
-
-impl Counted {
-    pub fn has_keywords(&self) -> bool {
-        self.preferences.as_ref().is_some_and(|it| !it.keywords.is_empty())
-    }
+    /// Those whose events were left out. `None` is nobody.
+    pub ignored: Option<Arc<Ignored>>,
 }
 
 /// The room's commits after `from` that bear on anyone's counts.
@@ -70,15 +64,13 @@ impl Countable {
 
     /// `counted` with the commits up to `upto` taken in, unless only the store can tell.
     pub fn advance(&self, mut counted: Counted, user: &UserId, upto: Position) -> Option<Counted> {
-        static NONE: Preferences = Preferences::NONE;
+        static NOBODY: Ignored = Ignored::new();
         (counted.position >= self.from).then_some(())?;
         let newer = self.commits.iter().rev().take_while(|it| it.position > counted.position);
         let first = self.commits.len() - newer.count();
-        // The room is locked meanwhile.
-        let effort = Effort::brief();
         for commit in self.commits.range(first..).take_while(|commit| commit.position <= upto) {
-            let preferences = counted.preferences.as_deref().unwrap_or(&NONE);
-            counted.unread = counted.unread.after(&commit.value, user, preferences, &effort)?;
+            let ignored = counted.ignored.as_deref().unwrap_or(&NOBODY);
+            counted.unread = counted.unread.after(&commit.value, user, ignored)?;
             counted.position = commit.position;
         }
         Some(counted)

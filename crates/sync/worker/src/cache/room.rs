@@ -300,9 +300,7 @@ impl State {
             return;
         }
         for follower in self.followers.values_mut() {
-            let behind = follower.counted.take_if(|counted| counted.position < position);
-            // The feed would wait while messages are searched for all who are away.
-            if let Some(behind) = behind.filter(|counted| !counted.has_keywords()) {
+            if let Some(behind) = follower.counted.take_if(|counted| counted.position < position) {
                 let user =
                     <&UserId>::try_from(&*follower.name).expect("a follower is named by its id");
                 follower.counted = self.countable.advance_boxed(behind, user, position);

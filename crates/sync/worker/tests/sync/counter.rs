@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use halyard_history::{HistoryMemo, RoomChange};
-use halyard_model::{Commit, Delta, Position, Preferences, RoomCommit, Unread};
+use halyard_model::{Commit, Delta, Ignored, Position, RoomCommit, Unread};
 use halyard_partition::testing::MemoryPartition;
 use halyard_protocol::history::{CountUnread, SetReceipt};
 use ruma::{RoomId, UserId, server_name};
@@ -48,16 +48,9 @@ impl Counter {
         }
     }
 
-    pub fn unread(
-        &self,
-        room: &RoomId,
-        user: &UserId,
-        preferences: &Preferences,
-        now: Position,
-    ) -> Unread {
+    pub fn unread(&self, room: &RoomId, user: &UserId, ignored: &Ignored, now: Position) -> Unread {
         let (_, at) = self.positions.iter().rfind(|(position, _)| *position <= now).unwrap();
-        let (room, user, preferences) =
-            (room.to_owned(), user.to_owned(), Arc::new(preferences.clone()));
-        self.store.read_at(*at, CountUnread { room, user, preferences }).unwrap()
+        let (room, user, ignored) = (room.to_owned(), user.to_owned(), Arc::new(ignored.clone()));
+        self.store.read_at(*at, CountUnread { room, user, ignored }).unwrap()
     }
 }

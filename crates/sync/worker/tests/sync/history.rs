@@ -103,7 +103,7 @@ impl History {
                 seats.filter(|seat| shards.contains(&seat.user.shard())).collect()
             },
             RoomOf: |query| self.member_room(&query.room, &query.user, now),
-            CountUnread: |query| self.unread(&query.room, &query.user, &query.preferences, now),
+            CountUnread: |query| self.unread(&query.room, &query.user, &query.ignored, now),
             ReadState: |query| self.read_state(query, now),
             ReadPresent: |query| {
                 let state = self.state(&query.room, query.at).into_iter();
@@ -171,23 +171,16 @@ impl History {
         memberships.first()?;
         let (position, last) = self.of_room(room, now).last()?;
         let latest = At { position, value: last.totals };
-        let unread = Some(self.unread(room, user, &Preferences::NONE, now));
+        let unread = Some(self.unread(room, user, &Ignored::new(), now));
         let (room, forgotten) = (room.to_owned(), false);
         Some(MemberRoom { room, memberships, inviters, forgotten, unread, latest })
     }
 
     /// Without a counter, histories have no threads, and their redactions withdraw nothing.
-    pub fn unread(
-        &self,
-        room: &RoomId,
-        user: &UserId,
-        preferences: &Preferences,
-        now: Position,
-    ) -> Unread {
+    pub fn unread(&self, room: &RoomId, user: &UserId, ignored: &Ignored, now: Position) -> Unread {
         if let Some(counter) = &self.counter {
-            return counter.unread(room, user, preferences, now);
+            return counter.unread(room, user, ignored, now);
         }
-        let ignored = &preferences.ignored;
         let commits = || self.of_room(room, now).map(|(_, commit)| commit);
         let mut marks = commits().flat_map(|commit| &commit.read_marks);
         let mark = marks.rfind(|(reader, _)| reader == user);

@@ -52,8 +52,6 @@ pub enum Act {
     IgnoreBore(bool),
     /// Leaves only mentions to count in that room, and unmutes the others.
     Mute(Name),
-    /// Ann has a rule that highlights a word, or has none.
-    SetKeyword(bool),
     /// Redacts the event that a key holds.
     Redact(Name, Name),
     Rekey(Name),
@@ -92,7 +90,6 @@ pub fn act() -> impl Strategy<Value = Act> {
         12 => (room(), talk()).prop_map(|(room, talk)| Act::Talk(room, talk)),
         2 => any::<bool>().prop_map(Act::IgnoreBore),
         1 => room().prop_map(Act::Mute),
-        2 => proptest::bool::weighted(0.8).prop_map(Act::SetKeyword),
         1 => (room(), key()).prop_map(|(room, key)| Act::Redact(room, key)),
         3 => other().prop_map(Act::Rekey),
         2 => data.prop_map(|(room, kind)| Act::SetData(room, kind)),
@@ -115,7 +112,6 @@ pub struct Truth {
     pub data: BTreeMap<(Option<String>, String), Value>,
     ignored: Ignored,
     muted: Option<Name>,
-    has_keyword: bool,
 }
 
 #[derive(Clone, Default)]
@@ -190,11 +186,8 @@ impl Truth {
             }
             Act::Mute(name) => {
                 self.muted = Some(name);
-                self.set_rules(world);
-            }
-            Act::SetKeyword(has_keyword) => {
-                self.has_keyword = has_keyword;
-                self.set_rules(world);
+                let rule = json!({"rule_id": room(name), "enabled": true, "actions": []});
+                world.set_data("ann", None, "m.push_rules", json!({"global": {"room": [rule]}}));
             }
             Act::Redact(room, key) => self.redact(world, room, slot(key)),
             Act::Rekey(who) => {
@@ -229,13 +222,6 @@ impl Truth {
         world.set_data("ann", id, kind, content);
     }
 
-    fn set_rules(&self, world: &World) {
-        let mute = |name| json!({"rule_id": room(name), "enabled": true, "actions": []});
-        let muted = Vec::from_iter(self.muted.map(mute));
-        let rules = json!({"room": muted, "content": keyword_rules(self.has_keyword)});
-        world.set_data("ann", None, "m.push_rules", json!({"global": rules}));
-    }
-
     pub fn ignore(&mut self, world: &World, names: &[Name]) {
         self.ignored = names.iter().copied().map(user).collect();
         self.rooms.values_mut().for_each(|room| room.seat_ann(&self.ignored));
@@ -267,10 +253,7 @@ impl Truth {
 
     pub fn counts(&self, name: Name, by_thread: bool) -> Counts {
         let mut counts = Counts::new();
-        let unreads = &self.rooms[name].unreads;
-        for (root, mut count) in
-            unreads.counts(0, &self.ignored, self.has_keyword.then_some(unreads))
-        {
+        for (root, mut count) in self.rooms[name].unreads.counts(0, &self.ignored) {
             if self.muted == Some(name) {
                 count.notifications = count.highlights;
             }

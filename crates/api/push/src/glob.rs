@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use crate::Effort;
+use crate::effort::Effort;
 
 /// What a plain search passes over in one step of [`Effort`].
 const BYTES_A_STEP: usize = 8;

@@ -6,11 +6,6 @@ use std::cell::Cell;
 pub struct Effort(Cell<Option<usize>>);
 
 impl Effort {
-    /// A few milliseconds.
-    pub fn brief() -> Self {
-        Self(Cell::new(Some(1 << 19)))
-    }
-
     /// About a tenth of a second.
     pub fn quick() -> Self {
         Self(Cell::new(Some(1 << 24)))
@@ -24,14 +19,6 @@ impl Effort {
     pub fn spend(&self, steps: usize) -> bool {
         self.0.set(self.0.get().and_then(|left| left.checked_sub(steps)));
         !self.has_run_out()
-    }
-
-    /// Gives `work` only `steps`, and spends what it takes of them.
-    pub fn at_most<T>(&self, steps: usize, work: impl FnOnce(&Self) -> T) -> T {
-        let part = Self(Cell::new(Some(steps)));
-        let result = work(&part);
-        self.spend(steps - part.0.get().unwrap_or(0));
-        result
     }
 
     pub fn has_run_out(&self) -> bool {
