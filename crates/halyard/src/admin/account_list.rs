@@ -66,7 +66,7 @@ impl AccountList {
             }
         }
         let lines = (1..).zip(text.lines());
-        let lines = lines.filter(|(_, line)| !is_decoration(line.trim())).collect_vec();
+        let lines = lines.filter(|(_, line)| !is_decoration(line)).collect_vec();
         let header = find_header(&lines);
         let columns = header.map(|(index, mark)| columns(lines[index], mark)).transpose()?;
         let found = || lines.iter().find_map(|(_, line)| delimiter(line));
@@ -113,18 +113,21 @@ fn is_json(line: &str) -> bool {
 }
 
 /// An empty row, a rule, Excel's `sep=;` or psql's `(3 rows)`.
-fn is_decoration(line: &str) -> bool {
+fn is_decoration(row: &str) -> bool {
+    let line = row.trim();
     let is_count = line.starts_with('(') && (line.ends_with(" rows)") || line == "(1 row)");
     let is_hint = line.len() == 5 && line.starts_with("sep=");
-    is_count || is_hint || !(line.contains(char::is_alphanumeric) || is_name_of_signs(line))
+    is_count || is_hint || !(line.contains(char::is_alphanumeric) || is_name_of_signs(row))
 }
 
 /// Such as `-_-`. What could be a rule is a name only beside an empty cell.
 fn is_name_of_signs(line: &str) -> bool {
+    // Markdown frames a row with bars, which stand for no cells.
+    let line = line.trim().strip_prefix('|').and_then(|it| it.strip_suffix('|')).unwrap_or(line);
     let cells = line.split(DELIMITERS).map(|cell| cell.trim().trim_matches('"'));
     cells.filter(|cell| !cell.is_empty()).exactly_one().is_ok_and(|cell| {
         let is_rule = cell.chars().all_equal() || cell.chars().all(|it| "-=+".contains(it));
-        may_be_name(cell) && (!is_rule || line.contains([',', ';']))
+        may_be_name(cell) && (!is_rule || line.contains(DELIMITERS))
     })
 }
 
@@ -335,6 +338,16 @@ mod tests {
         assert_eq!(read("=====\n._.\n...\n| --- |\n+--+--+\n//staff"), ["2 ._.  IMPORTED"]);
         let lines = read("name,hash\n// staff, 2026\n//ann,$a\nzed,");
         assert!(lines[0].starts_with("3 M_INVALID_PARAM") && lines[1..] == ["4 zed  "]);
+    }
+
+    #[test]
+    fn what_could_be_a_rule_is_a_name_beside_an_empty_cell_of_any_table() {
+        for mark in DELIMITERS {
+            for text in ["name,hash\n___,", "hash,name\n,___"] {
+                assert_eq!(read(&text.replace(',', &mark.to_string())), ["2 ___  "], "{mark:?}");
+            }
+        }
+        assert_eq!(read("| name | hash |\n|---|---|\n| ___ | |\n |---+---| "), ["3 ___  "]);
     }
 
     #[test]
