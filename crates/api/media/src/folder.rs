@@ -4,32 +4,35 @@
 
 use std::{fs, io, os::unix::ffi::OsStrExt, path::Path};
 
-use anyhow::Context;
 use object_store::local::LocalFileSystem;
 
 const FILES: &str = "files";
 
 /// Creates the folder, unless the file `note` says that this was done before. It may then be away.
-pub fn create_folder_once(folder: &Path, note: &Path) -> anyhow::Result<()> {
+///
+/// No failure here may stop a node, whose chat needs no files. A folder that could not be made fails to [`open`].
+pub fn create_folder_once(folder: &Path, note: &Path) {
     let name = folder.as_os_str().as_bytes();
     if fs::read(note).is_ok_and(|noted| noted == name) {
-        return Ok(());
+        return;
     }
     // It was made once, and leads to a disk that is away.
     if folder.is_symlink() && !folder.exists() {
-        return Ok(());
+        return;
     }
-    let create = || {
-        fs::create_dir_all(folder.join(FILES))?;
-        [folder, &folder.join("..")].into_iter().try_for_each(|it| fs::File::open(it)?.sync_all())
-    };
-    create().with_context(|| format!("cannot create {}", folder.display()))?;
-    // Neither a full disk nor a node without a disk of its own may stop the start.
+    if let Err(error) = fs::create_dir_all(folder.join(FILES)) {
+        tracing::warn!(%error, "cannot create {}, so files get 503", folder.join(FILES).display());
+        return;
+    }
+    for holder in [folder, &folder.join("..")] {
+        if let Err(error) = fs::File::open(holder).and_then(|it| it.sync_all()) {
+            tracing::warn!(%error, "cannot sync {}", holder.display());
+        }
+    }
     let prepared = note.parent().map_or(Ok(()), fs::create_dir_all);
     if let Err(error) = prepared.and_then(|()| fs::write(note, name)) {
         tracing::warn!(%error, "cannot write {}", note.display());
     }
-    Ok(())
 }
 
 /// The folder where its path leads now, since a link may have been pointed elsewhere.

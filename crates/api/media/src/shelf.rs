@@ -282,7 +282,7 @@ mod tests {
     async fn a_folder_that_is_missing_fails_until_it_is_back() {
         let (dir, id) = (tempfile::tempdir().unwrap(), MediaId::random());
         let (folder, away) = (dir.path().join("media"), dir.path().join("away"));
-        let start = || create_folder_once(&folder, &dir.path().join("data/note")).unwrap();
+        let start = || create_folder_once(&folder, &dir.path().join("data/note"));
         start();
         let shelf = Shelf::open(Place::Folder(folder.clone())).unwrap();
         let (path, label) = (path(&id, None), Label::new(None, None));
@@ -308,15 +308,29 @@ mod tests {
         let [link, disk, larger] = ["media", "disk", "larger"].map(|it| dir.path().join(it));
         fs::create_dir(&disk).unwrap();
         symlink(&disk, &link).unwrap();
-        create_folder_once(&link, &dir.path().join("note")).unwrap();
+        create_folder_once(&link, &dir.path().join("note"));
         let shelf = Shelf::open(Place::Folder(link.clone())).unwrap();
         shelf.put(&path(&id, None), &Label::new(None, None), "kept".into()).await.unwrap();
 
         fs::rename(&disk, &larger).unwrap();
-        create_folder_once(&link, &dir.path().join("another")).unwrap();
+        create_folder_once(&link, &dir.path().join("another"));
         assert!(matches!(shelf.file(&id).await, Err(Error::Unavailable(_))));
         fs::remove_file(&link).and_then(|()| symlink(&larger, &link)).unwrap();
         assert_eq!(shelf.file(&id).await.unwrap().unwrap().length, 4);
+    }
+
+    #[tokio::test]
+    async fn a_folder_that_cannot_be_made_fails_and_is_made_at_a_later_start() {
+        let (dir, id) = (tempfile::tempdir().unwrap(), MediaId::random());
+        let [folder, note] = ["media", "note"].map(|it| dir.path().join(it));
+        fs::write(&folder, "in the way").unwrap();
+        create_folder_once(&folder, &note);
+        let shelf = Shelf::open(Place::Folder(folder.clone())).unwrap();
+        assert!(matches!(shelf.file(&id).await, Err(Error::Unavailable(_))));
+
+        fs::remove_file(&folder).unwrap();
+        create_folder_once(&folder, &note);
+        assert!(shelf.file(&id).await.unwrap().is_none());
     }
 
     #[tokio::test]

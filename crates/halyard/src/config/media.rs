@@ -84,7 +84,7 @@ impl Media {
 
     pub fn open(&self, data_dir: &Path) -> Result<&'static halyard_media::Media> {
         if let Some(folder) = &self.folder {
-            create_folder_once(folder, &data_dir.join(NOTE_OF_FOLDER))?;
+            create_folder_once(folder, &data_dir.join(NOTE_OF_FOLDER));
         }
         let place = match self.s3.clone() {
             None => self.folder.clone().map(Place::Folder),
