@@ -158,26 +158,33 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | Bug | Found by | Today |
 |---|---|---|
 | [Other servers hold back the events of a node whose clock is over seven days ahead](bug-a-clock-far-ahead-holds-events.md) | Model-run test of federation | Open |
+| [A redaction that crossed our rejoin is not fetched, if a message follows it](bug-a-crossed-redaction-behind-a-message-is-not-fetched.md) | Model-run test of the fixes to federation | Open |
 | [An invite that never entered its room appears when we leave](bug-a-held-invite-appears-later.md) | Model's review of [invites that overtake](invites-that-overtake.md) | Open |
+| [A keyword rule gives no highlight in the unread count](bug-a-keyword-is-not-highlighted.md) | Model-run test of sync | Open |
 | [The host of a rejoin can add a member](bug-a-rejoins-host-adds-a-member.md) | Model's review of [what peers are trusted with](a-dishonest-peer.md#finding-8) | Open |
 | [A reset does not withdraw a key that only the lost history had](bug-a-reset-cannot-withdraw-a-lost-key.md) | Model-run test of clients | Open |
 | [A restore forgets a signing key that came after the backup](bug-a-restore-forgets-a-later-key.md) | Model-run test of the operator's tools | Open |
+| [A node on a new data directory takes an empty mount point for its media folder](bug-a-restore-forgets-the-media-disk.md) | Model-run test of operations | Open |
 | [A restore undoes later logouts and password changes](bug-a-restore-undoes-a-logout.md) | Model-run test of the operator's tools | Open |
 | [A user who left another server's room after a backup is in it again after the restore](bug-a-restore-undoes-a-remote-leave.md) | Model's reading of the code | Open |
 | [With one member down, the restart of a second stops a group of three](bug-a-second-restart-stops-a-group.md) | Model-run test of storage | Open |
 | [The tip before a gap can undo what happened in the gap](bug-a-stale-tip-before-a-gap.md) | Model's review of [claimed state](claimed-state.md) | Open |
 | [A dishonest author can keep his message from a new member](bug-an-author-picks-his-readers.md) | Model's review of [claimed state](claimed-state.md) | Open |
 | [An invitee's new keys reach only the inviter's server](bug-an-invitees-keys-reach-one-server.md) | Reading the code | Open |
+| [Store disks that were given up can pass for the right ones](bug-given-up-disks-pass-for-the-right-ones.md) | Model-run test of the operator's tools | Open |
+| [History behind a missing key is out of order](bug-history-behind-a-missing-key-is-out-of-order.md) | Model-run test of federation | Open |
 | [A repeated import gives the tokens of devices that are in use](bug-import-gives-a-live-token.md) | Model-run reading of the journal and the docs | Open |
+| [A worker that started under a log's old disks does not follow the newer ones](bug-newer-log-disks-leave-workers-out.md) | Model-run test of the operator's tools | Open |
 | [One user can fill the stores' disks](bug-one-user-fills-the-disk.md) | Model-run reading of the journal and the docs | Open |
 | [Redacted text stays in the data folder](bug-redacted-text-stays-on-disk.md) | Model-run reading of the journal and the docs | Open |
 | [A repeated `createRoom` makes a second room](bug-repeated-create-room.md) | Model-run reading of the journal and the docs | Open |
 | [While every link is slow, a write of many steps takes over 2 s](bug-slow-links-delay-a-fetch.md) | Fault check's `slow-links` ordeal | Open |
 | [The stalls on 240 machines, played on one](bug-stalls-on-240-machines.md) | Simulator's runs on many machines | Open |
 | [A member's first stay is listed before the room's creation](bug-a-first-stay-is-listed-before-the-start.md) | Model-run test of the fixes to federation | In part |
+| [A leader kept the lead while one read of its disk hung](bug-a-hung-read-keeps-the-lead.md) | Model-run test of recorded requests | In part |
 | [A server that joined through us never got the state that we could not check](bug-a-join-through-us-lacks-unchecked-state.md) | Model-run test of the fixes to federation | In part |
 | [A server that joined during a split never got the other side](bug-a-joiner-misses-the-other-side.md) | Model-run test of federation | In part |
-| [A keyword rule gave no highlight in the unread count](bug-a-keyword-is-not-highlighted.md) | Model-run test of sync | In part |
+| [A change that had waited for its key undid a later one, on every server](bug-a-late-change-undoes-a-later-one.md) | Model-run test of federation | In part |
 | [A stranger could register a lost account's name, and have its rooms](bug-a-lost-name-is-free.md) | Model-run test of the operator's tools | In part |
 | [A merge stalled workers whose readers used sliding sync or a filter](bug-a-merge-stalled-readers-with-filters.md) | Model-run test of scale | In part |
 | [An event that was passed on without its content stayed empty](bug-a-relayed-event-stayed-empty.md) | Model's review of [what peers are trusted with](a-dishonest-peer.md#finding-5) | In part |
@@ -205,6 +212,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A node that crashed during forcing set aside copies that were needed](bug-a-crash-in-forcing-destroys-a-copy.md) | Model-run test of the operator's tools | Fixed |
 | [A crash during forcing left a partition that no further forcing would touch](bug-a-crash-in-forcing-strands-a-partition.md) | Model-run test of the operator's tools | Fixed |
 | [An invite that the room had lost stayed on the invitee's server](bug-a-crossed-invite-stays.md) | Model-run test of the fixes to federation | Fixed |
+| [A member whom our join could not check stayed out, if a message had crossed that join](bug-a-crossed-join-loses-an-unchecked-member.md) | Model-run test of federation | Fixed |
 | [A joiner was shown a hidden message without its content](bug-a-crossing-message-was-shown-empty.md) | Model-run test of clients | Fixed |
 | [A relay that had lost its way to the log delayed a large commit by 10 s](bug-a-cut-off-relay-delays-large-bodies.md) | Model-run test of recorded requests | Fixed |
 | [A damaged or half-copied upload was served as whole](bug-a-damaged-upload-is-served.md) | Model-run test of the operator's tools | Fixed |
@@ -218,6 +226,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A false state showed a user who had rejoined what was said while she was away](bug-a-false-claim-covered-a-time-away.md) | Graph's seeded histories | Fixed |
 | [A false state silenced a member once 256 events had followed it](bug-a-false-state-silenced-a-member.md) | Model's review of the rules for [claimed state](claimed-state.md) | Fixed |
 | [An event that a fetch could not check was never asked for again](bug-a-fetched-event-without-a-key-is-lost.md) | Model-run test of the fixes to federation | Fixed |
+| [Events of a split's other side were dropped for want of a key](bug-a-followed-side-waits-for-a-key.md) | Model-run test of the fixes to memberships | Fixed |
 | [In a group of five, a write could be acknowledged with two copies](bug-a-forgotten-acknowledgement-counts.md) | Model-run review of recovery | Fixed |
 | [One to-device message with a small fraction stopped all that we sent to a Synapse](bug-a-fraction-blocks-a-peer.md) | Model-run test of federation | Fixed |
 | [Of many events whose history was refused, the newest were dropped](bug-a-full-errand-dropped-the-newest-events.md) | Model's reading of [the fix that keeps them](bug-an-event-without-history-is-dropped.md) | Fixed |
@@ -233,7 +242,6 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A newer disk that lagged, and returned first, joined the old history](bug-a-lagging-disk-joins-the-old-history.md) | Model-run test of the fixes to recovery | Fixed |
 | [One large upload of keys made every later backup unrestorable](bug-a-large-upload-spoils-backups.md) | Model-run test of the operator's tools | Fixed |
 | [A server's last leave was refused, because it then gave no history](bug-a-last-leave-is-refused.md) | `interop/run honest --synapse` | Fixed |
-| [A change that had waited for its key undid a later one, on every server](bug-a-late-change-undoes-a-later-one.md) | Model-run test of federation | Fixed |
 | [A message from the other side of a split was listed before the room's creation](bug-a-late-event-was-listed-before-the-start.md) | Model-run test of clients | Fixed |
 | [A leave that was owed to another server was dropped, or undid the user's next join](bug-a-late-leave-is-lost-or-crosses-a-join.md) | Model-run test of the fixes to federation | Fixed |
 | [A late redaction lowered a count, and sync did not say so](bug-a-late-redaction-left-the-count.md) | Model-run test of sync | Fixed |
@@ -241,6 +249,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A store that came late let the others take writes on old disks](bug-a-late-store-hides-lost-history.md) | Model-run review of the fix for [writes on old disks](bug-writes-are-taken-on-old-disks.md) | Fixed |
 | [Synapse gave out the keys of a device that had logged out](bug-a-late-update-revives-a-device.md) | Model-run test of clients | Fixed |
 | [A node that could answer but open no connection was handed the lead for ever](bug-a-leader-that-cannot-call.md) | Model-run test of the operator's tools | Fixed |
+| [A leave did not reach a server whose member the join had done without](bug-a-leave-misses-an-unchecked-server.md) | Model-run test of federation | Fixed |
 | [A leave in a healthy room made syncs need a quiet partition that was down](bug-a-leave-needs-a-quiet-partition.md) | Model-run test of sync | Fixed |
 | [Someone who had left could speak and redact by dating it before our join](bug-a-leaver-speaks-and-redacts.md) | Model-run test of the fixes to the graph | Fixed |
 | [A message that was fetched without its content stayed empty if its sender had left](bug-a-leavers-message-stays-empty.md) | Model-run test of the fixes to federation | Fixed |
@@ -249,6 +258,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [After a move from Synapse, a stranger could take a locked user's rooms](bug-a-locked-name-is-free-after-synapse.md) | Model-run test of the operator's tools | Fixed |
 | [Forcing failed if a log node crashed during it](bug-a-log-node-crashes-during-forcing.md) | Model-run review of recovery | Fixed |
 | [Inside a long commit, `state` lacked the value at the timeline's start](bug-a-long-commit-lost-state-at-the-start.md) | Model-run test of sync | Fixed |
+| [A media folder stopped a node's start](bug-a-media-folder-stopped-the-start.md) | Model-run test of operations | Fixed |
 | [The answers to a merge held up other rooms for a second](bug-a-merge-fills-the-run-queue.md) | Model-run test of scale | Fixed |
 | [A message was never shown if its sender's leave came first, across a gap](bug-a-message-behind-a-leave-is-never-shown.md) | Model-run test of the fixes to federation | Fixed |
 | [A member who came back could not page to a message that crossed their leave](bug-a-message-that-crossed-a-leave-was-hidden.md) | `interop/run honest` | Fixed |
@@ -261,6 +271,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A Synapse notary was never made to fetch a key](bug-a-notary-is-not-made-to-fetch.md) | Model-run test of recorded requests | Fixed |
 | [Under an old log, partitions were founded a second time, and forcing could keep the empty twin](bug-a-partition-is-founded-twice.md) | Model-run test of the operator's tools | Fixed |
 | [An event that a server passed on took that server's own events with it](bug-a-passed-on-event-took-a-branch-with-it.md) | `interop/run honest` | Fixed |
+| [States that lacked an omitted member were inherited after his key had come](bug-a-past-event-keeps-an-incomplete-state.md) | Model-run test of federation | Fixed |
 | [Any member could empty the unchecked state that a joining server gets](bug-a-powerless-redaction-pruned-state.md) | Model's reading of the code | Fixed |
 | [A push that waited was judged by the room as it was later](bug-a-push-is-judged-by-later-members.md) | Model-run test of clients | Fixed |
 | [One quiet room on a dead partition stopped all of a user's pushes](bug-a-quiet-dead-room-stops-pushes.md) | Model-run test of clients | Fixed |
@@ -290,15 +301,19 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A change of profile that was given up on replaced a later name for one room](bug-a-stalled-profile-replaced-a-rooms-name.md) | Model-run test of recorded requests | Fixed |
 | [A join that waited for its key was lost on every server if the room closed meanwhile](bug-a-stored-join-is-resolved-away.md) | Model-run test of the fixes to federation | Fixed |
 | [A user who never joined got other events in `leave`](bug-a-stranger-got-more-than-the-ban.md) | Model-run test of clients and connectors | Fixed |
+| [An invite to a subscribed room came without `initial`](bug-a-subscribed-invite-was-not-initial.md) | Model-run reading of sliding sync | Fixed |
 | [A subscription left a client with an invite that its user had ignored](bug-a-subscription-kept-an-ignored-invite.md) | Property test of sliding sync | Fixed |
 | [A dead worker's devices in other rooms waited for the readers of a merge](bug-a-takeover-waited-for-a-merge.md) | Reading | Fixed |
 | [A thumbnail took more memory than the docs allow, and some were sideways](bug-a-thumbnail-took-too-much-memory.md) | Model-run test of clients | Fixed |
 | [A token that a rollback had cut off was accepted after 1,024 further reigns](bug-a-token-of-a-forgotten-reign.md) | Model-run review of recovery | Fixed |
 | [A newer disk was overwritten once the old ones had run on for 20,000 entries](bug-a-trimmed-log-hides-a-rival.md) | Model-run review of the fix for [newer disks](bug-newer-disks-are-overwritten.md) | Fixed |
 | [Someone who had left or was banned was still shown typing](bug-a-typist-had-left.md) | Model-run test of sync | Fixed |
+| [While a change waited for its key, the event before it stayed a tip and undid later ones](bug-a-waiting-change-leaves-a-stale-tip.md) | Model-run test of federation | Fixed |
 | [A join that had waited for its key never counted, if anything else happened around it](bug-a-waiting-join-is-stranded.md) | Model-run test of the fixes to federation | Fixed |
 | [A message that waited for a key was listed after its descendants](bug-a-waiting-message-is-listed-last.md) | Model-run test of the fixes to the graph | Fixed |
 | [Pages that waited for a hung server held up a healthy one](bug-a-waiting-page-held-a-healthy-server.md) | Model-run test of clients and other servers | Fixed |
+| [A redaction that had waited for its key acted, but was not synced](bug-a-waiting-redaction-is-not-synced.md) | Model-run test of federation | Fixed |
+| [A withdrawn knock had a banned user's message listed](bug-a-withdrawn-knock-lists-a-banned-user.md) | Model-run test of the fixes to federation | Fixed |
 | [A worker that followed a replaced log was answered by the stores](bug-a-worker-serves-a-replaced-log.md) | Model-run test that checks a record of clients' requests | Fixed |
 | [Keys that were adopted as a cluster started were lost](bug-adopted-keys-are-lost.md) | Model-run test of the operator's tools | Fixed |
 | [A store that was added after a change of key signed with the expired one](bug-an-added-store-signs-with-the-old-key.md) | Model-run test of the operator's tools | Fixed |
@@ -316,6 +331,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A `pos` of the last release went on counting ignored invites](bug-an-old-pos-counted-ignored-invites.md) | Model-run test of the fixes to sync | Fixed |
 | [A room that an earlier release had joined kept two bugs of history](bug-an-old-room-replayed-its-history.md) | Model-run test of the operator's tools | Fixed |
 | [A user's own state event left their unread count](bug-an-own-state-event-left-the-count.md) | Model-run test of accounts | Fixed |
+| [A visibility setting that could not be checked opened history](bug-an-unchecked-visibility-opened-history.md) | Model-run test of federation | Fixed |
 | [A server whose join was undone got the history before that join without its content](bug-an-undone-join-emptied-shared-history.md) | Model-run test of clients and other servers | Fixed |
 | [A server whose join was undone could read the other side's messages](bug-an-undone-joiner-reads-the-other-side.md) | Model-run test of federation | Fixed |
 | [Another server kept a join that failed here, or an invite that was declined here](bug-another-server-keeps-a-membership-that-ended.md) | Model-run test of recorded requests | Fixed |
@@ -389,6 +405,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [One user's unfinished bodies got others' large requests refused](bug-one-user-holds-the-budget-for-bodies.md) | Model-run reading of the journal and the docs | Fixed |
 | [With only a drained sync node left, nothing was federated or pushed](bug-only-drained-sync-nodes-are-left.md) | Model-run test of the operator's tools | Fixed |
 | [Our own knock or rejection overwrote the invite that answered it](bug-own-knock-overwrites-an-invite.md) | Model-run test of federation | Fixed |
+| [History that was passed over in a key outage never came](bug-passed-over-history-never-came.md) | Model-run test of federation | Fixed |
 | [A hang-up behind pipelined bytes was missed, so an abandoned write won](bug-pipelined-hang-up.md) | Model-run test of recorded requests | Fixed |
 | [Sliding polls held the budget for bodies for up to ten minutes](bug-polls-hold-the-budget.md) | Model-run test of stress | Fixed |
 | [`prev_content` showed state that history visibility hides](bug-prev-content-showed-hidden-state.md) | Model-run test of accounts | Fixed |
