@@ -158,9 +158,15 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | Bug | Found by | Today |
 |---|---|---|
 | [Other servers hold back the events of a node whose clock is over seven days ahead](bug-a-clock-far-ahead-holds-events.md) | Model-run test of federation | Open |
+| [An invite is missing from history if a message crosses the join that follows it](bug-a-crossed-join-loses-its-invite.md) | Model-run test of the fixes to federation | Open |
+| [The event before a crossed join never comes if it waited for its key](bug-a-crossed-join-loses-its-unchecked-parent.md) | Model-run test of the fixes to federation | Open |
 | [A redaction that crossed our rejoin is not fetched, if a message follows it](bug-a-crossed-redaction-behind-a-message-is-not-fetched.md) | Model-run test of the fixes to federation | Open |
+| [Passed-over messages never come if a dead server's event follows them](bug-a-dead-server-ends-a-retried-run.md) | Model-run test of the fixes to federation | Open |
+| [A redaction is held back with history whose visibility cannot be checked](bug-a-held-back-redaction-erases-nothing.md) | Model-run test of the fixes to federation | Open |
 | [An invite that never entered its room appears when we leave](bug-a-held-invite-appears-later.md) | Model's review of [invites that overtake](invites-that-overtake.md) | Open |
 | [A keyword rule gives no highlight in the unread count](bug-a-keyword-is-not-highlighted.md) | Model-run test of sync | Open |
+| [Our last leave misses a server whose join still waits for its key](bug-a-leave-misses-a-later-unchecked-server.md) | Model-run test of the fixes to federation | Open |
+| [A rejoin keeps out a member whom the first stay could not check](bug-a-quick-rejoin-keeps-a-member-out.md) | Model-run test of the fixes to federation | Open |
 | [The host of a rejoin can add a member](bug-a-rejoins-host-adds-a-member.md) | Model's review of [what peers are trusted with](a-dishonest-peer.md#finding-8) | Open |
 | [A reset does not withdraw a key that only the lost history had](bug-a-reset-cannot-withdraw-a-lost-key.md) | Model-run test of clients | Open |
 | [A restore forgets a signing key that came after the backup](bug-a-restore-forgets-a-later-key.md) | Model-run test of the operator's tools | Open |
@@ -169,6 +175,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A user who left another server's room after a backup is in it again after the restore](bug-a-restore-undoes-a-remote-leave.md) | Model's reading of the code | Open |
 | [With one member down, the restart of a second stops a group of three](bug-a-second-restart-stops-a-group.md) | Model-run test of storage | Open |
 | [The tip before a gap can undo what happened in the gap](bug-a-stale-tip-before-a-gap.md) | Model's review of [claimed state](claimed-state.md) | Open |
+| [Messages keep the earlier visibility while a change of it waits for its key](bug-a-waiting-visibility-opens-live-messages.md) | Model-run test of the fixes to federation | Open |
 | [A dishonest author can keep his message from a new member](bug-an-author-picks-his-readers.md) | Model's review of [claimed state](claimed-state.md) | Open |
 | [An invitee's new keys reach only the inviter's server](bug-an-invitees-keys-reach-one-server.md) | Reading the code | Open |
 | [Store disks that were given up can pass for the right ones](bug-given-up-disks-pass-for-the-right-ones.md) | Model-run test of the operator's tools | Open |
