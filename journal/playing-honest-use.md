@@ -22,8 +22,10 @@ With debug builds on busy cores. Each run lacked some of the fixes below.
 | The same with a debug build and the default patience, once [silent forks were cited](bug-a-silent-room-stays-forked.md) | 105 | Membership 1, history 1, devices 1 |
 | The same with all the fixes | 105 | Membership 1, history 1, devices 1 |
 | Three Halyards with all the fixes, debug build, stopped after 288 | 287 | Membership 1 |
+| `--rooms 500`, release build of `0f44999`, default patience | 500 | |
+| The same with `--synapse`, stopped after 48 | 45 | Membership 3, in seeds 5, 6 and 37 |
 
-The failures of the last five are [traced](tracing-honest-faults-of-state.md).
+The failures of the five runs before those two are [traced](tracing-honest-faults-of-state.md). The last three failures are not.
 
 `--gentle` plays only rooms in which each server keeps a member. CI runs four, which shows that the test works and little else: release 0.2.0 passed 24 of 24.
 
