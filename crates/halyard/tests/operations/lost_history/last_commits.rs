@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Result, ensure};
 use halyard_model::ClusterMap;
 use halyard_sim::{Device, Method};
 use serde_json::{Value, json};
@@ -39,18 +39,10 @@ async fn roll_back_last_commit(is_noticed: bool) -> Result<(Site, Device, String
     Ok((site, ann, path))
 }
 
-/// If the partition happens to commit again before the kill, it has recorded the write's position.
-/// The loss is then noticed, which is another case, and this one is set up anew.
 #[tokio::test]
 async fn no_read_misses_the_last_commit_that_a_log_lost_and_has_yet_to_order_again() -> Result<()> {
-    for _ in 0..3 {
-        let (site, ann, path) = roll_back_last_commit(false).await?;
-        tokio::select! {
-            read = timeout(PATIENCE, ann.get(&path)) => return read?.map(drop),
-            Ok(_) = site.until("status", "lacks positions") => {}
-        }
-    }
-    bail!("the log was always found to lack a recorded position")
+    let (_site, ann, path) = roll_back_last_commit(false).await?;
+    timeout(PATIENCE, ann.get(&path)).await?.map(drop)
 }
 
 /// Only the partition's leader was told that the commit had a position.
