@@ -9,8 +9,8 @@ use tokio::time::{sleep, timeout};
 
 use crate::{
     load::{Counter, Load},
-    lost_history::{exchange_disks, until_listening},
-    site::{LOGS, PATIENCE, STORES, Site, copy_dir, eventually, node},
+    lost_history::{exchange_disks, last_commits::copy_log_before_last_commit, until_listening},
+    site::{LOGS, PATIENCE, STORES, Site, eventually, node},
 };
 
 /// A cluster in which the `full` nodes have used up three quarters of their reserves.
@@ -114,15 +114,12 @@ async fn reads_go_on_after_a_whole_restart_while_commits_wait_for_a_full_log() -
 async fn a_read_misses_the_last_commit_of_a_log_that_went_back_and_is_full() -> Result<()> {
     let nodes = ["log-1", "store-1", "sync-1"];
     let (mut site, load) = filled(&nodes, &nodes[..1]).await?;
-    site.kill(&nodes[..1]).await?;
-    copy_dir(&site.data("log-1"), &site.path("log-1")).await?;
-    fs::remove_file(site.data("log-1").join("ballast"))?;
-    site.start(&nodes[..1])?;
+    fs::rename(site.data("log-1").join("ballast"), site.path("ballast"))?;
     let ann = &load.0[0].syncer.device;
-    let path = format!("/user/{}/account_data/last", ann.user_id);
-    ann.put(&path, json!({})).await?;
+    let path = copy_log_before_last_commit(&mut site, &ann.user_id).await?;
+    fs::rename(site.path("ballast"), site.path("log-1").join("ballast"))?;
 
-    site.kill(&nodes).await?;
+    site.kill(&nodes[..2]).await?;
     exchange_disks(&site, &nodes[..1])?;
     site.start(&nodes)?;
     site.until("status", "log-1's disk is nearly full").await?;

@@ -1,15 +1,75 @@
 //! What is read under a restarted log, which may lack a partition's last commits.
 
-use std::time::Duration;
+use std::{fs, time::Duration};
 
-use anyhow::{Context, Result, ensure};
-use halyard_model::ClusterMap;
+use anyhow::{Context, Result, bail, ensure};
+use halyard::config::Config;
+use halyard_model::{AccountData, ClusterMap, Json, PartitionId};
+use halyard_protocol::{Write, accounts::SetAccountData, new_request_id};
 use halyard_sim::{Device, Method};
 use serde_json::{Value, json};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use super::{SYNC, copy_disks, exchange_disks, site_with_a_partition_apart, swap_disks};
-use crate::site::{LOGS, PATIENCE, SERVER, STORES, Site, eventually};
+use crate::site::{LOGS, PATIENCE, SERVER, STORES, Site, copy_dir, eventually, node};
+
+fn partition_of(user: &str) -> PartitionId {
+    ClusterMap { partitions: vec![Default::default(); 4], ..Default::default() }.partition_of(user)
+}
+
+fn name_in(partition: PartitionId) -> String {
+    let mut names = (0..).map(|number| format!("user{number}"));
+    names.find(|name| partition_of(&format!("@{name}:{SERVER}")) == partition).expect("no end")
+}
+
+/// Sends new account data to the leader of the user's partition, and says if it was acknowledged.
+async fn write_once(site: &Site, user: &str, kind: &str) -> Result<bool> {
+    let Ok(status) = site.admin("status --json").await else { return Ok(false) };
+    let (status, partition) = (serde_json::from_str::<Value>(&status)?, partition_of(user));
+    let leader = status["groups"][1 + usize::from(partition.0)]["leader"].as_str();
+    let Some(address) = leader.and_then(|it| node(&status, it)?["address"].as_str()) else {
+        return Ok(false);
+    };
+    let request = new_request_id();
+    let content = Json::of(&json!({ "request": request.to_string() }));
+    let data = AccountData { room: None, kind: kind.into(), content };
+    let command = SetAccountData { user: user.try_into()?, data };
+    let write = Write { partition, request, settles: false, stamp: None, command };
+    let network = Config::load(&site.config(LOGS[0]))?.network("operator")?;
+    Ok(matches!(timeout(PATIENCE, network.call(address, write)).await?, Ok(Ok(_))))
+}
+
+/// When it returns, the log has ordered all that the partition held before.
+async fn write_to(site: &Site, partition: PartitionId) -> Result<()> {
+    let user = format!("@{}:{SERVER}", name_in(partition));
+    eventually("a write is acknowledged", async || write_once(site, &user, "other").await).await
+}
+
+/// Stops the worker, and copies the log's disk. The copy lacks only one acknowledged write, whose
+/// path is returned.
+///
+/// Any later entry of the partition would record that write's position. A worker causes one when it
+/// saves its progress or repeats a slow write. So none runs, and the write is sent only once.
+pub async fn copy_log_before_last_commit(site: &mut Site, user: &str) -> Result<String> {
+    site.kill(&SYNC).await?;
+    let deadline = Instant::now() + PATIENCE;
+    for attempt in (0..).take_while(|_| Instant::now() < deadline) {
+        for partition in 0..4 {
+            write_to(site, PartitionId(partition)).await?;
+        }
+        site.kill(&LOGS[..1]).await?;
+        copy_dir(&site.data(LOGS[0]), &site.path(LOGS[0])).await?;
+        site.start(&LOGS[..1])?;
+        site.until("status", "The log is at").await?;
+        let kind = format!("last{attempt}");
+        if write_once(site, user, &kind).await? {
+            return Ok(format!("/user/{user}/account_data/{kind}"));
+        }
+        // The leader changed. The write may have taken effect, so the next needs a new copy.
+        fs::remove_dir_all(site.path(LOGS[0]))?;
+    }
+    bail!("no write was acknowledged")
+}
 
 /// Every node restarts, the log on a copy that lacks only Ann's last write to a quiet partition.
 /// With `is_noticed`, it also lacks two writes to another. Returns the path that she wrote to.
@@ -17,25 +77,18 @@ async fn roll_back_last_commit(is_noticed: bool) -> Result<(Site, Device, String
     let stores = [&STORES[..], &["store-4"]].concat();
     let mut site = Site::of(&[&LOGS[..1], &stores, &SYNC].concat()).await?;
     let status = site.settle().await?;
-    let map = ClusterMap { partitions: vec![Default::default(); 4], ..Default::default() };
     let groups = status["groups"].as_array().context("no groups")?;
     let whole = groups[1..].iter().position(|it| it["replicas"]["store-4"].is_null());
-    let is_whole = |owner: &str| Some(usize::from(map.partition_of(owner).0)) == whole;
-    let mut names = (0..).map(|number| format!("user{number}"));
-    let mut name = |whole| names.find(|name| is_whole(&format!("@{name}:{SERVER}")) == whole);
-    let ann = site.homeserver.register(&name(true).context("no name")?).await?;
-    let bob = site.homeserver.register(&name(false).context("no name")?).await?;
-    let path = |user: &Device| format!("/user/{}/account_data/last", user.user_id);
-    copy_disks(&mut site, &LOGS[..1]).await?;
-    ann.put(&path(&ann), json!({})).await?;
-    for count in (0..2).filter(|_| is_noticed) {
-        bob.put(&path(&bob), json!({ "count": count })).await?;
+    let whole = u16::try_from(whole.context("store-4 holds every partition")?)?;
+    let ann = site.homeserver.register(&name_in(PartitionId(whole))).await?;
+    let path = copy_log_before_last_commit(&mut site, &ann.user_id).await?;
+    for _ in (0..2).filter(|_| is_noticed) {
+        write_to(&site, PartitionId((whole + 1) % 4)).await?;
     }
-    site.kill(&[&LOGS[..1], &stores, &SYNC].concat()).await?;
+    site.kill(&[&LOGS[..1], &stores].concat()).await?;
     exchange_disks(&site, &LOGS[..1])?;
     // Without its fourth store the log stays in doubt for a while, and orders nothing.
     site.start(&[&LOGS[..1], &stores[..3 + usize::from(is_noticed)], &SYNC].concat())?;
-    let path = path(&ann);
     Ok((site, ann, path))
 }
 
@@ -50,17 +103,13 @@ async fn no_read_misses_the_last_commit_that_a_log_lost_and_has_yet_to_order_aga
 async fn nor_does_one_that_a_follower_answers_under_stores_that_run_on() -> Result<()> {
     let mut site = Site::of(&[&LOGS[..1], &STORES, &SYNC].concat()).await?;
     let ann = site.homeserver.register("ann").await?;
-    copy_disks(&mut site, &LOGS[..1]).await?;
-    let path = format!("/user/{}/account_data/last", ann.user_id);
-    ann.put(&path, json!({})).await?;
-    site.kill(&SYNC).await?;
+    let path = copy_log_before_last_commit(&mut site, &ann.user_id).await?;
     swap_disks(&mut site, &LOGS[..1]).await?;
     site.start(&SYNC)?;
     site.until("status", "history is lost").await?;
     // Only a follower can answer now, and its group can elect no other leader.
     let status: Value = serde_json::from_str(&site.admin("status --json").await?)?;
-    let map = ClusterMap { partitions: vec![Default::default(); 4], ..Default::default() };
-    let group = &status["groups"][1 + usize::from(map.partition_of(&ann.user_id).0)];
+    let group = &status["groups"][1 + usize::from(partition_of(&ann.user_id).0)];
     let follower = STORES.iter().find(|store| group["leader"] != **store);
     let others = Vec::from_iter(STORES.into_iter().filter(|store| Some(store) != follower));
     site.kill(&others).await?;

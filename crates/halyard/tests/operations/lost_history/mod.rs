@@ -2,7 +2,7 @@
 
 mod doubt;
 mod forcing;
-mod last_commits;
+pub mod last_commits;
 mod noticing;
 mod one_time_keys;
 mod returning;
