@@ -15,8 +15,12 @@ fn swap(cluster: &mut Cluster, nodes: Range<usize>) {
     nodes.for_each(|node| cluster.start(node));
 }
 
+/// And each has applied the leader's first entry. One that has not is still in neither history.
 fn until_led(cluster: &Cluster, nodes: Range<usize>) {
-    eventually("a leader", || nodes.clone().find(|node| cluster.leads(*node)));
+    eventually("a leader that all follow", || {
+        let opened = cluster.status(nodes.clone().find(|node| cluster.leads(*node))?).applied_index;
+        nodes.clone().all(|node| cluster.status(node).applied_index >= opened).then_some(())
+    });
 }
 
 /// The copies are cold, so that both histories go on in the same term.
