@@ -18,7 +18,7 @@ A replica refuses a candidate whose last entry cannot be in one log with what it
 rightful election needs that vote. If the old disks have run on beyond the newer ones' end, the ids do not tell, and the nodes exit and wait as before.
 
 The node on the old disk now exits with 75 when the new leader calls it, as [documented](../docs/recovery.md#two-histories). The check took any exit for a fault.
-It now allows that one, once, of the last of five nodes to get its disk back.
+It now allows that one, once, of the last of five nodes to get its disk back, if it logs that cause after the fourth is back.
 
 ## Test
 

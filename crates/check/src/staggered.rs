@@ -79,12 +79,15 @@ impl Session {
         }
         self.start_in_turn(&[role]).await?;
         sleep(CALM).await;
-        for (back, (pause, name)) in self.turns(&[role]).into_iter().enumerate() {
-            sleep(pause).await;
+        let turns = self.turns(&[role]);
+        for (back, (pause, name)) in turns.iter().enumerate() {
+            sleep(*pause).await;
+            self.rig.node(name).swap_disks().await?;
             // Four of five go on without the last.
-            self.rig.node(&name).may_meet_rival = role == Role::Log && back == 4;
-            self.rig.node(&name).swap_disks().await?;
-            self.rig.node(&name).start()?;
+            if let (Role::Log, 3, Some((_, last))) = (role, back, turns.get(4)) {
+                self.rig.node(last).expect_rival()?;
+            }
+            self.rig.node(name).start()?;
         }
         self.rig.until_in_order().await?;
         self.note(format!("Swap each {role:?} disk, and back"), Severity::Beyond, start);

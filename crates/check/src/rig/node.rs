@@ -34,8 +34,6 @@ pub struct Node {
     pub environment: BTreeMap<&'static str, OsString>,
     /// The documentation lets a node exit when it meets damage.
     pub may_exit: bool,
-    /// And once, with 75, when a leader with another history calls it. This holds until it is next stopped.
-    pub may_meet_rival: bool,
     pub unprovoked_exits: Vec<String>,
     /// Gone for good, so that no repair starts it.
     pub is_lost: bool,
@@ -43,6 +41,8 @@ pub struct Node {
     /// Those of `halyard node`, unless it is a whole server.
     pub arguments: Vec<OsString>,
     dir: PathBuf,
+    /// How long its log was when [`Self::expect_rival`] was called.
+    rival_expected_from: Option<usize>,
     pid: watch::Sender<Option<nix::unistd::Pid>>,
     supervisor: Option<Supervisor>,
 }
@@ -62,11 +62,11 @@ impl Node {
             machine,
             environment: BTreeMap::new(),
             may_exit: false,
-            may_meet_rival: false,
             unprovoked_exits: Vec::new(),
             is_lost: false,
             executable: setup.executable.clone(),
             dir: setup.dir.clone(),
+            rival_expected_from: None,
             pid: watch::Sender::default(),
             supervisor: None,
         }
@@ -163,9 +163,18 @@ impl Node {
         self.await_exit(exits).await
     }
 
+    /// Until it is next stopped, it may exit once, with 75, if a leader with another history calls it.
+    pub fn expect_rival(&mut self) -> Result<()> {
+        self.rival_expected_from = Some(fs::read(self.path("log"))?.len());
+        Ok(())
+    }
+
     async fn await_exit(&mut self, exits: JoinHandle<Result<Vec<String>>>) -> Result<()> {
         let mut exits = exits.await??;
-        if std::mem::take(&mut self.may_meet_rival) {
+        if let Some(from) = self.rival_expected_from.take()
+            && String::from_utf8_lossy(&fs::read(self.path("log"))?[from..])
+                .contains("holds another history than this node")
+        {
             exits.pop_if(|how| how == "exit status: 75");
         }
         if !self.may_exit {
