@@ -158,11 +158,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | Bug | Found by | Today |
 |---|---|---|
 | [Other servers hold back the events of a node whose clock is over seven days ahead](bug-a-clock-far-ahead-holds-events.md) | Model-run test of federation | Open |
-| [An invite is missing from history if a message crosses the join that follows it](bug-a-crossed-join-loses-its-invite.md) | Model-run test of the fixes to federation | Open |
-| [The event before a crossed join never comes if it waited for its key](bug-a-crossed-join-loses-its-unchecked-parent.md) | Model-run test of the fixes to federation | Open |
 | [A redaction that crossed our rejoin is not fetched, if a message follows it](bug-a-crossed-redaction-behind-a-message-is-not-fetched.md) | Model-run test of the fixes to federation | Open |
-| [Passed-over messages never come if a dead server's event follows them](bug-a-dead-server-ends-a-retried-run.md) | Model-run test of the fixes to federation | Open |
-| [A redaction is held back with history whose visibility cannot be checked](bug-a-held-back-redaction-erases-nothing.md) | Model-run test of the fixes to federation | Open |
 | [An invite that never entered its room appears when we leave](bug-a-held-invite-appears-later.md) | Model's review of [invites that overtake](invites-that-overtake.md) | Open |
 | [A keyword rule gives no highlight in the unread count](bug-a-keyword-is-not-highlighted.md) | Model-run test of sync | Open |
 | [Our last leave misses a server whose join still waits for its key](bug-a-leave-misses-a-later-unchecked-server.md) | Model-run test of the fixes to federation | Open |
@@ -220,10 +216,13 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A crash during forcing left a partition that no further forcing would touch](bug-a-crash-in-forcing-strands-a-partition.md) | Model-run test of the operator's tools | Fixed |
 | [An invite that the room had lost stayed on the invitee's server](bug-a-crossed-invite-stays.md) | Model-run test of the fixes to federation | Fixed |
 | [A member whom our join could not check stayed out, if a message had crossed that join](bug-a-crossed-join-loses-an-unchecked-member.md) | Model-run test of federation | Fixed |
+| [An invite is missing from history if a message crosses the join that follows it](bug-a-crossed-join-loses-its-invite.md) | Model-run test of the fixes to federation | Fixed |
+| [The event before a crossed join never comes if it waited for its key](bug-a-crossed-join-loses-its-unchecked-parent.md) | Model-run test of the fixes to federation | Fixed |
 | [A joiner was shown a hidden message without its content](bug-a-crossing-message-was-shown-empty.md) | Model-run test of clients | Fixed |
 | [A relay that had lost its way to the log delayed a large commit by 10 s](bug-a-cut-off-relay-delays-large-bodies.md) | Model-run test of recorded requests | Fixed |
 | [A damaged or half-copied upload was served as whole](bug-a-damaged-upload-is-served.md) | Model-run test of the operator's tools | Fixed |
 | [A deactivated account stayed in the rooms that came back afterwards](bug-a-deactivated-user-returns-with-the-room.md) | Model-run test of the operator's tools | Fixed |
+| [Passed-over messages never come if a dead server's event follows them](bug-a-dead-server-ends-a-retried-run.md) | Model-run test of the fixes to federation | Fixed |
 | [A decline and a later join gave a timeline out of order, with the decline twice](bug-a-decline-came-twice.md) | Model-run test of sync | Fixed |
 | [A user's own decline or ban opened the state of a hidden time](bug-a-decline-opened-hidden-state.md) | Model-run tests of sync and of accounts | Fixed |
 | [A newer disk that returned before its peers knew of the loss joined their history](bug-a-disk-returns-before-the-loss-is-known.md) | One run of `newer_disks_that_return_to_the_stores_one_at_a_time_are_kept` on a busy machine | Fixed |
@@ -239,6 +238,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [Of many events whose history was refused, the newest were dropped](bug-a-full-errand-dropped-the-newest-events.md) | Model's reading of [the fix that keeps them](bug-an-event-without-history-is-dropped.md) | Fixed |
 | [A disk of a restored cluster outranked the empty group that was forced in its place](bug-a-given-up-disk-outranks-an-empty-group.md) | Model-run test of the fixes to recovery | Fixed |
 | [A disk that forcing had given up could rejoin with its rows](bug-a-given-up-disk-returns.md) | Model-run test of the operator's tools | Fixed |
+| [A redaction is held back with history whose visibility cannot be checked](bug-a-held-back-redaction-erases-nothing.md) | Model-run test of the fixes to federation | Fixed |
 | [A message that a member may not see counted as unread](bug-a-hidden-message-was-unread.md) | Model-run test of sync | Fixed |
 | [A former leader whose disk hung passed for a rival](bug-a-hung-leader-passes-for-a-rival.md) | Model-run test of recorded requests | Fixed |
 | [A media folder that hung stopped chat](bug-a-hung-media-folder-stops-chat.md) | Model-run test of clients | Fixed |

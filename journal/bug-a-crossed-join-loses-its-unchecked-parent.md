@@ -10,12 +10,13 @@ message came in none of 12 rooms. Before [the fix for a crossed join](bug-a-cros
 
 ## Cause
 
-Not traced. Two gaps lack that parent, and one row notes that it waits for a key (`store/rooms/src/gaps.rs`).
+The crossing message had Dan's kept for an errand. Backfill then stored its parent on a claimed state, which lacked Dan's join. When the key came, the errand
+was ahead of backfill, and judged the message by that state. Only backfill tried such an event again with its own auth events, so it was rejected for good.
 
-## What is left
+## Fix
 
-No fix has been tried.
+An event of the past that a shown event descends from gets that second try in a transaction too. Backfill would have asked for it and taken it, so no server gains by this.
 
 ## Test
 
-`known_issues/federation/crossed_join_loses_its_unchecked_parent.py` shows it.
+`the_unchecked_parent_of_a_crossed_join_is_listed_when_its_key_is_back` in `crates/halyard/tests/federation/backfill/keyless.rs`.

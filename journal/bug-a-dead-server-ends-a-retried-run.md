@@ -8,13 +8,15 @@ Bob scrolled back while Cy's key could not be had. The event after Cy's five mes
 
 ## Cause
 
-From reading: since [the fix for passed-over history](bug-passed-over-history-never-came.md), a retry does not go behind events that still lack a key
-(`federation/api/src/backfill.rs`).
+Only the newest event of a run is noted, and a retry did not go behind events that still lack a key. Cy's messages and the dead server's event were one run.
 
-## What is left
+## Fix
 
-No fix has been tried. That change stays, since it ended three commoner losses.
+If a retry's page has an event that can be checked by now, just behind those that still cannot, it is noted as a run of its own. So it is asked for next, and listed
+after its parents. One that the page does not have is not noted: it is the start of another run already, or the page was only cut there.
+
+Where the two servers took turns, each turn costs a request, and is listed [at the front of the gap](bug-history-behind-a-missing-key-is-out-of-order.md), since its parent is not listed.
 
 ## Test
 
-`known_issues/federation/dead_server_ends_a_retried_run.py` shows it.
+`history_that_waited_for_a_key_comes_from_behind_an_event_of_a_dead_server` in `crates/halyard/tests/federation/backfill/keyless.rs`.

@@ -10,10 +10,11 @@ While Bob was away, a moderator made the history `world_readable`, his server wa
 
 [History under a setting that cannot be checked](bug-an-unchecked-visibility-opened-history.md) is not stored, and that includes its redactions.
 
-## What is left
+## Fix
 
-No fix has been tried. That change stays, since without it hidden history was shown.
+Such a redaction is stored as an outlier. To give it a place would not do, since its descendants would inherit a state without the setting. It erases a message of its
+own sender's, or what its sender could erase by current state. It is not listed, nor served whole to other servers, until the key is back.
 
 ## Test
 
-`known_issues/federation/held_back_redaction_erases_nothing.py` shows it.
+`a_redaction_under_a_visibility_that_cannot_be_checked_erases_what_we_hold` in `crates/halyard/tests/federation/backfill/keyless.rs`.

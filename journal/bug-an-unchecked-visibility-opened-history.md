@@ -23,4 +23,4 @@ that is still current and holds on the host's word.
 
 ## Test
 
-`history_under_a_visibility_that_cannot_be_checked_waits_for_the_key` in `crates/halyard/tests/federation/backfill.rs`.
+`history_under_a_visibility_that_cannot_be_checked_waits_for_the_key` in `crates/halyard/tests/federation/backfill/keyless.rs`.

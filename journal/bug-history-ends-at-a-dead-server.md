@@ -28,4 +28,4 @@ For the two minutes in which a key is awaited, a page that needs it is still not
 
 ## Test
 
-`history_goes_on_behind_events_that_cannot_be_checked` and `history_that_waited_for_a_key_is_listed_in_its_place` in `crates/halyard/tests/federation/backfill.rs`.
+`history_goes_on_behind_events_that_cannot_be_checked` and `history_that_waited_for_a_key_is_listed_in_its_place` in `crates/halyard/tests/federation/backfill/keyless.rs`.

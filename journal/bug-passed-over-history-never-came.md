@@ -26,4 +26,4 @@ An inherited membership other than a ban gives way to a cited one that follows f
 ## Test
 
 `what_can_never_be_fetched_does_not_hold_back_history_that_waited_for_a_key` (1) and `a_return_by_an_invite_that_waited_for_a_key_and_was_crossed_is_listed` (3) in
-`crates/halyard/tests/federation/backfill.rs`. The simulator's servers fill a page from all its starts alike, so 2 was seen to fail and pass only between real servers.
+`crates/halyard/tests/federation/backfill/keyless.rs`. The simulator's servers fill a page from all its starts alike, so 2 was seen to fail and pass only between real servers.

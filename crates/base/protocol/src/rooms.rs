@@ -315,6 +315,8 @@ pub struct PassKeyless {
     pub keyless: Vec<OwnedEventId>,
     /// The parents of the oldest.
     pub behind: Vec<OwnedEventId>,
+    /// The gap has gone on past these before, so what it lacks `behind` them was passed over too.
+    pub is_retry: bool,
 }
 request!(Command PassKeyless by room -> ());
 

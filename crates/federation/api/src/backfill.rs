@@ -24,7 +24,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::{
     branch::Branch,
-    fetch::Fetch,
+    fetch::{Fetch, unless_refused},
     history::MAX_BACKFILL_EVENTS,
     room::{admit, servers},
 };
@@ -235,16 +235,22 @@ async fn gather(fetch: &Fetch<'_>, open: &Open, page: Vec<Box<RawValue>>) -> Res
 async fn commit(fetch: &Fetch<'_>, open: &Open, mut branch: Branch, is_retry: bool) -> Result<()> {
     let child = open.values().next().ok_or_else(nothing)?;
     fetch.commit(&mut branch, Source::Backfill(child.clone())).await?;
+    if branch.is_empty() && branch.all().any(is_redaction) {
+        // The whole page was held back, but for its redactions.
+        let command = branch.command(&fetch.room, Source::Backfill(child.clone()));
+        unless_refused(fetch.services.cluster.write(command).await)?;
+    }
     pass_keyless(fetch, open, child, branch, is_retry).await
 }
 
 /// An id is a hash, so even an event that cannot be checked proves its parents. The next page begins
-/// at those, unless the gap has gone on from there before.
+/// at those. If the gap has gone on from there before, any of them that can be checked by now was passed
+/// over with that run, and starts one of its own.
 async fn pass_keyless(
     fetch: &Fetch<'_>,
     open: &Open,
     listed: &OwnedEventId,
-    branch: Branch,
+    mut branch: Branch,
     is_retry: bool,
 ) -> Result<()> {
     let cited = branch.events().flat_map(|event| &event.prev_events).chain(open.keys());
@@ -257,11 +263,15 @@ async fn pass_keyless(
     let lacking = HashSet::<_>::from_iter(lacking);
     // Without the branch's outliers, since a parent that came only as state is still missing.
     let mut waiting = Branch::default();
-    waiting.unchecked.extend(branch.unchecked.into_iter().filter(|(id, _)| lacking.contains(id)));
-    let runs = keyless.iter().filter(|_| !is_retry).cloned();
-    let behind = waiting.waiting_from(runs).ends.into_keys().collect();
+    waiting.unchecked.extend(branch.unchecked.drain().filter(|(id, _)| lacking.contains(id)));
+    let mut behind = Vec::from_iter(waiting.waiting_from(keyless.iter().cloned()).ends.into_keys());
+    behind.retain(|id| !is_retry || branch.is_unreached(id));
     let (room, listed) = (fetch.room.clone(), listed.clone());
-    fetch.services.cluster.write(PassKeyless { room, listed, keyless, behind }).await
+    fetch.services.cluster.write(PassKeyless { room, listed, keyless, behind, is_retry }).await
+}
+
+pub fn is_redaction(event: &Pdu) -> bool {
+    event.kind == "m.room.redaction"
 }
 
 fn has_pruned(page: &[Box<RawValue>]) -> bool {

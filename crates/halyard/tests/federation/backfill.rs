@@ -1,5 +1,7 @@
 //! `/messages` fetches what we missed: before we joined, while we were away, and in other gaps.
 
+mod keyless;
+
 use std::time::Duration;
 
 use anyhow::Result;
@@ -298,6 +300,26 @@ async fn a_message_that_crosses_our_join_brings_no_history_as_news() -> Result<(
     Ok(())
 }
 
+/// `hello <- change <- {crossing, join}`, where current state would not allow the change again.
+#[tokio::test]
+async fn the_membership_just_before_a_crossed_join_is_listed() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    for change in [Draft::member(FAY, &s.alice.user_id, "invite"), Draft::member(NED, NED, "leave")]
+    {
+        let room = s.far.create_room(FAY, "11", "public")?;
+        s.near.build(&room, Draft::join(NED)).await?;
+        s.far.build(&room, Draft::message(FAY, "hello")).await?;
+        let author = if change.sender == NED { &s.near } else { &s.far };
+        let change = author.build(&room, change).await?;
+        s.alice.join_via(&room, s.far.name()).await?;
+        s.far.send(&room, Draft::message(FAY, "crossing").after([&change])).await?;
+
+        assert_eq!(history(&s.alice, &room, 10).await?, ["hello", "crossing"]);
+        s.alice.get(&format!("/rooms/{}/event/{}", escape(&room), escape(&change))).await?;
+    }
+    Ok(())
+}
+
 /// `typo <- {redaction <- later, just before <- join}`, where the redaction is hidden.
 #[tokio::test]
 async fn history_behind_a_hidden_event_that_crosses_our_join_goes_before_the_join() -> Result<()> {
@@ -574,61 +596,6 @@ async fn an_event_that_comes_after_its_parent_and_child_is_listed_between_them()
     Ok(())
 }
 
-/// Ned's server gives no key. His messages end a page, or fill two.
-#[tokio::test]
-async fn history_goes_on_behind_events_that_cannot_be_checked() -> Result<()> {
-    let remotes = Remotes::start(&["far.test", "gone.test"]).await?;
-    let server =
-        Launch::new(env!("CARGO_BIN_EXE_halyard"), Topology::Serve).start(&remotes).await?;
-    let [far, gone] = remotes.servers() else { unreachable!() };
-    let (fay, ned) = (far.user("fay"), gone.user("ned"));
-    let alice = server.homeserver.register("alice").await?;
-    gone.withhold_keys(true);
-    for runs in [&[1, 2][..], &[210]] {
-        let (room, mut said) = (far.create_room(&fay, "11", "public")?, Vec::new());
-        for count in runs {
-            said.push(format!("before {count}"));
-            far.build(&room, Draft::message(&fay, &said[said.len() - 1])).await?;
-            gone.build(&room, Draft::join(&ned)).await?;
-            for _ in 0..*count {
-                gone.build(&room, Draft::message(&ned, "unchecked")).await?;
-            }
-        }
-        alice.join_via(&room, far.name()).await?;
-        assert_eq!(history(&alice, &room, 10).await?, said, "while fetching");
-        assert_eq!(history(&alice, &room, 10).await?, said, "once fetched");
-    }
-    Ok(())
-}
-
-/// Cat's join rests on Dan's invite, whose key is missing when Alice first pages back.
-#[tokio::test]
-async fn history_that_waited_for_a_key_is_listed_in_its_place() -> Result<()> {
-    let remotes = Remotes::start(&["far.test", "near.test", "away.test"]).await?;
-    let server =
-        Launch::new(env!("CARGO_BIN_EXE_halyard"), Topology::Serve).start(&remotes).await?;
-    let [far, near, away] = remotes.servers() else { unreachable!() };
-    let (fay, cat, dan) = (far.user("fay"), near.user("cat"), away.user("dan"));
-    let (room, mut said) = (far.create_room(&fay, "11", "public")?, Vec::new());
-    away.build(&room, Draft::join(&dan)).await?;
-    away.build(&room, Draft::member(&dan, &cat, "invite")).await?;
-    near.build(&room, Draft::join(&cat)).await?;
-    for number in 0..3 {
-        for (remote, sender) in [(near, &cat), (far, &fay)] {
-            said.push(format!("{sender} {number}"));
-            remote.build(&room, Draft::message(sender, &said[said.len() - 1])).await?;
-        }
-    }
-    away.withhold_keys(true);
-    let alice = server.homeserver.register("alice").await?;
-    alice.join_via(&room, far.name()).await?;
-    assert_eq!(history(&alice, &room, 10).await?.len(), 3);
-
-    away.withhold_keys(false);
-    assert_eq!(history_of(&alice, &room, said.len()).await?, said);
-    Ok(())
-}
-
 /// A node makes eight fetches at once from one server, and a pruned page waits for up to 20 s.
 #[tokio::test]
 async fn pages_that_wait_for_a_hung_founder_hold_up_no_other_fetch() -> Result<()> {
@@ -657,117 +624,4 @@ async fn pages_that_wait_for_a_hung_founder_hold_up_no_other_fetch() -> Result<(
         _ = paging => anyhow::bail!("the pages did not wait"),
         sent = fetching => sent.map(drop),
     }
-}
-
-/// Pages back again and again, until `device` has `count` messages.
-async fn history_of(device: &Device, room: &str, count: usize) -> Result<Vec<String>> {
-    let filled = async {
-        while history(device, room, 10).await?.len() < count {
-            tokio::time::sleep(Duration::from_millis(100)).await;
-        }
-        history(device, room, 10).await
-    };
-    tokio::time::timeout(Duration::from_secs(60), filled).await?
-}
-
-/// Dan's server gives no key at first. More lies under his second setting than a page holds.
-#[tokio::test]
-async fn history_under_a_visibility_that_cannot_be_checked_waits_for_the_key() -> Result<()> {
-    let remotes = Remotes::start(&["far.test", "away.test"]).await?;
-    let server =
-        Launch::new(env!("CARGO_BIN_EXE_halyard"), Topology::Serve).start(&remotes).await?;
-    let [far, away] = remotes.servers() else { unreachable!() };
-    let (fay, dan) = (far.user("fay"), away.user("dan"));
-    let room = far.create_room(&fay, "11", "public")?;
-    let set = |user, value| {
-        Draft::state(user, "m.room.history_visibility", "", json!({ "history_visibility": value }))
-    };
-    let levels = json!({ "users": { &fay: 100, &dan: 100 } });
-    far.build(&room, Draft::state(&fay, "m.room.power_levels", "", levels)).await?;
-    away.build(&room, Draft::join(&dan)).await?;
-    far.build(&room, Draft::message(&fay, "first")).await?;
-    away.build(&room, set(&dan, "shared")).await?;
-    far.build(&room, Draft::message(&fay, "shared")).await?;
-    far.build(&room, set(&fay, "shared")).await?;
-    far.build(&room, Draft::message(&fay, "between")).await?;
-    away.build(&room, set(&dan, "invited")).await?;
-    // So that a page ends just after a state event.
-    for number in 0..110 {
-        far.build(&room, Draft::state(&fay, "m.room.topic", &number.to_string(), json!({})))
-            .await?;
-    }
-    far.build(&room, Draft::message(&fay, "secret")).await?;
-    far.build(&room, set(&fay, "shared")).await?;
-    far.build(&room, Draft::message(&fay, "last")).await?;
-    away.withhold_keys(true);
-    let alice = server.homeserver.register("alice").await?;
-    alice.join_via(&room, far.name()).await?;
-    assert_eq!(history(&alice, &room, 100).await?, ["first", "between", "last"]);
-
-    away.withhold_keys(false);
-    assert_eq!(history_of(&alice, &room, 4).await?, ["first", "shared", "between", "last"]);
-    Ok(())
-}
-
-/// Dan's server is away when Alice first pages back. Nobody gives the room's oldest history, and Ned's
-/// server, whose message is a page newer than Dan's, never comes back.
-#[tokio::test]
-async fn what_can_never_be_fetched_does_not_hold_back_history_that_waited_for_a_key() -> Result<()>
-{
-    let remotes = Remotes::start(&["far.test", "away.test", "gone.test"]).await?;
-    let server =
-        Launch::new(env!("CARGO_BIN_EXE_halyard"), Topology::Serve).start(&remotes).await?;
-    let [far, away, gone] = remotes.servers() else { unreachable!() };
-    let (fay, dan, ned) = (far.user("fay"), away.user("dan"), gone.user("ned"));
-    let room = far.create_room(&fay, "11", "public")?;
-    let lost = far.build(&room, Draft::message(&fay, "lost")).await?;
-    far.build(&room, Draft::message(&fay, "first")).await?;
-    away.build(&room, Draft::join(&dan)).await?;
-    away.build(&room, Draft::message(&dan, "second")).await?;
-    let mut said = vec!["first".to_owned(), "second".to_owned()];
-    for number in 0..100 {
-        said.push(number.to_string());
-        far.build(&room, Draft::message(&fay, &number.to_string())).await?;
-    }
-    gone.build(&room, Draft::join(&ned)).await?;
-    far.set_hidden(&room, &lost, true)?;
-    away.withhold_keys(true);
-    gone.withhold_keys(true);
-    let alice = server.homeserver.register("alice").await?;
-    alice.join_via(&room, far.name()).await?;
-    assert_eq!(history(&alice, &room, 100).await?.len(), said.len() - 1);
-
-    away.withhold_keys(false);
-    assert_eq!(history_of(&alice, &room, said.len()).await?, said);
-    Ok(())
-}
-
-/// Fay's message crosses the invite, so the state at their merge has Cat's earlier leave.
-#[tokio::test]
-async fn a_return_by_an_invite_that_waited_for_a_key_and_was_crossed_is_listed() -> Result<()> {
-    let remotes = Remotes::start(&["far.test", "near.test", "away.test"]).await?;
-    let server =
-        Launch::new(env!("CARGO_BIN_EXE_halyard"), Topology::Serve).start(&remotes).await?;
-    let [far, near, away] = remotes.servers() else { unreachable!() };
-    let (fay, cat, dan) = (far.user("fay"), near.user("cat"), away.user("dan"));
-    let room = far.create_room(&fay, "11", "public")?;
-    away.build(&room, Draft::join(&dan)).await?;
-    near.build(&room, Draft::join(&cat)).await?;
-    near.build(&room, Draft::member(&cat, &cat, "leave")).await?;
-    far.build(&room, Draft::join_rule(&fay, "invite")).await?;
-    let fork = far.build(&room, Draft::message(&fay, "fork")).await?;
-    away.build(&room, Draft::member(&dan, &cat, "invite")).await?;
-    far.build(&room, Draft::message(&fay, "crossing").after([fork])).await?;
-    far.build(&room, Draft::message(&fay, "merge")).await?;
-    near.build(&room, Draft::join(&cat)).await?;
-    near.build(&room, Draft::message(&cat, "back")).await?;
-    far.build(&room, Draft::join_rule(&fay, "public")).await?;
-    away.withhold_keys(true);
-    let alice = server.homeserver.register("alice").await?;
-    alice.join_via(&room, far.name()).await?;
-    assert_eq!(history(&alice, &room, 10).await?, ["fork", "crossing", "merge"]);
-
-    away.withhold_keys(false);
-    assert_eq!(history_of(&alice, &room, 4).await?, ["fork", "crossing", "merge", "back"]);
-    Ok(())
 }

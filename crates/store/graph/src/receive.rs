@@ -181,7 +181,14 @@ impl Graph<'_> {
             node.verdict = rejection(&reason);
         }
         if *is_outlier {
-            return Ok(self.keep_as_outlier(node, intake));
+            let verdict = self.keep_as_outlier(node, intake);
+            if verdict == Verdict::Accepted
+                && matches!(intake.source, Source::Backfill(_))
+                && let Some(event) = self.find(pdu.id())
+            {
+                self.apply_unplaced_redaction(&event);
+            }
+            return Ok(verdict);
         }
 
         let (before, basis) = match (self.state_from_parents(pdu)?, given_state) {
@@ -248,7 +255,11 @@ impl Graph<'_> {
             *footing = Footing { before, basis: Basis::Correction, ..*footing };
             return Ok(None);
         }
-        if matches!(source, Source::Backfill(_))
+        // Backfill would ask for it too, if it had not come by itself.
+        let is_in_gap = matches!(source, Source::Transaction)
+            && footing.is_past
+            && self.marks(event.id()).precedes.is_some();
+        if (is_in_gap || matches!(source, Source::Backfill(_)))
             && footing.basis == Basis::Parents
             && let Some(before) = self.state_with_lacking_auth(event, footing.before)
         {

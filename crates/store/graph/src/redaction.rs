@@ -70,6 +70,22 @@ impl Graph<'_> {
         }
     }
 
+    /// For a redaction whose history is held back. It has no place to be judged at, so it erases only
+    /// what a soft-failed one would, or what its sender could erase now.
+    pub(crate) fn apply_unplaced_redaction(&mut self, event: &Node) {
+        self.apply_soft_failed_redaction(event);
+        let target = event.pdu.redacts(&self.rules).and_then(|id| self.find(&id));
+        let Some(target) = target.filter(|it| it.slot != Some(CREATE)) else { return };
+        let current = self.head.current;
+        let has_power =
+            || self.cites_power(event, Redact) && self.has_power(current, event.sender(), Redact);
+        if self.check_as_news(event, current).is_ok()
+            && (self.may_redact(&target.pdu, event) || has_power())
+        {
+            self.erase(&target, event);
+        }
+    }
+
     /// Returns the redactions that were withheld, and that clients may now see.
     pub(crate) fn apply_earlier_redactions(&mut self, target: &Node) -> Vec<Arc<Node>> {
         let mut waiting = Vec::new();
@@ -118,6 +134,11 @@ impl Graph<'_> {
         if target.slot == Some(CREATE) || !self.may_redact(&target.pdu, redaction) {
             return false;
         }
+        self.erase(target, redaction);
+        true
+    }
+
+    fn erase(&mut self, target: &Node, redaction: &Node) {
         if target.redacted_by.is_none() {
             let mut redacted = Node { redacted_by: Some(redaction.no), ..target.clone() };
             // A state event keeps its content for resolution, whose result must not depend on when
@@ -132,6 +153,5 @@ impl Graph<'_> {
             self.redacted.extend(quoting.map(|event| event.no));
             self.store(redacted);
         }
-        true
     }
 }

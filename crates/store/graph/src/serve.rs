@@ -298,7 +298,11 @@ impl Graph<'_> {
                 .iter()
                 .any(|slot| closed.admits(self.membership_for(event, doubt, state, *slot), false)),
         };
-        event.states.is_none_or(|states| sees(states.before) || sees(states.after))
+        match event.states {
+            Some(states) => sees(states.before) || sees(states.after),
+            // A redaction may have been held back because nobody can tell who may read it.
+            None => event.pdu.redacts(&self.rules).is_none(),
+        }
     }
 
     /// Every event leaves the graph this way. Signing is the dearest step of a message, so one in a

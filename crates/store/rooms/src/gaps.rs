@@ -87,7 +87,7 @@ fn in_gap(
 }
 
 pub fn pass_keyless(server: &Server, txn: &mut Txn, command: PassKeyless) -> Result<()> {
-    let PassKeyless { room, listed, mut keyless, mut behind } = command;
+    let PassKeyless { room, listed, mut keyless, mut behind, is_retry } = command;
     Turn::new(server, txn, &room).run(|graph| {
         for ids in [&mut keyless, &mut behind] {
             ids.retain(|id| id.as_str().len() <= ruma::ID_MAX_BYTES && !graph.holds(id, true));
@@ -99,9 +99,10 @@ pub fn pass_keyless(server: &Server, txn: &mut Txn, command: PassKeyless) -> Res
         KEYLESS.put(txn, (&room, id), &listed);
         MISSING.delete(txn, (&room, id));
     }
+    let table = if is_retry { KEYLESS } else { MISSING };
     for id in &behind {
         if !KEYLESS.contains(txn, (&room, id)) && !MISSING.contains(txn, (&room, id)) {
-            MISSING.put(txn, (&room, id), &listed);
+            table.put(txn, (&room, id), &listed);
         }
     }
     Ok(())

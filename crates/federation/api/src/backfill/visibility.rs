@@ -11,6 +11,7 @@ use itertools::Itertools;
 use ruma::{EventId, OwnedEventId};
 use serde::Deserialize;
 
+use super::is_redaction;
 use crate::{branch::Branch, fetch::Fetch, room::current_state};
 
 /// Whether the history visibility of a claimed `state` waits for a key, and does not stand in for itself.
@@ -30,13 +31,17 @@ pub async fn lacks_visibility(
 }
 
 /// Has `event` and its descendants wait. Those that follow another setting need a state of their own.
+/// Their redactions stay as outliers, which act on what we hold and are not shown.
 pub fn hold_back(branch: &mut Branch, event: &EventId) {
     let spared = after_a_setting(branch);
     let events = branch.events().map(|it| it.signed.clone()).collect_vec();
+    let redactions = branch.events().filter(|it| is_redaction(it));
+    let redactions = redactions.map(|it| it.signed.id.clone()).collect_vec();
     let is_spared = |it: &Pdu| it.signed.id != event && spared.contains(&it.signed.id);
     branch.set_aside_from(vec![event.to_owned()], is_spared);
     let waiting = events.into_iter().filter(|it| branch.event(&it.id).is_none()).collect_vec();
     branch.unchecked.extend(waiting.into_iter().map(|it| (it.id, it.pdu)));
+    branch.recall(&redactions);
 }
 
 /// The descendants of the branch's history visibility events.

@@ -9,7 +9,7 @@ use halyard_protocol::rooms::Source;
 use ruma_state_res::Event;
 
 use super::{Basis, Footing, Intake};
-use crate::{EventNo, Graph, Marks, Node};
+use crate::{EventNo, Graph, Marks, Node, doubt::MAX_CHANGES_SEARCHED};
 
 /// The resolution work of a turn after which the estimate is used.
 const EXACT_WORK: usize = 5_000;
@@ -28,7 +28,7 @@ impl Graph<'_> {
         }
         let (footing, is_exact) = (*place, self.resolutions.work < EXACT_WORK);
         let fails = self.fails_present(event, footing, intake, is_exact)?;
-        if fails && self.is_history(event) {
+        if fails && (self.is_history(event) || self.led_to_our_join(event)) {
             place.is_past = true;
             return Ok(false);
         }
@@ -53,6 +53,15 @@ impl Graph<'_> {
         late && event.is_message()
             && (self.entry_after(event).is_some()
                 || precedes.filter(came_first).is_some_and(|shown| self.is_by_member(shown)))
+    }
+
+    /// Whether the state before our join has this late event, or one that follows from it. Current state
+    /// is then its result, and no judge of it.
+    fn led_to_our_join(&self, event: &Node) -> bool {
+        let states = self.entry().filter(|_| self.marks(event.id()).late).and_then(|it| it.states);
+        let held = states.zip(event.slot).and_then(|(it, slot)| self.at_slot(it.before, slot));
+        let line = held.into_iter().flat_map(|it| self.memberships_up_to(it));
+        line.take(MAX_CHANGES_SEARCHED).any(|it| it.no == event.no)
     }
 
     /// The event's own state may be its server's claim. So our state must have the sender joined too,
