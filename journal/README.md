@@ -233,6 +233,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A false state silenced a member once 256 events had followed it](bug-a-false-state-silenced-a-member.md) | Model's review of the rules for [claimed state](claimed-state.md) | Fixed |
 | [An event that a fetch could not check was never asked for again](bug-a-fetched-event-without-a-key-is-lost.md) | Model-run test of the fixes to federation | Fixed |
 | [Events of a split's other side were dropped for want of a key](bug-a-followed-side-waits-for-a-key.md) | Model-run test of the fixes to memberships | Fixed |
+| [Events that a fetch could not check were lost to a restart just after it](bug-a-fault-after-a-fetch-loses-what-waits.md) | CI | Fixed |
 | [In a group of five, a write could be acknowledged with two copies](bug-a-forgotten-acknowledgement-counts.md) | Model-run review of recovery | Fixed |
 | [One to-device message with a small fraction stopped all that we sent to a Synapse](bug-a-fraction-blocks-a-peer.md) | Model-run test of federation | Fixed |
 | [Of many events whose history was refused, the newest were dropped](bug-a-full-errand-dropped-the-newest-events.md) | Model's reading of [the fix that keeps them](bug-an-event-without-history-is-dropped.md) | Fixed |

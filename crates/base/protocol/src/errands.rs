@@ -84,6 +84,15 @@ pub struct AddErrand {
 }
 request!(Command AddErrand by errand -> ());
 
+/// The same, but the [`runner`] is not told, and items that the errand holds change nothing. An
+/// [`AddErrand`] follows, unless a fault comes between.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PrepareErrand {
+    pub errand: Errand,
+    pub items: Vec<Json>,
+}
+request!(Command PrepareErrand in Bulk by errand -> ());
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListErrands;
 request!(Query ListErrands in Bulk -> Vec<Errand>);

@@ -27,6 +27,7 @@ use crate::{
     branch::{Branch, Waiting},
     history::MAX_MISSING_EVENTS,
     originals::{restore_originals, restore_state},
+    parking::park_ahead,
     room::{current_state, servers},
 };
 
@@ -137,6 +138,7 @@ impl Fetch<'_> {
             if self.is_news {
                 restore_state(self, branch).await?;
                 self.trace_waiting(branch, walk_ends).await?;
+                park_ahead(self, branch).await?;
             }
         }
         Err(Error::invalid_param("The events' history cannot be completed"))

@@ -3,10 +3,10 @@
 
 use std::sync::LazyLock;
 
-use halyard_http::Ctx;
+use halyard_http::{Ctx, Services};
 use halyard_model::{Error, Json, Result};
 use halyard_peers::Outage;
-use halyard_protocol::errands::{AddErrand, Errand, Load, PassOver, Task};
+use halyard_protocol::errands::{AddErrand, Errand, Load, PassOver, PrepareErrand, Task};
 use quick_cache::sync::Cache;
 use ruma::{OwnedRoomId, OwnedServerName, RoomId};
 use serde_json::value::RawValue;
@@ -14,7 +14,7 @@ use tokio::time::Instant;
 
 use crate::{
     branch::Branch,
-    fetch::unless_refused,
+    fetch::{Fetch, unless_refused},
     joining::stalled_join,
     room::{admit, servers},
     transaction::{Unplaced, Verdicts, judge},
@@ -60,9 +60,32 @@ pub async fn judge_or_park(
     Ok(Verdicts::new())
 }
 
+async fn park(ctx: &Ctx, origin: &OwnedServerName, room: &RoomId, items: Vec<Json>) -> Result<()> {
+    store(ctx, origin, room, items, |errand, items| ctx.cluster.write(AddErrand { errand, items }))
+        .await
+}
+
+/// Stores what waits behind a branch that is about to be committed. Once it is, a repeat fetches nothing,
+/// and so would not find those events again.
+pub async fn park_ahead(fetch: &Fetch<'_>, branch: &Branch) -> Result<()> {
+    let Fetch { services, server, room, .. } = fetch;
+    let items = Vec::from_iter(branch.waiting().events.into_iter().rev().map(|event| event.pdu));
+    if items.is_empty() {
+        return Ok(());
+    }
+    let prepare = |errand, items| services.cluster.write(PrepareErrand { errand, items });
+    store(services, server, room, items, prepare).await
+}
+
 /// A server in the room, which could as well fill the disk with valid events, gets further errands
 /// when one is full. Any other is then put off.
-async fn park(ctx: &Ctx, origin: &OwnedServerName, room: &RoomId, items: Vec<Json>) -> Result<()> {
+async fn store<Added: Future<Output = Result<()>>>(
+    services: &Services,
+    origin: &OwnedServerName,
+    room: &RoomId,
+    items: Vec<Json>,
+    add: impl Fn(Errand, Vec<Json>) -> Added,
+) -> Result<()> {
     let (mut parts, mut page) = (vec![items], 0);
     while let Some(mut items) = parts.pop() {
         let bytes = items.iter().map(|item| item.as_str().len() as u64).sum();
@@ -73,11 +96,9 @@ async fn park(ctx: &Ctx, origin: &OwnedServerName, room: &RoomId, items: Vec<Jso
             continue;
         }
         let subject = if page == 0 { origin.to_string() } else { format!("{origin} {page}") };
-        let add =
-            AddErrand { errand: Errand::new(room, Task::Judge, subject), items: items.clone() };
-        match ctx.cluster.write(add).await {
+        match add(Errand::new(room, Task::Judge, subject), items.clone()).await {
             Err(Error::Refused { status: 413, .. })
-                if page < MAX_ERRANDS && servers(ctx, room).await?.contains(origin) =>
+                if page < MAX_ERRANDS && servers(services, room).await?.contains(origin) =>
             {
                 parts.push(items);
                 page += 1;

@@ -42,6 +42,22 @@ async fn a_join_that_a_fetch_could_not_check_is_judged_once_it_can_be() -> Resul
 }
 
 #[tokio::test]
+async fn a_join_that_a_fetch_could_not_check_is_kept_although_its_child_had_waited_too()
+-> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    s.join().await?;
+    s.third.withhold_keys(true);
+    s.gone.withhold_keys(true);
+    s.third.build(&s.room, Draft::join(CAROL)).await?;
+    let gus = s.gone.build(&s.room, Draft::join("@gus:gone.test")).await?;
+    ensure!(s.host.deliver(&s.room, &[gus]).await.is_err(), "it cannot be checked");
+    s.gone.withhold_keys(false);
+    s.until_joined("@gus:gone.test").await?;
+    s.third.withhold_keys(false);
+    s.until_joined(CAROL).await
+}
+
+#[tokio::test]
 async fn a_join_whose_key_comes_after_the_room_has_closed_counts_and_was_not_forked_around()
 -> Result<()> {
     let s = Stage::start(Topology::Serve).await?;

@@ -3,7 +3,7 @@
 use halyard_model::{Error, Hint, Json, Result};
 use halyard_partition::{Builder, Job, Rows, Table, Txn, View};
 use halyard_protocol::errands::{
-    AddErrand, Errand, ListErrands, Load, ReadErrand, SettleErrand, Task, runner,
+    AddErrand, Errand, ListErrands, Load, PrepareErrand, ReadErrand, SettleErrand, Task, runner,
 };
 use ruma::MilliSecondsSinceUnixEpoch;
 use serde::{Deserialize, Serialize};
@@ -25,6 +25,7 @@ impl Job for AnnounceErrand {
 pub fn register(builder: &mut Builder) {
     builder
         .command(add_within_limits)
+        .slow_command(prepare)
         .slow_command(settle)
         .query(|view, ListErrands| Ok(ERRANDS.scan(view, ()).map(|row| row.value.0).collect()))
         .query(read)
@@ -51,10 +52,16 @@ fn add_within_limits(txn: &mut Txn, AddErrand { errand, items }: AddErrand) -> R
         txn.need_time()?;
         load = drop_middle(txn, &errand, load, &items);
     }
-    if !load.fits() {
-        return Err(Error::too_large("too much is waiting already"));
-    }
-    Ok(())
+    check_limits(load)
+}
+
+fn prepare(txn: &mut Txn, PrepareErrand { errand, items }: PrepareErrand) -> Result<()> {
+    let held = ERRANDS.get(txn, key(&errand)).map(|(_, load)| load).unwrap_or_default();
+    check_limits(append(txn, &errand, held, &items))
+}
+
+fn check_limits(load: Load) -> Result<()> {
+    if load.fits() { Ok(()) } else { Err(Error::too_large("too much is waiting already")) }
 }
 
 /// Keeps the older half, and `newest`. A server's events build on its earlier ones, so the walk back
