@@ -1,4 +1,4 @@
-# A rejoin keeps out a member whom the first stay could not check
+# A rejoin kept out a member whom the first stay could not check
 
 Found by the model-run test of the fixes to federation.
 
@@ -9,13 +9,15 @@ missing from our state, and his messages were refused.
 
 ## Cause
 
-From reading: the rejoin's state is taken from its parent, our own leave, which lacks Dan, and not from the host (`store/graph/src/receive.rs`).
-Why only some rooms show it is not known.
+The rejoin's state was taken from its parent, our own leave, which lacked Dan. The rejoin brought his join, but had first forgotten what the earlier stay lacked.
 
-## What is left
+## Fix
 
-No fix has been tried.
+A rejoin first puts back whatever it brings of the events that the earlier stay omitted or passed over, as a transaction would have, and only then forgets the rest.
+
+Taking the host's state in place of the parents' would have let a host take back what we knew. It would also have left the earlier states incomplete, for an event
+that crosses the rejoin.
 
 ## Test
 
-`known_issues/federation/quick_rejoin_keeps_a_member_out.py` shows it.
+`a_member_whom_a_whole_stay_lacked_is_there_after_a_rejoin_that_continues_it` in `crates/store/rooms/tests/rooms/waiting.rs`.

@@ -33,13 +33,7 @@ pub fn join_room(server: &Server, txn: &mut Txn, command: JoinRoom) -> Result<Re
     let JoinRoom { user, receive, omitted, omitted_state, guards } = command;
     let (room, join) = (receive.room.clone(), receive.events.first().map(|join| join.id.clone()));
     let completion = Errand::new(&room, Task::CompleteState, "");
-    if !HEADS.get(txn, (&room,)).is_some_and(|head| head.has_local_members()) {
-        // What an earlier stay lacked says nothing about the present.
-        OMITTED.clear(txn, (&room,));
-        PASSED_OVER.clear(txn, (&room,));
-        INCOMPLETE.delete(txn, (&room,));
-        errands::end(txn, &completion);
-    }
+    let is_entry = !HEADS.get(txn, (&room,)).is_some_and(|head| head.has_local_members());
     let Source::RemoteJoin(version) = &receive.source else {
         return Err(Error::invalid_param("the events are not a join's"));
     };
@@ -50,6 +44,13 @@ pub fn join_room(server: &Server, txn: &mut Txn, command: JoinRoom) -> Result<Re
         let mut turn = Turn::new(server, txn, &room).with_version(version)?;
         Returned { guards, ..Returned::among(&turn, &receive) }.receive(&mut turn, &receive)?
     };
+    if is_entry {
+        // What an earlier stay still lacks says nothing about the present.
+        OMITTED.clear(txn, (&room,));
+        PASSED_OVER.clear(txn, (&room,));
+        INCOMPLETE.delete(txn, (&room,));
+        errands::end(txn, &completion);
+    }
     // Others have had the join for a while, and no change of keys was announced to the room meanwhile.
     halyard_history::note_rekeyed(txn, &room, &user);
     errands::end(txn, &Errand::new(&room, Task::Leave, user));
@@ -118,8 +119,10 @@ pub struct Returned {
 impl Returned {
     pub fn among(turn: &Turn, request: &ReceiveEvents) -> Self {
         let (room, rows) = (&request.room, &*turn.txn);
-        if !turn.head().is_some_and(Head::has_local_members) || !INCOMPLETE.contains(rows, (room,))
-        {
+        // A rejoin may continue the earlier stay, and then inherits its state.
+        let is_in = turn.head().is_some_and(Head::has_local_members)
+            || matches!(request.source, Source::RemoteJoin(_));
+        if !is_in || !INCOMPLETE.contains(rows, (room,)) {
             return Self::default();
         }
         let ids = request.events.iter().chain(&request.outliers).map(|event| &event.id);
@@ -146,7 +149,9 @@ impl Returned {
         let (restored, received) = turn.run(|graph| {
             graph.is_overdue = is_overdue;
             let restored = graph.restore_omitted(request, &self.omitted)?;
-            if matches!(request.source, Source::Transaction) && !waiting.is_empty() {
+            if matches!(request.source, Source::Transaction | Source::RemoteJoin(_))
+                && !waiting.is_empty()
+            {
                 graph.take_passed_over(request, &mut waiting)?;
             }
             let received = graph.receive(request)?;

@@ -43,14 +43,22 @@ impl Scene {
     /// Ann joins while `omitted` cannot be checked.
     fn join_lacking(&mut self, omitted: &OwnedEventId) {
         let join = self.history.append(member(ANN, ANN, "join"));
-        let mut receive = self.history.join(&join);
-        receive.outliers.retain(|event| event.id != *omitted);
-        receive.state_before[0].1.retain(|id| id != omitted);
+        self.enter_without(&join, &[omitted]);
+    }
+
+    fn enter_without(
+        &mut self,
+        join: &OwnedEventId,
+        omitted: &[&OwnedEventId],
+    ) -> Option<Arc<RoomCommit>> {
+        let mut receive = self.history.join(join);
+        receive.outliers.retain(|event| !omitted.contains(&&event.id));
+        receive.state_before[0].1.retain(|id| !omitted.contains(&id));
         let (omitted, omitted_state) =
-            (vec![self.history.signed(omitted).pdu], vec![omitted.clone()]);
+            omitted.iter().map(|id| (self.history.signed(id).pdu, (*id).clone())).unzip();
         let (user, guards) = (ANN.try_into().unwrap(), Vec::new());
         self.partition.write(JoinRoom { user, receive, omitted, omitted_state, guards }).unwrap();
-        self.commit();
+        self.commit()
     }
 
     /// Delivers `child`, whose only parent `waiting` cannot be checked, and nor can `others`.
@@ -271,4 +279,24 @@ fn an_omitted_member_stays_although_her_message_follows_one_that_returned_earlie
     let outliers = vec![scene.history.signed(&omitted)];
     let change = scene.receive(ReceiveEvents { outliers, ..scene.history.push(&[&second]) });
     assert_eq!(change.as_deref().map(deltas).unwrap_or_default(), [(CARA, Some(&omitted))]);
+}
+
+/// The rejoin continues our own last event, whose state lacks her. Resolution would not let her in.
+#[test]
+fn a_member_whom_a_whole_stay_lacked_is_there_after_a_rejoin_that_continues_it() {
+    let mut omitted = Scene::outside(V11);
+    let join = omitted.history.append(member(CARA, CARA, "join"));
+    omitted.join_lacking(&join);
+    omitted.remote(setting(ADMIN, "join_rules", json!({"join_rule": "invite"})));
+    for (mut scene, join, _) in [(omitted, join.clone(), join), passed_over()] {
+        scene.remote(member(ADMIN, ANN, "leave"));
+        let invite = scene.remote(member(ADMIN, ANN, "invite"));
+        let rejoin = scene.history.append(member(ANN, ANN, "join"));
+        let change = scene.enter_without(&rejoin, &[]).unwrap();
+        assert_eq!(deltas(&change), [(ANN, Some(&rejoin)), (CARA, Some(&join))]);
+        assert_eq!(timeline(&change), [&rejoin]);
+        assert_eq!(scene.tips(), json!([rejoin]));
+        let crossing = scene.history.add(&[&invite], message(CARA, "hello"));
+        assert_eq!(timeline(&scene.push(&[&crossing]).unwrap()), [&crossing]);
+    }
 }
