@@ -161,7 +161,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A redaction that crossed our rejoin is not fetched, if a message follows it](bug-a-crossed-redaction-behind-a-message-is-not-fetched.md) | Model-run test of the fixes to federation | Open |
 | [An invite that never entered its room appears when we leave](bug-a-held-invite-appears-later.md) | Model's review of [invites that overtake](invites-that-overtake.md) | Open |
 | [A keyword rule gives no highlight in the unread count](bug-a-keyword-is-not-highlighted.md) | Model-run test of sync | Open |
-| [Our last leave misses a server whose join still waits for its key](bug-a-leave-misses-a-later-unchecked-server.md) | Model-run test of the fixes to federation | Open |
+| [Our last leave missed a server whose join still waited for its key](bug-a-leave-misses-a-later-unchecked-server.md) | Model-run test of the fixes to federation | Fixed |
 | [A rejoin kept out a member whom the first stay could not check](bug-a-quick-rejoin-keeps-a-member-out.md) | Model-run test of the fixes to federation | Fixed |
 | [The host of a rejoin can add a member](bug-a-rejoins-host-adds-a-member.md) | Model's review of [what peers are trusted with](a-dishonest-peer.md#finding-8) | Open |
 | [A reset does not withdraw a key that only the lost history had](bug-a-reset-cannot-withdraw-a-lost-key.md) | Model-run test of clients | Open |

@@ -117,6 +117,11 @@ impl Load {
     }
 }
 
+/// The server that an errand's subject names.
+pub fn origin_of(subject: &str) -> &str {
+    subject.split_once(' ').map_or(subject, |(origin, _)| origin)
+}
+
 /// Replaces an errand's items by those that are left, and ends it if there are none. It does nothing
 /// if they have changed since they were `read`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

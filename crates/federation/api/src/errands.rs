@@ -8,7 +8,9 @@ use futures::future::join_all;
 use halyard_http::Ctx;
 use halyard_model::{ClusterMap, Json, PartitionId, Result};
 use halyard_peers::{back_off, now_ms};
-use halyard_protocol::errands::{Errand, ListErrands, ReadErrand, SettleErrand, Task, runner};
+use halyard_protocol::errands::{
+    Errand, ListErrands, ReadErrand, SettleErrand, Task, origin_of, runner,
+};
 use quick_cache::sync::Cache;
 use tokio::{
     sync::{Notify, Semaphore, mpsc},
@@ -77,7 +79,7 @@ pub fn run_errands(ctx: Ctx) {
 /// The server that the errand waits for, where its subject tells.
 fn share_of(Errand { room, task, subject }: &Errand) -> &str {
     match task {
-        Task::Judge | Task::Refetch => parking::origin_of(subject),
+        Task::Judge | Task::Refetch => origin_of(subject),
         Task::Invite => subject.split_once(':').map_or(subject, |(_, server)| server),
         Task::CompleteState | Task::Leave | Task::Confirm | Task::Follow => room.as_str(),
     }

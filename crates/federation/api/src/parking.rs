@@ -6,7 +6,9 @@ use std::sync::LazyLock;
 use halyard_http::{Ctx, Services};
 use halyard_model::{Error, Json, Result};
 use halyard_peers::Outage;
-use halyard_protocol::errands::{AddErrand, Errand, Load, PassOver, PrepareErrand, Task};
+use halyard_protocol::errands::{
+    AddErrand, Errand, Load, PassOver, PrepareErrand, Task, origin_of,
+};
 use quick_cache::sync::Cache;
 use ruma::{OwnedRoomId, OwnedServerName, RoomId};
 use serde_json::value::RawValue;
@@ -122,11 +124,6 @@ async fn refetch_later(
         unless_refused(ctx.cluster.write(AddErrand { errand, items }).await)?;
     }
     Ok(())
-}
-
-/// The server that an errand's subject names.
-pub fn origin_of(subject: &str) -> &str {
-    subject.split_once(' ').map_or(subject, |(origin, _)| origin)
 }
 
 /// Tells the room of the unchecked events that lie just behind a branch, and returns them, oldest first.

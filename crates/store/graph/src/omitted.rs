@@ -12,7 +12,7 @@ use std::{
 };
 
 use halyard_identity::named;
-use halyard_model::{Json, Membership, Result, SignedEvent, Visibility};
+use halyard_model::{Json, MEMBER, Membership, Result, SignedEvent, Visibility};
 use halyard_protocol::rooms::{GraphEvents, ReceiveEvents, Source};
 use ruma::{EventId, OwnedEventId, OwnedServerName, events::TimelineEventType};
 use ruma_state_res::events::RoomPowerLevelsIntField;
@@ -98,17 +98,18 @@ impl Graph<'_> {
         GraphEvents { events, auth_chain }
     }
 
-    /// The other servers that have a member by those of the `waiting` events which our join `lacked`.
-    pub fn omitted_servers(
+    /// The other servers that have a member by those of the `waiting` events which our state `lacks`.
+    pub fn joining_servers(
         &self,
         waiting: &[Json],
-        lacked: &HashSet<OwnedEventId>,
+        lacks: impl Fn(&EventId) -> bool,
     ) -> BTreeSet<OwnedServerName> {
-        let events = waiting.iter().filter_map(|pdu| self.identified(pdu));
+        let members = waiting.iter().filter(|pdu| pdu.as_str().contains(MEMBER));
+        let events = members.filter_map(|pdu| self.identified(pdu));
         let joins = events.filter(|it| it.membership == Some(Membership::Join));
-        let joins =
-            joins.filter(|it| lacked.contains(it.id()) && !self.is_local(&it.fields.sender));
-        joins.map(|join| join.fields.sender.server_name().to_owned()).collect()
+        let joins = joins.filter(|it| lacks(it.id()) && !self.is_local(&it.fields.sender));
+        let servers = joins.map(|join| join.fields.sender.server_name().to_owned());
+        servers.filter(|server| self.admit(server).is_ok()).collect()
     }
 
     pub(crate) fn identified(&self, pdu: &Json) -> Option<Pdu> {

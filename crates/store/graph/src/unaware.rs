@@ -23,8 +23,8 @@ fn is_join(event: &Node) -> bool {
 impl Graph<'_> {
     /// For a server that `join` has just brought into current state. It fetches their ancestors itself.
     pub fn tips_missed_by(&self, server: &ServerName, join: &EventId) -> Vec<SignedEvent> {
-        // A join that was omitted is put into states that lacked it when their events were sent.
-        self.tips_without(server, 0, self.state_after(join).is_none())
+        // A join that was omitted or comes late is put into states that lacked it when their events were sent.
+        self.tips_without(server, 0, self.state_after(join).is_none() || self.marks(join).late)
     }
 
     /// For a server that was in current state before the events after `known` came.

@@ -3,9 +3,10 @@
 use halyard_model::{Error, Hint, Json, Result};
 use halyard_partition::{Builder, Job, Rows, Table, Txn, View};
 use halyard_protocol::errands::{
-    AddErrand, Errand, ListErrands, Load, PrepareErrand, ReadErrand, SettleErrand, Task, runner,
+    AddErrand, Errand, ListErrands, Load, PrepareErrand, ReadErrand, SettleErrand, Task, origin_of,
+    runner,
 };
-use ruma::MilliSecondsSinceUnixEpoch;
+use ruma::{MilliSecondsSinceUnixEpoch, OwnedServerName, RoomId};
 use serde::{Deserialize, Serialize};
 
 /// By room, task and subject. The room is plain text, so that the whole table can be listed.
@@ -125,4 +126,18 @@ pub fn read(view: &View, ReadErrand { errand }: ReadErrand) -> Result<Option<(Lo
 
 pub fn items(rows: &Rows, errand: &Errand) -> Vec<Json> {
     ITEMS.scan(rows, key(errand)).map(|row| row.value).collect()
+}
+
+/// The events that these servers sent and that wait to be judged, up to as many as one errand holds.
+pub fn unjudged_from(rows: &Rows, room: &RoomId, servers: &[OwnedServerName]) -> Vec<Json> {
+    let errands = ERRANDS.scan(rows, (room.as_str(), Task::Judge as u8)).map(|row| row.value.0);
+    let theirs =
+        errands.filter(|it| servers.iter().any(|server| *server == origin_of(&it.subject)));
+    let mut load = Load::default();
+    let fits = |item: &Json| {
+        load.items += 1;
+        load.bytes += item.as_str().len() as u64;
+        load.fits()
+    };
+    theirs.flat_map(|errand| items(rows, &errand)).take_while(fits).collect()
 }

@@ -74,18 +74,27 @@ pub fn read(
         .ok_or_else(unknown_room)
 }
 
-/// Sends the `events` by which our last member leaves to the servers of the omitted members too. They
+/// Sends the `events` by which our last member leaves to the servers whose joins wait for a key too. They
 /// have heard of our join, and the state that would name them is not completed any more.
+///
+/// Those joins are unchecked, so each must have come from a server that could pass the events on anyway.
 pub fn send_farewell(turn: &mut Turn, room: &RoomId, events: Vec<Json>) -> Result<()> {
-    if events.is_empty() || !INCOMPLETE.contains(turn.txn, (room,)) {
+    if events.is_empty() {
         return Ok(());
     }
-    let waiting = errands::items(turn.txn, &Errand::new(room, Task::CompleteState, ""));
-    let lacked = HashSet::<_>::from_iter(OMITTED.scan(turn.txn, (room,)).map(|row| row.key.1));
-    let mut servers = turn.run(|graph| Ok(graph.omitted_servers(&waiting, &lacked)))?;
-    for told in halyard_history::servers(turn.txn, room) {
-        servers.remove(&told);
+    let told = halyard_history::servers(turn.txn, room);
+    let later = errands::unjudged_from(turn.txn, room, &told);
+    let omitted = errands::items(turn.txn, &Errand::new(room, Task::CompleteState, ""));
+    if later.is_empty() && omitted.is_empty() {
+        return Ok(());
     }
+    let lacked = HashSet::<_>::from_iter(OMITTED.scan(turn.txn, (room,)).map(|row| row.key.1));
+    let mut servers = turn.run(|graph| {
+        let mut servers = graph.joining_servers(&omitted, |id| lacked.contains(id));
+        servers.extend(graph.joining_servers(&later, |id| !graph.holds(id, true)));
+        Ok(servers)
+    })?;
+    servers.retain(|server| !told.contains(server));
     halyard_outgoing::send_pdus(turn.txn, Vec::from_iter(servers), events);
     Ok(())
 }

@@ -1,7 +1,7 @@
 //! Events that wait for their signer's key while the room goes on.
 
 use halyard_protocol::{
-    errands::{JoinRoom, PassOver},
+    errands::{AddErrand, Errand, JoinRoom, PassOver, Task},
     history::ReadEvent,
     rooms::Source,
 };
@@ -299,4 +299,31 @@ fn a_member_whom_a_whole_stay_lacked_is_there_after_a_rejoin_that_continues_it()
         let crossing = scene.history.add(&[&invite], message(CARA, "hello"));
         assert_eq!(timeline(&scene.push(&[&crossing]).unwrap()), [&crossing]);
     }
+}
+
+#[test]
+fn our_last_leave_goes_to_the_server_of_a_waiting_join_that_a_member_sent() {
+    for (sender, expected) in [("a.test", 1), ("a.test 1", 1), ("stranger.test", 0)] {
+        let (mut scene, _) = Scene::joined(V11);
+        let join = scene.history.append(member(CARA, CARA, "join"));
+        let errand = Errand::new(&scene.history.room, Task::Judge, sender);
+        let items = vec![scene.history.signed(&join).pdu];
+        scene.partition.write(AddErrand { errand, items }).unwrap();
+        scene.send(member(ANN, ANN, "leave")).unwrap();
+        assert_eq!(scene.sent_to("c.test").len(), expected, "{sender}");
+    }
+}
+
+/// Our event then descends from her join, and is the only tip.
+#[test]
+fn what_we_sent_while_a_join_was_passed_over_goes_to_its_server_when_it_returns() {
+    let (mut scene, _) = Scene::joined(V11);
+    let [join, child] =
+        [member(CARA, CARA, "join"), message(BOB, "welcome")].map(|it| scene.history.append(it));
+    scene.pass_over(&join, &[], &child);
+    scene.send(message(ANN, "hello")).unwrap();
+    scene.commit();
+    scene.push(&[&join]);
+    let sent = scene.sent_to("c.test");
+    assert_eq!(Vec::from_iter(sent.iter().map(|it| &it["content"]["body"])), ["hello"]);
 }
