@@ -161,8 +161,6 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A redaction that crossed our rejoin is not fetched, if a message follows it](bug-a-crossed-redaction-behind-a-message-is-not-fetched.md) | Model-run test of the fixes to federation | Open |
 | [An invite that never entered its room appears when we leave](bug-a-held-invite-appears-later.md) | Model's review of [invites that overtake](invites-that-overtake.md) | Open |
 | [A keyword rule gives no highlight in the unread count](bug-a-keyword-is-not-highlighted.md) | Model-run test of sync | Open |
-| [Our last leave missed a server whose join still waited for its key](bug-a-leave-misses-a-later-unchecked-server.md) | Model-run test of the fixes to federation | Fixed |
-| [A rejoin kept out a member whom the first stay could not check](bug-a-quick-rejoin-keeps-a-member-out.md) | Model-run test of the fixes to federation | Fixed |
 | [The host of a rejoin can add a member](bug-a-rejoins-host-adds-a-member.md) | Model's review of [what peers are trusted with](a-dishonest-peer.md#finding-8) | Open |
 | [A reset does not withdraw a key that only the lost history had](bug-a-reset-cannot-withdraw-a-lost-key.md) | Model-run test of clients | Open |
 | [A restore forgets a signing key that came after the backup](bug-a-restore-forgets-a-later-key.md) | Model-run test of the operator's tools | Open |
@@ -171,7 +169,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A user who left another server's room after a backup is in it again after the restore](bug-a-restore-undoes-a-remote-leave.md) | Model's reading of the code | Open |
 | [With one member down, the restart of a second stops a group of three](bug-a-second-restart-stops-a-group.md) | Model-run test of storage | Open |
 | [The tip before a gap can undo what happened in the gap](bug-a-stale-tip-before-a-gap.md) | Model's review of [claimed state](claimed-state.md) | Open |
-| [Messages keep the earlier visibility while a change of it waits for its key](bug-a-waiting-visibility-opens-live-messages.md) | Model-run test of the fixes to federation | Open |
+| [A ban or a stricter visibility does not hold while it waits for its key](bug-a-waiting-restriction-does-not-hold.md) | Model-run test of the fixes to federation | Open |
 | [A dishonest author can keep his message from a new member](bug-an-author-picks-his-readers.md) | Model's review of [claimed state](claimed-state.md) | Open |
 | [An invitee's new keys reach only the inviter's server](bug-an-invitees-keys-reach-one-server.md) | Reading the code | Open |
 | [Store disks that were given up can pass for the right ones](bug-given-up-disks-pass-for-the-right-ones.md) | Model-run test of the operator's tools | Open |
@@ -197,6 +195,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [After lost history a sliding client kept a room that its user was not in](bug-a-sliding-client-kept-a-room-after-lost-history.md) | Model-run test of clients | In part |
 | [An event that one server soft-fails wins the merge on another](bug-a-soft-failed-event-wins-elsewhere.md) | `interop/run honest` | In part |
 | [A user whom a merge removed was never told](bug-a-user-removed-by-a-merge-is-not-told.md) | Model-run test of federation | In part |
+| [Messages kept the earlier visibility after a change of it had waited for its key](bug-a-waiting-visibility-opens-live-messages.md) | Model-run test of the fixes to federation | In part |
 | [An ancestor can be listed on the wrong side of a gap](bug-an-ancestor-comes-late.md) | Model's review of [judging a branch in one commit](judging-a-branch-in-one-commit.md) | In part |
 | [Ignored invites hid a real one, and an invite hid the end of a stay](bug-an-invite-hid-what-came-before-it.md) | Model-run test of sync | In part |
 | [Outside a room, a user kept an invite or a knock that the room did not have, or lost one that it had](bug-an-invite-or-knock-differs-from-the-room.md) | `interop/run honest` | In part |
@@ -257,6 +256,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A store that came late let the others take writes on old disks](bug-a-late-store-hides-lost-history.md) | Model-run review of the fix for [writes on old disks](bug-writes-are-taken-on-old-disks.md) | Fixed |
 | [Synapse gave out the keys of a device that had logged out](bug-a-late-update-revives-a-device.md) | Model-run test of clients | Fixed |
 | [A node that could answer but open no connection was handed the lead for ever](bug-a-leader-that-cannot-call.md) | Model-run test of the operator's tools | Fixed |
+| [Our last leave missed a server whose join still waited for its key](bug-a-leave-misses-a-later-unchecked-server.md) | Model-run test of the fixes to federation | Fixed |
 | [A leave did not reach a server whose member the join had done without](bug-a-leave-misses-an-unchecked-server.md) | Model-run test of federation | Fixed |
 | [A leave in a healthy room made syncs need a quiet partition that was down](bug-a-leave-needs-a-quiet-partition.md) | Model-run test of sync | Fixed |
 | [Someone who had left could speak and redact by dating it before our join](bug-a-leaver-speaks-and-redacts.md) | Model-run test of the fixes to the graph | Fixed |
@@ -282,6 +282,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [States that lacked an omitted member were inherited after his key had come](bug-a-past-event-keeps-an-incomplete-state.md) | Model-run test of federation | Fixed |
 | [Any member could empty the unchecked state that a joining server gets](bug-a-powerless-redaction-pruned-state.md) | Model's reading of the code | Fixed |
 | [A push that waited was judged by the room as it was later](bug-a-push-is-judged-by-later-members.md) | Model-run test of clients | Fixed |
+| [A rejoin kept out a member whom the first stay could not check](bug-a-quick-rejoin-keeps-a-member-out.md) | Model-run test of the fixes to federation | Fixed |
 | [One quiet room on a dead partition stopped all of a user's pushes](bug-a-quiet-dead-room-stops-pushes.md) | Model-run test of clients | Fixed |
 | [An answer held things that were newer than its token](bug-a-read-is-newer-than-its-token.md) | Model's reading of the code | Fixed |
 | [A rebuild never ended if one snapshot took longer than 20,000 entries](bug-a-rebuild-never-ends.md) | Model-run test of storage | Fixed |

@@ -1,4 +1,4 @@
-# Messages keep the earlier visibility while a change of it waits for its key
+# Messages kept the earlier visibility after a change of it had waited for its key
 
 Found by the model-run test of the fixes to federation.
 
@@ -9,13 +9,20 @@ A moderator whose key we lacked set the history to `joined`, and Ann spoke. A us
 
 ## Cause
 
-From reading: only [backfill is held back](bug-an-unchecked-visibility-opened-history.md) under a setting that cannot be checked. When the change gets its
-place, the states after it are worked out again, but not who may read their events.
+When the change got its place, the states after it were worked out again, but not who may read their events. Omitted state that came back had the same fault.
+
+## Fix
+
+An event whose state gets another setting in either way gets that visibility in the timeline, and for other servers. Its audience's exceptions stay, since each
+is a membership at the event, which the setting does not change. The commit names one of those events, the last, so that workers drop their copies.
 
 ## What is left
 
-No fix has been tried.
+Only the last 2,000 events are stored again, to bound the commit. Older ones keep their states and readers.
+
+[Until the key comes](bug-a-waiting-restriction-does-not-hold.md), the setting does not hold.
 
 ## Test
 
-`known_issues/federation/waiting_visibility_opens_live_messages.py` shows it.
+`what_followed_a_waiting_visibility_gets_it_when_it_returns` and `what_followed_an_omitted_visibility_gets_it_when_it_returns` in
+`crates/store/rooms/tests/rooms/waiting.rs`. `a_waiting_visibility_reaches_back_only_two_thousand_events` asserts what is left.

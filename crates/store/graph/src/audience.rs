@@ -84,12 +84,9 @@ impl<'g> Audiences<'g> {
 
     /// Refused as too large once the commit's audiences outgrow their allowance.
     pub fn of(&mut self, event: &Node) -> Result<Audience> {
-        let (graph, States { before, after }) = (self.graph, states(event));
+        let (graph, before) = (self.graph, states(event).before);
         let doubt = graph.doubts.get(event.id()).copied();
-        let mut visibility = doubt.map_or_else(|| graph.visibility(before), |it| it.visibility);
-        if after != before && event.slot == Some(HISTORY_VISIBILITY) {
-            visibility = visibility.min(graph.visibility(after));
-        }
+        let visibility = graph.visibility_of(event);
         let list = self.known[&before];
         let mut exceptions = if doubt.is_some() {
             self.exceptions(event, doubt, visibility)?
@@ -183,6 +180,25 @@ impl<'g> Audiences<'g> {
         }
         self.known.insert(to, self.lists.with(self.known[&from], changes));
         self.latest = to;
+    }
+}
+
+impl Graph<'_> {
+    /// As in [`Audience`], for an event that this turn has placed or restated.
+    pub(crate) fn visibility_of(&self, event: &Node) -> Visibility {
+        let (States { before, after }, doubt) = (states(event), self.doubts.get(event.id()));
+        let visibility = doubt.map_or_else(|| self.visibility(before), |it| it.visibility);
+        match after != before && event.slot == Some(HISTORY_VISIBILITY) {
+            true => visibility.min(self.visibility(after)),
+            false => visibility,
+        }
+    }
+
+    /// Gives a placed event other states. Returns whether they have another history visibility.
+    pub(crate) fn restate(&mut self, event: &Node, new: States) -> bool {
+        self.store(Node { states: Some(new), ..event.clone() });
+        let setting = |it: States| self.forest.get(it.before, HISTORY_VISIBILITY);
+        setting(states(event)) != setting(new)
     }
 }
 

@@ -4,7 +4,7 @@ use std::{collections::HashMap, sync::Arc};
 
 use halyard_model::{
     Between, Delta, Event, Json, MemberExtra, Membership, Replaced, Result, TimelineEvent,
-    Transaction, Unsigned,
+    Transaction, Unsigned, Visibility,
 };
 use itertools::Itertools;
 use ruma::{OwnedEventId, OwnedServerName};
@@ -28,6 +28,8 @@ pub struct Change {
     pub deltas: Vec<Delta>,
     /// Events that were redacted or got their content back, as they now read.
     pub redacted: Vec<Arc<Event>>,
+    /// Earlier events that followed a history visibility which had waited, each with the one that it now has.
+    pub restated: Vec<(OwnedEventId, Visibility)>,
     /// History that fills a gap, oldest first.
     pub earlier: Vec<TimelineEvent>,
     /// The events that we must send to the room's other servers.
@@ -106,6 +108,9 @@ impl Graph<'_> {
             redacted.filter(|event| is_known(event) || !rendered.contains_key(event));
         change.redacted =
             redacted_earlier.map(|event| Arc::new(self.render(&self.node(*event)))).collect();
+        let restated = self.restated.range(..=self.last_event_at_start).map(|no| self.node(*no));
+        let restated = restated.filter(|event| event.states.is_some());
+        change.restated = restated.map(|it| (it.id().clone(), self.visibility_of(&it))).collect();
 
         for slot in self.forest.diff(self.published_at_start, self.head.published) {
             let (old, new) = (self.node_if(slot.old), self.node_if(slot.new));

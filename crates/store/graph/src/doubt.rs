@@ -43,11 +43,20 @@ impl Graph<'_> {
             };
             if gap && self.caveats(event.id()).is_on_claim || inherits() {
                 let is_history = matches!(shown, Shown::InGap | Shown::Late(_));
-                let setting = self.held_at(&event, is_history, before, HISTORY_VISIBILITY);
-                let visibility = self.visibility(before).max(Self::visibility_set_by(setting));
-                self.doubts.insert(event.id().clone(), Doubt { visibility, is_history });
+                self.note_doubt(&event, before, is_history);
             }
         }
+        for event in Vec::from_iter(self.restated.iter().map(|no| self.node(*no))) {
+            if let Some((doubt, states)) = self.doubt(event.id()).zip(event.states) {
+                self.note_doubt(&event, states.before, doubt.is_history);
+            }
+        }
+    }
+
+    fn note_doubt(&mut self, event: &Node, before: State, is_history: bool) {
+        let setting = self.held_at(event, is_history, before, HISTORY_VISIBILITY);
+        let visibility = self.visibility(before).max(Self::visibility_set_by(setting));
+        self.doubts.insert(event.id().clone(), Doubt { visibility, is_history });
     }
 
     pub(crate) fn doubt(&self, id: &EventId) -> Option<Doubt> {

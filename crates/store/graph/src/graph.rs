@@ -68,6 +68,8 @@ pub struct Graph<'a> {
     pub(crate) placed: Vec<Placement>,
     /// The events that were redacted in this turn, or got their content back.
     pub(crate) redacted: Vec<EventNo>,
+    /// The events whose state got another history visibility in this turn, from an event that had waited.
+    pub(crate) restated: BTreeSet<EventNo>,
     /// What came with this turn's out-of-band membership.
     pub(crate) stripped_state: Option<Json>,
     pub(crate) current_at_start: State,
@@ -112,6 +114,7 @@ impl<'a> Graph<'a> {
             resolutions: Resolutions::default(),
             placed: Vec::new(),
             redacted: Vec::new(),
+            restated: BTreeSet::new(),
             stripped_state: None,
             current_at_start: head.current,
             published_at_start: head.published,

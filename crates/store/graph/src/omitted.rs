@@ -162,7 +162,9 @@ impl Graph<'_> {
             let [before, after] = both;
             if both != [states.before, states.after] {
                 self.head.tips.entry(no).and_modify(|state| *state = after);
-                self.store(Node { states: Some(States { before, after }), ..(*event).clone() });
+                if self.restate(&event, States { before, after }) {
+                    self.restated.insert(no);
+                }
             }
         }
         self.settle()

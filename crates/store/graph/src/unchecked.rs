@@ -68,6 +68,7 @@ impl Graph<'_> {
             }
         }
         if !lacking.is_empty() {
+            // These states are no truer than the claim, so their events keep their readers.
             self.derive_from(&lacking, &waiting, true)?;
         }
         Ok(waiting)
@@ -192,17 +193,20 @@ impl Graph<'_> {
             return Ok(());
         }
         let changes_state = returned.keys().filter_map(|id| self.find(id)).any(|it| it.is_state());
-        self.derive_from(&returned, waiting, changes_state)
+        let restated = self.derive_from(&returned, waiting, changes_state)?;
+        self.restated.extend(restated);
+        Ok(())
     }
 
-    /// Works out the states of the placed events `returned`, and of their descendants.
+    /// Works out the states of the placed events `returned`, and of their descendants. Returns those
+    /// that are stored with another history visibility.
     fn derive_from(
         &mut self,
         returned: &Waiting,
         waiting: &Waiting,
         changes_state: bool,
-    ) -> Result<()> {
-        let (mut known, mut bridges) = (Known::new(), Vec::new());
+    ) -> Result<Vec<EventNo>> {
+        let (mut known, mut bridges, mut restated) = (Known::new(), Vec::new(), Vec::new());
         let (mut reaches_tip, mut meets_gap) = (false, false);
         let (mut changed, mut void) = (HashSet::new(), HashSet::new());
         let cited = HashSet::<_>::from_iter(waiting.values().flat_map(|event| &event.parents));
@@ -255,9 +259,9 @@ impl Graph<'_> {
             if let Some(state) = self.head.tips.get_mut(&event.no) {
                 (*state, self.resolutions.unsettled, reaches_tip) = (after, true, true);
             }
-            if is_bridge || cited.contains(id) || self.is_recent(event.no) {
-                let states = Some(States { before, after });
-                self.store(Node { states, ..(*self.node(event.no)).clone() });
+            let is_stored = is_bridge || cited.contains(id) || self.is_recent(event.no);
+            if is_stored && self.restate(&self.node(event.no), States { before, after }) {
+                restated.push(event.no);
             }
         }
         // Only behind a further gap must the late event stay a tip, to count at all.
@@ -266,7 +270,7 @@ impl Graph<'_> {
             self.end_tips_behind(&self.node(no), &ancestors);
             self.confirm_claims(&[no])?;
         }
-        self.settle()
+        self.settle().map(|()| restated)
     }
 
     /// Whether it is one of our events, and an earlier derivation has taken it out of the state.

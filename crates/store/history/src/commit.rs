@@ -4,7 +4,7 @@ use std::{collections::HashMap, sync::Arc};
 
 use halyard_model::{
     Between, CommitNo, Delta, Error, Event, Hint, Membership, Result, RoomCommit, RoomTotals,
-    StateKey, TimelineEvent, UnreadChanges,
+    StateKey, TimelineEvent, UnreadChanges, Visibility,
 };
 use halyard_partition::{Rows, THIS_COMMIT, Txn};
 use halyard_protocol::history::{AdmitReader, Forget, NoteKeyChange};
@@ -32,6 +32,8 @@ pub struct RoomChange {
     /// Earlier events that are now redacted, already pruned. One without `redacted_because` had come
     /// pruned, and is now whole. Unknown ones are skipped.
     pub redacted: Vec<Arc<Event>>,
+    /// Earlier events, each with the history visibility that it turns out to have. Unlisted ones are skipped.
+    pub restated: Vec<(OwnedEventId, Visibility)>,
     /// An event of the timeline, and history that goes just before its commit, oldest first.
     pub earlier: Option<(OwnedEventId, Vec<TimelineEvent>)>,
 }
@@ -44,7 +46,7 @@ pub fn commit(
     change: RoomChange,
     memo: &mut HistoryMemo,
 ) {
-    let RoomChange { mut timeline, precedes, gap, deltas, redacted, earlier } = change;
+    let RoomChange { mut timeline, precedes, gap, deltas, redacted, restated, earlier } = change;
     let before = memo.totals.unwrap_or_else(|| totals::at(txn, room, THIS_COMMIT));
     let mut body = RoomCommit { gap, ..body_with(room, before) };
     let is_local = |user: &UserId| user.server_name() == server_name;
@@ -81,6 +83,7 @@ pub fn commit(
         rewritten.push(changed[0].clone());
         body.redacted.extend(changed);
     }
+    body.redacted.extend(events::set_visibilities(txn, room, restated));
     let first_in_sync = timeline.iter().position(|shown| !shown.backfill);
     let placed = timeline.into_iter().enumerate().map(|(index, shown)| {
         if !shown.backfill {

@@ -179,6 +179,7 @@ impl<'a> Turn<'a> {
             gap,
             deltas,
             redacted,
+            restated,
             earlier,
             outgoing,
             departing,
@@ -194,7 +195,7 @@ impl<'a> Turn<'a> {
         halyard_accounts::note_newcomers(self.txn, ours, self.room, &timeline, &deltas);
         metrics::counter!("halyard_room_events_total").increment(timeline.len() as u64);
         let earlier = self.gap_before.map(|event| (event.to_owned(), earlier));
-        let change = RoomChange { timeline, precedes, gap, deltas, redacted, earlier };
+        let change = RoomChange { timeline, precedes, gap, deltas, redacted, restated, earlier };
         halyard_history::commit(self.txn, ours, self.room, change, memo);
 
         let mut destinations = departing;

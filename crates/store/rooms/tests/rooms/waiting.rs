@@ -1,15 +1,20 @@
 //! Events that wait for their signer's key while the room goes on.
 
+use halyard_model::Visibility::{self, Invited, Joined, Shared, WorldReadable};
 use halyard_protocol::{
     errands::{AddErrand, Errand, JoinRoom, PassOver, Task},
     history::ReadEvent,
-    rooms::Source,
+    rooms::{Source, Walk},
 };
 use ruma::RoomVersionId::V11;
 
 use crate::*;
 
 const CARA: &str = "@cara:c.test";
+
+fn visibility(value: Visibility) -> Draft {
+    setting(ADMIN, "history_visibility", json!({ "history_visibility": value }))
+}
 
 /// `Cara joins <- the admin closes the room`, of which the join cannot be checked. Returns both.
 fn passed_over() -> (Scene, OwnedEventId, OwnedEventId) {
@@ -326,4 +331,59 @@ fn what_we_sent_while_a_join_was_passed_over_goes_to_its_server_when_it_returns(
     scene.push(&[&join]);
     let sent = scene.sent_to("c.test");
     assert_eq!(Vec::from_iter(sent.iter().map(|it| &it["content"]["body"])), ["hello"]);
+}
+
+impl Scene {
+    fn stored_visibility(&self, event: &OwnedEventId) -> Visibility {
+        let read = ReadEvent { room: self.history.room.clone(), event: event.clone() };
+        self.partition.read(read).unwrap().unwrap().event.audience.visibility
+    }
+}
+
+/// `setting <- on a claim <- its child <- ours`
+#[test]
+fn what_followed_a_waiting_visibility_gets_it_when_it_returns() {
+    for (old, new) in [(Shared, Joined), (Joined, Shared), (WorldReadable, Invited)] {
+        let (mut scene, _) = Scene::joined(V11);
+        scene.remote(visibility(old));
+        let before = scene.remote(message(BOB, "before"));
+        let change = scene.history.append(visibility(new));
+        let first = scene.history.append(message(BOB, "first"));
+        scene.pass_over(&change, &[], &first);
+        let second = scene.remote(message(BOB, "second"));
+        let ours = scene.send(message(ANN, "ours")).unwrap();
+        scene.commit();
+        let commit = scene.push(&[&change]).unwrap();
+        let stored = [&before, &first, &second, &ours].map(|id| scene.stored_visibility(id));
+        assert_eq!(stored, [old, new, new, new]);
+        // Workers then drop what they hold of this event's commit, and of all before it.
+        assert_eq!(Vec::from_iter(commit.redacted.iter().map(|it| &it.id)), [&ours]);
+        scene.remote(member(CARA, CARA, "join"));
+        let served = scene.ask("c.test", Walk::Event(first)).unwrap().events;
+        assert_eq!(served[0].pdu.as_str().contains("first"), new == Shared);
+    }
+}
+
+#[test]
+fn what_followed_an_omitted_visibility_gets_it_when_it_returns() {
+    let mut scene = Scene::outside(V11);
+    let omitted = scene.history.append(visibility(WorldReadable));
+    scene.join_lacking(&omitted);
+    let said = scene.remote(message(BOB, "hello"));
+    let outliers = vec![scene.history.signed(&omitted)];
+    scene.receive(ReceiveEvents { outliers, ..scene.history.push(&[]) });
+    assert_eq!(scene.stored_visibility(&said), WorldReadable);
+}
+
+/// A known issue: the oldest should be `Joined` too.
+#[test]
+fn a_waiting_visibility_reaches_back_only_two_thousand_events() {
+    let (mut scene, _) = Scene::joined(V11);
+    let change = scene.history.append(visibility(Joined));
+    let child = scene.history.append(message(BOB, "hello"));
+    scene.pass_over(&change, &[], &child);
+    let said = Vec::from_iter((0..2100).map(|_| scene.history.append(message(BOB, "hello"))));
+    scene.push(&Vec::from_iter(&said));
+    scene.push(&[&change]);
+    assert_eq!([0, 100].map(|at| scene.stored_visibility(&said[at])), [Shared, Joined]);
 }
