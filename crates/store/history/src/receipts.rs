@@ -15,7 +15,7 @@ use crate::{
     commit,
     events::{self, Stored},
     marks::Marks,
-    members, state,
+    members, state, timeline,
 };
 
 /// The event and the time, by whether the receipt is private, and by thread.
@@ -42,8 +42,11 @@ pub fn set(txn: &mut Txn, server_name: &ServerName, command: SetReceipt) -> Resu
     // Every member is sent each thread's receipt, so threads are not to be made up.
     let root = receipt.thread.as_deref().filter(|thread| *thread != "main");
     let is_known = |root: &str| {
-        <&EventId>::try_from(root)
-            .is_ok_and(|id| !is_local || events::find(txn, &room, id).is_some())
+        <&EventId>::try_from(root).is_ok_and(|id| {
+            !is_local
+                || events::find(txn, &room, id).is_some()
+                || timeline::has_thread(txn, &room, id)
+        })
     };
     let longest = receipt.event.as_str().len().max(root.map_or(0, str::len));
     if longest > ID_MAX_BYTES || !root.is_none_or(is_known) {

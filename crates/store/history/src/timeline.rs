@@ -95,6 +95,10 @@ pub fn add_relation(txn: &mut Txn, room: &RoomId, event: &Event, Place { commit,
     }
 }
 
+pub fn has_thread(rows: &Rows, room: &RoomId, root: &EventId) -> bool {
+    RELATIONS.scan(rows, (room, root, THREAD)).next().is_some()
+}
+
 /// The indexes of a commit's events, from the first above `index`.
 pub fn indexes_after(
     rows: &Rows,

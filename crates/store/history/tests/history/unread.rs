@@ -166,6 +166,17 @@ fn threads_beyond_those_listed_still_count_and_come_up_as_others_are_read() {
 }
 
 #[test]
+fn a_thread_can_be_marked_read_without_its_root_but_not_without_a_reply() {
+    let mut room = Room::with(&["ann", "bob"]);
+    let reply = json!({ "m.relates_to": { "rel_type": "m.thread", "event_id": "$older" } });
+    room.send([message("reply", "ann", reply)]);
+    assert!(room.receipt_in(Some("$invented".into()), "bob", "reply").is_err());
+    assert_eq!(room.unread("bob"), (1, 0));
+    room.receipt_in(Some("$older".into()), "bob", "reply").unwrap();
+    assert_eq!(room.unread("bob"), (0, 0));
+}
+
+#[test]
 fn a_worker_leaves_it_to_the_store_when_an_unlisted_thread_may_come_up() {
     let mut room = Room::with(&["ann", "bob"]);
     let roots = Vec::from_iter((0..=THREADS_LISTED).map(|number| format!("root{number}")));
