@@ -7,7 +7,8 @@ use ruma::{
     OwnedUserId,
     api::{
         client::profile::{
-            get_avatar_url, get_display_name, get_profile, set_avatar_url, set_display_name,
+            delete_profile_field, get_avatar_url, get_display_name, get_profile, set_avatar_url,
+            set_display_name,
         },
         federation::query::get_profile_information as query_profile,
     },
@@ -23,7 +24,11 @@ const MAX_FIELD_BYTES: usize = 1024;
 type Fields = JsonReply<JsonObject>;
 
 pub fn routes() -> Routes {
+    // A path with the field as a parameter would be hidden by those that spell it out.
+    let path = |field| format!("/_matrix/client/v3/profile/{{user_id}}/{field}");
     Routes::new()
+        .ruma_at(&path(DISPLAY_NAME), |ctx, it| clear(ctx, it, ProfileField::DisplayName(None)))
+        .ruma_at(&path(AVATAR_URL), |ctx, it| clear(ctx, it, ProfileField::AvatarUrl(None)))
         .ruma(get_profile)
         .ruma(get_display_name)
         .ruma(get_avatar_url)
@@ -83,7 +88,17 @@ async fn answer_server(
     Ok(fields(read_local(&ctx, body.user_id).await?, only))
 }
 
-/// Clients clear a field by sending an empty string.
+async fn clear(
+    ctx: Ctx,
+    Client { user, body, .. }: Client<delete_profile_field::v3::Request>,
+    field: ProfileField,
+) -> ApiResult<delete_profile_field::v3::Response> {
+    check_own(&user, &body.user_id)?;
+    ctx.cluster.write(SetProfile { user, field }).await?;
+    Ok(delete_profile_field::v3::Response::new())
+}
+
+/// Older clients clear a field by sending an empty string.
 fn checked(value: Option<String>) -> Result<Option<String>> {
     if value.as_ref().is_some_and(|value| value.len() > MAX_FIELD_BYTES) {
         let message = format!("A profile field has at most {MAX_FIELD_BYTES} bytes");

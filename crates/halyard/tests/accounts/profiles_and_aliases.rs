@@ -22,6 +22,22 @@ async fn a_new_profile_reaches_the_joined_rooms_and_no_others() -> Result<()> {
 }
 
 #[tokio::test]
+async fn only_its_user_can_delete_a_field_of_a_profile() -> Result<()> {
+    let stage = Stage::new().await?;
+    let (ann, bob) = (&stage.ann, &stage.bob);
+    let profile = format!("/profile/{}", bob.user_id);
+    let [name, avatar] = ["displayname", "avatar_url"].map(|field| format!("{profile}/{field}"));
+    bob.put(&avatar, json!({ "avatar_url": "mxc://a/b" })).await?;
+    bob.put(&name, json!({ "displayname": "Rob" })).await?;
+    for (field, left) in [(avatar, json!({ "displayname": "Rob" })), (name, json!({}))] {
+        assert_eq!(attempt(ann, Method::DELETE, &field, Value::Null).await?, "403 M_FORBIDDEN");
+        bob.call(Method::DELETE, &field, None).await?;
+        assert_eq!(ann.get(&profile).await?, left);
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn an_alias_leads_to_its_room_until_its_maker_or_a_moderator_deletes_it() -> Result<()> {
     let stage = Stage::new().await?;
     let (ann, bob, room) = (&stage.ann, &stage.bob, stage.room().await?);
