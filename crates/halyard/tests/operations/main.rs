@@ -8,6 +8,7 @@ mod folders;
 mod forcing;
 mod full_disks;
 mod imported_rooms;
+mod key_backups;
 mod load;
 mod lost_history;
 mod moving;

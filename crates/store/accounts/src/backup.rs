@@ -96,8 +96,10 @@ fn keys_in<'a>(
     found.map(|row| BackupKey { room: row.key.2, session: row.key.3, data: row.value })
 }
 
-fn create(txn: &mut Txn, CreateBackup { user, algorithm, auth_data }: CreateBackup) -> Result<u64> {
-    let version = BACKUPS.scan(txn, (&user,)).next_back().map_or(1, |last| last.key.1 + 1);
+fn create(txn: &mut Txn, command: CreateBackup) -> Result<u64> {
+    let CreateBackup { user, algorithm, auth_data, step } = command;
+    let last = BACKUPS.scan(txn, (&user,)).next_back().map_or(0, |last| last.key.1);
+    let version = last + u64::from(step.get());
     save(txn, &user, &Backup { version, algorithm, auth_data, count: 0, etag: 0 })?;
     Ok(version)
 }

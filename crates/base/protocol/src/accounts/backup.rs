@@ -1,5 +1,7 @@
 //! Server-side backups of room keys, which the server cannot read.
 
+use std::num::NonZeroU32;
+
 use halyard_model::Json;
 use ruma::{OwnedRoomId, OwnedUserId};
 use serde::{Deserialize, Serialize};
@@ -22,6 +24,8 @@ pub struct CreateBackup {
     pub user: OwnedUserId,
     pub algorithm: String,
     pub auth_data: Json,
+    /// How far the new version is beyond the last one that is stored.
+    pub step: NonZeroU32,
 }
 request!(Command CreateBackup by user -> u64);
 

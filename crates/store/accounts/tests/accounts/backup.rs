@@ -1,3 +1,5 @@
+use std::num::NonZeroU32;
+
 use halyard_model::Json;
 use halyard_protocol::accounts::*;
 use serde_json::json;
@@ -6,7 +8,7 @@ use super::*;
 
 fn create(store: &mut MemoryPartition) -> u64 {
     let (algorithm, auth_data) = ("megolm".into(), Json::empty_object());
-    store.write(CreateBackup { user: ann(), algorithm, auth_data }).unwrap()
+    store.write(CreateBackup { user: ann(), algorithm, auth_data, step: NonZeroU32::MIN }).unwrap()
 }
 
 fn key(session: &str, verified: bool, index: u32) -> BackupKey {
