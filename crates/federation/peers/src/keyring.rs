@@ -169,7 +169,10 @@ impl Peers {
     pub async fn archive_own_key(&self) -> Result<Vec<ServerKey>> {
         let rotate =
             |archived| Ok(keys::rotate(archived, keys::own_key(self.identity()), now_ms()));
-        update(&*self.0.keyring.archive, &self.identity().server_name, rotate).await
+        let keys = update(&*self.0.keyring.archive, &self.identity().server_name, rotate).await?;
+        // From now on they can be published without the archive.
+        _ = self.0.keyring.own.set(parking_lot::Mutex::new(keys.as_slice().into()));
+        Ok(keys)
     }
 
     async fn own_keys_held(&self) -> Result<&parking_lot::Mutex<Arc<[ServerKey]>>> {

@@ -25,8 +25,9 @@ use serde_json::{Value, json, value::to_raw_value};
 const RULES: &RoomVersionRules = &RoomVersionRules::V11;
 const HOUR_MS: u64 = 3600 * 1000;
 
+/// The keys, and what reading them fails with.
 #[derive(Clone, Default)]
-struct Archive(Arc<Mutex<HashMap<OwnedServerName, Vec<ServerKey>>>>);
+struct Archive(Arc<Mutex<HashMap<OwnedServerName, Vec<ServerKey>>>>, Arc<Mutex<Option<Error>>>);
 
 impl KeyArchive for Archive {
     fn load(&self, server: OwnedServerName) -> BoxFuture<'_, Result<Vec<ServerKey>>> {
@@ -34,7 +35,7 @@ impl KeyArchive for Archive {
             let keys = self.0.lock().get(&server).cloned().unwrap_or_default();
             // Lets another reader in before this one can write.
             tokio::task::yield_now().await;
-            Ok(keys)
+            self.1.lock().clone().map_or(Ok(keys), Err)
         })
     }
 
@@ -317,6 +318,15 @@ async fn our_own_old_key_is_kept_for_the_events_that_it_signed() {
     assert_eq!(check(&rotated, &events).await.passed.len(), 2);
     let keys = rotated.own_keys().await.unwrap();
     assert_eq!(keys.iter().map(ServerKey::is_current).collect::<Vec<_>>(), [true, false]);
+}
+
+#[tokio::test]
+async fn our_keys_are_published_without_the_archive_once_they_are_in_it() {
+    let remote = Remote::default();
+    let node = remote.node("them.test", 1).await;
+    let archived = node.archive_own_key().await.unwrap();
+    *remote.archive.1.lock() = Some(Error::unavailable("its partition is down"));
+    assert_eq!(*node.own_keys().await.unwrap(), archived);
 }
 
 #[tokio::test]
