@@ -15,6 +15,9 @@ use serde_json::json;
 
 use crate::{membership::MemberChange, new_room::NewRoom};
 
+/// How often a new room draws another id, because its partition is down.
+const REDRAWS: usize = 32;
+
 pub async fn create_room(ctx: Ctx, request: Client<Request>) -> ApiResult<Response> {
     let Client { user, body, .. } = request;
     let new_room = NewRoom::new(&body, &user)?;
@@ -71,9 +74,19 @@ pub async fn create_room(ctx: Ctx, request: Client<Request>) -> ApiResult<Respon
 }
 
 pub fn create_event(services: &Services, new_room: &NewRoom) -> Result<(OwnedRoomId, SignedEvent)> {
-    let nonce = RoomId::new_v1(&services.server_name);
-    let nonce = nonce.strip_sigil().split(':').next().unwrap_or_default();
-    create_event_from(services, new_room, nonce, MilliSecondsSinceUnixEpoch::now())
+    let map = services.cluster.map();
+    let draw = || {
+        let nonce = RoomId::new_v1(&services.server_name);
+        let nonce = nonce.strip_sigil().split(':').next().unwrap_or_default();
+        create_event_from(services, new_room, nonce, MilliSecondsSinceUnixEpoch::now())
+    };
+    for _ in 0..REDRAWS {
+        let (room, create) = draw()?;
+        if map.has_live_majority(map.partition_of(room.as_str())) {
+            return Ok((room, create));
+        }
+    }
+    draw()
 }
 
 /// The same arguments give the same room id.

@@ -7,7 +7,6 @@ use std::{
 
 use halyard_answer::Tokens;
 use halyard_cluster::{Cluster, Feed};
-use halyard_model::Placement;
 use halyard_replica::{GroupId, Host, Phase, Status};
 use halyard_wire::{Message, Network};
 use metrics::{gauge, histogram};
@@ -145,8 +144,7 @@ impl Shared {
         }
         if let Some(cluster) = self.cluster.get() {
             let map = cluster.map();
-            let is_live = |name: &str| map.nodes.get(name).is_some_and(|node| node.live);
-            let stranded = map.partitions.iter().filter(|on| !has_majority(on, is_live));
+            let stranded = map.partition_ids().filter(|id| !map.has_live_majority(*id));
             gauge!("halyard_partitions_without_majority").set(stranded.count() as f64);
         }
         if ends_window {
@@ -163,11 +161,6 @@ async fn keep_sampling(shared: Arc<Shared>) {
         off_thread(move || shared.sample(sample % SAMPLES_A_WINDOW == 0)).await;
         sleep(SAMPLE_EVERY).await;
     }
-}
-
-/// A leader that has lost its majority goes on calling itself leader, so this is judged apart.
-pub(crate) fn has_majority(on: &Placement, is_up: impl Fn(&str) -> bool) -> bool {
-    2 * on.replicas.iter().filter(|name| is_up(name)).count() > on.replicas.len()
 }
 
 fn report_replicas(host: &Host) {

@@ -75,6 +75,11 @@ impl Placement {
         Self { replicas, ..Self::default() }
     }
 
+    /// A leader that has lost its majority goes on calling itself leader, so this is judged apart.
+    pub fn has_majority(&self, is_up: impl Fn(&str) -> bool) -> bool {
+        2 * self.replicas.iter().filter(|name| is_up(name)).count() > self.replicas.len()
+    }
+
     /// Every node that may have a copy now.
     pub fn holders(&self) -> impl Iterator<Item = &String> {
         self.replicas.iter().chain(&self.leaving)
@@ -87,6 +92,11 @@ pub fn affinity(node: &str, key: &str) -> u64 {
 }
 
 impl ClusterMap {
+    pub fn has_live_majority(&self, partition: PartitionId) -> bool {
+        let is_live = |name: &str| self.nodes.get(name).is_some_and(|node| node.live);
+        self.partitions[usize::from(partition.0)].has_majority(is_live)
+    }
+
     pub fn partition_of(&self, owner: &str) -> PartitionId {
         PartitionId::of(owner, self.partitions.len() as u16)
     }

@@ -256,10 +256,7 @@ fn is_settled(replica: &Replica, raft: &Raft) -> bool {
     let metrics = raft.metrics();
     let now = metrics.borrow_watched();
     let membership = now.membership_config.membership();
-    let answers = |id: &ReplicaId| {
-        let acked = now.heartbeat.as_ref().and_then(|acks| *acks.get(id)?);
-        *id == replica.storage.id || acked.is_some_and(|at| at.elapsed() < 3 * TICK)
-    };
+    let answers = |id| replica.has_answered(&now, id, 3 * TICK);
     let members = replica.members.borrow();
     members.wanted.first().is_some_and(|first| first.name == replica.name())
         && membership.get_joint_config().len() == 1

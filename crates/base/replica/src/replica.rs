@@ -13,7 +13,7 @@ use std::{
 use arc_swap::ArcSwapOption;
 use futures::future::join_all;
 use halyard_wire::Network;
-use openraft::{async_runtime::WatchReceiver, raft::VoteRequest};
+use openraft::{Instant, RaftMetrics, async_runtime::WatchReceiver, raft::VoteRequest};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, watch};
@@ -30,9 +30,10 @@ use crate::{
     recovery::{Report, Reports},
     storage::{Applied, Storage},
     survey::Survey,
-    types::{GroupId, LogId, Member, Members, NOBODY, Proposal, Raft, ReplicaId, Vote},
+    types::{GroupId, LogId, Member, Members, NOBODY, Proposal, Raft, ReplicaId, Types, Vote},
 };
 
+const UNHEARD_AFTER: Duration = Duration::from_secs(3);
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(2);
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,6 +59,8 @@ pub struct Status {
     pub leader: Option<String>,
     pub voters: Vec<String>,
     pub learners: Vec<String>,
+    /// While it leads, the voters that have not answered it lately.
+    pub unheard: Vec<String>,
     /// Indexes in the group's Raft log.
     pub last_index: u64,
     pub applied_index: u64,
@@ -272,19 +275,37 @@ impl Replica {
             names.sort();
             names
         };
-        let phase = self.phase.borrow().clone();
+        let (phase, leads) = (self.phase.borrow().clone(), self.opening.borrow().is_some());
+        let raft = self.raft.load_full().filter(|_| leads);
+        let is_unheard = |id: &ReplicaId| {
+            raft.as_ref().is_some_and(|raft| {
+                !self.has_answered(&raft.metrics().borrow_watched(), id, UNHEARD_AFTER)
+            })
+        };
         Status {
             group: self.group,
             phase,
             rivals: self.rivals.lock().clone(),
             term: self.storage.term(),
-            leads: self.opening.borrow().is_some(),
+            leads,
             leader: self.leader().map(|leader| leader.name),
             voters: names(membership.voter_ids().collect()),
             learners: names(membership.non_write_voter_ids().collect()),
+            unheard: names(membership.voter_ids().filter(is_unheard).collect()),
             last_index: self.storage.log.last().map_or(0, |last| last.index),
             applied_index: applied.last.map_or(0, |last| last.index),
         }
+    }
+
+    /// By a leader's `metrics`.
+    pub fn has_answered(
+        &self,
+        metrics: &RaftMetrics<Types>,
+        id: &ReplicaId,
+        within: Duration,
+    ) -> bool {
+        let acked = metrics.heartbeat.as_ref().and_then(|acks| *acks.get(id)?);
+        *id == self.storage.id || acked.is_some_and(|at| at.elapsed() < within)
     }
 
     pub fn admits(&self, term: u64) -> bool {

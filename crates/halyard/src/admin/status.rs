@@ -193,8 +193,11 @@ impl GroupReport {
         (group, role, placement): (GroupId, Role, &Placement),
     ) -> Self {
         let statuses: BTreeMap<_, _> = survey.replicas(group).collect();
-        let replica = |node: &String| (node.clone(), ReplicaReport::of(statuses.get(&**node)));
         let leader = survey.leader(group);
+        let replica = |node: &String| {
+            let is_cut_off = leader.is_some_and(|leader| statuses[leader].unheard.contains(node));
+            (node.clone(), ReplicaReport::of(statuses.get(&**node), is_cut_off))
+        };
         let able = survey.map.nodes.values().filter(|node| node.serves(role)).count();
         // Counted and not named, since a node's file may still list one that has been replaced.
         let planned = if role == Role::Log { &planned.log } else { &planned.first_stores };
@@ -235,8 +238,9 @@ impl GroupReport {
 }
 
 impl ReplicaReport {
-    fn of(status: Option<&&Status>) -> Self {
+    fn of(status: Option<&&Status>, is_cut_off: bool) -> Self {
         let (phase, waits_for) = match status.map(|status| &status.phase) {
+            Some(Phase::Ready) if is_cut_off => ("cut-off", Vec::new()),
             Some(Phase::Ready) => ("ready", Vec::new()),
             Some(Phase::Empty) => ("empty", Vec::new()),
             Some(Phase::CatchingUp) => ("catching-up", Vec::new()),

@@ -6,12 +6,16 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use halyard_model::PartitionId;
 use halyard_sim::{Launch, Method, Remotes, Topology, free_address};
-use serde_json::Value;
+use serde_json::{Value, json};
 
 use crate::{
     load::Load,
-    site::{HALYARD, LOGS, PATIENCE, STORES, SYNCS, Site, assert_refused, halyard, node, output},
+    site::{
+        HALYARD, LOGS, PATIENCE, STORES, SYNCS, Site, assert_refused, eventually, halyard, node,
+        output,
+    },
 };
 
 #[tokio::test]
@@ -182,4 +186,30 @@ async fn the_status_names_a_sync_node_that_runs_and_cannot_serve() -> Result<()>
     site.start(&["store-1"])?;
     site.settle().await?;
     site.homeserver.register("ann").await.map(drop)
+}
+
+#[tokio::test]
+async fn a_new_room_avoids_the_partitions_that_are_down() -> Result<()> {
+    let stores = ["store-1", "store-2", "store-3", "store-4"];
+    let mut site = Site::of(&[&["log-1", "sync-1"][..], &stores].concat()).await?;
+    let ann = site.homeserver.register("ann").await?;
+    let status = site.settle().await?;
+    let partitions = &status["groups"].as_array().expect("it lists the groups")[1..];
+    let own = &partitions[usize::from(PartitionId::of(&ann.user_id, partitions.len() as u16).0)];
+    let (holders, others): (Vec<_>, Vec<_>) =
+        stores.into_iter().partition(|store| own["replicas"].get(store).is_some());
+    site.kill(&[holders[0], others[0]]).await?;
+    eventually("the worker knows", async || {
+        let metrics = site.metrics("sync-1").await?;
+        let mut counts = metrics
+            .lines()
+            .filter_map(|it| it.strip_prefix("halyard_partitions_without_majority "));
+        Ok(counts.any(|count| count != "0"))
+    })
+    .await?;
+    for _ in 0..20 {
+        let reply = ann.request(Method::POST, "/createRoom", Some(&json!({}))).await?;
+        assert_eq!(reply.status, 200, "{}", reply.body);
+    }
+    Ok(())
 }

@@ -12,7 +12,7 @@ use tokio::time::timeout;
 
 use super::problem;
 use crate::{
-    monitor::{GetVitals, LATENCIES, LOADS, Shared, Vitals, has_majority},
+    monitor::{GetVitals, LATENCIES, LOADS, Shared, Vitals},
     scrape::Latency,
 };
 
@@ -104,7 +104,7 @@ fn group_row(group: GroupId, ordered: Option<u64>, on: &Placement, answers: &Ans
                     } " "
                 }
                 @if on.moving { span.tag.warn { "moving" } }
-                @if !has_majority(on, |name| answers.contains_key(name)) {
+                @if !on.has_majority(|name| answers.contains_key(name)) {
                     span.tag.bad { "no majority" }
                 }
             }
@@ -117,11 +117,14 @@ fn replica_state(group: GroupId, node: &str, answers: &Answers) -> (&'static str
     let Some(replica) = vitals.replicas.iter().find(|replica| replica.group == group) else {
         return ("warn", "not open".into());
     };
+    let mut statuses = answers.values().flat_map(|vitals| &vitals.replicas);
+    let is_cut_off = statuses.any(|it| it.group == group && it.unheard.iter().any(|it| it == node));
     match (&replica.phase, replica.leader.as_deref()) {
         (Phase::Waiting(peers), _) => ("bad", format!("waiting for {}", peers.join(", "))),
         (Phase::Empty, _) => ("bad", "empty on every node".into()),
         (Phase::CatchingUp, _) => ("warn", "catching up".into()),
         (Phase::Stopped, _) => ("bad", "stopped".into()),
+        (Phase::Ready, _) if is_cut_off => ("bad", "cut off".into()),
         (Phase::Ready, None) => ("bad", "knows no leader".into()),
         (Phase::Ready, Some(leader)) if leader == node => ("good", "leads".into()),
         (Phase::Ready, Some(_)) => ("plain", "follows".into()),

@@ -38,6 +38,17 @@ fn writes_resume_after_the_leader_is_killed_and_it_leads_again_when_back() {
 }
 
 #[test]
+fn a_leader_names_a_follower_that_it_does_not_reach() {
+    let cluster = Cluster::started(3, 0);
+    let paused = cluster.pause(2);
+    let names = |nodes: &[String]| (cluster.status(0).unheard == nodes).then_some(());
+    eventually("it is named", || names(&[name(2)]));
+    drop(paused);
+    eventually("it is no longer", || names(&[]));
+    cluster.settle();
+}
+
+#[test]
 fn a_paused_leader_passes_no_barrier_and_commits_nothing_when_it_wakes() {
     let mut cluster = Cluster::started(3, 0);
     let group = cluster.node(0).group.clone();
