@@ -326,8 +326,12 @@ impl RemoteServer {
         let rules = graph.rules.authorization.clone();
         let mut create = json!({"room_version": version});
         let mut power = json!({"users": {}});
-        if !rules.room_create_event_id_as_room_id {
-            graph.room_id = format!("!{:x}:{}", rand::random::<u64>(), self.name());
+        let nonce = format!("{:x}", rand::random::<u64>());
+        if rules.room_create_event_id_as_room_id {
+            // Otherwise two rooms of one millisecond would share an id.
+            create["nonce"] = nonce.into();
+        } else {
+            graph.room_id = format!("!{nonce}:{}", self.name());
         }
         if !rules.use_room_create_sender {
             create["creator"] = creator.into();
