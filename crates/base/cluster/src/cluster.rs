@@ -10,7 +10,7 @@ use halyard_model::{
     Result, Seen, TypingRecord,
 };
 use halyard_protocol::{Command, Disorder, Owned, Query, Stamp, Write};
-use halyard_wire::Network;
+use halyard_wire::{Message, Network};
 use tokio::sync::watch;
 
 use crate::{
@@ -91,6 +91,15 @@ impl Cluster {
 
     pub fn watch_map(&self) -> watch::Receiver<Arc<ClusterMap>> {
         self.0.links.map.subscribe()
+    }
+
+    /// Calls one node, through another if the link is broken. It may get `message` more than once.
+    pub async fn call_node<M: Message + Clone>(
+        &self,
+        address: &str,
+        message: M,
+    ) -> Result<M::Reply> {
+        self.0.links.call_node(address, message).await
     }
 
     /// Has the owner's partition decide `command`. Every attempt carries one request id, so the

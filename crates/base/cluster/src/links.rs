@@ -8,7 +8,7 @@ use std::{
 
 use halyard_exchange::{Duty, Mark};
 use halyard_model::{ClusterMap, Error, Node, PartitionId, Result, Role};
-use halyard_wire::Network;
+use halyard_wire::{Message, Network};
 use itertools::Itertools;
 use parking_lot::RwLock;
 use tokio::{sync::watch, time::Instant};
@@ -26,6 +26,9 @@ const ANY_REPLICA: Search =
 /// A relay rides out a failover above it, so its readers need not all try others meanwhile.
 const THROUGH_RELAYS: Search =
     Search { what: "the log", hedge_after: SILENCE.saturating_mul(2), leader_only: false };
+
+/// For a node that no other can stand in for, and whose link may only be slow.
+const LONG_SILENCE: Duration = Duration::from_secs(1);
 
 /// What a node knows of the cluster before it has a map.
 #[derive(Clone, Debug, Default)]
@@ -211,6 +214,22 @@ impl Links {
             }
         }
         None
+    }
+
+    pub async fn call_node<M: Message + Clone>(
+        &self,
+        address: &str,
+        message: M,
+    ) -> Result<M::Reply> {
+        let go_betweens = self.go_betweens.read().clone();
+        let mut reply =
+            self.network.call_unless_silent(address, message.clone(), LONG_SILENCE).await;
+        for via in go_betweens.iter().filter(|via| *via != address) {
+            if reply.is_err() {
+                reply = self.network.call_via(via, address, message.clone(), LONG_SILENCE).await;
+            }
+        }
+        reply.map_err(Error::unavailable)
     }
 
     pub async fn ask_leader<T>(

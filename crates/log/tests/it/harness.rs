@@ -23,7 +23,7 @@ use tokio::{
     sync::{mpsc::UnboundedSender, oneshot, watch},
 };
 
-const SECRET: [u8; 32] = [3; 32];
+pub const SECRET: [u8; 32] = [3; 32];
 /// The last, which is not in the first of the log's rows.
 pub const PARTITION: PartitionId = PartitionId(39);
 pub const INDEX: usize = PARTITION.0 as usize;

@@ -1,5 +1,6 @@
 //! The log, relays and the cluster handle together, over real sockets and disks.
 
+mod detours;
 mod failover;
 mod harness;
 mod many_nodes;

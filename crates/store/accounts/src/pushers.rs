@@ -118,7 +118,7 @@ async fn announce(cluster: Cluster, AnnouncePusher(id): AnnouncePusher) -> Resul
     let map = cluster.map();
     let owner = push_owner(&map, push_slot(&id.user));
     let (_, owner) = owner.ok_or_else(|| Error::unavailable("no sync node is up"))?;
-    let call = cluster.network().call(&owner.address, PusherChanged(id));
+    let call = cluster.call_node(&owner.address, PusherChanged(id));
     let reply = tokio::time::timeout(std::time::Duration::from_secs(5), call).await;
-    reply.map_err(Error::unavailable)?.map_err(Error::unavailable)?
+    reply.map_err(Error::unavailable)??
 }

@@ -29,11 +29,12 @@ pub fn register(builder: &mut Builder) {
     builder.job(|cluster, TellSenders(redacted)| async move {
         let (map, slots) =
             (cluster.map(), BTreeSet::from_iter(redacted.destinations.iter().map(Slots::of)));
+        let mut outcome = Ok(());
         for (_, node) in slots.into_iter().filter_map(|slot| owner(&map, slot)) {
-            // If that node is gone, the next reads the queue afresh.
-            let _ = cluster.network().call(&node.address, redacted.clone()).await;
+            outcome = outcome.and(cluster.call_node(&node.address, redacted.clone()).await);
         }
-        Ok(())
+        // The job is repeated until that node has heard, or another has its slots.
+        outcome
     });
 }
 
