@@ -165,6 +165,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A reset does not withdraw a key that only the lost history had](bug-a-reset-cannot-withdraw-a-lost-key.md) | Model-run test of clients | Open |
 | [A restore forgets a signing key that came after the backup](bug-a-restore-forgets-a-later-key.md) | Model-run test of the operator's tools | Open |
 | [A node on a new data directory takes an empty mount point for its media folder](bug-a-restore-forgets-the-media-disk.md) | Model-run test of operations | Open |
+| [A filter that was stored after the backup gets 400, and no reset](bug-a-restore-refuses-a-later-filter.md) | Model-run test of the operator's tools | Open |
 | [A restore undoes later logouts and password changes](bug-a-restore-undoes-a-logout.md) | Model-run test of the operator's tools | Open |
 | [A user who left another server's room after a backup is in it again after the restore](bug-a-restore-undoes-a-remote-leave.md) | Model's reading of the code | Open |
 | [With one member down, the restart of a second stops a group of three](bug-a-second-restart-stops-a-group.md) | Model-run test of storage | Open |
@@ -210,6 +211,8 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [One room's backlog for another server held up every other room's messages to it](bug-a-backlog-holds-other-rooms.md) | Model-run test of recorded requests | Fixed |
 | [A backlog of joins in ordinary transactions stalled whole workers](bug-a-backlog-of-joins-stalled-workers.md) | Model-run test of scale | Fixed |
 | [A server that was put out was sent a redaction without its target](bug-a-bare-redaction-named-no-target.md) | Model-run test of clients | Fixed |
+| [A new pusher got nothing while one link was broken](bug-a-broken-link-hides-a-new-pusher.md) | Model-run test of recorded requests | Fixed |
+| [A broken link let redacted text go to another server](bug-a-broken-link-sends-redacted-text.md) | Model-run test of recorded requests | Fixed |
 | [A crash during a knock held a room's changes for ten minutes, and a failed join lost events](bug-a-crash-in-a-handshake-holds-a-room.md) | `interop/run honest` | Fixed |
 | [A node that crashed during forcing set aside copies that were needed](bug-a-crash-in-forcing-destroys-a-copy.md) | Model-run test of the operator's tools | Fixed |
 | [A crash during forcing left a partition that no further forcing would touch](bug-a-crash-in-forcing-strands-a-partition.md) | Model-run test of the operator's tools | Fixed |
@@ -219,6 +222,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [The event before a crossed join never comes if it waited for its key](bug-a-crossed-join-loses-its-unchecked-parent.md) | Model-run test of the fixes to federation | Fixed |
 | [A joiner was shown a hidden message without its content](bug-a-crossing-message-was-shown-empty.md) | Model-run test of clients | Fixed |
 | [A relay that had lost its way to the log delayed a large commit by 10 s](bug-a-cut-off-relay-delays-large-bodies.md) | Model-run test of recorded requests | Fixed |
+| [A store that was cut off from its fellow replicas was in order](bug-a-cut-off-store-is-in-order.md) | Model-run test of recorded requests | Fixed |
 | [A damaged or half-copied upload was served as whole](bug-a-damaged-upload-is-served.md) | Model-run test of the operator's tools | Fixed |
 | [A deactivated account stayed in the rooms that came back afterwards](bug-a-deactivated-user-returns-with-the-room.md) | Model-run test of the operator's tools | Fixed |
 | [Passed-over messages never come if a dead server's event follows them](bug-a-dead-server-ends-a-retried-run.md) | Model-run test of the fixes to federation | Fixed |
@@ -275,12 +279,14 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A cluster could not be forced while a node that it needs had a new address](bug-a-moved-node-cannot-be-forced.md) | Model-run test of the fixes to recovery | Fixed |
 | [A neighbour's join through another server put a member's messages out of order](bug-a-neighbours-join-scrambles-messages.md) | Model-run test with real clients | Fixed |
 | [A device that was added while a server's join was on its way was never announced to that server](bug-a-new-device-is-not-told-to-a-newcomer.md) | Model-run test of federation | Fixed |
+| [A new room could land on a partition that was down](bug-a-new-room-lands-on-a-dead-partition.md) | Model-run test of recorded requests | Fixed |
 | [A notary was not heard, not asked, or believed over the server itself](bug-a-notary-is-not-heard.md) | Model-run test of clients | Fixed |
 | [A Synapse notary was never made to fetch a key](bug-a-notary-is-not-made-to-fetch.md) | Model-run test of recorded requests | Fixed |
 | [Under an old log, partitions were founded a second time, and forcing could keep the empty twin](bug-a-partition-is-founded-twice.md) | Model-run test of the operator's tools | Fixed |
 | [An event that a server passed on took that server's own events with it](bug-a-passed-on-event-took-a-branch-with-it.md) | `interop/run honest` | Fixed |
 | [States that lacked an omitted member were inherited after his key had come](bug-a-past-event-keeps-an-incomplete-state.md) | Model-run test of federation | Fixed |
 | [Any member could empty the unchecked state that a joining server gets](bug-a-powerless-redaction-pruned-state.md) | Model's reading of the code | Fixed |
+| [A client could not delete its name or avatar](bug-a-profile-field-cannot-be-deleted.md) | Model-run test of clients | Fixed |
 | [A push that waited was judged by the room as it was later](bug-a-push-is-judged-by-later-members.md) | Model-run test of clients | Fixed |
 | [A rejoin kept out a member whom the first stay could not check](bug-a-quick-rejoin-keeps-a-member-out.md) | Model-run test of the fixes to federation | Fixed |
 | [One quiet room on a dead partition stopped all of a user's pushes](bug-a-quiet-dead-room-stops-pushes.md) | Model-run test of clients | Fixed |
@@ -293,6 +299,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A server that came back lacked what it had refused while it was out](bug-a-rejoiner-lacks-what-it-refused.md) | `interop/run honest` | Fixed |
 | [An invite that was tried again came back to a user who had declined it](bug-a-repeated-invite-outdates-a-decline.md) | Model-run test of the fixes to federation | Fixed |
 | [A signing key that nobody had fetched was forgotten when it was replaced](bug-a-replaced-key-is-forgotten.md) | Model-run test of the operator's tools | Fixed |
+| [A restore gave a key backup's version out again](bug-a-restore-gives-a-backup-version-again.md) | Model-run test of the operator's tools | Fixed |
 | [Redacting a restored mention took another's highlight](bug-a-restored-mention-hides-another.md) | Model-run test of the fixes to the graph | Fixed |
 | [A restored node that became a spare before its first start never founded the log](bug-a-restored-node-becomes-a-spare.md) | Model-run test of the operator's tools | Fixed |
 | [A leave and a rejoin in one commit hid that user's new device](bug-a-return-in-one-commit-hid-a-device.md) | Model-run test of clients | Fixed |
@@ -339,6 +346,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A group on old disks had a returning newer copy deleted](bug-an-old-history-deletes-a-newer-copy.md) | Model-run test of the fixes to recovery | Fixed |
 | [A `pos` of the last release went on counting ignored invites](bug-an-old-pos-counted-ignored-invites.md) | Model-run test of the fixes to sync | Fixed |
 | [A room that an earlier release had joined kept two bugs of history](bug-an-old-room-replayed-its-history.md) | Model-run test of the operator's tools | Fixed |
+| [A thread that began before our join could not be marked read](bug-an-old-thread-stays-unread.md) | Model-run test of clients | Fixed |
 | [A user's own state event left their unread count](bug-an-own-state-event-left-the-count.md) | Model-run test of accounts | Fixed |
 | [A visibility setting that could not be checked opened history](bug-an-unchecked-visibility-opened-history.md) | Model-run test of federation | Fixed |
 | [A server whose join was undone got the history before that join without its content](bug-an-undone-join-emptied-shared-history.md) | Model-run test of clients and other servers | Fixed |
@@ -413,6 +421,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A one-time key went out twice once its name had been reused](bug-one-time-key-twice.md) | Model-run test of clients and connectors | Fixed |
 | [One user's unfinished bodies got others' large requests refused](bug-one-user-holds-the-budget-for-bodies.md) | Model-run reading of the journal and the docs | Fixed |
 | [With only a drained sync node left, nothing was federated or pushed](bug-only-drained-sync-nodes-are-left.md) | Model-run test of the operator's tools | Fixed |
+| [Our signing key was not published while one partition was down](bug-our-key-needs-its-partition.md) | Model-run test of recorded requests | Fixed |
 | [Our own knock or rejection overwrote the invite that answered it](bug-own-knock-overwrites-an-invite.md) | Model-run test of federation | Fixed |
 | [History that was passed over in a key outage never came](bug-passed-over-history-never-came.md) | Model-run test of federation | Fixed |
 | [A hang-up behind pipelined bytes was missed, so an abandoned write won](bug-pipelined-hang-up.md) | Model-run test of recorded requests | Fixed |
