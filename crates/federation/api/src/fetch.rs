@@ -25,6 +25,7 @@ use tokio::time::{Instant, timeout};
 use crate::{
     backfill::visibility::{hold_back, lacks_visibility},
     branch::{Branch, Waiting},
+    crossed,
     history::MAX_MISSING_EVENTS,
     originals::{restore_originals, restore_state},
     parking::park_ahead,
@@ -132,6 +133,7 @@ impl Fetch<'_> {
             branch.reopen(parents);
             if matches!(source, Source::Transaction) {
                 self.walk(branch, tips, &mut walk_ends).await?;
+                crossed::add_redactions(self, branch).await?;
             }
             self.bridge_gaps(branch).await?;
             self.fetch_auth_events(branch, outliers).await?;

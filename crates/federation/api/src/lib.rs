@@ -6,6 +6,7 @@
 mod authors;
 mod backfill;
 mod branch;
+mod crossed;
 mod edus;
 mod errands;
 mod fetch;
