@@ -25,7 +25,10 @@ With debug builds on busy cores. Each run lacked some of the fixes below.
 | `--rooms 500`, release build of `0f44999`, default patience | 500 | |
 | The same with `--synapse`, stopped after 48 | 45 | Membership 3, in seeds 5, 6 and 37 |
 
-The failures of the five runs before those two are [traced](tracing-honest-faults-of-state.md). The last three failures are not.
+The failures of the five runs before those two are [traced](tracing-honest-faults-of-state.md). The last three failures are not. Played again,
+seeds 5 and 37 passed, and seed 6 failed in two plays of three. Only its steps were read, not the traffic. Our joins through Synapse overlap its own change
+of the join rule to `knock`. Synapse then has no membership for those users, and our servers still refuse knocks by the old rule, so they never got the change.
+That fits [the open bug of a join that a merge undoes](bug-a-user-removed-by-a-merge-is-not-told.md#what-is-left).
 
 `--gentle` plays only rooms in which each server keeps a member. CI runs four, which shows that the test works and little else: release 0.2.0 passed 24 of 24.
 
