@@ -164,7 +164,6 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [The host of a rejoin can add a member](bug-a-rejoins-host-adds-a-member.md) | Model's review of [what peers are trusted with](a-dishonest-peer.md#finding-8) | Open |
 | [A reset does not withdraw a key that only the lost history had](bug-a-reset-cannot-withdraw-a-lost-key.md) | Model-run test of clients | Open |
 | [A restore forgets a signing key that came after the backup](bug-a-restore-forgets-a-later-key.md) | Model-run test of the operator's tools | Open |
-| [A node on a new data directory takes an empty mount point for its media folder](bug-a-restore-forgets-the-media-disk.md) | Model-run test of operations | Open |
 | [A filter that was stored after the backup gets 400, and no reset](bug-a-restore-refuses-a-later-filter.md) | Model-run test of the operator's tools | Open |
 | [A restore undoes later logouts and password changes](bug-a-restore-undoes-a-logout.md) | Model-run test of the operator's tools | Open |
 | [A user who left another server's room after a backup is in it again after the restore](bug-a-restore-undoes-a-remote-leave.md) | Model's reading of the code | Open |
@@ -173,10 +172,8 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A ban or a stricter visibility does not hold while it waits for its key](bug-a-waiting-restriction-does-not-hold.md) | Model-run test of the fixes to federation | Open |
 | [A dishonest author can keep his message from a new member](bug-an-author-picks-his-readers.md) | Model's review of [claimed state](claimed-state.md) | Open |
 | [An invitee's new keys reach only the inviter's server](bug-an-invitees-keys-reach-one-server.md) | Reading the code | Open |
-| [Store disks that were given up can pass for the right ones](bug-given-up-disks-pass-for-the-right-ones.md) | Model-run test of the operator's tools | Open |
 | [History behind a missing key is out of order](bug-history-behind-a-missing-key-is-out-of-order.md) | Model-run test of federation | Open |
 | [A repeated import gives the tokens of devices that are in use](bug-import-gives-a-live-token.md) | Model-run reading of the journal and the docs | Open |
-| [A worker that started under a log's old disks does not follow the newer ones](bug-newer-log-disks-leave-workers-out.md) | Model-run test of the operator's tools | Open |
 | [One user can fill the stores' disks](bug-one-user-fills-the-disk.md) | Model-run reading of the journal and the docs | Open |
 | [Redacted text stays in the data folder](bug-redacted-text-stays-on-disk.md) | Model-run reading of the journal and the docs | Open |
 | [A repeated `createRoom` makes a second room](bug-repeated-create-room.md) | Model-run reading of the journal and the docs | Open |
@@ -203,6 +200,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [Outside a room, a user kept an invite or a knock that the room did not have, or lost one that it had](bug-an-invite-or-knock-differs-from-the-room.md) | `interop/run honest` | In part |
 | [A join that was backdated to a public time opened a closed room's messages](bug-backdated-join-reads-history.md) | Model-run test of federation | In part |
 | [Counts stop looking back after 5,000 rows](bug-counts-stop-looking-back.md) | Model-run test of sync | In part |
+| [Store disks that were given up can pass for the right ones](bug-given-up-disks-pass-for-the-right-ones.md) | Model-run test of the operator's tools | In part |
 | [A sync of over 512 MiB is refused for good](bug-huge-sync-is-refused.md) | Model-run reading of the journal and the docs | In part |
 | [After a restore, other servers kept the devices that it took away](bug-other-servers-keep-lost-devices.md) | Model's reading of the code | In part |
 | [Slow disks prolonged elections](bug-slow-disks-prolong-elections.md) | Model-run test of recorded requests | In part |
@@ -301,6 +299,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [An invite that was tried again came back to a user who had declined it](bug-a-repeated-invite-outdates-a-decline.md) | Model-run test of the fixes to federation | Fixed |
 | [A signing key that nobody had fetched was forgotten when it was replaced](bug-a-replaced-key-is-forgotten.md) | Model-run test of the operator's tools | Fixed |
 | [A restore gave a key backup's version out again](bug-a-restore-gives-a-backup-version-again.md) | Model-run test of the operator's tools | Fixed |
+| [A node on a new data directory takes an empty mount point for its media folder](bug-a-restore-forgets-the-media-disk.md) | Model-run test of operations | Fixed |
 | [Redacting a restored mention took another's highlight](bug-a-restored-mention-hides-another.md) | Model-run test of the fixes to the graph | Fixed |
 | [A restored node that became a spare before its first start never founded the log](bug-a-restored-node-becomes-a-spare.md) | Model-run test of the operator's tools | Fixed |
 | [A leave and a rejoin in one commit hid that user's new device](bug-a-return-in-one-commit-hid-a-device.md) | Model-run test of clients | Fixed |
@@ -411,6 +410,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [`createRoom` took another room's alias as canonical](bug-new-room-borrows-an-alias.md) | Model-run test of clients and connectors | Fixed |
 | [After lost history, putting the newer disks back one node at a time destroyed them](bug-newer-disks-are-overwritten.md) | Model-run tests of storage and of the operator's tools | Fixed |
 | [Four newer disks elected a fifth that was old, and their nodes exited](bug-newer-disks-elect-an-old-one.md) | Fault check's `staggered` ordeal | Fixed |
+| [A worker that started under a log's old disks does not follow the newer ones](bug-newer-log-disks-leave-workers-out.md) | Model-run test of the operator's tools | Fixed |
 | [After a forced recovery new messages were not pushed](bug-no-push-after-forcing.md) | Model-run test of the operator's tools | Fixed |
 | [After a forced recovery, new events and to-device messages were not sent to other servers](bug-nothing-is-sent-after-forcing.md) | Model-run test of the operator's tools | Fixed |
 | [An admin of an old room could publish its private successor](bug-old-room-publishes-its-successor.md) | Model-run test of the fixes to the client API | Fixed |

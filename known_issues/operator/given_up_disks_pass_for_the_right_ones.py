@@ -1,14 +1,12 @@
-"""Store disks that a forced recovery gave up never pass for the right ones.
+"""Store disks that were given up never pass for the right ones.
 
-The cluster has one partition. The stores' disks are copied, and Ann says ten things. The stores start on the copies, and the operator
-forces recovery. Ann speaks until the partition has as many commits as the disks that were given up, and Bob syncs.
-Then all three stores start on those disks. The log keeps its own throughout.
-With `--restore` a backup is restored in place of the forcing. With `--control` Ann says one thing more.
+The cluster has one partition. All disks are copied, and Ann says ten things. The whole cluster starts on the copies, so nothing
+disagrees. Ann speaks until the partition has as many commits as the disks that were given up, and Bob syncs.
+Then all three stores start on those disks, and the log keeps its own. With `--control` Ann says one thing more.
 """
 
 import asyncio
 import json
-import sys
 
 from ops import CONTROL, Site, bodies, in_room, patiently, run, say, sites
 from promises.client import sync_path
@@ -28,9 +26,8 @@ async def main() -> list[str]:
         room = await ann.create_room()
         await bob.must("POST", in_room(room, "join"), {})
         await asyncio.sleep(5)
-        await site.must("backup", site.folder / "backup")
         await site.stop()
-        site.copy_disks(*STORES)
+        site.copy_disks(*site.keepers)
         site.start()
         await site.in_order()
         for _ in range(10):
@@ -40,14 +37,9 @@ async def main() -> list[str]:
         await site.stop()
         for name in STORES:
             site.data(name).rename(site.folder / name / "given-up")
-        if "--restore" in sys.argv:
-            await site.restore(site.folder / "backup")
-        else:
-            site.roll_back(*STORES)
-            site.start()
-            await asyncio.sleep(5)
-            await site.must("force-recovery", "--accept-lost-writes")
-            await site.in_order()
+        site.roll_back(*site.keepers)
+        site.start()
+        await site.in_order()
         await asyncio.sleep(5)
         while await commits(site) < given_up + CONTROL:
             await say(ann, room, "acknowledged")

@@ -167,12 +167,14 @@ impl Leader {
         self.frontier().accepts(&record).then_some(record)
     }
 
-    pub async fn renew(&self, Renew { partitions, is_loss_known }: Renew) -> Result<(), Declined> {
+    pub async fn renew(&self, renew: Renew) -> Result<(), Declined> {
+        let Renew { partitions, least_terms, is_loss_known } = renew;
         let leadership = self.leadership()?;
         if partitions.len() != self.frontier().partitions.len() {
             return Err(Declined::Failed(Error::invalid_param("a renewal needs every partition")));
         }
         self.propose(leadership, Entry::Leap(version_by_clock())).await?;
+        self.propose(leadership, Entry::LeastTerms(least_terms)).await?;
         let entry = if is_loss_known { Entry::RenewAfterLoss } else { Entry::Renew };
         self.propose(leadership, entry(Epoch(rand::random()), partitions)).await.map(drop)
     }

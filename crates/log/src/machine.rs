@@ -19,7 +19,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::sync::watch;
 
-use crate::recovery::{Progress, Renew, renewed};
+use crate::recovery::{Progress, renewed};
 
 /// The epoch and the position.
 const HEAD_KEY: &[u8] = b"h";
@@ -27,6 +27,7 @@ const MAP_KEY: &[u8] = b"m";
 const REIGNS_KEY: &[u8] = b"r";
 const WHOLE_SINCE_KEY: &[u8] = b"w";
 const INHERITED_KEY: &[u8] = b"i";
+const LEAST_TERMS_KEY: &[u8] = b"t";
 /// Present from a seal until the renewal.
 const SEAL_KEY: &[u8] = b"s";
 
@@ -54,6 +55,8 @@ pub enum Entry {
     Leap(u64),
     /// Like [`Self::Renew`], when some disks are known to have gone back.
     RenewAfterLoss(Epoch, Vec<Progress>),
+    /// Sets a sealed log's [`Frontier::least_terms`], which its renewal keeps.
+    LeastTerms(Vec<u64>),
 }
 
 /// An append was refused.
@@ -124,6 +127,7 @@ impl Machine for LogMachine {
         let reigns = read(view, REIGNS_KEY)?.unwrap_or_default();
         let whole_since = read(view, WHOLE_SINCE_KEY)?.unwrap_or_default();
         let inherited = read(view, INHERITED_KEY)?.unwrap_or_default();
+        let least_terms = read(view, LEAST_TERMS_KEY)?.unwrap_or_default();
         self.restart_at(Frontier {
             epoch,
             position,
@@ -132,6 +136,7 @@ impl Machine for LogMachine {
             reigns,
             whole_since,
             inherited,
+            least_terms,
         });
         self.is_sealed.store(view.get(SEAL_KEY)?.is_some(), Ordering::SeqCst);
         Ok(())
@@ -161,7 +166,7 @@ impl Machine for LogMachine {
                 Entry::Renew(epoch, partitions) | Entry::RenewAfterLoss(epoch, partitions),
                 Some(frontier),
             ) if is_sealed => {
-                let frontier = renewed(frontier, epoch, Renew { partitions, is_loss_known });
+                let frontier = renewed(frontier, epoch, partitions, is_loss_known);
                 self.replace(frontier, batch)?;
                 batch.delete(SEAL_KEY);
                 self.is_sealed.store(false, Ordering::SeqCst);
@@ -178,6 +183,10 @@ impl Machine for LogMachine {
             {
                 let mut frontier = frontier.clone();
                 Arc::make_mut(&mut frontier.map).version = version;
+                self.replace(frontier, batch)?;
+            }
+            (Entry::LeastTerms(terms), Some(frontier)) if is_sealed => {
+                let frontier = Frontier { least_terms: terms.into(), ..frontier.clone() };
                 self.replace(frontier, batch)?;
             }
             _ => {}
@@ -226,6 +235,7 @@ pub fn rows(
         rows.push((REIGNS_KEY.into(), encode(&frontier.reigns)?));
         rows.push((WHOLE_SINCE_KEY.into(), encode(&frontier.whole_since)?));
         rows.push((INHERITED_KEY.into(), encode(&frontier.inherited)?));
+        rows.push((LEAST_TERMS_KEY.into(), encode(&frontier.least_terms)?));
     }
     Ok(rows)
 }

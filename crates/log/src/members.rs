@@ -47,6 +47,7 @@ pub fn of(map: &ClusterMap) -> Members {
     Members {
         wanted: map.log.replicas.iter().map(member).collect(),
         others: others.map(|(name, _)| member(name)).collect(),
+        replaces: None,
     }
 }
 

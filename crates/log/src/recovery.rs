@@ -8,7 +8,7 @@ use std::{io, sync::Arc, time::SystemTime};
 
 use halyard_model::{ClusterMap, CommitNo, Epoch, Frontier, MAP_VERSION_LEAP, Ordered, Position};
 use halyard_protocol::Declined;
-use halyard_replica::{Disk, GroupId};
+use halyard_replica::{Disk, Generation, GroupId};
 use halyard_wire::Message;
 use serde::{Deserialize, Serialize};
 
@@ -44,6 +44,8 @@ pub struct Renew {
     /// One for each, read from a leadership that began after the seal, since an earlier one may
     /// remember lost positions.
     pub partitions: Vec<Progress>,
+    /// See [`Frontier::least_terms`].
+    pub least_terms: Vec<u64>,
     /// Some node has shown that disks went back, which those of the log and the partitions may not.
     pub is_loss_known: bool,
 }
@@ -62,11 +64,24 @@ pub struct Progress {
 }
 
 /// Prepares an empty disk to found the log at a backup's position, with `map` and a new epoch.
-pub fn restore(disk: &Disk, backup: &Frontier, map: &ClusterMap) -> io::Result<()> {
-    let map =
-        Arc::new(ClusterMap { version: backup.map.version + MAP_VERSION_LEAP, ..map.clone() });
-    let (epoch, reigns) = (Epoch(rand::random()), Arc::default());
-    let frontier = Frontier { epoch, map, reigns, inherited: backup.position, ..backup.clone() };
+///
+/// The partitions must come after the generation that is `replaced`. The stores' clocks may differ
+/// from this one, so the map's version tells them of it.
+pub fn restore(
+    disk: &Disk,
+    backup: &Frontier,
+    map: &ClusterMap,
+    replaced: Generation,
+) -> io::Result<()> {
+    let version = replaced.first_term().max(backup.map.version + MAP_VERSION_LEAP);
+    let frontier = Frontier {
+        epoch: Epoch(rand::random()),
+        map: Arc::new(ClusterMap { version, ..map.clone() }),
+        reigns: Arc::default(),
+        inherited: backup.position,
+        least_terms: vec![replaced.next().first_term(); backup.partitions.len()].into(),
+        ..backup.clone()
+    };
     disk.import_rows(GroupId::LOG, rows(&frontier, frontier.map.partition_ids(), true)?)
 }
 
@@ -84,8 +99,12 @@ pub(crate) fn replacement(map: &ClusterMap) -> Frontier {
 
 /// Orders exactly the commits that the partitions hold. Each keeps its position if either side
 /// knows it, and otherwise comes after every position that either side knows.
-pub(crate) fn renewed(old: &Frontier, epoch: Epoch, renew: Renew) -> Frontier {
-    let Renew { partitions, is_loss_known } = renew;
+pub(crate) fn renewed(
+    old: &Frontier,
+    epoch: Epoch,
+    partitions: Vec<Progress>,
+    is_loss_known: bool,
+) -> Frontier {
     // A log that went back cannot say that the partitions did not.
     let differs = |(held, logged): (&Progress, &Arc<Ordered>)| {
         let recorded = held.positions.last().copied().unwrap_or_default().0;
@@ -112,7 +131,16 @@ pub(crate) fn renewed(old: &Frontier, epoch: Epoch, renew: Renew) -> Frontier {
     let map = ClusterMap { version: old.map.version + MAP_VERSION_LEAP, ..(*old.map).clone() };
     let whole_since = if may_be_short { newest.next() } else { old.whole_since };
     let (map, reigns) = (Arc::new(map), Arc::default());
-    Frontier { epoch, position: newest, partitions, map, reigns, whole_since, inherited }
+    Frontier {
+        epoch,
+        position: newest,
+        partitions,
+        map,
+        reigns,
+        whole_since,
+        inherited,
+        ..old.clone()
+    }
 }
 
 #[cfg(test)]
@@ -140,7 +168,7 @@ mod tests {
         let held = held
             .map(ordered)
             .map(|it| Progress { commit: it.commit, positions: it.unrecorded.clone() });
-        let new = renewed(&old, Epoch(2), Renew { partitions: held.into(), is_loss_known: false });
+        let new = renewed(&old, Epoch(2), held.into(), false);
         assert_eq!(
             (new.position, new.partitions.clone()),
             (Position(newest), expected.map(ordered).into())

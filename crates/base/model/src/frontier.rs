@@ -63,6 +63,9 @@ pub struct Frontier {
     pub whole_since: Position,
     /// The positions after this one may have meant something else in an earlier epoch.
     pub inherited: Position,
+    /// For each partition, a Raft term that only the disks which this epoch began with have reached.
+    /// Empty before the first restore or forced recovery.
+    pub least_terms: Arc<[u64]>,
 }
 
 /// How a frontier is stored when a new epoch is to start from it.
@@ -79,6 +82,8 @@ pub struct WithoutReigns {
     whole_since: Position,
     #[serde(skip)]
     inherited: Position,
+    #[serde(skip)]
+    least_terms: Arc<[u64]>,
 }
 
 /// How far the log has ordered one partition.
@@ -101,7 +106,13 @@ impl Frontier {
     pub fn new(epoch: Epoch, map: Arc<ClusterMap>) -> Self {
         let partitions = map.partitions.iter().map(|_| Arc::default()).collect();
         let [position, whole_since, inherited] = [Position(0); 3];
-        Self { epoch, position, partitions, map, reigns: Arc::default(), whole_since, inherited }
+        let (reigns, least_terms) = Default::default();
+        Self { epoch, position, partitions, map, reigns, whole_since, inherited, least_terms }
+    }
+
+    /// A replica in an earlier term may hold commits that were given up, however many it holds.
+    pub fn least_term(&self, partition: PartitionId) -> u64 {
+        self.least_terms.get(usize::from(partition.0)).copied().unwrap_or_default()
     }
 
     /// Before the first reign, this is the epoch's own number.

@@ -138,7 +138,7 @@ mod tests {
     fn successor(leader: u64, limps_ms: [u64; 3]) -> Option<ReplicaId> {
         let member = |id: u64| Member { name: id.to_string(), address: String::new() };
         let nodes = BTreeMap::from([0, 1, 2].map(|id| (id, member(id))));
-        let members = Members { wanted: nodes.values().cloned().collect(), others: Vec::new() };
+        let members = Members { wanted: nodes.values().cloned().collect(), ..Members::default() };
         let membership = Membership::new(vec![nodes.keys().copied().collect()], nodes).unwrap();
         let reports = (0..).zip(limps_ms).map(|(id, limp)| {
             let well = Report { id: Some(id), is_ready: true, can_lead: true, ..Report::default() };

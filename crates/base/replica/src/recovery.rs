@@ -415,7 +415,7 @@ mod tests {
 
     #[test]
     fn a_founder_waits_while_one_with_other_members_is_founding() {
-        let members = Members { wanted: vec![node(1)], others: vec![node(2)] };
+        let members = Members { wanted: vec![node(1)], others: vec![node(2)], replaces: None };
         let verdict = |is_founding| {
             let blank = |id: ReplicaId| {
                 let (name, wanted) = (id.to_string(), vec![id.to_string()]);

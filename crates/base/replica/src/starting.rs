@@ -159,7 +159,8 @@ async fn wait_for_peers(replica: &Replica) -> io::Result<Admission> {
             Verdict::Found(membership) => {
                 tracing::info!(%group, "founding the group");
                 let from_seed = storage.has_seed()?;
-                storage.found(membership).await?;
+                let replaces = replica.members.borrow().replaces;
+                storage.found(membership, replaces).await?;
                 return Ok(Admission::Founded { from_seed });
             }
             Verdict::Join { term, floor } => {

@@ -6,6 +6,8 @@ use bytes::Bytes;
 use openraft::{impls::leader_id_std::LeaderId, type_config::alias};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
+use crate::generation::Generation;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct GroupId(pub u32);
 
@@ -37,6 +39,8 @@ pub struct Members {
     /// Every other node that could hold the group. They are asked before it is founded, so that a
     /// group which is moving to new nodes is not founded a second time.
     pub others: Vec<Member>,
+    /// If the group is founded from imported rows, it comes after this, whatever the clock says.
+    pub replaces: Option<Generation>,
 }
 
 impl Members {

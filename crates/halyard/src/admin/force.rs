@@ -134,6 +134,12 @@ fn stuck_groups(survey: &Survey) -> Vec<GroupId> {
     survey.groups().map(|(group, ..)| group).filter(is_stuck).collect()
 }
 
+/// A majority has voted in it, so only other disks can take the group back to an earlier one.
+fn generation_led(survey: &Survey, group: GroupId) -> Option<Generation> {
+    let leading = survey.replicas(group).filter(|(_, replica)| replica.leads);
+    leading.map(|(_, replica)| Generation::of(replica.term)).max()
+}
+
 /// The nodes with which `group` can go on. Any other is left behind.
 async fn majority(
     remote: &Remote,
@@ -260,9 +266,8 @@ impl Forcing<'_> {
         let leader = survey.leader(group).with_context(|| format!("{group} has no leader"))?;
         let is_suspect = survey.answering().any(|(name, node)| name == leader && node.is_in_doubt)
             || survey.replicas(group).any(|(_, replica)| !replica.rivals.is_empty());
-        let term = survey.replicas(group).find(|it| it.0 == leader).map(|it| it.1.term);
         let chosen = self.generations.lock().get(&group).copied();
-        if !is_suspect || (chosen.is_some() && term.map(Generation::of) >= chosen) {
+        if !is_suspect || (chosen.is_some() && generation_led(survey, group) >= chosen) {
             return Ok(());
         }
         let begin = BeginGeneration(group, self.force(survey, group).await?);
@@ -323,7 +328,12 @@ impl Forcing<'_> {
             stock.with_context(|| format!("{group} changed its leader"))
         });
         let partitions = join_all(stocks).await.into_iter().try_collect()?;
-        let renewed = remote.call(log, Renew { partitions, is_loss_known }).await?;
+        let least_terms = survey.frontier.map.partition_ids().map(|id| {
+            let led = generation_led(survey, GroupId(id.0.into()));
+            led.map_or(survey.frontier.least_term(id), Generation::first_term)
+        });
+        let least_terms = least_terms.collect();
+        let renewed = remote.call(log, Renew { partitions, least_terms, is_loss_known }).await?;
         renewed.ok().context("the log changed its leader")
     }
 }

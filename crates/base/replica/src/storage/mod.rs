@@ -109,14 +109,18 @@ impl Storage {
     }
 
     /// Starts the group's history, from the imported rows if there are any.
-    pub async fn found(&self, membership: Membership) -> io::Result<()> {
+    pub async fn found(
+        &self,
+        membership: Membership,
+        replaces: Option<Generation>,
+    ) -> io::Result<()> {
         let Some(seed) = self.disk.tree(Kind::Seed, self.group)? else {
             let log_id = LogId::new_term_index(0, 0);
             let entry = Entry { log_id, payload: EntryPayload::Membership(membership) };
             return self.log.append_synced(entry).await;
         };
         let superseded = self.disk.raft_view().decoded(&[Kind::Superseded as u8])?;
-        let least = superseded.map_or(Generation::of(0), Generation::next);
+        let least = replaces.max(superseded).map_or(Generation::of(0), Generation::next);
         let term = Generation::by_clock().max(least).first_term();
         let first = LogId::new_term_index(term, 0);
         // With the first entry applied but not in the log, the others are sent a snapshot.

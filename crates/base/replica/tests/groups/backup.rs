@@ -48,6 +48,17 @@ fn a_restored_group_comes_after_the_one_that_was_backed_up_though_the_clock_is_b
     assert!(Generation::of(cluster.status(0).term) > backed_up);
 }
 
+#[test]
+fn a_restored_group_comes_after_the_generation_that_a_log_with_a_faster_clock_names() {
+    let named = Generation::of(Generation::by_clock().first_term() + (3600 << u32::BITS));
+    let mut cluster = Cluster::stopped(1, &[0]);
+    Disk::open(cluster.disk_config(0)).unwrap().import(GROUP, &backup_of(1)[..]).unwrap();
+    cluster.replaces = Some(named);
+    cluster.start(0);
+    cluster.settle();
+    assert!(Generation::of(cluster.status(0).term) > named);
+}
+
 /// A known issue: this fails once it is mended. The first restore's clock stands for the right one.
 #[test]
 fn of_two_restores_of_one_backup_the_first_wins_if_the_clock_went_back_between() {

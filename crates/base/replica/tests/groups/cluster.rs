@@ -61,6 +61,7 @@ pub struct Cluster {
     /// For each node, the addresses through which it reaches the others.
     routes: Vec<Vec<String>>,
     misdirected: Vec<(usize, usize)>,
+    pub replaces: Option<Generation>,
     nowhere: TcpListener,
     deaf: Vec<Arc<AtomicBool>>,
     _proxies: Runtime,
@@ -92,6 +93,7 @@ impl Cluster {
             routes: routes.collect(),
             listeners,
             misdirected: Vec::new(),
+            replaces: None,
             nowhere: listen(),
             deaf,
             _proxies: proxies,
@@ -236,6 +238,7 @@ impl Cluster {
         Members {
             wanted: self.wanted.iter().copied().map(member).collect(),
             others: others.map(member).collect(),
+            replaces: self.replaces,
         }
     }
 

@@ -91,7 +91,7 @@ fn read(config: DiskConfig) -> Result<io::Result<Vec<u64>>, OpenError> {
     Ok(tokio::runtime::Runtime::new()?.block_on(async {
         let host = Host::new(disk, Network::new(&[2; 32], NOWHERE.to_owned()));
         let alone = Member { name: name(0), address: NOWHERE.into() };
-        let members = Members { wanted: vec![alone], others: Vec::new() };
+        let members = Members { wanted: vec![alone], ..Members::default() };
         let rows = async {
             let group = host.open(GROUP, Register, members).await?;
             group.leadership().wait_for(Option::is_some).await.map_err(io::Error::other)?;

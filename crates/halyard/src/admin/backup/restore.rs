@@ -12,7 +12,7 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use halyard_log::Bootstrap;
 use halyard_partition::Restored;
-use halyard_replica::GroupId;
+use halyard_replica::{Generation, GroupId};
 
 use super::{Backup, Contents, rows_file};
 use crate::{
@@ -75,7 +75,8 @@ fn fill(config: &Config, Backup { folder, contents, .. }: &Backup) -> Result<usi
     contents.generation.into_iter().try_for_each(|generation| disk.supersede(generation))?;
     let mut groups = 0;
     if map.log.replicas.contains(name) {
-        halyard_log::recovery::restore(&disk, &contents.frontier, &map)?;
+        let replaced = contents.generation.into_iter().fold(Generation::by_clock(), Ord::max);
+        halyard_log::recovery::restore(&disk, &contents.frontier, &map, replaced)?;
         groups += 1;
     }
     for (partition, placement) in map.partition_ids().zip(&map.partitions) {

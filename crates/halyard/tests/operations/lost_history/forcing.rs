@@ -6,7 +6,7 @@ use anyhow::Result;
 use halyard::{config::Config, node::DISK_FAILED};
 use halyard_log::recovery::Suspend;
 use halyard_model::ClusterMap;
-use halyard_sim::Method;
+use halyard_sim::{Device, Method, escape};
 use serde_json::json;
 
 use super::{
@@ -151,4 +151,90 @@ async fn the_name_of_a_lost_account_is_not_free_while_a_room_knows_it() -> Resul
     assert_eq!(ask(&*name).await?.body["errcode"], "M_USER_IN_USE");
     assert_eq!(ask("unborn").await?.status, 200);
     site.admin_with_input(&format!("accounts create {name}"), "for its owner\n").await.map(drop)
+}
+
+/// One for each partition, in their order.
+struct Writers(Vec<Device>);
+
+impl Writers {
+    async fn new(site: &Site) -> Result<Self> {
+        let map = ClusterMap { partitions: vec![Default::default(); 4], ..Default::default() };
+        let mut writers = Vec::new();
+        for id in map.partition_ids() {
+            let mut names = (0..).map(|number| format!("user{number}"));
+            let name = names.find(|name| map.partition_of(&format!("@{name}:{SERVER}")) == id);
+            writers.push(site.homeserver.register(&name.unwrap()).await?);
+        }
+        Ok(Self(writers))
+    }
+
+    fn path(writer: &Device) -> String {
+        format!("/user/{}/account_data/note", escape(&writer.user_id))
+    }
+
+    async fn commits(site: &Site) -> Result<Vec<u64>> {
+        let status = site.settle().await?;
+        Ok((1..=4).map(|group| status["groups"][group]["commit"].as_u64().unwrap()).collect())
+    }
+
+    /// Brings each partition to so many commits.
+    async fn write_up_to(&self, site: &Site, wanted: &[u64], text: &str) -> Result<()> {
+        for ((writer, held), wanted) in self.0.iter().zip(Self::commits(site).await?).zip(wanted) {
+            for number in held..*wanted {
+                writer.put(&Self::path(writer), json!({ "text": text, "number": number })).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns each partition's number of commits afterwards.
+    async fn write_what_is_given_up(&self, site: &Site) -> Result<Vec<u64>> {
+        let wanted = Vec::from_iter(Self::commits(site).await?.iter().map(|held| held + 5));
+        self.write_up_to(site, &wanted, "given up").await?;
+        Ok(wanted)
+    }
+
+    /// The stores' copies are the disks that were given up, with so many `commits`.
+    async fn notice_given_up_disks(&self, site: &mut Site, commits: &[u64]) -> Result<()> {
+        self.write_up_to(site, commits, "acknowledged").await?;
+        site.kill(&SYNC).await?;
+        swap_disks(site, &STORES).await?;
+        site.until("status", "history is lost").await?;
+
+        swap_disks(site, &STORES).await?;
+        site.start(&SYNC)?;
+        site.settle().await?;
+        for writer in &self.0 {
+            assert_eq!(writer.get(&Self::path(writer)).await?["text"], "acknowledged");
+        }
+        Ok(())
+    }
+}
+
+#[tokio::test]
+async fn disks_that_forcing_gave_up_are_noticed_though_they_hold_as_many_commits() -> Result<()> {
+    let mut site = Site::of(&[&LOGS[..1], &STORES, &SYNC].concat()).await?;
+    let writers = Writers::new(&site).await?;
+    copy_disks(&mut site, &STORES).await?;
+    let commits = writers.write_what_is_given_up(&site).await?;
+    swap_disks(&mut site, &STORES).await?;
+    site.until("status", "history is lost").await?;
+    site.until(FORCE, "new epoch").await?;
+    writers.notice_given_up_disks(&mut site, &commits).await
+}
+
+#[tokio::test]
+async fn disks_that_a_restore_replaced_are_noticed_though_they_hold_as_many_commits() -> Result<()>
+{
+    let all = [&LOGS[..1], &STORES, &SYNC].concat();
+    let mut site = Site::of(&all).await?;
+    let writers = Writers::new(&site).await?;
+    site.admin("backup backup").await?;
+    let commits = writers.write_what_is_given_up(&site).await?;
+    site.kill(&all).await?;
+    STORES.iter().try_for_each(|node| fs::rename(site.data(node), site.path(node)))?;
+    fs::remove_dir_all(site.path("data"))?;
+    site.admin("restore backup").await?;
+    site.start(&all)?;
+    writers.notice_given_up_disks(&mut site, &commits).await
 }

@@ -4,6 +4,8 @@
 //! that the log has given. A leader checks both before it decides anything. Every replica checks
 //! the second before it answers for an era that it has not seen. Nothing is written, so a refusal
 //! ends when the newer disks are back.
+//!
+//! Disks that an operator gave up may hold just as many commits. Their Raft term tells them apart.
 
 use std::{
     convert::Infallible,
@@ -77,10 +79,13 @@ async fn audit(cluster: &Cluster, hosted: &Hosted) -> Result<Finding> {
     let logged = frontier.horizon(hosted.id).ordered;
     let differs =
         |(commit, given): &_| positions::of(&rows(), *commit).is_some_and(|it| it != *given);
-    let is_behind = || head().commit < logged.commit;
+    let is_behind = || head().commit < logged.commit || hosted.may_be_given_up(&frontier);
     let finding = if logged.commit < ordered || logged.unrecorded.iter().any(differs) {
         Finding::Lost(Loss::InLog)
     } else if is_behind() && hosted.group.read_barrier().await.is_err() {
+        if hosted.may_be_given_up(&frontier) {
+            return Err(Error::unavailable("this replica is of an earlier generation"));
+        }
         Finding::Behind
     } else if is_behind() {
         Finding::Lost(Loss::InPartition)
@@ -109,6 +114,11 @@ impl Hosted {
             loss.words(),
             self.id
         ))
+    }
+
+    /// Otherwise it has yet to hear of its group's new generation.
+    fn may_be_given_up(&self, log: &Frontier) -> bool {
+        self.group.status().term < log.least_term(self.id)
     }
 
     fn newest_commit(&self) -> CommitNo {
@@ -148,11 +158,12 @@ impl Hosted {
     async fn holds_all_ordered(&self, store: &Store) -> Option<bool> {
         let head_of = |view| HEAD.get(&machine::rows(view, THIS_COMMIT), ());
         let recorded = head_of(self.group.view()).unwrap_or_default().recorded;
-        let logged = store.0.cluster.frontier().await.ok()?.horizon(self.id).ordered.commit;
+        let log = store.0.cluster.frontier().await.ok()?;
+        let logged = log.horizon(self.id).ordered.commit;
         let (view, unapplied) = self.group.view_and_unapplied().await.ok()?;
         let held = head_of(view).unwrap_or_default().commit_after(&unapplied);
         let is_founded = !self.group.status().voters.is_empty();
-        Some(is_founded && (recorded..=held).contains(&logged))
+        Some(is_founded && !self.may_be_given_up(&log) && (recorded..=held).contains(&logged))
     }
 
     /// Waits until this replica can answer as of `horizon`.

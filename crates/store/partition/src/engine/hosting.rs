@@ -7,7 +7,7 @@ use halyard_budget::Gate;
 use halyard_cluster::Cluster;
 use halyard_model::{ClusterMap, CommitNo, PartitionId, Role};
 use halyard_protocol::Declined;
-use halyard_replica::{Group, GroupId, Member, Members};
+use halyard_replica::{Generation, Group, GroupId, Member, Members};
 use parking_lot::RwLock;
 use tokio::sync::{Semaphore, mpsc, watch};
 
@@ -110,6 +110,8 @@ fn members(map: &ClusterMap, partition: PartitionId) -> Members {
     Members {
         wanted: replicas.iter().filter_map(member).collect(),
         others: others.filter_map(member).collect(),
+        // A restored log takes no partition of this generation or an earlier one.
+        replaces: Some(Generation::of(map.version)),
     }
 }
 

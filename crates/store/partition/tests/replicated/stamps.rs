@@ -90,7 +90,7 @@ async fn a_stray_of_the_last_epoch_lands_over_no_write_of_this_one() {
     let held = &sealed.frontier.partitions[0];
     let held = Progress { commit: held.commit, positions: held.unrecorded.clone() };
     network
-        .call(log, Renew { partitions: vec![held], is_loss_known: false })
+        .call(log, Renew { partitions: vec![held], least_terms: Vec::new(), is_loss_known: false })
         .await
         .unwrap()
         .unwrap();
