@@ -1,6 +1,6 @@
-# A node on a new data directory takes an empty mount point for its media folder
+# A node on a new data directory took an empty mount point for its media folder
 
-Found by the model-run test of operations. Open.
+Found by the model-run test of operations.
 
 ## How it showed
 The media folder's disk was not mounted, and the node could write to the bare mount point. A backup was restored, or the node was started on an
@@ -10,18 +10,15 @@ still beneath the mount, and copying that `files/` onto the disk brings them bac
 ## Cause
 A node [creates `files/` once](bug-missing-media-folder-seems-empty.md), and notes that in its data directory. Both procedures empty it.
 
-## Why it is open
-From the node's own disks, this start is the same as the first start of a new cluster: no note, and an empty folder that it may write to. No rule
-that looks only there can refuse one and accept the other. These were weighed, and none was built:
+## Fix
+From the node's own disks, this start is the same as the first start of a new cluster. But the cluster knows the difference, since every release
+with media counts each account's uploads. A node with no note and no `files/` now asks the partitions, and creates the folder only if nobody has
+stored a file. Otherwise files get 503 until the disk is back. An upload is no longer counted while the folder is away, so that it cannot pass for a stored file.
 
-| Rule | Why not |
-|---|---|
-| Never create `files/` | Every new installation would refuse uploads until its operator made it |
-| Ask whether the folder is a mount point | A bare one is a plain folder, as is one that never had a disk |
-| Let a restore write the note | It does not run on a node that lost its disk, or on one that only serves clients. A restore on a new machine, without the files, would refuse uploads |
-| Keep the note in the cluster's data | This could work. But the folder could then be prepared only once a partition answers, backups of earlier releases lack the note, and a restore without the files would again refuse uploads |
+The cost: after a restore without the files, or a change of `folder`, the operator must create `files/`, as the log says. Such a node also starts
+up to 2 s later while a partition is down.
 
-The runbook says to mount the disk first. A bare mount point that the node's user cannot write to is safe: files get 503.
+A cluster that knows of no upload cannot be told from a new one, whose disk must be mounted before its first start.
 
 ## Test
-`known_issues/operator/restore_forgets_the_media_disk.py`, also with `--lost-disk`.
+`a_restored_node_takes_no_empty_mount_point_for_the_folder_of_its_files` in `crates/halyard/tests/operations/backups.rs`.

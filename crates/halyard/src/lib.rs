@@ -4,6 +4,7 @@ pub mod admin;
 pub mod config;
 pub mod demo;
 pub mod local;
+mod media_folder;
 mod monitor;
 pub mod node;
 pub mod process;

@@ -15,23 +15,28 @@ use halyard_rooms::Server;
 use halyard_status::Monitor;
 use halyard_wire::Network;
 use halyard_worker::Worker;
-use tokio::{net::TcpListener, time::timeout};
+use tokio::{
+    net::TcpListener,
+    time::{sleep, timeout},
+};
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
     admin,
     config::{Config, secrets},
+    media_folder,
     monitor::{self, Vitals},
     process::stop_requested,
     signing_key,
 };
 
 /// The exit code after a disk error. Starting again is the cure: the node then checks its disk, and
-/// rebuilds it from the others if need be.
+/// rebuilds it from the others if need be. Also after the log's disks were exchanged under it.
 pub const DISK_FAILED: i32 = 75;
 /// Every worker may connect to a store at once, and one that finds no room waits a second.
 const BACKLOG: i32 = 4096;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
+const STALL_CHECK: Duration = Duration::from_millis(250);
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Runs a node until it is asked to stop.
@@ -40,7 +45,12 @@ pub async fn run(config: Config) -> Result<()> {
     let server = Server::new(node.identity.clone());
     let serve = async {
         node.start(server).await?;
-        std::future::pending().await
+        node.until_only_a_restart_helps().await;
+        tracing::error!(
+            "stopping, to follow a log that has other disks than before. Start it again"
+        );
+        node.stop().await;
+        std::process::exit(DISK_FAILED)
     };
     tokio::select! {
         biased;
@@ -150,8 +160,10 @@ impl Node {
             // A worker may have to stand in for the relays.
             halyard_relay::start(&cluster, &feed);
             if let Some(address) = node.client_listen {
-                let media =
-                    config.media.open(&node.data_dir).context("cannot open the store for media")?;
+                if let Some(folder) = &config.media.folder {
+                    media_folder::prepare(folder, &node.data_dir, &cluster, &feed).await;
+                }
+                let media = config.media.open().context("cannot open the store for media")?;
                 let services = self.start_worker(cluster.clone(), feed)?;
                 signing_key::keep_archived(&cluster, &services.feed, &services.peers).await;
                 halyard_push::start(services.clone());
@@ -199,6 +211,18 @@ impl Node {
                 public_url: clients.public_url.map(|url| url.0),
             },
         }))
+    }
+
+    async fn until_only_a_restart_helps(&self) {
+        let Some(feed) = self.vitals.feed.get() else { return std::future::pending().await };
+        let mut stalls = feed.watch_stalled();
+        loop {
+            drop(stalls.wait_for(|is_stalled| *is_stalled).await);
+            if feed.tail().borrow().may_be_dropped {
+                return;
+            }
+            sleep(STALL_CHECK).await;
+        }
     }
 
     async fn disk_failure(&self) -> String {

@@ -8,16 +8,27 @@ use object_store::local::LocalFileSystem;
 
 const FILES: &str = "files";
 
-/// Creates the folder, unless the file `note` says that this was done before. It may then be away.
+/// Creates the folder, unless the file `note` says that this was done before, or the cluster
+/// `has_uploads`, which a node on a new disk has no note of. The folder may then be away.
 ///
 /// No failure here may stop a node, whose chat needs no files. A folder that could not be made fails to [`open`].
-pub fn create_folder_once(folder: &Path, note: &Path) {
+pub async fn create_folder_once(
+    folder: &Path,
+    note: &Path,
+    has_uploads: impl Future<Output = bool>,
+) {
     let name = folder.as_os_str().as_bytes();
     if fs::read(note).is_ok_and(|noted| noted == name) {
         return;
     }
     // It was made once, and leads to a disk that is away.
     if folder.is_symlink() && !folder.exists() {
+        return;
+    }
+    if let Err(error) = open(folder)
+        && has_uploads.await
+    {
+        tracing::warn!(%error, "the stored files are missing, so files get 503");
         return;
     }
     if let Err(error) = fs::create_dir_all(folder.join(FILES)) {

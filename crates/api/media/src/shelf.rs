@@ -148,6 +148,10 @@ impl Shelf {
         }
     }
 
+    pub async fn ensure_present(&self) -> Result<()> {
+        self.within_limit(|shelf| async move { shelf.objects().await.map(drop) }).await
+    }
+
     fn folder(&self) -> Option<&PathBuf> {
         if let Home::Folder(folder) = &self.home { Some(folder) } else { None }
     }
@@ -276,13 +280,16 @@ mod tests {
     use tokio::{net::TcpListener, runtime::Builder, time::timeout};
 
     use super::*;
-    use crate::create_folder_once;
+
+    fn create_unused(folder: &std::path::Path, note: &std::path::Path) {
+        crate::create_folder_once(folder, note, async { false }).now_or_never().unwrap();
+    }
 
     #[tokio::test]
     async fn a_folder_that_is_missing_fails_until_it_is_back() {
         let (dir, id) = (tempfile::tempdir().unwrap(), MediaId::random());
         let (folder, away) = (dir.path().join("media"), dir.path().join("away"));
-        let start = || create_folder_once(&folder, &dir.path().join("data/note"));
+        let start = || create_unused(&folder, &dir.path().join("data/note"));
         start();
         let shelf = Shelf::open(Place::Folder(folder.clone())).unwrap();
         let (path, label) = (path(&id, None), Label::new(None, None));
@@ -308,12 +315,12 @@ mod tests {
         let [link, disk, larger] = ["media", "disk", "larger"].map(|it| dir.path().join(it));
         fs::create_dir(&disk).unwrap();
         symlink(&disk, &link).unwrap();
-        create_folder_once(&link, &dir.path().join("note"));
+        create_unused(&link, &dir.path().join("note"));
         let shelf = Shelf::open(Place::Folder(link.clone())).unwrap();
         shelf.put(&path(&id, None), &Label::new(None, None), "kept".into()).await.unwrap();
 
         fs::rename(&disk, &larger).unwrap();
-        create_folder_once(&link, &dir.path().join("another"));
+        create_unused(&link, &dir.path().join("another"));
         assert!(matches!(shelf.file(&id).await, Err(Error::Unavailable(_))));
         fs::remove_file(&link).and_then(|()| symlink(&larger, &link)).unwrap();
         assert_eq!(shelf.file(&id).await.unwrap().unwrap().length, 4);
@@ -324,12 +331,12 @@ mod tests {
         let (dir, id) = (tempfile::tempdir().unwrap(), MediaId::random());
         let [folder, note] = ["media", "note"].map(|it| dir.path().join(it));
         fs::write(&folder, "in the way").unwrap();
-        create_folder_once(&folder, &note);
+        create_unused(&folder, &note);
         let shelf = Shelf::open(Place::Folder(folder.clone())).unwrap();
         assert!(matches!(shelf.file(&id).await, Err(Error::Unavailable(_))));
 
         fs::remove_file(&folder).unwrap();
-        create_folder_once(&folder, &note);
+        create_unused(&folder, &note);
         assert!(shelf.file(&id).await.unwrap().is_none());
     }
 

@@ -80,6 +80,8 @@ async fn upload(ctx: &Ctx, media: &Media, head: Parts, body: &mut Body) -> Resul
     let (file, _share) = intake::read(body, media.limits.file_bytes, &UPLOADS).await?;
     let (bytes, quota_bytes) =
         (LEAST_COUNTED_BYTES.max(file.len() as u64), media.limits.account_bytes);
+    // A count, even for a moment, tells a starting node that the folder was made and is away.
+    shelf.ensure_present().await?;
     // Counted first, so that a crash in between costs the account a file's worth, and stores nothing
     // that no quota covers.
     ctx.cluster.write(CountUpload { user: user.clone(), bytes, quota_bytes }).await?;

@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, sync::Arc, time::Instant};
 
-use halyard_model::{Epoch, Frontier, MapChange, Position, Record};
+use halyard_model::{Epoch, Frontier, MapChange, Position, Record, ReignKind};
 
 use crate::packets::{Mark, Run, Stretch, bytes_of};
 
@@ -22,6 +22,9 @@ pub struct Tail {
     pub heard_at: Instant,
     /// The log lacks records that this tail has, and so is not followed.
     pub is_ahead_of_log: bool,
+    /// Those came from a log that was not sure of its disks, and none is a commit. So they show no
+    /// loss, and the node may forget them by restarting.
+    pub may_be_dropped: bool,
     /// Whatever was ordered before this moment has arrived.
     whole_at: Instant,
     runs: VecDeque<Kept>,
@@ -45,6 +48,7 @@ impl Tail {
             frontier: Arc::new(Frontier::new(Epoch::default(), Arc::default())),
             heard_at: now,
             is_ahead_of_log: false,
+            may_be_dropped: false,
             whole_at: now,
             runs: VecDeque::new(),
             bytes: 0,
@@ -104,6 +108,8 @@ impl Tail {
                     && self.mark().is_some_and(|mark| !mark.fits(&frontier)) =>
             {
                 self.is_ahead_of_log = true;
+                self.may_be_dropped = self.frontier.reign_kind() != ReignKind::Ordinary
+                    && frontier.has_commits_of(&self.frontier);
                 return;
             }
             Stretch::Restart(runs, frontier) => {
@@ -113,7 +119,7 @@ impl Tail {
                 self.keep(before, runs);
             }
         }
-        (self.heard_at, self.is_ahead_of_log) = (now, false);
+        (self.heard_at, self.is_ahead_of_log, self.may_be_dropped) = (now, false, false);
     }
 
     /// Takes in the answer to an ask that was made at `asked`.

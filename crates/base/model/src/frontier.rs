@@ -158,6 +158,12 @@ impl Frontier {
         }
     }
 
+    /// Whether every commit that `other` has ordered is in this history too.
+    pub fn has_commits_of(&self, other: &Self) -> bool {
+        let mut newest = other.partitions.iter().filter_map(|it| Some(it.unrecorded.last()?.1));
+        newest.all(|at| at <= self.position && self.vouches_for(other.era_at(at), at))
+    }
+
     /// Whether `record` may come next: the log takes only a partition's next commit, and only a
     /// change that was made to the present map.
     pub fn accepts(&self, record: &Record) -> bool {

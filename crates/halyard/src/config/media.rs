@@ -6,12 +6,10 @@ use std::{
 };
 
 use anyhow::{Result, anyhow, ensure};
-use halyard_media::{Bucket, Limits, Place, create_folder_once};
+use halyard_media::{Bucket, Limits, Place};
 use serde::{Deserialize, Deserializer, Serialize};
 
 use super::{WebUrl, literal_path, read_text};
-
-const NOTE_OF_FOLDER: &str = "media-folder";
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
@@ -82,10 +80,7 @@ impl Media {
         }
     }
 
-    pub fn open(&self, data_dir: &Path) -> Result<&'static halyard_media::Media> {
-        if let Some(folder) = &self.folder {
-            create_folder_once(folder, &data_dir.join(NOTE_OF_FOLDER));
-        }
+    pub fn open(&self) -> Result<&'static halyard_media::Media> {
         let place = match self.s3.clone() {
             None => self.folder.clone().map(Place::Folder),
             Some(S3 { bucket, region, endpoint, access_key_id, secret_key_file }) => {

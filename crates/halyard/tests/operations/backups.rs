@@ -4,7 +4,7 @@ use std::{cell::Cell, fs};
 
 use anyhow::Result;
 use futures::future::try_join_all;
-use halyard_sim::{Device, Dialect};
+use halyard_sim::{Device, Dialect, Method};
 use serde_json::{Value, json};
 
 use crate::{
@@ -246,4 +246,40 @@ async fn keys_that_came_in_one_large_upload_are_dropped_by_a_restore_too() -> Re
     assert_eq!(ann.get("/sync").await?["device_one_time_keys_count"]["curve25519"], 0);
     assert_eq!(upload(201).await?, 1);
     Ok(())
+}
+
+/// Renaming stands in for mounting.
+#[tokio::test]
+async fn a_restored_node_takes_no_empty_mount_point_for_the_folder_of_its_files() -> Result<()> {
+    const UPLOAD: &str = "/_matrix/media/v3/upload";
+    let mut site = Site::planned(&["node-1"]).await?;
+    let (folder, away) = (site.path("files"), site.path("away"));
+    let mut config: toml::Table = fs::read_to_string(site.config("node-1"))?.parse()?;
+    let media = toml::Table::from_iter([("folder".into(), folder.to_str().unwrap().into())]);
+    config.insert("media".into(), media.into());
+    fs::write(site.config("node-1"), config.to_string())?;
+    site.start(&["node-1"])?;
+    site.settle().await?;
+    let (ann, file) = (site.homeserver.register("ann").await?, json!({ "a": "file" }));
+
+    // With no file stored yet, there is none to miss.
+    site.admin("backup backup").await?;
+    fs::remove_dir_all(&folder)?;
+    restore_single_node(&mut site).await?;
+    let address = ann.post(UPLOAD, file.clone()).await?["content_uri"].take();
+    let download = address.as_str().unwrap().replace("mxc:/", "/_matrix/client/v1/media/download");
+
+    fs::remove_dir_all(site.path("backup"))?;
+    site.settle().await?;
+    site.admin("backup backup").await?;
+    fs::rename(&folder, &away)?;
+    fs::create_dir(&folder)?;
+    restore_single_node(&mut site).await?;
+    site.settle().await?;
+    assert_eq!(ann.request_once(Method::GET, &download, None).await?.status, 503);
+    assert_eq!(ann.request_once(Method::POST, UPLOAD, Some(&file)).await?.status, 503);
+
+    fs::rename(&away, &folder)?;
+    assert_eq!(ann.get(&download).await?, file);
+    ann.post(UPLOAD, file).await.map(drop)
 }

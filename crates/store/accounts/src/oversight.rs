@@ -3,7 +3,7 @@
 use halyard_model::{AccountChange, Error, Result};
 use halyard_partition::{Builder, Rows, Txn, View};
 use halyard_protocol::accounts::{
-    AccountStatus, CountUpload, ListAccounts, ListedAccount, RefundUpload, SetLocked,
+    AccountStatus, CountUpload, HasUploads, ListAccounts, ListedAccount, RefundUpload, SetLocked,
 };
 use ruma::{OwnedUserId, UserId};
 
@@ -22,6 +22,9 @@ pub fn register(builder: &mut Builder) {
             let total = uploaded_bytes(txn, &user).saturating_sub(bytes);
             UPLOADED_BYTES.put(txn, &user, &total);
             Ok(())
+        })
+        .query(|view, HasUploads| {
+            Ok(UPLOADED_BYTES.users(view, None).any(|user| uploaded_bytes(view, &user) > 0))
         })
         .query(|view, ListAccounts { after }| {
             let users = ACCOUNTS.users(view, after.as_deref());

@@ -145,3 +145,24 @@ fn a_log_that_was_rolled_back_is_not_followed_until_its_epoch_ends() {
     tail.take(restart_from(&renewed), Instant::now());
     assert_eq!((tail.mark(), tail.is_ahead_of_log), (renewed.mark(), false));
 }
+
+#[test]
+fn only_a_tail_that_shows_no_lost_commit_may_be_dropped() {
+    let may_be_dropped = |has_own_commit, kind: ReignKind| {
+        let (mut source, mut tail) = (log(), log());
+        commit(&mut source, 0);
+        commit(&mut tail, 0);
+        if has_own_commit {
+            commit(&mut tail, 0);
+        }
+        push(&mut tail, Record::Reign(kind.number(7 << 8)));
+        push(&mut source, Record::Reign(NonZeroU32::MAX));
+        commit(&mut source, 0);
+        tail.take(restart_from(&source), Instant::now());
+        assert!(tail.is_ahead_of_log);
+        tail.may_be_dropped
+    };
+    assert!(may_be_dropped(false, ReignKind::AfterLoss));
+    assert!(!may_be_dropped(true, ReignKind::AfterLoss));
+    assert!(!may_be_dropped(false, ReignKind::Ordinary));
+}

@@ -56,6 +56,15 @@ pub struct CountUpload {
 }
 request!(Command CountUpload by user -> ());
 
+/// Whether any of one partition's accounts has stored a file.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HasUploads;
+request!(Query HasUploads -> bool {
+    fn is_long(&self) -> bool {
+        true
+    }
+});
+
 /// Takes back a [`CountUpload`] whose file could not be stored.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RefundUpload {

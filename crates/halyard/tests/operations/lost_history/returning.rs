@@ -3,9 +3,12 @@
 use std::fs;
 
 use anyhow::Result;
+use halyard::node::DISK_FAILED;
 use nix::sys::signal::Signal;
 
-use super::{SYNC, copy_disks, count, exchange_disks, swap_disks, until_all_are_ready};
+use super::{
+    SYNC, copy_disks, count, exchange_disks, swap_disks, until_all_are_ready, until_listening,
+};
 use crate::{
     load::Load,
     site::{LOGS, STORES, Site, copy_dir},
@@ -97,6 +100,25 @@ async fn a_disk_that_lags_stays_out_of_the_old_history_also_when_that_restarts()
     site.start(&STORES[1..])?;
     site.until("status", "the log has ordered commits that are missing").await?;
     swap_disks(&mut site, &STORES[1..]).await?;
+    site.settle().await?;
+    load.step().await
+}
+
+#[tokio::test]
+async fn a_worker_that_started_under_the_logs_old_disk_restarts_for_the_newer() -> Result<()> {
+    let mut site = Site::of(&[LOGS[0], STORES[0], SYNC[0]]).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    copy_disks(&mut site, &LOGS[..1]).await?;
+    count(&mut load, 3).await?;
+    site.kill(&SYNC).await?;
+    swap_disks(&mut site, &LOGS[..1]).await?;
+    site.until("status", "history is lost").await?;
+    site.start(&SYNC)?;
+    until_listening(&site).await?;
+
+    swap_disks(&mut site, &LOGS[..1]).await?;
+    assert_eq!(site.ended(SYNC[0]).await?.code(), Some(DISK_FAILED));
+    site.start(&SYNC)?;
     site.settle().await?;
     load.step().await
 }
