@@ -177,19 +177,23 @@ impl Writers {
         Ok((1..=4).map(|group| status["groups"][group]["commit"].as_u64().unwrap()).collect())
     }
 
-    /// Brings each partition to so many commits.
+    /// Brings each partition to so many commits, counting those that the cluster makes by itself.
     async fn write_up_to(&self, site: &Site, wanted: &[u64], text: &str) -> Result<()> {
-        for ((writer, held), wanted) in self.0.iter().zip(Self::commits(site).await?).zip(wanted) {
-            for number in held..*wanted {
-                writer.put(&Self::path(writer), json!({ "text": text, "number": number })).await?;
+        loop {
+            let partitions = self.0.iter().zip(Self::commits(site).await?).zip(wanted);
+            let short = Vec::from_iter(partitions.filter(|((_, held), wanted)| held < *wanted));
+            if short.is_empty() {
+                return Ok(());
+            }
+            for ((writer, held), _) in short {
+                writer.put(&Self::path(writer), json!({ "text": text, "number": held })).await?;
             }
         }
-        Ok(())
     }
 
     /// Returns each partition's number of commits afterwards.
     async fn write_what_is_given_up(&self, site: &Site) -> Result<Vec<u64>> {
-        let wanted = Vec::from_iter(Self::commits(site).await?.iter().map(|held| held + 5));
+        let wanted = Vec::from_iter(Self::commits(site).await?.iter().map(|held| held + 8));
         self.write_up_to(site, &wanted, "given up").await?;
         Ok(wanted)
     }
