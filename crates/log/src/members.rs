@@ -47,6 +47,7 @@ pub fn of(map: &ClusterMap) -> Members {
     Members {
         wanted: map.log.replicas.iter().map(member).collect(),
         others: others.map(|(name, _)| member(name)).collect(),
+        planned: map.log.replicas.iter().map(member).collect(),
         replaces: None,
     }
 }
@@ -80,6 +81,7 @@ pub fn follow(
             let map = maps.borrow_and_update().clone();
             // An empty replica has no map yet.
             let listed = of(if map.version > 0 { &map } else { &configured });
+            let listed = Members { planned: of(&configured).planned, ..listed };
             let look = async {
                 loop {
                     let members = relocated(listed.clone(), &moved);

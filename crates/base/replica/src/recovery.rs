@@ -142,7 +142,7 @@ pub fn judge(
     for voters in membership.get_joint_config() {
         let unheard: Vec<_> = voters.iter().filter(|id| report(id).is_none()).collect();
         let unvouched = unheard.len() + usize::from(own_id.is_some_and(|id| voters.contains(&id)));
-        // A group of one has no one to ask, and trusts its disk.
+        // A group of one has no voter to ask.
         if unvouched > voters.len() / 2 {
             missing.extend(unheard);
         }
@@ -166,9 +166,14 @@ pub fn judge(
     };
     let rulers = Vec::from_iter(membership.voter_ids().filter(is_ruled));
     missing.extend(&rulers);
+    let mut missing = Vec::from_iter(missing.into_iter().map(node).cloned());
+    if may_have_grown(own, membership) {
+        let is_silent = |node: &&Member| reports.get(&node.name).is_none_or(|it| it.is_rival);
+        missing.extend(members.planned.iter().filter(is_silent).cloned());
+    }
     let may_go_without = forced.is_some() && has_majority(reports);
     if !missing.is_empty() && !may_go_without {
-        return Verdict::Wait(missing.into_iter().map(node).cloned().collect());
+        return Verdict::Wait(missing);
     }
 
     // Only voters: an entry that no candidate has must not become a condition for being elected.
@@ -183,6 +188,15 @@ pub fn judge(
         None if is_left_behind => Verdict::Wait(Vec::new()),
         None => Verdict::Join { term, floor },
     }
+}
+
+/// Whether the replica is its group's only voter, as it was at the founding or is while others
+/// copy it. One that has taken over from another does not wait for that.
+fn may_have_grown(own: &Report, newest: &Membership) -> bool {
+    let changed_at = own.history.as_ref().and_then(|history| *history.membership.log_id());
+    own.id.is_some_and(|id| newest.voter_ids().eq([id]))
+        && (changed_at.is_some_and(|at| at.index == 0)
+            || newest.non_write_voter_ids().next().is_some())
 }
 
 /// A disk that lags agrees with both of two histories. If it has just returned to a group that is
@@ -339,6 +353,20 @@ mod tests {
     }
 
     #[test]
+    fn a_group_of_one_hears_those_that_it_may_have_grown_to_unless_it_is_forced() {
+        let members = Members { planned: [1, 2, 3].map(node).into(), ..Members::default() };
+        let verdict = |changed_at, heard: &[&str], forced| {
+            let mut reports = Reports::from([report(1, 1, changed_at, &[&[1]])]);
+            reports.extend(heard.iter().map(|name| (name.to_string(), Report::default())));
+            judge("1", &members, &reports, forced)
+        };
+        assert_eq!(verdict(0, &["2"], None), Verdict::Wait(vec![node(3)]));
+        assert_eq!(verdict(0, &["2", "3"], None), join(1, 0));
+        assert_eq!(verdict(0, &[], Some(Generation::of(0))), join(1, 0));
+        assert_eq!(verdict(9, &[], None), join(1, 9), "it has taken over from another");
+    }
+
+    #[test]
     fn a_newcomer_needs_only_a_majority() {
         let blank = ("1".to_owned(), Report { id: Some(1), ..Report::default() });
         let voter = |id| report(id, 2, 5, &[&[2, 3, 4]]);
@@ -415,7 +443,8 @@ mod tests {
 
     #[test]
     fn a_founder_waits_while_one_with_other_members_is_founding() {
-        let members = Members { wanted: vec![node(1)], others: vec![node(2)], replaces: None };
+        let members =
+            Members { wanted: vec![node(1)], others: vec![node(2)], ..Members::default() };
         let verdict = |is_founding| {
             let blank = |id: ReplicaId| {
                 let (name, wanted) = (id.to_string(), vec![id.to_string()]);

@@ -39,6 +39,9 @@ pub struct Members {
     /// Every other node that could hold the group. They are asked before it is founded, so that a
     /// group which is moving to new nodes is not founded a second time.
     pub others: Vec<Member>,
+    /// Named by something other than this disk. A group of one may have grown to them since the
+    /// disk was copied, so it hears them before it starts.
+    pub planned: Vec<Member>,
     /// If the group is founded from imported rows, it comes after this, whatever the clock says.
     pub replaces: Option<Generation>,
 }

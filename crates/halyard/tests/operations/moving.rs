@@ -7,6 +7,7 @@ use serde_json::{Value, json};
 
 use crate::{
     load::Load,
+    lost_history::{copy_disks, exchange_disks},
     site::{LOGS, STORES, SYNCS, Site, assert_refused, halyard, output},
 };
 
@@ -74,7 +75,7 @@ async fn a_first_plan_with_four_log_nodes_has_a_spare() -> Result<()> {
 async fn one_machine_that_grows_to_three_is_in_order_only_with_three_copies() -> Result<()> {
     let mut site = Site::of(&["node-1"]).await?;
     site.stop("node-1").await?;
-    site.replan(&["node-2", "node-3"], &[]).await?;
+    site.replan(&STORES[1..], &[]).await?;
     // As on the first machine, which has only its own file.
     let config = site.config("node-1");
     let status = async |seconds: &str| {
@@ -82,16 +83,39 @@ async fn one_machine_that_grows_to_three_is_in_order_only_with_three_copies() ->
         output(halyard().args(["admin", "--config"]).arg(&config).args(arguments), "").await
     };
     site.start(&["node-1"])?;
-    site.until("status", "Not in order:\n- node-2 has not joined").await?;
+    site.until("status", "Not in order:\n- store-2 has not joined").await?;
     site.until("accounts registration-token", "").await?;
     assert_refused(status("2").await, "short of copies");
 
-    site.start(&["node-2", "node-3"])?;
+    site.start(&STORES[1..])?;
     let grown: Value = serde_json::from_str(&status("180").await?)?;
-    for group in grown["groups"].as_array().unwrap() {
+    for group in grown["groups"].as_array().unwrap().iter().skip(1) {
         assert_eq!(group["replicas"].as_object().unwrap().len(), 3, "{group}");
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn a_disk_from_before_a_single_node_grew_waits_for_the_others() -> Result<()> {
+    let all = ["node-1", "node-2", "node-3"];
+    let mut site = Site::of(&all[..1]).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    copy_disks(&mut site, &all[..1]).await?;
+    site.stop("node-1").await?;
+    site.replan(&all[1..], &[]).await?;
+    site.start(&all)?;
+    for group in site.settle().await?["groups"].as_array().unwrap() {
+        assert_eq!(group["replicas"].as_object().unwrap().len(), 3, "{group}");
+    }
+    load.step().await?;
+
+    site.kill(&all).await?;
+    exchange_disks(&site, &all[..1])?;
+    site.start(&all[..1])?;
+    site.until("status", "waiting for node-2 and node-3: log").await?;
+    site.start(&all[1..])?;
+    site.settle().await?;
+    load.step().await
 }
 
 #[tokio::test]

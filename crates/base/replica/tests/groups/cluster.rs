@@ -238,6 +238,7 @@ impl Cluster {
         Members {
             wanted: self.wanted.iter().copied().map(member).collect(),
             others: others.map(member).collect(),
+            planned: Vec::new(),
             replaces: self.replaces,
         }
     }

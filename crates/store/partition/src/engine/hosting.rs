@@ -110,6 +110,7 @@ fn members(map: &ClusterMap, partition: PartitionId) -> Members {
     Members {
         wanted: replicas.iter().filter_map(member).collect(),
         others: others.filter_map(member).collect(),
+        planned: replicas.iter().filter_map(member).collect(),
         // A restored log takes no partition of this generation or an earlier one.
         replaces: Some(Generation::of(map.version)),
     }
