@@ -308,6 +308,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A merge stalled workers if some of the deleted shared a second encrypted room](bug-a-second-encrypted-room-stalled-a-merge.md) | Model-run test of scale | Fixed |
 | [After a second forcing, running nodes took no new map](bug-a-second-forcing-leaves-stale-maps.md) | Model-run test of the operator's tools | Fixed |
 | [A user who was invited twice stayed invited after a kick](bug-a-second-invite-outlives-a-kick.md) | Model-run test of the fixes | Fixed |
+| [A server that went from one shared room to another kept a user's old devices](bug-a-server-between-rooms-keeps-old-devices.md) | Model-run test of clients | Fixed |
 | [Servers differed for as long as a forked room was silent](bug-a-silent-room-stays-forked.md) | `interop/run honest` | Fixed |
 | [A sliding client missed a kick that an invite followed](bug-a-sliding-client-missed-a-kick.md) | Model-run test of recorded requests | Fixed |
 | [Stores that booted one after another took writes on old disks](bug-a-slow-boot-ends-the-doubt.md) | Model-run test of the fixes to recovery | Fixed |

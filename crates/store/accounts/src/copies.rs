@@ -1,4 +1,7 @@
-//! Tells a server again of a change of keys that may have overtaken the list which it fetched.
+//! Tells a server that has fetched a list of keys when that list is out of date.
+//!
+//! It is told even if it shares no room with the user now. It may enter another before it hears that
+//! the last was left, and then never drops its copy.
 //!
 //! Synapse fetches nothing for an update that comes while it is fetching that user's list. It then
 //! keeps the list that it gets, which may be from before the change. And when it gets an empty one it tells
@@ -56,26 +59,28 @@ fn note(txn: &mut Txn, NoteCopy { user, server, stream_id, is_empty }: NoteCopy,
     let copy = CopyRow { stream_id, fetched_ms: now_ms, times_told: 0, is_unconfirmed };
     COPIES.put(txn, (&user, &server), &copy);
     if is_unconfirmed || stream_id != KEY_STREAMS.get(txn, &user).unwrap_or(0) {
-        start_checking(txn, &user, now_ms);
+        start_checking(txn, &user);
     }
 }
 
 /// For a commit that changes the user's keys.
 pub fn outdate(txn: &mut Txn, user: &UserId) {
     if COPIES.scan(txn, (user,)).next().is_some() {
-        start_checking(txn, user, now_ms());
+        start_checking(txn, user);
     }
 }
 
-fn start_checking(txn: &mut Txn, user: &UserId, now_ms: u64) {
+fn start_checking(txn: &mut Txn, user: &UserId) {
     if !CHECKING_COPIES.contains(txn, user) {
-        CHECKING_COPIES.put(txn, user, &now_ms);
+        CHECKING_COPIES.put(txn, user, &());
         txn.enqueue(&AwaitCheck(user.into()));
     }
 }
 
 fn check(txn: &mut Txn, user: &UserId, now_ms: u64) -> Result<()> {
-    let Some(since_ms) = CHECKING_COPIES.get(txn, user) else { return Ok(()) };
+    if !CHECKING_COPIES.contains(txn, user) {
+        return Ok(());
+    }
     let stream_id = KEY_STREAMS.get(txn, user).unwrap_or(0);
     let (mut behind, mut empty, mut goes_on) = (Vec::new(), Vec::new(), false);
     for row in Vec::from_iter(COPIES.scan(txn, (user,))) {
@@ -89,9 +94,6 @@ fn check(txn: &mut Txn, user: &UserId, now_ms: u64) -> Result<()> {
             } else {
                 goes_on |= copy.is_unconfirmed;
             }
-        } else if due_at(since_ms.saturating_sub(copy.fetched_ms)) == TOLD_AFTER_MS.len() {
-            // That fetch was over before the change.
-            COPIES.delete(txn, (user, &server));
         } else if due_at(age_ms) == TOLD_AFTER_MS.len() {
             COPIES.delete(txn, (user, &server));
             behind.push(server);
@@ -147,7 +149,7 @@ mod tests {
                         note(txn, NoteCopy { user, server, stream_id, is_empty }, second * 1000);
                     } else {
                         KEY_STREAMS.put(txn, &ann, stream_id + 1);
-                        start_checking(txn, &ann, second * 1000);
+                        start_checking(txn, &ann);
                     }
                 }
                 check(txn, &ann, second * 1000)?;
@@ -172,7 +174,12 @@ mod tests {
     fn a_server_is_told_again_until_it_fetches_again_or_its_fetch_is_over() {
         assert_eq!(updates(&[(0, FETCH), (0, Change)]), [1, 4, 16, 75].map(|it| (it, false)));
         assert_eq!(updates(&[(0, FETCH), (0, Change), (10, FETCH)]), [(1, false), (4, false)]);
-        assert_eq!(updates(&[(0, FETCH), (75, Change)]), []);
+    }
+
+    #[test]
+    fn an_old_copy_is_told_of_one_change_whether_or_not_a_room_is_shared() {
+        assert_eq!(updates(&[(0, FETCH), (75, Change), (100, Change)]), [(75, false)]);
+        assert_eq!(updates(&[(0, FETCH), (100, Change), (100, FETCH)]), []);
     }
 
     #[test]

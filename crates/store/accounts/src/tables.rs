@@ -95,8 +95,8 @@ pub const CURSOR_EPOCHS: Table<(User, AppId, PushKey), Epoch> = Table::new(172).
 pub const RETOLD: Table<u64, Option<User>> = Table::new(173);
 /// The last list of the user's devices that a server fetched.
 pub const COPIES: Table<(User, OwnedServerName), CopyRow> = Table::new(175);
-/// Since when one of a user's copies may have needed an update. Each has one job.
-pub const CHECKING_COPIES: Table<User, u64> = Table::new(169);
+/// Users of whom a copy may need an update. Each has one job.
+pub const CHECKING_COPIES: Table<User, ()> = Table::new(169);
 
 #[derive(Serialize, Deserialize)]
 pub struct CopyRow {
