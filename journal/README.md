@@ -413,6 +413,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [After lost history, putting the newer disks back one node at a time destroyed them](bug-newer-disks-are-overwritten.md) | Model-run tests of storage and of the operator's tools | Fixed |
 | [Four newer disks elected a fifth that was old, and their nodes exited](bug-newer-disks-elect-an-old-one.md) | Fault check's `staggered` ordeal | Fixed |
 | [A worker that started under a log's old disks does not follow the newer ones](bug-newer-log-disks-leave-workers-out.md) | Model-run test of the operator's tools | Fixed |
+| [matrix-nio could neither list nor delete devices](bug-nio-could-not-manage-devices.md) | Model-run test of clients | Fixed |
 | [After a forced recovery new messages were not pushed](bug-no-push-after-forcing.md) | Model-run test of the operator's tools | Fixed |
 | [After a forced recovery, new events and to-device messages were not sent to other servers](bug-nothing-is-sent-after-forcing.md) | Model-run test of the operator's tools | Fixed |
 | [An admin of an old room could publish its private successor](bug-old-room-publishes-its-successor.md) | Model-run test of the fixes to the client API | Fixed |

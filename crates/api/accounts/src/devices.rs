@@ -24,14 +24,15 @@ pub fn check_name(name: Option<&str>) -> Result<()> {
     Ok(())
 }
 
-/// `ruma`'s own type writes nulls, which the spec's schema forbids.
+/// matrix-nio requires every field, and the spec's schema forbids nulls, so an unknown one is empty.
 fn describe(info: DeviceInfo) -> Value {
-    // Recording every request would make a replicated write of each poll.
-    let mut device = json!({ "device_id": info.device, "last_seen_ts": info.last_login_ts });
-    if let Some(name) = info.display_name {
-        device["display_name"] = name.into();
-    }
-    device
+    json!({
+        "device_id": info.device,
+        "display_name": info.display_name.unwrap_or_default(),
+        "last_seen_ip": "",
+        // Recording every request would make a replicated write of each poll.
+        "last_seen_ts": info.last_login_ts,
+    })
 }
 
 async fn list(

@@ -2,6 +2,7 @@
 
 use std::{
     any::TypeId,
+    collections::BTreeMap,
     net::{IpAddr, Ipv4Addr},
 };
 
@@ -15,11 +16,21 @@ use ruma::{
     OwnedDeviceId, OwnedUserId,
     api::{
         IncomingRequest, IncomingRequestExt,
-        client::session::{logout, logout_all},
+        client::{
+            account::{change_password, deactivate},
+            device::{delete_device, delete_devices},
+            keys::upload_signing_keys,
+            session::{logout, logout_all},
+        },
         error::{DeserializationError, FromHttpRequestError},
     },
+    serde::JsonObject,
 };
 use serde::de::DeserializeOwned;
+use serde_json::{
+    json,
+    value::{RawValue, to_raw_value},
+};
 
 use crate::{ApiResult, PeerAddress, Services, Settings, body::Charge};
 
@@ -83,14 +94,42 @@ impl Incoming {
         })
     }
 
-    fn decode_from_client<R: IncomingRequest>(self) -> Result<R> {
+    fn decode_from_client<R: IncomingRequest + 'static>(mut self) -> Result<R> {
         check_client_json(self.request.body())?;
+        if takes_password::<R>()
+            && let Some(body) = with_current_auth(self.request.body())
+        {
+            *self.request.body_mut() = body.into();
+        }
         self.decode()
     }
 
     fn access_token(&self) -> Result<AccessToken> {
         token_in(self.request.headers(), self.request.uri())
     }
+}
+
+fn takes_password<R: 'static>() -> bool {
+    [
+        TypeId::of::<change_password::v3::Request>(),
+        TypeId::of::<deactivate::v3::Request>(),
+        TypeId::of::<delete_device::v3::Request>(),
+        TypeId::of::<delete_devices::v3::Request>(),
+        TypeId::of::<upload_signing_keys::v3::Request>(),
+    ]
+    .contains(&TypeId::of::<R>())
+}
+
+/// Rewrites the forms of `auth` that `ruma` refuses: an empty one, and one with the older `user`.
+fn with_current_auth(body: &[u8]) -> Option<Vec<u8>> {
+    let mut fields: BTreeMap<String, Box<RawValue>> = serde_json::from_slice(body).ok()?;
+    let mut auth: JsonObject = serde_json::from_str(fields.remove("auth")?.get()).ok()?;
+    if !auth.is_empty() {
+        let user = auth.remove("user")?;
+        auth.entry("identifier").or_insert(json!({ "type": "m.id.user", "user": user }));
+        fields.insert("auth".into(), to_raw_value(&auth).ok()?);
+    }
+    serde_json::to_vec(&fields).ok()
 }
 
 /// Refuses JSON that we or a client could not parse again once it is stored.

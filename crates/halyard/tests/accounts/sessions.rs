@@ -68,6 +68,30 @@ async fn deleting_a_device_takes_its_owners_password() -> Result<()> {
     Ok(())
 }
 
+/// As matrix-nio does.
+#[tokio::test]
+async fn a_client_may_require_every_field_of_a_device_and_name_its_user_the_old_way() -> Result<()>
+{
+    let stage = Stage::new().await?;
+    let (ann, old) = (&stage.ann, stage.server.homeserver.login("ann").await?);
+    let listed = &ann.get("/devices").await?["devices"][1];
+    assert!(listed["display_name"].is_string() && listed["last_seen_ip"].is_string(), "{listed}");
+
+    let delete = async |auth: Value| {
+        let body = json!({ "devices": [old.device_id], "auth": auth });
+        attempt(ann, Method::POST, "/delete_devices", body).await
+    };
+    let auth =
+        |user, password| json!({ "type": "m.login.password", "user": user, "password": password });
+    assert_eq!(delete(json!({})).await?, "401");
+    assert_eq!(delete(auth("ann", "wrong")).await?, "401 M_FORBIDDEN");
+    assert_eq!(delete(auth("bob", Device::PASSWORD)).await?, "403 M_FORBIDDEN");
+    assert_eq!(whoami(&old).await?, "200");
+    assert_eq!(delete(auth("ann", Device::PASSWORD)).await?, "200");
+    assert_eq!(whoami(&old).await?, "401 M_UNKNOWN_TOKEN");
+    Ok(())
+}
+
 #[tokio::test]
 async fn a_new_password_logs_out_the_other_devices() -> Result<()> {
     let stage = Stage::new().await?;
