@@ -188,6 +188,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A change that had waited for its key undid a later one, on every server](bug-a-late-change-undoes-a-later-one.md) | Model-run test of federation | In part |
 | [A stranger could register a lost account's name, and have its rooms](bug-a-lost-name-is-free.md) | Model-run test of the operator's tools | In part |
 | [A merge stalled workers whose readers used sliding sync or a filter](bug-a-merge-stalled-readers-with-filters.md) | Model-run test of scale | In part |
+| [A receipt that overtook its sender's join was dropped](bug-a-receipt-overtakes-its-join.md) | Model-run test of clients | In part |
 | [An event that was passed on without its content stayed empty](bug-a-relayed-event-stayed-empty.md) | Model's review of [what peers are trusted with](a-dishonest-peer.md#finding-5) | In part |
 | [A restore on a machine whose clock was behind could rank below the disks that it replaced](bug-a-restore-by-a-slow-clock.md) | Model-run review of recovery | In part |
 | [A restore gave out one-time keys a second time](bug-a-restore-hands-out-a-key-twice.md) | Model-run test of the operator's tools | In part |

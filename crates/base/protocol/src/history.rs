@@ -287,6 +287,16 @@ request!(Command SetReceipt by room -> () {
     const GIVES_WAY: bool = true;
 });
 
+/// A receipt that has waited for its sender's join. It replaces none that was sent since.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetLateReceipt {
+    pub room: OwnedRoomId,
+    pub receipt: Receipt,
+}
+request!(Command SetLateReceipt by room -> () {
+    const GIVES_WAY: bool = true;
+});
+
 /// Does nothing unless the user is joined or invited. Clients are told only in an encrypted room.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NoteKeyChange {

@@ -1,18 +1,25 @@
 //! Takes in a transaction's EDUs. A server speaks only for its own users, in rooms that admit it.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
-use halyard_http::Services;
+use halyard_http::{Ctx, Services};
 use halyard_model::{Error, Frontier, Membership, Receipt, Result, StateKey, TypingRecord};
-use halyard_protocol::history::SetReceipt;
+use halyard_protocol::history::{SetLateReceipt, SetReceipt};
 use ruma::{
-    OwnedRoomId, OwnedUserId, RoomId, ServerName, UserId,
+    ID_MAX_BYTES, OwnedRoomId, OwnedUserId, RoomId, ServerName, UserId,
     api::federation::transactions::edu::{Edu, ReceiptData},
     serde::Raw,
 };
+use tokio::{
+    sync::Semaphore,
+    time::{Instant, sleep},
+};
 
-use crate::{fetch::unless_refused, room::state_at};
+use crate::{
+    fetch::unless_refused,
+    room::{admit, is_joined, state_at},
+};
 
 /// The EDU does not say for how long, and its sender repeats it.
 const TYPING_MS: u32 = 60_000;
@@ -20,6 +27,11 @@ const TYPING_OFFERS: usize = 8;
 const MAX_RECEIPTS: usize = 5000;
 /// In one room. More would stand in front of its messages.
 const RECEIPTS_AT_ONCE: usize = 128;
+const JOIN_AWAITED_FOR: Duration = Duration::from_secs(600);
+const MAX_PAUSE: Duration = Duration::from_secs(8);
+
+/// Any server can send receipts of users who never join, so few wait, and only in memory.
+static EARLY_RECEIPTS: Semaphore = Semaphore::const_new(1000);
 
 /// One room's EDUs. A user's later one replaces an earlier one.
 #[derive(Default)]
@@ -78,7 +90,7 @@ fn receipt((user, read): (&OwnedUserId, &ReceiptData)) -> Option<Receipt> {
 /// The room's ACL must admit their server. `frontier` is from after the transaction arrived, and
 /// after any of its events that may entitle their senders.
 pub async fn into_room(
-    services: &Services,
+    services: &Ctx,
     frontier: &Frontier,
     room: &RoomId,
     RoomEdus { typing, receipts }: RoomEdus,
@@ -98,12 +110,48 @@ pub async fn into_room(
         order_typing(services, notices.collect()).await
     };
     let set = async |receipt: Receipt| {
-        let command = SetReceipt { room: room.to_owned(), receipt };
-        unless_refused(services.cluster.write(command).await).map(drop)
+        let command = SetReceipt { room: room.to_owned(), receipt: receipt.clone() };
+        match services.cluster.write(command).await {
+            Err(Error::Refused { status: 403, .. }) => {
+                hold_for_join(services, room, receipt);
+                Ok(())
+            }
+            outcome => unless_refused(outcome).map(drop),
+        }
     };
     let receipts: Vec<_> = receipts.into_values().map(set).collect();
     let receipts = stream::iter(receipts).buffer_unordered(RECEIPTS_AT_ONCE).try_collect::<()>();
     futures::try_join!(typing, receipts).map(drop)
+}
+
+/// A join comes from the server that hosted it, so the joiner's own receipt can overtake it.
+fn hold_for_join(services: &Ctx, room: &RoomId, receipt: Receipt) {
+    let thread = receipt.thread.as_deref().unwrap_or_default();
+    let ids = [receipt.user.as_str(), receipt.event.as_str(), thread];
+    if ids.iter().any(|id| id.len() > ID_MAX_BYTES) {
+        return;
+    }
+    let Ok(permit) = EARLY_RECEIPTS.try_acquire() else { return };
+    let (services, late) = (services.clone(), SetLateReceipt { room: room.into(), receipt });
+    tokio::spawn(async move {
+        let (_permit, began) = (permit, Instant::now());
+        while began.elapsed() < JOIN_AWAITED_FOR {
+            sleep((began.elapsed() / 2).clamp(Duration::from_millis(500), MAX_PAUSE)).await;
+            if let Ok(None | Some(true)) = unless_refused(set_if_joined(&services, &late).await) {
+                break;
+            }
+        }
+    });
+}
+
+async fn set_if_joined(services: &Services, late: &SetLateReceipt) -> Result<bool> {
+    let SetLateReceipt { room, receipt: Receipt { user, .. } } = late;
+    let has_joined = is_joined(services, room, user).await?;
+    if has_joined {
+        admit(services, room, user.server_name()).await?;
+        services.cluster.write(late.clone()).await?;
+    }
+    Ok(has_joined)
 }
 
 /// A notice is refused if it races with the end of the last one, or with a new leader of the log.

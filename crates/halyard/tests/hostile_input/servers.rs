@@ -1,5 +1,7 @@
 //! Events and questions from another server.
 
+use std::time::{Duration, Instant};
+
 use super::*;
 
 /// An id that no event has, and that is too long for a row's key.
@@ -79,6 +81,31 @@ async fn a_receipt_with_an_endless_id_is_not_passed_on() -> Result<()> {
         s.far.transaction(Vec::new(), vec![edu]).await?;
     }
     assert!(!s.alice.get("/sync").await?.to_string().contains("m.receipt"));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_receipt_that_overtakes_its_join_is_shown_after_it() -> Result<()> {
+    let s = Stage::start().await?;
+    let (gil, never) = (s.far.user("gil"), s.far.user("never"));
+    let join = s.withheld(Draft::member(&gil, &gil, "join"), &s.base).await?;
+    let read = json!({ "event_ids": [join], "data": { "ts": 1 } });
+    let content = json!({ &s.room: { "m.read": { &gil: read, &never: read } } });
+    let edu = json!({ "edu_type": "m.receipt", "content": content });
+    s.far.transaction(Vec::new(), vec![edu]).await?;
+    let receipts = async || {
+        let sync = s.alice.get("/sync").await?;
+        anyhow::Ok(sync["rooms"]["join"][&s.room]["ephemeral"].to_string())
+    };
+    assert!(!receipts().await?.contains(&gil));
+
+    s.far.deliver(&s.room, &[&join]).await?;
+    let began = Instant::now();
+    while !receipts().await?.contains(&gil) {
+        assert!(began.elapsed() < Duration::from_secs(60), "the receipt never came");
+        tokio::time::sleep(Duration::from_millis(100)).await;
+    }
+    assert!(!receipts().await?.contains(&never));
     Ok(())
 }
 

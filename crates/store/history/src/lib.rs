@@ -36,10 +36,12 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     let (server_name, ours) = (server_name.to_owned(), server_name.to_owned());
     let rosters = roster::Rosters::default();
     let (describing, listing, rekeying) = (ours.clone(), ours.clone(), ours.clone());
+    let catching_up = ours.clone();
     members::serve_seats(builder, ours.clone());
     builder
         .room_events(commit::fill_body)
         .command(move |txn, command| receipts::set(txn, &server_name, command))
+        .command(move |txn, command| receipts::set_late(txn, &catching_up, command))
         .command(move |txn, note| commit::note_key_change(txn, &rekeying, note))
         .command(commit::forget)
         .command(commit::admit_reader)

@@ -4,7 +4,7 @@ use halyard_model::{CommitNo, Error, Json, Membership, Receipt, Result};
 use halyard_partition::{Recent, THIS_COMMIT, Table, Txn, View};
 use halyard_protocol::{
     At,
-    history::{ReadReceipts, SetReceipt},
+    history::{ReadReceipts, SetLateReceipt, SetReceipt},
 };
 use ruma::{
     EventId, ID_MAX_BYTES, OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, ServerName, UserId,
@@ -84,6 +84,15 @@ pub fn set(txn: &mut Txn, server_name: &ServerName, command: SetReceipt) -> Resu
     body.receipts.push(receipt);
     commit::publish(txn, body.totals, body, Vec::new());
     Ok(())
+}
+
+/// Places cannot order two receipts if the room lacks the event of either.
+pub fn set_late(txn: &mut Txn, server_name: &ServerName, command: SetLateReceipt) -> Result<()> {
+    let SetLateReceipt { room, receipt } = command;
+    match RECEIPTS.stamped(txn, key(&room, &receipt)) {
+        Some((_, (_, ts))) if ts >= receipt.ts => Ok(()),
+        _ => set(txn, server_name, SetReceipt { room, receipt }),
+    }
 }
 
 fn tell_other_servers(

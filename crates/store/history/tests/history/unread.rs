@@ -1,9 +1,9 @@
 use halyard_history::RoomChange;
 use halyard_model::{
-    Audience, Count, Error, Event, Ignored, Membership, Position, THREADS_LISTED, TimelineEvent,
-    Visibility,
+    Audience, Count, Error, Event, Ignored, Membership, Position, Receipt, THREADS_LISTED,
+    TimelineEvent, Visibility,
 };
-use halyard_protocol::history::{AdmitReader, Forget, ReadReceipts, RoomOf};
+use halyard_protocol::history::{AdmitReader, Forget, ReadReceipts, RoomOf, SetLateReceipt};
 use serde_json::json;
 
 use crate::room::{Room, event, id, member, message, room_id, shown, state, user};
@@ -64,6 +64,18 @@ fn a_receipt_moves_forward_only_and_replaces_the_last() {
     assert!(matches!(room.receipt("stranger", "a"), Err(Error::Refused { status: 403, .. })));
     assert!(matches!(room.receipt("bob", "unknown"), Err(Error::Refused { status: 404, .. })));
     assert_eq!(room.receipt("cara:far", "unknown"), Ok(()));
+}
+
+#[test]
+fn a_late_receipt_replaces_none_that_was_sent_since() {
+    let mut room = Room::with(&["ann", "cara:far"]);
+    for (event, ts, standing) in [("b", 2, "$b"), ("a", 1, "$b"), ("c", 3, "$c")] {
+        let (user, event) = (user("cara:far"), id(event));
+        let receipt = Receipt { user, private: false, thread: None, event, ts };
+        room.0.write(SetLateReceipt { room: room_id(), receipt }).unwrap();
+        let all = ReadReceipts { room: room_id(), after: Position(0), upto: room.0.position() };
+        assert!(room.0.read(all).unwrap().iter().map(|it| it.value.event.as_str()).eq([standing]));
+    }
 }
 
 #[test]
