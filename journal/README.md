@@ -255,6 +255,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [One large upload of keys made every later backup unrestorable](bug-a-large-upload-spoils-backups.md) | Model-run test of the operator's tools | Fixed |
 | [A server's last leave was refused, because it then gave no history](bug-a-last-leave-is-refused.md) | `interop/run honest --synapse` | Fixed |
 | [A message from the other side of a split was listed before the room's creation](bug-a-late-event-was-listed-before-the-start.md) | Model-run test of clients | Fixed |
+| [A device that was added while its user's invite was on its way was never announced](bug-a-late-invite-hid-a-new-device.md) | Model-run test of clients | Fixed |
 | [A leave that was owed to another server was dropped, or undid the user's next join](bug-a-late-leave-is-lost-or-crosses-a-join.md) | Model-run test of the fixes to federation | Fixed |
 | [A late redaction lowered a count, and sync did not say so](bug-a-late-redaction-left-the-count.md) | Model-run test of sync | Fixed |
 | [A server whose join we heard of late still missed some changes of keys](bug-a-late-server-still-misses-keys.md) | Model-run test of the fixes to federation | Fixed |

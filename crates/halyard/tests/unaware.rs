@@ -290,6 +290,17 @@ async fn an_inviter_hears_of_the_invitees_new_keys() -> Result<()> {
     gets_keys(&s.near).await
 }
 
+/// Until its transaction comes, the invite is only held, and Bob shares no room with the inviter.
+#[tokio::test]
+async fn an_inviter_hears_of_the_keys_that_changed_while_the_invite_was_on_its_way() -> Result<()> {
+    let mut s = Stage::start().await?;
+    s.ann = s.server.homeserver.register("bob").await?;
+    let invite = s.far.invite(&s.room, FAY, &s.ann.user_id).await?;
+    s.change_keys().await?;
+    s.far.deliver(&s.room, &[invite]).await?;
+    gets_keys(&s.far).await
+}
+
 #[tokio::test]
 async fn what_is_redacted_while_a_server_is_down_reaches_it_without_its_content() -> Result<()> {
     let s = Stage::start().await?;

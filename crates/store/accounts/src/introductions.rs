@@ -1,4 +1,4 @@
-//! Tells a room's servers of the devices of local users who have joined it.
+//! Tells a room's servers of the devices of local users who have joined it, or whom another server has invited.
 //!
 //! A server hears of a user's changes of keys only while they share a room, so whatever it cached in
 //! an earlier one may be stale. It also misses those that come before we hear of its own join.
@@ -111,7 +111,9 @@ async fn new_servers(
 ) -> Result<Vec<OwnedServerName>> {
     let servers_of =
         |room: &RoomId| finder.cluster.read(frontier, ReadServers { room: room.into() });
-    let mut rooms = finder.rooms_of(frontier, user, &[Membership::Join]).await?;
+    let mut rooms =
+        finder.rooms_of(frontier, user, &[Membership::Join, Membership::Invite]).await?;
+    rooms.retain(|it| it.room == room || it.membership() == Some(Membership::Join));
     rooms.sort_by_key(|room: &MemberRoom| room.memberships.last().map(|joined| joined.position));
     let Some(earlier) = rooms.iter().position(|joined| joined.room == room) else {
         return Ok(Vec::new());

@@ -189,7 +189,7 @@ impl<'a> Turn<'a> {
         contested.into_iter().for_each(|it| contested::note(self.txn, self.room, it));
         if is_federated {
             invites::forget_arrived(self.txn, self.room, &deltas);
-            self.introduce_joiners(&deltas);
+            self.introduce_newcomers(&deltas);
         }
         let ours = &self.server.identity.server_name;
         halyard_accounts::note_newcomers(self.txn, ours, self.room, &timeline, &deltas);
@@ -211,13 +211,18 @@ impl<'a> Turn<'a> {
         }
     }
 
-    fn introduce_joiners(&mut self, deltas: &[Delta]) {
-        const JOINED: Option<Membership> = Some(Membership::Join);
-        let joins = deltas.iter().filter(|Delta { old, new, .. }| {
-            new.as_ref().and_then(|new| new.membership) == JOINED
-                && old.as_ref().and_then(|old| old.membership) != JOINED
+    /// Another server's invite counts too, since its users encrypt for the invitee before it reaches our state.
+    fn introduce_newcomers(&mut self, deltas: &[Delta]) {
+        let arrivals = deltas.iter().filter(|Delta { old, new, .. }| {
+            let was = old.as_ref().and_then(|old| old.membership);
+            new.as_ref().is_some_and(|new| match new.membership {
+                now if now == was => false,
+                Some(Membership::Join) => true,
+                Some(Membership::Invite) => !self.server.identity.is_ours(new.sender.server_name()),
+                _ => false,
+            })
         });
-        let users = joins.filter_map(|join| UserId::parse(&join.key.key).ok());
+        let users = arrivals.filter_map(|it| UserId::parse(&it.key.key).ok());
         let users =
             Vec::from_iter(users.filter(|user| self.server.identity.is_ours(user.server_name())));
         if !users.is_empty() {
