@@ -159,6 +159,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | Bug | Found by | Today |
 |---|---|---|
 | [Other servers hold back the events of a node whose clock is over seven days ahead](bug-a-clock-far-ahead-holds-events.md) | Model-run test of federation | Open |
+| [A redaction that crossed our rejoin is not fetched, if a message follows it](bug-a-crossed-redaction-behind-a-message-is-not-fetched.md) | Model-run test of the fixes to federation | Open |
 | [An invite that never entered its room appears when we leave](bug-a-held-invite-appears-later.md) | Model's review of [invites that overtake](invites-that-overtake.md) | Open |
 | [A keyword rule gives no highlight in the unread count](bug-a-keyword-is-not-highlighted.md) | Model-run test of sync | Open |
 | [The host of a rejoin can add a member](bug-a-rejoins-host-adds-a-member.md) | Model's review of [what peers are trusted with](a-dishonest-peer.md#finding-8) | Open |
@@ -179,7 +180,6 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A repeated `createRoom` makes a second room](bug-repeated-create-room.md) | Model-run reading of the journal and the docs | Open |
 | [While every link is slow, a write of many steps takes over 2 s](bug-slow-links-delay-a-fetch.md) | Fault check's `slow-links` ordeal | Open |
 | [The stalls on 240 machines, played on one](bug-stalls-on-240-machines.md) | Simulator's runs on many machines | Open |
-| [A redaction that crossed our rejoin is not fetched, if a message follows it](bug-a-crossed-redaction-behind-a-message-is-not-fetched.md) | Model-run test of the fixes to federation | In part |
 | [A disk from before a single node grew served alone](bug-a-disk-from-before-growth-serves-alone.md) | Model-run test of the operator's tools | In part |
 | [A member's first stay is listed before the room's creation](bug-a-first-stay-is-listed-before-the-start.md) | Model-run test of the fixes to federation | In part |
 | [A leader kept the lead while one read of its disk hung](bug-a-hung-read-keeps-the-lead.md) | Model-run test of recorded requests | In part |

@@ -1,8 +1,8 @@
 # A redaction that crossed our rejoin is not fetched, if a message follows it
 
-Found by the model-run test of the fixes to federation. It is fixed in part, and is what [an earlier fix](bug-a-redaction-that-crossed-a-rejoin-was-not-synced.md) left.
+Found by the model-run test of the fixes to federation. It is open, and is what [an earlier fix](bug-a-redaction-that-crossed-a-rejoin-was-not-synced.md) left.
 
-## How it showed
+## How it shows
 
 On one side of a split, Cy redacts a message and says something else. On the other, our only member rejoins and scrolls back to the start. After the split
 `/event` still gives the text, and no sync tells of the redaction or of a gap.
@@ -12,18 +12,14 @@ On one side of a split, Cy redacts a message and says something else. On the oth
 Cy's server sends only its tip. That was written before our join, so its parents are left to backfill (`Branch::is_history`). It is filed in a gap that the
 device has already paged through, and nothing is fetched until someone pages there anew.
 
-## Fix
+## Why it is still open
 
-Where a walk stops at such an event, one more page of 100 is asked for. If it has a redaction of an event that we hold, that redaction and the messages
-after it join the same commit, and the earlier fix then syncs it. Nothing else of the page is kept, so no other history comes as news. The cost is one
-request for each fetch that stops there.
+To walk on from every such event would bring the room's whole history as news, which that rule is there to prevent.
 
-## What is left
-
-A redaction is still missed if it lies further back, if state was set after it on its side, or if that request fails or takes over 5 s. State of the past
-that comes in a transaction is judged by current state, so it could be hidden for good where backfill would list it.
+One fix was built and undone. Where a walk stopped, it asked for one more page of 100, and took from it the redactions of events that we hold. That passed this
+script. But a redaction that comes with a transaction is judged by current state. If its moderator had left since, it was soft-failed, and backfill, which
+would have applied it, never brought it again. So a text that used to go at the next scroll stayed for good.
 
 ## Test
 
-`a_redaction_behind_messages_that_crossed_our_rejoin_is_synced` in `crates/halyard/tests/federation/backfill.rs`.
-`known_issues/federation/crossed_redaction_behind_state_is_not_synced.py` shows what is left.
+`known_issues/federation/crossed_redaction_behind_a_message_is_not_synced.py`, which is expected to fail.

@@ -170,17 +170,6 @@ impl Branch {
         open.map(|(_, child)| child).unique().cloned().collect()
     }
 
-    /// The events from before our join at which a walk has stopped.
-    pub fn edge_of_history(&self) -> impl Iterator<Item = &OwnedEventId> {
-        self.history.iter().filter_map(|parent| self.open.get(parent)).unique()
-    }
-
-    /// Lets pages extend it into history, until `entry` is set to what this returns.
-    pub fn open_history(&mut self) -> Option<Moment> {
-        self.history.clear();
-        self.entry.take()
-    }
-
     /// The parents of `events` that a walk need not return. A server that is not told of them may
     /// fill a page with their ancestors, and never come to the ones that we lack.
     pub fn settled_parents(&self, events: &[OwnedEventId]) -> Vec<OwnedEventId> {

@@ -25,7 +25,6 @@ use tokio::time::{Instant, timeout};
 use crate::{
     backfill::visibility::{hold_back, lacks_visibility},
     branch::{Branch, Waiting},
-    crossed,
     history::MAX_MISSING_EVENTS,
     originals::{restore_originals, restore_state},
     parking::park_ahead,
@@ -133,7 +132,6 @@ impl Fetch<'_> {
             branch.reopen(parents);
             if matches!(source, Source::Transaction) {
                 self.walk(branch, tips, &mut walk_ends).await?;
-                crossed::add_redactions(self, branch).await?;
             }
             self.bridge_gaps(branch).await?;
             self.fetch_auth_events(branch, outliers).await?;

@@ -6,7 +6,6 @@
 mod authors;
 mod backfill;
 mod branch;
-mod crossed;
 mod edus;
 mod errands;
 mod fetch;

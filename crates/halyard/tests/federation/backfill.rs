@@ -320,44 +320,6 @@ async fn the_membership_just_before_a_crossed_join_is_listed() -> Result<()> {
     Ok(())
 }
 
-/// `slip <- leave <- {redaction <- two messages, chat <- rejoin}`. The tip of that side is sent, or is
-/// the parent of what is sent.
-#[tokio::test]
-async fn a_redaction_behind_messages_that_crossed_our_rejoin_is_synced() -> Result<()> {
-    let s = Stage::start(Topology::Serve).await?;
-    let old = |draft| Draft { timestamp: Some(1_000), ..draft };
-    for is_merged in [false, true] {
-        let room = s.far.create_room(FAY, "11", "public")?;
-        s.alice.join_via(&room, s.far.name()).await?;
-        let slip = s.far.send(&room, Draft::message(FAY, "slip")).await?;
-        leave(&s, &s.alice, &room).await?;
-        let fork = s.far.tips(&room)?;
-        chat(&s, &room, "chat", 5).await?;
-        s.alice.join_via(&room, s.far.name()).await?;
-        history(&s.alice, &room, 10).await?;
-        let since =
-            s.alice.get("/sync").await?["next_batch"].as_str().map(escape).expect("a token");
-
-        let taken_back = s.far.build(&room, old(redaction(FAY, &slip)).after(fork)).await?;
-        let mut tip = taken_back.clone();
-        for body in ["oops", "sorry"] {
-            tip = s.far.build(&room, old(Draft::message(FAY, body)).after([tip])).await?;
-        }
-        if is_merged {
-            tip = s.far.build(&room, Draft::message(FAY, "merge")).await?;
-        }
-        s.far.deliver(&room, &[tip]).await?;
-
-        let synced = s.alice.get(&format!("/sync?since={since}")).await?;
-        let mut news =
-            synced["rooms"]["join"][&room]["timeline"]["events"].as_array().into_iter().flatten();
-        assert!(news.any(|event| event["event_id"] == taken_back), "merged: {is_merged}");
-        let all = history(&s.alice, &room, 10).await?;
-        assert_eq!(all[..7], ["chat0", "chat1", "chat2", "chat3", "chat4", "oops", "sorry"]);
-    }
-    Ok(())
-}
-
 /// `typo <- {redaction <- later, just before <- join}`, where the redaction is hidden.
 #[tokio::test]
 async fn history_behind_a_hidden_event_that_crosses_our_join_goes_before_the_join() -> Result<()> {

@@ -1,14 +1,14 @@
-"""A redaction that crossed our rejoin reaches a device, although its sender changed state after it.
+"""A redaction that crossed our rejoin reaches a device, although its sender said something after it.
 
-Ann (a.test), Bob (b.test) and Cy (c.test) share a room. Cy says something, and Bob leaves. c.test is cut off. Cy redacts that,
-changes his name and says something else. Ann talks, Bob rejoins, and his device syncs and scrolls back to the start. The link heals,
-and Ann speaks. The text must be erased, and the device be told.
-`--control`: Cy keeps his name.
+Ann (a.test), Bob (b.test) and Cy (c.test) share a room. Cy says something, and Bob leaves. c.test is cut off. Cy redacts that
+and says something else. Ann talks, Bob rejoins, and his device syncs and scrolls back to the start. The link heals, and Ann speaks.
+The text must be erased, and the device be told.
+`--control`: Cy says nothing after the redaction.
 """
 
 import asyncio
 
-from fed import CONTROL, act, history, in_room, join, main, must_arrive, network, put, say
+from fed import CONTROL, act, history, in_room, join, main, must_arrive, network, say
 from forkcheck.common import escape
 
 
@@ -24,10 +24,9 @@ async def case() -> str | None:
         await net.quiet()
         net.cut("a.test", "c.test")
         net.cut("b.test", "c.test")
-        redaction = (await cy.must("PUT", in_room(room, f"redact/{escape(slip)}/1"), {}))["event_id"]
+        redaction = last = (await cy.must("PUT", in_room(room, f"redact/{escape(slip)}/1"), {}))["event_id"]
         if not CONTROL:
-            await put(cy, room, "m.room.member", {"membership": "join", "displayname": "Cyril"}, cy.user)
-        last = await say(cy, room, "oops")
+            last = await say(cy, room, "oops")
         for number in range(5):
             await say(ann, room, str(number))
         await join(bob, room, "a.test")
