@@ -282,3 +282,4 @@ class Tour:
             self.call("PUT /profile/{userId}/{keyName}", {key: value}, token=token, **ids)
             self.call("GET /profile/{userId}/{keyName}", **ids)
         self.call("GET /profile/{userId}", userId=user)
+        self.call("DELETE /profile/{userId}/{keyName}", token=token, **ids)
