@@ -15,8 +15,8 @@ locks for each slice, and nothing for a read.
 
 ## What is left
 Writes resume after about 6 s, not 2. A slice that is starved of the processor looks the same as one that hangs, so with the limit of a round
-of writes, an overloaded store would pass its leads around. That shorter limit was not tried. A read that hangs in a slow command, on a thread
-of its own, holds up only that command's owner and is not noticed.
+of writes, an overloaded store would pass its leads around. That shorter limit was not tried. Reads in slow commands and in applying
+[are watched too](bug-a-hung-read-stops-a-partition-for-good.md).
 
 ## Test
 `a_leader_whose_read_hangs_gives_way` in `crates/store/partition/tests/replicated/main.rs`.

@@ -21,6 +21,7 @@ pub struct View {
     moment: Arc<Moment>,
     _hold: Hold,
     health: Arc<Health>,
+    is_watched: bool,
 }
 
 /// Whatever keeps the files that a view reads.
@@ -35,13 +36,25 @@ pub(super) struct Moment {
 
 impl View {
     pub(super) fn new(lsm: AnyTree, moment: Arc<Moment>, hold: Hold, health: Arc<Health>) -> Self {
-        Self { lsm, moment, _hold: hold, health }
+        Self { lsm, moment, _hold: hold, health, is_watched: false }
+    }
+
+    /// For work that writes wait for. Each read of its files counts as waiting for the disk.
+    pub fn watched(self) -> Self {
+        Self { is_watched: true, ..self }
+    }
+
+    fn read_files<T>(&self, read: impl FnOnce() -> T) -> T {
+        let _held = self.is_watched.then(|| self.health.hold());
+        fail::fail_point!("replica.read");
+        read()
     }
 
     pub fn get(&self, key: &[u8]) -> io::Result<Option<Slice>> {
         let Moment { seqno, buffers } = &*self.moment;
         let buffered = buffers.iter().find_map(|buffer| buffer.get(key, *seqno));
-        buffered.map_or_else(|| self.health.check(self.lsm.get(key, *seqno)), Ok)
+        let filed = || self.health.check(self.read_files(|| self.lsm.get(key, *seqno)));
+        buffered.map_or_else(filed, Ok)
     }
 
     pub fn prefix(&self, prefix: &[u8]) -> Scan {
@@ -67,7 +80,8 @@ impl View {
 
     pub(crate) fn scan(&self, start: Bound<&[u8]>, end: Bound<&[u8]>) -> Scan {
         let Moment { seqno, buffers } = &*self.moment;
-        let filed = self.lsm.range::<&[u8], _>((start, end), *seqno, None).map(|row| {
+        let filed = self.read_files(|| self.lsm.range::<&[u8], _>((start, end), *seqno, None));
+        let filed = filed.map(|row| {
             let (key, value) = row.into_inner()?;
             // Older than any row in a buffer.
             Ok(InternalValue::from_components(key, value, 0, ValueType::Value))
@@ -101,12 +115,12 @@ impl Iterator for Scan {
     type Item = io::Result<(Slice, Slice)>;
 
     fn next(&mut self) -> Option<Self::Item> {
-        self.rows.next().map(|row| self.read(row))
+        self.view.read_files(|| self.rows.next()).map(|row| self.read(row))
     }
 }
 
 impl DoubleEndedIterator for Scan {
     fn next_back(&mut self) -> Option<Self::Item> {
-        self.rows.next_back().map(|row| self.read(row))
+        self.view.read_files(|| self.rows.next_back()).map(|row| self.read(row))
     }
 }

@@ -94,7 +94,7 @@ impl RaftStateMachine<Types> for StateMachine {
         let (mut open, mut waiting, mut bytes) = (None, Vec::new(), 0);
         while let Some(next) = entries.next().await {
             let (entry, responder) = next?;
-            let batch = open.get_or_insert_with(|| Batch::new(self.rows.view()));
+            let batch = open.get_or_insert_with(|| Batch::new(self.rows.view().watched()));
             bytes += entry_bytes(&entry);
             self.applied.last = Some(entry.log_id);
             landmarks::note(&entry, batch);

@@ -9,7 +9,10 @@ use bytes::Bytes;
 use futures::executor::block_on;
 use halyard_replica::{LeadershipLost, NotLeader, Phase, ProposeError};
 
-use crate::cluster::{A_WHILE, Cluster, eventually, name};
+use crate::{
+    cluster::{A_WHILE, Cluster, eventually, name},
+    register::BAD_SECTOR_BYTES,
+};
 
 /// Prints the time that it took.
 fn write_without_node_0(cluster: &mut Cluster, fault: &str, since: Instant) {
@@ -203,6 +206,20 @@ fn a_follower_needs_one_snapshot_however_much_is_written_while_it_takes_that() {
     drop(installing);
     cluster.settle();
     eventually("they are not kept for ever", || (0..2).all(purged).then_some(()));
+}
+
+#[test]
+fn a_leader_whose_read_hangs_while_it_applies_an_entry_gives_way() {
+    let mut cluster = Cluster::started(3, 0);
+    let gate = cluster.node(0).gate.clone();
+    let hung = gate.lock().unwrap();
+    let _pending = eventually("the first node takes the entry", || {
+        let group = &cluster.node(0).group;
+        let leadership = (*group.leadership().borrow())?;
+        group.propose(leadership, (u64::MAX, vec![0; BAD_SECTOR_BYTES].into())).ok()
+    });
+    write_without_node_0(&mut cluster, "a hung read", Instant::now());
+    drop(hung);
 }
 
 #[test]

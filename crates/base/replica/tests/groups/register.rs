@@ -1,6 +1,7 @@
 //! A machine that keeps numbered values, and a digest that shows any difference in their order.
 
 use std::{
+    cell::Cell,
     io,
     sync::{Arc, Mutex},
 };
@@ -28,7 +29,10 @@ impl Machine for Register {
     }
 }
 
-/// A register that finishes installing no snapshot while its gate is locked.
+/// To apply a value of this size takes a read of a bad sector.
+pub const BAD_SECTOR_BYTES: usize = 4097;
+
+/// A register that finishes installing no snapshot, and reads no bad sector, while its gate is locked.
 pub struct Gated(pub Arc<Mutex<()>>);
 
 impl Machine for Gated {
@@ -43,6 +47,15 @@ impl Machine for Gated {
     }
 
     fn apply(&mut self, term: u64, entry: Self::Entry, batch: &mut Batch) -> io::Result<()> {
+        if entry.1.len() == BAD_SECTOR_BYTES {
+            thread_local!(static GATE: Cell<Option<Arc<Mutex<()>>>> = const { Cell::new(None) });
+            let hang = || {
+                GATE.take().inspect(|gate| tokio::task::block_in_place(|| drop(gate.lock())));
+            };
+            fail::cfg_callback("replica.read", hang).unwrap();
+            GATE.set(Some(self.0.clone()));
+            batch.get(b"in no buffer")?;
+        }
         Register.apply(term, entry, batch)
     }
 }

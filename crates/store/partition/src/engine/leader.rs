@@ -23,6 +23,7 @@ use super::{
     Store,
     hosting::Hosted,
     jobs::Jobs,
+    machine,
     outbox::Outbox,
     pipeline::{Consequences, Owed, Pipeline, Prepared},
     serve::overloaded,
@@ -102,7 +103,7 @@ impl<'a> Leader<'a> {
 
     /// Takes up what earlier leaders left: records to resend, jobs to run and pieces to delete.
     fn resume(store: &'a Store, hosted: &'a Hosted, leadership: Leadership) -> Self {
-        let rows = hosted.rows(THIS_COMMIT);
+        let rows = machine::rows(hosted.group.view().watched(), THIS_COMMIT);
         let head = HEAD.get(&rows, ()).unwrap_or_default();
         let abandoned = DEFERRED.scan(&rows, ()).map(|row| row.key).collect();
         let mut outbox = Outbox::new(store.0.cluster.clone(), hosted.id, head.recorded);
@@ -155,7 +156,10 @@ impl<'a> Leader<'a> {
                 self.hosted.findings.note_ordered(&ordered);
                 self.pipeline.record(&ordered.unrecorded);
             }
-            Some(decided) = self.deciding_slowly.next() => self.conclude(decided),
+            Some(decided) = self.deciding_slowly.next() => {
+                let _watched = self.store.0.host.disk().watch_reads();
+                self.conclude(decided);
+            }
             Some((owner, deletions)) = self.jobs.finished() => self.forget_jobs(owner, deletions),
             Some(task) = tasks.recv() => self.turns.push(task),
             () = until(self.beat), if !self.pipeline.is_empty() => self.beat = None,
@@ -192,7 +196,9 @@ impl<'a> Leader<'a> {
             Ok(outcome) => outcome,
             Err(payer) => match self.store.0.threads.deciding.admit(payer) {
                 Some(place) => {
-                    let rows = self.rows(&task.owner);
+                    // Only its reads are watched, since its work may rightly take long.
+                    let view = Arc::new(self.hosted.group.view().watched());
+                    let rows = Rows::new(view, self.pipeline.overlay(&task.owner), THIS_COMMIT);
                     let slowly = place.run(move || decide(task, rows, Pace::Slow, memo));
                     return self.deciding_slowly.push(slowly.boxed());
                 }
