@@ -162,6 +162,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A redaction that crossed our rejoin is not fetched, if a message follows it](bug-a-crossed-redaction-behind-a-message-is-not-fetched.md) | Model-run test of the fixes to federation | Open |
 | [An invite that never entered its room appears when we leave](bug-a-held-invite-appears-later.md) | Model's review of [invites that overtake](invites-that-overtake.md) | Open |
 | [A keyword rule gives no highlight in the unread count](bug-a-keyword-is-not-highlighted.md) | Model-run test of sync | Open |
+| [A lone sync node takes no detour to the log](bug-a-lone-worker-takes-no-detour.md) | Model-run test of recorded requests | Open |
 | [The host of a rejoin can add a member](bug-a-rejoins-host-adds-a-member.md) | Model's review of [what peers are trusted with](a-dishonest-peer.md#finding-8) | Open |
 | [A reset does not withdraw a key that only the lost history had](bug-a-reset-cannot-withdraw-a-lost-key.md) | Model-run test of clients | Open |
 | [A restore forgets a signing key that came after the backup](bug-a-restore-forgets-a-later-key.md) | Model-run test of the operator's tools | Open |
@@ -247,6 +248,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A message that a member may not see counted as unread](bug-a-hidden-message-was-unread.md) | Model-run test of sync | Fixed |
 | [A former leader whose disk hung passed for a rival](bug-a-hung-leader-passes-for-a-rival.md) | Model-run test of recorded requests | Fixed |
 | [A media folder that hung stopped chat](bug-a-hung-media-folder-stops-chat.md) | Model-run test of clients | Fixed |
+| [A read that hung in applying, or in a slow command, stopped writes for good](bug-a-hung-read-stops-a-partition-for-good.md) | Model-run test of recorded requests | Fixed |
 | [A join while one of our own partitions was down got 200 and lost part of the room's state](bug-a-join-drops-members-in-our-own-outage.md) | Model-run test of recorded requests | Fixed |
 | [One failed key fetch during a join shut a third server out of the room for good](bug-a-join-shuts-out-a-third-server.md) | Model-run test of federation | Fixed |
 | [A knock could put members out or let one in, and a member could rename the creator](bug-a-knock-cites-the-start.md) | Model-run tests of federation and of its fixes | Fixed |
@@ -477,6 +479,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A room that another server had upgraded was replaced again](bug-upgrade-on-two-servers.md) | Model-run test of clients | Fixed |
 | [An upgrade raised its maker from level 50 to 100](bug-upgrade-promotes.md) | Model-run test of reported bugs | Fixed |
 | [Requests that waited for a dead partition or a silent server closed a worker's gate](bug-waiting-closes-the-gate.md) | Model-run test of recorded requests | Fixed |
+| [Key uploads that waited for a dead partition closed a worker's gate](bug-waiting-for-jobs-closes-the-gate.md) | Model-run test of recorded requests | Fixed |
 | [What we owed another server was dropped without a trace after seven days, or at once after a clock's jump](bug-what-a-peer-is-owed-is-dropped.md) | Model-run test of recorded requests | Fixed |
 | [Two wildcards in a row never matched, and a display name was taken as a pattern](bug-wildcards-and-names.md) | Model-run test of reported bugs | Fixed |
 | [While history was lost, quiet partitions took writes, so the newer disks no longer helped](bug-writes-are-taken-on-old-disks.md) | Model-run test of storage | Fixed |

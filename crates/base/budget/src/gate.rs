@@ -1,7 +1,7 @@
 //! Admits work by queueing delay. Each worker has a gate for writes and one for reads, and each
 //! partition one for commands. Deliveries, Raft, the feed and fences pass none, and so come first.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
 use halyard_model::{Error, Result};
 use parking_lot::Mutex;
@@ -22,6 +22,8 @@ const WRITES_TARGET: Duration = Duration::from_millis(150);
 /// Reads close their gate first, and so give way to writes.
 const READS_TARGET: Duration = Duration::from_millis(50);
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
+/// A gate holds the backlog of a wait that is no longer than this.
+const FAILOVER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub struct Claim {
@@ -95,7 +97,7 @@ impl Pass<'_> {
     }
 
     /// Gives up its place. What it takes from here on says nothing about a queue.
-    pub(crate) fn step_aside(&mut self) {
+    pub fn step_aside(&mut self) {
         if let Some(started) = self.started.take() {
             self.gate.advance(Some((&started, false)));
         }
@@ -137,6 +139,17 @@ impl Drop for Waiter<'_> {
             self.gate.advance(Some((&unused, false)));
         }
     }
+}
+
+/// For work that may wait for a group that is down without being told so. It steps aside once it
+/// has outlasted a failover.
+pub async fn aside_if_slow<T>(work: impl Future<Output = T>, step_aside: impl FnOnce()) -> T {
+    let mut work = pin!(work);
+    if let Ok(done) = timeout(FAILOVER, &mut work).await {
+        return done;
+    }
+    step_aside();
+    work.await
 }
 
 /// The delays differ, so that those who were refused together do not return together.

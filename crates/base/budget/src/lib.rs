@@ -24,7 +24,7 @@ mod turns;
 pub use admission::{Access, admit, take_share, work_of, writes_are_waiting};
 pub use bodies::BodyShare;
 pub use budget::{Budget, Share};
-pub use gate::{Claim, Gate, Pass, overloaded};
+pub use gate::{Claim, Gate, Pass, aside_if_slow, overloaded};
 pub use json::{check_tree_of_event, parsed_size};
 pub use panics::{abort_on_other_panics, contain, uncontained};
 pub use party::Party;

@@ -4,6 +4,7 @@ use std::sync::{Arc, atomic::Ordering::Relaxed};
 
 use bytes::Bytes;
 use futures::future::try_join_all;
+use halyard_budget::{aside_if_slow, step_aside};
 use halyard_exchange::{Mark, Partitions};
 use halyard_model::{
     ClusterMap, Commit, CommitNo, Error, Frontier, Node, Parcel, PartitionId, Record, ReignKind,
@@ -106,6 +107,13 @@ impl Cluster {
     /// command takes effect at most once, and never after it was answered. After `Unavailable` it
     /// may have, or may yet, but not over a write with a later [stamp](crate::stamped).
     pub async fn write<C: Command>(&self, command: C) -> Result<C::Reply> {
+        match C::AWAITS_JOBS {
+            true => Box::pin(aside_if_slow(self.have_decided(command), step_aside)).await,
+            false => self.have_decided(command).await,
+        }
+    }
+
+    async fn have_decided<C: Command>(&self, command: C) -> Result<C::Reply> {
         let partition = self.0.links.map.borrow().partition_of(command.owner());
         self.0.throttle.check(partition, || command.claim())?;
         self.refuse_after_loss().await?;

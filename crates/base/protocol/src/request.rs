@@ -22,6 +22,8 @@ pub trait Command: Owned + Portable {
     const LANE: Lane = Lane::Quick;
     /// In a busy partition it lets other commands pass, and is refused before them.
     const GIVES_WAY: bool = false;
+    /// Its reply may wait for jobs that need other partitions, so its time need not be queueing.
+    const AWAITS_JOBS: bool = false;
     type Reply: Portable;
 
     /// Whether the command's own rows make a repeat of a success harmless, and give it the first

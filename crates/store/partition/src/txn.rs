@@ -222,6 +222,7 @@ impl Txn {
 
     /// Holds this command's reply until this owner's jobs so far are done. A client's retry finds
     /// nothing left to change, but must not be answered before the first attempt's jobs have run.
+    /// If they need other partitions, the command sets [`halyard_protocol::Command::AWAITS_JOBS`].
     pub fn await_jobs(&mut self) {
         self.awaits_jobs = true;
     }

@@ -88,7 +88,9 @@ pub struct DeleteDevices {
     pub checked: Option<CheckedPassword>,
     pub devices: Devices,
 }
-request!(Command DeleteDevices by user -> ());
+request!(Command DeleteDevices by user -> () {
+    const AWAITS_JOBS: bool = true;
+});
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct SetPassword {
@@ -98,7 +100,9 @@ pub struct SetPassword {
     pub password_hash: String,
     pub log_out: Devices,
 }
-request!(Command SetPassword by user -> ());
+request!(Command SetPassword by user -> () {
+    const AWAITS_JOBS: bool = true;
+});
 
 /// Deletes the account's devices and profile, and makes it leave its rooms. The name stays taken.
 #[derive(Clone, Serialize, Deserialize)]
@@ -106,7 +110,9 @@ pub struct Deactivate {
     pub user: OwnedUserId,
     pub checked: CheckedPassword,
 }
-request!(Command Deactivate by user -> ());
+request!(Command Deactivate by user -> () {
+    const AWAITS_JOBS: bool = true;
+});
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListDevices {
@@ -128,7 +134,9 @@ pub struct RenameDevice {
     /// `None` keeps the name.
     pub display_name: Option<String>,
 }
-request!(Command RenameDevice by user -> ());
+request!(Command RenameDevice by user -> () {
+    const AWAITS_JOBS: bool = true;
+});
 
 /// `None` if there is no such account.
 #[derive(Clone, Debug, Serialize, Deserialize)]

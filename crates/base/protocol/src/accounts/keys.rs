@@ -17,7 +17,9 @@ pub struct UploadKeys {
     pub one_time: Vec<PreKey>,
     pub fallback: Vec<PreKey>,
 }
-request!(Command UploadKeys by user -> KeyCounts);
+request!(Command UploadKeys by user -> KeyCounts {
+    const AWAITS_JOBS: bool = true;
+});
 
 /// A one-time or fallback key.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -96,7 +98,9 @@ pub struct UploadSigningKeys {
     pub keys: SigningKeys,
     pub checked: Option<CheckedPassword>,
 }
-request!(Command UploadSigningKeys by user -> bool);
+request!(Command UploadSigningKeys by user -> bool {
+    const AWAITS_JOBS: bool = true;
+});
 
 /// Replies with the signatures that were not taken.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -104,7 +108,9 @@ pub struct UploadSignatures {
     pub user: OwnedUserId,
     pub signed: Vec<(KeyName, Json)>,
 }
-request!(Command UploadSignatures by user -> Vec<(KeyName, halyard_model::Error)>);
+request!(Command UploadSignatures by user -> Vec<(KeyName, halyard_model::Error)> {
+    const AWAITS_JOBS: bool = true;
+});
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct KeyName {
@@ -127,4 +133,6 @@ request!(Query AddOwnSignatures in Bulk by user -> Vec<(OwnedUserId, Json)>);
 pub struct NoteRemoteKeys {
     pub user: OwnedUserId,
 }
-request!(Command NoteRemoteKeys by user -> ());
+request!(Command NoteRemoteKeys by user -> () {
+    const AWAITS_JOBS: bool = true;
+});

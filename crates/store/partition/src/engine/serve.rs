@@ -6,7 +6,7 @@ use std::{
 };
 
 use bytes::Bytes;
-use halyard_budget::{Budget, Claim, Party, Share, contain};
+use halyard_budget::{Budget, Claim, Party, Share, aside_if_slow, contain};
 use halyard_model::Error;
 use halyard_protocol::{
     Allowance, Command, Declined, Import, Imports, Measured, Query, Read, Stamp, Write,
@@ -56,7 +56,7 @@ pub(crate) fn serve_command<C: Command>(store: &Store) {
                 hosted.audit_if_unknown(&store, era, position).await?;
             }
             let pass = hosted.gate.enter(write.command.claim()).await;
-            let _pass = pass.inspect_err(|_| count_refusal()).map_err(Declined::Shed)?;
+            let mut pass = pass.inspect_err(|_| count_refusal()).map_err(Declined::Shed)?;
             let _admitted =
                 hosted.unanswered.try_acquire().map_err(|_| Declined::Failed(overloaded()))?;
             let Write { request, settles, stamp, command, .. } = write;
@@ -77,7 +77,11 @@ pub(crate) fn serve_command<C: Command>(store: &Store) {
                 caller,
             };
             hand_over(&hosted, [task])?;
-            let encoded = reply.await.unwrap_or_else(in_doubt).map_err(Declined::Failed)?;
+            let reply = match C::AWAITS_JOBS {
+                true => Box::pin(aside_if_slow(reply, || pass.step_aside())).await,
+                false => reply.await,
+            };
+            let encoded = reply.unwrap_or_else(in_doubt).map_err(Declined::Failed)?;
             took.record(started.elapsed());
             Ok(decode(&encoded))
         }

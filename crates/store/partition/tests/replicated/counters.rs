@@ -1,6 +1,9 @@
 //! The smallest application that uses every part of a partition.
 
-use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst};
+use std::{
+    cell::Cell,
+    sync::atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
+};
 
 use halyard_cluster::Cluster;
 use halyard_model::{AccountChange, Error, Result};
@@ -44,6 +47,26 @@ pub struct ReadBadSector {
     pub counter: OwnedUserId,
 }
 request!(Command ReadBadSector by counter -> ());
+
+/// The same for the first [`ReadBadSectorSlowly`], within a read on that command's own thread.
+pub static OTHER_BAD_SECTOR: RwLock<()> = RwLock::new(());
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReadBadSectorSlowly {
+    pub counter: OwnedUserId,
+}
+request!(Command ReadBadSectorSlowly by counter -> ());
+
+/// Its reply waits for a job that never ends.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AwaitForEver {
+    pub counter: OwnedUserId,
+}
+request!(Command AwaitForEver by counter -> () { const AWAITS_JOBS: bool = true; });
+
+impl Job for AwaitForEver {
+    const NAME: &'static str = "AwaitForEver";
+}
 
 pub fn counter(name: &str) -> OwnedUserId {
     UserId::parse(format!("@{name}:test")).unwrap()
@@ -95,6 +118,21 @@ pub fn register(builder: &mut Builder) {
         if !IS_MET.swap(true, SeqCst) {
             tokio::task::block_in_place(|| drop(BAD_SECTOR.read()));
         }
+        Ok(())
+    });
+    builder.command(|txn, ReadBadSectorSlowly { counter }| {
+        static IS_MET: AtomicBool = AtomicBool::new(false);
+        thread_local!(static HANGS: Cell<bool> = const { Cell::new(false) });
+        txn.need_time()?;
+        fail::cfg_callback("replica.read", || drop(HANGS.take().then(|| OTHER_BAD_SECTOR.read())))
+            .unwrap();
+        HANGS.set(!IS_MET.swap(true, SeqCst));
+        count_of(txn, &counter);
+        Ok(())
+    });
+    builder.job(|_, AwaitForEver { .. }| std::future::pending());
+    builder.command(|txn, job: AwaitForEver| {
+        txn.enqueue_awaited(&job);
         Ok(())
     });
     builder.job(|_, Stuck| {

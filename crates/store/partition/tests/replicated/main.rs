@@ -7,6 +7,7 @@ mod stamps;
 use std::time::{Duration, Instant};
 
 use futures::future::join_all;
+use halyard_budget::{Access, Claim, Party, admit, on_a_tab, step_aside};
 use halyard_cluster::Source;
 use halyard_model::{AccountChange, Commit, CommitNo, Error};
 use halyard_protocol::Declined;
@@ -14,7 +15,10 @@ use parking_lot::Mutex;
 use tokio::{sync::RwLock, time::timeout};
 
 use crate::{
-    counters::{Add, BAD_SECTOR, Count, GATE, ReadBadSector, add, counter},
+    counters::{
+        Add, AwaitForEver, BAD_SECTOR, Count, GATE, OTHER_BAD_SECTOR, ReadBadSector,
+        ReadBadSectorSlowly, add, counter,
+    },
     rig::{PARTITION, Rig, STORES, soon},
 };
 
@@ -145,6 +149,32 @@ async fn a_leader_whose_read_hangs_gives_way() {
     let _hung = BAD_SECTOR.write();
     let command = ReadBadSector { counter: counter("quiet") };
     soon(async { while rig.client.write(command.clone()).await.is_err() {} }).await;
+}
+
+#[tokio::test]
+#[expect(clippy::await_holding_lock, reason = "it is meant to block another thread")]
+async fn a_leader_whose_read_hangs_in_a_slow_command_gives_way() {
+    let (_shared, rig) = (PROCESS.read().await, Rig::start().await);
+    let _hung = OTHER_BAD_SECTOR.write();
+    let command = ReadBadSectorSlowly { counter: counter("quiet") };
+    soon(async { while rig.client.write(command.clone()).await.is_err() {} }).await;
+}
+
+#[tokio::test]
+async fn writes_that_wait_for_their_jobs_keep_nobody_at_the_gate() {
+    let (_shared, rig) = (PROCESS.read().await, Rig::start().await);
+    let has_waited = async |nth: u64| {
+        tokio::time::sleep(Duration::from_millis(20 * nth)).await;
+        let claim = Claim { party: Party::named(nth), work: 1, gives_way: false };
+        let has_waited = admit(claim, Access::Write).await.unwrap_or(true);
+        let command = AwaitForEver { counter: counter(&format!("user-{nth}")) };
+        // The first show the gate what a request takes. One that fails early says nothing.
+        if nth >= 25 && timeout(Duration::from_secs(2), rig.client.write(command)).await.is_ok() {
+            step_aside();
+        }
+        has_waited
+    };
+    assert!(!join_all((0..250).map(|nth| on_a_tab(has_waited(nth)))).await.contains(&true));
 }
 
 #[tokio::test]
