@@ -193,6 +193,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [An event that was passed on without its content stayed empty](bug-a-relayed-event-stayed-empty.md) | Model's review of [what peers are trusted with](a-dishonest-peer.md#finding-5) | In part |
 | [A restore on a machine whose clock was behind could rank below the disks that it replaced](bug-a-restore-by-a-slow-clock.md) | Model-run review of recovery | In part |
 | [A restore gave out one-time keys a second time](bug-a-restore-hands-out-a-key-twice.md) | Model-run test of the operator's tools | In part |
+| [A history visibility that had waited opened messages when it returned](bug-a-returning-visibility-opened-messages.md) | Model-run test of the fixes to federation | In part |
 | [With a partition down, a rolling restart of the log held all writes for 8 s](bug-a-rolling-restart-waits-in-doubt.md) | Model-run test of the fixes to recovery | In part |
 | [After lost history a sliding client kept a room that its user was not in](bug-a-sliding-client-kept-a-room-after-lost-history.md) | Model-run test of clients | In part |
 | [An event that one server soft-fails wins the merge on another](bug-a-soft-failed-event-wins-elsewhere.md) | `interop/run honest` | In part |

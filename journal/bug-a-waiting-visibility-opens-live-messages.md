@@ -13,16 +13,20 @@ When the change got its place, the states after it were worked out again, but no
 
 ## Fix
 
-An event whose state gets another setting in either way gets that visibility in the timeline, and for other servers. Its audience's exceptions stay, since each
-is a membership at the event, which the setting does not change. The commit names one of those events, the last, so that workers drop their copies.
+An event whose state gets a stricter setting in either way gets that visibility in the timeline, and for other servers. The commit names one of those events, the
+last, so that workers drop their copies.
+
+The first fix gave looser settings too, and took the audience's exceptions to hold under any setting. [Both leaked](bug-a-returning-visibility-opened-messages.md).
 
 ## What is left
 
 Only the last 2,000 events are stored again, to bound the commit. Older ones keep their states and readers.
 
+A looser setting does not open the messages that followed it while it waited.
+
 [Until the key comes](bug-a-waiting-restriction-does-not-hold.md), the setting does not hold.
 
 ## Test
 
-`what_followed_a_waiting_visibility_gets_it_when_it_returns` and `what_followed_an_omitted_visibility_gets_it_when_it_returns` in
+`what_followed_a_waiting_stricter_visibility_gets_it_when_it_returns` and `what_followed_an_omitted_stricter_visibility_gets_it_when_it_returns` in
 `crates/store/rooms/tests/rooms/waiting.rs`. `a_waiting_visibility_reaches_back_only_two_thousand_events` asserts what is left.

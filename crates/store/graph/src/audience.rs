@@ -22,6 +22,8 @@ use crate::{
 const EXCEPTION_BYTES: usize = 40;
 /// What looking at a standing is charged, so that the allowance bounds time too.
 const LOOK_BYTES: usize = 2;
+/// How many standings a commit looks at for spare exceptions, which are outside its allowance.
+const MAX_SPARES: usize = 20_000;
 
 struct Standing {
     user: OwnedUserId,
@@ -52,6 +54,7 @@ pub(crate) struct Audiences<'g> {
     last: (Trie, Visibility, Vec<Exception>),
     /// N changes of our users' memberships can need N² exceptions, so a commit has only so many.
     bytes_left: usize,
+    spares_left: usize,
 }
 
 impl<'g> Audiences<'g> {
@@ -65,6 +68,7 @@ impl<'g> Audiences<'g> {
             latest,
             last: Default::default(),
             bytes_left: graph.audience_bytes,
+            spares_left: MAX_SPARES,
         }
     }
 
@@ -109,6 +113,32 @@ impl<'g> Audiences<'g> {
         }
         self.spend(exceptions.iter().map(|(user, _)| EXCEPTION_BYTES + user.as_str().len()).sum())?;
         Ok(Audience { visibility, exceptions })
+    }
+
+    /// Adds the exceptions that only a stricter visibility calls for, since one may be waiting for
+    /// its key. They change nothing until it returns.
+    pub fn add_spares(&mut self, event: &Node, audience: &mut Audience) {
+        let (graph, before) = (self.graph, states(event).before);
+        let is_federated =
+            graph.head.has_remote_members() || !graph.is_local(&event.pdu.fields.sender);
+        if !is_federated || self.spares_left == 0 {
+            return;
+        }
+        let doubt = graph.doubts.get(event.id()).copied();
+        let Audience { visibility, exceptions } = audience;
+        for place in self.lists.values(self.known[&before]).take(self.spares_left) {
+            self.spares_left -= 1;
+            let standing = &self.standings[place as usize - 1];
+            if event.slot != Some(standing.slot)
+                && let Err(at) = exceptions.binary_search_by(|(user, _)| user.cmp(&standing.user))
+            {
+                let at_event = graph.membership_for(event, doubt, before, standing.slot);
+                let under = |setting| standing.exception(at_event, setting);
+                let closed = [Visibility::Invited, Visibility::Joined].into_iter();
+                let spare = closed.filter(|it| it > visibility).find_map(under);
+                exceptions.splice(at..at, spare.filter(|_| under(*visibility).is_none()));
+            }
+        }
     }
 
     /// Those that the state before `event` calls for, sorted by user.

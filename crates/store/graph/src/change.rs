@@ -94,11 +94,11 @@ impl Graph<'_> {
             event.unsigned.transaction = transaction;
             let event = Arc::new(event);
             rendered.insert(node.no, event.clone());
-            list.push(TimelineEvent {
-                event,
-                audience: audiences.of(&node)?,
-                backfill: shown != Shown::Live,
-            });
+            let mut audience = audiences.of(&node)?;
+            if shown == Shown::Live {
+                audiences.add_spares(&node, &mut audience);
+            }
+            list.push(TimelineEvent { event, audience, backfill: shown != Shown::Live });
         }
         change.gap &= change.timeline.iter().any(|entry| !entry.backfill);
         let redacted = self.redacted.iter().unique();

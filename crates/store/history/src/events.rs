@@ -111,8 +111,8 @@ pub fn admit(
     Some(stored.shown.event)
 }
 
-/// Sets the history visibility of events of the timeline. Of those that change, it returns the last that
-/// a commit brought: a cache that drops that commit drops all earlier ones too.
+/// Gives events of the timeline a history visibility, where that is stricter. Of those that change, it
+/// returns the last that a commit brought: a cache that drops that commit drops all earlier ones too.
 pub fn set_visibilities(
     txn: &mut Txn,
     room: &RoomId,
@@ -120,7 +120,7 @@ pub fn set_visibilities(
 ) -> Option<Arc<Event>> {
     let changed = events.into_iter().filter_map(|(id, visibility)| {
         let mut stored = find(txn, room, &id)
-            .filter(|it| it.in_timeline && it.shown.audience.visibility != visibility)?;
+            .filter(|it| it.in_timeline && it.shown.audience.visibility < visibility)?;
         stored.shown.audience.visibility = visibility;
         put(txn, room, &stored);
         Some(stored)

@@ -1,6 +1,10 @@
 //! Events that wait for their signer's key while the room goes on.
 
-use halyard_model::Visibility::{self, Invited, Joined, Shared, WorldReadable};
+use halyard_model::{
+    Audience,
+    Membership::{Invite, Join, Leave},
+    Visibility::{self, Invited, Joined, Shared, WorldReadable},
+};
 use halyard_protocol::{
     errands::{AddErrand, Errand, JoinRoom, PassOver, Task},
     history::ReadEvent,
@@ -334,16 +338,42 @@ fn what_we_sent_while_a_join_was_passed_over_goes_to_its_server_when_it_returns(
 }
 
 impl Scene {
-    fn stored_visibility(&self, event: &OwnedEventId) -> Visibility {
+    fn stored_audience(&self, event: &OwnedEventId) -> Audience {
         let read = ReadEvent { room: self.history.room.clone(), event: event.clone() };
-        self.partition.read(read).unwrap().unwrap().event.audience.visibility
+        self.partition.read(read).unwrap().unwrap().event.audience
+    }
+
+    fn stored_visibility(&self, event: &OwnedEventId) -> Visibility {
+        self.stored_audience(event).visibility
+    }
+
+    /// The room has the setting `old`, and a change to `new` waits. Returns that, and its child.
+    fn awaiting(old: Visibility, new: Visibility) -> (Self, OwnedEventId, OwnedEventId) {
+        let (mut scene, _) = Scene::joined(V11);
+        scene.remote(visibility(old));
+        let change = scene.history.append(visibility(new));
+        let child = scene.history.append(message(BOB, "first"));
+        scene.pass_over(&change, &[], &child);
+        (scene, change, child)
+    }
+
+    /// How many ways of asking give c.test the text of `event`, which `later` descends from.
+    fn times_served(&self, event: &OwnedEventId, later: &OwnedEventId) -> usize {
+        let latest = vec![later.clone()];
+        let walks = [
+            Walk::Event(event.clone()),
+            Walk::Backfill { from: latest.clone(), limit: 100 },
+            Walk::Missing { earliest: Vec::new(), latest, limit: 100, min_depth: 0 },
+        ];
+        let served = walks.into_iter().flat_map(|walk| self.ask("c.test", walk).unwrap().events);
+        served.filter(|it| it.id == *event && it.pdu.as_str().contains(r#""body""#)).count()
     }
 }
 
 /// `setting <- on a claim <- its child <- ours`
 #[test]
-fn what_followed_a_waiting_visibility_gets_it_when_it_returns() {
-    for (old, new) in [(Shared, Joined), (Joined, Shared), (WorldReadable, Invited)] {
+fn what_followed_a_waiting_stricter_visibility_gets_it_when_it_returns() {
+    for (old, new) in [(Shared, Joined), (WorldReadable, Invited)] {
         let (mut scene, _) = Scene::joined(V11);
         scene.remote(visibility(old));
         let before = scene.remote(message(BOB, "before"));
@@ -358,21 +388,110 @@ fn what_followed_a_waiting_visibility_gets_it_when_it_returns() {
         assert_eq!(stored, [old, new, new, new]);
         // Workers then drop what they hold of this event's commit, and of all before it.
         assert_eq!(Vec::from_iter(commit.redacted.iter().map(|it| &it.id)), [&ours]);
-        scene.remote(member(CARA, CARA, "join"));
-        let served = scene.ask("c.test", Walk::Event(first)).unwrap().events;
-        assert_eq!(served[0].pdu.as_str().contains("first"), new == Shared);
+        let join = scene.remote(member(CARA, CARA, "join"));
+        assert_eq!([&before, &first, &second].map(|id| scene.times_served(id, &join)), [3, 0, 0]);
     }
 }
 
+/// A known issue too: servers that had the key all along show these messages to later joiners.
 #[test]
-fn what_followed_an_omitted_visibility_gets_it_when_it_returns() {
+fn a_looser_visibility_that_waited_opens_nothing_that_came_meanwhile() {
+    for (old, new) in [(Joined, Shared), (Joined, Invited), (Invited, WorldReadable)] {
+        let (mut scene, change, first) = Scene::awaiting(old, new);
+        let second = scene.remote(message(BOB, "second"));
+        let ours = scene.send(message(ANN, "ours")).unwrap();
+        scene.commit();
+        scene.push(&[&change]);
+        let after = scene.send(message(ANN, "after")).unwrap();
+        scene.commit();
+        let said = [&first, &second, &ours, &after];
+        assert_eq!(said.map(|id| scene.stored_visibility(id)), [old, old, old, new]);
+        scene.remote(member(CARA, CARA, "join"));
+        let last = scene.send(message(ANN, "last")).unwrap();
+        scene.commit();
+        let open = if new == Invited { 0 } else { 3 };
+        assert_eq!(said.map(|id| scene.times_served(id, &last)), [0, 0, 0, open]);
+    }
+}
+
+/// `fork <- {world_readable <- our join, lost <- aside}`
+#[test]
+fn an_omitted_visibility_opens_no_side_branch_when_it_returns() {
     let mut scene = Scene::outside(V11);
+    let fork = scene.history.append(message(BOB, "hello"));
     let omitted = scene.history.append(visibility(WorldReadable));
+    scene.join_lacking(&omitted);
+    let lost = scene.history.add(&[&fork], message(BOB, "lost"));
+    let aside = scene.history.add(&[&lost], message(BOB, "aside"));
+    scene.receive(scene.claiming(&aside, &aside));
+    let outliers = vec![scene.history.signed(&omitted)];
+    scene.receive(ReceiveEvents { outliers, ..scene.history.push(&[]) });
+    assert_eq!(scene.stored_visibility(&aside), Shared);
+}
+
+#[test]
+fn what_followed_an_omitted_stricter_visibility_gets_it_when_it_returns() {
+    let mut scene = Scene::outside(V11);
+    let omitted = scene.history.append(visibility(Joined));
     scene.join_lacking(&omitted);
     let said = scene.remote(message(BOB, "hello"));
     let outliers = vec![scene.history.signed(&omitted)];
     scene.receive(ReceiveEvents { outliers, ..scene.history.push(&[]) });
-    assert_eq!(scene.stored_visibility(&said), WorldReadable);
+    assert_eq!(scene.stored_visibility(&said), Joined);
+}
+
+/// The message's commit leaves Ben in the room: it brings his entry too, or the two have crossed.
+#[test]
+fn a_visibility_that_waited_keeps_a_message_from_one_who_came_after_it() {
+    let changes = [(Shared, Invited), (Shared, Joined), (WorldReadable, Joined), (Joined, Invited)];
+    for (old, new) in changes {
+        for (sender, entry, held) in [(ADMIN, "invite", Invite), (BEN, "join", Join)] {
+            for crosses in [false, true] {
+                let (mut scene, change, child) = Scene::awaiting(old, new);
+                let secret = scene.history.append(message(BOB, "secret"));
+                let parent = if crosses { &child } else { &secret };
+                let entry = scene.history.add(&[parent], member(sender, BEN, entry));
+                if crosses {
+                    scene.push(&[&entry]);
+                }
+                scene.push(&[&secret, &entry]);
+                scene.push(&[&change]);
+                let audience = scene.stored_audience(&secret);
+                let reads =
+                    |user: &str, held| audience.includes(user.try_into().unwrap(), held, true);
+                assert!(reads(ANN, Some(Join)));
+                assert!(
+                    !reads(BEN, Some(held)),
+                    "{old:?} to {new:?}, {held:?}, crosses: {crosses}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_visibility_that_waited_leaves_a_message_to_one_who_left_after_it() {
+    let (mut scene, change, _) = Scene::awaiting(WorldReadable, Joined);
+    scene.remote(member(BEN, BEN, "join"));
+    let [said, leave] =
+        [message(BOB, "bye"), member(BEN, BEN, "leave")].map(|it| scene.history.append(it));
+    scene.push(&[&said, &leave]);
+    scene.push(&[&change]);
+    assert!(scene.stored_audience(&said).includes(BEN.try_into().unwrap(), Some(Leave), false));
+}
+
+/// A known issue: no invitee should read the last message either.
+#[test]
+fn a_visibility_that_waited_misses_later_members_in_a_very_large_batch() {
+    let (mut scene, change, _) = Scene::awaiting(Shared, Invited);
+    let users = Vec::from_iter((0..100).map(|no| BEN.replace(':', &format!("{no}:"))));
+    let mut events = Vec::from_iter((0..201).map(|_| scene.history.append(message(BOB, "secret"))));
+    events.extend(users.iter().map(|it| scene.history.append(member(ADMIN, it, "invite"))));
+    scene.push(&Vec::from_iter(&events));
+    scene.push(&[&change]);
+    let user = users[0].as_str().try_into().unwrap();
+    let reads = |at: usize| scene.stored_audience(&events[at]).includes(user, Some(Invite), false);
+    assert_eq!([199, 200].map(reads), [false, true]);
 }
 
 /// A known issue: the oldest should be `Joined` too.
