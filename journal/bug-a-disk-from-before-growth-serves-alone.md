@@ -14,7 +14,7 @@ A group of one trusted its disk, although the node's file listed three members.
 ## Fix
 
 A sole voter that has never had other voters, or has learners, first hears every planned member: for the log those of the node's file, and for a
-partition those of the map. If one of them holds a later membership, the usual rules apply. Forcing ends the wait.
+partition those of the map, [unless its first move is under way](bug-a-failed-growth-stopped-a-single-node.md). If one of them holds a later membership, the usual rules apply. Forcing ends the wait.
 
 The cost is that a growth looks the same at its start, so the first node now serves only once the new log nodes run. The test of the status during
 a growth relied on that, and now adds stores instead.

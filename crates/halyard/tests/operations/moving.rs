@@ -1,14 +1,18 @@
 //! Plans that change: other addresses, more machines, and a log node to spare.
 
-use std::fs;
+use std::{fs, sync::Arc};
 
 use anyhow::Result;
+use halyard::config::Config;
+use halyard_cluster::Cluster;
+use halyard_model::{ClusterMap, Node};
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
 use crate::{
     load::Load,
     lost_history::{copy_disks, exchange_disks},
-    site::{LOGS, STORES, SYNCS, Site, assert_refused, halyard, output},
+    site::{LOGS, PATIENCE, STORES, SYNCS, Site, assert_refused, halyard, output},
 };
 
 #[tokio::test]
@@ -115,6 +119,52 @@ async fn a_disk_from_before_a_single_node_grew_waits_for_the_others() -> Result<
     site.until("status", "waiting for node-2 and node-3: log").await?;
     site.start(&all[1..])?;
     site.settle().await?;
+    load.step().await
+}
+
+/// A single node whose groups are all moving to a second, which went away before it copied any.
+async fn site_whose_growth_failed() -> Result<(Site, Load)> {
+    let mut site = Site::of(&["node-1"]).await?;
+    let load = Load::new(&site.homeserver).await?;
+    site.replan(&["node-2"], &[]).await?;
+    let config = Config::load(&site.config("node-2"))?;
+    let Config { node, .. } = &config;
+    let network = config.network(node.address.to_string())?;
+    let entry = Node::new(node.address.to_string(), node.roles.clone());
+    let cluster = Cluster::join(network.clone(), config.seeds(), node.name.clone(), entry).await;
+    let is_moving = |map: &Arc<ClusterMap>| map.partitions.iter().all(|it| it.moving);
+    timeout(PATIENCE, cluster.watch_map().wait_for(is_moving)).await??;
+    network.close();
+    site.kill(&["node-1"]).await?;
+    site.start(&["node-1"])?;
+    site.until("status", "waiting for node-2: log").await?;
+    Ok((site, load))
+}
+
+#[tokio::test]
+async fn a_single_node_whose_growth_failed_serves_with_its_former_plan() -> Result<()> {
+    let (mut site, mut load) = site_whose_growth_failed().await?;
+    site.kill(&["node-1"]).await?;
+    site.replan(&[], &["node-2"]).await?;
+    site.start(&["node-1"])?;
+    load.step().await?;
+
+    site.replan(&["node-2", "node-3"], &[]).await?;
+    site.start(&["node-2", "node-3"])?;
+    site.settle().await?;
+    load.step().await
+}
+
+#[tokio::test]
+async fn a_single_node_whose_growth_failed_serves_once_it_is_forced() -> Result<()> {
+    let (mut site, mut load) = site_whose_growth_failed().await?;
+    site.admin("force-recovery --accept-lost-writes").await?;
+    site.replan(&[], &["node-2"]).await?;
+    load.take_reset().await?;
+    load.step().await?;
+
+    site.kill(&["node-1"]).await?;
+    site.start(&["node-1"])?;
     load.step().await
 }
 

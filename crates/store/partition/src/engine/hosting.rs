@@ -5,7 +5,7 @@ use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
 use halyard_budget::Gate;
 use halyard_cluster::Cluster;
-use halyard_model::{ClusterMap, CommitNo, PartitionId, Role};
+use halyard_model::{ClusterMap, CommitNo, PartitionId, Placement, Role};
 use halyard_protocol::Declined;
 use halyard_replica::{Generation, Group, GroupId, Member, Members};
 use parking_lot::RwLock;
@@ -101,7 +101,10 @@ fn holds(store: &Store, map: &ClusterMap, partition: PartitionId) -> bool {
 }
 
 fn members(map: &ClusterMap, partition: PartitionId) -> Members {
-    let replicas = &map.partitions[usize::from(partition.0)].replicas;
+    let Placement { replicas, moving, .. } = &map.partitions[usize::from(partition.0)];
+    // Until a second voter has been reported the first may be the only one. Only its lead lets the
+    // map replace a newcomer that is gone.
+    let may_be_alone = *moving && replicas.len() <= 2;
     let member = |name: &String| {
         Some(Member { name: name.clone(), address: map.nodes.get(name)?.address.clone() })
     };
@@ -110,7 +113,7 @@ fn members(map: &ClusterMap, partition: PartitionId) -> Members {
     Members {
         wanted: replicas.iter().filter_map(member).collect(),
         others: others.filter_map(member).collect(),
-        planned: replicas.iter().filter_map(member).collect(),
+        planned: replicas.iter().filter(|_| !may_be_alone).filter_map(member).collect(),
         // A restored log takes no partition of this generation or an earlier one.
         replaces: Some(Generation::of(map.version)),
     }
