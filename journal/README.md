@@ -233,10 +233,12 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A user's own decline or ban opened the state of a hidden time](bug-a-decline-opened-hidden-state.md) | Model-run tests of sync and of accounts | Fixed |
 | [A newer disk that returned before its peers knew of the loss joined their history](bug-a-disk-returns-before-the-loss-is-known.md) | One run of `newer_disks_that_return_to_the_stores_one_at_a_time_are_kept` on a busy machine | Fixed |
 | [A stranger's false state became ours once an honest server cited its event](bug-a-failed-event-held-a-claim-ready.md) | Simulator's liar | Fixed |
+| [A single node whose growth had failed waited for the new nodes at every start](bug-a-failed-growth-stopped-a-single-node.md) | Model-run test of the fixes to the operator's tools | Fixed |
 | [A server that always failed to list missing events could deliver nothing after a gap](bug-a-failing-list-of-parents-held-a-room.md) | Model-run test of sync | Fixed |
 | [One push that always failed blocked its pusher for good](bug-a-failing-push-blocks-its-pusher.md) | Model-run test of clients | Fixed |
 | [A false state showed a user who had rejoined what was said while she was away](bug-a-false-claim-covered-a-time-away.md) | Graph's seeded histories | Fixed |
 | [A false state silenced a member once 256 events had followed it](bug-a-false-state-silenced-a-member.md) | Model's review of the rules for [claimed state](claimed-state.md) | Fixed |
+| [After a restore by a fast clock, forcing chose an earlier generation](bug-a-fast-clocks-restore-spoiled-forcing.md) | Model-run test of the fixes to the operator's tools | Fixed |
 | [An event that a fetch could not check was never asked for again](bug-a-fetched-event-without-a-key-is-lost.md) | Model-run test of the fixes to federation | Fixed |
 | [Events of a split's other side were dropped for want of a key](bug-a-followed-side-waits-for-a-key.md) | Model-run test of the fixes to memberships | Fixed |
 | [Events that a fetch could not check were lost to a restart just after it](bug-a-fault-after-a-fetch-loses-what-waits.md) | CI | Fixed |

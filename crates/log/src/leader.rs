@@ -20,7 +20,7 @@ use halyard_cluster::SharedTail;
 use halyard_exchange::{Partitions, Refused};
 use halyard_model::{Epoch, Error, Frontier, Record, ReignKind};
 use halyard_protocol::Declined;
-use halyard_replica::{Doubts, Group, Leadership, ProposeError};
+use halyard_replica::{Doubts, Generation, Group, Leadership, ProposeError};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
@@ -173,7 +173,10 @@ impl Leader {
         if partitions.len() != self.frontier().partitions.len() {
             return Err(Declined::Failed(Error::invalid_param("a renewal needs every partition")));
         }
-        self.propose(leadership, Entry::Leap(version_by_clock())).await?;
+        // The clock may have been put back since it gave the lost map its version.
+        let term = least_terms.iter().copied().fold(self.group.status().term, u64::max);
+        let version = version_by_clock().max(Generation::of(term).first_term());
+        self.propose(leadership, Entry::Leap(version)).await?;
         self.propose(leadership, Entry::LeastTerms(least_terms)).await?;
         let entry = if is_loss_known { Entry::RenewAfterLoss } else { Entry::Renew };
         self.propose(leadership, entry(Epoch(rand::random()), partitions)).await.map(drop)

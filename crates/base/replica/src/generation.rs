@@ -9,6 +9,9 @@ use std::time::{SystemTime, UNIX_EPOCH};
 
 use serde::{Deserialize, Serialize};
 
+/// A restored cluster's groups are founded within so many seconds, each by its own node's clock.
+const FOUNDING_SPREAD: u64 = 600;
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Generation(u64);
 
@@ -21,6 +24,18 @@ impl Generation {
     /// put it after them. That matters only if such a disk is started by mistake.
     pub fn by_clock() -> Self {
         Self(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs())
+    }
+
+    /// For a history that replaces lost disks, if the latest generation that the others show is this.
+    /// One that is far ahead came from a clock that has been put back, and which may have given the
+    /// lost disks a slightly later one.
+    pub fn next_after_loss(self) -> Self {
+        let now = Self::by_clock();
+        if self.0 > now.0 + FOUNDING_SPREAD {
+            Self(self.0 + FOUNDING_SPREAD)
+        } else {
+            self.max(now).next()
+        }
     }
 
     pub fn next(self) -> Self {

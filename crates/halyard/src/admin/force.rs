@@ -83,9 +83,9 @@ pub async fn run(remote: &Remote, is_accepted: bool) -> Result<()> {
     }
     ensure!(is_accepted, "a forced recovery was cut short. To finish it, add --accept-lost-writes");
 
-    // Disks that have lost history may also have forgotten a restore, or an earlier forcing.
-    let least = (!lost.is_empty() || survey.is_sealed).then(|| Generation::by_clock().next());
-    let forcing = Forcing { remote, left_out: &left_out, least, generations: Mutex::default() };
+    let may_have_lost = !lost.is_empty() || survey.is_sealed;
+    let forcing =
+        Forcing { remote, left_out: &left_out, may_have_lost, generations: Mutex::default() };
     let ended = persist(async || forcing.seal().await).await.context("cannot seal the log")?;
     persist(async || forcing.renew(ended, !lost.is_empty()).await)
         .await
@@ -244,7 +244,8 @@ struct Forcing<'a> {
     remote: &'a Remote,
     /// The log keeps what it has of these. If they differ, they say so when they are back.
     left_out: &'a BTreeSet<GroupId>,
-    least: Option<Generation>,
+    /// Disks that have lost history may also have forgotten a restore, or an earlier forcing.
+    may_have_lost: bool,
     /// Each is chosen once, so that repeated attempts do not leave each other behind.
     generations: Mutex<BTreeMap<GroupId, Generation>>,
 }
@@ -253,11 +254,23 @@ impl Forcing<'_> {
     async fn force(&self, survey: &Survey, group: GroupId) -> Result<Generation> {
         let Majority { nodes, next_generation, .. } =
             majority(self.remote, survey, group, &BTreeSet::new()).await?;
-        let next_generation = self.least.map_or(next_generation, |it| it.max(next_generation));
-        let generation = *self.generations.lock().entry(group).or_insert(next_generation);
+        let generation = self.choose(survey, group, next_generation);
         let addresses = nodes.iter().map(|node| survey.address(node));
         try_join_all(addresses.map(|it| self.remote.call(it, Force(group, generation)))).await?;
         Ok(generation)
+    }
+
+    /// `next` comes after what the group's own disks show.
+    fn choose(&self, survey: &Survey, group: GroupId, mut next: Generation) -> Generation {
+        let (mut chosen, logged) = (self.generations.lock(), &survey.frontier.least_terms);
+        let has_gone_back = logged.get(group.0 as usize).is_some_and(|it| next.first_term() <= *it);
+        if self.may_have_lost || has_gone_back {
+            let replicas = survey.answering().flat_map(|(_, node)| &node.replicas);
+            let terms = replicas.filter(|it| !chosen.contains_key(&it.group)).map(|it| it.term);
+            let latest = terms.chain(logged.iter().copied()).max().unwrap_or_default();
+            next = next.max(Generation::of(latest).next_after_loss());
+        }
+        *chosen.entry(group).or_insert(next)
     }
 
     /// A group with a leader may be running on old disks. The newer ones must not pass for its own
@@ -313,6 +326,10 @@ impl Forcing<'_> {
         let stuck = stuck_groups(survey).into_iter().filter(is_included);
         try_join_all(stuck.chain(groups().filter(is_empty)).map(|group| self.force(survey, group)))
             .await?;
+        // Only the partitions' terms may show which generation a lost log had.
+        if let Some(group) = groups().find(|group| survey.replicas(*group).next().is_none()) {
+            bail!("{group} has no replica that runs");
+        }
         let led = groups().map(|group| self.force_despite_leader(survey, group));
         join_all(led).await.into_iter().collect::<Result<()>>()?;
 

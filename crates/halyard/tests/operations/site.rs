@@ -75,6 +75,8 @@ pub struct Site {
     machines: BTreeMap<String, Machine>,
     running: BTreeMap<String, Child>,
     pub peers: BTreeMap<String, String>,
+    /// For the nodes and commands that start from now on.
+    pub environment: BTreeMap<&'static str, PathBuf>,
     dir: TempDir,
 }
 
@@ -104,8 +106,8 @@ impl Site {
     /// A node's name starts with its role. `node-N` has all roles.
     pub async fn planned(nodes: &[&str]) -> Result<Self> {
         let homeserver = Homeserver::new(SERVER, &[format!("http://{}", own_loopback())])?;
-        let (machines, running, peers) = Default::default();
-        let mut site = Self { homeserver, machines, running, peers, dir: TempDir::new()? };
+        let ((machines, running, peers, environment), dir) = (Default::default(), TempDir::new()?);
+        let mut site = Self { homeserver, machines, running, peers, environment, dir };
         site.replan(nodes, &[]).await?;
         Ok(site)
     }
@@ -152,7 +154,7 @@ impl Site {
 
     pub fn node_command(&self, node: &str) -> Command {
         let mut command = halyard();
-        command.args(Plan::arguments(self.dir.path(), node));
+        command.args(Plan::arguments(self.dir.path(), node)).envs(&self.environment);
         command
     }
 
@@ -206,7 +208,7 @@ impl Site {
     pub async fn admin_with_input(&self, command: &str, input: &str) -> Result<String> {
         let mut admin = halyard();
         admin.current_dir(&self.dir).args(["admin", "--dir", "."]).args(command.split(' '));
-        output(&mut admin, input).await
+        output(admin.envs(&self.environment), input).await
     }
 
     /// Waits until the status shows nothing amiss, and returns it.

@@ -1,5 +1,6 @@
 //! Disks that go back in time, or come back empty, with no newer copy to correct them.
 
+mod clocks;
 mod doubt;
 mod forcing;
 pub mod last_commits;

@@ -1,0 +1,99 @@
+//! Forcing a cluster that was restored by a clock which has since been put back.
+
+#![cfg(target_os = "linux")]
+
+use std::fs;
+
+use anyhow::Result;
+use halyard::node::DISK_FAILED;
+use tokio::process::Command;
+
+use super::{FORCE, SYNC, swap_disks};
+use crate::{
+    load::Load,
+    site::{LOGS, STORES, Site, output},
+};
+
+const DAY: u32 = 86_400;
+const FAST_CLOCK: &str = "
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t which, struct timespec *time) {
+    long failed = syscall(SYS_clock_gettime, which, time);
+    time->tv_sec += which == CLOCK_REALTIME ? AHEAD : 0;
+    return failed;
+}";
+
+async fn set_clock_ahead(site: &mut Site, seconds: u32) -> Result<()> {
+    let library = site.path(&format!("clock-{seconds}.so"));
+    let mut cc = Command::new("cc");
+    cc.args(["-shared", "-fPIC", &format!("-DAHEAD={seconds}"), "-xc", "-", "-o"]).arg(&library);
+    output(&mut cc, FAST_CLOCK).await?;
+    site.environment.insert("LD_PRELOAD", library);
+    Ok(())
+}
+
+/// All its nodes have restarted with the right time.
+async fn restored_a_day_ahead(logs: &[&str], stores: &[&str]) -> Result<Site> {
+    let all = [logs, stores, &SYNC].concat();
+    let mut site = Site::of(&all).await?;
+    Load::new(&site.homeserver).await?;
+    site.admin("backup backup").await?;
+    site.kill(&all).await?;
+    fs::remove_dir_all(site.path("data"))?;
+    set_clock_ahead(&mut site, DAY).await?;
+    site.admin("restore backup").await?;
+    site.start(logs)?;
+    // As if they started a minute later, and so in a generation that the log does not know of.
+    set_clock_ahead(&mut site, DAY + 60).await?;
+    site.start(&[stores, &SYNC].concat())?;
+    site.settle().await?;
+
+    site.kill(&all).await?;
+    site.environment.clear();
+    site.start(&all)?;
+    site.settle().await?;
+    Ok(site)
+}
+
+/// Forces recovery with empty disks in `nodes`, and then gives the first its former one.
+async fn ensure_former_disk_is_set_aside(site: &mut Site, nodes: &[&str]) -> Result<()> {
+    nodes.iter().try_for_each(|node| fs::create_dir(site.path(node)))?;
+    swap_disks(site, nodes).await?;
+    site.until("status", "history is lost").await?;
+    site.until(FORCE, "new epoch").await?;
+    site.settle().await?;
+
+    swap_disks(site, &nodes[..1]).await?;
+    assert_eq!(site.ended(nodes[0]).await?.code(), Some(DISK_FAILED));
+    site.start(&nodes[..1])?;
+    site.settle().await?;
+    assert!(site.data(nodes[0]).join("set-aside-1").exists());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_store_disk_that_forcing_gave_up_is_set_aside_though_its_clock_was_ahead() -> Result<()> {
+    let mut site = restored_a_day_ahead(&LOGS[..1], &STORES).await?;
+    ensure_former_disk_is_set_aside(&mut site, &STORES).await
+}
+
+#[tokio::test]
+async fn a_log_disk_that_forcing_gave_up_is_set_aside_though_its_clock_was_ahead() -> Result<()> {
+    let mut site = restored_a_day_ahead(&LOGS, &STORES[..1]).await?;
+    ensure_former_disk_is_set_aside(&mut site, &LOGS).await
+}
+
+#[tokio::test]
+async fn nodes_that_run_on_follow_the_map_of_a_log_that_replaces_one_from_ahead() -> Result<()> {
+    let mut site = restored_a_day_ahead(&LOGS[..1], &STORES[..1]).await?;
+    fs::create_dir(site.path(LOGS[0]))?;
+    swap_disks(&mut site, &LOGS[..1]).await?;
+    site.until(FORCE, "new epoch").await?;
+
+    site.replan(&STORES[1..], &[]).await?;
+    site.start(&STORES[1..])?;
+    site.admin("drain store-1").await?;
+    site.settle().await.map(drop)
+}
