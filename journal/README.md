@@ -299,6 +299,8 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [One quiet room on a dead partition stopped all of a user's pushes](bug-a-quiet-dead-room-stops-pushes.md) | Model-run test of clients | Fixed |
 | [An answer held things that were newer than its token](bug-a-read-is-newer-than-its-token.md) | Model's reading of the code | Fixed |
 | [A rebuild never ended if one snapshot took longer than 20,000 entries](bug-a-rebuild-never-ends.md) | Model-run test of storage | Fixed |
+| [A receipt that came with its sender's leave was dropped](bug-a-receipt-before-a-leave-is-lost.md) | Model-run test of clients | Fixed |
+| [A receipt that came during our own join was dropped](bug-a-receipt-overtakes-our-join.md) | Model-run test of clients | Fixed |
 | [A redaction that crossed our rejoin acted, but was not synced](bug-a-redaction-that-crossed-a-rejoin-was-not-synced.md) | Model's reading of the fixes to federation | Fixed |
 | [While one partition's history is lost, a refused write stops reads of a healthy one](bug-a-refused-write-stops-reads.md) | Model-run test of the fixes to recovery | Fixed |
 | [A backlog that arrives after a rejoin revived a member whom a merge had removed](bug-a-rejoin-revives-an-undone-member.md) | Model-run test of the fixes to sync and handshakes | Fixed |
@@ -312,6 +314,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A restored node that became a spare before its first start never founded the log](bug-a-restored-node-becomes-a-spare.md) | Model-run test of the operator's tools | Fixed |
 | [A leave and a rejoin in one commit hid that user's new device](bug-a-return-in-one-commit-hid-a-device.md) | Model-run test of clients | Fixed |
 | [A room that its user left and rejoined between two requests lacked a member that was asked for by id](bug-a-return-lacked-a-named-member.md) | Model-run test of the fixes to sync | Fixed |
+| [A disk that went back gave a key backup's version out again](bug-a-rollback-gives-a-backup-version-again.md) | Model-run test of clients | Fixed |
 | [A merge stalled workers if some of the deleted shared a second encrypted room](bug-a-second-encrypted-room-stalled-a-merge.md) | Model-run test of scale | Fixed |
 | [After a second forcing, running nodes took no new map](bug-a-second-forcing-leaves-stale-maps.md) | Model-run test of the operator's tools | Fixed |
 | [A user who was invited twice stayed invited after a kick](bug-a-second-invite-outlives-a-kick.md) | Model-run test of the fixes | Fixed |
@@ -360,6 +363,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A visibility setting that could not be checked opened history](bug-an-unchecked-visibility-opened-history.md) | Model-run test of federation | Fixed |
 | [A server whose join was undone got the history before that join without its content](bug-an-undone-join-emptied-shared-history.md) | Model-run test of clients and other servers | Fixed |
 | [A server whose join was undone could read the other side's messages](bug-an-undone-joiner-reads-the-other-side.md) | Model-run test of federation | Fixed |
+| [A device that was added while its user's invite seemed withdrawn was never announced](bug-an-undone-withdrawal-hid-a-new-device.md) | Model-run test of clients | Fixed |
 | [Another server kept a join that failed here, or an invite that was declined here](bug-another-server-keeps-a-membership-that-ended.md) | Model-run test of recorded requests | Fixed |
 | [Any panic aborted the node](bug-any-panic-aborts.md) | Model-run test of stress | Fixed |
 | [Backfill asked the same eight servers, although they were gone](bug-backfill-asked-the-same-eight-servers.md) | Model-run test of clients | Fixed |

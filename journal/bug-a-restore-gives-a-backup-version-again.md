@@ -13,8 +13,8 @@ A version was the last stored one plus one.
 
 ## Fix
 
-Once a cluster has been restored or forced, the step is a random 32-bit number, so two backups share a version with a chance of about one in four billion.
-Until then it stays one. A rollback that nobody notices still reuses versions, as it does [one-time keys](bug-a-restore-hands-out-a-key-twice.md).
+The step is a random 32-bit number, so two backups share a version with a chance of about one in four billion. At first that began only with a
+restore or a forcing, which [missed rollbacks](bug-a-rollback-gives-a-backup-version-again.md).
 
 ## Test
 

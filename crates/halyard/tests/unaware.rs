@@ -302,6 +302,24 @@ async fn an_inviter_hears_of_the_keys_that_changed_while_the_invite_was_on_its_w
 }
 
 #[tokio::test]
+async fn a_merge_that_brings_our_invite_back_sends_the_keys_that_changed_meanwhile() -> Result<()> {
+    let mut s = Stage::start().await?;
+    let [cat, bob] = ["cat", "bob"].map(|name| s.server.homeserver.register(name));
+    let (cat, bob) = (cat.await?, bob.await?);
+    cat.join(&s.room).await?;
+    s.ann.set_power(&s.room, &[(FAY, 100), (&cat.user_id, 50)]).await?;
+    let path = |act: &str| format!("/rooms/{}/{act}", escape(&s.room));
+    s.ann.post(&path("invite"), json!({ "user_id": bob.user_id })).await?;
+    let invite = cat.state_id(&s.room, "m.room.member", &bob.user_id).await?;
+    cat.post(&path("kick"), json!({ "user_id": bob.user_id })).await?;
+    s.ann = bob;
+    s.change_keys().await?;
+    let kick = Draft::member(FAY, &cat.user_id, "leave").after([&invite]);
+    s.far.send(&s.room, kick).await?;
+    gets_keys(&s.far).await
+}
+
+#[tokio::test]
 async fn what_is_redacted_while_a_server_is_down_reaches_it_without_its_content() -> Result<()> {
     let s = Stage::start().await?;
     s.far.set_offline(true);

@@ -1,11 +1,9 @@
 //! Server-side backup of room keys: its versions, and its keys by account, room or session.
 
-use std::num::NonZeroU32;
-
 use std::collections::BTreeMap;
 
 use halyard_http::{ApiError, ApiResult, Client, Ctx, JsonReply, Routes};
-use halyard_model::{Error, Json, MAP_VERSION_LEAP, Result};
+use halyard_model::{Error, Json, Result};
 use halyard_protocol::accounts::{
     AddBackupKeys, Backup, BackupKey, BackupScope, CreateBackup, DeleteBackup, DeleteBackupKeys,
     ReadBackup, ReadBackupKeys, UpdateBackup,
@@ -79,8 +77,7 @@ async fn describe(ctx: Ctx, user: OwnedUserId, version: Option<u64>) -> Reply {
 async fn create_version(ctx: Ctx, request: Client<create_backup_version::v3::Request>) -> Reply {
     let Description { algorithm, auth_data, .. } = Description::of(&request.body.algorithm)?;
     // A client may still hold a version from lost history, which must name no other backup.
-    let was_renewed = ctx.cluster.frontier().await?.map.version >= MAP_VERSION_LEAP;
-    let step = if was_renewed { rand::random() } else { NonZeroU32::MIN };
+    let step = rand::random();
     let create =
         CreateBackup { user: request.user, algorithm, auth_data: Json::of(&auth_data), step };
     Ok(JsonReply(json!({ "version": ctx.cluster.write(create).await?.to_string() })))

@@ -287,7 +287,8 @@ request!(Command SetReceipt by room -> () {
     const GIVES_WAY: bool = true;
 });
 
-/// A receipt that has waited for its sender's join. It replaces none that was sent since.
+/// A receipt that has waited for its sender's join, or behind their leave. The caller has seen them
+/// joined. It replaces none that was sent since.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SetLateReceipt {
     pub room: OwnedRoomId,

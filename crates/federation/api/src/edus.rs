@@ -88,9 +88,11 @@ fn receipt((user, read): (&OwnedUserId, &ReceiptData)) -> Option<Receipt> {
 }
 
 /// The room's ACL must admit their server. `frontier` is from after the transaction arrived, and
-/// after any of its events that may entitle their senders.
+/// after any of its events that may entitle their senders. `before` is from before those events,
+/// which may also end a sender's stay.
 pub async fn into_room(
     services: &Ctx,
+    before: Option<&Frontier>,
     frontier: &Frontier,
     room: &RoomId,
     RoomEdus { typing, receipts }: RoomEdus,
@@ -109,9 +111,19 @@ pub async fn into_room(
         });
         order_typing(services, notices.collect()).await
     };
+    let was_joined = async |user: &UserId| {
+        let Some(before) = before else { return Ok(false) };
+        let member = state_at(services, before, room, Some(vec![StateKey::member(user)])).await;
+        let member = unless_refused(member)?.unwrap_or_default();
+        Ok::<_, Error>(member.iter().any(|it| it.membership == Some(Membership::Join)))
+    };
     let set = async |receipt: Receipt| {
         let command = SetReceipt { room: room.to_owned(), receipt: receipt.clone() };
         match services.cluster.write(command).await {
+            Err(Error::Refused { status: 403, .. }) if was_joined(&receipt.user).await? => {
+                let late = SetLateReceipt { room: room.to_owned(), receipt };
+                unless_refused(services.cluster.write(late).await).map(drop)
+            }
             Err(Error::Refused { status: 403, .. }) => {
                 hold_for_join(services, room, receipt);
                 Ok(())

@@ -116,6 +116,7 @@ async fn into_room(
     // The events may be the joins that entitle the EDUs' senders, or an ACL that denies them. A
     // room that is not known may be one that we are still joining.
     let edus_follow = has_state || VERSIONS.get(&room).is_none();
+    let before = if has_state && edus.is_some() { Some(ctx.feed.fresh().await?) } else { None };
     let taking_events = async {
         if events.is_empty() {
             return Ok(Verdicts::new());
@@ -124,10 +125,13 @@ async fn into_room(
     };
     let taking_edus = async {
         let Some(edus) = edus else { return Ok(()) };
+        if VERSIONS.get(&room).is_none() && read_version(ctx, &room).await?.is_none() {
+            return Ok(());
+        }
         let frontier = ctx.feed.fresh().await?;
         let admit = AdmitServer { room: room.clone(), server: origin.clone() };
         match unless_refused(ctx.cluster.read(&frontier, admit).await)?.flatten() {
-            Some(_) => edus::into_room(ctx, &frontier, &room, edus).await,
+            Some(_) => edus::into_room(ctx, before.as_deref(), &frontier, &room, edus).await,
             None => Ok(()),
         }
     };

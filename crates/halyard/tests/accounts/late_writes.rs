@@ -51,7 +51,8 @@ impl Setting {
     async fn of_each_kind(s: &Stage) -> Result<Vec<Self>> {
         let (user, room) = (&s.ann.user_id, s.room().await?);
         let backup = json!({ "algorithm": BACKUP, "auth_data": { "v": "" } });
-        s.ann.post("/room_keys/version", backup.clone()).await?;
+        let made = s.ann.post("/room_keys/version", backup.clone()).await?;
+        let version = made["version"].as_str().expect("a version");
         let mut all = vec![
             (format!("/profile/{user}/displayname"), "/displayname", json!({ "displayname": "" })),
             (
@@ -64,7 +65,7 @@ impl Setting {
                 "/pattern",
                 json!({ "pattern": "", "actions": [] }),
             ),
-            ("/room_keys/version/1".into(), "/auth_data/v", backup),
+            (format!("/room_keys/version/{version}"), "/auth_data/v", backup),
         ];
         for n in 0..4 {
             let paths =

@@ -74,26 +74,28 @@ async fn a_stored_filter_reads_back_as_it_was_given() -> Result<()> {
 async fn room_keys_are_backed_up_to_the_newest_version_only() -> Result<()> {
     let Stage { ann, server: _server, .. } = Stage::new().await?;
     let description = json!({ "algorithm": "org.test", "auth_data": { "public_key": "k" } });
-    for _ in 0..2 {
-        ann.post("/room_keys/version", description.clone()).await?;
-    }
+    let make = async || {
+        let made = ann.post("/room_keys/version", description.clone()).await?;
+        anyhow::Ok(made["version"].as_str().expect("a version").to_owned())
+    };
+    let (old, new) = (make().await?, make().await?);
     let key = json!({
         "first_message_index": 0, "forwarded_count": 0, "is_verified": true, "session_data": {},
     });
-    let path = |version: u8| format!("/room_keys/keys/!room/session?version={version}");
-    let refused = ann.request(Method::PUT, &path(1), Some(&key)).await?;
+    let path = |version: &str| format!("/room_keys/keys/!room/session?version={version}");
+    let refused = ann.request(Method::PUT, &path(&old), Some(&key)).await?;
     assert_eq!(outcome(&refused), "403 M_WRONG_ROOM_KEYS_VERSION");
-    assert_eq!(refused.body["current_version"], "2");
+    assert_eq!(refused.body["current_version"], new);
 
-    ann.put(&path(2), key.clone()).await?;
+    ann.put(&path(&new), key.clone()).await?;
     let all = json!({ "rooms": { "!room": { "sessions": { "session": key } } } });
-    assert_eq!(ann.get("/room_keys/keys?version=2").await?, all);
+    assert_eq!(ann.get(&format!("/room_keys/keys?version={new}")).await?, all);
     let newest = ann.get("/room_keys/version").await?;
     assert_eq!((&newest["count"], &newest["auth_data"]), (&json!(1), &description["auth_data"]));
     assert_eq!(
-        ann.call(Method::DELETE, "/room_keys/keys/!room?version=2", None).await?["count"],
+        ann.call(Method::DELETE, &format!("/room_keys/keys/!room?version={new}"), None).await?["count"],
         0
     );
-    assert_eq!(attempt(&ann, Method::GET, &path(2), Value::Null).await?, "404 M_NOT_FOUND");
+    assert_eq!(attempt(&ann, Method::GET, &path(&new), Value::Null).await?, "404 M_NOT_FOUND");
     Ok(())
 }

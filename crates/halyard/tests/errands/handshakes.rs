@@ -1,5 +1,7 @@
 //! A join or a knock that was begun is finished or undone, and loses nothing that comes meanwhile.
 
+use std::pin::pin;
+
 use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
@@ -27,6 +29,26 @@ async fn an_event_that_comes_while_the_joining_node_is_paused_is_kept() -> Resul
     };
     tokio::try_join!(s.join(), meanwhile)?;
     s.until_joined("@dan:host.test").await
+}
+
+#[tokio::test]
+async fn a_receipt_that_comes_during_our_join_is_kept() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let read = json!({ MOD: { "event_ids": s.host.tips(&s.room)?, "data": { "ts": 1 } } });
+    let edu = json!({ "edu_type": "m.receipt", "content": { &s.room: { "m.read": read } } });
+    let held = s.host.hold_answer("/send_join/");
+    let meanwhile = async {
+        let answer = held.await?;
+        let mut sending = pin!(s.host.transaction(Vec::new(), vec![edu]));
+        let early = timeout(Duration::from_secs(1), &mut sending).await;
+        ensure!(early.is_err(), "it was answered before the join had ended");
+        drop(answer);
+        sending.await
+    };
+    tokio::try_join!(s.join(), meanwhile)?;
+    let sync = s.ann.get("/sync").await?;
+    assert!(sync["rooms"]["join"][&s.room]["ephemeral"].to_string().contains(MOD));
+    Ok(())
 }
 
 #[tokio::test]

@@ -109,6 +109,24 @@ async fn a_receipt_that_overtakes_its_join_is_shown_after_it() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test]
+async fn a_receipt_that_comes_with_its_senders_leave_is_shown_and_a_later_one_is_not() -> Result<()>
+{
+    let s = Stage::start().await?;
+    let gil = s.far.user("gil");
+    let join = s.far.send(&s.room, Draft::join(&gil)).await?;
+    let leave = s.withheld(Draft::member(&gil, &gil, "leave"), &join).await?;
+    for (ts, event) in [&join, &leave].into_iter().enumerate() {
+        let read = json!({ &gil: { "event_ids": [event], "data": { "ts": ts } } });
+        let edu = json!({ "edu_type": "m.receipt", "content": { &s.room: { "m.read": read } } });
+        s.far.transaction(vec![s.pdu(&leave).await?], vec![edu]).await?;
+        let sync = s.alice.get("/sync").await?;
+        let shown = sync["rooms"]["join"][&s.room]["ephemeral"].to_string();
+        assert!(shown.contains(&join) && !shown.contains(&leave), "{shown}");
+    }
+    Ok(())
+}
+
 /// After a 403, the joining server would not try one that is in the other room.
 #[tokio::test]
 async fn a_restricted_join_that_we_cannot_judge_is_sent_elsewhere() -> Result<()> {

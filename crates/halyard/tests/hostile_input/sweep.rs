@@ -121,6 +121,12 @@ impl Sweep {
         let uploaded: Value = sweep.upload().body(picture()?).send().await?.json().await?;
         let file = uploaded["content_uri"].as_str().and_then(|uri| uri.rsplit('/').next());
         let file = file.context("no file")?.to_owned();
+        for name in ["OLDER", "NEWEST"] {
+            let backup = json!({ "algorithm": "x", "auth_data": {} });
+            let made = alice.post("/room_keys/version", backup).await?;
+            sweep.lines =
+                sweep.lines.replace(name, made["version"].as_str().context("no version")?);
+        }
         // Ids are random, so none may be searched for the next name.
         let names = ["ROOM", "SPARE", "EVENT", "USER", "EVE", "DEVICE", "PDU", "FILE", "TXN"];
         for (number, name) in names.iter().enumerate() {

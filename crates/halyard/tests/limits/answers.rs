@@ -83,21 +83,26 @@ async fn a_key_backup_of_138_mb_is_restored_whole_on_a_cluster() -> Result<()> {
     let server = cluster().await?;
     let ann = server.homeserver.register("ann").await?;
     let algorithm = json!({"algorithm": "m.megolm_backup.v1.curve25519-aes-sha2", "auth_data": {}});
-    ann.post("/room_keys/version", algorithm).await?;
+    let made = ann.post("/room_keys/version", algorithm).await?;
+    let version = made["version"].as_str().context("no version")?;
     let key = json!({
         "first_message_index": 0, "forwarded_count": 0, "is_verified": true,
         "session_data": {"ciphertext": "x".repeat(EVENT_BYTES)},
     });
     let upload = async |request: usize| {
         let sessions = (0..KEYS_A_REQUEST).map(|n| (format!("{request}.{n}"), key.clone()));
-        ann.put("/room_keys/keys/!r:a?version=1", json!({"sessions": Value::from_iter(sessions)}))
-            .await
+        ann.put(
+            &format!("/room_keys/keys/!r:a?version={version}"),
+            json!({"sessions": Value::from_iter(sessions)}),
+        )
+        .await
     };
     repeat(LARGE_EVENTS / KEYS_A_REQUEST, upload).await?;
-    let restored = ann.get("/room_keys/keys?version=1").await?;
+    let restored = ann.get(&format!("/room_keys/keys?version={version}")).await?;
     let sessions = restored["rooms"]["!r:a"]["sessions"].as_object().context("no sessions")?;
     assert!(sessions.len() == LARGE_EVENTS && sessions.values().all(|restored| *restored == key));
-    let left = ann.call(Method::DELETE, "/room_keys/keys?version=1", None).await?;
+    let left =
+        ann.call(Method::DELETE, &format!("/room_keys/keys?version={version}"), None).await?;
     assert_eq!(left["count"], 0);
     Ok(())
 }

@@ -71,12 +71,14 @@ pub async fn tell(server: &Homeserver, far: &RemoteServer) -> Result<Kept> {
     ann.put(&format!("{own}/account_data/x"), json!({ "a": 1 })).await?;
     ann.put(&format!("{own}{here}/tags/m.favourite"), json!({})).await?;
     ann.post("/keys/upload", json!({ "one_time_keys": { "curve25519:a": "key" } })).await?;
-    ann.post("/room_keys/version", json!({ "algorithm": "x", "auth_data": {} })).await?;
+    let made = ann.post("/room_keys/version", json!({ "algorithm": "x", "auth_data": {} })).await?;
+    let version = made["version"].as_str().context("no version")?;
 
     let backed_up = json!({
         "first_message_index": 0, "forwarded_count": 0, "is_verified": true, "session_data": {},
     });
-    ann.put(&format!("/room_keys/keys/{}/session?version=1", escape(&room)), backed_up).await?;
+    ann.put(&format!("/room_keys/keys/{}/session?version={version}", escape(&room)), backed_up)
+        .await?;
     ann.put(&format!("{own}{here}/account_data/y"), json!({ "b": 2 })).await?;
     let profile = format!("/profile/{}", bob.user_id);
     bob.put(&format!("{profile}/displayname"), json!({ "displayname": "Bob" })).await?;
@@ -109,7 +111,7 @@ pub async fn tell(server: &Homeserver, far: &RemoteServer) -> Result<Kept> {
         format!("/directory/room/%23quay:{}", server.name()),
         "/account/whoami".into(),
         "/room_keys/version".into(),
-        "/room_keys/keys?version=1".into(),
+        format!("/room_keys/keys?version={version}"),
         format!("{own}/account_data/x"),
         format!("{own}{here}/account_data/y"),
         format!("{own}{here}/tags"),

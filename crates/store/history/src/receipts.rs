@@ -33,6 +33,15 @@ pub fn set(txn: &mut Txn, server_name: &ServerName, command: SetReceipt) -> Resu
     if state::membership(txn, &room, &receipt.user) != Some(Membership::Join) {
         return Err(Error::forbidden("Only a joined member can send a receipt"));
     }
+    keep(txn, server_name, room, receipt)
+}
+
+fn keep(
+    txn: &mut Txn,
+    server_name: &ServerName,
+    room: OwnedRoomId,
+    receipt: Receipt,
+) -> Result<()> {
     let is_local = receipt.user.server_name() == server_name;
     // Another server's receipt may arrive before the event that it names.
     let target = events::find(txn, &room, &receipt.event);
@@ -91,7 +100,7 @@ pub fn set_late(txn: &mut Txn, server_name: &ServerName, command: SetLateReceipt
     let SetLateReceipt { room, receipt } = command;
     match RECEIPTS.stamped(txn, key(&room, &receipt)) {
         Some((_, (_, ts))) if ts >= receipt.ts => Ok(()),
-        _ => set(txn, server_name, SetReceipt { room, receipt }),
+        _ => keep(txn, server_name, room, receipt),
     }
 }
 

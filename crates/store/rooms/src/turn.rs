@@ -3,7 +3,7 @@
 use halyard_accounts::{IntroduceDevices, ResendDevices};
 use halyard_graph::{Change, EventNo, Graph, Head, Server};
 use halyard_history::{HistoryMemo, RoomChange};
-use halyard_model::{Delta, Error, Membership, Result};
+use halyard_model::{Delta, Error, Membership, Result, TimelineEvent};
 use halyard_partition::Txn;
 use ruma::{EventId, RoomId, RoomVersionId, UserId};
 
@@ -189,7 +189,7 @@ impl<'a> Turn<'a> {
         contested.into_iter().for_each(|it| contested::note(self.txn, self.room, it));
         if is_federated {
             invites::forget_arrived(self.txn, self.room, &deltas);
-            self.introduce_newcomers(&deltas);
+            self.introduce_newcomers(&timeline, &deltas);
         }
         let ours = &self.server.identity.server_name;
         halyard_accounts::note_newcomers(self.txn, ours, self.room, &timeline, &deltas);
@@ -211,14 +211,18 @@ impl<'a> Turn<'a> {
         }
     }
 
-    /// Another server's invite counts too, since its users encrypt for the invitee before it reaches our state.
-    fn introduce_newcomers(&mut self, deltas: &[Delta]) {
+    /// An invite counts too, unless we have just made it: others encrypt for the invitee before it
+    /// reaches our state, or before a merge brings it back.
+    fn introduce_newcomers(&mut self, timeline: &[TimelineEvent], deltas: &[Delta]) {
         let arrivals = deltas.iter().filter(|Delta { old, new, .. }| {
             let was = old.as_ref().and_then(|old| old.membership);
             new.as_ref().is_some_and(|new| match new.membership {
                 now if now == was => false,
                 Some(Membership::Join) => true,
-                Some(Membership::Invite) => !self.server.identity.is_ours(new.sender.server_name()),
+                Some(Membership::Invite) => {
+                    !self.server.identity.is_ours(new.sender.server_name())
+                        || timeline.iter().all(|it| it.event.id != new.id)
+                }
                 _ => false,
             })
         });

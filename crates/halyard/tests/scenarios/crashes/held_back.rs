@@ -119,21 +119,19 @@ async fn no_read_shows_a_write_that_has_no_position() -> Result<()> {
     let alias = format!("/directory/room/{}", escape(&alias));
     let keys = json!({ "user_id": user, "device_id": device, "algorithms": [], "keys": {}, "signatures": {} });
     let key = json!({ "first_message_index": 0, "forwarded_count": 0, "is_verified": true, "session_data": {} });
-    let session = format!("/room_keys/keys/{}/session?version=1", s.room);
+    let backup = json!({ "algorithm": BACKUP, "auth_data": {} });
+    let made = ann.post("/room_keys/version", backup.clone()).await?;
+    let version = made["version"].as_str().context("a version")?;
+    let session = format!("/room_keys/keys/{}/session?version={version}", s.room);
     let writes = [
         (&ann, Method::PUT, format!("/profile/{user}/displayname"), json!({ "displayname": "A" })),
         (&ann, Method::PUT, format!("/devices/{device}"), json!({ "display_name": "Phone" })),
         (&ann, Method::POST, "/keys/upload".into(), json!({ "device_keys": keys })),
         (&ann, Method::PUT, alias.clone(), json!({ "room_id": s.room })),
         (&ann, Method::DELETE, alias.clone(), json!({})),
-        (
-            &ann,
-            Method::POST,
-            "/room_keys/version".into(),
-            json!({ "algorithm": BACKUP, "auth_data": {} }),
-        ),
         (&ann, Method::PUT, session.clone(), key),
-        (&ann, Method::DELETE, "/room_keys/version/1".into(), json!({})),
+        (&ann, Method::DELETE, format!("/room_keys/version/{version}"), json!({})),
+        (&ann, Method::POST, "/room_keys/version".into(), backup),
         (&spare, Method::POST, "/logout".into(), json!({})),
     ];
     let paths = [
