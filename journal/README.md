@@ -181,6 +181,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A repeated `createRoom` makes a second room](bug-repeated-create-room.md) | Model-run reading of the journal and the docs | Open |
 | [While every link is slow, a write of many steps takes over 2 s](bug-slow-links-delay-a-fetch.md) | Fault check's `slow-links` ordeal | Open |
 | [The stalls on 240 machines, played on one](bug-stalls-on-240-machines.md) | Simulator's runs on many machines | Open |
+| [A store's clock that went back let one message undo a change of state](bug-a-clock-that-went-back-reopened-a-room.md) | Model-run test of recorded requests | In part |
 | [A disk from before a single node grew served alone](bug-a-disk-from-before-growth-serves-alone.md) | Model-run test of the operator's tools | In part |
 | [A member's first stay is listed before the room's creation](bug-a-first-stay-is-listed-before-the-start.md) | Model-run test of the fixes to federation | In part |
 | [A leader kept the lead while one read of its disk hung](bug-a-hung-read-keeps-the-lead.md) | Model-run test of recorded requests | In part |

@@ -23,6 +23,8 @@ use crate::{
 
 /// The spec's limit on `prev_events`.
 pub(crate) const MAX_PARENTS: usize = 20;
+/// Other servers hold back an event that is dated past our key's validity, which is seven days.
+const MAX_LEAD_MS: u64 = 2 * 24 * 3_600_000;
 
 /// A draft that has passed the auth rules at its place.
 struct Composed {
@@ -234,7 +236,7 @@ impl Graph<'_> {
             ("auth_events", Some(ids(&auth))),
             ("content", Some(content.into())),
             ("depth", Some(integer(depth))),
-            ("origin_server_ts", Some(integer(now_ms))),
+            ("origin_server_ts", Some(integer(self.timestamp_for(draft, before, now_ms)))),
             ("prev_events", Some(ids(&parents))),
             ("redacts", redacts.flatten()),
             ("room_id", Some(self.room.as_str().into())),
@@ -270,6 +272,17 @@ impl Graph<'_> {
             }
         }
         Ok(Composed { node, parents, before })
+    }
+
+    /// Resolution orders two values of a key by their timestamps, so ours follow each other even if the
+    /// clock goes back. Another server's time moves none of ours, since that can decide who reads.
+    fn timestamp_for(&self, draft: &Draft, before: State, now_ms: u64) -> u64 {
+        let key = draft.state_key.as_ref().map(|key| StateKey::new(&draft.kind, key));
+        key.and_then(|key| self.at_key(before, &key))
+            .filter(|replaced| self.is_local(&replaced.pdu.fields.sender))
+            .map(|replaced| u64::from(replaced.pdu.fields.origin_server_ts.get()) + 1)
+            .filter(|next| (now_ms..now_ms + MAX_LEAD_MS).contains(next))
+            .unwrap_or(now_ms)
     }
 
     /// All tips if they fit. Otherwise first those that hold the current auth events and history

@@ -1,6 +1,7 @@
 //! The graph, driven through its public API on rows in memory.
 
 mod changes;
+mod clocks;
 mod cost;
 mod failing;
 mod resolution;
