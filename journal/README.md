@@ -161,15 +161,19 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [Other servers hold back the events of a node whose clock is over seven days ahead](bug-a-clock-far-ahead-holds-events.md) | Model-run test of federation | Open |
 | [A redaction that crossed our rejoin is not fetched, if a message follows it](bug-a-crossed-redaction-behind-a-message-is-not-fetched.md) | Model-run test of the fixes to federation | Open |
 | [An invite that never entered its room appears when we leave](bug-a-held-invite-appears-later.md) | Model's review of [invites that overtake](invites-that-overtake.md) | Open |
+| [The mark of a join under way depends on two workers' clocks](bug-a-joins-mark-depends-on-clocks.md) | Model-run test of recorded requests | Open |
 | [A keyword rule gives no highlight in the unread count](bug-a-keyword-is-not-highlighted.md) | Model-run test of sync | Open |
 | [A lone sync node takes no detour to the log](bug-a-lone-worker-takes-no-detour.md) | Model-run test of recorded requests | Open |
 | [The host of a rejoin can add a member](bug-a-rejoins-host-adds-a-member.md) | Model's review of [what peers are trusted with](a-dishonest-peer.md#finding-8) | Open |
+| [A relay that reaches no store holds up large commits](bug-a-relay-without-stores-holds-large-bodies.md) | Model-run test of recorded requests | Open |
 | [A reset does not withdraw a key that only the lost history had](bug-a-reset-cannot-withdraw-a-lost-key.md) | Model-run test of clients | Open |
 | [A restore forgets a signing key that came after the backup](bug-a-restore-forgets-a-later-key.md) | Model-run test of the operator's tools | Open |
 | [A filter that was stored after the backup gets 400, and no reset](bug-a-restore-refuses-a-later-filter.md) | Model-run test of the operator's tools | Open |
 | [A restore undoes later logouts and password changes](bug-a-restore-undoes-a-logout.md) | Model-run test of the operator's tools | Open |
 | [A user who left another server's room after a backup is in it again after the restore](bug-a-restore-undoes-a-remote-leave.md) | Model's reading of the code | Open |
+| [After every disk went back, a sleeping device never hears of another server's change of keys](bug-a-rollback-hides-a-remote-device.md) | Model-run test of clients | Open |
 | [With one member down, the restart of a second stops a group of three](bug-a-second-restart-stops-a-group.md) | Model-run test of storage | Open |
+| [An event that is dated a day back is never pushed](bug-a-slow-clock-drops-pushes.md) | Model-run test of recorded requests | Open |
 | [The tip before a gap can undo what happened in the gap](bug-a-stale-tip-before-a-gap.md) | Model's review of [claimed state](claimed-state.md) | Open |
 | [A ban or a stricter visibility does not hold while it waits for its key](bug-a-waiting-restriction-does-not-hold.md) | Model-run test of the fixes to federation | Open |
 | [A dishonest author can keep his message from a new member](bug-an-author-picks-his-readers.md) | Model's review of [claimed state](claimed-state.md) | Open |

@@ -12,8 +12,8 @@ Events for an unknown room wait for a join that is under way. Receipts and typin
 
 ## Fix
 
-They wait in the same way.
+They wait in the same way. While a join has stalled, events are parked, and receipts [wait in memory](bug-a-receipt-overtakes-its-join.md).
 
 ## Test
 
-`a_receipt_that_comes_during_our_join_is_kept` in `crates/halyard/tests/errands/handshakes.rs`.
+`a_receipt_that_comes_during_our_join_is_kept` in `crates/halyard/tests/errands/handshakes.rs`, and the test after it.

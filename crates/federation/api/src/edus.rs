@@ -40,6 +40,12 @@ pub struct RoomEdus {
     receipts: HashMap<(OwnedUserId, Option<String>), Receipt>,
 }
 
+impl RoomEdus {
+    pub fn hold_receipts(self, services: &Ctx, room: &RoomId) {
+        self.receipts.into_values().for_each(|receipt| hold_for_join(services, room, receipt));
+    }
+}
+
 pub type ForRooms = HashMap<OwnedRoomId, RoomEdus>;
 
 /// Sorts typing and receipts by room, and passes on the other kinds. Leaves out EDUs that are

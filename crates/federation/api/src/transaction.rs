@@ -125,7 +125,9 @@ async fn into_room(
     };
     let taking_edus = async {
         let Some(edus) = edus else { return Ok(()) };
-        if VERSIONS.get(&room).is_none() && read_version(ctx, &room).await?.is_none() {
+        if VERSIONS.get(&room).is_none() && has_stalled(read_version(ctx, &room).await.map(drop))? {
+            // Putting the transaction off would hold up all of that server's rooms.
+            edus.hold_receipts(ctx, &room);
             return Ok(());
         }
         let frontier = ctx.feed.fresh().await?;

@@ -34,8 +34,7 @@ async fn an_event_that_comes_while_the_joining_node_is_paused_is_kept() -> Resul
 #[tokio::test]
 async fn a_receipt_that_comes_during_our_join_is_kept() -> Result<()> {
     let s = Stage::start(Topology::Serve).await?;
-    let read = json!({ MOD: { "event_ids": s.host.tips(&s.room)?, "data": { "ts": 1 } } });
-    let edu = json!({ "edu_type": "m.receipt", "content": { &s.room: { "m.read": read } } });
+    let edu = s.receipt()?;
     let held = s.host.hold_answer("/send_join/");
     let meanwhile = async {
         let answer = held.await?;
@@ -46,9 +45,22 @@ async fn a_receipt_that_comes_during_our_join_is_kept() -> Result<()> {
         sending.await
     };
     tokio::try_join!(s.join(), meanwhile)?;
-    let sync = s.ann.get("/sync").await?;
-    assert!(sync["rooms"]["join"][&s.room]["ephemeral"].to_string().contains(MOD));
+    assert!(s.shows_receipt().await?);
     Ok(())
+}
+
+#[tokio::test]
+async fn a_receipt_that_comes_while_our_join_has_stalled_holds_nothing_up_and_is_kept() -> Result<()>
+{
+    let s = Stage::start(Topology::Serve).await?;
+    s.encrypt_by_third().await?;
+    s.third.set_offline(true);
+    let reply = s.ann.request_once(Method::POST, &s.join_path(), Some(&json!({}))).await?;
+    assert_eq!(reply.status, 503);
+    s.host.transaction(Vec::new(), vec![s.receipt()?]).await?;
+    s.third.set_offline(false);
+    s.join().await?;
+    until("the receipt", async || s.shows_receipt().await).await
 }
 
 #[tokio::test]
@@ -109,6 +121,17 @@ async fn a_join_that_the_host_took_is_finished_after_our_crash() -> Result<()> {
 }
 
 impl Stage {
+    fn receipt(&self) -> Result<Value> {
+        let read =
+            json!({ MOD: { "event_ids": self.host.tips(&self.room)?, "data": { "ts": 1 } } });
+        Ok(json!({ "edu_type": "m.receipt", "content": { &self.room: { "m.read": read } } }))
+    }
+
+    async fn shows_receipt(&self) -> Result<bool> {
+        let sync = self.ann.get("/sync").await?;
+        Ok(sync["rooms"]["join"][&self.room]["ephemeral"].to_string().contains(MOD))
+    }
+
     /// Kills our server once the host has taken what `path` asks for, and starts it again.
     async fn crash_during(&mut self, device: &Device, path: String, step: &str) -> Result<()> {
         let (held, device) = (self.host.hold_answer(step), device.clone());

@@ -1,0 +1,20 @@
+# An event that is dated a day back is never pushed
+
+Found by the model-run test of recorded requests.
+
+## How it showed
+
+A store's clock was two days behind while Bob spoke. His message was seconds old, and Ann's gateway never got it.
+
+## Cause
+
+A push is given up after a day, which is measured from the event's timestamp to the worker's clock. The timestamp is the store's, or another server's.
+
+## Why it is open
+
+Commits carry no time, so the timestamp is the only age that survives a restart. Without it, a pusher that returns after weeks would push all that it
+missed. Storing a time with each commit is a change of format, and has not been tried.
+
+## Test
+
+`known_issues/operator/clock_jump_drops_pushes.py`.
