@@ -437,6 +437,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [State that a join had omitted came back without undoing what its absence had allowed](bug-omitted-state-comes-back-too-late.md) | Model-run test of the fixes to federation | Fixed |
 | [Behind nginx and HAProxy all clients had one address](bug-one-address-behind-two-proxies.md) | Model-run test of the operator's tools | Fixed |
 | [One malformed entry un-ignored everyone in `/messages`](bug-one-bad-ignore-entry.md) | Model-run test of accounts | Fixed |
+| [One oversized to-device message from another server dropped those sent with it](bug-one-bad-to-device-message-dropped-its-neighbours.md) | Model-run test of clients, by reading | Fixed |
 | [One client could hold every connection](bug-one-client-holds-every-connection.md) | Model-run reading of the journal and the docs | Fixed |
 | [A one-time key went out twice once its name had been reused](bug-one-time-key-twice.md) | Model-run test of clients and connectors | Fixed |
 | [One user's unfinished bodies got others' large requests refused](bug-one-user-holds-the-budget-for-bodies.md) | Model-run reading of the journal and the docs | Fixed |

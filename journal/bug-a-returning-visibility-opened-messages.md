@@ -19,7 +19,7 @@ or had crossed the message, did not matter under `joined` or `shared`, so under 
 
 ## Fix
 
-A stored event's visibility only ever gets stricter. Where its state now has a looser one, a doubt keeps the one that it had, so other servers are served by that too.
+A stored event's visibility only ever gets stricter. Where its state now has a looser one, a doubt keeps the one that it had, so other servers are served by that too, also one whose join a merge has undone.
 
 In a room with other servers, a live event also keeps the exceptions that only a stricter setting calls for. Most have none: it takes a local user whose membership changes
 later in the same commit, or on another branch.
@@ -32,10 +32,8 @@ A commit looks at 20,000 memberships for those exceptions, so 200 messages that 
 either: each would list all our members who joined since. Working out the audiences again when the setting returns, and rebasing each onto its commit as a gap's are, would
 mend both. It was not built.
 
-From reading, a server whose join a merge has undone is served the other side's messages if their state is `world_readable`, even where that setting had waited.
-
 ## Test
 
 In `crates/store/rooms/tests/rooms/waiting.rs`: `a_looser_visibility_that_waited_opens_nothing_that_came_meanwhile`, `an_omitted_visibility_opens_no_side_branch_when_it_returns`,
-`a_visibility_that_waited_keeps_a_message_from_one_who_came_after_it` and `a_visibility_that_waited_leaves_a_message_to_one_who_left_after_it`.
+`a_server_whose_join_is_undone_reads_nothing_under_a_visibility_that_waited`, `a_visibility_that_waited_keeps_a_message_from_one_who_came_after_it` and `a_visibility_that_waited_leaves_a_message_to_one_who_left_after_it`.
 `a_visibility_that_waited_misses_later_members_in_a_very_large_batch` asserts the limit.

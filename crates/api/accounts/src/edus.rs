@@ -26,6 +26,9 @@ pub async fn receive_edus(services: &Services, origin: &ServerName, edus: Vec<Ed
             _ => {}
         }
     }
+    for devices in batches.iter_mut().flat_map(|batch| batch.messages.values_mut()) {
+        devices.retain(|_, content| to_device::check_content(content.json().get()).is_ok());
+    }
     batches.retain(|batch| {
         batch.sender.server_name() == origin
             && to_device::check(&batch.ev_type.to_string(), &batch.messages).is_ok()

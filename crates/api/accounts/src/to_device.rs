@@ -47,17 +47,17 @@ pub fn check(kind: &str, messages: &DirectDeviceMessages) -> Result<()> {
     if kind.len() > MAX_TYPE_BYTES {
         return Err(Error::invalid_param(format!("A type has at most {MAX_TYPE_BYTES} bytes")));
     }
-    for content in messages.values().flat_map(|devices| devices.values()) {
-        let content = content.json().get();
-        // A device never acknowledges a message that it cannot parse, or any after it.
-        if !content.starts_with('{') || nests_too_deeply(content.as_bytes()) {
-            return Err(Error::bad_json("A message's content must be an object, not too deep"));
-        }
-        if content.len() > MAX_MESSAGE_BYTES {
-            return Err(Error::too_large(format!(
-                "A message has at most {MAX_MESSAGE_BYTES} bytes"
-            )));
-        }
+    let mut contents = messages.values().flat_map(|devices| devices.values());
+    contents.try_for_each(|content| check_content(content.json().get()))
+}
+
+pub fn check_content(content: &str) -> Result<()> {
+    // A device never acknowledges a message that it cannot parse, or any after it.
+    if !content.starts_with('{') || nests_too_deeply(content.as_bytes()) {
+        return Err(Error::bad_json("A message's content must be an object, not too deep"));
+    }
+    if content.len() > MAX_MESSAGE_BYTES {
+        return Err(Error::too_large(format!("A message has at most {MAX_MESSAGE_BYTES} bytes")));
     }
     Ok(())
 }

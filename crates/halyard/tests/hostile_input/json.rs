@@ -64,6 +64,20 @@ async fn a_to_device_message_too_deep_for_clients_is_dropped() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test]
+async fn a_to_device_message_that_is_too_large_costs_no_other_recipient_theirs() -> Result<()> {
+    let s = Stage::start().await?;
+    let large = json!({ "*": { "text": "x".repeat(70_000) } });
+    let messages = json!({ &s.eve.user_id: large, &s.alice.user_id: { "*": {} } });
+    let content = json!({ "sender": FAY, "type": "a", "message_id": "1", "messages": messages });
+    let edu = json!({ "edu_type": "m.direct_to_device", "content": content });
+    s.far.transaction(Vec::new(), vec![edu]).await?;
+    let inbox = s.alice.get("/sync").await?["to_device"]["events"].take();
+    assert_eq!(inbox, json!([{ "type": "a", "sender": FAY, "content": {} }]));
+    assert!(s.eve.get("/sync").await?["to_device"]["events"][0].is_null());
+    Ok(())
+}
+
 /// Redaction keeps a join rule's `allow`, however deep.
 #[tokio::test]
 async fn an_event_that_is_too_deep_even_when_redacted_is_not_shown() -> Result<()> {

@@ -256,8 +256,9 @@ impl Graph<'_> {
     pub(crate) fn as_placed_by(&self, event: &Node, members: &[SlotNo]) -> SignedEvent {
         let pruned = event.pdu.pruned(&self.rules);
         let was_open = |state| {
+            let doubted = self.doubt(event.id()).map(|it| it.visibility);
             self.has_member(state, members, Visibility::Joined)
-                || self.visibility(state) == Visibility::WorldReadable
+                || doubted.unwrap_or_else(|| self.visibility(state)) == Visibility::WorldReadable
         };
         match event.states.is_some_and(|it| was_open(it.before))
             || event.is_state()

@@ -228,7 +228,7 @@ pub struct Caveats {
     pub(crate) is_powerless: bool,
 }
 
-/// Kept for an event whose state is a claim, or comes from one. That state does not say who may read it.
+/// Kept for an event whose state is a claim, comes from one, or was loosened later. That state does not say who may read it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Doubt {
     /// The stricter of its own state's and ours.

@@ -414,6 +414,24 @@ fn a_looser_visibility_that_waited_opens_nothing_that_came_meanwhile() {
     }
 }
 
+/// `fork <- {Cara joins, world_readable <- said <- the room closes}`
+#[test]
+fn a_server_whose_join_is_undone_reads_nothing_under_a_visibility_that_waited() {
+    let (mut scene, change, said) = Scene::awaiting(Shared, WorldReadable);
+    let fork = scene.history.parents(&change)[0].clone();
+    let join = scene.history.add(&[&fork], member(CARA, CARA, "join"));
+    scene.push(&[&join]);
+    scene.push(&[&change]);
+    let closing = setting(ADMIN, "join_rules", json!({"join_rule": "invite"}));
+    let closing = scene.history.add(&[&said], closing);
+    assert!(deltas(&scene.push(&[&closing]).unwrap()).contains(&(CARA, None)));
+    let walk =
+        Walk::Missing { earliest: vec![fork], latest: vec![closing], limit: 9, min_depth: 0 };
+    let served = scene.ask("c.test", walk).unwrap().events;
+    let served = served.iter().find(|it| it.id == said).unwrap();
+    assert!(!served.pdu.as_str().contains("first"));
+}
+
 /// `fork <- {world_readable <- our join, lost <- aside}`
 #[test]
 fn an_omitted_visibility_opens_no_side_branch_when_it_returns() {
