@@ -183,6 +183,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [One user can fill the stores' disks](bug-one-user-fills-the-disk.md) | Model-run reading of the journal and the docs | Open |
 | [Redacted text stays in the data folder](bug-redacted-text-stays-on-disk.md) | Model-run reading of the journal and the docs | Open |
 | [A repeated `createRoom` makes a second room](bug-repeated-create-room.md) | Model-run reading of the journal and the docs | Open |
+| [Thousands of invites of one user hold up other users' first polls](bug-repeated-invites-stall-other-loads.md) | Model-run test of recorded requests | Open |
 | [While every link is slow, a write of many steps takes over 2 s](bug-slow-links-delay-a-fetch.md) | Fault check's `slow-links` ordeal | Open |
 | [The stalls on 240 machines, played on one](bug-stalls-on-240-machines.md) | Simulator's runs on many machines | Open |
 | [A store's clock that went back let one message undo a change of state](bug-a-clock-that-went-back-reopened-a-room.md) | Model-run test of recorded requests | In part |

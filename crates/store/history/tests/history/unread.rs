@@ -116,6 +116,17 @@ fn a_receipt_that_is_overwritten_after_the_horizon_is_read_as_it_was_or_not_at_a
     assert!(matches!(read(before, at[0], at[1]), Err(Error::Overloaded { .. })));
 }
 
+/// A known issue.
+#[test]
+fn each_repeat_of_an_invite_adds_to_every_load_of_the_invitees_rooms() {
+    let mut room = Room::with(&["ann"]);
+    for number in 0..500 {
+        room.send([member(&format!("invite{number}"), "bob", "invite")]);
+    }
+    let own = room.0.read(RoomOf { room: room_id(), user: user("bob") }).unwrap().unwrap();
+    assert_eq!(own.memberships.len(), 500);
+}
+
 #[test]
 fn a_mark_or_a_forgetting_that_is_overwritten_after_the_horizon_stays_within_it() {
     let mut room = Room::with(&["ann", "bob"]);
