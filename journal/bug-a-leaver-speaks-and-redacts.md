@@ -20,7 +20,7 @@ An outlier that is less deep than our join passed for such an event, and a banne
 join, or pass current state. So he needs a server that is still heard to cite his message, and it is then listed before our join, not synced.
 Backfill has always done that for a member, since history is not judged by today's state.
 
-A redaction never counts as history. An honest one is [found in the history before a rejoin](bug-a-rejoin-revives-an-undone-member.md).
+A redaction does not count as history by that rule. An honest one is [found in the history before a rejoin](bug-a-rejoin-revives-an-undone-member.md), or [proved by its descendants](bug-a-demotion-overtakes-a-redaction.md).
 
 ## Test
 

@@ -4,6 +4,7 @@
 
 mod late;
 mod originals;
+mod overtaken;
 mod pending;
 mod soft_failure;
 
@@ -37,6 +38,7 @@ struct Intake<'b, 'r> {
     has_upheaval: bool,
     /// The resolution work that has gone into checking the estimate.
     checking_work: usize,
+    ancestry: overtaken::Ancestry,
 }
 
 /// Where an event goes, and how far that is known.
@@ -105,6 +107,7 @@ impl Graph<'_> {
             released: Vec::new(),
             has_upheaval: false,
             checking_work: 0,
+            ancestry: Default::default(),
         };
         for arrival in order {
             if let Verdict::Rejected(reason) = self.take(arrival, &mut intake)? {
@@ -316,7 +319,7 @@ impl Graph<'_> {
             };
             let key = event.pdu.fields.state_key.as_deref();
             intake.has_upheaval |= key.is_some_and(|key| key != event.pdu.fields.sender);
-            if self.apply_redaction(event, intake.present) {
+            if self.apply_redaction(event, self.state_for_power(event, intake)) {
                 shown = match (intake.source, marks.late) {
                     (Source::Backfill(listed), _) if self.is_overdue => {
                         Shown::Late(self.number(listed))

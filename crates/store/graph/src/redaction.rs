@@ -2,7 +2,8 @@
 //!
 //! The auth rules let any member send one. It counts only if its sender shares a server with the
 //! target's sender, or has the power to redact by its auth events, at its own place, and in current
-//! state when it comes. Clients obey every redaction that they see, so the others are withheld.
+//! state when it comes, unless the levels were changed by its descendant. Clients obey every
+//! redaction that they see, so the others are withheld.
 //!
 //! A soft-failed one is withheld too, and counts only for a message of its own sender's.
 

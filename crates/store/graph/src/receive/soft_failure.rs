@@ -28,7 +28,11 @@ impl Graph<'_> {
         }
         let (footing, is_exact) = (*place, self.resolutions.work < EXACT_WORK);
         let fails = self.fails_present(event, footing, intake, is_exact)?;
-        if fails && (self.is_history(event) || self.led_to_our_join(event)) {
+        if fails
+            && (self.is_history(event)
+                || self.led_to_our_join(event)
+                || self.is_overtaken_redaction(event, intake))
+        {
             place.is_past = true;
             return Ok(false);
         }
@@ -46,7 +50,7 @@ impl Graph<'_> {
 
     /// Whether a message counts as backfill does, whatever has become of its sender, because it lies in
     /// a gap: before our join, or behind a member's event that was shown before it came. A redaction
-    /// never does, since it can act on what came later.
+    /// needs more, since it can act on what came later: see `overtaken`.
     pub(super) fn is_history(&self, event: &Node) -> bool {
         let Marks { late, precedes, .. } = self.marks(event.id());
         let came_first = |shown: &EventNo| event.states.is_none() || *shown < event.no;

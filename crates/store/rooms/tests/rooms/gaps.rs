@@ -2,7 +2,7 @@
 
 use halyard_graph::testing::member;
 use halyard_model::Cursor;
-use halyard_protocol::history::ReadTimeline;
+use halyard_protocol::{history::ReadTimeline, rooms::Source};
 use ruma::RoomVersionId::V11;
 
 use crate::*;
@@ -107,4 +107,30 @@ fn a_redaction_that_crosses_our_rejoin_is_synced() {
     let commit = scene.push(&[&redaction]).unwrap();
     assert!(scene.is_redacted(&said));
     assert_eq!(timeline(&commit), [&redaction]);
+}
+
+/// `said <- Ann leaves <- redaction <- between <- Bob is demoted <- Ann rejoins`. The change does not
+/// descend from a redaction that `is_beside` it, which may be dated back.
+#[test]
+fn a_redaction_in_a_gap_acts_if_its_senders_demotion_or_ban_descends_from_it() {
+    for case in 0..8 {
+        let [is_beside, is_banned, is_sent] = [1, 2, 4].map(|bit| case & bit != 0);
+        let (mut scene, _) = Scene::joined(V11);
+        scene.remote(scene.history.power_levels(ADMIN, &[(BOB, 50)]));
+        let said = scene.remote(message(ADMIN, "oops"));
+        let leave = scene.remote(member(ANN, ANN, "leave"));
+        let redaction = scene.history.append(redaction(BOB, &said));
+        let parent = if is_beside { &leave } else { &redaction };
+        let between = scene.history.add(&[parent], message(ADMIN, "between"));
+        let mut changes = vec![scene.history.append(scene.history.power_levels(ADMIN, &[]))];
+        changes.extend(is_banned.then(|| scene.history.append(member(ADMIN, BOB, "ban"))));
+        let last = scene.history.last();
+        let merge = scene.history.add(&[&last, &redaction], message(ADMIN, "merge"));
+        let rejoin = scene.history.append(member(ANN, ANN, "join"));
+        scene.receive(scene.history.join(&rejoin));
+        let gap = Vec::from_iter([&redaction, &between, &merge].into_iter().chain(&changes));
+        let source = if is_sent { Source::Transaction } else { Source::Backfill(rejoin) };
+        scene.receive(ReceiveEvents { source, ..scene.history.push(&gap) });
+        assert_eq!(scene.is_redacted(&said), !is_beside, "case {case}");
+    }
 }
