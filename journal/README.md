@@ -187,12 +187,14 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [While every link is slow, a write of many steps takes over 2 s](bug-slow-links-delay-a-fetch.md) | Fault check's `slow-links` ordeal | Open |
 | [The stalls on 240 machines, played on one](bug-stalls-on-240-machines.md) | Simulator's runs on many machines | Open |
 | [A store's clock that went back let one message undo a change of state](bug-a-clock-that-went-back-reopened-a-room.md) | Model-run test of recorded requests | In part |
+| [A moderator's redaction erased nothing if their demotion reached us first](bug-a-demotion-overtakes-a-redaction.md) | Model-run test of the fixes to federation | In part |
 | [A disk from before a single node grew served alone](bug-a-disk-from-before-growth-serves-alone.md) | Model-run test of the operator's tools | In part |
 | [A member's first stay is listed before the room's creation](bug-a-first-stay-is-listed-before-the-start.md) | Model-run test of the fixes to federation | In part |
 | [A leader kept the lead while one read of its disk hung](bug-a-hung-read-keeps-the-lead.md) | Model-run test of recorded requests | In part |
 | [A server that joined through us never got the state that we could not check](bug-a-join-through-us-lacks-unchecked-state.md) | Model-run test of the fixes to federation | In part |
 | [A server that joined during a split never got the other side](bug-a-joiner-misses-the-other-side.md) | Model-run test of federation | In part |
 | [A change that had waited for its key undid a later one, on every server](bug-a-late-change-undoes-a-later-one.md) | Model-run test of federation | In part |
+| [What waited for a key was lost when our last member left](bug-a-leave-drops-what-waits-for-a-key.md) | Model-run test of the fixes to federation | In part |
 | [A stranger could register a lost account's name, and have its rooms](bug-a-lost-name-is-free.md) | Model-run test of the operator's tools | In part |
 | [A merge stalled workers whose readers used sliding sync or a filter](bug-a-merge-stalled-readers-with-filters.md) | Model-run test of scale | In part |
 | [A receipt that overtook its sender's join was dropped](bug-a-receipt-overtakes-its-join.md) | Model-run test of clients | In part |
@@ -344,6 +346,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [Someone who had left or was banned was still shown typing](bug-a-typist-had-left.md) | Model-run test of sync | Fixed |
 | [While a change waited for its key, the event before it stayed a tip and undid later ones](bug-a-waiting-change-leaves-a-stale-tip.md) | Model-run test of federation | Fixed |
 | [A join that had waited for its key never counted, if anything else happened around it](bug-a-waiting-join-is-stranded.md) | Model-run test of the fixes to federation | Fixed |
+| [A message that had waited for its key went to a member who joined after it](bug-a-waiting-message-goes-to-the-next-member.md) | Model-run test of the fixes to federation | Fixed |
 | [A message that waited for a key was listed after its descendants](bug-a-waiting-message-is-listed-last.md) | Model-run test of the fixes to the graph | Fixed |
 | [Pages that waited for a hung server held up a healthy one](bug-a-waiting-page-held-a-healthy-server.md) | Model-run test of clients and other servers | Fixed |
 | [A redaction that had waited for its key acted, but was not synced](bug-a-waiting-redaction-is-not-synced.md) | Model-run test of federation | Fixed |

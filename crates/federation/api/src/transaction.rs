@@ -55,7 +55,7 @@ pub type Verdicts = BTreeMap<OwnedEventId, Result<(), String>>;
 pub struct Unplaced {
     /// For want of a key.
     pub unjudged: Vec<Json>,
-    /// The sending server's own, whose history it did not give.
+    /// Those whose history the sending server did not give: its own, or any while we are outside.
     pub unfetched: Vec<Json>,
 }
 
@@ -234,7 +234,8 @@ async fn fetch_and_commit(
         return Err(Error::unavailable("the events were checked by another version's rules"));
     }
     let members = servers(ctx, &room).await?;
-    if !members.contains(&ctx.server_name) {
+    let is_outside = !members.contains(&ctx.server_name);
+    if is_outside {
         events = withdraw(ctx, origin, &room, &version, events).await?;
         // A member's events may be a merge that undoes the removal of our last user.
         if events.is_empty() || !members.contains(origin) {
@@ -265,9 +266,12 @@ async fn fetch_and_commit(
         unplaced.unjudged.extend(pass_over(ctx, &room, &branch).await?);
         unplaced.unjudged.extend(events.iter().map(|event| event.signed.pdu.clone()));
     } else {
+        // Outside the room we are refused what a rejoin may bring.
+        let kept = events.iter().filter(|it| is_outside || it.sender.server_name() == origin);
         // A copy without its content would come to stand for the event.
-        let own = events.iter().filter(|it| it.sender.server_name() == origin && !it.fails_hash);
-        unplaced.unfetched.extend(own.map(|event| event.signed.pdu.clone()));
+        unplaced
+            .unfetched
+            .extend(kept.filter(|it| !it.fails_hash).map(|event| event.signed.pdu.clone()));
     }
     rejected.extend(refuse(events, "its history could not be fetched"));
     Ok(rejected)

@@ -175,3 +175,31 @@ async fn a_join_whose_history_was_refused_counts_once_that_has_come() -> Result<
     s.host.deliver(&s.room, &[said]).await?;
     s.until_joined(CAROL).await
 }
+
+/// Its sender's join was omitted from ours, and the host gives that to no server that has left.
+#[tokio::test]
+async fn a_message_whose_key_comes_while_we_are_away_is_kept_for_a_rejoin() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    s.third.withhold_keys(true);
+    let join = s.third.build(&s.room, Draft::join(CAROL)).await?;
+    s.join().await?;
+    let said = s.third.build(&s.room, Draft::message(CAROL, "hello")).await?;
+    s.host.send(&s.room, Draft::message(MOD, "welcome")).await?;
+    s.ann.post(&format!("/rooms/{}/leave", escape(&s.room)), json!({})).await?;
+    s.until_host_has_ann_as("leave").await?;
+
+    s.host.refuse(&format!("/v1/event/{join}"));
+    s.third.withhold_keys(false);
+    let path = format!("/rooms/{}/event/{}", escape(&s.room), escape(&said));
+    let until_shown = || until("the message", async || Ok(s.ann.get(&path).await.is_ok()));
+    // The second request shows that it has outlasted a refusal.
+    for _ in 0..2 {
+        tokio::select! {
+            held = s.host.hold_answer("/event/") => drop(held?),
+            // A try at the omitted join may have begun before the leave.
+            shown = until_shown() => return shown,
+        }
+    }
+    s.join().await?;
+    until_shown().await
+}

@@ -13,7 +13,11 @@ use halyard_model::{Error, Membership, Result};
 use ruma::OwnedEventId;
 
 use crate::{
-    EventNo, Graph, Node, chain::Counts, doubt::MAX_CHANGES_SEARCHED, graph::CREATE, pdu::Pdu,
+    EventNo, Graph, Node, SlotNo,
+    chain::Counts,
+    doubt::MAX_CHANGES_SEARCHED,
+    graph::{CREATE, HISTORY_VISIBILITY},
+    pdu::Pdu,
     storage::State,
 };
 
@@ -88,6 +92,7 @@ impl Graph<'_> {
 
     /// For an event that fails a state which it inherits from a claim: a state that allows it, if
     /// its own auth events and our tips give one. Otherwise a lie would silence honest servers.
+    /// The tips may be later than the event, so they have no say in who may read it.
     pub(crate) fn state_despite_claim(
         &mut self,
         event: &Node,
@@ -99,7 +104,17 @@ impl Graph<'_> {
         let cited = Vec::from_iter(event.auth.iter().filter_map(|no| entry(&self.node(*no))));
         let corrected = self.forest.with(inherited, cited);
         let state = self.resolve_with_tips(corrected)?;
-        Ok(self.check_as_news(event, state).is_ok().then_some(state))
+        if self.check_as_news(event, state).is_err() {
+            return Ok(None);
+        }
+        let picks_readers = |slot: SlotNo, value: EventNo| {
+            slot == HISTORY_VISIBILITY
+                || self.node(value).pdu.member().is_some_and(|user| self.is_local(user))
+        };
+        let kept = self.forest.diff(state, corrected).into_iter();
+        let kept = kept.filter(|slot| picks_readers(slot.key, slot.old.max(slot.new)));
+        let kept = Vec::from_iter(kept.map(|slot| (slot.key, slot.new)));
+        Ok(Some(self.forest.with(state, kept)))
     }
 
     /// The same for history. A claim is stored without what could not be checked then, so the keys that

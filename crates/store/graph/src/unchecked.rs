@@ -210,6 +210,8 @@ impl Graph<'_> {
         let (mut reaches_tip, mut meets_gap) = (false, false);
         let (mut changed, mut void) = (HashSet::new(), HashSet::new());
         let cited = HashSet::<_>::from_iter(waiting.values().flat_map(|event| &event.parents));
+        // A rejoin has its own word on what waited in the stay before it.
+        let rejoin = self.entry().map(|it| it.no).filter(|no| *no <= self.last_event_at_start);
         for step in self.steps(returned, waiting, changes_state) {
             let event = match step {
                 Either::Left(no) => self.node_in_passing(no),
@@ -224,7 +226,8 @@ impl Graph<'_> {
             };
             let (id, parents) = (event.id(), &event.pdu.fields.prev_events);
             let has_returned = returned.contains_key(id);
-            if !has_returned && !parents.iter().any(|id| changed.contains(id)) {
+            let follows = parents.iter().any(|id| changed.contains(id)) && Some(event.no) != rejoin;
+            if !has_returned && !follows {
                 continue;
             }
             let Some(old) = event.states else { continue };

@@ -102,6 +102,12 @@ fn append(txn: &mut Txn, errand: &Errand, mut load: Load, items: &[Json]) -> Loa
     load
 }
 
+/// Has a room's errands of one kind tried at once.
+pub fn wake(txn: &mut Txn, room: &RoomId, task: Task) {
+    let errands = ERRANDS.scan(txn, (room.as_str(), task as u8)).map(|row| row.value.0);
+    Vec::from_iter(errands).into_iter().for_each(|errand| txn.enqueue(&AnnounceErrand(errand)));
+}
+
 pub fn end(txn: &mut Txn, errand: &Errand) {
     if ERRANDS.contains(txn, key(errand)) {
         ERRANDS.delete(txn, key(errand));

@@ -3,7 +3,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use halyard_graph::{Head, Server};
+use halyard_graph::Server;
 use halyard_model::{Error, Json, Result, SignedEvent};
 use halyard_partition::{Table, Txn, View};
 use halyard_protocol::{
@@ -20,10 +20,10 @@ use crate::{
     turn::{Turn, unknown_room},
 };
 
-/// Each with the join whose state lacks it.
+/// Each with the first of the joins whose states lack it.
 const OMITTED: Table<(OwnedRoomId, OwnedEventId), OwnedEventId> = Table::new(183);
 const PASSED_OVER: Table<(OwnedRoomId, OwnedEventId), PassedOver> = Table::new(187);
-/// The rooms that have had such rows in this stay, so that no other pays for a search.
+/// The rooms that may have such rows, so that no other pays for a search.
 const INCOMPLETE: Table<(OwnedRoomId,), ()> = Table::new(184);
 
 /// Of one room, beside those that a request brings.
@@ -44,18 +44,24 @@ pub fn join_room(server: &Server, txn: &mut Txn, command: JoinRoom) -> Result<Re
         let mut turn = Turn::new(server, txn, &room).with_version(version)?;
         Returned { guards, ..Returned::among(&turn, &receive) }.receive(&mut turn, &receive)?
     };
+    let mut lacked_since = HashMap::new();
     if is_entry {
-        // What an earlier stay still lacks says nothing about the present.
+        // What only an earlier stay lacks says nothing about the present.
+        lacked_since.extend(OMITTED.scan(txn, (&room,)).map(|row| (row.key.1, row.value)));
         OMITTED.clear(txn, (&room,));
-        PASSED_OVER.clear(txn, (&room,));
-        INCOMPLETE.delete(txn, (&room,));
+        if PASSED_OVER.scan(txn, (&room,)).next().is_none() {
+            INCOMPLETE.delete(txn, (&room,));
+        }
         errands::end(txn, &completion);
+        errands::wake(txn, &room, Task::Refetch);
     }
     // Others have had the join for a while, and no change of keys was announced to the room meanwhile.
     halyard_history::note_rekeyed(txn, &room, &user);
     errands::end(txn, &Errand::new(&room, Task::Leave, user));
     if let Some(join) = join.filter(|_| !omitted_state.is_empty()) {
-        omitted_state.iter().for_each(|id| OMITTED.put(txn, (&room, id), &join));
+        for id in &omitted_state {
+            OMITTED.put(txn, (&room, id), lacked_since.get(id).unwrap_or(&join));
+        }
         INCOMPLETE.put(txn, (&room,), &());
         errands::add(txn, completion, &omitted);
     }
@@ -128,10 +134,7 @@ pub struct Returned {
 impl Returned {
     pub fn among(turn: &Turn, request: &ReceiveEvents) -> Self {
         let (room, rows) = (&request.room, &*turn.txn);
-        // A rejoin may continue the earlier stay, and then inherits its state.
-        let is_in = turn.head().is_some_and(Head::has_local_members)
-            || matches!(request.source, Source::RemoteJoin(_));
-        if !is_in || !INCOMPLETE.contains(rows, (room,)) {
+        if !INCOMPLETE.contains(rows, (room,)) {
             return Self::default();
         }
         let ids = request.events.iter().chain(&request.outliers).map(|event| &event.id);

@@ -58,7 +58,7 @@ impl Scene {
     }
 
     /// Ann's join, with a state that lacks `unchecked`.
-    fn join_without(&self, join: &OwnedEventId, unchecked: &OwnedEventId) -> JoinRoom {
+    pub fn join_without(&self, join: &OwnedEventId, unchecked: &OwnedEventId) -> JoinRoom {
         let mut receive = self.history.join(join);
         receive.outliers.retain(|event| event.id != *unchecked);
         receive.state_before[0].1.retain(|id| id != unchecked);

@@ -10,6 +10,7 @@ mod readers;
 mod refetch;
 mod remote;
 mod serving;
+mod stays;
 mod waiting;
 
 use std::sync::Arc;

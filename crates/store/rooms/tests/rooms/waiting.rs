@@ -16,7 +16,7 @@ use crate::*;
 
 const CARA: &str = "@cara:c.test";
 
-fn visibility(value: Visibility) -> Draft {
+pub fn visibility(value: Visibility) -> Draft {
     setting(ADMIN, "history_visibility", json!({ "history_visibility": value }))
 }
 
@@ -50,7 +50,7 @@ fn a_join_that_was_passed_over_counts_thousands_of_events_later() {
 
 impl Scene {
     /// Ann joins while `omitted` cannot be checked.
-    fn join_lacking(&mut self, omitted: &OwnedEventId) {
+    pub fn join_lacking(&mut self, omitted: &OwnedEventId) {
         let join = self.history.append(member(ANN, ANN, "join"));
         self.enter_without(&join, &[omitted]);
     }
@@ -71,7 +71,7 @@ impl Scene {
     }
 
     /// Delivers `child`, whose only parent `waiting` cannot be checked, and nor can `others`.
-    fn pass_over(
+    pub fn pass_over(
         &mut self,
         waiting: &OwnedEventId,
         others: &[&OwnedEventId],
@@ -343,7 +343,7 @@ impl Scene {
         self.partition.read(read).unwrap().unwrap().event.audience
     }
 
-    fn stored_visibility(&self, event: &OwnedEventId) -> Visibility {
+    pub fn stored_visibility(&self, event: &OwnedEventId) -> Visibility {
         self.stored_audience(event).visibility
     }
 
