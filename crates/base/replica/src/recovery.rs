@@ -83,6 +83,11 @@ impl Report {
         self.started_with.as_ref().is_some_and(|heard| !heard.contains(&other.life))
     }
 
+    /// As far as its disk shows. It may have adopted a term.
+    fn never_held_entry(&self) -> bool {
+        self.history.as_ref().is_none_or(|it| it.last.is_none() && it.applied_count == 0)
+    }
+
     pub fn last(&self) -> Option<LogId> {
         self.history.as_ref()?.last
     }
@@ -107,9 +112,9 @@ pub enum Verdict {
     /// These nodes have not answered, or no longer have the replica that matters. With none, the
     /// group has gone on to a later generation without this replica.
     Wait(Vec<Member>),
-    /// No node has any history or imported rows, and this one has no leave to do without.
+    /// No node has any entry or imported rows, and this one has no leave to do without.
     Empty,
-    /// No node has any history, and this one is to start it.
+    /// No node has any entry, and this one is to start it.
     Found(Membership),
     /// Vote in no term up to `term`, and for no log (one's own included) that is behind `floor`.
     Join { term: u64, floor: Option<LogId> },
@@ -255,7 +260,7 @@ pub fn keeps_majority(mut reports: Reports) -> bool {
 
 fn judge_founding(me: &str, members: &Members, reports: &Reports, forced: bool) -> Verdict {
     let wanted = members.wanted_names();
-    let is_blank = |report: &Report| report.history.is_none() && (forced || !report.has_set_aside);
+    let is_blank = |report: &Report| report.never_held_entry() && (forced || !report.has_set_aside);
     // A founder says so and then asks again, so of two with different members one sees the other.
     let founding = reports.iter().find(|(name, report)| *name != me && report.is_founding);
     if let Some((name, _)) = founding {
@@ -279,7 +284,15 @@ fn judge_founding(me: &str, members: &Members, reports: &Reports, forced: bool) 
     if seeded.is_none() && !reports[me].may_found && !forced {
         return Verdict::Empty;
     }
-    match seeded.or(members.wanted.first()) {
+    // A term shows that the group has been founded, and only an operator may give that up.
+    let has_no_term = |report: Option<&Report>| report.is_none_or(|it| it.history.is_none());
+    let with_term = [&members.wanted, &members.others].map(|nodes| failing(nodes, &has_no_term));
+    if !forced && with_term.iter().any(|nodes| !nodes.is_empty()) {
+        return Verdict::Wait(with_term.concat());
+    }
+    // One that has joined the lost history runs Raft, and can only be called.
+    let can_found = |node: &&Member| !forced || reports[&node.name].started_with.is_none();
+    match seeded.or(members.wanted.iter().find(can_found)) {
         Some(founder) if founder.name == me => {
             let with_id = |member: &Member| Some((reports[&member.name].id?, member.clone()));
             let voters: BTreeMap<_, _> =
@@ -455,6 +468,27 @@ mod tests {
         };
         assert!(matches!(verdict(false), Verdict::Found(_)));
         assert_eq!(verdict(true), Verdict::Wait(vec![node(2)]));
+    }
+
+    #[test]
+    fn a_term_without_entries_is_founded_over_only_by_force() {
+        let members = Members { wanted: [1, 2, 3].map(node).into(), ..Members::default() };
+        let verdict = |applied_count, may_found, forced: bool| {
+            let blank = |id: ReplicaId| {
+                let wanted = members.wanted_names();
+                (id.to_string(), Report { id: Some(id), wanted, may_found, ..Report::default() })
+            };
+            let mut reports = Reports::from([1, 2, 3].map(blank));
+            let (joiner, membership) = (reports.get_mut("1").unwrap(), StoredMembership::default());
+            joiner.started_with = Some(BTreeSet::new());
+            joiner.history =
+                Some(History { term: 4, last: None, applied: None, applied_count, membership });
+            judge("2", &members, &reports, forced.then_some(Generation::of(0)))
+        };
+        assert_eq!(verdict(0, false, false), Verdict::Empty);
+        assert_eq!(verdict(0, true, false), Verdict::Wait(vec![node(1)]));
+        assert!(matches!(verdict(0, false, true), Verdict::Found(_)));
+        assert_eq!(verdict(7, false, true), Verdict::Wait(vec![node(1)]), "it has held entries");
     }
 
     #[test]

@@ -160,6 +160,12 @@ async fn wait_for_peers(replica: &Replica) -> io::Result<Admission> {
                 tracing::info!(%group, "founding the group");
                 let from_seed = storage.has_seed()?;
                 let replaces = replica.members.borrow().replaces;
+                // A member that joined a lost history would leave an earlier generation behind.
+                let terms = reports.values().filter_map(|it| Some(it.history.as_ref()?.term));
+                if let Some(term) = terms.max() {
+                    let _starting = replica.starting.lock().await;
+                    storage.adopt_term(term).await?;
+                }
                 storage.found(membership, replaces).await?;
                 return Ok(Admission::Founded { from_seed });
             }

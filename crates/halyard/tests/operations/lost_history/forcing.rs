@@ -7,14 +7,14 @@ use halyard::{config::Config, node::DISK_FAILED};
 use halyard_log::recovery::Suspend;
 use halyard_model::ClusterMap;
 use halyard_sim::{Device, Method, escape};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use super::{
     FORCE, SYNC, copy_disks, count, site_with_a_partition_apart, swap_disks, until_all_are_ready,
 };
 use crate::{
     load::Load,
-    site::{LOGS, SERVER, STORES, Site, assert_refused},
+    site::{LOGS, SERVER, STORES, Site, assert_refused, eventually},
 };
 
 #[tokio::test]
@@ -37,6 +37,42 @@ async fn a_disk_of_a_restored_cluster_is_set_aside_after_empty_stores_were_force
     swap_disks(&mut site, &STORES[..1]).await?;
     assert_eq!(site.ended(STORES[0]).await?.code(), Some(DISK_FAILED));
     site.start(&STORES[..1])?;
+    site.settle().await.map(drop)
+}
+
+/// The restore gives the lost history a late generation. The first store would be the founder of
+/// some partitions, and not of others.
+#[tokio::test]
+async fn empty_stores_are_forced_although_one_had_joined_the_lost_history() -> Result<()> {
+    let all = [&LOGS[..1], &STORES, &SYNC].concat();
+    let mut site = Site::of(&all).await?;
+    Load::new(&site.homeserver).await?;
+    site.admin("backup backup").await?;
+    site.kill(&all).await?;
+    fs::remove_dir_all(site.path("data"))?;
+    site.admin("restore backup").await?;
+    site.start(&all)?;
+    site.settle().await?;
+
+    site.kill(&STORES).await?;
+    fs::remove_dir_all(site.data(STORES[0]))?;
+    site.start(&STORES)?;
+    eventually("the emptied store has joined", async || {
+        let status: Value = serde_json::from_str(&site.admin("status --json").await?)?;
+        let phase = |group: usize| &status["groups"][group]["replicas"][STORES[0]]["phase"];
+        Ok((1..=4).all(|group| phase(group) == "catching-up"))
+    })
+    .await?;
+    STORES[1..].iter().try_for_each(|node| fs::create_dir(site.path(node)))?;
+    swap_disks(&mut site, &STORES[1..]).await?;
+    site.until("status", "the log has ordered commits that are missing from partition-").await?;
+    site.admin(FORCE).await?;
+    site.settle().await?;
+    site.homeserver.register("newcomer").await?;
+
+    swap_disks(&mut site, &STORES[1..2]).await?;
+    assert_eq!(site.ended(STORES[1]).await?.code(), Some(DISK_FAILED));
+    site.start(&STORES[1..2])?;
     site.settle().await.map(drop)
 }
 
