@@ -107,7 +107,14 @@ async fn a_disk_from_before_a_single_node_grew_waits_for_the_others() -> Result<
     copy_disks(&mut site, &all[..1]).await?;
     site.stop("node-1").await?;
     site.replan(&all[1..], &[]).await?;
-    site.start(&all)?;
+    site.start(&all[..1])?;
+    site.until("status", "waiting for node-2 and node-3: log").await?;
+    // As on the first machine, which has only its own file.
+    let mut status = halyard();
+    status.args(["admin", "--config"]).arg(site.config("node-1")).args(["status", "--wait", "2"]);
+    assert_refused(output(&mut status, "").await, "waiting for node-2 and node-3: log");
+
+    site.start(&all[1..])?;
     for group in site.settle().await?["groups"].as_array().unwrap() {
         assert_eq!(group["replicas"].as_object().unwrap().len(), 3, "{group}");
     }
