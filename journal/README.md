@@ -163,6 +163,9 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [An invite that never entered its room appears when we leave](bug-a-held-invite-appears-later.md) | Model's review of [invites that overtake](invites-that-overtake.md) | Open |
 | [The mark of a join under way depends on two workers' clocks](bug-a-joins-mark-depends-on-clocks.md) | Model-run test of recorded requests | Open |
 | [A keyword rule gives no highlight in the unread count](bug-a-keyword-is-not-highlighted.md) | Model-run test of sync | Open |
+| [A restore moves the published expiry of a replaced signing key](bug-a-restore-extends-an-expired-key.md) | Model-run test of the operator's tools | Open |
+| [An import skips or renames an odd name, and exits with 0](bug-an-import-changes-odd-names.md) | Model-run test of the operator's tools | Open |
+| [The upgrade from 0.2.0 keeps some of its damage, and misplaces a side branch](bug-an-upgrade-keeps-damage.md) | Model-run test of the operator's tools | Open |
 | [A lone sync node takes no detour to the log](bug-a-lone-worker-takes-no-detour.md) | Model-run test of recorded requests | Open |
 | [The host of a rejoin can add a member](bug-a-rejoins-host-adds-a-member.md) | Model's review of [what peers are trusted with](a-dishonest-peer.md#finding-8) | Open |
 | [A relay that reaches no store holds up large commits](bug-a-relay-without-stores-holds-large-bodies.md) | Model-run test of recorded requests | Open |
@@ -397,6 +400,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [Four accounts with slow rules held up the push of a long message](bug-few-slow-accounts-hold-up-a-push.md) | Model-run test of the fixes to the graph | Fixed |
 | [One message of 64 kB took a sync node with pushers to 4 GiB](bug-flattened-message.md) | Model-run test of stress | Fixed |
 | [One flipped bit in a store's list of tables silently dropped rows](bug-flipped-bit-in-a-list-of-tables.md) | Model-run test of storage | Fixed |
+| [Forcing sealed the log for good over an emptied replica that had only adopted a term](bug-forcing-seals-over-a-term.md) | Model-run test of the operator's tools | Fixed |
 | [Forcing sealed the log for good if a store had been marked down](bug-forcing-seals-the-log-for-good.md) | Model-run test of the operator's tools | Fixed |
 | [Forcing between two histories could set aside the copies that it had counted on](bug-forcing-sets-a-majority-aside.md) | Model-run test of the fixes to recovery | Fixed |
 | [With the log's disks full, no node could be added or drained, and no backup taken](bug-full-disks-have-no-way-out.md) | Model-run test of the operator's tools | Fixed |

@@ -66,7 +66,8 @@ impl AccountList {
             }
         }
         let lines = (1..).zip(text.lines());
-        let lines = lines.filter(|(_, line)| !is_decoration(line)).collect_vec();
+        let lines = lines.filter(|(_, line)| !is_decoration(line));
+        let lines = lines.skip_while(|(_, line)| is_hint(line)).collect_vec();
         let header = find_header(&lines);
         let columns = header.map(|(index, mark)| columns(lines[index], mark)).transpose()?;
         let found = || lines.iter().find_map(|(_, line)| delimiter(line));
@@ -112,12 +113,16 @@ fn is_json(line: &str) -> bool {
     line.trim_start().starts_with('{')
 }
 
-/// An empty row, a rule, Excel's `sep=;` or psql's `(3 rows)`.
+/// Excel's `sep=;`. Below the top it is the row of a user named `sep=`.
+fn is_hint(line: &str) -> bool {
+    line.trim().len() == 5 && line.trim().starts_with("sep=")
+}
+
+/// An empty row, a rule or psql's `(3 rows)`.
 fn is_decoration(row: &str) -> bool {
     let line = row.trim();
     let is_count = line.starts_with('(') && (line.ends_with(" rows)") || line == "(1 row)");
-    let is_hint = line.len() == 5 && line.starts_with("sep=");
-    is_count || is_hint || !(line.contains(char::is_alphanumeric) || is_name_of_signs(row))
+    is_count || !(line.contains(char::is_alphanumeric) || is_name_of_signs(row))
 }
 
 /// Such as `-_-`. What could be a rule is a name only beside an empty cell.
@@ -338,6 +343,12 @@ mod tests {
         assert_eq!(read("=====\n._.\n...\n| --- |\n+--+--+\n//staff"), ["2 ._.  IMPORTED"]);
         let lines = read("name,hash\n// staff, 2026\n//ann,$a\nzed,");
         assert!(lines[0].starts_with("3 M_INVALID_PARAM") && lines[1..] == ["4 zed  "]);
+    }
+
+    #[test]
+    fn only_at_the_top_is_a_line_taken_for_the_hint_of_a_delimiter() {
+        assert_eq!(read("sep=,\nname,hash\nbob,\nsep=,"), ["3 bob  ", "4 sep=  "]);
+        assert_eq!(read("ann\nsep=1"), ["1 ann  IMPORTED", "2 sep=1  IMPORTED"]);
     }
 
     #[test]

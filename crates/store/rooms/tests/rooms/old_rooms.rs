@@ -1,8 +1,12 @@
 //! Rooms that were joined before our way in and the missing parents were recorded.
 
 use halyard_graph::Caveats;
+use halyard_model::Cursor;
 use halyard_partition::Table;
-use halyard_protocol::rooms::{ReadGap, Source};
+use halyard_protocol::{
+    history::ReadTimeline,
+    rooms::{ReadGap, Source},
+};
 use ruma::{OwnedRoomId, RoomVersionId::V11};
 
 use crate::*;
@@ -74,6 +78,23 @@ fn a_side_branch_that_an_earlier_release_did_not_fetch_is_asked_for() {
         assert!(open.unwrap().contains_key(&aside));
         scene.remote(message(BOB, "news"));
     }
+}
+
+/// This is a known issue, so the test must fail once the branch follows its parent.
+#[test]
+fn a_side_branch_that_an_earlier_release_passed_over_is_listed_before_the_create_event() {
+    let (mut scene, _, aside) = without_side_branch();
+    let events = scene.history.events.clone();
+    let earlier = Vec::from_iter(events.iter().take_while(|id| **id != aside));
+    for page in [earlier, vec![&aside]] {
+        let source = Source::Backfill(events.last().unwrap().clone());
+        scene.receive(ReceiveEvents { source, ..scene.history.push(&page) });
+    }
+    let (room, before) = (scene.history.room.clone(), Cursor::end_of(scene.seen));
+    let read = ReadTimeline { room, after: Cursor::START, before, backwards: false, limit: 2 };
+    let entries = scene.partition.read(read).unwrap().entries;
+    let ids = Vec::from_iter(entries.iter().map(|entry| &entry.event.event.id));
+    assert_eq!(ids, [&aside, &events[0]]);
 }
 
 /// Disk format 2 left no word with missing parents. This is a known issue, so the test must fail
