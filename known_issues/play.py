@@ -1,4 +1,4 @@
-"""Runs the scripts that the README's known issues link to, as tests that are expected to fail.
+"""Runs the scripts of the known issues, which are expected to fail, and those in `fixed/`, which must pass.
 
 A script exits with 1 and prints `BUG: ...` while its fault shows, with 0 when it does not, and
 with 2 when it cannot tell. Some faults are races, so one counts as gone only after several plays.
@@ -22,6 +22,7 @@ PLAYS = 3
 PATIENCE_S = 600
 PORTS_EACH = 100
 CORES_EACH = 4
+ADVICE = {0: "If it is fixed, move it to fixed/ and delete its known issue", 1: "Its fault shows"}
 
 
 def listed() -> list[str]:
@@ -29,6 +30,15 @@ def listed() -> list[str]:
     readme = (HERE.parent / "README.md").read_text()
     links = re.findall(r'\(known_issues/(\S+\.py)(?: "(.+?)")?\)', readme)
     return list(dict.fromkeys(" ".join(link).strip() for link in links))
+
+
+def fixed() -> list[str]:
+    """Each script, and again for each of its lines such as `# Also: --ban`."""
+    plays = []
+    for path in sorted(HERE.glob("fixed/*.py")):
+        name = str(path.relative_to(HERE))
+        plays += [name, *(f"{name} {it}" for it in re.findall("^# Also: (.+)", path.read_text(), re.MULTILINE))]
+    return plays
 
 
 def play(script: str, first_port: int) -> tuple[int | None, str]:
@@ -56,16 +66,17 @@ def play(script: str, first_port: int) -> tuple[int | None, str]:
 
 def is_as_expected(script: str, control: bool, ports: SimpleQueue[int]) -> bool:
     first_port, began = ports.get(), time.monotonic()
+    must_hold = control or script.startswith("fixed/")
     try:
-        for _ in range(1 if control else PLAYS):
+        for _ in range(1 if must_hold else PLAYS):
             code, output = play(script + " --control" * control, first_port)
-            verdict = re.search("^HOLDS.*" if control else "^BUG: .*", output, re.MULTILINE)
-            if verdict and code == (0 if control else 1):
+            verdict = re.search("^HOLDS.*" if must_hold else "^BUG: .*", output, re.MULTILINE)
+            if verdict and code == (0 if must_hold else 1):
                 print(f"{script} ({time.monotonic() - began:.0f} s): {verdict[0][:160]}")
                 return True
     finally:
         ports.put(first_port)
-    advice = "If it is fixed, delete it and its known issue" if code == 0 else "It could not tell"
+    advice = ADVICE.get(code, "It could not tell")
     print(f"FAILED {script}: exit code {code}. {advice}\n{output[-3000:]}")
     return False
 
@@ -77,7 +88,7 @@ def main() -> int:
     parser.add_argument("--first-port", type=int, default=10000)
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // CORES_EACH))
     options = parser.parse_args()
-    scripts = [script for script in listed() if options.word in script]
+    scripts = [script for script in listed() + fixed() if options.word in script]
     if not scripts:
         parser.error("no known issue has such a script")
 

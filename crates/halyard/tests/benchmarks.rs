@@ -16,30 +16,43 @@ fn succeeded(output: Output) -> Vec<u8> {
     output.stdout
 }
 
-#[test]
-fn every_scripted_case_gets_the_answers_that_it_expects() {
-    for case in [
-        "old-tokens",
-        "backlog",
-        "huge-room",
-        "slow-readers",
-        "beyond-memory",
-        "overload",
-        "neighbours",
-        "mixed-transactions",
-        "mass-ban",
-        "returning",
-        "newcomers",
-        "join-flood",
-        "store-outage",
-        "log-outage",
-        "pushers",
-        "crowded-merge",
-    ] {
-        let printed = succeeded(sim(&["time", case, "--scale", "0.002"]));
-        let figures: Vec<(String, f64)> = serde_json::from_slice(&printed).unwrap();
-        assert!(figures.len() >= 5, "{case}: {figures:?}");
-    }
+fn gets_the_answers_that_it_expects(case: &str) {
+    let printed = succeeded(sim(&["time", &case.replace('_', "-"), "--scale", "0.002"]));
+    let figures: Vec<(String, f64)> = serde_json::from_slice(&printed).unwrap();
+    assert!(figures.len() >= 5, "{figures:?}");
+}
+
+/// One test for each case, so that they can run side by side.
+macro_rules! scripted_cases {
+    ($($case:ident,)*) => {
+        mod scripted_case {
+            $(
+                #[test]
+                fn $case() {
+                    super::gets_the_answers_that_it_expects(stringify!($case));
+                }
+            )*
+        }
+    };
+}
+
+scripted_cases! {
+    old_tokens,
+    backlog,
+    huge_room,
+    slow_readers,
+    beyond_memory,
+    overload,
+    neighbours,
+    mixed_transactions,
+    mass_ban,
+    returning,
+    newcomers,
+    join_flood,
+    store_outage,
+    log_outage,
+    pushers,
+    crowded_merge,
 }
 
 #[tokio::test(flavor = "multi_thread")]

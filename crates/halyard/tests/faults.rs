@@ -12,43 +12,65 @@ use halyard_check::{
 };
 use tempfile::TempDir;
 
-const SEEDS: [u64; 5] = [1, 4, 7, 8, 9];
-/// The procedures that reset tokens: a restore, and a forced recovery of partitions and of the
-/// log. Seed 15 was once told that there was nothing to force.
-const DRILLS: [u64; 3] = [2, 3, 15];
-/// Under this seed's flickering links, a stray copy of a write once undid later ones.
-const FLICKER: u64 = 3;
+/// One test for each schedule, so that they can run side by side.
+macro_rules! the_promises_hold {
+    ($($test:ident: $ordeal:ident $seed:literal,)*) => {
+        const PLAYED: &[(Ordeal, u64)] = &[$((Ordeal::$ordeal, $seed)),*];
+
+        mod the_promises_hold {
+            $(
+                #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
+                async fn $test() {
+                    super::no_answer_is_wrong(super::Ordeal::$ordeal, $seed).await;
+                }
+            )*
+        }
+    };
+}
+
+the_promises_hold! {
+    under_faults_1: Faults 1,
+    under_faults_4: Faults 4,
+    under_faults_7: Faults 7,
+    under_faults_8: Faults 8,
+    under_faults_9: Faults 9,
+    // Under this seed's flickering links, a stray copy of a write once undid later ones.
+    under_flickering_links_3: Flicker 3,
+    // The procedures that reset tokens: a restore, and a forced recovery of partitions and of the
+    // log. Seed 15 was once told that there was nothing to force.
+    in_drill_2: Drill 2,
+    in_drill_3: Drill 3,
+    in_drill_15: Drill 15,
+}
 
 #[test]
 fn the_seeds_cover_every_fault_that_needs_no_library() {
-    let schedules = SEEDS.map(|seed| Schedule::new(Ordeal::Faults, seed));
+    let faults = PLAYED.iter().filter(|(ordeal, _)| matches!(ordeal, Ordeal::Faults));
+    let schedules: Vec<_> = faults.map(|&(ordeal, seed)| Schedule::new(ordeal, seed)).collect();
     for kind in Kind::ALL.into_iter().filter(|&kind| kind != Kind::ClockJump) {
         assert!(schedules.iter().flat_map(Schedule::faults).any(|f| f.kind == kind), "no {kind:?}");
     }
 }
 
-#[tokio::test(flavor = "multi_thread", worker_threads = 4)]
-async fn the_promises_hold_while_nodes_fail_and_an_operator_works() {
-    let mut failures = Vec::new();
-    let faults = SEEDS.map(|seed| (Ordeal::Faults, seed)).into_iter();
-    let drills = DRILLS.map(|seed| (Ordeal::Drill, seed));
-    for (ordeal, seed) in faults.chain([(Ordeal::Flicker, FLICKER)]).chain(drills) {
-        let (schedule, seed) = (Schedule::new(ordeal, seed), format!("{seed} ({ordeal:?})"));
-        let dir = TempDir::with_prefix("halyard-faults-").unwrap();
-        let executable = env!("CARGO_BIN_EXE_halyard").into();
-        let setup = Setup { executable, dir: dir.path().into(), faketime: None, previous: None };
-        let failure = match play(&schedule, &setup).await {
-            Ok(record) => {
-                let verdict = judge(&record);
-                println!("seed {seed}: {verdict}");
-                let wrong = verdict.violations.iter().find(|v| !v.promise.is_time_bound());
-                wrong.map(|violation| format!("{violation:?}"))
-            }
-            Err(error) => Some(format!("{error:#}")),
-        };
-        failures.extend(failure.map(|how| format!("seed {seed}, kept in {:?}: {how}", dir.keep())));
+async fn no_answer_is_wrong(ordeal: Ordeal, seed: u64) {
+    let dir = TempDir::with_prefix("halyard-faults-").unwrap();
+    let failure = match play(&Schedule::new(ordeal, seed), &setup(&dir)).await {
+        Ok(record) => {
+            let verdict = judge(&record);
+            println!("{verdict}");
+            let wrong = verdict.violations.iter().find(|v| !v.promise.is_time_bound());
+            wrong.map(|violation| format!("{violation:?}"))
+        }
+        Err(error) => Some(format!("{error:#}")),
+    };
+    if let Some(how) = failure {
+        panic!("kept in {:?}: {how}", dir.keep());
     }
-    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+fn setup(dir: &TempDir) -> Setup {
+    let executable = env!("CARGO_BIN_EXE_halyard").into();
+    Setup { executable, dir: dir.path().into(), faketime: None, previous: None }
 }
 
 /// A known issue: this asserts the fault. Such a transaction makes about a dozen calls in a row.
@@ -60,9 +82,7 @@ async fn a_transaction_that_fetches_parents_takes_over_two_seconds_while_every_l
     schedule.episodes.truncate(1);
     schedule.episodes[0].lasts *= 2;
     let dir = TempDir::with_prefix("halyard-faults-").unwrap();
-    let executable = env!("CARGO_BIN_EXE_halyard").into();
-    let setup = Setup { executable, dir: dir.path().into(), faketime: None, previous: None };
-    let record = play(&schedule, &setup).await.unwrap();
+    let record = play(&schedule, &setup(&dir)).await.unwrap();
     let fetching = record.messages.iter().filter(|it| record.after_gaps.contains(&it.label));
     let longest = fetching.map(|it| it.span.end - it.span.start).max().unwrap();
     println!("the longest took {longest} µs");
