@@ -18,4 +18,4 @@ after 20 s get 429.
 
 ## Test
 
-`a_folder_that_hangs_leaves_threads_for_other_work` in `crates/api/media/src/shelf.rs`. No test hangs the measuring of free space.
+`a_folder_that_hangs_leaves_threads_for_other_work` in `crates/api/media/src/media_store.rs`. No test hangs the measuring of free space.

@@ -16,5 +16,5 @@ next start tries again. A folder that is there but could not be synced is used a
 that fails.
 
 ## Test
-`a_folder_that_cannot_be_made_fails_and_is_made_at_a_later_start` in `crates/api/media/src/shelf.rs`. Root passes every check of permissions,
+`a_folder_that_cannot_be_made_fails_and_is_made_at_a_later_start` in `crates/api/media/src/media_store.rs`. Root passes every check of permissions,
 so it puts a file in the folder's way. Both cases above were replayed on a node that ran as `nobody`.

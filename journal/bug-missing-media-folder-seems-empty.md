@@ -22,4 +22,4 @@ stops no start.
 
 ## Test
 
-`a_folder_that_is_missing_fails_until_it_is_back` and the two tests after it, in `crates/api/media/src/shelf.rs`.
+`a_folder_that_is_missing_fails_until_it_is_back` and the two tests after it, in `crates/api/media/src/media_store.rs`.

@@ -41,7 +41,8 @@ pub fn routes(media: &'static Media) -> Routes {
         })
         .ruma(move |ctx, Client { user, body, .. }: Client<thumbnail::Request>| async move {
             let size = Size::covering(body.method, body.width.into(), body.height.into())?;
-            media.find(&ctx, user.as_str(), &body.server_name, body.media_id, size).await
+            let (server, id) = (&body.server_name, body.media_id);
+            media.find_thumbnail(&ctx, user.as_str(), server, id, size, body.animated).await
         })
         .ruma(move |ctx: Ctx, Signed { origin, body }: Signed<our_content::Request>| async move {
             let file = media.find(&ctx, origin.as_str(), &ctx.server_name, body.media_id, None);
@@ -49,12 +50,32 @@ pub fn routes(media: &'static Media) -> Routes {
         })
         .ruma(move |ctx: Ctx, Signed { origin, body }: Signed<our_thumbnail::Request>| async move {
             let size = Size::covering(body.method, body.width.into(), body.height.into())?;
-            let file = media.find(&ctx, origin.as_str(), &ctx.server_name, body.media_id, size);
+            let (server, id) = (&ctx.server_name, body.media_id);
+            let file = media.find_thumbnail(&ctx, origin.as_str(), server, id, size, body.animated);
             file.await.map(multipart::wrap)
         })
 }
 
 impl Media {
+    /// The file itself stands for a very large thumbnail, unless it may move and must not.
+    async fn find_thumbnail(
+        &self,
+        ctx: &Ctx,
+        asker: &str,
+        server: &ServerName,
+        id: String,
+        size: Option<Size>,
+        animated: Option<bool>,
+    ) -> ApiResult<File> {
+        let file = self.find(ctx, asker, server, id.clone(), size).await?;
+        let may_move =
+            ["image/gif", "image/webp", "image/apng"].contains(&file.label.content_type());
+        if size.is_none() && animated == Some(false) && may_move {
+            return self.find(ctx, asker, server, id, Some(Size::LARGEST)).await;
+        }
+        Ok(file)
+    }
+
     async fn find(
         &self,
         ctx: &Ctx,
@@ -75,11 +96,11 @@ impl Media {
     }
 
     async fn own(&self, asker: &str, id: &MediaId, size: Option<Size>) -> Result<File> {
-        let shelf = self.shelf.as_ref().ok_or_else(no_such_file)?;
-        let Some(size) = size else { return shelf.file(id).await?.ok_or_else(no_such_file) };
-        match shelf.thumbnail(id, size).await? {
+        let store = self.store.as_ref().ok_or_else(no_such_file)?;
+        let Some(size) = size else { return store.file(id).await?.ok_or_else(no_such_file) };
+        match store.thumbnail(id, size).await? {
             Some(thumbnail) => Ok(thumbnail),
-            None => self.thumbnails.make(shelf, asker, id, size).await,
+            None => self.thumbnails.make(store, asker, id, size).await,
         }
     }
 }

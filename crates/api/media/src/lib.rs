@@ -7,21 +7,21 @@ mod download;
 mod file;
 mod folder;
 mod intake;
+mod media_store;
 mod multipart;
 mod permits;
 mod picture;
 mod remote;
-mod shelf;
 mod thumbnails;
 mod upload;
 
 pub use folder::create_folder_once;
 use halyard_http::Routes;
+pub use media_store::{Bucket, Place};
 pub use picture::{Size, shrink_standard_input};
-pub use shelf::{Bucket, Place};
 pub use upload::route as upload_route;
 
-use crate::{permits::Permits, remote::Remote, shelf::Shelf, thumbnails::Thumbnails};
+use crate::{media_store::MediaStore, permits::Permits, remote::Remote, thumbnails::Thumbnails};
 
 const UPLOADS_AT_ONCE_AN_ACCOUNT: usize = 2;
 
@@ -33,7 +33,7 @@ pub struct Limits {
 
 pub struct Media {
     /// `None` refuses uploads. Other servers' files are served all the same.
-    shelf: Option<Shelf>,
+    store: Option<MediaStore>,
     limits: Limits,
     uploaders: Permits,
     thumbnails: Thumbnails,
@@ -44,7 +44,7 @@ impl Media {
     /// Once for a node. It lasts as long as the process, so that handlers can borrow it.
     pub fn open(place: Option<Place>, limits: Limits) -> anyhow::Result<&'static Self> {
         Ok(Box::leak(Box::new(Self {
-            shelf: place.map(Shelf::open).transpose()?,
+            store: place.map(MediaStore::open).transpose()?,
             limits,
             uploaders: Permits::new(UPLOADS_AT_ONCE_AN_ACCOUNT),
             thumbnails: Thumbnails::new(),

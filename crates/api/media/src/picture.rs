@@ -34,7 +34,7 @@ const SIZES: [Size; 8] = [
     Size::Scale(320, 240),
     Size::Scale(640, 480),
     Size::Scale(800, 600),
-    Size::Scale(1600, 1200),
+    Size::LARGEST,
 ];
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -46,6 +46,8 @@ pub enum Size {
 }
 
 impl Size {
+    pub(crate) const LARGEST: Self = Self::Scale(1600, 1200);
+
     /// The smallest that is no smaller than asked. `None` stands for the file itself.
     pub(crate) fn covering(
         method: Option<Method>,

@@ -20,9 +20,9 @@ use crate::{
     Size,
     download::no_such_file,
     file::{File, Label, MediaId},
+    media_store::{self, MediaStore},
     permits::{Permits, wait_for},
     picture::{MOST_MEMORY_BYTES, MOST_PIXELS, TOO_MANY_PIXELS},
-    shelf::{self, Shelf},
 };
 
 const CHILDREN_AT_ONCE: usize = 2;
@@ -42,16 +42,22 @@ impl Thumbnails {
         Self { askers: Permits::new(1), children, refused: Cache::new(REFUSALS_REMEMBERED) }
     }
 
-    pub async fn make(&self, shelf: &Shelf, asker: &str, id: &MediaId, size: Size) -> Result<File> {
+    pub async fn make(
+        &self,
+        store: &MediaStore,
+        asker: &str,
+        id: &MediaId,
+        size: Size,
+    ) -> Result<File> {
         let _permits = (self.askers.take(asker).await?, wait_for(self.children.clone()).await?);
         if let Some(refusal) = self.refused.get(id) {
             return Err(refusal);
         }
         // A whole room asks for a new picture at once, and one of them has made it by now.
-        if let Some(made) = shelf.thumbnail(id, size).await? {
+        if let Some(made) = store.thumbnail(id, size).await? {
             return Ok(made);
         }
-        let original = shelf.file(id).await?.ok_or_else(no_such_file)?;
+        let original = store.file(id).await?.ok_or_else(no_such_file)?;
         let shrunk = timeout(LONGEST_TIME, shrink_in_child(original, size)).await;
         let shrunk = shrunk.map_err(|_| Error::unavailable("the thumbnail takes too long"))?;
         let (label, bytes) = shrunk.inspect_err(|error| {
@@ -60,7 +66,7 @@ impl Thumbnails {
             }
         })?;
         // If it cannot be stored, it is made again next time.
-        _ = shelf.put(&shelf::path(id, Some(size)), &label, bytes.clone()).await;
+        _ = store.put(&media_store::path(id, Some(size)), &label, bytes.clone()).await;
         Ok(File::whole(label, bytes))
     }
 }

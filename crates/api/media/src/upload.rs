@@ -26,9 +26,8 @@ use tokio::time::Instant;
 use crate::{
     Media,
     file::{Label, MediaId},
-    intake,
+    intake, media_store,
     permits::PATIENCE,
-    shelf,
 };
 
 /// So that a quota also bounds the number of files.
@@ -67,7 +66,7 @@ async fn upload(ctx: &Ctx, media: &Media, head: Parts, body: &mut Body) -> Resul
     let token = access_token(header(AUTHORIZATION), head.uri.query().unwrap_or_default())?;
     let user = ctx.worker.authenticate(token).await?.user;
     ctx.write_limiter.check(user.as_str())?;
-    let shelf = media.shelf.as_ref().ok_or_else(|| {
+    let store = media.store.as_ref().ok_or_else(|| {
         Error::forbidden(
             "This server takes no files, because its operator has named no S3 bucket or folder for them",
         )
@@ -81,12 +80,12 @@ async fn upload(ctx: &Ctx, media: &Media, head: Parts, body: &mut Body) -> Resul
     let (bytes, quota_bytes) =
         (LEAST_COUNTED_BYTES.max(file.len() as u64), media.limits.account_bytes);
     // A count, even for a moment, tells a starting node that the folder was made and is away.
-    shelf.ensure_present().await?;
+    store.ensure_present().await?;
     // Counted first, so that a crash in between costs the account a file's worth, and stores nothing
     // that no quota covers.
     ctx.cluster.write(CountUpload { user: user.clone(), bytes, quota_bytes }).await?;
     let id = MediaId::random();
-    if let Err(error) = shelf.put(&shelf::path(&id, None), &label, file).await {
+    if let Err(error) = store.put(&media_store::path(&id, None), &label, file).await {
         ctx.cluster.write(RefundUpload { user, bytes }).await?;
         return Err(error);
     }

@@ -269,3 +269,17 @@ async fn well_known_gives_the_public_url_and_never_a_guess() -> Result<()> {
     );
     Ok(())
 }
+
+#[tokio::test]
+async fn a_huge_thumbnail_is_the_file_itself_unless_that_may_move_and_must_not() -> Result<()> {
+    let stage = Stage::new().await?;
+    let mut gif = Cursor::new(Vec::new());
+    image::RgbaImage::new(8, 8).write_to(&mut gif, ImageFormat::Gif)?;
+    let address = stage.upload("image/gif", gif.get_ref()).await?;
+    for (animated, is_itself) in [(true, true), (false, false)] {
+        let path = format!("thumbnail/{address}?width=4000&height=4000&animated={animated}");
+        let thumbnail = stage.fetch(&path).await?.error_for_status()?.bytes().await?;
+        assert_eq!(image::guess_format(&thumbnail)? == ImageFormat::Gif, is_itself);
+    }
+    Ok(())
+}

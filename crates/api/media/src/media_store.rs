@@ -10,11 +10,11 @@ use crc32fast::Hasher;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use halyard_model::{Error, Result};
 use object_store::{
-    GetOptions, ObjectStore, ObjectStoreExt, PutPayload, RetryConfig, aws::AmazonS3Builder,
-    path::Path,
+    ClientOptions, GetOptions, ObjectStore, ObjectStoreExt, PutPayload, RetryConfig,
+    aws::AmazonS3Builder, path::Path,
 };
 use serde::{Deserialize, Serialize};
-use tokio::{sync::Semaphore, task::spawn_blocking};
+use tokio::{sync::Semaphore, task::spawn_blocking, time::timeout};
 
 use crate::{
     Size,
@@ -30,7 +30,13 @@ const DISK_RESERVE_BYTES: u64 = 1 << 30;
 /// A folder that hangs holds no more than these of the threads that logins and disks need too.
 const FOLDER_THREADS: usize = 64;
 const NO_BUCKET: &str = "<Code>NoSuchBucket</Code>";
+/// For the library's own retries, of requests that fail at once.
 const RETRY_TIME: Duration = Duration::from_secs(10);
+/// A request to a bucket gets this long, and the time that its bytes need at the slowest rate.
+const BUCKET_PATIENCE: Duration = Duration::from_secs(30);
+const SLOWEST_BYTES_A_SECOND: u64 = 128 << 10;
+/// A connection can die in silence, so a request that runs out of time gets another.
+const BUCKET_ATTEMPTS: usize = 2;
 
 pub enum Place {
     Folder(PathBuf),
@@ -47,7 +53,7 @@ pub struct Bucket {
 }
 
 #[derive(Clone)]
-pub struct Shelf {
+pub struct MediaStore {
     home: Home,
     threads: Arc<Semaphore>,
 }
@@ -97,7 +103,7 @@ pub fn path(id: &MediaId, size: Option<Size>) -> Path {
     }
 }
 
-impl Shelf {
+impl MediaStore {
     pub fn open(place: Place) -> anyhow::Result<Self> {
         let threads = Arc::new(Semaphore::new(FOLDER_THREADS));
         match place {
@@ -107,6 +113,8 @@ impl Shelf {
                     RetryConfig { max_retries: 3, retry_timeout: RETRY_TIME, ..Default::default() };
                 // With keys given, the library looks for none in the machine's metadata service.
                 let mut bucket = AmazonS3Builder::new()
+                    // The library's one timeout would cover a file of any size.
+                    .with_client_options(ClientOptions::new().with_timeout_disabled())
                     .with_bucket_name(name)
                     .with_region(region)
                     .with_access_key_id(access_key_id)
@@ -124,17 +132,25 @@ impl Shelf {
         }
     }
 
-    /// Work on a folder keeps its thread when its caller leaves, and so must keep its permit.
+    /// Runs work that moves up to `bytes`.
     async fn within_limit<T: Send + 'static, F: Future<Output = Result<T>> + Send + 'static>(
         &self,
-        work: impl FnOnce(Self) -> F,
+        bytes: u64,
+        work: impl Fn(Self) -> F,
     ) -> Result<T> {
-        let work = work(self.clone());
-        if self.folder().is_none() {
-            return work.await;
+        if self.folder().is_some() {
+            // It keeps its thread when its caller leaves, and so must keep its permit.
+            let permit = wait_for(self.threads.clone()).await?;
+            let work = work(self.clone()).map(|outcome| (outcome, permit).0);
+            return tokio::spawn(work).await.map_err(failed)?;
         }
-        let permit = wait_for(self.threads.clone()).await?;
-        tokio::spawn(work.map(|outcome| (outcome, permit).0)).await.map_err(failed)?
+        let patience = BUCKET_PATIENCE + Duration::from_secs(bytes / SLOWEST_BYTES_A_SECOND);
+        for _ in 0..BUCKET_ATTEMPTS {
+            if let Ok(outcome) = timeout(patience, work(self.clone())).await {
+                return outcome;
+            }
+        }
+        Err(failed(format!("the bucket did not answer within {patience:?}")))
     }
 
     /// Fails while the folder is away. Every file would seem absent, and a write would begin a second folder.
@@ -149,7 +165,7 @@ impl Shelf {
     }
 
     pub async fn ensure_present(&self) -> Result<()> {
-        self.within_limit(|shelf| async move { shelf.objects().await.map(drop) }).await
+        self.within_limit(0, |store| async move { store.objects().await.map(drop) }).await
     }
 
     fn folder(&self) -> Option<&PathBuf> {
@@ -158,7 +174,8 @@ impl Shelf {
 
     /// Returns once the file would survive a loss of power.
     pub async fn put(&self, path: &Path, label: &Label, bytes: Bytes) -> Result<()> {
-        self.within_limit(|shelf| shelf.write(path.clone(), label.clone(), bytes)).await
+        let write = |store: Self| store.write(path.clone(), label.clone(), bytes.clone());
+        self.within_limit(bytes.len() as u64, write).await
     }
 
     async fn write(self, path: Path, label: Label, bytes: Bytes) -> Result<()> {
@@ -202,7 +219,7 @@ impl Shelf {
     }
 
     async fn get(&self, path: Path) -> Result<Stored> {
-        self.within_limit(|shelf| shelf.read(path)).await
+        self.within_limit(PIECE_BYTES, |store| store.read(path.clone())).await
     }
 
     async fn read(self, path: Path) -> Result<Stored> {
@@ -235,13 +252,16 @@ impl Shelf {
         let (held_bytes, name) = (first.len(), path.clone());
         let starts = stream::iter((PIECE_BYTES..end).step_by(PIECE_BYTES as usize));
         let rest = starts.then(move |start| {
-            let (shelf, path, stop) = (self.clone(), path.clone(), start + PIECE_BYTES);
+            let (store, path, stop) = (self.clone(), path.clone(), start + PIECE_BYTES);
             let objects = objects.clone();
-            let read = move |_| async move {
-                let piece = objects.get_range(&path, start..end.min(stop)).await;
-                Ok((piece.map_err(failed)?, stop))
+            let read = move |_| {
+                let (objects, path) = (objects.clone(), path.clone());
+                async move {
+                    let piece = objects.get_range(&path, start..end.min(stop)).await;
+                    Ok((piece.map_err(failed)?, stop))
+                }
             };
-            async move { shelf.within_limit(read).await }
+            async move { store.within_limit(PIECE_BYTES, read).await }
         });
         let checked = rest.map(move |read: Result<(Bytes, u64)>| {
             let (piece, stop) = read?;
@@ -277,7 +297,12 @@ mod tests {
         http::{StatusCode, Uri},
     };
     use rustix::fs::{CWD, FileType, Mode, mknodat};
-    use tokio::{net::TcpListener, runtime::Builder, time::timeout};
+    use tokio::{
+        net::TcpListener,
+        runtime::Builder,
+        sync::{mpsc, oneshot},
+        time,
+    };
 
     use super::*;
 
@@ -291,22 +316,22 @@ mod tests {
         let (folder, away) = (dir.path().join("media"), dir.path().join("away"));
         let start = || create_unused(&folder, &dir.path().join("data/note"));
         start();
-        let shelf = Shelf::open(Place::Folder(folder.clone())).unwrap();
+        let store = MediaStore::open(Place::Folder(folder.clone())).unwrap();
         let (path, label) = (path(&id, None), Label::new(None, None));
-        shelf.put(&path, &label, "kept".into()).await.unwrap();
+        store.put(&path, &label, "kept".into()).await.unwrap();
 
         fs::rename(&folder, &away).unwrap();
         // Nothing, an empty mount point, and that after a restart.
         for then in [&(|| ()) as &dyn Fn(), &|| fs::create_dir(&folder).unwrap(), &start] {
             then();
-            assert!(matches!(shelf.file(&id).await, Err(Error::Unavailable(_))));
-            let written = shelf.put(&path, &label, "".into()).await;
+            assert!(matches!(store.file(&id).await, Err(Error::Unavailable(_))));
+            let written = store.put(&path, &label, "".into()).await;
             assert!(matches!(written, Err(Error::Unavailable(_))));
         }
 
         fs::rename(&away, &folder).unwrap();
-        assert_eq!(shelf.file(&id).await.unwrap().unwrap().length, 4);
-        assert!(shelf.file(&MediaId::random()).await.unwrap().is_none());
+        assert_eq!(store.file(&id).await.unwrap().unwrap().length, 4);
+        assert!(store.file(&MediaId::random()).await.unwrap().is_none());
     }
 
     #[tokio::test]
@@ -316,14 +341,14 @@ mod tests {
         fs::create_dir(&disk).unwrap();
         symlink(&disk, &link).unwrap();
         create_unused(&link, &dir.path().join("note"));
-        let shelf = Shelf::open(Place::Folder(link.clone())).unwrap();
-        shelf.put(&path(&id, None), &Label::new(None, None), "kept".into()).await.unwrap();
+        let store = MediaStore::open(Place::Folder(link.clone())).unwrap();
+        store.put(&path(&id, None), &Label::new(None, None), "kept".into()).await.unwrap();
 
         fs::rename(&disk, &larger).unwrap();
         create_unused(&link, &dir.path().join("another"));
-        assert!(matches!(shelf.file(&id).await, Err(Error::Unavailable(_))));
+        assert!(matches!(store.file(&id).await, Err(Error::Unavailable(_))));
         fs::remove_file(&link).and_then(|()| symlink(&larger, &link)).unwrap();
-        assert_eq!(shelf.file(&id).await.unwrap().unwrap().length, 4);
+        assert_eq!(store.file(&id).await.unwrap().unwrap().length, 4);
     }
 
     #[tokio::test]
@@ -332,31 +357,73 @@ mod tests {
         let [folder, note] = ["media", "note"].map(|it| dir.path().join(it));
         fs::write(&folder, "in the way").unwrap();
         create_unused(&folder, &note);
-        let shelf = Shelf::open(Place::Folder(folder.clone())).unwrap();
-        assert!(matches!(shelf.file(&id).await, Err(Error::Unavailable(_))));
+        let store = MediaStore::open(Place::Folder(folder.clone())).unwrap();
+        assert!(matches!(store.file(&id).await, Err(Error::Unavailable(_))));
 
         fs::remove_file(&folder).unwrap();
         create_unused(&folder, &note);
-        assert!(shelf.file(&id).await.unwrap().is_none());
+        assert!(store.file(&id).await.unwrap().is_none());
     }
 
     #[tokio::test]
     async fn a_missing_bucket_is_not_a_missing_file() {
-        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
-        let endpoint = format!("http://{}", listener.local_addr().unwrap());
         let answer = async |uri: Uri| {
             let lacking = if uri.path().starts_with("/gone/") { "Bucket" } else { "Key" };
             (StatusCode::NOT_FOUND, format!("<Error><Code>NoSuch{lacking}</Code></Error>"))
         };
-        tokio::spawn(axum::serve(listener, Router::new().fallback(answer)).into_future());
-        let look_in = async |name: &str| {
-            let [name, region, access_key_id, secret_key] = [name, "r", "a", "s"].map(String::from);
-            let endpoint = Some(endpoint.clone());
-            let bucket = Bucket { name, region, endpoint, access_key_id, secret_key };
-            Shelf::open(Place::Bucket(bucket)).unwrap().file(&MediaId::random()).await
+        let look_in = async |name| {
+            bucket(name, Router::new().fallback(answer)).await.file(&MediaId::random()).await
         };
         assert!(matches!(look_in("there").await, Ok(None)));
         assert!(matches!(look_in("gone").await, Err(Error::Unavailable(_))));
+    }
+
+    async fn bucket(name: &str, server: Router) -> MediaStore {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let endpoint = Some(format!("http://{}", listener.local_addr().unwrap()));
+        tokio::spawn(axum::serve(listener, server).into_future());
+        let [name, region, access_key_id, secret_key] = [name, "r", "a", "s"].map(String::from);
+        let bucket = Bucket { name, region, endpoint, access_key_id, secret_key };
+        MediaStore::open(Place::Bucket(bucket)).unwrap()
+    }
+
+    /// The bucket holds each attempt for so many seconds, and then answers it or does not.
+    async fn upload_held_for(bytes: usize, attempts: &[(u64, bool)]) -> Result<()> {
+        let (tell, mut arrivals) = mpsc::unbounded_channel();
+        let hold = move |body| async move {
+            axum::body::to_bytes(body, usize::MAX).await.unwrap();
+            let (release, released) = oneshot::channel::<()>();
+            tell.send(release).unwrap();
+            if released.await.is_err() {
+                std::future::pending::<()>().await;
+            }
+            [("etag", "1")]
+        };
+        let store = bucket("slow", Router::new().fallback(hold)).await;
+        let (path, label) = (path(&MediaId::random(), None), Label::new(None, None));
+        let holding = async {
+            for &(seconds, answers) in attempts {
+                let release = arrivals.recv().await.unwrap();
+                time::pause();
+                time::sleep(Duration::from_secs(seconds)).await;
+                time::resume();
+                if answers {
+                    _ = release.send(());
+                }
+            }
+            arrivals.recv().await
+        };
+        tokio::select! {
+            outcome = store.put(&path, &label, vec![0; bytes].into()) => outcome,
+            _ = holding => panic!("there was a further attempt"),
+        }
+    }
+
+    #[tokio::test]
+    async fn an_upload_gets_the_time_that_its_size_needs_and_a_second_attempt() {
+        assert_eq!(upload_held_for(16 << 20, &[(100, true)]).await, Ok(()));
+        assert_eq!(upload_held_for(1, &[(40, false), (0, true)]).await, Ok(()));
+        assert!(upload_held_for(1, &[(40, false), (40, false)]).await.is_err());
     }
 
     /// Opening a pipe hangs until it has a writer.
@@ -366,13 +433,13 @@ mod tests {
         let pipe = folder.path().join(path(&id, None).as_ref());
         fs::create_dir_all(pipe.parent().unwrap()).unwrap();
         mknodat(CWD, &pipe, FileType::Fifo, Mode::RWXU, 0).unwrap();
-        let shelf = Shelf::open(Place::Folder(folder.path().into())).unwrap();
+        let store = MediaStore::open(Place::Folder(folder.path().into())).unwrap();
         let mut runtime = Builder::new_current_thread();
         let runtime =
             runtime.enable_time().max_blocking_threads(FOLDER_THREADS + 1).build().unwrap();
         let other_work = runtime.block_on(async {
             for _ in 0..2 * FOLDER_THREADS {
-                assert!(timeout(Duration::from_millis(1), shelf.file(&id)).await.is_err());
+                assert!(timeout(Duration::from_millis(1), store.file(&id)).await.is_err());
             }
             timeout(Duration::from_secs(30), spawn_blocking(|| ())).await
         });
