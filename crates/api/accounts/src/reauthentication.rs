@@ -1,7 +1,7 @@
 //! User-interactive authentication.
 //!
-//! Every flow has one stage, so the request that passes it also does the work. Nothing is kept
-//! between requests, and any node can take the second one.
+//! Every flow has one stage, so the request that passes it also does the work. `halyard_http` adds
+//! the session to a challenge, and completes the request that answers it.
 
 use halyard_http::{ApiError, ApiResult, Services};
 use halyard_model::Error;
@@ -16,10 +16,8 @@ use serde_json::json;
 use crate::sessions::{check_password, identified_user};
 
 /// The 401 that asks for `stage`, saying why the last attempt failed if there was one.
-pub fn challenge(stage: AuthType, attempt: Option<&AuthData>, failure: Option<&str>) -> ApiError {
-    let session = attempt.and_then(AuthData::session).map(str::to_owned);
-    let session = session.unwrap_or_else(|| format!("{:016x}", rand::random::<u64>()));
-    let mut body = json!({ "flows": [{ "stages": [stage] }], "params": {}, "session": session });
+pub fn challenge(stage: AuthType, failure: Option<&str>) -> ApiError {
+    let mut body = json!({ "flows": [{ "stages": [stage] }], "params": {} });
     if let Some(failure) = failure {
         body["errcode"] = "M_FORBIDDEN".into();
         body["error"] = failure.into();
@@ -34,12 +32,12 @@ pub async fn require_password(
     auth: Option<&AuthData>,
 ) -> ApiResult<CheckedPassword> {
     let Some(AuthData::Password(given)) = auth else {
-        return Err(challenge(AuthType::Password, auth, None));
+        return Err(challenge(AuthType::Password, None));
     };
     if identified_user(services, &given.identifier).as_deref() != Some(user) {
         return Err(Error::forbidden("The password must be that of the logged-in user").into());
     }
     services.guess_limiter.check_logged_in(user)?;
     let checked = check_password(services, user, &given.password).await?;
-    checked.ok_or_else(|| challenge(AuthType::Password, auth, Some("The password is wrong")))
+    checked.ok_or_else(|| challenge(AuthType::Password, Some("The password is wrong")))
 }

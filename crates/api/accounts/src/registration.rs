@@ -56,12 +56,11 @@ async fn register(
     };
     let (login, token) =
         new_login(&user, body.device_id, body.initial_device_display_name, Default::default())?;
-    let auth = body.auth.as_ref();
-    let registration_token = match (ctx.settings.open_registration, auth) {
+    let registration_token = match (ctx.settings.open_registration, &body.auth) {
         (true, Some(AuthData::Dummy(_))) => None,
-        (true, _) => return Err(challenge(AuthType::Dummy, auth, None)),
+        (true, _) => return Err(challenge(AuthType::Dummy, None)),
         (false, Some(AuthData::RegistrationToken(given))) => Some(&given.token),
-        (false, _) => return Err(challenge(AuthType::RegistrationToken, auth, None)),
+        (false, _) => return Err(challenge(AuthType::RegistrationToken, None)),
     };
     // Before the token is spent, since a bad password is refused here.
     let password_hash = OptionFuture::from(body.password.map(passwords::hash)).await.transpose()?;
@@ -70,7 +69,7 @@ async fn register(
         let spend = SpendRegistrationToken { token_hash, user: user.clone(), now_ts: now_ms() };
         if !ctx.cluster.write(spend).await? {
             let failure = "The registration token is unknown, used up or expired";
-            return Err(challenge(AuthType::RegistrationToken, auth, Some(failure)));
+            return Err(challenge(AuthType::RegistrationToken, Some(failure)));
         }
     }
     let mut response = register::v3::Response::new(user.clone());

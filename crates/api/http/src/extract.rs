@@ -16,12 +16,7 @@ use ruma::{
     OwnedDeviceId, OwnedUserId,
     api::{
         IncomingRequest, IncomingRequestExt,
-        client::{
-            account::{change_password, deactivate},
-            device::{delete_device, delete_devices},
-            keys::upload_signing_keys,
-            session::{logout, logout_all},
-        },
+        client::session::{logout, logout_all},
         error::{DeserializationError, FromHttpRequestError},
     },
     serde::JsonObject,
@@ -32,7 +27,7 @@ use serde_json::{
     value::{RawValue, to_raw_value},
 };
 
-use crate::{ApiResult, PeerAddress, Services, Settings, body::Charge};
+use crate::{ApiResult, PeerAddress, Services, Settings, body::Charge, interactive_auth};
 
 /// A request whose body has been read.
 #[derive(Clone)]
@@ -96,7 +91,7 @@ impl Incoming {
 
     fn decode_from_client<R: IncomingRequest + 'static>(mut self) -> Result<R> {
         check_client_json(self.request.body())?;
-        if takes_password::<R>()
+        if interactive_auth::is_asked_by::<R>()
             && let Some(body) = with_current_auth(self.request.body())
         {
             *self.request.body_mut() = body.into();
@@ -104,20 +99,9 @@ impl Incoming {
         self.decode()
     }
 
-    fn access_token(&self) -> Result<AccessToken> {
+    pub(crate) fn access_token(&self) -> Result<AccessToken> {
         token_in(self.request.headers(), self.request.uri())
     }
-}
-
-fn takes_password<R: 'static>() -> bool {
-    [
-        TypeId::of::<change_password::v3::Request>(),
-        TypeId::of::<deactivate::v3::Request>(),
-        TypeId::of::<delete_device::v3::Request>(),
-        TypeId::of::<delete_devices::v3::Request>(),
-        TypeId::of::<upload_signing_keys::v3::Request>(),
-    ]
-    .contains(&TypeId::of::<R>())
 }
 
 /// Rewrites the forms of `auth` that `ruma` refuses: an empty one, and one with the older `user`.

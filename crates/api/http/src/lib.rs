@@ -8,6 +8,7 @@ mod admission;
 mod body;
 mod error;
 mod extract;
+mod interactive_auth;
 mod limiter;
 mod ordering;
 mod routes;

@@ -19,6 +19,7 @@ use tokio::time::Instant;
 use crate::{
     ApiError, ApiResult, Ctx, Extract, Incoming, Shortcuts, Tally,
     body::{self, Charge},
+    interactive_auth::{self, AuthSession},
     ordering::handle_in_order,
     shortcuts::{Shortcut, is_frequent},
 };
@@ -94,14 +95,19 @@ impl Routes {
         R: Reply,
     {
         let method = MethodFilter::try_from(X::Request::METHOD).expect("a standard method");
-        let handle = move |ctx: Ctx, incoming: Incoming| async move {
+        let handle = move |ctx: Ctx, mut incoming: Incoming| async move {
+            let resume = || AuthSession::resume::<X::Request>(&ctx.identity, &mut incoming);
+            let session = interactive_auth::is_asked_by::<X::Request>().then(resume).transpose()?;
             let handle = |extracted| async { handler(ctx.clone(), extracted).await?.into_reply() };
             let answer = match X::IS_ORDERED && X::Request::METHOD != http::Method::GET {
                 true => handle_in_order(&ctx, incoming, handle).await,
                 false => async { handle(X::extract(&ctx, incoming).await?).await }.await,
             };
             halyard_budget::leave_gate();
-            answer
+            match session {
+                Some(session) => answer.map_err(|error| session.name_in(error)),
+                None => answer,
+            }
         };
         if is_frequent::<X::Request>() {
             self.1.push(Shortcut {
