@@ -1,6 +1,6 @@
 //! What users keep for themselves: account data, room tags and sync filters.
 
-use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes, Services};
+use halyard_http::{ApiResult, Client, Ctx, Extract, Incoming, JsonReply, Routes, Services};
 use halyard_identity::RESERVED_KEY;
 use halyard_model::{AccountData, Error, Json, Result};
 use halyard_protocol::accounts::{
@@ -130,9 +130,21 @@ async fn get_tags(
     Ok(JsonReply(json!({ "tags": tags_in(content.as_ref()) })))
 }
 
+/// With the tag's whole content, of which `ruma` keeps only `order`.
+struct NewTag(Client<create_tag::v3::Request>, JsonObject);
+
+impl Extract for NewTag {
+    type Request = create_tag::v3::Request;
+    const IS_ORDERED: bool = true;
+
+    async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {
+        Ok(Self(Client::extract(services, incoming.clone()).await?, incoming.json()?))
+    }
+}
+
 async fn create_tag(
     ctx: Ctx,
-    Client { user, body, .. }: Client<create_tag::v3::Request>,
+    NewTag(Client { user, body, .. }, tag): NewTag,
 ) -> ApiResult<create_tag::v3::Response> {
     check_own(&user, &body.user_id)?;
     if body.tag.len() > MAX_TAG_BYTES {
@@ -143,7 +155,7 @@ async fn create_tag(
     }
     let add = |content: Option<&Json>| {
         let mut tags = tags_in(content);
-        tags.insert(body.tag.clone(), json!(body.tag_info));
+        tags.insert(body.tag.clone(), json!(tag));
         Ok(Json::of(&json!({ "tags": tags })))
     };
     edit(&ctx, tags_slot(user, body.room_id), add).await?;

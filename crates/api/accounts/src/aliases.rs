@@ -4,10 +4,10 @@
 //! the room exists, so a creation that fails halfway leaves the name free.
 
 use halyard_http::{ApiResult, Client, Ctx, Open, Routes, Services, Signed};
-use halyard_model::{Error, Json, Result};
+use halyard_model::{Error, HISTORY_VISIBILITY, Json, Result, StateKey, Visibility};
 use halyard_protocol::{
     accounts::{CreateAlias, DeleteAlias, ListAliases, ResolveAlias},
-    history::{ReadServers, RoomOf},
+    history::{ReadServers, ReadState, RoomOf},
     rooms::{AbandonRoom, Draft, PrepareEvent},
 };
 use ruma::{
@@ -143,7 +143,17 @@ async fn list(
     ctx: Ctx,
     Client { user, body, .. }: Client<aliases::v3::Request>,
 ) -> ApiResult<aliases::v3::Response> {
-    ctx.require_joined(&body.room_id, &user).await?;
+    if !is_world_readable(&ctx, &body.room_id).await? {
+        ctx.require_joined(&body.room_id, &user).await?;
+    }
     let query = ListAliases { room: body.room_id };
     Ok(aliases::v3::Response::new(ctx.cluster.read_all(&ctx.feed.current(), query).await?.concat()))
+}
+
+async fn is_world_readable(services: &Services, room: &RoomId) -> Result<bool> {
+    let (frontier, keys) = (services.feed.current(), vec![StateKey::new(HISTORY_VISIBILITY, "")]);
+    let (room, at) = (room.to_owned(), frontier.position);
+    let query = ReadState { room, at, non_members: false, members: false, keys, deleted: false };
+    let setting = services.cluster.read(&frontier, query).await?.events.pop();
+    Ok(Visibility::set_by(setting.as_deref()) == Visibility::WorldReadable)
 }

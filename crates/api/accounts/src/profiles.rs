@@ -2,13 +2,13 @@
 
 use halyard_http::{ApiResult, Client, Ctx, JsonReply, Open, Routes, Services, Signed};
 use halyard_model::{Error, Result};
-use halyard_protocol::accounts::{Profile, ProfileField, ReadProfile, SetProfile};
+use halyard_protocol::accounts::{ProfileField, ReadProfile, SetProfile};
 use ruma::{
     OwnedUserId,
     api::{
         client::profile::{
-            delete_profile_field, get_avatar_url, get_display_name, get_profile, set_avatar_url,
-            set_display_name,
+            delete_profile_field, get_avatar_url, get_display_name, get_profile, get_profile_field,
+            set_avatar_url, set_display_name, set_profile_field,
         },
         federation::query::get_profile_information as query_profile,
     },
@@ -34,29 +34,53 @@ pub fn routes() -> Routes {
         .ruma(get_avatar_url)
         .ruma(set_display_name)
         .ruma(set_avatar_url)
+        .ruma_at(&path("{field}"), get_other_field)
+        .ruma_at(&path("{field}"), refuse_other_field::<set_profile_field::v3::Request>)
+        .ruma_at(&path("{field}"), refuse_other_field::<delete_profile_field::v3::Request>)
         .ruma(answer_server)
 }
 
-async fn read_local(services: &Services, user: OwnedUserId) -> Result<Profile> {
+/// The fields that are set.
+async fn read_local(services: &Services, user: OwnedUserId) -> Result<JsonObject> {
     let profile = services.read(ReadProfile { user }).await?;
-    profile.ok_or_else(|| Error::not_found("There is no such user"))
+    let profile = profile.ok_or_else(|| Error::not_found("There is no such user"))?;
+    let fields = [(DISPLAY_NAME, profile.displayname), (AVATAR_URL, profile.avatar_url)];
+    Ok(fields.into_iter().filter_map(|(name, value)| Some((name.into(), value?.into()))).collect())
 }
 
-async fn read(services: &Services, user: OwnedUserId) -> Result<Profile> {
+/// Another server's user may have further fields, such as a time zone.
+async fn read(services: &Services, user: OwnedUserId) -> Result<JsonObject> {
     if services.is_local(&user) {
         return read_local(services, user).await;
     }
     let request = query_profile::v1::Request::new(user.clone());
     let answer = remote::ask(services, user.server_name(), request).await?;
-    let field = |name| Some(answer.get(name)?.as_str()?.to_owned());
-    Ok(Profile { displayname: field(DISPLAY_NAME), avatar_url: field(AVATAR_URL) })
+    let mut fields = JsonObject::from_iter(answer);
+    fields
+        .retain(|name, value| value.is_string() || ![DISPLAY_NAME, AVATAR_URL].contains(&&**name));
+    Ok(fields)
 }
 
-/// The fields that are set: all of them, or only the one named.
-fn fields(profile: Profile, only: Option<&str>) -> Fields {
-    let fields = [(DISPLAY_NAME, profile.displayname), (AVATAR_URL, profile.avatar_url)];
-    let wanted = fields.into_iter().filter(|(name, _)| only.is_none_or(|only| only == *name));
-    JsonReply(wanted.filter_map(|(name, value)| Some((name.to_owned(), value?.into()))).collect())
+/// All of them, or only the one named.
+fn fields(mut profile: JsonObject, only: Option<&str>) -> Fields {
+    profile.retain(|name, _| only.is_none_or(|only| only == name));
+    JsonReply(profile)
+}
+
+async fn get_other_field(
+    ctx: Ctx,
+    Open { address, body }: Open<get_profile_field::v3::Request>,
+) -> ApiResult<Fields> {
+    remote::pace_stranger(&ctx, address, body.user_id.server_name())?;
+    let found = fields(read(&ctx, body.user_id).await?, Some(body.field.as_str()));
+    if found.0.is_empty() {
+        return Err(Error::not_found("The profile has no such field").into());
+    }
+    Ok(found)
+}
+
+async fn refuse_other_field<R>(_: Ctx, _: Client<R>) -> ApiResult<Fields> {
+    Err(Error::forbidden("A profile here has only `displayname` and `avatar_url`").into())
 }
 
 async fn get_profile(ctx: Ctx, request: Open<get_profile::v3::Request>) -> ApiResult<Fields> {

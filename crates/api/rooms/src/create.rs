@@ -3,7 +3,11 @@
 use halyard_account_api::claim_alias;
 use halyard_http::{ApiResult, Client, Ctx, Services};
 use halyard_model::{Error, Membership, Result, SignedEvent};
-use halyard_protocol::{accounts::DeleteAlias, finding::SetListed, rooms::CreateRoom};
+use halyard_protocol::{
+    accounts::DeleteAlias,
+    finding::SetListed,
+    rooms::{CreateRoom, Draft},
+};
 use ruma::{
     MilliSecondsSinceUnixEpoch, OwnedRoomId, RoomId,
     api::client::room::{
@@ -13,7 +17,7 @@ use ruma::{
 };
 use serde_json::json;
 
-use crate::{membership::MemberChange, new_room::NewRoom};
+use crate::{membership::MemberChange, new_room::NewRoom, send::invitee};
 
 /// How often a new room draws another id, because its partition is down.
 const REDRAWS: usize = 32;
@@ -26,7 +30,9 @@ pub async fn create_room(ctx: Ctx, request: Client<Request>) -> ApiResult<Respon
 
     let join = MemberChange::own(&user, Membership::Join, None).draft(&ctx).await?;
     let mut drafts = new_room.drafts(join.content, alias.as_deref())?;
-    let mut remote_invites = Vec::new();
+    let invites_remote =
+        |it: &mut Draft| matches!(invitee(it), Ok(Some(user)) if !ctx.is_local(user));
+    let mut remote_invites = Vec::from_iter(drafts.extract_if(.., invites_remote));
     for target in &body.invite {
         let invite = MemberChange {
             target,

@@ -14,7 +14,7 @@ use ruma::{
     },
 };
 
-use crate::membership::{MemberChange, plain_send};
+use crate::membership::{MemberChange, no_third_parties, plain_send};
 
 pub fn routes() -> Routes {
     Routes::new().ruma(join_by_id).ruma(join_by_name).ruma(knock).ruma(leave).ruma(forget)
@@ -22,6 +22,7 @@ pub fn routes() -> Routes {
 
 async fn join_by_id(ctx: Ctx, request: Client<by_id::Request>) -> ApiResult<by_id::Response> {
     let Client { user, body, .. } = request;
+    body.third_party_signed.map_or(Ok(()), |_| Err(no_third_parties()))?;
     let join = MemberChange::own(&user, Membership::Join, body.reason);
     change(&ctx, &body.room_id, join, Vec::new()).await?;
     Ok(by_id::Response::new(body.room_id))
@@ -29,6 +30,7 @@ async fn join_by_id(ctx: Ctx, request: Client<by_id::Request>) -> ApiResult<by_i
 
 async fn join_by_name(ctx: Ctx, request: Client<by_name::Request>) -> ApiResult<by_name::Response> {
     let Client { user, body, .. } = request;
+    body.third_party_signed.map_or(Ok(()), |_| Err(no_third_parties()))?;
     let (room, via) = locate(&ctx, body.room_id_or_alias, body.via).await?;
     change(&ctx, &room, MemberChange::own(&user, Membership::Join, body.reason), via).await?;
     Ok(by_name::Response::new(room))

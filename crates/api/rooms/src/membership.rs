@@ -104,10 +104,14 @@ pub async fn send_as_member(services: &Services, event: SendEvent) -> Result<Own
     })
 }
 
+pub fn no_third_parties() -> Error {
+    Error::invalid_param("Third-party invites are not served")
+}
+
 async fn invite(ctx: Ctx, request: Client<invite::Request>) -> ApiResult<invite::Response> {
     let Client { user, body, .. } = request;
     let invite::InvitationRecipient::UserId(invitee) = body.recipient else {
-        return Err(Error::invalid_param("Third-party invites are not served").into());
+        return Err(no_third_parties().into());
     };
     let target = &invitee.user_id;
     let change =

@@ -16,7 +16,7 @@ use ruma::{
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use crate::{canonical_alias, send::invitee};
+use crate::{canonical_alias, membership::no_third_parties, send::invitee};
 
 pub const DEFAULT_VERSION: RoomVersionId = RoomVersionId::V12;
 /// Above an admin's, where creators outrank every level.
@@ -45,7 +45,7 @@ impl<'a> NewRoom<'a> {
         let version = request.room_version.clone().unwrap_or(DEFAULT_VERSION);
         let rules = halyard_identity::rules_of(&version)?;
         if !request.invite_3pid.is_empty() {
-            return Err(Error::invalid_param("Third-party invites are not served"));
+            return Err(no_third_parties());
         }
         if request.invite.len().max(request.initial_state.len()) > MAX_LISTED {
             let message = format!("`invite` and `initial_state` may each list {MAX_LISTED}");

@@ -34,6 +34,7 @@ pub struct Relation {
     pub parent: OwnedEventId,
     pub rel_type: Option<String>,
     pub event_type: Option<String>,
+    pub recurses: bool,
 }
 
 pub struct Walked {
@@ -123,12 +124,13 @@ impl Walk<'_> {
         }
         match self.relation.clone() {
             None => reader.read(ReadTimeline { room, after, before, backwards, limit }).await,
-            Some(Relation { parent, rel_type, event_type }) => {
+            Some(Relation { parent, rel_type, event_type, recurses }) => {
                 let query = ReadRelations {
                     room,
                     parent,
                     rel_type,
                     event_type,
+                    recurses,
                     after,
                     before,
                     backwards,

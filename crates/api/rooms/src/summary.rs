@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use halyard_account_api::{ask_server, resolve_alias};
+use halyard_account_api::ask_server;
 use halyard_http::{ApiResult, Client, Ctx, Extract, Incoming, Open, Services};
 use halyard_model::{Error, Event, Membership, Result};
 use halyard_protocol::{
@@ -11,7 +11,7 @@ use halyard_protocol::{
     history::{ReadServers, RoomOf},
 };
 use ruma::{
-    OwnedRoomAliasId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, ServerName, UserId,
+    OwnedRoomAliasId, OwnedServerName, OwnedUserId, RoomId, ServerName, UserId,
     api::{
         client::room::get_summary::v1::{Request, Response},
         federation::space::get_hierarchy::v1 as remote,
@@ -23,7 +23,7 @@ use ruma::{
 use serde_json::json;
 use tokio::time::timeout;
 
-use crate::threads::raw;
+use crate::{join::locate, threads::raw};
 
 const SERVERS_TRIED: usize = 3;
 const PATIENCE: Duration = Duration::from_secs(3);
@@ -152,10 +152,7 @@ impl Extract for Visitor {
 }
 
 pub async fn get(ctx: Ctx, Visitor(user, request): Visitor) -> ApiResult<Response> {
-    let (room, via) = match OwnedRoomId::try_from(request.room_id_or_alias) {
-        Ok(room) => (room, request.via),
-        Err(alias) => resolve_alias(&ctx, &alias).await?,
-    };
+    let (room, via) = locate(&ctx, request.room_id_or_alias, request.via).await?;
     let found = match describe_here(&ctx, &room, false).await? {
         None if user.is_some() => describe_elsewhere(&ctx, &room, &via).await,
         found => found,

@@ -2,11 +2,13 @@
 
 use std::collections::BTreeSet;
 
-use halyard_answer::PageToken;
+use halyard_answer::{EventFilter, PageToken};
 use halyard_federation::ask_authors;
-use halyard_http::{ApiResult, Client, Ctx, Repeatable, Routes, SpeltOut};
+use halyard_http::{
+    ApiResult, Client, Ctx, Extract, Incoming, Repeatable, Routes, Services, SpeltOut,
+};
 use halyard_model::{Cursor, Position, Result, StateKey};
-use halyard_protocol::history::Entry;
+use halyard_protocol::history::{Entry, RECURSION_DEPTH};
 use ruma::{
     UInt,
     api::{
@@ -131,7 +133,7 @@ async fn context(
     let reader = Reader::open(ctx, body.room_id, user).await?.on_device(&device, life);
     reader.reach().await?;
     let centre = reader.event(&body.event_id).await?;
-    let limit = page_size(body.limit);
+    let limit = page_size(body.filter.limit.map_or(body.limit, |limit| limit.min(body.limit)));
     let side = |from, backwards, limit| Walk {
         from,
         to: None,
@@ -163,8 +165,28 @@ async fn context(
     response.events_before = bundles.render_all(&earlier.entries);
     response.event = Some(bundles.render(&centre));
     response.events_after = bundles.render_all(&later.entries);
-    response.state = state.iter().map(|event| reader.render(event)).collect();
+    let filter = EventFilter::from(body.filter.clone());
+    let mut sieve = filter.sieve();
+    for event in &state {
+        if sieve.allows(&reader.room, event).await {
+            response.state.push(reader.render(event));
+        }
+    }
     Ok(SpeltOut(response, r#"{"events_before":[], "events_after":[], "state":[]}"#))
+}
+
+/// A request with the depth that its answer must name. `ruma` takes `recurse=false` for its absence.
+struct Recursion<E>(Option<u8>, E);
+
+impl<E: Extract> Extract for Recursion<E> {
+    type Request = E::Request;
+
+    async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {
+        let mut parameters = incoming.request.uri().query().unwrap_or_default().split('&');
+        let asked = parameters.find_map(|parameter| parameter.strip_prefix("recurse="));
+        let depth = asked.map(|asked| if asked == "true" { RECURSION_DEPTH } else { 1 });
+        Ok(Self(depth, E::extract(services, incoming).await?))
+    }
 }
 
 /// The three relations endpoints differ only in how much of the relation their path names.
@@ -172,10 +194,10 @@ macro_rules! relations_endpoint {
     ($name:ident, $endpoint:ident) => {
         async fn $name(
             ctx: Ctx,
-            request: AsWritten<Repeatable<Client<$endpoint::Request>>>,
+            Recursion(depth, request): Recursion<AsWritten<Repeatable<Client<$endpoint::Request>>>>,
         ) -> ApiResult<$endpoint::Response> {
-            let AsWritten { path_args, request: Repeatable(life, Client { user, device, body }) } =
-                request;
+            let AsWritten { path_args, request: Repeatable(life, request) } = request;
+            let Client { user, device, body } = request;
             let [rel_type, event_type] = [2, 3].map(|at| path_args.get(at).cloned());
             let reader = Reader::open(ctx, body.room_id, user).await?.on_device(&device, life);
             reader.event(&body.event_id).await?;
@@ -183,13 +205,14 @@ macro_rules! relations_endpoint {
             let limit = body.limit.map_or(DEFAULT_RELATIONS, page_size);
             let everything = RoomEventFilter::default();
             let mut walk = walk(&reader, from, to, body.dir, limit, &everything).await?;
-            walk.relation = Some(Relation { parent: body.event_id, rel_type, event_type });
+            let (parent, recurses) = (body.event_id, body.recurse);
+            walk.relation = Some(Relation { parent, rel_type, event_type, recurses });
             let walked = walk.run(&reader).await?;
 
             let mut response = $endpoint::Response::new(render(&reader, &walked.entries).await?);
             response.next_batch = walked.more.then(|| reader.print_token(walked.end));
             response.prev_batch = body.from;
-            response.recursion_depth = body.recurse.then_some(UInt::from(1_u8));
+            response.recursion_depth = depth.map(Into::into);
             Ok(response)
         }
     };

@@ -247,6 +247,8 @@ pub struct ReadRelations {
     pub parent: OwnedEventId,
     pub rel_type: Option<String>,
     pub event_type: Option<String>,
+    /// Also what relates to those, down to [`RECURSION_DEPTH`]. Every link must have the named types.
+    pub recurses: bool,
     pub after: Cursor,
     pub before: Cursor,
     pub backwards: bool,
@@ -254,9 +256,12 @@ pub struct ReadRelations {
 }
 request!(Query ReadRelations by room -> Page {
     fn is_long(&self) -> bool {
-        self.limit >= LONG_PAGE
+        self.recurses || self.limit >= LONG_PAGE
     }
 });
+
+/// As deep as the spec asks: a thread's reply, its edit, and a reaction to that.
+pub const RECURSION_DEPTH: u8 = 3;
 
 /// Enough for five heroes besides the reader.
 pub const HEROES_KEPT: usize = 6;

@@ -8,6 +8,7 @@ mod late_retries;
 mod late_writes;
 mod media;
 mod oversight;
+mod parameters;
 mod private_data;
 mod profiles_and_aliases;
 mod push;

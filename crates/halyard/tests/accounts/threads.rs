@@ -93,3 +93,36 @@ async fn threads_and_bundles_are_made_of_what_the_reader_may_see() -> Result<()>
     assert_eq!(bundle(bob, room, old).await?["m.thread"]["count"], 2);
     Ok(())
 }
+
+#[tokio::test]
+async fn relations_recurse_three_levels_in_the_order_of_the_timeline() -> Result<()> {
+    let stage = Stage::new().await?;
+    let (ann, room) = (&stage.ann, &stage.room().await?);
+    let root = &ann.say(room, "root").await?;
+    let first = &*relate(ann, room, "m.thread", root).await?;
+    let edit = &*relate(ann, room, "m.replace", first).await?;
+    let second = &*relate(ann, room, "m.thread", root).await?;
+    let deep = &*relate(ann, room, "m.reference", edit).await?;
+    relate(ann, room, "m.reference", deep).await?;
+    let path = format!("/_matrix/client/v1/rooms/{room}/relations/{root}");
+    let all = async |query: &str| {
+        let (mut found, mut from) = (Vec::new(), Some(String::new()));
+        while let Some(token) = from {
+            let page = ann.get(&format!("{path}{query}&from={token}")).await?;
+            found.extend(column(&page["chunk"], "event_id").into_iter().map(str::to_owned));
+            from = page["next_batch"].as_str().map(Into::into);
+        }
+        anyhow::Ok(found)
+    };
+    for limit in [1, 3, 50] {
+        let query = format!("?recurse=true&limit={limit}");
+        assert_eq!(all(&query).await?, [deep, second, edit, first]);
+        assert_eq!(all(&format!("{query}&dir=f")).await?, [first, edit, second, deep]);
+    }
+    assert_eq!(all("?recurse=false").await?, [second, first]);
+    assert_eq!(all("/m.thread?recurse=true").await?, [second, first]);
+    for (query, depth) in [("", None), ("?recurse=false", Some(1)), ("?recurse=true", Some(3))] {
+        assert_eq!(ann.get(&format!("{path}{query}")).await?["recursion_depth"].as_u64(), depth);
+    }
+    Ok(())
+}

@@ -103,7 +103,8 @@ pub fn have_changed(rows: &Rows, room: &RoomId, Settings { kinds, as_of }: &Sett
     let commits = commits.take_while(|commit| commit > as_of);
     commits.flat_map(|commit| state::deltas_of_commit(rows, room, commit)).any(|delta| {
         let (old, new) = (delta.old.map(|it| it.membership), delta.new.map(|it| it.membership));
-        kinds.contains(&delta.key.kind) || [old, new].contains(&Some(Some(Membership::Ban)))
+        kinds.contains(&delta.key.kind)
+            && (!delta.key.is_member() || [old, new].contains(&Some(Some(Membership::Ban))))
     })
 }
 
@@ -119,16 +120,19 @@ fn content(event: &Event) -> Value {
     event.content.parse().unwrap_or_default()
 }
 
+/// The content of the current event of this type with an empty key, or null.
+pub fn setting(rows: &Rows, room: &RoomId, kind: &str) -> Value {
+    let event = state::event_at(rows, room, &StateKey::new(kind, ""), rows.upto());
+    event.map_or(Value::Null, |event| content(&event))
+}
+
 /// Members write state freely, so a field of the wrong shape counts as absent.
 fn summarise(view: &View, room: &RoomId) -> RoomSummary {
     fn field<T: DeserializeOwned>(content: &Value, name: &str) -> Option<T> {
         let text = content[name].as_str().filter(|text| !text.is_empty())?;
         serde_json::from_value(String::from_iter(text.chars().take(MOST_CHARACTERS)).into()).ok()
     }
-    let state = |kind| {
-        let event = state::event_at(view, room, &StateKey::new(kind, ""), view.upto());
-        event.map_or(Value::Null, |event| content(&event))
-    };
+    let state = |kind| setting(view, room, kind);
     let rule = serde_json::from_str::<JoinRule>(&state("m.room.join_rules").to_string());
     let mut summary = RoomSummary::new(
         room.to_owned(),

@@ -24,7 +24,7 @@ mod totals;
 mod unread;
 
 pub use commit::{RoomChange, commit};
-pub use finding::have_changed;
+pub use finding::{have_changed, setting};
 use halyard_partition::Builder;
 pub use members::{joined_from, servers};
 pub use memo::HistoryMemo;
@@ -65,6 +65,6 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
         .quick_query(timeline::read_activity)
         .quick_query(timeline::read_timeline)
         .quick_query(timeline::read_event)
-        .quick_query(timeline::read_relations)
+        .quick_query(relations::read_relations)
         .quick_query(unread::read);
 }

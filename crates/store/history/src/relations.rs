@@ -1,15 +1,15 @@
-//! Threads and bundles. Both are worked out from the index of relations when they are read.
+//! Pages of relations, threads and bundles. All are worked out from the index of relations when they are read.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use halyard_model::{CommitNo, Cursor, Event, Ignored, Result};
 use halyard_partition::View;
 use halyard_protocol::{
     Viewer,
-    history::Entry,
+    history::{Entry, Page, RECURSION_DEPTH, ReadRelations},
     relations::{Bundle, ReadBundles, ReadThreads, Thread, Threads},
 };
-use ruma::{EventId, RoomId};
+use ruma::{EventId, OwnedEventId, RoomId};
 use serde_json::Value;
 
 use crate::{
@@ -21,6 +21,37 @@ use crate::{
 const MOST_SCANNED: usize = 10_000;
 const MOST_REFERENCES: usize = 100;
 const PAGE_BYTES: usize = 2 << 20;
+
+pub fn read_relations(view: &View, query: ReadRelations) -> Result<Page> {
+    let range = [query.after, query.before].map(|cursor| timeline::place_of(view, cursor));
+    // One more than the page holds shows whether there is another.
+    let (mut nearest, wanted) = (BTreeMap::new(), query.limit as usize + 1);
+    for parent in parents(view, &query) {
+        let related = timeline::related(view, &query, &parent, range);
+        match query.backwards {
+            true => nearest.extend(related.rev().take(wanted)),
+            false => nearest.extend(related.take(wanted)),
+        }
+        while nearest.len() > wanted {
+            _ = if query.backwards { nearest.pop_first() } else { nearest.pop_last() };
+        }
+    }
+    Ok(timeline::page(view, &query.room, nearest.into_values(), query.backwards, query.limit))
+}
+
+/// The events whose children `query` asks for: its parent, and the newest of each further level.
+fn parents(view: &View, query: &ReadRelations) -> HashSet<OwnedEventId> {
+    let mut level = vec![query.parent.clone()];
+    let mut all = HashSet::from_iter(level.clone());
+    for _ in (1..RECURSION_DEPTH).filter(|_| query.recurses) {
+        let ever = [Cursor::START, Cursor::end_of(view.horizon.position)];
+        let ever = ever.map(|cursor| timeline::place_of(view, cursor));
+        let below = level.iter().flat_map(|it| timeline::related(view, query, it, ever).rev());
+        level = below.take(MOST_SCANNED).map(|(_, child)| child).collect();
+        all.extend(level.iter().cloned());
+    }
+    all
+}
 
 pub fn read_threads(view: &View, query: ReadThreads) -> Result<Threads> {
     let (room, viewer) = (&query.room, query.reader.viewer());
@@ -53,7 +84,7 @@ pub fn read_threads(view: &View, query: ReadThreads) -> Result<Threads> {
     Ok(threads)
 }
 
-pub fn read_bundles(view: &View, query: ReadBundles) -> Result<Vec<(ruma::OwnedEventId, Bundle)>> {
+pub fn read_bundles(view: &View, query: ReadBundles) -> Result<Vec<(OwnedEventId, Bundle)>> {
     let (room, viewer) = (&query.room, query.reader.viewer());
     let relations = Relations { view, room, at: view.commit_at(query.at), viewer };
     let bundler = Bundler { relations, ignored: &query.ignored };

@@ -172,18 +172,21 @@ pub fn read_timeline(view: &View, query: ReadTimeline) -> Result<Page> {
     Ok(page(view, room, ids, query.backwards, query.limit))
 }
 
-pub fn read_relations(view: &View, query: ReadRelations) -> Result<Page> {
+/// What relates to `parent` with the types that `query` names, strictly between two places.
+pub fn related<'a>(
+    view: &'a View,
+    query: &'a ReadRelations,
+    parent: &'a EventId,
+    [after, before]: [Place; 2],
+) -> impl DoubleEndedIterator<Item = (Place, OwnedEventId)> {
     let rel_type = query.rel_type.as_deref().unwrap_or(ANY_RELATION);
-    let bound = |cursor| {
-        let Place { commit, index } = place_of(view, cursor);
-        Bound::Excluded((&query.room, &query.parent, rel_type, commit, index))
-    };
-    let ids = RELATIONS
-        .range(view, (bound(query.after), bound(query.before)))
+    let bound =
+        |Place { commit, index }| Bound::Excluded((&query.room, parent, rel_type, commit, index));
+    RELATIONS
+        .range(view, (bound(after), bound(before)))
         .filter(|row| row.commit <= view.upto())
         .filter(|row| query.event_type.as_ref().is_none_or(|kind| *kind == row.value.kind))
-        .map(|row| row.value.id);
-    Ok(page(view, &query.room, ids, query.backwards, query.limit))
+        .map(|row| (Place { commit: row.key.3, index: row.key.4 }, row.value.id))
 }
 
 /// What relates to `parent` up to commit `at`, newest first.
@@ -228,7 +231,7 @@ pub fn entry(view: &View, stored: Stored) -> Option<Entry> {
     Some(Entry { cursor, event: stored.shown, gap: stored.gap })
 }
 
-fn page(
+pub fn page(
     view: &View,
     room: &RoomId,
     mut ids: impl DoubleEndedIterator<Item = OwnedEventId>,

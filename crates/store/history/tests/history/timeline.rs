@@ -89,6 +89,7 @@ fn relations_are_filtered_and_end_with_a_redaction() {
         let (rel_type, event_type) = (rel_type.map(Into::into), event_type.map(Into::into));
         let (id, parent) = (room_id(), id("root"));
         let query = ReadRelations {
+            recurses: false,
             room: id,
             parent,
             rel_type,

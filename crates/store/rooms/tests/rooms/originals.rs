@@ -35,6 +35,7 @@ fn a_message_gets_its_content_back() {
         (content.clone(), content)
     );
     let replies = ReadRelations {
+        recurses: false,
         room: scene.history.room.clone(),
         parent: root,
         rel_type: Some("m.thread".into()),
