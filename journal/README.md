@@ -221,7 +221,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [Slow disks prolonged elections](bug-slow-disks-prolong-elections.md) | Model-run test of recorded requests | In part |
 | [A stranger could rename a room's creator and evict its members](bug-stranger-founds-a-room-again.md) | Model-run test of federation | In part |
 | [Two kinds of rollback went unnoticed](bug-two-rollbacks-go-unnoticed.md) | Model-run review of recovery | In part |
-| [An upgrade lacked a ban that came before its tombstone](bug-upgrade-misses-a-racing-ban.md) | Model-run test of clients | In part |
+| [An upgrade lacked a ban that came before its tombstone](bug-upgrade-misses-a-racing-ban.md) | Model-run test of clients | Fixed |
 | [One room's backlog for another server held up every other room's messages to it](bug-a-backlog-holds-other-rooms.md) | Model-run test of recorded requests | Fixed |
 | [A backlog of joins in ordinary transactions stalled whole workers](bug-a-backlog-of-joins-stalled-workers.md) | Model-run test of scale | Fixed |
 | [A server that was put out was sent a redaction without its target](bug-a-bare-redaction-named-no-target.md) | Model-run test of clients | Fixed |

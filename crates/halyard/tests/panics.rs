@@ -133,23 +133,23 @@ async fn the_server_goes_on_giving_right_answers() -> Result<()> {
     }
 }
 
-/// An upgrade's first `SendEvents` sets up the new room, and its second closes the old one.
+/// An upgrade's `SendEvents` sets up the new room, and its `ReplaceRoom` closes the old one.
 async fn upgrades_that_fail(cara: Device) -> Result<()> {
     let old = cara.create_room(json!({ "room_alias_name": "deck" })).await?;
     let (path, to) = (format!("/rooms/{old}/upgrade"), json!({ "new_version": "12" }));
     let upgrade =
         async || anyhow::Ok(cara.request_once(Method::POST, &path, Some(&to)).await?.status);
     let joined = async || anyhow::Ok(cara.get("/joined_rooms").await?["joined_rooms"].take());
-    let upgrade_stalling_at = async |nth: u32| {
+    let upgrade_stalling_at = async |command: &str| {
         let (calls, is_stalled) = (AtomicU32::new(1), Arc::new(AtomicBool::new(true)));
         let stalls = is_stalled.clone();
         let stall = move || {
-            let is_nth = calls.fetch_add(1, SeqCst) == nth;
-            while is_nth && stalls.load(SeqCst) {
+            let is_first = calls.fetch_add(1, SeqCst) == 1;
+            while is_first && stalls.load(SeqCst) {
                 block_in_place(|| std::thread::sleep(LOOK_EVERY));
             }
         };
-        fail::cfg_callback("Command.SendEvents", stall).unwrap();
+        fail::cfg_callback(command, stall).unwrap();
         let status = upgrade().await;
         is_stalled.store(false, SeqCst);
         status
@@ -157,12 +157,12 @@ async fn upgrades_that_fail(cara: Device) -> Result<()> {
 
     arm("Command.SendEvents");
     assert_eq!((upgrade().await?, joined().await?), (500, json!([old])));
-    assert_eq!(upgrade_stalling_at(1).await?, 503);
+    assert_eq!(upgrade_stalling_at("Command.SendEvents").await?, 503);
     while joined().await? != json!([old]) {
         sleep(LOOK_EVERY).await;
     }
 
-    assert_eq!(upgrade_stalling_at(2).await?, 503);
+    assert_eq!(upgrade_stalling_at("Command.ReplaceRoom").await?, 503);
     let addressed = async || cara.get("/directory/room/%23deck:halyard.test").await;
     while addressed().await?["room_id"] == old {
         sleep(LOOK_EVERY).await;

@@ -8,7 +8,7 @@ use std::{
 
 use halyard_cluster::stamped;
 use halyard_http::Ctx;
-use halyard_model::{Membership, Result, StateKey};
+use halyard_model::{Membership, Position, Result, StateKey};
 use halyard_protocol::{
     Stamp,
     history::ReadChanges,
@@ -20,7 +20,7 @@ use serde_json::Value;
 
 use crate::{
     membership::MemberChange,
-    upgrade::{TOMBSTONE, move_addresses, read_content, tombstone},
+    upgrade::{TOMBSTONE, complete, move_addresses, read_content, tombstone},
 };
 
 /// The new rooms of this process's upgrades: those under way, and as `true` those that have ended
@@ -88,25 +88,32 @@ pub async fn settle(ctx: &Ctx, upgrade: &Upgrade) -> Result<()> {
         Err(error) if !error.is_refusal() => return Err(error),
         _ => ctx.feed.fresh().await?,
     };
+    complete(ctx, upgrade).await?;
     if read_content(ctx, old, TOMBSTONE).await?["replacement_room"] == new.as_str() {
         return stamped(Some(later), move_addresses(ctx, old, new, user)).await;
     }
-    if may_have_pointed(ctx, upgrade).await?
-        || ctx.cluster.write(AbandonRoom { room: new.clone(), alias: None }).await?
-    {
+    match pointed_at(ctx, upgrade).await? {
+        Some(_) => Ok(()),
+        None => give_up(ctx, upgrade).await,
+    }
+}
+
+/// For a new room to which no tombstone points, or ever will.
+pub async fn give_up(ctx: &Ctx, Upgrade { new, user, .. }: &Upgrade) -> Result<()> {
+    if ctx.cluster.write(AbandonRoom { room: new.clone(), alias: None }).await? {
         return Ok(());
     }
     let leave = MemberChange::own(user, Membership::Leave, None).draft(ctx).await?;
     stamped(None, ctx.cluster.write(SendEvents::new(new.clone(), vec![leave]))).await
 }
 
-/// Whether the upgrade's tombstone may have landed, and been replaced or redacted since.
-async fn may_have_pointed(
+/// Where the upgrade's tombstone may have landed, also if it has been replaced or redacted since.
+pub async fn pointed_at(
     ctx: &Ctx,
     Upgrade { old, new, user, begun, .. }: &Upgrade,
-) -> Result<bool> {
+) -> Result<Option<Position>> {
     let (frontier, key) = (ctx.feed.current(), StateKey::new(TOMBSTONE, ""));
-    let mut upto = frontier.position;
+    let (mut upto, mut emptied) = (frontier.position, None);
     while *begun < upto {
         // Each read has only the key's last change.
         let query = ReadChanges { room: old.clone(), after: *begun, upto };
@@ -114,11 +121,13 @@ async fn may_have_pointed(
         let Some(last) = deltas.into_iter().rfind(|delta| delta.value.key == key) else { break };
         if let Some(event) = last.value.new.filter(|event| event.sender == *user) {
             let content: Value = event.content.parse().unwrap_or_default();
-            if content["replacement_room"].as_str().is_none_or(|named| named == new) {
-                return Ok(true);
+            match content["replacement_room"].as_str() {
+                Some(named) if named == new => return Ok(Some(last.position)),
+                Some(_) => {}
+                None => emptied = Some(last.position),
             }
         }
         upto = last.position.previous();
     }
-    Ok(false)
+    Ok(emptied)
 }

@@ -1,22 +1,30 @@
-//! Room upgrades. The new room is whole before the tombstone points to it, so a request that fails
-//! earlier leaves the old room as it was, and its sender then leaves the new one. One that fails
-//! later is finished for it. See [`settling`](crate::settling).
+//! [Room upgrades](https://spec.matrix.org/v1.16/client-server-api/#room-upgrades).
+//!
+//! All that was set before the tombstone is in the new room before anyone can join that. Usually the new room
+//! is whole first, and the tombstone is written only if the old room has not changed since it was copied.
+//! If it goes on changing, the new room is *barred* instead, and is completed and opened after the tombstone.
+//!
+//! A request that fails before the tombstone leaves the old room as it was, and its sender then leaves the
+//! new one. One that fails later is finished for it. See [`settling`](crate::settling).
 
 use std::{collections::BTreeMap, sync::Arc};
 
 use halyard_account_api::moderates;
+use halyard_cluster::stamped;
 use halyard_http::{ApiResult, Client, Ctx, Services};
-use halyard_model::{CommitNo, Cursor, Error, Event, Json, MEMBER, Membership, Result, StateKey};
+use halyard_model::{
+    CommitNo, Cursor, Error, Event, Frontier, Json, MEMBER, Membership, Position, Result, StateKey,
+};
 use halyard_protocol::{
     Disorder,
     accounts::{CreateAlias, ListAliases},
     finding::{ReadBans, SetListed},
     history::{ReadState, ReadTimeline},
     rooms::{CreateRoom, Draft, PrepareEvent, SendEvents, Settings},
-    upgrades::Upgrade,
+    upgrades::{ReplaceRoom, Upgrade},
 };
 use ruma::{
-    OwnedEventId, OwnedRoomId, RoomId, RoomVersionId, UserId,
+    OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, RoomVersionId, UserId,
     api::client::room::{
         create_room,
         upgrade_room::v3::{Request, Response},
@@ -29,8 +37,7 @@ use crate::{
     directory::is_listed,
     membership::MemberChange,
     new_room::{CREATORS_TOMBSTONE_LEVEL, NewRoom},
-    reader::{Reader, Select},
-    settling::{UnderWay, settle},
+    settling::{UnderWay, give_up, pointed_at, settle},
     threads::raw,
 };
 
@@ -51,6 +58,8 @@ const CARRIED_OVER: [&str; 9] = [
     "m.space.child",
     "m.space.parent",
 ];
+/// Marks the join rule of a new room that is not complete yet.
+const BARRED: &str = "org.halyard.upgrading";
 const DRAFTS_A_COMMIT: usize = 200;
 /// How often an upgrade catches up with a room that goes on changing.
 const MOST_ROUNDS: usize = 16;
@@ -63,7 +72,7 @@ pub async fn upgrade(ctx: Ctx, request: Client<Request>) -> ApiResult<Response> 
     let draft = tombstone(&user, old);
     ctx.cluster.write(PrepareEvent { room: old.clone(), draft, member_of: Vec::new() }).await?;
 
-    let mut read = OldRoom::read(&ctx, old, &user).await?;
+    let mut read = Snapshot::read_as_member(&ctx, old, &user).await?;
     if let Some(new) = successor(&ctx, old, &read.state, &body.new_version).await? {
         // Power in the old room says nothing of who may publish the new one.
         if moderates(&ctx, &user, &new).await? {
@@ -90,62 +99,127 @@ pub async fn upgrade(ctx: Ctx, request: Client<Request>) -> ApiResult<Response> 
     let mut settings = create_room::v3::Request::new();
     settings.room_version = Some(body.new_version.clone());
     settings.creation_content = Some(raw(&creation));
-    let (new, create) = create_event(&ctx, &NewRoom::new(&settings, &user)?)?;
-
     let join = vec![MemberChange::own(&user, Membership::Join, None).draft(&ctx).await?];
-    let create = CreateRoom { room: new.clone(), version: body.new_version, create, drafts: join };
-
-    let under_way = UnderWay::begin(&ctx, old, &new, &user).await?;
-    let replacing = async {
-        ctx.cluster.write(create).await?;
-        replace(&ctx, &under_way.0, read, &creators, outranks).await.map_err(Error::in_doubt)
-    };
-    if let Err(error) = replacing.await {
-        if error.is_refusal() && settle(&ctx, &under_way.0).await.is_ok() {
-            under_way.end();
+    for rounds in [MOST_ROUNDS, 0] {
+        let (new, create) = create_event(&ctx, &NewRoom::new(&settings, &user)?)?;
+        let version = body.new_version.clone();
+        let create = CreateRoom { room: new.clone(), version, create, drafts: join.clone() };
+        let under_way = UnderWay::begin(&ctx, old, &new, &user).await?;
+        let replacing = async {
+            ctx.cluster.write(create).await?;
+            let replaced = replace(&ctx, &under_way.0, &mut read, &creators, outranks, rounds);
+            replaced.await.map_err(Error::in_doubt)
+        };
+        match replacing.await {
+            Ok(true) => {
+                complete(&ctx, &under_way.0).await.map_err(Error::in_doubt)?;
+                move_addresses(&ctx, old, &new, &user).await.map_err(Error::in_doubt)?;
+                under_way.end();
+                return Ok(Response::new(new));
+            }
+            Ok(false) => {
+                give_up(&ctx, &under_way.0).await.map_err(Error::in_doubt)?;
+                under_way.end();
+            }
+            Err(error) => {
+                if error.is_refusal() && settle(&ctx, &under_way.0).await.is_ok() {
+                    under_way.end();
+                }
+                return Err(error.into());
+            }
         }
-        return Err(error.into());
     }
-    move_addresses(&ctx, old, &new, &user).await.map_err(Error::in_doubt)?;
-    under_way.end();
-    Ok(Response::new(new))
+    Err(Error::unavailable("the new room could not be set up").into())
 }
 
-/// Sets up the new room and closes the old one. What changes there meanwhile is copied too.
+/// Sets up the new room and closes the old one. After `rounds` attempts to catch up, the new room is barred.
+/// Returns false instead if its levels keep the user from copying more: that takes a room which has none yet.
 async fn replace(
     ctx: &Ctx,
     Upgrade { old, new, user, .. }: &Upgrade,
-    mut read: OldRoom,
+    read: &mut Snapshot,
     creators: &[&UserId],
     outranks: bool,
-) -> Result<()> {
+    rounds: usize,
+) -> Result<bool> {
     let mut copied = Vec::new();
-    for round in 0..MOST_ROUNDS {
-        let (settings, if_allowed, expects) = read.drafts(ctx, user, creators, outranks);
-        for drafts in differences(&copied, &settings).chunks(DRAFTS_A_COMMIT) {
+    for round in 0..=rounds {
+        let settings = read.drafts(ctx, user, creators, outranks);
+        let mut drafts = differences(&copied, &settings);
+        let mut watched = vec![TOMBSTONE];
+        if round < rounds {
+            watched.extend(CARRIED_OVER);
+            watched.extend([MEMBER, JOIN_RULES, POWER_LEVELS, CANONICAL_ALIAS]);
+        } else if round == 0 || outranks {
+            drafts.retain(|draft| !opens(draft));
+            let bar = json!({ "join_rule": "invite", BARRED: true });
+            drafts.push(state_draft(user, JOIN_RULES, "", &bar));
+        } else {
+            return Ok(false);
+        }
+        for drafts in drafts.chunks(DRAFTS_A_COMMIT) {
             match ctx.cluster.write(SendEvents::new(new.clone(), drafts.to_vec())).await {
-                // The new room has its levels by now. Another has none until all is in it.
-                Err(error) if error.is_refusal() && round > 0 => {
-                    return Disorder::Overtaken.refuse();
-                }
+                Err(error) if error.is_refusal() && round > 0 => return Ok(false),
                 written => written?,
             }
         }
-        copied = settings;
-        let drafts = vec![tombstone(user, new)];
-        match ctx.cluster.write(SendEvents { room: old.clone(), drafts, if_allowed, expects }).await
-        {
-            Err(error) if Disorder::of(&error).is_some() => ctx.feed.fresh().await?,
-            replaced => return replaced,
+        let replace = ReplaceRoom {
+            room: old.clone(),
+            tombstone: tombstone(user, new),
+            clears_alias: settings.iter().any(|draft| draft.kind == CANONICAL_ALIAS),
+            expects: read.unchanged(&watched),
         };
-        let earlier = std::mem::replace(&mut read, OldRoom::read(ctx, old, user).await?);
-        if read.state == earlier.state
+        copied = settings;
+        match ctx.cluster.write(replace).await {
+            Err(error) if Disorder::of(&error).is_some() => ctx.feed.fresh().await?,
+            replaced => return replaced.map(|()| true),
+        };
+        let earlier = std::mem::replace(read, Snapshot::read_as_member(ctx, old, user).await?);
+        if read.as_of == earlier.as_of
             || find(&read.state, TOMBSTONE) != find(&earlier.state, TOMBSTONE)
         {
             break;
         }
     }
-    Disorder::Overtaken.refuse()
+    Disorder::Overtaken.refuse().map(|()| false)
+}
+
+/// If the new room is barred, gives it all that the old one had at its tombstone, and opens it.
+pub async fn complete(ctx: &Ctx, upgrade: &Upgrade) -> Result<()> {
+    let Upgrade { old, new, user, .. } = upgrade;
+    loop {
+        let frontier = ctx.feed.fresh().await?;
+        let held = Snapshot::read(ctx, &frontier, new, frontier.position).await?;
+        if content(&held.state, JOIN_RULES)[BARRED] != true {
+            return Ok(());
+        }
+        let Some(replaced) = pointed_at(ctx, upgrade).await? else { return Ok(()) };
+        let wanted = Snapshot::read(ctx, &frontier, old, replaced.previous()).await?;
+        let (creators, outranks) = creators_in(&held.state);
+        let creators = Vec::from_iter(creators.iter().map(|it| &**it));
+        let [mut copied, settings] =
+            [&held, &wanted].map(|room| room.drafts(ctx, user, &creators, outranks));
+        copied.retain(|draft| !opens(draft));
+        let drafts = differences(&copied, &settings);
+        // The last commit has both the levels, after which little may be allowed, and the end of the bar.
+        let writing = async {
+            for drafts in drafts.rchunks(DRAFTS_A_COMMIT).rev() {
+                let expects = Some(held.unchanged(&[JOIN_RULES]));
+                let events = SendEvents { expects, ..SendEvents::new(new.clone(), drafts.into()) };
+                ctx.cluster.write(events).await?;
+            }
+            Ok(())
+        };
+        match stamped(None, writing).await {
+            Err(error) if Disorder::of(&error).is_some() => {}
+            written => return written,
+        }
+    }
+}
+
+/// Whether a barred room gets it last.
+fn opens(draft: &Draft) -> bool {
+    [JOIN_RULES, POWER_LEVELS].contains(&&*draft.kind)
 }
 
 /// The drafts that turn the state `held` into `wanted`.
@@ -176,8 +250,8 @@ pub fn tombstone(sender: &UserId, successor: &RoomId) -> Draft {
     state_draft(sender, TOMBSTONE, "", &content)
 }
 
-/// What an upgrade reads of its room.
-struct OldRoom {
+/// What an upgrade reads of a room.
+struct Snapshot {
     /// Of the members, only the banned.
     state: Vec<Arc<Event>>,
     has_lost_encryption: bool,
@@ -185,20 +259,18 @@ struct OldRoom {
     as_of: CommitNo,
 }
 
-impl OldRoom {
-    async fn read(ctx: &Ctx, room: &RoomId, user: &UserId) -> Result<Self> {
-        let reader = Reader::open(ctx.clone(), room.into(), user.into()).await?;
-        let (after, before) = (Cursor::START, Cursor::end_of(reader.reach().await?));
+impl Snapshot {
+    /// The bans and the last event are the newest, whatever `at` is.
+    async fn read(ctx: &Ctx, frontier: &Frontier, room: &RoomId, at: Position) -> Result<Self> {
+        let room = || room.to_owned();
+        let (keys, after, before) = (Vec::new(), Cursor::START, Cursor::end_of(frontier.position));
+        let state =
+            ReadState { room: room(), at, non_members: true, members: false, keys, deleted: true };
+        let timeline = ReadTimeline { room: room(), after, before, backwards: true, limit: 1 };
         let (held, (bans, as_of), mut newest) = futures::try_join!(
-            reader.state_and_deleted(None, Select::NonMembersAnd(Vec::new())),
-            reader.read(ReadBans { room: room.into() }),
-            reader.read(ReadTimeline {
-                room: room.into(),
-                after,
-                before,
-                backwards: true,
-                limit: 1
-            }),
+            ctx.cluster.read(frontier, state),
+            ctx.cluster.read(frontier, ReadBans { room: room() }),
+            ctx.cluster.read(frontier, timeline),
         )?;
         let encryption = StateKey::new(ENCRYPTION, "");
         Ok(Self {
@@ -209,15 +281,26 @@ impl OldRoom {
         })
     }
 
-    /// The new room's state, what closes this room, and what those two were made from.
+    /// What a room gets after the user has left is not theirs to copy.
+    async fn read_as_member(ctx: &Ctx, room: &RoomId, user: &UserId) -> Result<Self> {
+        let frontier = ctx.feed.current();
+        let snapshot = Self::read(ctx, &frontier, room, frontier.position).await?;
+        ctx.require_joined(room, user).await.map(|()| snapshot)
+    }
+
+    fn unchanged(&self, kinds: &[&str]) -> Settings {
+        Settings { kinds: kinds.iter().map(ToString::to_string).collect(), as_of: self.as_of }
+    }
+
+    /// The state of the room that replaces this one.
     fn drafts(
         &self,
         services: &Services,
         user: &UserId,
         creators: &[&UserId],
         outranks: bool,
-    ) -> (Vec<Draft>, Vec<Draft>, Option<Settings>) {
-        let (state, as_of) = (&self.state[..], self.as_of);
+    ) -> Vec<Draft> {
+        let state = &self.state[..];
         let draft = |kind: &str, key: &str, content: &Value| state_draft(user, kind, key, content);
         // Until there are power levels the creator may do anything, and until there is a join rule
         // nobody slips in ahead of their ban.
@@ -247,16 +330,10 @@ impl OldRoom {
         let alias = Some(local_aliases(services, content(state, CANONICAL_ALIAS)))
             .filter(|it| *it != json!({}));
         drafts.extend(alias.iter().map(|alias| draft(CANONICAL_ALIAS, "", alias)));
-        drafts.extend(find(state, JOIN_RULES).map(copy));
-        let levels = content(state, POWER_LEVELS);
+        let by_invite = || draft(JOIN_RULES, "", &json!({ "join_rule": "invite" }));
+        drafts.push(find(state, JOIN_RULES).map_or_else(by_invite, copy));
         drafts.push(draft(POWER_LEVELS, "", &carried_levels(state, creators, outranks)));
-
-        let mut closing = Vec::from_iter(alias.map(|_| draft(CANONICAL_ALIAS, "", &json!({}))));
-        closing.push(draft(POWER_LEVELS, "", &closed(levels)));
-        let kinds =
-            CARRIED_OVER.iter().chain(&[JOIN_RULES, POWER_LEVELS, CANONICAL_ALIAS, TOMBSTONE]);
-        let expects = Some(Settings { kinds: kinds.map(ToString::to_string).collect(), as_of });
-        (drafts, closing, expects)
+        drafts
     }
 }
 
@@ -352,21 +429,15 @@ fn local_aliases(services: &Services, canonical: Value) -> Value {
 /// Everyone keeps their level, and a former creator gets the highest that is named. Only creators who
 /// outrank every level may not be listed.
 fn carried_levels(state: &[Arc<Event>], creators: &[&UserId], outranks: bool) -> Value {
-    let (mut levels, create) = (content(state, POWER_LEVELS), content(state, CREATE));
-    let version = create["room_version"].as_str().and_then(|it| it.try_into().ok());
-    let rules = version.and_then(|version| halyard_identity::rules_of(&version).ok());
-    let outranked = rules.is_some_and(|it| it.authorization.explicitly_privilege_room_creators);
-    let founder = find(state, CREATE).map(|event| event.sender.as_str());
-    let others = create["additional_creators"].as_array().filter(|_| outranked);
-    let others = others.into_iter().flatten().filter_map(Value::as_str);
+    let (mut levels, (former, outranked)) = (content(state, POWER_LEVELS), creators_in(state));
     let has_unlisted_power = outranked || find(state, POWER_LEVELS).is_none();
-    let unlisted = founder.into_iter().chain(others).filter(|_| has_unlisted_power);
+    let unlisted = former.into_iter().filter(|_| has_unlisted_power);
 
     let mut users = levels["users"].as_object().cloned().unwrap_or_default();
     let tables = [&levels, &levels["users"], &levels["events"]];
     let named = tables.into_iter().filter_map(Value::as_object).flat_map(|table| table.values());
     let highest = named.filter_map(Value::as_i64).fold(100, i64::max);
-    users.extend(unlisted.map(|user| (user.to_owned(), json!(highest))));
+    users.extend(unlisted.map(|user| (user.into(), json!(highest))));
     users.retain(|user, _| !outranks || !creators.iter().any(|it| it.as_str() == user));
     levels["users"] = users.into();
     // Whoever upgrades the new room becomes its only creator, so an admin must not be able to.
@@ -379,11 +450,14 @@ fn carried_levels(state: &[Arc<Event>], creators: &[&UserId], outranks: bool) ->
     levels
 }
 
-/// Ordinary members may no longer speak or invite.
-fn closed(mut levels: Value) -> Value {
-    let above_all = levels["users_default"].as_i64().unwrap_or(0).saturating_add(1).max(50);
-    for name in ["events_default", "invite"] {
-        levels[name] = levels[name].as_i64().unwrap_or(0).max(above_all).into();
-    }
-    levels
+/// A room's creators, and whether they outrank every level.
+fn creators_in(state: &[Arc<Event>]) -> (Vec<OwnedUserId>, bool) {
+    let create = content(state, CREATE);
+    let version = create["room_version"].as_str().and_then(|it| it.try_into().ok());
+    let rules = version.and_then(|version| halyard_identity::rules_of(&version).ok());
+    let outrank = rules.is_some_and(|it| it.authorization.explicitly_privilege_room_creators);
+    let founder = find(state, CREATE).map(|event| event.sender.clone());
+    let others = create["additional_creators"].as_array().filter(|_| outrank);
+    let others = others.into_iter().flatten().filter_map(|it| it.as_str()?.try_into().ok());
+    (founder.into_iter().chain(others).collect(), outrank)
 }

@@ -84,9 +84,10 @@ pub struct SendEvents {
     pub expects: Option<Settings>,
 }
 
-/// A room's bans and its state of some types, as one commit of its partition left them.
+/// A room's state of some types, as one commit of its partition left them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Settings {
+    /// Of member events, only bans count.
     pub kinds: Vec<String>,
     pub as_of: CommitNo,
 }

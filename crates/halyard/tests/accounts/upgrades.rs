@@ -1,8 +1,20 @@
-//! Upgrades whose worker dies halfway.
+//! Upgrades whose worker dies halfway, or whose room never stops changing.
 
-use std::{fs, os::unix::fs::PermissionsExt};
+use std::{
+    fs,
+    os::unix::fs::PermissionsExt,
+    path::{Path, PathBuf},
+};
 
 use super::*;
+
+fn halyard_with(folder: &Path, failpoints: &str) -> Result<PathBuf> {
+    let (executable, halyard) = (folder.join("hanging"), env!("CARGO_BIN_EXE_halyard"));
+    let script = format!("#!/bin/sh\nexec env 'FAILPOINTS={failpoints}' '{halyard}' \"$@\"\n");
+    fs::write(&executable, script)?;
+    fs::set_permissions(&executable, fs::Permissions::from_mode(0o755))?;
+    Ok(executable)
+}
 
 /// Starts an upgrade that hangs at `failpoint`, and restarts the server once `is_there` holds.
 async fn cut_short(
@@ -10,10 +22,7 @@ async fn cut_short(
     is_there: impl AsyncFn(&Device, &str) -> Result<bool>,
 ) -> Result<(Stage, String)> {
     let dir = tempfile::tempdir()?;
-    let (executable, halyard) = (dir.path().join("hanging"), env!("CARGO_BIN_EXE_halyard"));
-    let script = |setting| format!("#!/bin/sh\nexec env {setting} '{halyard}' \"$@\"\n");
-    fs::write(&executable, script(format!("'FAILPOINTS={failpoint}1*sleep(600000)'")))?;
-    fs::set_permissions(&executable, fs::Permissions::from_mode(0o755))?;
+    let executable = halyard_with(dir.path(), &format!("{failpoint}1*sleep(600000)"))?;
     let mut stage = Stage::launch(Launch::new(&executable, Topology::Serve)).await?;
     // With so many, the new room is set up on a thread of its own, at the second try.
     let child = |nth| json!({ "type": "m.space.child", "state_key": format!("!{nth}:a"), "content": { "via": ["a"] } });
@@ -28,7 +37,7 @@ async fn cut_short(
     eventually("the upgrade hangs", async || is_there(&stage.ann, &old).await).await?;
     stage.server.kill_all();
     upgrade.abort();
-    fs::write(&executable, script(String::new()))?;
+    halyard_with(dir.path(), "")?;
     stage.server.restart().await?;
     Ok((stage, old))
 }
@@ -72,4 +81,69 @@ async fn its_maker_stays_in_a_room_that_a_tombstone_has_once_named() -> Result<(
     tokio::time::sleep(Duration::from_secs(4)).await;
     assert_eq!(joined(&stage.ann).await?.len(), 2);
     Ok(())
+}
+
+/// Each round of the upgrade reads slowly, while Ann bans and changes the levels without a pause.
+async fn upgrade_a_restless_room(version: &str, crashes: bool) -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let hang = if crashes { ";Query.ReadChanges=sleep(600000)" } else { "" };
+    let executable = halyard_with(dir.path(), &format!("Query.ReadBans=sleep(500){hang}"))?;
+    let mut stage = Stage::launch(Launch::new(&executable, Topology::Serve)).await?;
+    let (ann, old) = (&stage.ann.clone(), &stage.room().await?);
+    let path = |room: &str, kind: &str| format!("/rooms/{room}/state/m.room.{kind}");
+    let moderating = async {
+        for number in 0.. {
+            if ann.get(&path(old, "tombstone")).await.is_ok() {
+                break;
+            }
+            ann.moderate(old, "ban", &format!("@u{number}:far.test")).await?;
+            let levels = json!({ "users": { "@fay:far.test": number % 100 } });
+            ann.put(&path(old, "power_levels"), levels).await?;
+            tokio::time::sleep(Duration::from_millis(30)).await;
+        }
+        anyhow::Ok(())
+    };
+    let (upgrade, to) = (format!("/rooms/{old}/upgrade"), json!({ "new_version": version }));
+    let upgrading = ann.request_once(Method::POST, &upgrade, Some(&to));
+    if crashes {
+        tokio::select! {
+            replaced = moderating => replaced?,
+            reply = upgrading => panic!("it ended with {}", outcome(&reply?)),
+        }
+        stage.server.kill_all();
+        halyard_with(dir.path(), "")?;
+        stage.server.restart().await?;
+    } else {
+        assert_eq!(outcome(&futures::try_join!(upgrading, moderating)?.0), "200");
+    }
+
+    let new = ann.get(&path(old, "tombstone")).await?["replacement_room"].take();
+    let new = new.as_str().unwrap();
+    let is_open = async || Ok(ann.get(&path(new, "join_rules")).await?["join_rule"] == "public");
+    assert!(crashes || is_open().await?);
+    eventually("the new room is open", is_open).await?;
+    let page = ann.get(&format!("/rooms/{old}/messages?dir=f&limit=1000")).await?;
+    let timeline = page["chunk"].as_array().into_iter().flatten();
+    let before = Vec::from_iter(timeline.take_while(|it| it["type"] != "m.room.tombstone"));
+    let carried = ann.state(new).await?;
+    let levels = before.iter().rfind(|it| it["type"] == "m.room.power_levels").unwrap();
+    let level = |levels: &Value| levels["users"]["@fay:far.test"].as_u64();
+    assert_eq!(level(&ann.get(&path(new, "power_levels")).await?), level(&levels["content"]));
+    for event in before.iter().filter(|it| it["content"]["membership"] == "ban") {
+        let is_copy = |it: &Value| ["state_key", "content"].iter().all(|key| it[key] == event[key]);
+        assert!(carried.iter().any(is_copy), "{event}");
+    }
+    assert_eq!(joined(ann).await?.len(), 2);
+    stage.bob.join(new).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_room_is_upgraded_while_its_moderators_work() -> Result<()> {
+    upgrade_a_restless_room("12", false).await?;
+    upgrade_a_restless_room("11", false).await
+}
+
+#[tokio::test]
+async fn a_room_that_a_crash_leaves_barred_is_completed_and_opened() -> Result<()> {
+    upgrade_a_restless_room("11", true).await
 }

@@ -20,6 +20,7 @@ mod tables;
 mod traffic;
 mod turn;
 mod unsent;
+mod upgrades;
 mod withdrawal;
 
 use std::sync::Arc;
@@ -42,6 +43,7 @@ pub fn register(builder: &mut Builder, server: Server) {
         .command(order::check)
         .command(command(&server, commands::send_event))
         .command(command(&server, commands::send_events))
+        .command(command(&server, upgrades::replace))
         .command(command(&server, commands::prepare_event))
         .command(command(&server, commands::receive_events))
         .command(command(&server, commands::receive_from))

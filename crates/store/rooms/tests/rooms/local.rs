@@ -158,7 +158,8 @@ fn a_batch_is_refused_whole_if_any_state_that_it_expects_has_changed() {
     let (_, as_of) = scene.partition.read(ReadBans { room: scene.history.room.clone() }).unwrap();
     let batch = |scene: &Scene, kind: &str| {
         let SendEvent { room, draft, .. } = scene.command(message(ANN, "closing"));
-        let expects = Some(Settings { kinds: vec![kind.into()], as_of });
+        let expects =
+            Some(Settings { kinds: vec![kind.into(), halyard_model::MEMBER.into()], as_of });
         SendEvents { expects, ..SendEvents::new(room, vec![draft]) }
     };
     for kind in ["topic", "name"] {
