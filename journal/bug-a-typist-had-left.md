@@ -13,5 +13,7 @@ An answer holds each typist to the member changes since the position at which th
 has come or gone. Those changes are nearly always in memory. Having a worker append an ending was rejected: no worker may follow the room
 at that moment.
 
+"Nearly always" was wrong. [Typists are checked as changes arrive](typists-are-checked-as-changes-arrive.md) replaces this fix.
+
 ## Test
 `someone_who_is_out_of_the_room_is_not_shown_typing` in `crates/sync/worker/tests/sync/typing.rs`.

@@ -43,9 +43,7 @@ impl Notices {
         let (mut typists, mut taken, mut refused) = (Vec::new(), HashSet::new(), Refused::new());
         records.retain_mut(|record| {
             let Record::Typing(notice) = record else { return true };
-            // No reader needs it.
-            let seen = take(&mut notice.seen);
-            let (typist, seen) = (notice.typist(), log.and_then(|log| seen.in_era_of(log)));
+            let (typist, seen) = (notice.typist(), log.and_then(|log| notice.seen.in_era_of(log)));
             let is_next = seen >= Some(self.last_of(typist)) && self.proposed.insert(typist);
             typists.extend(is_next.then_some(typist));
             _ = if is_next { &mut taken } else { &mut refused }.insert(notice.digest());
@@ -110,6 +108,16 @@ mod tests {
         let racing = [("ann", 9), ("ann", 9), ("ann", 0), ("bob", 0)];
         assert_eq!(log.order(racing.map(|(name, timeout)| log.notice(name, timeout))), (2, 1));
         assert_eq!(log.order([log.notice("ann", 0)]), (1, 0));
+    }
+
+    /// Workers hold the typist to the changes of membership since then.
+    #[test]
+    fn an_ordered_notice_still_says_what_its_sender_had_seen() {
+        let mut log = Log::new();
+        let sent = [Record::Typing(log.notice("ann", 9))];
+        let mut ordered = sent.to_vec();
+        log.0.admit(&mut ordered, Some(&log.1));
+        assert_eq!(ordered, sent);
     }
 
     #[test]

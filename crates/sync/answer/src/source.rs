@@ -66,8 +66,8 @@ pub trait RoomSource: Sync {
     /// Who is typing, and when that last changed.
     fn typing(&self) -> Option<At<impl Iterator<Item = &OwnedUserId> + Clone>>;
 
-    /// A position such that each typist was joined at it, or at some later one.
-    fn typists_admitted(&self) -> Option<Position>;
+    /// Those of them who are not joined at the position that the answer is for, or at a later one.
+    fn absent_typists(&self) -> impl Future<Output = Result<Few<&OwnedUserId>>> + Send;
 
     /// Steps that cover the range, oldest first.
     fn steps(

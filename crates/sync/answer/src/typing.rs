@@ -8,7 +8,6 @@
 use std::sync::Arc;
 
 use halyard_model::{Hint, MEMBER, Membership, Position, Result};
-use halyard_protocol::At;
 use ruma::{OwnedUserId, RoomId, UserId};
 
 use crate::{Few, Question, RoomSource, RoomUpdate, Section, Step};
@@ -93,21 +92,18 @@ pub(crate) async fn typists(
 ) -> Result<Option<Vec<OwnedUserId>>> {
     let shows_any = question.typing_rooms.has(room.id());
     let mut typists = Vec::new();
-    if let Some(admitted) = room.typists_admitted() {
-        let after = since.map_or(admitted, |since| since.min(admitted));
-        let steps = room.steps(after, question.upto).await?;
-        let (mut changed, mut has_moved) = (Position(0), false);
-        if let Some(typing) = room.typing() {
-            changed = typing.position;
-            for user in typing.value.filter(|user| is_shown(user)) {
-                let moved = last_move(&steps, user);
-                has_moved |= moved.as_ref().is_some_and(|it| Some(it.position) > since);
-                if moved.is_none_or(|it| it.value == Some(Membership::Join)) {
-                    typists.push(user.clone());
-                }
+    if let Some(typing) = room.typing().filter(|typing| typing.value.clone().next().is_some()) {
+        let steps = room.steps(since.unwrap_or(question.upto), question.upto).await?;
+        let absent = room.absent_typists().await?;
+        let mut has_moved = false;
+        for user in typing.value.filter(|user| is_shown(user)) {
+            let has_joined = is_last_move_a_join(&steps, user);
+            has_moved |= has_joined.is_some();
+            if has_joined.unwrap_or_else(|| !absent.contains(&user)) {
+                typists.push(user.clone());
             }
         }
-        let is_unchanged = !(has_ignored_changed || has_moved) && Some(changed) <= since;
+        let is_unchanged = !(has_ignored_changed || has_moved) && Some(typing.position) <= since;
         if shows_any && is_unchanged && !typists.is_empty() {
             return Ok(None);
         }
@@ -118,9 +114,8 @@ pub(crate) async fn typists(
     Ok((shows_any || returns || !typists.is_empty()).then_some(typists))
 }
 
-fn last_move(steps: &[Arc<Step>], user: &UserId) -> Option<At<Option<Membership>>> {
-    steps.iter().rev().find_map(|step| {
-        let member = step.state.as_ref()?.get((MEMBER, user.as_str()))?;
-        Some(At { position: step.position, value: member.event.membership })
-    })
+fn is_last_move_a_join(steps: &[Arc<Step>], user: &UserId) -> Option<bool> {
+    let member =
+        steps.iter().rev().find_map(|it| it.state.as_ref()?.get((MEMBER, user.as_str())))?;
+    Some(member.event.membership == Some(Membership::Join))
 }

@@ -1,6 +1,6 @@
 //! One room as one answer reads it: recent commits from memory, and anything older from the store.
 
-use std::{any::Any, sync::Arc};
+use std::{any::Any, ops::RangeInclusive, sync::Arc};
 
 use futures::try_join;
 use halyard_answer::{
@@ -25,6 +25,7 @@ use super::{elsewhere::Elsewhere, gather::Gathering};
 use crate::{
     Backend,
     cache::{
+        absent::Attendance,
         counting::Counted,
         memberships::{OwnRoom, Standing},
         memo::{Fact, Key, SMALL_ITEM},
@@ -40,6 +41,11 @@ use crate::{
 
 /// Changed keys times readers on this worker. Fewer are all answered within some tens of milliseconds.
 const MASS_CHANGE: usize = 4096;
+
+struct LastMember {
+    event: Arc<Shown>,
+    current: RangeInclusive<Position>,
+}
 
 pub struct View<'a, B> {
     shared: &'a Shared<B>,
@@ -79,13 +85,13 @@ impl<'a, B: Backend> View<'a, B> {
         views
     }
 
-    /// The last position up to `at` at which the room's timeline or state changed.
-    pub async fn last_active(&self, at: Position) -> Result<Position> {
-        let mut commits = self.recent().into_iter().flat_map(|it| it.between(Position(0), at));
-        if let Some(last) = commits.rfind(|it| !it.timeline.is_empty() || it.step.state.is_some()) {
-            return Ok(last.step.position);
-        }
-        let at = self.stored_upto(Position(0), at).unwrap_or(at);
+    /// The last position up to `at` at which the room's timeline or state changed. If that is before
+    /// `floor`, any position before `floor` may be given instead.
+    pub async fn last_active(&self, floor: Position, at: Position) -> Result<Position> {
+        let at = match self.recent().map_or(Err(at), |recent| recent.last_active(at)) {
+            Err(bound) if bound >= floor => bound,
+            Ok(last) | Err(last) => return Ok(last),
+        };
         let read = || async move {
             Ok((Arc::new(self.read(ReadActivity { room: self.room(), at }).await?), 0))
         };
@@ -193,6 +199,31 @@ impl<'a, B: Backend> View<'a, B> {
         holds.then(|| last.value.clone())
     }
 
+    /// For a member whose event has not changed between `since` and `upto`.
+    fn remembered_member(&self, user: &str, since: Position, upto: Position) -> Option<Arc<Shown>> {
+        let memo = &self.shared.memo;
+        let member = memo.get(&self.key(Fact::Member(since, user.into()))?).or_else(|| {
+            let last = memo.get::<LastMember>(&self.key(Fact::LastMember(user.into()))?)?;
+            last.current.contains(&since).then(|| last.event.clone())
+        })?;
+        self.carry_forward(&member, since, upto);
+        Some(member)
+    }
+
+    /// Reads of members are filed under a position that moves whenever the worker drops a change of
+    /// state. This keeps one good past the changes that are known to have left it alone.
+    fn carry_forward(&self, member: &Arc<Shown>, since: Position, upto: Position) {
+        let (memo, changed) = (&self.shared.memo, self.versions(upto).state);
+        let user = member.event.state_key.as_deref().unwrap_or_default();
+        if changed > since
+            && let Some(key) = self.key(Fact::LastMember(user.into()))
+            && memo.get::<LastMember>(&key).is_none_or(|last| *last.current.end() < changed)
+        {
+            let last = LastMember { event: member.clone(), current: since..=changed };
+            memo.insert(key, Arc::new(last), member.weight());
+        }
+    }
+
     fn remember_members(&self, at: Position, members: &[Arc<Shown>]) {
         for member in members {
             let user = member.event.state_key.as_deref().unwrap_or_default();
@@ -242,9 +273,26 @@ impl<B: Backend> RoomSource for View<'_, B> {
         Some(At { position: *position, value: value.iter().filter_map(Typist::if_still_typing) })
     }
 
-    fn typists_admitted(&self) -> Option<Position> {
-        let typists = self.followed.as_ref()?.typing.as_ref()?.value.iter();
-        typists.filter(|one| one.if_still_typing().is_some()).map(|one| one.admitted).min()
+    async fn absent_typists(&self) -> Result<Few<&OwnedUserId>> {
+        let Some((glance, typing)) = self.followed.as_ref().zip(self.typing()) else {
+            return Ok(Few::new());
+        };
+        let [mut gone, unknown] = [Attendance::Gone, Attendance::Unknown].map(|wanted| {
+            Few::from_iter(typing.value.clone().filter(|user| glance.absent.get(user) == wanted))
+        });
+        if !unknown.is_empty() {
+            let position = self.frontier.position;
+            let users = Few::from_iter(unknown.iter().map(|user| user.as_str()));
+            let members = Box::pin(self.members(position, &users)).await?;
+            for user in unknown {
+                let own =
+                    members.iter().find(|it| it.event.state_key.as_deref() == Some(user.as_str()));
+                let value = own.map_or(Attendance::Gone, |own| Attendance::of(own));
+                glance.room.learn_attendance(user, At { position, value });
+                gone.extend((value == Attendance::Gone).then_some(user));
+            }
+        }
+        Ok(gone)
     }
 
     async fn steps(&self, after: Position, upto: Position) -> Result<Few<Arc<Step>>> {
@@ -355,10 +403,9 @@ impl<B: Backend> RoomSource for View<'_, B> {
         for &user in users {
             let known = match self.recent().map_or(Err(at), |recent| recent.member(at, user)) {
                 Ok(member) => Some(member.clone()),
-                Err(at) => {
-                    filed_at = at;
-                    self.key(Fact::Member(at, user.into()))
-                        .and_then(|key| self.shared.memo.get(&key))
+                Err(since) => {
+                    filed_at = since;
+                    self.remembered_member(user, since, at)
                 }
             };
             match known {
@@ -367,7 +414,7 @@ impl<B: Backend> RoomSource for View<'_, B> {
             }
         }
         if !unknown.is_empty() {
-            let at = filed_at;
+            let (at, upto) = (filed_at, at);
             let fact = Fact::Members(at, unknown.iter().map(|&user| user.into()).collect());
             let key = self.key(fact);
             let gather = || self.gather_members(at, &unknown);
@@ -376,6 +423,7 @@ impl<B: Backend> RoomSource for View<'_, B> {
             if let Some(key) = key.filter(|_| read.len() == unknown.len()) {
                 self.shared.memo.forget(&key, &read);
             }
+            read.iter().for_each(|member| self.carry_forward(member, at, upto));
             members.extend(read.iter().cloned());
         }
         Ok(members)

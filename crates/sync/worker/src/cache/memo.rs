@@ -63,6 +63,8 @@ pub enum Fact {
     },
     State(Position, Selection),
     Member(Position, Box<str>),
+    /// No fact, but a member's event that was last used, with positions at which it was current.
+    LastMember(Box<str>),
     Members(Position, Vec<Box<str>>),
     /// No fact, but where reads of members meet.
     Gathering(Position),

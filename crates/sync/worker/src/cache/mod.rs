@@ -1,5 +1,6 @@
 //! What a worker holds of its users and their rooms. Nothing here calls another node.
 
+pub mod absent;
 pub mod account;
 pub mod aging;
 pub mod bursts;

@@ -23,6 +23,8 @@ pub struct Recent {
     pub from: Position,
     totals_then: Option<RoomTotals>,
     versions_then: Versions,
+    /// What [`Self::last_active`] says at `from`.
+    active_then: Result<Position, Position>,
     /// At `from`, once it has been read.
     company_then: Option<Company>,
     /// What was read from the store before this position may since have been redacted.
@@ -47,6 +49,10 @@ fn mark(user: &str) -> u64 {
     Hint::of(user).0.to_le_bytes()[..3].iter().fold(0, |mark, byte| mark | 1 << (byte % 64))
 }
 
+fn is_activity(commit: &Prepared) -> bool {
+    !commit.timeline.is_empty() || commit.step.state.is_some()
+}
+
 /// Earlier positions with the same state as some position. Reads are filed under these, so that
 /// they stay good while only messages arrive, or only members come and go.
 #[derive(Clone, Copy)]
@@ -69,6 +75,7 @@ impl Recent {
             from,
             totals_then: totals,
             versions_then,
+            active_then: Err(from),
             company_then: None,
             redacted,
             commits,
@@ -126,6 +133,9 @@ impl Recent {
         {
             (self.from, self.totals_then) = (position, Some(commit.totals));
             self.versions_then = versions;
+            if is_activity(&commit) {
+                self.active_then = Ok(position);
+            }
             if let Some((company, changed)) =
                 self.company_then.as_mut().zip(commit.step.state.as_ref())
             {
@@ -169,6 +179,16 @@ impl Recent {
             },
         );
         found.ok_or_else(|| self.versions(at.min(self.from)).state)
+    }
+
+    /// The last position up to `at` at which the timeline or the state changed, if this worker saw
+    /// that, and otherwise the position to ask the store about.
+    pub fn last_active(&self, at: Position) -> Result<Position, Position> {
+        match (self.between(Position(0), at).rfind(|it| is_activity(it)), self.active_then) {
+            (Some(last), _) => Ok(last.step.position),
+            (None, Ok(then) | Err(then)) if then <= at => self.active_then,
+            (None, _) => Err(at),
+        }
     }
 
     /// Unless the state has changed between `at` and `from`.

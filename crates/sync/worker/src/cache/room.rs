@@ -16,6 +16,7 @@ use rustc_hash::FxHashMap;
 use tokio::{sync::Notify, time::Instant};
 
 use super::{
+    absent::{Absent, Attendance},
     aging::Aging,
     company::Company,
     counting::{Countable, Counted},
@@ -47,6 +48,7 @@ struct State {
     replaced: VecDeque<(Position, At<Arc<[Typist]>>)>,
     /// Its list of typists has not changed after this.
     typing_changed: Position,
+    absent: Absent,
     /// By the user's serial.
     followers: FxHashMap<u64, Follower>,
     /// The last period in which the room was listed for a sweep, and in which a follower went.
@@ -72,6 +74,7 @@ pub struct Glance {
     pub room: Arc<Room>,
     pub recent: Arc<Recent>,
     pub typing: Typing,
+    pub absent: Absent,
     pub counted: Option<Counted>,
 }
 
@@ -90,6 +93,7 @@ impl Room {
                 typing: None,
                 replaced: VecDeque::new(),
                 typing_changed: Position(0),
+                absent: Absent::default(),
                 followers,
                 listed: 0,
                 left: 0,
@@ -186,12 +190,21 @@ impl Room {
 
     pub fn set_typing(self: &Arc<Self>, typing: Typing, changed: Option<Position>) {
         let mut state = self.state.lock();
+        state.check_new_notices(&typing);
         if let Some(replaced) = changed.zip(std::mem::replace(&mut state.typing, typing)) {
             self.aging.reweigh(0, weight_of(&replaced.1));
             state.replaced.push_back(replaced);
             state.listed = self.aging.list(state.listed, || Arc::downgrade(self));
         }
         state.typing_changed = changed.unwrap_or(state.typing_changed);
+    }
+
+    /// For what the store said of a typist.
+    pub fn learn_attendance(&self, typist: &UserId, read: At<Attendance>) {
+        let State { absent, recent, .. } = &mut *self.state.lock();
+        if absent.get(typist) == Attendance::Unknown {
+            absent.set(typist, Attendance::now(typist, read, recent));
+        }
     }
 
     pub fn note_count(&self, user: &User, counted: Counted) {
@@ -213,12 +226,18 @@ impl Room {
         while let Some((position, arrival)) = state.pending.pop() {
             match arrival {
                 Arrival::Room(commit, prepared) if commit.room == self.id => {
+                    if let Some(changed) = &prepared.step.state {
+                        let (typists, absent) = state.typists_after(position);
+                        absent.take_in(changed, typists);
+                    }
                     Arc::make_mut(&mut state.recent).push(prepared, &commit.redacted);
                     if let Some(excess) = state.countable.push(position, commit) {
                         state.count_upto(excess);
                     }
                 }
                 Arrival::Lost => {
+                    let (typists, absent) = state.typists_after(position);
+                    typists.for_each(|typist| absent.set(typist, Attendance::Unknown));
                     state.recent = Arc::new(Recent::new(position, None));
                     state.countable = Countable::new(position);
                 }
@@ -233,10 +252,11 @@ impl Room {
 
     pub async fn glance(self: Arc<Self>, user: &User, upto: Position) -> Glance {
         let look = |state: &mut State| {
-            (state.recent.clone(), state.typing_at(upto).cloned(), state.counts(user, upto))
+            let typing = (state.typing_at(upto).cloned(), state.absent.clone());
+            (state.recent.clone(), typing, state.counts(user, upto))
         };
-        let (recent, typing, counted) = self.when_settled(upto, look).await;
-        Glance { room: self, recent, typing, counted }
+        let (recent, (typing, absent), counted) = self.when_settled(upto, look).await;
+        Glance { room: self, recent, typing, absent, counted }
     }
 
     pub async fn recent_upto(&self, upto: Position) -> Arc<Recent> {
@@ -261,6 +281,8 @@ impl Room {
         let mut state = self.state.lock();
         state.count_upto(position);
         self.aging.reweigh(state.drop_typing_upto(position), 0);
+        let (typists, absent) = state.typists_after(position);
+        absent.keep_only(typists);
         let (weight, recent) = (state.recent.weight, &mut state.recent);
         if recent.has_commits_upto(position) {
             Arc::make_mut(recent).drop_upto(position);
@@ -284,6 +306,27 @@ impl State {
     fn typing_at(&self, upto: Position) -> Option<&At<Arc<[Typist]>>> {
         let then = self.replaced.get(self.replaced.partition_point(|(ended, _)| *ended <= upto));
         then.map(|(_, list)| list).or(self.typing.as_ref()).filter(|list| list.position <= upto)
+    }
+
+    /// Everyone in a list that has stood after `position`.
+    fn typists_after(
+        &mut self,
+        position: Position,
+    ) -> (impl Iterator<Item = &UserId>, &mut Absent) {
+        let first = self.replaced.partition_point(|(ended, _)| *ended <= position);
+        let lists = self.replaced.range(first..).map(|(_, list)| list).chain(&self.typing);
+        (lists.flat_map(|list| &*list.value).map(|typist| &*typist.user), &mut self.absent)
+    }
+
+    /// A typist may have left between the admission of their notice and its place in the log.
+    fn check_new_notices(&mut self, typing: &Typing) {
+        let old = self.typing.iter().flat_map(|list| &*list.value);
+        let checked = old.map(|typist| typist.position).max();
+        let all = typing.iter().flat_map(|list| &*list.value);
+        for Typist { user, admitted, .. } in all.filter(|typist| Some(typist.position) > checked) {
+            let admission = At { position: *admitted, value: Attendance::Joined };
+            self.absent.set(user, Attendance::now(user, admission, &self.recent));
+        }
     }
 
     /// Returns the weight that is freed.

@@ -38,7 +38,7 @@ pub struct Typists {
 
 #[derive(Clone)]
 pub struct Typist {
-    user: OwnedUserId,
+    pub user: OwnedUserId,
     /// Of their last notice.
     pub position: Position,
     /// They were joined at this position, or at a later one.

@@ -25,5 +25,6 @@ mod truth;
 mod typing;
 #[path = "../../../../store/history/tests/history/unread_truth.rs"]
 mod unread_truth;
+mod up_to_date;
 mod world;
 mod writers;

@@ -62,7 +62,8 @@ impl<'a, B: Backend> Ranking<'a, B> {
                 *places = ranked().take(size).collect();
                 return Ok(Some(cutoff));
             }
-            for (place, last) in self.read(ranked().filter(is_unknown).collect(), upto).await? {
+            let unknown = ranked().filter(is_unknown).collect();
+            for (place, last) in self.read(unknown, Window::of_all(upto)).await? {
                 (self.known[place], self.has_learnt) = (Activity { last, as_of: upto }, true);
             }
             beyond = 4 * beyond + 16;
@@ -83,7 +84,7 @@ impl<'a, B: Backend> Ranking<'a, B> {
                 false
             }
         });
-        let read = self.read(unknown, position).await?;
+        let read = self.read(unknown, window).await?;
         places.extend(read.into_iter().filter(|(_, last)| *last >= cutoff).map(|(place, _)| place));
         places.sort_unstable();
         Ok(())
@@ -103,9 +104,11 @@ impl<'a, B: Backend> Ranking<'a, B> {
         }
     }
 
-    async fn read(&self, places: Vec<usize>, at: Position) -> Result<Vec<(usize, Position)>> {
+    /// As of the window's position, and exact from its cutoff on.
+    async fn read(&self, places: Vec<usize>, window: Window) -> Result<Vec<(usize, Position)>> {
         let read = |place: usize| async move {
-            Ok((place, self.survey.open(&self.rooms[place]).await.last_active(at).await?))
+            let room = self.survey.open(&self.rooms[place]).await;
+            Ok((place, room.last_active(window.cutoff, window.position).await?))
         };
         stream::iter(places).map(read).buffer_unordered(READS_AT_ONCE).try_collect().await
     }
