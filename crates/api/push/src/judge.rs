@@ -5,9 +5,9 @@ use std::sync::Arc;
 use halyard_answer::render_event;
 use halyard_budget::contain;
 use halyard_model::{AccountData, Event, MEMBER, StateKey};
+use halyard_rules::Powers;
 use ruma::{
     OwnedEventId, OwnedRoomId, OwnedUserId, UserId,
-    events::room::power_levels::{RoomPowerLevels, RoomPowerLevelsEventContent},
     push::{Action, PushConditionRoomCtx, Ruleset},
 };
 use serde_json::{Map, Value, json};
@@ -73,14 +73,7 @@ impl Scene {
     fn context(&self) -> PushConditionRoomCtx {
         let name = self.content(MEMBER, self.user.as_str())["displayname"].take();
         let name = name.as_str().unwrap_or(self.user.localpart()).to_owned();
-        let mut context = PushConditionRoomCtx::new(
-            self.room.clone(),
-            self.joined.into(),
-            self.user.clone(),
-            name,
-        );
-        context.power_levels = self.power_levels().map(Into::into);
-        context
+        PushConditionRoomCtx::new(self.room.clone(), self.joined.into(), self.user.clone(), name)
     }
 
     fn judge(&self, effort: &Effort) -> Option<Notification> {
@@ -89,7 +82,8 @@ impl Scene {
             return None;
         }
         let shown = serde_json::from_str(render_event(event, Some(&self.room), None).get()).ok()?;
-        let actions = rules::actions(ruleset, &shown, &self.context(), effort);
+        let powers = Powers::in_state(|kind| self.find(kind, "").cloned());
+        let actions = rules::actions(ruleset, &shown, &self.context(), powers.as_ref(), effort);
         actions.iter().any(Action::should_notify).then(|| self.word(event, actions))
     }
 
@@ -113,6 +107,8 @@ impl Scene {
             "sender": event.sender,
             "content": event.content.to_raw(),
             "user_is_target": is_target,
+            // Not in the spec, but Sygnal words no invite for iOS without it.
+            "membership": event.membership.filter(|_| event.kind == MEMBER),
             "sender_display_name": self.content(MEMBER, event.sender.as_str())["displayname"].as_str(),
             "room_name": self.content("m.room.name", "")["name"].as_str(),
         });
@@ -133,27 +129,16 @@ impl Scene {
             .find(|event| event.kind == kind && event.state_key.as_deref() == Some(key))
     }
 
+    /// Of a room that we are not in, only the invite tells, and any state that we hold is old.
     fn content(&self, kind: &str, key: &str) -> Value {
-        let content = self.find(kind, key).and_then(|event| event.content.parse::<Value>().ok());
+        let stripped = self.event.unsigned.stripped_state();
+        let mut stripped =
+            stripped.and_then(|it| it.parse::<Vec<Value>>().ok()).into_iter().flatten();
+        let content = match stripped.find(|it| it["type"] == kind && it["state_key"] == key) {
+            Some(mut event) => Some(event["content"].take()),
+            None => self.find(kind, key).and_then(|event| event.content.parse().ok()),
+        };
         content.filter(Value::is_object).unwrap_or(json!({}))
-    }
-
-    fn power_levels(&self) -> Option<RoomPowerLevels> {
-        let (create, content) =
-            (self.find("m.room.create", "")?, self.content("m.room.create", ""));
-        let rules = halyard_identity::rules_of(&content["room_version"].as_str()?.try_into().ok()?);
-        let others =
-            serde_json::from_value::<Vec<OwnedUserId>>(content["additional_creators"].clone());
-        let rules = rules.ok()?.authorization;
-        let others = others.ok().filter(|_| rules.additional_room_creators).unwrap_or_default();
-        let levels = self.find("m.room.power_levels", "");
-        let levels =
-            levels.and_then(|event| event.content.parse::<RoomPowerLevelsEventContent>().ok());
-        Some(RoomPowerLevels::new(
-            levels.into(),
-            &rules,
-            others.into_iter().chain([create.sender.clone()]),
-        ))
     }
 }
 

@@ -6,9 +6,9 @@
 use std::collections::HashMap;
 
 use halyard_answer::split_path;
-use ruma::{
-    UserId,
-    push::{Action, AnyPushRuleRef, PushCondition, PushConditionRoomCtx, Ruleset, ScalarJsonValue},
+use halyard_rules::Powers;
+use ruma::push::{
+    Action, AnyPushRuleRef, PushCondition, PushConditionRoomCtx, Ruleset, ScalarJsonValue,
 };
 use serde_json::Value;
 
@@ -29,15 +29,18 @@ pub fn actions<'a>(
     rules: &'a Ruleset,
     event: &Value,
     room: &PushConditionRoomCtx,
+    powers: Option<&Powers>,
     effort: &Effort,
 ) -> &'a [Action] {
-    let mut subject = Subject { event, room, effort, texts: HashMap::new(), has_name: None };
+    let mut subject =
+        Subject { event, room, powers, effort, texts: HashMap::new(), has_name: None };
     rules.iter().find(|rule| subject.meets_rule(*rule)).map_or(&[], |rule| rule.actions())
 }
 
 struct Subject<'a> {
     event: &'a Value,
     room: &'a PushConditionRoomCtx,
+    powers: Option<&'a Powers>,
     effort: &'a Effort,
     /// By their paths. Many rules look at the same few.
     texts: HashMap<Vec<String>, Option<Text>>,
@@ -82,10 +85,8 @@ impl Subject<'_> {
                 std::ops::RangeBounds::contains(&it.is, &room.member_count)
             }
             PushCondition::SenderNotificationPermission(it) => {
-                let sender = event["sender"].as_str().and_then(|it| <&UserId>::try_from(it).ok());
-                sender.zip(room.power_levels.as_ref()).is_some_and(|(sender, levels)| {
-                    levels.has_sender_notification_permission(sender, &it.key)
-                })
+                (event["sender"].as_str().zip(self.powers))
+                    .is_some_and(|(sender, powers)| powers.may_notify(sender, it.key.as_str()))
             }
             _ => false,
         }
@@ -187,7 +188,7 @@ mod tests {
                         "state_key": "@ann:a", "room_id": room.room_id,
                     });
                     let expected = block_on(rules.get_actions(&Raw::new(&event).unwrap(), &room));
-                    let found = actions(&rules, &event, &room, &Effort::unlimited());
+                    let found = actions(&rules, &event, &room, None, &Effort::unlimited());
                     assert_eq!(json!(found), json!(expected), "{event}");
                 }
             }

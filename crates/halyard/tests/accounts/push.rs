@@ -7,6 +7,7 @@ use std::sync::{
 
 use axum::{Json, Router, http::StatusCode, routing::post};
 use halyard_model::PartitionId;
+use halyard_sim::Draft;
 use tokio::{
     net::TcpListener,
     sync::{mpsc, oneshot},
@@ -473,5 +474,51 @@ async fn many_accounts_with_slow_rules_hold_up_nobody_elses_push() -> Result<()>
         let event = ann.say(private, &"log line\n".repeat(5_000)).await?;
         assert_eq!(gateway.next().await?["event_id"], event);
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_invite_from_another_server_is_pushed_with_its_names_and_its_membership() -> Result<()> {
+    let (mut gateway, stage) = Gateway::with_stage(Topology::Serve).await?;
+    let (far, fay) = (&stage.far, &stage.far.user("fay"));
+    stage.bob.post("/pushers/set", pusher("phone")).await?;
+    let room = &far.create_room(fay, "11", "invite")?;
+    for (kind, key, content) in [
+        ("m.room.name", "", json!({ "name": "Allotment" })),
+        ("m.room.canonical_alias", "", json!({ "alias": "#plot:far.test" })),
+        ("m.room.member", &**fay, json!({ "membership": "join", "displayname": "Fay" })),
+    ] {
+        far.build(room, Draft::state(fay, kind, key, content)).await?;
+    }
+    let invite = far.invite(room, fay, &stage.bob.user_id).await?;
+    let mut pushed = gateway.next().await?;
+    pushed.as_object_mut().unwrap().remove("devices");
+    let expected = json!({
+        "event_id": invite, "room_id": room, "type": "m.room.member", "prio": "high",
+        "sender": fay, "sender_display_name": "Fay",
+        "room_name": "Allotment", "room_alias": "#plot:far.test",
+        "content": { "membership": "invite" }, "membership": "invite", "user_is_target": true,
+    });
+    assert_eq!(pushed, expected);
+    Ok(())
+}
+
+#[tokio::test]
+async fn power_levels_with_a_key_that_is_no_user_id_still_say_who_may_mention_the_room()
+-> Result<()> {
+    let (mut gateway, stage) = Gateway::with_stage(Topology::Serve).await?;
+    let (ann, bob, room) = (&stage.ann, &stage.bob, &stage.room().await?);
+    let fay = &stage.far.user("fay");
+    ann.set_power(room, &[(fay, 100)]).await?;
+    stage.far.join(room, fay).await?;
+    let mut levels = ann.get(&format!("/rooms/{room}/state/m.room.power_levels")).await?;
+    levels["users"]["@odd:"] = 1.into();
+    levels["users"][&bob.user_id] = 50.into();
+    stage.far.send(room, Draft::state(fay, "m.room.power_levels", "", levels)).await?;
+    ann.post("/pushers/set", pusher("phone")).await?;
+    mention(bob, room, json!({ "room": true })).await?;
+    assert_eq!(gateway.next().await?["devices"][0]["tweaks"]["highlight"], true);
+    let synced = sync(ann, &Value::Null).await?;
+    assert_eq!(synced["rooms"]["join"][room]["unread_notifications"]["highlight_count"], 1);
     Ok(())
 }

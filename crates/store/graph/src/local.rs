@@ -266,7 +266,7 @@ impl Graph<'_> {
         }
         // Other servers' events may have such keys, but not every server would take ours.
         if kind == TimelineEventType::RoomPowerLevels {
-            let levels = node.pdu.levels().map_err(Error::bad_json)?;
+            let levels = node.pdu.levels(&self.rules.authorization).map_err(Error::bad_json)?;
             if levels.users.keys().any(|user| UserId::parse(user).is_err()) {
                 return Err(Error::forbidden("`users` has a key that is not a valid user id"));
             }

@@ -9,14 +9,14 @@ use std::{
 use halyard_identity::{MAX_EVENT_BYTES, rules_for};
 use halyard_model::{Json, Membership, SignedEvent, StateKey};
 use halyard_protocol::rooms::Moment;
+use halyard_rules::Levels;
 use ruma::{
     CanonicalJsonObject, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedUserId,
-    RoomId, UserId, events::TimelineEventType, room_version_rules::RoomVersionRules,
+    RoomId, UserId, events::TimelineEventType, room_version_rules::AuthorizationRules,
+    room_version_rules::RoomVersionRules,
 };
 use serde::{Deserialize, Deserializer, Serialize, Serializer, de};
 use serde_json::value::RawValue;
-
-use crate::levels::Levels;
 
 pub(crate) const AUTHORISED_VIA: &str = "join_authorised_via_users_server";
 
@@ -146,8 +146,10 @@ impl Pdu {
     }
 
     /// The content read as power levels. It is parsed once, since every event's checks need them.
-    pub(crate) fn levels(&self) -> Result<Arc<Levels>, String> {
-        self.levels.get_or_init(|| Levels::parse(&self.fields.content).map(Arc::new)).clone()
+    pub(crate) fn levels(&self, rules: &AuthorizationRules) -> Result<Arc<Levels>, String> {
+        self.levels
+            .get_or_init(|| Levels::parse(rules, self.fields.content.get()).map(Arc::new))
+            .clone()
     }
 
     /// The timestamp as it was signed, which resolution sorts by. It may be negative.

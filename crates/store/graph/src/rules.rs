@@ -3,21 +3,20 @@
 //! Where the spec can be read in two ways, these read it as Synapse does. Ruma's read it otherwise,
 //! and one event that we alone reject takes with it all that it authorises.
 
-use std::{collections::HashSet, sync::Arc};
+use std::sync::Arc;
 
 use halyard_model::{MEMBER, Membership};
+use halyard_rules::Powers;
 use ruma::{
-    Int, OwnedUserId,
     events::{TimelineEventType, room::power_levels::UserPowerLevel},
     room_version_rules::AuthorizationRules,
 };
 use ruma_state_res::{
-    Event, check_state_dependent_auth_rules,
-    events::{RoomCreateEvent, RoomPowerLevelsIntField as Level},
+    Event, check_state_dependent_auth_rules, events::RoomPowerLevelsIntField as Level,
 };
 use serde_json::Value;
 
-use crate::{Node, levels::Levels, pdu::AUTHORISED_VIA};
+use crate::{Node, levels, pdu::AUTHORISED_VIA};
 
 /// The error is the reason for refusing.
 pub(crate) type Check = Result<(), String>;
@@ -64,33 +63,24 @@ pub(crate) struct Room<'a> {
     rules: &'a AuthorizationRules,
     state: Lookup<'a>,
     create: Arc<Node>,
-    creators: HashSet<OwnedUserId>,
-    levels: Option<Arc<Levels>>,
+    powers: Powers,
 }
 
 impl<'a> Room<'a> {
     pub fn new(rules: &'a AuthorizationRules, state: Lookup<'a>) -> Result<Self, String> {
         let create = state("m.room.create", "").ok_or("the state has no create event")?;
-        let creators = RoomCreateEvent::new(&create).creators(rules)?;
         let levels =
-            state("m.room.power_levels", "").map(|event| event.pdu.levels()).transpose()?;
-        Ok(Self { rules, state, create, creators, levels })
+            state("m.room.power_levels", "").map(|event| event.pdu.levels(rules)).transpose()?;
+        let powers = Powers::new(rules, create.sender(), create.content().get(), levels)?;
+        Ok(Self { rules, state, create, powers })
     }
 
     pub fn power(&self, user: &str) -> UserPowerLevel {
-        let is_creator = self.creators.iter().any(|creator| creator == user);
-        match &self.levels {
-            _ if is_creator && self.rules.explicitly_privilege_room_creators => {
-                UserPowerLevel::Infinite
-            }
-            Some(levels) => levels.of_user(user).into(),
-            None => Int::from(if is_creator { 100 } else { 0 }).into(),
-        }
+        self.powers.of(user)
     }
 
     pub fn may(&self, user: &str, action: Level) -> bool {
-        let needed = self.levels.as_ref().map(|levels| levels.named(action));
-        self.power(user) >= needed.unwrap_or_else(|| action.default_value())
+        self.powers.may(user, action.as_str())
     }
 
     fn membership(&self, user: &str) -> Membership {
@@ -126,9 +116,8 @@ impl<'a> Room<'a> {
                 "the sender lacks the power to invite",
             );
         }
-        let levels = self.levels.clone().unwrap_or_default();
         require(
-            self.power(sender) >= levels.to_send(event.pdu.fields.kind.as_str(), event.is_state()),
+            self.powers.may_send(sender, event.pdu.fields.kind.as_str(), event.is_state()),
             "the sender lacks the power to send this type of event",
         )?;
         require(
@@ -143,7 +132,7 @@ impl<'a> Room<'a> {
 
     fn check_levels(&self, event: &Node) -> Check {
         let key = event.state_key().ok_or("power levels need a state key")?;
-        let new = event.pdu.levels()?;
+        let new = event.pdu.levels(self.rules)?;
         // Looser than the grammar of user ids, since Synapse's users can write such keys.
         require(
             new.users.keys().all(|user| user.starts_with('@') && user.contains(':')),
@@ -151,13 +140,17 @@ impl<'a> Room<'a> {
         )?;
         require(
             !self.rules.explicitly_privilege_room_creators
-                || self.creators.iter().all(|creator| !new.users.contains_key(creator.as_str())),
+                || self
+                    .powers
+                    .creators()
+                    .iter()
+                    .all(|creator| !new.users.contains_key(creator.as_str())),
             "the power levels list a creator of the room",
         )?;
         // Under another state key, the event sets nobody's power.
-        match self.levels.as_ref().filter(|_| key.is_empty()) {
+        match self.powers.levels().filter(|_| key.is_empty()) {
             Some(old) => {
-                old.check_change(&new, event.sender(), self.power(event.sender().as_str()))
+                levels::check_change(old, &new, event.sender(), self.power(event.sender().as_str()))
             }
             None => Ok(()),
         }

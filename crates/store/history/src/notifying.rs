@@ -3,13 +3,13 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use halyard_model::{Event, MEMBER, Urgency};
+use halyard_rules::Powers;
 use ruma::{EventId, OwnedEventId, OwnedUserId, UserId};
 use serde::Deserialize;
 use serde_json::Value;
 
 use crate::timeline::{Relation, relation};
 
-const ROOM_MENTION_LEVEL_DEFAULT: i64 = 50;
 /// As the spec recommends.
 const RELATIONS_FOLLOWED: usize = 3;
 
@@ -67,16 +67,5 @@ pub fn thread(
 }
 
 fn may_mention_room(sender: &UserId, state: impl Fn(&str) -> Option<Arc<Event>>) -> bool {
-    let content = |event: &Event| event.content.parse::<Value>().unwrap_or_default();
-    let Some(create) = state("m.room.create") else { return false };
-    let Some(levels) = state("m.room.power_levels") else { return create.sender == sender };
-    let (creation, levels) = (content(&create), content(&levels));
-
-    let version = creation["room_version"].as_str().and_then(|version| version.parse::<u32>().ok());
-    let mut others = creation["additional_creators"].as_array().into_iter().flatten();
-    let is_creator = create.sender == sender || others.any(|other| other == sender.as_str());
-    let level = levels["users"][sender.as_str()].as_i64().or(levels["users_default"].as_i64());
-    let needed = levels["notifications"]["room"].as_i64().unwrap_or(ROOM_MENTION_LEVEL_DEFAULT);
-    // From version 12, creators outrank every level and are not listed.
-    (is_creator && version >= Some(12)) || level.unwrap_or(0) >= needed
+    Powers::in_state(state).is_some_and(|powers| powers.may_notify(sender.as_str(), "room"))
 }

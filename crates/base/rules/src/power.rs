@@ -1,0 +1,210 @@
+//! The one reader of [power levels], for the auth rules, unread counts and pushes alike.
+//!
+//! Keys stay as they were written: ruma's types would rename or refuse some that Synapse takes, and
+//! that rooms therefore have.
+//!
+//! [power levels]: https://spec.matrix.org/latest/client-server-api/#mroompower_levels
+
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use halyard_model::Event;
+use ruma::{
+    Int, OwnedUserId, RoomVersionId, UserId, events::room::power_levels::UserPowerLevel, int,
+    room_version_rules::AuthorizationRules,
+};
+use serde::{Deserialize, de::DeserializeOwned};
+use serde_json::value::RawValue;
+
+/// The levels at the top of the content, with their defaults.
+const NAMED: [(&str, u8); 7] = [
+    ("users_default", 0),
+    ("events_default", 0),
+    ("state_default", 50),
+    ("ban", 50),
+    ("redact", 50),
+    ("kick", 50),
+    ("invite", 0),
+];
+
+type Entries = BTreeMap<String, Int>;
+
+/// The values that a power levels event writes out.
+#[derive(Clone, Debug, Default)]
+pub struct Levels {
+    pub named: Entries,
+    pub users: Entries,
+    pub events: Entries,
+    pub notifications: Entries,
+}
+
+/// Before room version 10, a level may be a string that holds an integer.
+#[derive(Deserialize)]
+struct LooseLevel(#[serde(deserialize_with = "ruma::serde::deserialize_v1_powerlevel")] Int);
+
+impl Levels {
+    /// The error says which field is malformed.
+    pub fn parse(rules: &AuthorizationRules, content: &str) -> Result<Self, String> {
+        let fields = Fields::of("the power levels", content)?;
+        match rules.integer_power_levels {
+            true => Self::read(&fields, |level: Int| level),
+            false => Self::read(&fields, |LooseLevel(level)| level),
+        }
+    }
+
+    fn read<L: DeserializeOwned>(fields: &Fields, value: fn(L) -> Int) -> Result<Self, String> {
+        let entries = |name| -> Result<Entries, String> {
+            let written: BTreeMap<String, L> = fields.get(name)?.unwrap_or_default();
+            Ok(written.into_iter().map(|(key, level)| (key, value(level))).collect())
+        };
+        let mut named = Entries::new();
+        for (name, _) in NAMED {
+            named.extend(fields.get(name)?.map(|level| (name.to_owned(), value(level))));
+        }
+        let (users, events) = (entries("users")?, entries("events")?);
+        Ok(Self { named, users, events, notifications: entries("notifications")? })
+    }
+}
+
+/// Who may do what in one state of a room.
+pub struct Powers {
+    creators: BTreeSet<OwnedUserId>,
+    /// From room version 12, creators outrank every level and are not listed.
+    creators_outrank: bool,
+    levels: Option<Arc<Levels>>,
+}
+
+impl Powers {
+    /// `sender` and `content` are those of the room's create event.
+    pub fn new(
+        rules: &AuthorizationRules,
+        sender: &UserId,
+        content: &str,
+        levels: Option<Arc<Levels>>,
+    ) -> Result<Self, String> {
+        let (fields, mut creators) = (Fields::of("the create event", content)?, BTreeSet::new());
+        if rules.additional_room_creators {
+            creators = fields.get("additional_creators")?.unwrap_or_default();
+        }
+        creators.insert(match rules.use_room_create_sender {
+            true => sender.to_owned(),
+            false => fields.get("creator")?.ok_or("the create event names no creator")?,
+        });
+        Ok(Self { creators, creators_outrank: rules.explicitly_privilege_room_creators, levels })
+    }
+
+    /// `state` finds the event of a type that has an empty state key. `None` for a state that the
+    /// auth rules cannot have let in, such as one without a create event.
+    pub fn in_state(state: impl Fn(&str) -> Option<Arc<Event>>) -> Option<Self> {
+        let create = state("m.room.create")?;
+        let fields = Fields::of("the create event", create.content.as_str()).ok()?;
+        let version = fields.get("room_version").ok()?.unwrap_or(RoomVersionId::V1);
+        let rules = version.rules()?.authorization;
+        let levels = state("m.room.power_levels")
+            .map(|event| Levels::parse(&rules, event.content.as_str()).map(Arc::new));
+        Self::new(&rules, &create.sender, create.content.as_str(), levels.transpose().ok()?).ok()
+    }
+
+    pub fn creators(&self) -> &BTreeSet<OwnedUserId> {
+        &self.creators
+    }
+
+    pub fn levels(&self) -> Option<&Levels> {
+        self.levels.as_deref()
+    }
+
+    pub fn of(&self, user: &str) -> UserPowerLevel {
+        let is_creator = self.creators.iter().any(|creator| creator == user);
+        let level = match self.levels() {
+            _ if is_creator && self.creators_outrank => return UserPowerLevel::Infinite,
+            None if is_creator => Some(int!(100)),
+            levels => levels.and_then(|levels| levels.users.get(user).copied()),
+        };
+        level.unwrap_or_else(|| self.named("users_default")).into()
+    }
+
+    /// `action` is `ban`, `redact`, `kick` or `invite`.
+    pub fn may(&self, user: &str, action: &str) -> bool {
+        self.of(user) >= self.named(action)
+    }
+
+    pub fn may_send(&self, user: &str, kind: &str, is_state: bool) -> bool {
+        let needed = self.levels().and_then(|levels| levels.events.get(kind).copied());
+        let default = if is_state { "state_default" } else { "events_default" };
+        self.of(user) >= needed.unwrap_or_else(|| self.named(default))
+    }
+
+    /// `key` is one of `notifications`, such as `room`. Any that is not listed takes 50, as in Synapse.
+    pub fn may_notify(&self, user: &str, key: &str) -> bool {
+        let needed = self.levels().and_then(|levels| levels.notifications.get(key).copied());
+        self.of(user) >= needed.unwrap_or(int!(50))
+    }
+
+    fn named(&self, name: &str) -> Int {
+        let default = NAMED.iter().find(|(it, _)| *it == name).map_or(Int::MAX, |it| it.1.into());
+        self.levels().and_then(|levels| levels.named.get(name).copied()).unwrap_or(default)
+    }
+}
+
+/// An event's content, of which only the fields that are asked for have to be well formed.
+struct Fields<'a> {
+    of: &'a str,
+    values: BTreeMap<String, &'a RawValue>,
+}
+
+impl<'a> Fields<'a> {
+    fn of(of: &'a str, content: &'a str) -> Result<Self, String> {
+        Ok(Self { of, values: serde_json::from_str(content).map_err(|error| error.to_string())? })
+    }
+
+    fn get<T: DeserializeOwned>(&self, name: &str) -> Result<Option<T>, String> {
+        let parsed = self.values.get(name).map(|value| serde_json::from_str(value.get()));
+        parsed.transpose().map_err(|_| format!("`{name}` in {} is malformed", self.of))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use ruma::user_id;
+
+    use super::*;
+
+    fn powers(rules: &AuthorizationRules, levels: Option<&str>) -> Powers {
+        let create = r#"{"creator": "@named:a", "additional_creators": ["@extra:a"]}"#;
+        let levels = levels.map(|content| Levels::parse(rules, content).unwrap().into());
+        Powers::new(rules, user_id!("@sender:a"), create, levels).unwrap()
+    }
+
+    #[test]
+    fn the_room_version_says_who_the_creators_are_and_what_that_gives_them() {
+        let cases: [(_, _, &[&str]); 5] = [
+            (AuthorizationRules::V10, None, &["@named:a"]),
+            (AuthorizationRules::V11, None, &["@sender:a"]),
+            (AuthorizationRules::V11, Some("{}"), &[]),
+            (AuthorizationRules::V12, None, &["@sender:a", "@extra:a"]),
+            (AuthorizationRules::V12, Some("{}"), &["@sender:a", "@extra:a"]),
+        ];
+        for (rules, levels, expected) in cases {
+            let mut users = vec!["@named:a", "@sender:a", "@extra:a"];
+            users.retain(|user| powers(&rules, levels).may_notify(user, "room"));
+            assert_eq!(users, expected);
+        }
+    }
+
+    #[test]
+    fn only_old_room_versions_take_a_string_for_a_level() {
+        let content = r#"{"kick": "7", "users": {"@ann:a": " +7 ", "@bob:a": 6}}"#;
+        assert!(Levels::parse(&AuthorizationRules::V10, content).is_err());
+        let old = powers(&AuthorizationRules::V8, Some(content));
+        assert!(old.may("@ann:a", "kick") && !old.may("@bob:a", "kick"));
+    }
+
+    #[test]
+    fn a_key_that_is_no_valid_user_id_spoils_no_other() {
+        let content = r#"{"users": {"@odd:": 1, "@ann:a": 10}, "notifications": {"room": 10}}"#;
+        let room = powers(&AuthorizationRules::V11, Some(content));
+        assert!(room.may_notify("@ann:a", "room") && !room.may_notify("@sender:a", "room"));
+    }
+}
