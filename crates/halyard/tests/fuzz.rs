@@ -6,7 +6,7 @@ use halyard_answer::{DeviceTag, Filter, PageToken, SyncToken, Tokens};
 use halyard_model::{
     AccessToken, Commit, Cursor, Epoch, Era, Frontier, Position, Record, TypingRecord,
 };
-use halyard_partition::{Table, testing::MemoryPartition};
+use halyard_partition::{Table, TableNo, testing::MemoryPartition};
 use halyard_protocol::{Read, Write, history::ReadState, rooms::ReceiveEvents};
 use proptest::{collection::vec, prelude::*, sample::Index};
 use ruma::{UserId, owned_room_id, owned_user_id, user_id};
@@ -14,7 +14,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 
 type Key = (String, i64, bool, String, u16, [u8; 2]);
-const TABLE: Table<Key, ()> = Table::new(250);
+const TABLE: Table<Key, ()> = Table::new(TableNo::Test4);
 
 /// A place in a text, how many characters to take out there, and what to put in.
 type Edit = (Index, usize, String);

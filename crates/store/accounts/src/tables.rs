@@ -3,7 +3,7 @@
 //! Each that a query reads is `Recent` or undoable, or its reader looks at the rows' commits.
 
 use halyard_model::{CommitNo, Epoch, Json, KeyCounts, Life};
-use halyard_partition::{Recent, Table};
+use halyard_partition::{Recent, Table, TableNo};
 use halyard_protocol::accounts::{Backup, Credentials, PreKey, Profile, SigningKeys};
 use halyard_protocol::push::Pusher;
 use ruma::{
@@ -21,82 +21,92 @@ type AppId = String;
 type PushKey = String;
 type BackupVersion = u64;
 
-pub const ACCOUNTS: Table<User, AccountRow> = Table::new(112).undoable();
+pub const ACCOUNTS: Table<User, AccountRow> = Table::new(TableNo::Accounts).undoable();
 /// The hash of each device's access token.
-pub const SESSIONS: Recent<(User, Device), [u8; 32]> = Recent::new(113).undoable();
-pub const DEVICES: Table<(User, Device), DeviceRow> = Table::new(114).undoable();
+pub const SESSIONS: Recent<(User, Device), [u8; 32]> = Recent::new(TableNo::Sessions).undoable();
+pub const DEVICES: Table<(User, Device), DeviceRow> = Table::new(TableNo::Devices).undoable();
 /// No row means the default.
-pub const LIVES: Table<(User, Device), Life> = Table::new(129).undoable();
+pub const LIVES: Table<(User, Device), Life> = Table::new(TableNo::Lives).undoable();
 /// The ids of all of a user's devices, which spares a command a scan. Not every user has a row.
-pub const DEVICE_LISTS: Table<User, Vec<Device>> = Table::new(119);
+pub const DEVICE_LISTS: Table<User, Vec<Device>> = Table::new(TableNo::DeviceLists);
 /// Written by each change of profile, for the sake of the row's commit.
-pub const PROFILE_CHANGES: Table<User, ()> = Table::new(115).undoable();
-pub const LOCKED: Table<User, ()> = Table::new(116).undoable();
-pub const UPLOADED_BYTES: Table<User, u64> = Table::new(117).undoable();
+pub const PROFILE_CHANGES: Table<User, ()> = Table::new(TableNo::ProfileChanges).undoable();
+pub const LOCKED: Table<User, ()> = Table::new(TableNo::Locked).undoable();
+pub const UPLOADED_BYTES: Table<User, u64> = Table::new(TableNo::UploadedBytes).undoable();
 
 /// The stream id that other servers know. It is written at each change of the user's keys.
-pub const KEY_STREAMS: Recent<User, u64> = Recent::new(120);
-pub const KEY_COUNTS: Recent<(User, Device), KeyCounts> = Recent::new(121).undoable();
+pub const KEY_STREAMS: Recent<User, u64> = Recent::new(TableNo::KeyStreams);
+pub const KEY_COUNTS: Recent<(User, Device), KeyCounts> =
+    Recent::new(TableNo::KeyCounts).undoable();
 /// Unclaimed one-time keys, oldest upload first.
 pub const ONE_TIME_KEYS: Table<(User, Device, Algorithm, CommitNo, KeyName), Json> =
-    Table::new(122);
+    Table::new(TableNo::OneTimeKeys);
 /// Every one-time key that the device uploaded, claimed or not.
-pub const ONE_TIME_KEYS_SEEN: Table<(User, Device, Algorithm, KeyName), SeenKey> = Table::new(123);
-pub const FALLBACK_KEYS: Table<(User, Device, Algorithm), PreKey> = Table::new(124);
-pub const SIGNING_KEYS: Table<User, SigningKeys> = Table::new(125).undoable();
+pub const ONE_TIME_KEYS_SEEN: Table<(User, Device, Algorithm, KeyName), SeenKey> =
+    Table::new(TableNo::OneTimeKeysSeen);
+pub const FALLBACK_KEYS: Table<(User, Device, Algorithm), PreKey> =
+    Table::new(TableNo::FallbackKeys);
+pub const SIGNING_KEYS: Table<User, SigningKeys> = Table::new(TableNo::SigningKeys).undoable();
 /// The second user's master key, as the first one last signed it before disk format 4. Only read.
-pub const SIGNED_USERS: Table<(User, User), Json> = Table::new(126).undoable();
+pub const SIGNED_USERS: Table<(User, User), Json> = Table::new(TableNo::SignedUsers).undoable();
 /// Each master key of the second user that the first one signed, by its digest. Only their own
 /// server knows which is current.
-pub const SIGNED_MASTER_KEYS: Table<(User, User, u128), Json> = Table::new(127).undoable();
+pub const SIGNED_MASTER_KEYS: Table<(User, User, u128), Json> =
+    Table::new(TableNo::SignedMasterKeys).undoable();
 /// The claimed one-time keys whose names went to others, by their fingerprints.
 pub const ONE_TIME_KEYS_REPLACED: Table<(User, Device, Algorithm, KeyName, u128), ()> =
-    Table::new(128);
+    Table::new(TableNo::OneTimeKeysReplaced);
 
-pub const INBOXES: Table<(User, Device, u64), Json> = Table::new(130).undoable();
+pub const INBOXES: Table<(User, Device, u64), Json> = Table::new(TableNo::Inboxes).undoable();
 /// The inbox is empty up to this number.
-pub const ACKNOWLEDGED: Table<(User, Device), u64> = Table::new(131);
-pub const MAIL_COUNTS: Table<User, MailCounts> = Table::new(132);
+pub const ACKNOWLEDGED: Table<(User, Device), u64> = Table::new(TableNo::Acknowledged);
+pub const MAIL_COUNTS: Table<User, MailCounts> = Table::new(TableNo::MailCounts);
 /// Every delivery by its id, since a retry may come at any time. One that is spread over several
 /// commits has, until its end, the device at which it resumes.
-pub const DELIVERIES: Table<(User, u128), Option<Device>> = Table::new(133);
+pub const DELIVERIES: Table<(User, u128), Option<Device>> = Table::new(TableNo::Deliveries);
 // Up to disk format 3, table 134 had the order in which deliveries were forgotten.
 
 /// Counts each piece of account data's rewrites.
-pub const DATA_REVISIONS: Recent<(User, DataRoom, DataKind), u64> = Recent::new(140);
+pub const DATA_REVISIONS: Recent<(User, DataRoom, DataKind), u64> =
+    Recent::new(TableNo::DataRevisions);
 /// The contents of the latest revisions, in a ring, so that a write never copies the older ones.
-pub const DATA_CONTENTS: Table<(User, DataRoom, DataKind, u64), Json> = Table::new(141);
+pub const DATA_CONTENTS: Table<(User, DataRoom, DataKind, u64), Json> =
+    Table::new(TableNo::DataContents);
 /// Each piece of account data, under the commit that last wrote it.
-pub const DATA_BY_COMMIT: Table<(User, CommitNo, DataRoom, DataKind), ()> = Table::new(142);
-pub const FILTERS: Table<(User, String), Json> = Table::new(143).undoable();
+pub const DATA_BY_COMMIT: Table<(User, CommitNo, DataRoom, DataKind), ()> =
+    Table::new(TableNo::DataByCommit);
+pub const FILTERS: Table<(User, String), Json> = Table::new(TableNo::Filters).undoable();
 /// The size of all of a user's account data. No row means that it has not been counted.
-pub const DATA_KIB: Table<User, u64> = Table::new(144);
+pub const DATA_KIB: Table<User, u64> = Table::new(TableNo::DataKib);
 
 /// `None` once deleted, so that a version is never used again.
-pub const BACKUPS: Table<(User, BackupVersion), Option<Backup>> = Table::new(150).undoable();
+pub const BACKUPS: Table<(User, BackupVersion), Option<Backup>> =
+    Table::new(TableNo::Backups).undoable();
 pub const BACKUP_KEYS: Table<(User, BackupVersion, Room, String), Json> =
-    Table::new(151).undoable();
+    Table::new(TableNo::BackupKeys).undoable();
 
 /// Each alias's room and creator.
-pub const ALIASES: Table<Alias, (Room, User)> = Table::new(160).undoable();
-pub const ALIASES_BY_ROOM: Table<(Room, Alias), ()> = Table::new(161).undoable();
-pub const REGISTRATION_TOKENS: Table<String, TokenRow> = Table::new(162).undoable();
-pub const ADMITTED: Table<(String, User), ()> = Table::new(163).undoable();
+pub const ALIASES: Table<Alias, (Room, User)> = Table::new(TableNo::Aliases).undoable();
+pub const ALIASES_BY_ROOM: Table<(Room, Alias), ()> = Table::new(TableNo::AliasesByRoom).undoable();
+pub const REGISTRATION_TOKENS: Table<String, TokenRow> =
+    Table::new(TableNo::RegistrationTokens).undoable();
+pub const ADMITTED: Table<(String, User), ()> = Table::new(TableNo::Admitted).undoable();
 /// How many requests besides the first share an admission. No row means none.
-pub const SHARERS: Table<(String, User), u64> = Table::new(164);
+pub const SHARERS: Table<(String, User), u64> = Table::new(TableNo::Sharers);
 
-pub const PUSHERS: Table<(User, AppId, PushKey), Pusher> = Table::new(170).undoable();
+pub const PUSHERS: Table<(User, AppId, PushKey), Pusher> = Table::new(TableNo::Pushers).undoable();
 /// The same pushers, all of a partition's together.
-pub const PUSH_KEYS: Table<(AppId, PushKey, User), ()> = Table::new(171).undoable();
+pub const PUSH_KEYS: Table<(AppId, PushKey, User), ()> = Table::new(TableNo::PushKeys).undoable();
 /// The epoch in which each pusher's cursor is a position.
-pub const CURSOR_EPOCHS: Table<(User, AppId, PushKey), Epoch> = Table::new(172).undoable();
+pub const CURSOR_EPOCHS: Table<(User, AppId, PushKey), Epoch> =
+    Table::new(TableNo::CursorEpochs).undoable();
 
 /// For each loss of history, the user after whom the newest page of retold keys began.
-pub const RETOLD: Table<u64, Option<User>> = Table::new(173);
+pub const RETOLD: Table<u64, Option<User>> = Table::new(TableNo::Retold);
 /// The last list of the user's devices that a server fetched.
-pub const COPIES: Table<(User, OwnedServerName), CopyRow> = Table::new(175);
+pub const COPIES: Table<(User, OwnedServerName), CopyRow> = Table::new(TableNo::Copies);
 /// Users of whom a copy may need an update. Each has one job.
-pub const CHECKING_COPIES: Table<User, ()> = Table::new(169);
+pub const CHECKING_COPIES: Table<User, ()> = Table::new(TableNo::CheckingCopies);
 
 #[derive(Serialize, Deserialize)]
 pub struct CopyRow {

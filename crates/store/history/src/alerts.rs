@@ -5,18 +5,18 @@
 use std::collections::BTreeSet;
 
 use halyard_model::{Alert, CommitNo, Urgency};
-use halyard_partition::{Rows, THIS_COMMIT, Table, Txn};
+use halyard_partition::{Rows, THIS_COMMIT, Table, TableNo, Txn};
 use ruma::{OwnedRoomId, OwnedUserId, RoomId, UserId};
 use serde::{Deserialize, Serialize};
 
-const EXCEPTIONS: Table<(OwnedRoomId, u64), Exception> = Table::new(49);
-const NEWEST: Table<OwnedRoomId, Newest> = Table::new(50);
+const EXCEPTIONS: Table<(OwnedRoomId, u64), Exception> = Table::new(TableNo::AlertExceptions);
+const NEWEST: Table<OwnedRoomId, Newest> = Table::new(TableNo::NewestAlerts);
 /// For each member, the exceptions that they may not see.
-const HIDDEN: Table<(OwnedRoomId, OwnedUserId, u64), ()> = Table::new(58);
+const HIDDEN: Table<(OwnedRoomId, OwnedUserId, u64), ()> = Table::new(TableNo::HiddenAlerts);
 /// Exceptions that highlight everyone, and that the tally took for plain messages.
-const UNTALLIED: Table<(OwnedRoomId, u64), ()> = Table::new(55);
+const UNTALLIED: Table<(OwnedRoomId, u64), ()> = Table::new(TableNo::UntalliedAlerts);
 /// The commits that withdrew or replaced any.
-const WITHDRAWALS: Table<(OwnedRoomId, CommitNo), ()> = Table::new(59);
+const WITHDRAWALS: Table<(OwnedRoomId, CommitNo), ()> = Table::new(TableNo::AlertWithdrawals);
 
 #[derive(Serialize, Deserialize)]
 pub struct Exception {

@@ -6,13 +6,14 @@ use std::sync::Arc;
 use halyard_model::{
     Audience, CommitNo, Event, Json, Membership, Tally, TimelineEvent, Visibility,
 };
-use halyard_partition::{Rows, THIS_COMMIT, Table, Txn};
+use halyard_partition::{Rows, THIS_COMMIT, Table, TableNo, Txn};
 use ruma::{EventId, OwnedEventId, OwnedRoomId, RoomId, UserId};
 use serde::{Deserialize, Serialize};
 
-const EVENTS: Table<(OwnedRoomId, OwnedEventId), Stored> = Table::new(16);
+const EVENTS: Table<(OwnedRoomId, OwnedEventId), Stored> = Table::new(TableNo::Events);
 /// For each state event, those that repeat its content as their `prev_content`.
-const SUCCESSORS: Table<(OwnedRoomId, OwnedEventId, OwnedEventId), ()> = Table::new(17);
+const SUCCESSORS: Table<(OwnedRoomId, OwnedEventId, OwnedEventId), ()> =
+    Table::new(TableNo::Successors);
 
 /// A cursor, in terms that are known before the commit has a position.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

@@ -4,7 +4,7 @@
 use std::{cmp::Reverse, collections::BTreeMap, iter::successors, sync::Arc};
 
 use halyard_model::{CommitNo, Event, Json, Membership, Result, StateKey};
-use halyard_partition::{Rows, Table, Txn, View};
+use halyard_partition::{Rows, Table, TableNo, Txn, View};
 use halyard_protocol::finding::{
     DescribeRoom, Description, Directory, Rank, ReadBans, ReadDirectory, SearchMembers, SetListed,
     shown_join_rule,
@@ -20,7 +20,7 @@ use serde_json::Value;
 use crate::{events, members, state, totals};
 
 /// Keyed by text, so that a partition's rooms lie together.
-const LISTED: Table<(String,), ()> = Table::new(38).undoable();
+const LISTED: Table<(String,), ()> = Table::new(TableNo::ListedRooms).undoable();
 
 const MOST_CHILDREN: usize = 1000;
 /// Of a name or topic in a summary.

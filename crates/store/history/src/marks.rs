@@ -6,18 +6,20 @@
 use std::collections::BTreeMap;
 
 use halyard_model::{ReadMark, RoomCommit, Tally, ThreadMark};
-use halyard_partition::{Recent, Rows, Table, Txn};
+use halyard_partition::{Recent, Rows, Table, TableNo, Txn};
 use ruma::{EventId, OwnedRoomId, OwnedUserId, RoomId, UserId};
 
 use crate::alerts;
 
 /// In the main timeline. Every local member has one.
-const MARKS: Recent<(OwnedRoomId, OwnedUserId), ReadMark> = Recent::new(31).undoable();
+const MARKS: Recent<(OwnedRoomId, OwnedUserId), ReadMark> =
+    Recent::new(TableNo::ReadMarks).undoable();
 /// The numbers of the main timeline's events that name a member. None is deleted, so that they
 /// can be read as of any horizon.
-const MENTIONS: Table<(OwnedUserId, OwnedRoomId, u64), ()> = Table::new(32);
+const MENTIONS: Table<(OwnedUserId, OwnedRoomId, u64), ()> = Table::new(TableNo::Mentions);
 /// By root, or by the empty string for every thread.
-const THREAD_MARKS: Recent<(OwnedRoomId, OwnedUserId, String), u64> = Recent::new(48).undoable();
+const THREAD_MARKS: Recent<(OwnedRoomId, OwnedUserId, String), u64> =
+    Recent::new(TableNo::ThreadMarks).undoable();
 
 pub fn main(rows: &Rows, room: &RoomId, user: &UserId) -> Option<ReadMark> {
     MARKS.get(rows, (room, user))

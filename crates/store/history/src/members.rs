@@ -8,7 +8,7 @@ use std::{
 use halyard_model::{
     CommitNo, Delta, Event, Hint, Ignored, Membership, Result, RoomTotals, Roster, StateKey,
 };
-use halyard_partition::{Builder, Rows, THIS_COMMIT, Table, Txn, Versioned, View};
+use halyard_partition::{Builder, Rows, THIS_COMMIT, Table, TableNo, Txn, Versioned, View};
 use halyard_protocol::{
     At,
     history::{HEROES_KEPT, MemberRoom, ReadHeroes, ReadServers, RoomOf, RoomsOf},
@@ -20,18 +20,20 @@ use serde::{Deserialize, Serialize};
 use crate::{events, state, totals, unread};
 
 /// Remote users are here too: their key changes must find their rooms.
-const STANDINGS: Table<(OwnedUserId, OwnedRoomId), Standing> = Table::new(25);
+const STANDINGS: Table<(OwnedUserId, OwnedRoomId), Standing> = Table::new(TableNo::Standings);
 /// The users in `STANDINGS`. For one who is not, a point read learns that from the files' filters,
 /// where a scan would read a block of each.
-const HAS_STANDINGS: Table<OwnedUserId, ()> = Table::new(36);
-const FORGOTTEN: Versioned<(OwnedUserId, OwnedRoomId), ()> = Versioned::new(26);
-const JOINED_BY_SERVER: Table<(OwnedRoomId, OwnedServerName), i64> = Table::new(27);
+const HAS_STANDINGS: Table<OwnedUserId, ()> = Table::new(TableNo::HasStandings);
+const FORGOTTEN: Versioned<(OwnedUserId, OwnedRoomId), ()> = Versioned::new(TableNo::Forgotten);
+const JOINED_BY_SERVER: Table<(OwnedRoomId, OwnedServerName), i64> =
+    Table::new(TableNo::JoinedByServer);
 /// The keys of `JOINED_BY_SERVER` in one row, because every local event reads them.
-const SERVERS: Table<OwnedRoomId, Vec<OwnedServerName>> = Table::new(28).undoable();
+const SERVERS: Table<OwnedRoomId, Vec<OwnedServerName>> =
+    Table::new(TableNo::RoomServers).undoable();
 /// Joined and invited members, in the order in which they became one or the other.
-const PRESENT: Table<(OwnedRoomId, u64), OwnedUserId> = Table::new(29);
-const ARRIVALS: Table<OwnedRoomId, u64> = Table::new(35);
-const HEROES: Versioned<OwnedRoomId, Vec<OwnedUserId>> = Versioned::new(30);
+const PRESENT: Table<(OwnedRoomId, u64), OwnedUserId> = Table::new(TableNo::PresentMembers);
+const ARRIVALS: Table<OwnedRoomId, u64> = Table::new(TableNo::Arrivals);
+const HEROES: Versioned<OwnedRoomId, Vec<OwnedUserId>> = Versioned::new(TableNo::Heroes);
 
 #[derive(Default, Serialize, Deserialize)]
 struct Standing {

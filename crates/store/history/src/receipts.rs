@@ -1,7 +1,7 @@
 //! Read receipts. Each user has one for each kind and thread, and a newer one replaces it.
 
 use halyard_model::{CommitNo, Error, Json, Membership, Receipt, Result};
-use halyard_partition::{Recent, THIS_COMMIT, Table, Txn, View};
+use halyard_partition::{Recent, THIS_COMMIT, Table, TableNo, Txn, View};
 use halyard_protocol::{
     At,
     history::{ReadReceipts, SetLateReceipt, SetReceipt},
@@ -20,9 +20,9 @@ use crate::{
 
 /// The event and the time, by whether the receipt is private, and by thread.
 const RECEIPTS: Recent<(OwnedRoomId, OwnedUserId, bool, String), (OwnedEventId, u64)> =
-    Recent::new(33);
+    Recent::new(TableNo::Receipts);
 /// Each key's newest receipt, under the commit that wrote it.
-const BY_COMMIT: Table<(OwnedRoomId, CommitNo), Receipt> = Table::new(34);
+const BY_COMMIT: Table<(OwnedRoomId, CommitNo), Receipt> = Table::new(TableNo::ReceiptsByCommit);
 
 fn key<'a>(room: &'a RoomId, receipt: &'a Receipt) -> (&'a RoomId, &'a UserId, bool, &'a str) {
     (room, &receipt.user, receipt.private, receipt.thread.as_deref().unwrap_or_default())

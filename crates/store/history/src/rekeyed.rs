@@ -3,10 +3,10 @@
 
 use std::collections::BTreeSet;
 
-use halyard_partition::{Rows, Table, Txn};
+use halyard_partition::{Rows, Table, TableNo, Txn};
 use ruma::{MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedUserId, RoomId, UserId};
 
-const REKEYED: Table<(OwnedRoomId, u64, OwnedUserId), ()> = Table::new(185);
+const REKEYED: Table<(OwnedRoomId, u64, OwnedUserId), ()> = Table::new(TableNo::Rekeyed);
 
 const CLOCK_SLACK_MS: u64 = 5 * 60_000;
 const MAX_CHANGES: usize = 1000;

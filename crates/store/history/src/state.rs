@@ -3,7 +3,7 @@
 use std::{collections::HashMap, ops::Bound, sync::Arc};
 
 use halyard_model::{CommitNo, Delta, Event, MEMBER, Membership, Replaced, Result, StateKey};
-use halyard_partition::{Rows, THIS_COMMIT, Table, Txn, Versioned, View};
+use halyard_partition::{Rows, THIS_COMMIT, Table, TableNo, Txn, Versioned, View};
 use halyard_protocol::{
     At,
     history::{Changes, ReadChanges, ReadDeltas, ReadPresent, ReadState, State},
@@ -15,10 +15,10 @@ use serde::{Deserialize, Serialize};
 use crate::{alerts, events, members::is_present, totals};
 
 /// By whether the key is a member's, so that reading the rest never passes over the members.
-const STATE: Versioned<(OwnedRoomId, bool, String, String), Slot> = Versioned::new(20);
+const STATE: Versioned<(OwnedRoomId, bool, String, String), Slot> = Versioned::new(TableNo::State);
 /// Each commit's deltas, in runs.
-const DELTAS: Table<(OwnedRoomId, CommitNo, u32), Vec<StoredDelta>> = Table::new(21);
-const KEY_CHANGES: Table<(OwnedRoomId, CommitNo), OwnedUserId> = Table::new(22);
+const DELTAS: Table<(OwnedRoomId, CommitNo, u32), Vec<StoredDelta>> = Table::new(TableNo::Deltas);
+const KEY_CHANGES: Table<(OwnedRoomId, CommitNo), OwnedUserId> = Table::new(TableNo::KeyChanges);
 
 const DELTAS_PER_ROW: usize = 128;
 

@@ -5,7 +5,7 @@
 use std::ops::Bound;
 
 use halyard_model::{CommitNo, Cursor, Event, Position, Result, Tally, TimelineEvent};
-use halyard_partition::{Row, Rows, Table, Txn, View};
+use halyard_partition::{Row, Rows, Table, TableNo, Txn, View};
 use halyard_protocol::history::{
     Entry, Page, ReadActivity, ReadEvent, ReadRelations, ReadTimeline,
 };
@@ -15,11 +15,13 @@ use serde::{Deserialize, Serialize};
 use crate::events::{self, Place, Stored};
 
 /// Runs of ids, by the index of each run's first.
-const TIMELINE: Table<(OwnedRoomId, CommitNo, i64), Run> = Table::new(18);
+const TIMELINE: Table<(OwnedRoomId, CommitNo, i64), Run> = Table::new(TableNo::Timeline);
 /// By parent, then by `rel_type`. Each event is also listed under `ANY_RELATION`.
-const RELATIONS: Table<(OwnedRoomId, OwnedEventId, String, CommitNo, i64), Child> = Table::new(19);
+const RELATIONS: Table<(OwnedRoomId, OwnedEventId, String, CommitNo, i64), Child> =
+    Table::new(TableNo::Relations);
 /// Each reply in a thread, with its root.
-const REPLIES: Table<(OwnedRoomId, CommitNo, i64), OwnedEventId> = Table::new(37);
+const REPLIES: Table<(OwnedRoomId, CommitNo, i64), OwnedEventId> =
+    Table::new(TableNo::ThreadReplies);
 
 const IDS_PER_ROW: usize = 64;
 const PAGE_BYTES: usize = 2 << 20;

@@ -1,15 +1,15 @@
 //! Each room's running totals, and which commit touched it last.
 
 use halyard_model::{CommitNo, RoomTotals, StateKey};
-use halyard_partition::{Rows, THIS_COMMIT, Table, Txn};
+use halyard_partition::{Rows, THIS_COMMIT, Table, TableNo, Txn};
 use ruma::{OwnedRoomId, RoomId};
 
 use crate::{state, timeline};
 
 /// Rewritten by every commit of the room.
-const NEWEST: Table<OwnedRoomId, RoomTotals> = Table::new(23);
+const NEWEST: Table<OwnedRoomId, RoomTotals> = Table::new(TableNo::NewestTotals);
 /// Written only by commits that change more than the tally, whose past the timeline keeps.
-const CHANGED: Table<(OwnedRoomId, CommitNo), RoomTotals> = Table::new(24);
+const CHANGED: Table<(OwnedRoomId, CommitNo), RoomTotals> = Table::new(TableNo::ChangedTotals);
 
 pub fn at(rows: &Rows, room: &RoomId, at: CommitNo) -> RoomTotals {
     stamped_at(rows, room, at).1

@@ -4,14 +4,14 @@
 use std::ops::Bound;
 
 use halyard_model::Result;
-use halyard_partition::{Table, Txn, View};
+use halyard_partition::{Table, TableNo, Txn, View};
 use halyard_protocol::outgoing::{
     ForgetMissed, ListMissing, Missed, NoteMissed, Payload, ReadMissed, fetch_keys_again,
 };
 use ruma::{OwnedServerName, exports::serde_json::Value};
 
 /// By room, user or receipt, and then the other EDUs in their order.
-const MISSED: Table<(OwnedServerName, String), Payload> = Table::new(186);
+const MISSED: Table<(OwnedServerName, String), Payload> = Table::new(TableNo::MissedPayloads);
 /// Starts the names that are numbers, and sorts after all others.
 const NUMBERED: char = '~';
 

@@ -6,7 +6,7 @@ use std::{collections::HashMap, ops::Bound};
 
 use halyard_identity::{canonical, event_id, rules_for};
 use halyard_model::{CommitNo, Json, Result};
-use halyard_partition::{THIS_COMMIT, Table, Txn, View};
+use halyard_partition::{THIS_COMMIT, Table, TableNo, Txn, View};
 use halyard_protocol::outgoing::{
     Addressees, Parcel, Payload, Progress, QueueCursor, QueueEdu, QueuePage, ReadProgress,
     ReadQueue, RedactedInQueue, SaveProgress, Slots,
@@ -16,11 +16,11 @@ use ruma::{
     canonical_json::redact, room_version_rules::RoomVersionRules,
 };
 
-const QUEUE: Table<(CommitNo,), Vec<Parcel>> = Table::new(176);
+const QUEUE: Table<(CommitNo,), Vec<Parcel>> = Table::new(TableNo::OutgoingQueue);
 /// By slot and destination.
-const CURSORS: Table<(u8, OwnedServerName), QueueCursor> = Table::new(177);
+const CURSORS: Table<(u8, OwnedServerName), QueueCursor> = Table::new(TableNo::OutgoingCursors);
 /// For each slot, how far its cursors account for the queue.
-const SCANNED: Table<u8, CommitNo> = Table::new(178);
+const SCANNED: Table<u8, CommitNo> = Table::new(TableNo::OutgoingScanned);
 
 const ROWS_A_PAGE: usize = 2048;
 const BYTES_A_PAGE: usize = 256 << 10;

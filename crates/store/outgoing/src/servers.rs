@@ -1,14 +1,14 @@
 //! What every node must know about our dealings with other servers: their keys, and open joins.
 
 use halyard_model::Result;
-use halyard_partition::{Table, Txn, View};
+use halyard_partition::{Table, TableNo, Txn, View};
 use halyard_protocol::outgoing::{
     MarkJoining, ReadJoining, ReadServerKeys, SaveServerKeys, ServerKey,
 };
 use ruma::{OwnedRoomId, OwnedServerName};
 
-const KEYS: Table<OwnedServerName, Vec<ServerKey>> = Table::new(179);
-const JOINING: Table<(OwnedRoomId, u64), u64> = Table::new(180);
+const KEYS: Table<OwnedServerName, Vec<ServerKey>> = Table::new(TableNo::ServerKeys);
+const JOINING: Table<(OwnedRoomId, u64), u64> = Table::new(TableNo::JoinLeases);
 
 pub fn save_keys(txn: &mut Txn, save: SaveServerKeys) -> Result<bool> {
     let is_unchanged = KEYS.get(txn, &save.server).unwrap_or_default() == save.replaces;

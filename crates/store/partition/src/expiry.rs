@@ -28,7 +28,7 @@ pub(crate) fn due(before: CommitNo, after: CommitNo) -> Option<Vec<Expired>> {
 mod tests {
     use super::*;
     use crate::{
-        Table,
+        Table, TableNo,
         ledger::Summary,
         rows::{Change, Packed},
         txn::Draft,
@@ -48,8 +48,13 @@ mod tests {
             let commit = CommitNo(commit);
             assert_eq!(is_expired(COMMITS.change(commit, Some(&summary)), commit), has_expired);
             assert_eq!(is_expired(REPLIES.change(7_u128, Some(&reply)), commit), has_expired);
-            for id in [0, 2, 3, 5] {
-                assert!(!is_expired(Table::<u64, ()>::new(id).change(0_u64, Some(&())), commit));
+            for no in [
+                TableNo::LedgerHead,
+                TableNo::PositionRuns,
+                TableNo::PositionRunStarts,
+                TableNo::Jobs,
+            ] {
+                assert!(!is_expired(Table::<u64, ()>::new(no).change(0_u64, Some(&())), commit));
             }
         }
         assert!(due(CommitNo(0), CommitNo(COMMITS_KEPT - 1)).is_none());

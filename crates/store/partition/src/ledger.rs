@@ -13,20 +13,20 @@ use halyard_model::{
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Rows, THIS_COMMIT, Table, positions,
+    Rows, THIS_COMMIT, Table, TableNo, positions,
     rows::{Change, Packed, Stamped, Written, decode, encode},
     staging::{DEFERRED, PIECE_BYTES, Piece, Staged},
     txn::Draft,
 };
 
-pub(crate) const HEAD: Table<(), Head> = Table::new(0);
+pub(crate) const HEAD: Table<(), Head> = Table::new(TableNo::LedgerHead);
 /// The recent commits. Those after [`Head::recorded`] are the outbox to the log.
-pub(crate) const COMMITS: Table<CommitNo, Summary> = Table::new(1);
+pub(crate) const COMMITS: Table<CommitNo, Summary> = Table::new(TableNo::Commits);
 /// In pieces, each [`Summary::outline`] that is too large for one row.
-pub(crate) const OUTLINES: Table<(CommitNo, u32), Bytes> = Table::new(10);
+pub(crate) const OUTLINES: Table<(CommitNo, u32), Bytes> = Table::new(TableNo::CommitOutlines);
 /// The replies of the recent commits, by request id.
-pub(crate) const REPLIES: Table<u128, Result<Reply>> = Table::new(4);
-pub(crate) const JOBS: Table<(String, CommitNo, u32), QueuedJob> = Table::new(5);
+pub(crate) const REPLIES: Table<u128, Result<Reply>> = Table::new(TableNo::CommandReplies);
+pub(crate) const JOBS: Table<(String, CommitNo, u32), QueuedJob> = Table::new(TableNo::Jobs);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Head {

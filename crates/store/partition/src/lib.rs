@@ -5,7 +5,7 @@
 //! position. A query runs against a [`View`] on any replica, as of a position. Neither sees Raft
 //! or the log.
 //!
-//! Table ids: 0-15 this crate, 16-63 history, 64-111 rooms, 112-175 accounts, 176-207 outgoing.
+//! Every table has its line in [`TableNo`].
 
 mod builder;
 mod engine;
@@ -26,7 +26,8 @@ pub use builder::{Builder, Job};
 pub use engine::{Store, progress};
 pub use order::Stamping;
 pub use rows::{
-    AsKey, Key, Recent, Restored, Row, Rows, StartsWith, THIS_COMMIT, Table, TableId, Versioned,
+    AsKey, Key, Recent, Restored, Row, Rows, StartsWith, THIS_COMMIT, Table, TableId, TableNo,
+    Versioned,
 };
 pub use shard_index::KeysByShard;
 pub use txn::Txn;

@@ -5,10 +5,10 @@ use std::sync::Arc;
 use halyard_model::{CommitNo, Frontier, Ordered, Position, Result};
 use halyard_protocol::Stamp;
 
-use crate::{Table, Txn, positions};
+use crate::{Table, TableNo, Txn, positions};
 
 /// The stamp of the last write to each of an owner's keys.
-const STAMPS: Table<(String, String), Stamp> = Table::new(9);
+const STAMPS: Table<(String, String), Stamp> = Table::new(TableNo::Stamps);
 
 /// The stamp of a command under way, and what its leader knows of the log.
 pub struct Stamping {

@@ -3,12 +3,12 @@
 
 use halyard_model::{CommitNo, Position};
 
-use crate::{Rows, Table, ledger::Target};
+use crate::{Rows, Table, TableNo, ledger::Target};
 
 /// By the first commit of each run.
-const RUNS: Table<CommitNo, Vec<Position>> = Table::new(2);
+const RUNS: Table<CommitNo, Vec<Position>> = Table::new(TableNo::PositionRuns);
 /// By the position of each run's first commit.
-const RUN_STARTS: Table<(Position,), CommitNo> = Table::new(3);
+const RUN_STARTS: Table<(Position,), CommitNo> = Table::new(TableNo::PositionRunStarts);
 
 const RUN_LENGTH: u64 = 32;
 

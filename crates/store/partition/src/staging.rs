@@ -12,15 +12,15 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Table,
+    Table, TableNo,
     ledger::Target,
     rows::{Change, Packed, Stamped, decode, encode},
 };
 
 /// By ticket, then by piece.
-pub(crate) const DEFERRED: Table<(u64, u32), Vec<Change>> = Table::new(6);
+pub(crate) const DEFERRED: Table<(u64, u32), Vec<Change>> = Table::new(TableNo::DeferredPieces);
 /// The row's own stamp is the commit that adopted the ticket.
-const ADOPTED: Table<u64, ()> = Table::new(7);
+const ADOPTED: Table<u64, ()> = Table::new(TableNo::AdoptedStagings);
 
 pub(crate) const PIECE_BYTES: usize = 256 << 10;
 /// Set in every ticket, and in no commit number.

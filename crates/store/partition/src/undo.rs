@@ -9,13 +9,13 @@ use bytes::Bytes;
 use halyard_model::CommitNo;
 
 use crate::{
-    Rows, THIS_COMMIT, Table, Txn,
+    Rows, THIS_COMMIT, Table, TableNo, Txn,
     ledger::HEAD,
     rows::{Change, Stamped},
 };
 
 /// What each row was before the commit, with `None` for one that did not exist.
-const UNDO: Table<(CommitNo, Bytes), Option<Stamped>> = Table::new(8);
+const UNDO: Table<(CommitNo, Bytes), Option<Stamped>> = Table::new(TableNo::Undo);
 
 /// How many commits can still be taken back once they have positions. A reader further behind
 /// reads as of the position of the last one that cannot.
@@ -94,7 +94,7 @@ mod tests {
     use super::*;
     use crate::{ledger::Target, rows::Overlay, testing::MemoryPartition};
 
-    const TABLE: Table<(u8,), u64> = Table::new(250).undoable();
+    const TABLE: Table<(u8,), u64> = Table::new(TableNo::Test4).undoable();
 
     #[test]
     fn every_position_reads_as_it_was_through_puts_and_deletions() {

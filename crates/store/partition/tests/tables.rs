@@ -3,15 +3,15 @@
 use std::collections::BTreeMap;
 
 use halyard_model::{CommitNo, Error, PartitionId, Position, Shard};
-use halyard_partition::{Recent, THIS_COMMIT, Table, Versioned, testing::MemoryPartition};
+use halyard_partition::{Recent, THIS_COMMIT, Table, TableNo, Versioned, testing::MemoryPartition};
 use halyard_protocol::writers::Shards;
 use proptest::prelude::*;
 use ruma::{OwnedUserId, UserId, user_id};
 
-const PLAIN: Table<(String, String, i64), u8> = Table::new(250);
-const VERSIONED: Versioned<(String,), u8> = Versioned::new(251);
-const RECENT: Recent<String, u64> = Recent::new(252);
-const QUEUE: Table<(CommitNo, u8), ()> = Table::new(253);
+const PLAIN: Table<(String, String, i64), u8> = Table::new(TableNo::Test4);
+const VERSIONED: Versioned<(String,), u8> = Versioned::new(TableNo::Test5);
+const RECENT: Recent<String, u64> = Recent::new(TableNo::Test6);
+const QUEUE: Table<(CommitNo, u8), ()> = Table::new(TableNo::Test7);
 
 fn text() -> impl Strategy<Value = String> {
     "[\u{0}\u{1}a\u{10ffff}]{0,2}"
@@ -82,8 +82,8 @@ proptest! {
 
 #[test]
 fn rows_that_lie_by_owner_stay_apart_by_table_and_by_owner() {
-    const FIRST: Table<(OwnedUserId, u8), ()> = Table::new(0);
-    const SECOND: Table<(OwnedUserId, u8), ()> = Table::new(254);
+    const FIRST: Table<(OwnedUserId, u8), ()> = Table::new(TableNo::LedgerHead);
+    const SECOND: Table<(OwnedUserId, u8), ()> = Table::new(TableNo::Test8);
     let (ann, longer) = (user_id!("@ann:a"), user_id!("@ann:ab"));
     let mut partition = partition();
     let written = partition.transact("owner", |txn| {
@@ -186,9 +186,9 @@ fn an_oversized_key_is_refused_and_never_found() {
 
 #[test]
 fn every_user_of_a_table_is_found_among_any_number_of_their_other_rows() {
-    const BEFORE: Table<(OwnedUserId, u32), ()> = Table::new(240);
-    const LISTED: Table<OwnedUserId, ()> = Table::new(241);
-    const AFTER: Table<(OwnedUserId, u32), ()> = Table::new(242);
+    const BEFORE: Table<(OwnedUserId, u32), ()> = Table::new(TableNo::Test1);
+    const LISTED: Table<OwnedUserId, ()> = Table::new(TableNo::Test2);
+    const AFTER: Table<(OwnedUserId, u32), ()> = Table::new(TableNo::Test3);
     let (mut partition, mut listed) = (MemoryPartition::new(|_| {}), Vec::new());
     let counts = [0_u32, 1, 31, 32, 33, 100];
     for (before, after, is_listed) in itertools::iproduct!(counts, counts, [false, true]) {
@@ -214,8 +214,8 @@ fn every_user_of_a_table_is_found_among_any_number_of_their_other_rows() {
 
 #[test]
 fn keys_are_listed_by_shard_however_many_other_rows_lie_between() {
-    const BEFORE: Table<(OwnedUserId, u32), ()> = Table::new(240);
-    const LISTED: Table<(OwnedUserId, u32), ()> = Table::new(241);
+    const BEFORE: Table<(OwnedUserId, u32), ()> = Table::new(TableNo::Test1);
+    const LISTED: Table<(OwnedUserId, u32), ()> = Table::new(TableNo::Test2);
     let mut listed = None;
     let mut partition =
         MemoryPartition::new(|builder| listed = Some(builder.list_by_shard(LISTED.id())));
@@ -239,7 +239,7 @@ fn keys_are_listed_by_shard_however_many_other_rows_lie_between() {
 
 #[test]
 fn a_list_by_shard_goes_with_the_copy_that_it_was_made_from() {
-    const LISTED: Table<(OwnedUserId, u32), ()> = Table::new(241);
+    const LISTED: Table<(OwnedUserId, u32), ()> = Table::new(TableNo::Test2);
     let (user, mut listed) = (UserId::parse("@ann:here").unwrap(), None);
     let shards = Shards { partition: PartitionId(0), shards: vec![Shard::of(&user)] };
     for copy in 0..2 {

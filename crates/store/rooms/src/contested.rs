@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use halyard_graph::{Contested, EventNo, Head, Server};
 use halyard_model::{Result, now_ms};
-use halyard_partition::{Builder, Job, Table, Txn};
+use halyard_partition::{Builder, Job, Table, TableNo, Txn};
 use halyard_protocol::forks::CiteContested;
 use ruma::{OwnedRoomId, RoomId};
 use serde::{Deserialize, Serialize};
@@ -13,9 +13,9 @@ use serde::{Deserialize, Serialize};
 use crate::turn::Turn;
 
 /// Each has one job.
-const CONTESTED: Table<(OwnedRoomId,), Contested> = Table::new(106);
+const CONTESTED: Table<(OwnedRoomId,), Contested> = Table::new(TableNo::Contested);
 /// A forked room's last event when the wait began. Each has one job.
-const FORKED: Table<(OwnedRoomId,), EventNo> = Table::new(108);
+const FORKED: Table<(OwnedRoomId,), EventNo> = Table::new(TableNo::Forked);
 /// Every Halyard in a room sees the same silence. About so many end it, whatever the room's size.
 const CITING_SERVERS: usize = 4;
 

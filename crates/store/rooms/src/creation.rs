@@ -1,15 +1,15 @@
 //! Keeps a room from being created late, once another has taken over the alias that it claimed.
 
 use halyard_model::{Error, Result};
-use halyard_partition::{Table, Txn};
+use halyard_partition::{Table, TableNo, Txn};
 use halyard_protocol::rooms::AbandonRoom;
 use ruma::{OwnedRoomAliasId, OwnedRoomId, RoomAliasId, RoomId};
 
 use crate::tables::HEADS;
 
-const ABANDONED: Table<OwnedRoomId, ()> = Table::new(100);
+const ABANDONED: Table<OwnedRoomId, ()> = Table::new(TableNo::AbandonedRooms);
 /// An import's id comes again when its entry is corrected, so only the alias that it lost is barred.
-const LOST_ALIASES: Table<(OwnedRoomId, OwnedRoomAliasId), ()> = Table::new(101);
+const LOST_ALIASES: Table<(OwnedRoomId, OwnedRoomAliasId), ()> = Table::new(TableNo::LostAliases);
 
 pub fn abandon(txn: &mut Txn, AbandonRoom { room, alias }: AbandonRoom) -> Result<bool> {
     let exists = HEADS.get(txn, (&room,)).is_some_and(|head| head.has_state());

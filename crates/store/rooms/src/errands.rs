@@ -1,7 +1,7 @@
 //! Stores the rooms' [errands](halyard_protocol::errands), which sync nodes run.
 
 use halyard_model::{Error, Hint, Json, Result};
-use halyard_partition::{Builder, Job, Rows, Table, Txn, View};
+use halyard_partition::{Builder, Job, Rows, Table, TableNo, Txn, View};
 use halyard_protocol::errands::{
     AddErrand, Errand, ListErrands, Load, PrepareErrand, ReadErrand, SettleErrand, Task, origin_of,
     runner,
@@ -10,10 +10,10 @@ use ruma::{MilliSecondsSinceUnixEpoch, OwnedServerName, RoomId};
 use serde::{Deserialize, Serialize};
 
 /// By room, task and subject. The room is plain text, so that the whole table can be listed.
-const ERRANDS: Table<(String, u8, String), (Errand, Load)> = Table::new(181);
-const ITEMS: Table<(String, u8, String, u64), Json> = Table::new(182);
+const ERRANDS: Table<(String, u8, String), (Errand, Load)> = Table::new(TableNo::Errands);
+const ITEMS: Table<(String, u8, String, u64), Json> = Table::new(TableNo::ErrandItems);
 /// Where an item with this hint is, so that a repeat takes no room.
-const PLACES: Table<(String, u8, String, u32), u64> = Table::new(188);
+const PLACES: Table<(String, u8, String, u32), u64> = Table::new(TableNo::ErrandPlaces);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct AnnounceErrand(Errand);

@@ -2,12 +2,13 @@
 //! then, whatever our state said.
 
 use halyard_model::SignedEvent;
-use halyard_partition::{Table, Txn};
+use halyard_partition::{Table, TableNo, Txn};
 use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId};
 use serde::Deserialize;
 
 /// Each server's last join, oldest first.
-const HOSTED: Table<(OwnedRoomId,), Vec<(OwnedServerName, OwnedEventId)>> = Table::new(107);
+const HOSTED: Table<(OwnedRoomId,), Vec<(OwnedServerName, OwnedEventId)>> =
+    Table::new(TableNo::Hosted);
 const MAX_SERVERS: usize = 32;
 
 /// Does nothing for an event that is not a join.

@@ -5,13 +5,13 @@
 //! held until it arrives, or until we leave and it becomes an invite from outside like any other.
 
 use halyard_model::{Delta, Json, Membership, SignedEvent};
-use halyard_partition::{Builder, Job, Table, Txn};
+use halyard_partition::{Builder, Job, Table, TableNo, Txn};
 use halyard_protocol::rooms::RecordMembership;
 use ruma::{OwnedRoomId, RoomId, RoomVersionId};
 use serde::{Deserialize, Serialize};
 
 /// By invitee, so a later invite replaces an earlier one.
-const HELD: Table<(OwnedRoomId, String), HeldInvite> = Table::new(79);
+const HELD: Table<(OwnedRoomId, String), HeldInvite> = Table::new(TableNo::HeldInvites);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct HeldInvite {

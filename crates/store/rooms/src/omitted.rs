@@ -5,7 +5,7 @@ use std::collections::{HashMap, HashSet};
 
 use halyard_graph::Server;
 use halyard_model::{Error, Json, Result, SignedEvent};
-use halyard_partition::{Table, Txn, View};
+use halyard_partition::{Table, TableNo, Txn, View};
 use halyard_protocol::{
     errands::{Errand, JoinRoom, PassOver, PassedOver, ReadErrand, ReadOmitted, Task},
     rooms::{GraphEvents, ReceiveEvents, Received, Source},
@@ -21,10 +21,10 @@ use crate::{
 };
 
 /// Each with the first of the joins whose states lack it.
-const OMITTED: Table<(OwnedRoomId, OwnedEventId), OwnedEventId> = Table::new(183);
-const PASSED_OVER: Table<(OwnedRoomId, OwnedEventId), PassedOver> = Table::new(187);
+const OMITTED: Table<(OwnedRoomId, OwnedEventId), OwnedEventId> = Table::new(TableNo::Omitted);
+const PASSED_OVER: Table<(OwnedRoomId, OwnedEventId), PassedOver> = Table::new(TableNo::PassedOver);
 /// The rooms that may have such rows, so that no other pays for a search.
-const INCOMPLETE: Table<(OwnedRoomId,), ()> = Table::new(184);
+const INCOMPLETE: Table<(OwnedRoomId,), ()> = Table::new(TableNo::Incomplete);
 
 /// Of one room, beside those that a request brings.
 const MAX_PASSED_OVER_READ: usize = 20_000;

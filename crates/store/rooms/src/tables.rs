@@ -9,36 +9,41 @@ use halyard_graph::{
     Caveats, Doubt, EventNo, Head, Marks, Node, Page, Seal, SlotNo, Storage, Writes,
 };
 use halyard_model::{MEMBER, StateKey};
-use halyard_partition::{Rows, Table, Txn};
+use halyard_partition::{Rows, Table, TableNo, Txn};
 use ruma::{
     EventId, OwnedDeviceId, OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId,
     ServerName,
 };
 
-pub const HEADS: Table<(OwnedRoomId,), Head> = Table::new(64).undoable();
-const NODES: Table<(OwnedRoomId, EventNo), Arc<Node>> = Table::new(65).undoable();
+pub const HEADS: Table<(OwnedRoomId,), Head> = Table::new(TableNo::RoomHeads).undoable();
+const NODES: Table<(OwnedRoomId, EventNo), Arc<Node>> = Table::new(TableNo::GraphNodes).undoable();
 /// Keyed by event first, because `GET /event/{id}` does not name the room.
-pub const EVENT_NUMBERS: Table<(OwnedEventId, OwnedRoomId), EventNo> = Table::new(66);
-const PAGES: Table<(OwnedRoomId, u32), Arc<Page>> = Table::new(67);
-const MARKS: Table<(OwnedRoomId, OwnedEventId), Marks> = Table::new(68);
+pub const EVENT_NUMBERS: Table<(OwnedEventId, OwnedRoomId), EventNo> =
+    Table::new(TableNo::EventNumbers);
+const PAGES: Table<(OwnedRoomId, u32), Arc<Page>> = Table::new(TableNo::StatePages);
+const MARKS: Table<(OwnedRoomId, OwnedEventId), Marks> = Table::new(TableNo::EventMarks);
 /// By type, then a member's server, then state key.
-const SLOTS: Table<(OwnedRoomId, String, String, String), SlotNo> = Table::new(69);
+const SLOTS: Table<(OwnedRoomId, String, String, String), SlotNo> = Table::new(TableNo::StateSlots);
 /// By sender, device, endpoint and transaction id.
 pub const TRANSACTIONS: Table<
     (OwnedRoomId, OwnedUserId, OwnedDeviceId, String, String),
     OwnedEventId,
-> = Table::new(70);
-pub const CAVEATS: Table<(OwnedRoomId, OwnedEventId), Caveats> = Table::new(75);
-const DEPARTURES: Table<(OwnedRoomId, OwnedServerName), EventNo> = Table::new(76).undoable();
-const CAUSES: Table<(OwnedRoomId, OwnedServerName), EventNo> = Table::new(197).undoable();
-const DOUBTS: Table<(OwnedRoomId, OwnedEventId), Doubt> = Table::new(77).undoable();
-const SEALS: Table<(OwnedRoomId,), Seal> = Table::new(78).undoable();
+> = Table::new(TableNo::Transactions);
+pub const CAVEATS: Table<(OwnedRoomId, OwnedEventId), Caveats> = Table::new(TableNo::Caveats);
+const DEPARTURES: Table<(OwnedRoomId, OwnedServerName), EventNo> =
+    Table::new(TableNo::Departures).undoable();
+const CAUSES: Table<(OwnedRoomId, OwnedServerName), EventNo> =
+    Table::new(TableNo::Causes).undoable();
+const DOUBTS: Table<(OwnedRoomId, OwnedEventId), Doubt> = Table::new(TableNo::Doubts).undoable();
+const SEALS: Table<(OwnedRoomId,), Seal> = Table::new(TableNo::Seals).undoable();
 /// With 0 if there is none. Only a room of disk format 2 or 3 has no row: see `gaps::survey`.
-pub const ENTRIES: Table<(OwnedRoomId,), EventNo> = Table::new(190);
+pub const ENTRIES: Table<(OwnedRoomId,), EventNo> = Table::new(TableNo::RoomEntries);
 /// As in [`Writes::missing`].
-pub const MISSING: Table<(OwnedRoomId, OwnedEventId), OwnedEventId> = Table::new(191);
+pub const MISSING: Table<(OwnedRoomId, OwnedEventId), OwnedEventId> =
+    Table::new(TableNo::MissingEvents);
 /// Those of them that backfill has passed over for want of a key.
-pub const KEYLESS: Table<(OwnedRoomId, OwnedEventId), OwnedEventId> = Table::new(213);
+pub const KEYLESS: Table<(OwnedRoomId, OwnedEventId), OwnedEventId> =
+    Table::new(TableNo::KeylessEvents);
 
 pub struct RoomRows<'a> {
     pub rows: &'a Rows,

@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, sync::Arc};
 
 use halyard_graph::Server;
 use halyard_model::{CommitNo, Event, Json, Result, SignedEvent};
-use halyard_partition::{Builder, Job, THIS_COMMIT, Table, Txn, View};
+use halyard_partition::{Builder, Job, THIS_COMMIT, Table, TableNo, Txn, View};
 use halyard_protocol::{
     errands::ReadIfRedacted,
     outgoing::{RedactedInQueue, Slots, owner},
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::{queries, tables::EVENT_NUMBERS};
 
 /// The later commits that queued an event again.
-const PASSED_ON: Table<(OwnedRoomId, OwnedEventId, CommitNo), ()> = Table::new(189);
+const PASSED_ON: Table<(OwnedRoomId, OwnedEventId, CommitNo), ()> = Table::new(TableNo::PassedOn);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct TellSenders(RedactedInQueue);

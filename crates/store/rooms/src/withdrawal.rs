@@ -6,7 +6,7 @@
 
 use halyard_graph::{Change, Server};
 use halyard_model::{Delta, Error, MEMBER, Membership, Result};
-use halyard_partition::{Table, Txn};
+use halyard_partition::{Table, TableNo, Txn};
 use halyard_protocol::errands::WithdrawInvite;
 use ruma::{
     MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, RoomVersionId,
@@ -18,7 +18,8 @@ use crate::turn::{Turn, unknown_room};
 
 /// Our invites of remote users whose membership has not changed otherwise since, each with its
 /// inviter. The room holds one of a user's, and their server may have kept any other.
-const OFFERED: Table<(OwnedRoomId, OwnedUserId, OwnedEventId), OwnedUserId> = Table::new(195);
+const OFFERED: Table<(OwnedRoomId, OwnedUserId, OwnedEventId), OwnedUserId> =
+    Table::new(TableNo::OfferedInvites);
 
 /// Notes the invites that a change brings. Returns those that it ends beside the one that was current.
 pub fn outlived(

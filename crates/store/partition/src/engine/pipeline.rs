@@ -180,9 +180,9 @@ mod tests {
     use halyard_model::{Commit, Hint, RoomCommit};
 
     use super::*;
-    use crate::{Rows, THIS_COMMIT, Table, ledger::COMMITS, rows::encode};
+    use crate::{Rows, THIS_COMMIT, Table, TableNo, ledger::COMMITS, rows::encode};
 
-    const ROW: Table<u8, u8> = Table::new(250);
+    const ROW: Table<u8, u8> = Table::new(TableNo::Test4);
 
     fn nothing_owed() -> Owed {
         Owed { owner: "owner".into(), queues: Vec::new(), reply: None }
@@ -211,7 +211,7 @@ mod tests {
 
     #[test]
     fn a_staged_row_reads_as_before_until_its_commit_even_after_an_abandoned_attempt() {
-        const FILLER: Table<u8, Vec<u8>> = Table::new(251);
+        const FILLER: Table<u8, Vec<u8>> = Table::new(TableNo::Test5);
         let (mut head, mut applied) = (Head::default(), Overlay::new());
         let mut pipeline = Pipeline::new(PartitionId(0), head, vec![]);
         head.apply(decide(&mut pipeline, 1).0, &mut applied);
@@ -263,8 +263,8 @@ mod tests {
 
     #[test]
     fn a_flag_shows_while_another_large_commit_that_puts_it_is_unfinished() {
-        const FLAG: Table<u8, ()> = Table::new(251);
-        const FILLER: Table<u8, Vec<u8>> = Table::new(252);
+        const FLAG: Table<u8, ()> = Table::new(TableNo::Test5);
+        const FILLER: Table<u8, Vec<u8>> = Table::new(TableNo::Test6);
         let (mut head, mut applied) = (Head::default(), Overlay::new());
         let mut pipeline = Pipeline::new(PartitionId(0), head, vec![]);
         for _ in 0..2 {

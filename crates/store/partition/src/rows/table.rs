@@ -11,7 +11,7 @@ use ruma::{OwnedUserId, UserId};
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::{
-    AsKey, Change, Key, Merge, Rows, Scan, Stamped, StartsWith, decode,
+    AsKey, Change, Key, Merge, Rows, Scan, Stamped, StartsWith, TableNo, decode,
     key::{Encoded, KeyBytes, OF_USERS, TableName, decode_key, owner_prefix},
 };
 use crate::{Txn, undo};
@@ -43,12 +43,12 @@ pub struct Row<K, V> {
 }
 
 impl<K, V> Table<K, V> {
-    pub const fn new(id: u8) -> Self {
-        Self::part(id, 0)
+    pub const fn new(no: TableNo) -> Self {
+        Self::part(no, 0)
     }
 
-    pub(super) const fn part(id: u8, part: u8) -> Self {
-        Self { name: [id, part], is_undoable: false, types: PhantomData }
+    pub(super) const fn part(no: TableNo, part: u8) -> Self {
+        Self { name: no.name(part), is_undoable: false, types: PhantomData }
     }
 
     pub const fn id(&self) -> TableId<K> {

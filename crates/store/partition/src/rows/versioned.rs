@@ -6,7 +6,7 @@
 use halyard_model::CommitNo;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{AsKey, Key, Restored, Row, Rows, StartsWith, THIS_COMMIT, Table, TableId};
+use super::{AsKey, Key, Restored, Row, Rows, StartsWith, THIS_COMMIT, Table, TableId, TableNo};
 use crate::{Txn, undo};
 
 /// Keeps every value that each key ever had.
@@ -17,8 +17,8 @@ pub struct Versioned<K, V> {
 }
 
 impl<K, V> Versioned<K, V> {
-    pub const fn new(id: u8) -> Self {
-        Self { newest: Table::part(id, 1), past: Table::part(id, 2) }
+    pub const fn new(no: TableNo) -> Self {
+        Self { newest: Table::part(no, 1), past: Table::part(no, 2) }
     }
 }
 
@@ -98,8 +98,8 @@ impl<V> Versions<V> {
 }
 
 impl<K, V> Recent<K, V> {
-    pub const fn new(id: u8) -> Self {
-        Self(Table::part(id, 3))
+    pub const fn new(no: TableNo) -> Self {
+        Self(Table::part(no, 3))
     }
 
     pub const fn id(&self) -> TableId<K> {

@@ -7,14 +7,15 @@ use std::{
 
 use halyard_cluster::Cluster;
 use halyard_model::{AccountChange, Error, Result};
-use halyard_partition::{Builder, Job, Rows, THIS_COMMIT, Table, Txn, Versioned, View};
+use halyard_partition::{Builder, Job, Rows, THIS_COMMIT, Table, TableNo, Txn, Versioned, View};
 use halyard_protocol::request;
 use parking_lot::RwLock;
 use ruma::{OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
 
-const COUNTS: Versioned<OwnedUserId, u64> = Versioned::new(250);
-const BALLAST: Table<(OwnedUserId, halyard_model::CommitNo, u64), String> = Table::new(251);
+const COUNTS: Versioned<OwnedUserId, u64> = Versioned::new(TableNo::Test4);
+const BALLAST: Table<(OwnedUserId, halyard_model::CommitNo, u64), String> =
+    Table::new(TableNo::Test5);
 
 /// Gated commands wait while a test holds this.
 pub static GATE: RwLock<()> = RwLock::new(());

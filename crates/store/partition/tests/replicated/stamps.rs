@@ -5,7 +5,7 @@ use std::{process::Command, sync::Arc, time::Duration};
 use halyard_cluster::stamped;
 use halyard_log::recovery::{Peek, Progress, Renew, Suspend};
 use halyard_model::{Epoch, Frontier, Result};
-use halyard_partition::{Builder, Table, Txn};
+use halyard_partition::{Builder, Table, TableNo, Txn};
 use halyard_protocol::{
     Allowance, Declined, Disorder, Read, Stamp, Write, new_request_id, request,
 };
@@ -17,7 +17,7 @@ use crate::{
     rig::{PARTITION, Rig, STORES, soon},
 };
 
-const VALUES: Table<String, u64> = Table::new(240);
+const VALUES: Table<String, u64> = Table::new(TableNo::Test1);
 
 /// Replies with the value that it replaced.
 #[derive(Clone, Serialize, Deserialize)]

@@ -2,7 +2,7 @@
 
 use halyard_graph::Caveats;
 use halyard_model::Cursor;
-use halyard_partition::Table;
+use halyard_partition::{Table, TableNo};
 use halyard_protocol::{
     history::ReadTimeline,
     rooms::{ReadGap, Source},
@@ -11,9 +11,10 @@ use ruma::{OwnedRoomId, RoomVersionId::V11};
 
 use crate::*;
 
-const CAVEATS: Table<(OwnedRoomId, OwnedEventId), Caveats> = Table::new(75);
-const ENTRIES: Table<(OwnedRoomId,), u32> = Table::new(190);
-const MISSING: Table<(OwnedRoomId, OwnedEventId), OwnedEventId> = Table::new(191);
+const CAVEATS: Table<(OwnedRoomId, OwnedEventId), Caveats> = Table::new(TableNo::Caveats);
+const ENTRIES: Table<(OwnedRoomId,), u32> = Table::new(TableNo::RoomEntries);
+const MISSING: Table<(OwnedRoomId, OwnedEventId), OwnedEventId> =
+    Table::new(TableNo::MissingEvents);
 
 impl Scene {
     /// Leaves the room as disk format 3 had it.
