@@ -1,7 +1,7 @@
 //! The vocabulary that every role shares: positions, commits, thin records and the cluster's map.
 //!
-//! These types are stored and sent with `postcard`, which writes no field names. Changing one
-//! changes the disk and wire formats.
+//! These types are stored and sent with `postcard`, which writes no field names. See [`Format`]
+//! and [`Added`] before changing one.
 
 mod access_token;
 mod account;
@@ -9,6 +9,7 @@ mod clock;
 mod commit;
 mod error;
 mod event;
+mod format;
 mod frontier;
 mod ids;
 mod json;
@@ -26,6 +27,7 @@ pub use clock::*;
 pub use commit::*;
 pub use error::*;
 pub use event::*;
+pub use format::*;
 pub use frontier::*;
 pub use ids::*;
 pub use json::*;

@@ -1,11 +1,10 @@
 //! The bytes on a connection.
 //!
-//! Each side first sends the format version. Then come frames: a big-endian `u32` length, a
+//! After the [greeting](crate::greeting) come frames: a big-endian `u32` length, a
 //! `postcard` header and a `postcard` body. Frames that gather during one write leave together
 //! in the next, so a busy connection makes few system calls and an idle one adds no delay.
 
 use std::{
-    io,
     sync::{Arc, LazyLock},
     time::Duration,
 };
@@ -26,7 +25,6 @@ use crate::{
     congestion::{Congestion, Stamp},
 };
 
-const FORMAT_VERSION: u32 = 4;
 /// A call is one frame. This is above all that a request or another server's answer can hold.
 const MAX_FRAME_BYTES: usize = 512 << 20;
 /// How many parts of large replies may wait to be written, in front of any small reply.
@@ -77,18 +75,6 @@ pub enum Header {
     Close {
         id: u64,
     },
-}
-
-pub async fn agree_on_format(stream: &mut (impl AsyncRead + AsyncWrite + Unpin)) -> io::Result<()> {
-    stream.write_u32(FORMAT_VERSION).await?;
-    stream.flush().await?;
-    match stream.read_u32().await? {
-        FORMAT_VERSION => Ok(()),
-        other => Err(io::Error::other(format!(
-            "the peer speaks wire format {other} and this node speaks {FORMAT_VERSION}; \
-             run the same release on both"
-        ))),
-    }
 }
 
 pub fn encode(header: &Header, body: &impl Serialize) -> Result<Vec<u8>, WireError> {
@@ -356,14 +342,6 @@ impl<R: AsyncRead + Unpin> Inbox<R> {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[tokio::test]
-    async fn another_format_version_is_refused_by_name() {
-        let (mut ours, mut theirs) = tokio::io::duplex(64);
-        theirs.write_u32(1).await.unwrap();
-        let error = agree_on_format(&mut ours).await.unwrap_err();
-        assert!(error.to_string().contains("wire format 1"), "{error}");
-    }
 
     #[tokio::test]
     async fn an_oversized_frame_is_refused_before_it_is_read() {

@@ -10,6 +10,7 @@ mod forward;
 mod frame;
 #[cfg(test)]
 mod fuzz;
+mod greeting;
 mod handlers;
 mod inbound;
 mod line;

@@ -15,7 +15,7 @@ use rustls::{
 use tokio::net::TcpStream;
 use tokio_rustls::{TlsAcceptor, TlsConnector, client, server};
 
-use crate::frame::agree_on_format;
+use crate::greeting::agree_on_format;
 
 const CERTIFIED_NAME: &str = "node.halyard.invalid";
 /// The DER that makes a 32-byte Ed25519 seed a PKCS#8 key (RFC 8410, section 7).

@@ -20,15 +20,15 @@ use std::{
     sync::{Arc, Once, Weak},
 };
 
+use halyard_model::Format;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use super::DiskConfig;
 use crate::types::{decode, encode};
 
-pub const FORMAT_VERSION: u32 = 4;
-/// Later formats only add tables and kinds of record, so nothing has to be rewritten.
-pub const OLDEST_FORMAT_VERSION: u32 = 2;
+pub const FORMAT_VERSION: u32 = Format::NEWEST.0;
+pub const OLDEST_FORMAT_VERSION: u32 = Format::OLDEST_READ.0;
 const SET_ASIDE: &str = "set-aside-";
 const UNPARSED: &str = "it could not be parsed";
 
