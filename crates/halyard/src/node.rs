@@ -8,7 +8,7 @@ use halyard_cluster::{Cluster, Feed};
 use halyard_http::{GuessLimiter, Limiter, Services, Settings};
 use halyard_identity::Identity;
 use halyard_log::doubts;
-use halyard_model::{ClusterMap, Placement, Role};
+use halyard_model::{ClusterMap, Format, Placement, Role};
 use halyard_peers::{PeerSettings, Peers};
 use halyard_replica::{Disk, DiskConfig, GroupId, Host, Member};
 use halyard_rooms::Server;
@@ -44,8 +44,13 @@ pub async fn run(config: Config) -> Result<()> {
     let node = Node::open(config).await?;
     let server = Server::new(node.identity.clone());
     let serve = async {
-        node.start(server).await?;
-        node.until_only_a_restart_helps().await;
+        let mut maps = node.start(server).await?.watch_map();
+        tokio::select! {
+            () = node.until_only_a_restart_helps() => {}
+            Ok(map) = maps.wait_for(|map| require_known_format(map).is_err()) => {
+                return require_known_format(&map);
+            }
+        }
         tracing::error!(
             "stopping, to follow a log that has other disks than before. Start it again"
         );
@@ -62,6 +67,16 @@ pub async fn run(config: Config) -> Result<()> {
         failure = serve => return failure,
     }
     node.stop().await;
+    Ok(())
+}
+
+fn require_known_format(map: &ClusterMap) -> Result<()> {
+    anyhow::ensure!(
+        map.format() <= Format::NEWEST,
+        "the cluster has format {}, and this build knows none after {}; run the newer release",
+        map.format(),
+        Format::NEWEST
+    );
     Ok(())
 }
 
@@ -135,6 +150,7 @@ impl Node {
         entry.client_url = node.client_url();
         let cluster =
             Cluster::join(network.clone(), config.seeds(), node.name.clone(), entry).await;
+        require_known_format(&cluster.map())?;
         self.monitor.watch_cluster(cluster.clone());
         if let Some(host) = &self.vitals.host {
             let maps = cluster.watch_map();

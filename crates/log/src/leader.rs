@@ -4,7 +4,6 @@
 //! a round trip to a quorum, never on a lease or a clock.
 
 use std::{
-    num::NonZeroU32,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering},
@@ -18,7 +17,7 @@ use futures::{
 };
 use halyard_cluster::SharedTail;
 use halyard_exchange::{Partitions, Refused};
-use halyard_model::{Epoch, Error, Frontier, Record, ReignKind};
+use halyard_model::{Epoch, Error, Frontier, Record, Reign, ReignKind};
 use halyard_protocol::Declined;
 use halyard_replica::{Doubts, Generation, Group, Leadership, ProposeError};
 use parking_lot::Mutex;
@@ -34,17 +33,11 @@ const QUORUM_WAIT: Duration = Duration::from_secs(1);
 
 type Round = BoxFuture<'static, Result<Partitions, Declined>>;
 
-struct Reign {
-    leadership: Leadership,
-    number: NonZeroU32,
-    kind: ReignKind,
-}
-
 pub struct Leader {
     pub group: Group<LogMachine>,
     pub tail: SharedTail,
     /// What this node drew for its last leadership.
-    reign: Mutex<Option<Reign>>,
+    reign: Mutex<Option<(Leadership, Reign)>>,
     /// Since this node started, the log has ordered what the partitions then held, or cannot.
     has_caught_up: AtomicBool,
     notices: Mutex<Notices>,
@@ -161,9 +154,9 @@ impl Leader {
         let kind = self.due_reign();
         // Requests that were answered in this leadership are not held up afterwards.
         let has_ended = |held: ReignKind| held != kind && kind != ReignKind::Provisional;
-        drawn.take_if(|it| it.leadership != leadership || has_ended(it.kind));
-        let draw = || Reign { leadership, number: kind.number(rand::random()), kind };
-        let record = Record::Reign(drawn.get_or_insert_with(draw).number);
+        drawn.take_if(|(drawn_for, reign)| *drawn_for != leadership || has_ended(reign.kind));
+        let draw = || (leadership, kind.number(rand::random()));
+        let record = Record::Reign(drawn.get_or_insert_with(draw).1);
         self.frontier().accepts(&record).then_some(record)
     }
 
@@ -218,7 +211,7 @@ impl Leader {
         }
         let frontier = self.frontier();
         let is_provisional =
-            self.reign.lock().as_ref().is_some_and(|it| it.kind == ReignKind::Provisional);
+            self.reign.lock().is_some_and(|(_, reign)| reign.kind == ReignKind::Provisional);
         if is_provisional && !frontier.is_provisional() {
             return Err(Declined::Failed(Error::unavailable("the log has not begun its reign")));
         }

@@ -13,7 +13,9 @@ use std::{
 
 use halyard_cluster::SharedTail;
 use halyard_exchange::{Partitions, Run, named_in};
-use halyard_model::{ClusterMap, Epoch, Frontier, MapChange, PartitionId, Record, WithoutReigns};
+use halyard_model::{
+    ClusterMap, Epoch, Frontier, MapChange, PartitionId, Position, Record, Reign, WithoutReigns,
+};
 use halyard_replica::{Batch, Machine, View};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -25,6 +27,7 @@ use crate::recovery::{Progress, renewed};
 const HEAD_KEY: &[u8] = b"h";
 const MAP_KEY: &[u8] = b"m";
 const REIGNS_KEY: &[u8] = b"r";
+const REIGN_KIND_KEY: &[u8] = b"k";
 const WHOLE_SINCE_KEY: &[u8] = b"w";
 const INHERITED_KEY: &[u8] = b"i";
 const LEAST_TERMS_KEY: &[u8] = b"t";
@@ -124,7 +127,9 @@ impl Machine for LogMachine {
         let rows = 0..map.partitions.len().div_ceil(PARTITIONS_PER_ROW);
         let rows = rows.map(|row| read_present::<Vec<_>>(view, &partitions_key(row)));
         let partitions = rows.flatten_ok().try_collect()?;
-        let reigns = read(view, REIGNS_KEY)?.unwrap_or_default();
+        let reigns: Arc<[(Position, _)]> = read(view, REIGNS_KEY)?.unwrap_or_default();
+        let of_format_4 = || Some(Reign::of_format_4(reigns.last()?.1).kind);
+        let reign_kind = read(view, REIGN_KIND_KEY)?.or_else(of_format_4).unwrap_or_default();
         let whole_since = read(view, WHOLE_SINCE_KEY)?.unwrap_or_default();
         let inherited = read(view, INHERITED_KEY)?.unwrap_or_default();
         let least_terms = read(view, LEAST_TERMS_KEY)?.unwrap_or_default();
@@ -134,6 +139,7 @@ impl Machine for LogMachine {
             partitions,
             map,
             reigns,
+            reign_kind,
             whole_since,
             inherited,
             least_terms,
@@ -233,6 +239,7 @@ pub fn rows(
     if with_map_and_reigns {
         rows.push((MAP_KEY.into(), encode(&frontier.map)?));
         rows.push((REIGNS_KEY.into(), encode(&frontier.reigns)?));
+        rows.push((REIGN_KIND_KEY.into(), encode(&frontier.reign_kind)?));
         rows.push((WHOLE_SINCE_KEY.into(), encode(&frontier.whole_since)?));
         rows.push((INHERITED_KEY.into(), encode(&frontier.inherited)?));
         rows.push((LEAST_TERMS_KEY.into(), encode(&frontier.least_terms)?));
@@ -277,6 +284,7 @@ mod tests {
             recorded: CommitNo(recorded),
             room: None,
             users: Vec::new(),
+            changes_sessions: false,
             outgoing: false,
             parcel: None,
         })

@@ -6,7 +6,9 @@
 
 use std::{io, sync::Arc, time::SystemTime};
 
-use halyard_model::{ClusterMap, CommitNo, Epoch, Frontier, MAP_VERSION_LEAP, Ordered, Position};
+use halyard_model::{
+    ClusterMap, CommitNo, Epoch, Frontier, MAP_VERSION_LEAP, Ordered, Position, ReignKind,
+};
 use halyard_protocol::Declined;
 use halyard_replica::{Disk, Generation, GroupId};
 use halyard_wire::Message;
@@ -78,6 +80,7 @@ pub fn restore(
         epoch: Epoch(rand::random()),
         map: Arc::new(ClusterMap { version, ..map.clone() }),
         reigns: Arc::default(),
+        reign_kind: ReignKind::Ordinary,
         inherited: backup.position,
         least_terms: vec![replaced.next().first_term(); backup.partitions.len()].into(),
         ..backup.clone()
@@ -137,6 +140,7 @@ pub(crate) fn renewed(
         partitions,
         map,
         reigns,
+        reign_kind: ReignKind::Ordinary,
         whole_since,
         inherited,
         ..old.clone()

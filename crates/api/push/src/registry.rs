@@ -171,6 +171,7 @@ mod tests {
                 recorded: CommitNo(0),
                 room: Some(room),
                 users: vec![named],
+                changes_sessions: false,
                 outgoing: false,
                 parcel: None,
             });

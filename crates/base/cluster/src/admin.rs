@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use halyard_model::{CommitNo, Frontier, PartitionId, Result};
+use halyard_model::{CommitNo, Format, Frontier, PartitionId, Result};
 use halyard_protocol::Declined;
 use halyard_wire::{Message, Network};
 use serde::{Deserialize, Serialize};
@@ -21,6 +21,8 @@ pub enum Request {
     Undrain(String),
     /// Forgets a node that has stopped and holds no replica.
     Remove(String),
+    /// Lets nodes write this format, if all of them know it. No earlier build can run afterwards.
+    RaiseFormat(Format),
 }
 
 impl Message for Request {

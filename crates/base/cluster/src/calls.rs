@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use halyard_exchange::{Mark, Tail};
-use halyard_model::{ClusterMap, CommitNo, Era, Frontier, MapChange, Node, PartitionId};
+use halyard_model::{ClusterMap, CommitNo, Era, Format, Frontier, MapChange, Node, PartitionId};
 use halyard_protocol::Declined;
 use halyard_wire::{Lane, Message};
 use serde::{Deserialize, Serialize};
@@ -72,6 +72,8 @@ pub enum MapNews {
 pub struct Report {
     pub name: String,
     pub node: Node,
+    /// The newest that its build knows.
+    pub format: Format,
     /// The partitions that it leads, each with the names of its voters.
     pub leading: BTreeMap<PartitionId, Vec<String>>,
     /// Its disk has no room for another replica.

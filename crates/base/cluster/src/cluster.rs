@@ -140,7 +140,7 @@ impl Cluster {
     /// A log that has lost history orders nothing. A commit that waited for it would pass for one
     /// that it has lost, and so stop its partition's reads.
     pub(crate) async fn refuse_after_loss(&self) -> Result<()> {
-        let is_after_loss = |log: &Frontier| log.reign_kind() == ReignKind::AfterLoss;
+        let is_after_loss = |log: &Frontier| log.reign_kind == ReignKind::AfterLoss;
         let seems_so = is_after_loss(&self.0.links.exchange.tail().borrow().frontier);
         // The feed may have stalled since.
         if seems_so && is_after_loss(&*Box::pin(self.frontier()).await?) {

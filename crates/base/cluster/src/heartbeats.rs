@@ -10,7 +10,7 @@ use std::{
 };
 
 use futures::future::join_all;
-use halyard_model::PartitionId;
+use halyard_model::{Format, PartitionId};
 use halyard_wire::{Lane, Message};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -142,6 +142,7 @@ impl Heartbeats {
         vec![Report {
             name: name.clone(),
             node: node.clone(),
+            format: Format::NEWEST,
             leading: self.leading.lock().clone(),
             is_full: self.is_full.load(Relaxed),
             delay: self.delay.get().map(|meter| meter.read()),

@@ -156,14 +156,14 @@ fn commits(runs: &[Run]) -> impl Iterator<Item = &CommitRecord> {
 
 #[cfg(test)]
 mod tests {
-    use std::{num::NonZeroU32, time::Instant};
+    use std::time::Instant;
 
     use super::*;
 
     #[test]
     fn a_mark_sent_ahead_answers_only_fences_and_keeps_their_order() {
         let (mut reader, tail) = (Reader::default(), Tail::new(Instant::now()));
-        let with_record = vec![Record::Reign(NonZeroU32::MIN)];
+        let with_record = vec![Record::Reign(halyard_model::ReignKind::Ordinary.number(1))];
         for (number, records) in [(1, Vec::new()), (2, with_record), (3, Vec::new())] {
             reader.receive(Up { number, records, ..Up::default() }, |_| Some(7));
         }

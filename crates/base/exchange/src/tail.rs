@@ -108,7 +108,7 @@ impl Tail {
                     && self.mark().is_some_and(|mark| !mark.fits(&frontier)) =>
             {
                 self.is_ahead_of_log = true;
-                self.may_be_dropped = self.frontier.reign_kind() != ReignKind::Ordinary
+                self.may_be_dropped = self.frontier.reign_kind != ReignKind::Ordinary
                     && frontier.has_commits_of(&self.frontier);
                 return;
             }

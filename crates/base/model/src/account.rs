@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ruma::{OwnedDeviceId, OwnedRoomId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
-use crate::{CommitRecord, Hint, Json};
+use crate::Json;
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AccountCommit {
@@ -37,17 +37,9 @@ impl AccountChange {
 }
 
 impl AccountCommit {
-    /// For its record, which names the user twice if a token of theirs may have ceased to work.
-    pub fn named(&self) -> Vec<Hint> {
-        let is_twice = self.changes.iter().any(AccountChange::bears_on_sessions);
-        vec![Hint::of(self.user.as_str()); 1 + usize::from(is_twice)]
-    }
-}
-
-impl CommitRecord {
-    /// See [`AccountCommit::named`].
-    pub fn sessions_changed(&self) -> Option<Hint> {
-        self.users.get(1).copied().filter(|_| self.room.is_none())
+    /// Whether an access token of the user's may have ceased to work.
+    pub fn changes_sessions(&self) -> bool {
+        self.changes.iter().any(AccountChange::bears_on_sessions)
     }
 }
 

@@ -11,7 +11,7 @@ use std::{num::NonZeroU32, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, CommitNo, Epoch, Era, PartitionId, Position, Record};
+use crate::{ClusterMap, CommitNo, Epoch, Era, PartitionId, Position, Record, ReignKind};
 
 /// Release 0.2.0 kept only this many, so a list that is as long may lack its first.
 const REIGNS_ONCE_KEPT: usize = 1024;
@@ -19,37 +19,6 @@ const REIGNS_ONCE_KEPT: usize = 1024;
 /// At the start of a new epoch. Nodes take only a newer map than their own, which may be from the
 /// history that was lost.
 pub const MAP_VERSION_LEAP: u64 = 1 << 32;
-
-/// What a reign's number says, in its lowest byte, of a log that has restarted whole.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum ReignKind {
-    Ordinary,
-    /// The log may yet have to order again some commits that were acknowledged before its disks
-    /// went back. Nobody is answered as of such a frontier.
-    Provisional,
-    /// The log may lack such commits too, but history is lost, and it orders none.
-    AfterLoss,
-}
-
-impl ReignKind {
-    fn of(number: u32) -> Self {
-        match number as u8 {
-            0 => Self::Provisional,
-            0x80 => Self::AfterLoss,
-            _ => Self::Ordinary,
-        }
-    }
-
-    /// Makes the number of such a reign from a random one.
-    pub fn number(self, random: u32) -> NonZeroU32 {
-        let number = match self {
-            Self::Provisional => (random & !0xff).max(0x100),
-            Self::AfterLoss => random & !0xff | 0x80,
-            Self::Ordinary => random | u32::from(Self::of(random) != self),
-        };
-        number.try_into().expect("a bit is set")
-    }
-}
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Frontier {
@@ -59,6 +28,8 @@ pub struct Frontier {
     pub map: Arc<ClusterMap>,
     /// Where each of the epoch's reigns began, oldest first.
     pub reigns: Arc<[(Position, NonZeroU32)]>,
+    /// That of the last of them.
+    pub reign_kind: ReignKind,
     /// The first position after the last forced recovery that found disks gone back, or zero.
     pub whole_since: Position,
     /// The positions after this one may have meant something else in an earlier epoch.
@@ -78,6 +49,8 @@ pub struct WithoutReigns {
     map: Arc<ClusterMap>,
     #[serde(skip)]
     reigns: Arc<[(Position, NonZeroU32)]>,
+    #[serde(skip)]
+    reign_kind: ReignKind,
     #[serde(skip)]
     whole_since: Position,
     #[serde(skip)]
@@ -106,8 +79,18 @@ impl Frontier {
     pub fn new(epoch: Epoch, map: Arc<ClusterMap>) -> Self {
         let partitions = map.partitions.iter().map(|_| Arc::default()).collect();
         let [position, whole_since, inherited] = [Position(0); 3];
-        let (reigns, least_terms) = Default::default();
-        Self { epoch, position, partitions, map, reigns, whole_since, inherited, least_terms }
+        let (reigns, reign_kind, least_terms) = Default::default();
+        Self {
+            epoch,
+            position,
+            partitions,
+            map,
+            reigns,
+            reign_kind,
+            whole_since,
+            inherited,
+            least_terms,
+        }
     }
 
     /// A replica in an earlier term may hold commits that were given up, however many it holds.
@@ -136,12 +119,8 @@ impl Frontier {
             && self.reigns.first().is_none_or(|(first, _)| position < *first)
     }
 
-    pub fn reign_kind(&self) -> ReignKind {
-        self.reigns.last().map_or(ReignKind::Ordinary, |(_, reign)| ReignKind::of(reign.get()))
-    }
-
     pub fn is_provisional(&self) -> bool {
-        self.reign_kind() == ReignKind::Provisional
+        self.reign_kind == ReignKind::Provisional
     }
 
     /// Like [`Self::admits`], but gives no position of a forgotten reign the benefit of the doubt.
@@ -174,7 +153,9 @@ impl Frontier {
             }
             Record::MapChange(change) => change.follows(&self.map),
             Record::Typing(_) => true,
-            Record::Reign(reign) => self.reigns.last().is_none_or(|(_, last)| last != reign),
+            Record::Reign(reign) => {
+                self.reigns.last().is_none_or(|(_, last)| *last != reign.number)
+            }
         }
     }
 
@@ -194,7 +175,8 @@ impl Frontier {
             Record::MapChange(change) => change.apply_to(Arc::make_mut(&mut self.map)),
             Record::Typing(_) => {}
             Record::Reign(reign) => {
-                self.reigns = [&self.reigns[..], &[(self.position, *reign)]].concat().into();
+                self.reigns = [&self.reigns[..], &[(self.position, reign.number)]].concat().into();
+                self.reign_kind = reign.kind;
             }
         }
     }
@@ -213,7 +195,7 @@ mod tests {
     fn after(frontier: &Frontier, reigns: impl IntoIterator<Item = u32>) -> Frontier {
         let mut frontier = frontier.clone();
         for reign in reigns {
-            frontier.advance(&Record::Reign(reign.try_into().unwrap()));
+            frontier.advance(&Record::Reign(ReignKind::Ordinary.number(reign)));
         }
         frontier
     }
@@ -245,6 +227,7 @@ mod tests {
                 recorded: CommitNo(0),
                 room: None,
                 users: Vec::new(),
+                changes_sessions: false,
                 outgoing: false,
                 parcel: None,
             }));

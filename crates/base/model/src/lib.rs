@@ -17,6 +17,7 @@ mod map;
 mod map_change;
 mod parcel;
 mod record;
+mod released;
 mod roster;
 mod unread;
 mod visibility;

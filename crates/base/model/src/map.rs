@@ -8,7 +8,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::PartitionId;
+use crate::{Added, Format, PartitionId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -33,6 +33,14 @@ pub struct ClusterMap {
     /// One entry for each partition. The number of them never changes.
     pub partitions: Vec<Placement>,
     pub log: Placement,
+    #[serde(default)]
+    pub added: Added<MapAdditions, 5>,
+}
+
+/// What the map has gained since its first release. Further fields go at its end, as [`Added`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MapAdditions {
+    format: Format,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -92,6 +100,15 @@ pub fn affinity(node: &str, key: &str) -> u64 {
 }
 
 impl ClusterMap {
+    /// No node may write or send anything of a later format. It never falls.
+    pub fn format(&self) -> Format {
+        self.added.get().map_or(Format::OLDEST_WRITTEN, |it| it.format.max(Format::OLDEST_WRITTEN))
+    }
+
+    pub fn raise_format(&mut self, format: Format) {
+        self.added = Added::new(MapAdditions { format: format.max(self.format()) });
+    }
+
     pub fn has_live_majority(&self, partition: PartitionId) -> bool {
         let is_live = |name: &str| self.nodes.get(name).is_some_and(|node| node.live);
         self.partitions[usize::from(partition.0)].has_majority(is_live)

@@ -3,16 +3,17 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, Node, PartitionId, Placement};
+use crate::{Added, ClusterMap, MapAdditions, Node, PartitionId, Placement};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MapChange {
     /// Of the map after the change, which applies only to the version just before.
     pub version: u64,
     /// `None` removes the node.
-    nodes: Vec<(String, Option<Node>)>,
-    partitions: Vec<(PartitionId, Placement)>,
-    log: Placement,
+    pub(crate) nodes: Vec<(String, Option<Node>)>,
+    pub(crate) partitions: Vec<(PartitionId, Placement)>,
+    pub(crate) log: Placement,
+    pub(crate) added: Added<MapAdditions, 5>,
 }
 
 impl MapChange {
@@ -30,6 +31,7 @@ impl MapChange {
             nodes: changed.chain(removed.map(|name| (name.clone(), None))).collect(),
             partitions: partitions.collect(),
             log: after.log.clone(),
+            added: after.added,
         }
     }
 
@@ -50,6 +52,7 @@ impl MapChange {
             map.partitions[usize::from(id.0)] = placement.clone();
         }
         map.log = self.log.clone();
+        map.added = self.added;
         map.version = self.version;
     }
 
@@ -75,6 +78,7 @@ mod tests {
         after.nodes.get_mut("node-2").unwrap().live = false;
         after.partitions[9] = Placement::on(vec!["node-3".into()]);
         after.log = Placement::on(vec!["node-4".into()]);
+        after.raise_format(crate::Format(9));
 
         let change = MapChange::between(&map, &after);
         assert_eq!(change.entries(), 5);

@@ -8,13 +8,40 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::{CommitNo, Era, Frontier, Hint, MapChange, ParcelId, PartitionId, Position};
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Deserialize)]
+#[serde(from = "crate::released::AnyRecord")]
 pub enum Record {
     Commit(CommitRecord),
     Typing(TypingRecord),
     MapChange(Arc<MapChange>),
-    /// The first record of each leader of the log, with a number that it drew at random.
-    Reign(NonZeroU32),
+    Reign(Reign),
+}
+
+/// The first record of each leader of the log.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Reign {
+    /// Drawn at random.
+    pub number: NonZeroU32,
+    pub kind: ReignKind,
+}
+
+/// What a reign says of a log that has restarted whole.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum ReignKind {
+    #[default]
+    Ordinary,
+    /// The log may yet have to order again some commits that were acknowledged before its disks
+    /// went back. Nobody is answered as of such a frontier.
+    Provisional,
+    /// The log may lack such commits too, but history is lost, and it orders none.
+    AfterLoss,
+}
+
+impl ReignKind {
+    /// Such a reign, with a random number.
+    pub fn number(self, random: u32) -> Reign {
+        Reign { number: NonZeroU32::new(random).unwrap_or(NonZeroU32::MIN), kind: self }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -25,9 +52,10 @@ pub struct CommitRecord {
     pub recorded: CommitNo,
     pub room: Option<Hint>,
     /// Local users whose account, or whose own membership of the room, this commit changes.
-    /// A user whose sessions change is here twice. Remote users who are new to the room are here
-    /// too, with the room itself.
+    /// Remote users who are new to the room are here too, with the room itself.
     pub users: Vec<Hint>,
+    /// An access token of that account may have ceased to work.
+    pub changes_sessions: bool,
     /// The commit queued something for other homeservers.
     pub outgoing: bool,
     /// The body was also sent ahead under this id. A worker that it has not reached fetches it.

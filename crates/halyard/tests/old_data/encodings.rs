@@ -4,18 +4,16 @@ use std::sync::Arc;
 
 use halyard_graph::Marks;
 use halyard_model::{
-    ClusterMap, Commit, CommitNo, CommitRecord, Hint, MapChange, Node, ParcelId, PartitionId,
-    Placement, Record, Role, RoomCommit, RoomTotals, TypingRecord,
+    ClusterMap, Commit, CommitNo, CommitRecord, Format, Hint, MapChange, Node, ParcelId,
+    PartitionId, Placement, Record, ReignKind, Role, RoomCommit, RoomTotals, TypingRecord,
 };
 use ruma::{owned_room_id, owned_user_id};
 
+/// So does what this build writes for the same record.
 fn assert_reads_as(bytes: &[u8], record: Record) {
-    let now = postcard::to_stdvec(&record).unwrap().escape_ascii().to_string();
-    assert_eq!(
-        postcard::take_from_bytes(bytes),
-        Ok((record, &[][..])),
-        "it is now written as {now}"
-    );
+    for bytes in [bytes, &postcard::to_stdvec(&record).unwrap()] {
+        assert_eq!(postcard::take_from_bytes(bytes), Ok((record.clone(), &[][..])));
+    }
 }
 
 #[test]
@@ -40,6 +38,7 @@ fn a_record_with_a_parcel_and_one_whose_body_rode_in_it() {
         recorded: CommitNo(4),
         room: Some(Hint(6)),
         users: vec![Hint(7)],
+        changes_sessions: false,
         outgoing: false,
         parcel: Some(ParcelId(0x0102)),
     };
@@ -51,8 +50,20 @@ fn a_record_with_a_parcel_and_one_whose_body_rode_in_it() {
 
     let (record, kept) =
         (Record::Commit(record), [&kept[..10], b"\x08\x02\x01\0\0\0\0\0\0"].concat());
-    assert_eq!(postcard::to_stdvec(&record).as_ref(), Ok(&kept));
     assert_reads_as(&kept, record);
+}
+
+#[test]
+fn a_record_that_names_a_user_twice_if_their_sessions_change() {
+    for (users, changes_sessions) in [(&b"\x01\x07"[..], false), (b"\x02\x07\x07", true)] {
+        let kept = [b"\x00\x03\x05\x04\x00", users, b"\x00\x00"].concat();
+        let Ok(Record::Commit(record)) = postcard::from_bytes(&kept) else { panic!("{kept:?}") };
+        assert_eq!(
+            (&record.users[..], record.changes_sessions),
+            (&[Hint(7)][..], changes_sessions)
+        );
+        assert_reads_as(&kept, Record::Commit(record));
+    }
 }
 
 #[test]
@@ -69,16 +80,25 @@ fn a_change_of_the_map() {
         nodes: [(name.into(), Node::new("host:1", [Role::Relay]))].into(),
         partitions: vec![Placement::on(vec![name.into()])],
         log: Placement::on(vec!["log".into()]),
+        ..ClusterMap::default()
     };
     let record = Record::MapChange(Arc::new(MapChange::between(&map("old"), &map("new"))));
     let kept = b"\x02\x08\x02\x03new\x01\x06host:1\x01\x02\x00\x01\x00\x03old\x00\
         \x01\x00\x01\x03new\x00\x00\x01\x03log\x00\x00";
     assert_reads_as(kept, record);
+
+    let mut raised = map("new");
+    raised.raise_format(Format(5));
+    let record = Record::MapChange(Arc::new(MapChange::between(&map("old"), &raised)));
+    assert_reads_as(&[b"\x05", &kept[1..], b"\x01\x01\x05"].concat(), record);
 }
 
 #[test]
 fn the_first_record_of_a_reign() {
-    assert_reads_as(b"\x03\x09", Record::Reign(9.try_into().unwrap()));
+    assert_reads_as(b"\x03\x09", Record::Reign(ReignKind::Ordinary.number(9)));
+    assert_reads_as(b"\x03\x80\x02", Record::Reign(ReignKind::Provisional.number(0x100)));
+    assert_reads_as(b"\x03\x80\x03", Record::Reign(ReignKind::AfterLoss.number(0x180)));
+    assert_reads_as(b"\x06\x80\x02\x00", Record::Reign(ReignKind::Ordinary.number(0x100)));
 }
 
 #[test]

@@ -61,7 +61,7 @@ impl Keeper {
     pub async fn obey(&self, request: Request) -> Result<Status, Declined> {
         let before = self.leader.fence().await?.map.clone();
         let mut map = (*before).clone();
-        operator::apply(&mut map, &request).map_err(Declined::Failed)?;
+        operator::apply(&mut map, &request, &self.liveness.lock()).map_err(Declined::Failed)?;
         self.change(&before, map).await?;
 
         let frontier = self.leader.frontier();

@@ -9,7 +9,7 @@ use std::{
 };
 
 use halyard_cluster::calls::Report;
-use halyard_model::{ClusterMap, Node, PartitionId};
+use halyard_model::{ClusterMap, Format, Node, PartitionId};
 
 /// Six missed heartbeats. Callers fail over long before this; it only saves them the detour.
 const DEAD_AFTER: Duration = Duration::from_secs(3);
@@ -21,6 +21,7 @@ pub struct Liveness {
     now: Duration,
     heard: BTreeMap<String, (Node, Duration)>,
     full: BTreeSet<String>,
+    formats: BTreeMap<String, Format>,
     led: BTreeMap<PartitionId, (Led, Duration)>,
 }
 
@@ -36,7 +37,8 @@ impl Liveness {
         self.now += elapsed;
     }
 
-    pub fn hear(&mut self, map: &ClusterMap, Report { name, node, leading, is_full, .. }: Report) {
+    pub fn hear(&mut self, map: &ClusterMap, report: Report) {
+        let Report { name, node, format, leading, is_full, .. } = report;
         // A name passes to another address only once its holder is dead.
         if map.nodes.get(&name).is_some_and(|held| held.live && held.address != node.address) {
             return;
@@ -48,6 +50,7 @@ impl Liveness {
             true => self.full.insert(name.clone()),
             false => self.full.remove(&name),
         };
+        self.formats.insert(name.clone(), format);
         self.heard.insert(name, (node, self.now));
     }
 
@@ -62,6 +65,12 @@ impl Liveness {
             node.live &= self.silence(name) < DEAD_AFTER;
         }
         self.heard.retain(|name, _| map.nodes.contains_key(name));
+        self.formats.retain(|name, _| map.nodes.contains_key(name));
+    }
+
+    /// The newest that the node knows. A silent one may come back with any build.
+    pub fn format_of(&self, name: &str) -> Option<Format> {
+        self.formats.get(name).copied().filter(|_| self.silence(name) < DEAD_AFTER)
     }
 
     pub fn is_lost(&self, name: &str) -> bool {
@@ -92,7 +101,14 @@ mod tests {
 
     fn report(name: &str, address: &str) -> Report {
         let node = Node::new(address, [Role::Store]);
-        Report { name: name.into(), node, leading: BTreeMap::new(), is_full: false, delay: None }
+        Report {
+            name: name.into(),
+            node,
+            format: Format::NEWEST,
+            leading: BTreeMap::new(),
+            is_full: false,
+            delay: None,
+        }
     }
 
     fn after_hearing(address: &str) -> (Liveness, ClusterMap) {

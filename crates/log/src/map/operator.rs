@@ -1,14 +1,17 @@
 //! The changes that an operator can make to the map.
 
 use halyard_cluster::admin::Request;
-use halyard_model::{ClusterMap, Error, Node, Result, Role};
+use halyard_model::{ClusterMap, Error, Format, Node, Result, Role};
 
-pub fn apply(map: &mut ClusterMap, request: &Request) -> Result<()> {
+use super::liveness::Liveness;
+
+pub fn apply(map: &mut ClusterMap, request: &Request, liveness: &Liveness) -> Result<()> {
     match request {
         Request::Status => {}
         Request::Drain(name) => drain(map, name)?,
         Request::Undrain(name) => listed(map, name)?.draining = false,
         Request::Remove(name) => remove(map, name)?,
+        Request::RaiseFormat(format) => raise_format(map, *format, liveness)?,
     }
     Ok(())
 }
@@ -45,9 +48,48 @@ fn remove(map: &mut ClusterMap, name: &str) -> Result<()> {
     Ok(())
 }
 
+fn raise_format(map: &mut ClusterMap, format: Format, liveness: &Liveness) -> Result<()> {
+    if let Some(name) = map.nodes.keys().find(|name| liveness.format_of(name) < Some(format)) {
+        return Err(Error::forbidden(format!(
+            "{name} is not running a release that knows format {format}; upgrade it or remove it"
+        )));
+    }
+    map.raise_format(format);
+    Ok(())
+}
+
 #[cfg(test)]
 mod tests {
+    use halyard_cluster::calls::Report;
+
     use super::*;
+
+    fn apply(map: &mut ClusterMap, request: &Request) -> Result<()> {
+        super::apply(map, request, &Liveness::default())
+    }
+
+    #[test]
+    fn the_format_rises_only_while_every_node_is_heard_to_know_it_and_never_falls() {
+        let (old, new) = (Format::NEWEST, Format(Format::NEWEST.0 + 1));
+        let node = Node::new("", [Role::Store]);
+        let nodes = ["a", "b"].map(|name| (name.into(), node.clone())).into();
+        let (mut map, mut liveness) =
+            (ClusterMap { nodes, ..ClusterMap::default() }, Liveness::default());
+        map.raise_format(old);
+        let mut raise_after = |heard: &[(&str, Format)], to| {
+            liveness.tick(std::time::Duration::from_secs(60));
+            for &(name, format) in heard {
+                let (name, node, (leading, is_full, delay)) =
+                    (name.into(), node.clone(), Default::default());
+                liveness.hear(&map, Report { name, node, format, leading, is_full, delay });
+            }
+            (super::apply(&mut map, &Request::RaiseFormat(to), &liveness).is_ok(), map.format())
+        };
+        assert_eq!(raise_after(&[("a", old), ("b", new)], new), (false, old));
+        assert_eq!(raise_after(&[("a", new)], new), (false, old));
+        assert_eq!(raise_after(&[("a", new), ("b", new)], new), (true, new));
+        assert_eq!(raise_after(&[("a", new), ("b", new)], old), (true, new));
+    }
 
     #[test]
     fn the_last_sync_node_cannot_be_drained() {

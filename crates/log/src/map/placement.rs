@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use halyard_model::{ClusterMap, Node, Placement, Role, affinity};
+use halyard_model::{ClusterMap, Format, Node, Placement, Role, affinity};
 use itertools::Itertools;
 
 use super::liveness::Led;
@@ -68,7 +68,9 @@ pub fn first(Bootstrap { nodes, partitions }: Bootstrap) -> Result<ClusterMap, &
         }
     }
     while planner.shift_a_leader() {}
-    Ok(ClusterMap { version: 1, nodes, partitions, log })
+    let mut map = ClusterMap { version: 1, nodes, partitions, log, ..ClusterMap::default() };
+    map.raise_format(Format::NEWEST);
+    Ok(map)
 }
 
 /// Takes the next few steps towards a whole and even placement.

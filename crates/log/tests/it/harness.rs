@@ -255,6 +255,7 @@ impl Traffic {
             recorded: self.commit,
             room: None,
             users: Vec::new(),
+            changes_sessions: false,
             outgoing: false,
             parcel: None,
         });

@@ -6,7 +6,7 @@ use halyard_cluster::{
     Cluster, Seeds,
     calls::{Heard, Heartbeat, MapNews, Report},
 };
-use halyard_model::{ClusterMap, Node, Role};
+use halyard_model::{ClusterMap, Format, Node, Role};
 use halyard_protocol::Declined;
 use halyard_wire::Network;
 use tokio::{
@@ -71,6 +71,7 @@ async fn a_stream_of_reports_goes_upward_in_ten_calls_a_second() {
         let report = Report {
             name: format!("sync-{n}"),
             node,
+            format: Format::NEWEST,
             leading: BTreeMap::new(),
             is_full: false,
             delay: None,

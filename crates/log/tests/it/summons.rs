@@ -10,7 +10,7 @@ use halyard_cluster::{
     Cluster, Seeds,
     calls::{GetFrontier, Heard, Heartbeat, MapNews, Summon},
 };
-use halyard_model::{ClusterMap, Epoch, Frontier, Node, Record, Role};
+use halyard_model::{ClusterMap, Epoch, Frontier, Node, Record, ReignKind, Role};
 use halyard_wire::Network;
 use tokio::{net::TcpListener, time::sleep};
 
@@ -28,7 +28,9 @@ async fn listening() -> Network {
 /// A history with one record for each of its reigns.
 fn history(epoch: u64, reigns: &[u32], map: ClusterMap) -> Frontier {
     let mut frontier = Frontier::new(Epoch(epoch << 32), Arc::new(map));
-    reigns.iter().for_each(|&reign| frontier.advance(&Record::Reign(reign.try_into().unwrap())));
+    reigns
+        .iter()
+        .for_each(|&reign| frontier.advance(&Record::Reign(ReignKind::Ordinary.number(reign))));
     frontier
 }
 

@@ -82,19 +82,16 @@ impl Summary {
     }
 
     pub fn record(&self, partition: PartitionId, commit: CommitNo) -> CommitRecord {
-        let Notice { room, mut users, outgoing } = self.notice.clone();
-        // From the body, since a notice of disk format 2 does not say whether sessions changed.
-        if room.is_none()
-            && let Commit::Account(body) = decode(&self.outline)
-        {
-            users = body.named();
-        }
+        let Notice { room, users, outgoing } = self.notice.clone();
+        let changes_sessions = room.is_none()
+            && matches!(decode(&self.outline), Commit::Account(body) if body.changes_sessions());
         CommitRecord {
             partition,
             commit,
             recorded: self.recorded,
             room,
             users,
+            changes_sessions,
             outgoing,
             parcel: None,
         }

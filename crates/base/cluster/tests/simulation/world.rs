@@ -105,6 +105,7 @@ impl World {
             nodes: names.iter().cloned().zip(listed).collect(),
             partitions: vec![Placement::default(); stores],
             log: Placement::on(names[..LOGS].to_vec()),
+            ..ClusterMap::default()
         });
         let began = Instant::now();
         let mut world = Self {
@@ -246,6 +247,7 @@ impl World {
                 recorded: CommitNo(store.last_commit.0 - 1 - store.outbox.len() as u64),
                 room: Some(Hint(self.rng.random_range(0..ROOMS))),
                 users: Vec::new(),
+                changes_sessions: false,
                 outgoing: false,
                 parcel: Some(id),
             };

@@ -1,4 +1,4 @@
-use std::{num::NonZeroU32, time::Duration};
+use std::time::Duration;
 
 use halyard_model::{ClusterMap, CommitRecord, Hint, PartitionId, Placement};
 
@@ -39,6 +39,7 @@ fn commit(tail: &mut Tail, users: usize) -> Run {
         recorded,
         room: None,
         users: vec![Hint(0); users],
+        changes_sessions: false,
         outgoing: false,
         parcel: None,
     };
@@ -136,7 +137,7 @@ fn a_reader_from_another_epoch_starts_again_and_can_serve_the_newest_records() {
 fn a_log_that_was_rolled_back_is_not_followed_until_its_epoch_ends() {
     let (mut source, mut tail) = (log(), log());
     commit(&mut tail, 0);
-    push(&mut source, Record::Reign(NonZeroU32::MAX));
+    push(&mut source, Record::Reign(ReignKind::Ordinary.number(u32::MAX)));
     assert_eq!(runs_after(&source, mark(1)), None);
     tail.take(restart_from(&source), Instant::now());
     assert_eq!((tail.mark(), tail.is_ahead_of_log), (Some(mark(1)), true));
@@ -156,7 +157,7 @@ fn only_a_tail_that_shows_no_lost_commit_may_be_dropped() {
             commit(&mut tail, 0);
         }
         push(&mut tail, Record::Reign(kind.number(7 << 8)));
-        push(&mut source, Record::Reign(NonZeroU32::MAX));
+        push(&mut source, Record::Reign(ReignKind::Ordinary.number(u32::MAX)));
         commit(&mut source, 0);
         tail.take(restart_from(&source), Instant::now());
         assert!(tail.is_ahead_of_log);

@@ -17,6 +17,7 @@ use halyard_model::{Frontier, PartitionId, WithoutReigns};
 use halyard_replica::{FORMAT_VERSION, Generation, OLDEST_FORMAT_VERSION};
 use ruma::OwnedServerName;
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
 
 pub use self::{
     create::create,
@@ -46,7 +47,7 @@ struct Contents {
     /// Of each partition's file.
     hashes: Vec<String>,
     /// The latest of any group. Earlier formats do not say.
-    #[serde(default, skip_serializing_if = "Option::is_none")]
+    #[serde(default)]
     generation: Option<Generation>,
 }
 
@@ -61,10 +62,15 @@ fn rows_file(folder: &Path, partition: PartitionId) -> PathBuf {
     folder.join(format!("partition-{partition}.rows"))
 }
 
-impl Contents {
-    fn hash(&self) -> Result<String> {
-        Ok(blake3::hash(&serde_json::to_vec(self)?).to_string())
-    }
+/// Of the text as it was written, so that [`Contents`] can gain fields. Only its layout is left out.
+fn hash_of(json: &str) -> String {
+    let (mut is_in_string, mut is_escaped) = (false, false);
+    let compact = json.bytes().filter(|&byte| {
+        is_in_string ^= byte == b'"' && !is_escaped;
+        is_escaped = byte == b'\\' && !is_escaped;
+        is_in_string || !byte.is_ascii_whitespace()
+    });
+    blake3::hash(&Vec::from_iter(compact)).to_string()
 }
 
 impl Backup {
@@ -75,7 +81,7 @@ impl Backup {
             format!("cannot read {}; a backup that did not finish has none", path.display())
         })?;
         let damaged = |path: &Path| format!("{} is damaged", path.display());
-        let Manifest::<serde_json::Value> { version, hash, contents } =
+        let Manifest::<&RawValue> { version, hash, contents } =
             serde_json::from_slice(&text).with_context(|| damaged(&path))?;
         ensure!(
             (OLDEST_FORMAT_VERSION..=FORMAT_VERSION).contains(&version),
@@ -83,8 +89,9 @@ impl Backup {
              {OLDEST_FORMAT_VERSION} to {FORMAT_VERSION}",
             folder.display()
         );
-        let contents = Contents::deserialize(contents).with_context(|| damaged(&path))?;
-        ensure!(contents.hash()? == hash, damaged(&path));
+        ensure!(hash_of(contents.get()) == hash, damaged(&path));
+        let contents: Contents =
+            serde_json::from_str(contents.get()).with_context(|| damaged(&path))?;
 
         for (partition, hash) in contents.frontier.map.partition_ids().zip(&contents.hashes) {
             let path = rows_file(folder, partition);
@@ -107,8 +114,8 @@ impl Backup {
     }
 
     fn finish(folder: &Path, contents: Contents) -> Result<Self> {
-        let manifest =
-            Manifest { version: FORMAT_VERSION, hash: contents.hash()?, contents: &contents };
+        let hash = hash_of(&serde_json::to_string(&contents)?);
+        let manifest = Manifest { version: FORMAT_VERSION, hash, contents: &contents };
         let text = serde_json::to_string_pretty(&manifest)?;
         secrets::write_private(&folder.join(MANIFEST_FILE), &text)?;
         Ok(Self { folder: folder.into(), version: FORMAT_VERSION, contents })

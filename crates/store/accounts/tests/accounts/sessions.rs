@@ -151,7 +151,7 @@ fn passes_are_read_as_of_the_horizon_and_a_record_tells_of_each_change_to_them()
         Vec::from_iter(passes.iter().map(|pass| pass.token[0]))
     };
     let commits = store.commits(first).into_iter();
-    let steps = commits.map(|(at, record, _)| (record.sessions_changed().is_some(), tokens(at)));
+    let steps = commits.map(|(at, record, _)| (record.changes_sessions, tokens(at)));
     assert_eq!(tokens(first), [0, 0]);
     let wanted = [(true, vec![0]), (true, vec![7]), (false, vec![7]), (true, vec![])];
     assert_eq!(Vec::from_iter(steps), wanted);

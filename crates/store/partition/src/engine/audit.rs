@@ -177,7 +177,7 @@ impl Hosted {
         // The commits that the log lacks may have been acknowledged, and it orders none now.
         let is_after_loss = matches!(
             &*self.findings.latest.read(),
-            Some(Ok(log)) if log.reign_kind() == ReignKind::AfterLoss
+            Some(Ok(log)) if log.reign_kind == ReignKind::AfterLoss
         );
         match is_after_loss && horizon.ordered.commit < self.newest_commit() {
             true => Err(Declined::Failed(self.refusal(Loss::InLog))),

@@ -309,7 +309,7 @@ mod tests {
 
     #[test]
     fn a_token_that_a_rollback_cut_off_is_reset_however_many_reigns_follow() {
-        let reign = |number: u32| Record::Reign(number.try_into().unwrap());
+        let reign = |number| Record::Reign(halyard_model::ReignKind::Ordinary.number(number));
         let mut log = Frontier::new(Epoch(7 << 32), Arc::default());
         log.advance(&reign(1));
         let cut_off = SyncToken {

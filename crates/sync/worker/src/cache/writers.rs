@@ -98,12 +98,13 @@ impl Writers {
                     held.bytes -= held.seats.remove(&(user, room)).map_or(0, |_| SEAT_BYTES);
                 });
             }),
-            None => record.sessions_changed().into_iter().for_each(|user| {
+            None if record.changes_sessions => record.users.iter().for_each(|&user| {
                 self.remove(user, |held| {
                     let passes = held.passes.remove(&user).into_iter().flatten();
                     held.bytes -= passes.map(|(_, device)| pass_bytes(&device)).sum::<usize>();
                 });
             }),
+            None => {}
         }
     }
 

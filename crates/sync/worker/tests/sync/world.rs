@@ -200,7 +200,12 @@ impl World {
     pub fn change_account(&self, name: &str, change: AccountChange) {
         let user = user(name);
         let body = Arc::new(AccountCommit { user: user.clone(), changes: vec![change] });
-        self.lock().commit(user.as_str(), None, body.named(), Commit::Account(body));
+        self.lock().commit(
+            user.as_str(),
+            None,
+            vec![Hint::of(user.as_str())],
+            Commit::Account(body),
+        );
     }
 
     pub fn send(&self, name: &str, events: impl IntoIterator<Item = Arc<Event>>) {
@@ -291,6 +296,7 @@ impl Inner {
         let recorded = self.frontier.horizon(partition).ordered.commit;
         let commit = recorded.next();
         self.bodies.insert((partition, commit), body.clone());
+        let changes_sessions = matches!(&body, Commit::Account(it) if it.changes_sessions());
         let id = ParcelId(self.frontier.position.0);
         self.parcels.extend(Parcel::of(&body, 0, id).filter(|_| self.carries_bodies));
         self.history.commits.push(At { position: self.frontier.position.next(), value: body });
@@ -300,6 +306,7 @@ impl Inner {
             recorded,
             room,
             users,
+            changes_sessions,
             outgoing: false,
             parcel: Some(id),
         }));
