@@ -97,7 +97,9 @@ became of each decision.
 |---|---|---|
 | [Resolution costs what differs](resolution-costs-what-differs.md) | Resolve only the keys and auth chains that differ | Stands. The next replaced the call to ruma |
 | [Agreeing with Synapse](agreeing-with-synapse.md) | Auth rules and a resolver of our own | Stands |
-| [Judging a branch in one commit](judging-a-branch-in-one-commit.md) | Soft failure inside a large batch | Stands |
+| [Judging a branch in one commit](judging-a-branch-in-one-commit.md) | Soft failure inside a large batch | Stands. Its estimate is now [used only where it is exact](an-exact-estimate.md) |
+| [An exact estimate](an-exact-estimate.md) | A large batch skips a resolution only where that cannot change a verdict | Stands |
+| [Redactions that cross](redactions-that-cross.md) | A redaction is judged by what its target knew | Stands |
 | [Fetching a branch](fetching-a-branch.md) | The sync node walks back, and fetches state where it cannot | Stands. That state is now only [a claim](claimed-state.md) |
 | [Claimed state](claimed-state.md) | No server's word is taken for a room's state | Stands |
 | [What a departed server reads](what-a-departed-server-reads.md) | Only what we held when it left | Stands |
@@ -190,7 +192,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [While every link is slow, a write of many steps takes over 2 s](bug-slow-links-delay-a-fetch.md) | Fault check's `slow-links` ordeal | Open |
 | [The stalls on 240 machines, played on one](bug-stalls-on-240-machines.md) | Simulator's runs on many machines | Open |
 | [A store's clock that went back let one message undo a change of state](bug-a-clock-that-went-back-reopened-a-room.md) | Model-run test of recorded requests | In part |
-| [A moderator's redaction erased nothing if their demotion reached us first](bug-a-demotion-overtakes-a-redaction.md) | Model-run test of the fixes to federation | In part |
+| [A moderator's redaction erased nothing if their demotion reached us first](bug-a-demotion-overtakes-a-redaction.md) | Model-run test of the fixes to federation | Fixed, by [another rule](redactions-that-cross.md) |
 | [A disk from before a single node grew served alone](bug-a-disk-from-before-growth-serves-alone.md) | Model-run test of the operator's tools | In part |
 | [A member's first stay is listed before the room's creation](bug-a-first-stay-is-listed-before-the-start.md) | Model-run test of the fixes to federation | In part |
 | [A leader kept the lead while one read of its disk hung](bug-a-hung-read-keeps-the-lead.md) | Model-run test of recorded requests | In part |

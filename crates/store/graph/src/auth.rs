@@ -95,8 +95,18 @@ impl Graph<'_> {
     /// Whether the auth events that an event cites give its sender the power for `action`.
     pub(crate) fn cites_power(&self, event: &Node, action: RoomPowerLevelsIntField) -> bool {
         let auth = Vec::from_iter(event.auth.iter().map(|no| self.node(*no)));
-        Room::new(&self.rules.authorization, &self.lookup_among(&auth))
-            .is_ok_and(|room| room.may(event.sender().as_str(), action))
+        self.has_power_among(&auth, event.sender(), action)
+    }
+
+    /// The same for any user, by some event's auth events.
+    pub(crate) fn has_power_among(
+        &self,
+        auth: &[Arc<Node>],
+        user: &UserId,
+        action: RoomPowerLevelsIntField,
+    ) -> bool {
+        Room::new(&self.rules.authorization, &self.lookup_among(auth))
+            .is_ok_and(|room| room.may(user.as_str(), action))
     }
 
     /// Whether a user's power level reaches the one that `action` needs.

@@ -176,8 +176,11 @@ impl Graph<'_> {
 
     /// What clients may read of an event.
     fn for_clients(&self, event: &Node) -> Arc<Pdu> {
+        let is_soft_failed_redaction =
+            event.verdict == Verdict::SoftFailed && event.pdu.redacts(&self.rules).is_some();
         match event.pdu.is_forged_join() {
             true => Arc::new(event.pdu.pruned(&self.rules)),
+            false if is_soft_failed_redaction => Arc::new(event.pdu.without_reason(&self.rules)),
             false => self.readable(event),
         }
     }
@@ -267,10 +270,7 @@ impl Graph<'_> {
 
     /// A redaction in client format, for its target's `redacted_because`.
     fn as_cause(&self, redaction: &Node, target: &Node) -> Json {
-        let pdu = match redaction.verdict {
-            Verdict::SoftFailed => Arc::new(redaction.pdu.pruned(&self.rules)),
-            _ => self.readable(redaction),
-        };
+        let pdu = self.for_clients(redaction);
         Json::of(&json!({
             "event_id": pdu.id(),
             "room_id": self.room,

@@ -55,6 +55,7 @@ impl Graph<'_> {
         let auth_difference = reached.filter(|(_, reached_by)| !reached_by.is_full());
         candidates.extend(auth_difference.map(|(event, _)| event));
         self.resolutions.work += candidates.len();
+        self.resolutions.conflicted.extend(&candidates);
 
         let agreed = |slot| match contested.contains(&slot) {
             true => None,

@@ -274,12 +274,15 @@ impl Graph<'_> {
         Ok(Composed { node, parents, before })
     }
 
-    /// Resolution orders two values of a key by their timestamps, so ours follow each other even if the
-    /// clock goes back. Another server's time moves none of ours, since that can decide who reads.
+    /// Resolution orders two values of a key by their timestamps, so ours is dated after the one that
+    /// it replaces. Another server's time moves no membership or visibility, since those decide who reads.
     fn timestamp_for(&self, draft: &Draft, before: State, now_ms: u64) -> u64 {
         let key = draft.state_key.as_ref().map(|key| StateKey::new(&draft.kind, key));
         key.and_then(|key| self.at_key(before, &key))
-            .filter(|replaced| self.is_local(&replaced.pdu.fields.sender))
+            .filter(|replaced| {
+                self.is_local(&replaced.pdu.fields.sender)
+                    || draft.kind != MEMBER && replaced.slot != Some(HISTORY_VISIBILITY)
+            })
             .map(|replaced| u64::from(replaced.pdu.fields.origin_server_ts.get()) + 1)
             .filter(|next| (now_ms..now_ms + MAX_LEAD_MS).contains(next))
             .unwrap_or(now_ms)

@@ -216,6 +216,14 @@ impl Pdu {
         ruma::signatures::content_hash(&object).is_ok_and(|hash| claimed() == Some(&hash.encode()))
     }
 
+    /// A redaction with nothing but its target, which pruning drops before room version 11.
+    pub(crate) fn without_reason(&self, rules: &RoomVersionRules) -> Self {
+        let mut object = self.pruned(rules).object();
+        object.extend(self.redacts(rules).map(|target| ("redacts".into(), target.as_str().into())));
+        Self::parse(SignedEvent { id: self.id().clone(), pdu: Json::of(&object) })
+            .expect("it has every field that the pruned event has")
+    }
+
     /// What a redaction leaves of the event.
     pub fn pruned(&self, rules: &RoomVersionRules) -> Self {
         let object = self.object();

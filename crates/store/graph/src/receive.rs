@@ -2,9 +2,9 @@
 //! state. Failing one of the first two rejects an event, and failing the last soft-fails it.
 //! What a server claims or replays is held back further: see `claims` and `past`.
 
+mod estimate;
 mod late;
 mod originals;
-mod overtaken;
 mod pending;
 mod soft_failure;
 
@@ -34,11 +34,9 @@ struct Intake<'b, 'r> {
     has_replays: bool,
     /// Withheld redactions that have turned out to be authorised.
     released: Vec<Arc<Node>>,
-    /// Since the tips were last resolved, an event has come that may undo others than its sender's.
-    has_upheaval: bool,
+    estimate: estimate::Estimate,
     /// The resolution work that has gone into checking the estimate.
     checking_work: usize,
-    ancestry: overtaken::Ancestry,
 }
 
 /// Where an event goes, and how far that is known.
@@ -105,9 +103,8 @@ impl Graph<'_> {
             joined_at,
             has_replays: false,
             released: Vec::new(),
-            has_upheaval: false,
+            estimate: estimate::Estimate::unknown(),
             checking_work: 0,
-            ancestry: Default::default(),
         };
         for arrival in order {
             if let Verdict::Rejected(reason) = self.take(arrival, &mut intake)? {
@@ -123,6 +120,7 @@ impl Graph<'_> {
         if intake.has_replays {
             self.keep_replays_from_sync(&intake.joined_at);
         }
+        self.sync_soft_failed_redactions();
         if is_join || matches!(source, Source::Handshake) {
             request.events.iter().try_for_each(|event| self.require_accepted(event, &rejected))?;
         }
@@ -317,9 +315,7 @@ impl Graph<'_> {
                 Some(states) if before == intake.present && !is_past => states.after,
                 _ => self.forest.with(intake.present, slot.map(|slot| (slot, event.no))),
             };
-            let key = event.pdu.fields.state_key.as_deref();
-            intake.has_upheaval |= key.is_some_and(|key| key != event.pdu.fields.sender);
-            if self.apply_redaction(event, self.state_for_power(event, intake)) {
+            if self.apply_redaction(event, intake.present) {
                 shown = match (intake.source, marks.late) {
                     (Source::Backfill(listed), _) if self.is_overdue => {
                         Shown::Late(self.number(listed))

@@ -1,21 +1,38 @@
 //! Decides which redactions take effect, whichever of redaction and target comes first.
 //!
-//! The auth rules let any member send one. It counts only if its sender shares a server with the
-//! target's sender, or has the power to redact by its auth events, at its own place, and in current
-//! state when it comes, unless the levels were changed by its descendant. Clients obey every
-//! redaction that they see, so the others are withheld.
+//! The auth rules let any member send one. It [counts] only if its sender shares a server with the
+//! target's sender, or has the power to redact by its auth events and at its own place. Clients obey
+//! every redaction that they see, so the others are withheld.
 //!
-//! A soft-failed one is withheld too, and counts only for a message of its own sender's.
+//! A redaction that crossed its sender's fall looks like one that was dated back afterwards. So:
+//!
+//! | When it comes, its sender | It can erase |
+//! |---|---|
+//! | Has lost the power | What was written before that loss, but for the [rules of the room](RULES) |
+//! | Is out of the room, so that it soft-fails | Their own messages. Its reason is never shown |
+//!
+//! [counts]: https://spec.matrix.org/latest/rooms/v11/#handling-redactions
 
 use std::sync::Arc;
 
 use halyard_model::{Error, Result};
+use ruma::EventId;
 use ruma_state_res::{Event, events::RoomPowerLevelsIntField::Redact};
+use rustc_hash::FxHashSet;
 
-use crate::{Graph, Node, graph::CREATE, pdu::Pdu, storage::State};
+use crate::{
+    Graph, Node,
+    change::{Placement, Shown},
+    graph::{CREATE, POWER_LEVELS},
+    pdu::Pdu,
+    storage::{State, Verdict},
+};
 
 /// How many redactions may wait for one absent event.
 const MAX_WAITING: usize = 16;
+/// State that guards less once it is redacted.
+const RULES: [&str; 4] =
+    ["m.room.power_levels", "m.room.server_acl", "m.room.encryption", "m.room.third_party_invite"];
 
 impl Graph<'_> {
     /// Our own users are held to more than the spec asks: without power, only their own events.
@@ -51,37 +68,55 @@ impl Graph<'_> {
             return self.redact(&target, event);
         }
         let has_power = self.redacts_with_power(event);
-        self.mark(&id, |marks| {
-            if has_power {
-                marks.redactions.truncate(MAX_WAITING - 1);
-                marks.redactions.insert(0, event.no);
-            } else if marks.redactions.len() < MAX_WAITING {
-                marks.redactions.push(event.no);
-            }
-        });
+        self.await_target(&id, event, has_power);
         has_power
     }
 
-    /// Someone who takes a message back while being removed could not do so again. Their state may
-    /// be what guards the room, so it stays.
+    fn await_target(&mut self, target: &EventId, redaction: &Node, has_power: bool) {
+        self.mark(target, |marks| {
+            if has_power {
+                marks.redactions.truncate(MAX_WAITING - 1);
+                marks.redactions.insert(0, redaction.no);
+            } else if marks.redactions.len() < MAX_WAITING {
+                marks.redactions.push(redaction.no);
+            }
+        });
+    }
+
+    /// Someone who takes a message back while being removed could not do so again.
     pub(crate) fn apply_soft_failed_redaction(&mut self, event: &Node) {
-        let target = event.pdu.redacts(&self.rules).and_then(|id| self.find(&id));
-        if let Some(target) = target.filter(|it| it.sender() == event.sender() && !it.is_state()) {
-            self.redact(&target, event);
+        let Some(id) = event.pdu.redacts(&self.rules) else { return };
+        match self.find(&id) {
+            Some(target) => _ = self.redact(&target, event),
+            None => self.await_target(&id, event, false),
+        }
+    }
+
+    /// Tells devices of the soft-failed redactions that have erased a message which they may hold. That
+    /// says nothing of those redactions' ancestors, which anyone outside the room can choose.
+    pub(crate) fn sync_soft_failed_redactions(&mut self) {
+        let earlier = self.redacted.iter().filter(|no| **no <= self.last_event_at_start);
+        let causes = earlier.filter_map(|no| self.node(*no).redacted_by);
+        let failed = causes.filter(|no| self.node(*no).verdict == Verdict::SoftFailed);
+        let failed = FxHashSet::from_iter(failed);
+        for Placement { shown, .. } in
+            self.placed.iter_mut().filter(|it| failed.contains(&it.event))
+        {
+            *shown = Shown::Live;
         }
     }
 
     /// For a redaction whose history is held back. It has no place to be judged at, so it erases only
     /// what a soft-failed one would, or what its sender could erase now.
     pub(crate) fn apply_unplaced_redaction(&mut self, event: &Node) {
-        self.apply_soft_failed_redaction(event);
         let target = event.pdu.redacts(&self.rules).and_then(|id| self.find(&id));
         let Some(target) = target.filter(|it| it.slot != Some(CREATE)) else { return };
         let current = self.head.current;
         let has_power =
             || self.cites_power(event, Redact) && self.has_power(current, event.sender(), Redact);
-        if self.check_as_news(event, current).is_ok()
-            && (self.may_redact(&target.pdu, event) || has_power())
+        if is_own_message(&target.pdu, event)
+            || self.check_as_news(event, current).is_ok()
+                && (self.may_redact(&target.pdu, event) || has_power())
         {
             self.erase(&target, event);
         }
@@ -95,6 +130,7 @@ impl Graph<'_> {
         for redaction in waiting {
             let redaction = self.node(redaction);
             if self.redact(&self.node(target.no), &redaction)
+                && redaction.verdict == Verdict::Accepted
                 && !self.redacts_with_power(&redaction)
             {
                 released.push(redaction);
@@ -111,12 +147,28 @@ impl Graph<'_> {
         }
     }
 
+    /// Whether it may erase any event.
     fn redacts_with_power(&self, redaction: &Node) -> bool {
+        self.had_power(redaction) && !self.caveats(redaction.id()).is_powerless
+    }
+
+    fn had_power(&self, redaction: &Node) -> bool {
         redaction
             .states
             .is_some_and(|states| self.has_power(states.before, redaction.sender(), Redact))
             && self.cites_power(redaction, Redact)
-            && !self.caveats(redaction.id()).is_powerless
+    }
+
+    /// Whether the target cites power levels that had taken the power from the redaction's sender. A
+    /// redaction names its target by a hash, so it was then written after that too.
+    fn follows_demotion(&self, target: &Pdu, redaction: &Node) -> bool {
+        let auth = Vec::from_iter(target.fields.auth_events.iter().filter_map(|id| self.find(id)));
+        let is_levels = |it: &Arc<Node>| it.slot == Some(POWER_LEVELS);
+        let Some(levels) = auth.iter().find(|it| is_levels(it)) else { return false };
+        let cited = redaction.auth.iter().map(|no| self.node(*no)).find(is_levels);
+        let earlier = cited.into_iter().flat_map(|it| self.memberships_up_to(it));
+        !self.has_power_among(&auth, redaction.sender(), Redact)
+            && earlier.take_while(|it| it.no >= levels.no).all(|it| it.no != levels.no)
     }
 
     /// Whether an event that we do not hold yet will be redacted when it comes.
@@ -126,8 +178,14 @@ impl Graph<'_> {
     }
 
     fn may_redact(&self, target: &Pdu, redaction: &Node) -> bool {
+        if redaction.verdict == Verdict::SoftFailed {
+            return is_own_message(target, redaction);
+        }
         target.fields.sender.server_name() == redaction.sender().server_name()
             || self.redacts_with_power(redaction)
+            || self.had_power(redaction)
+                && !RULES.contains(&target.fields.kind.as_str())
+                && !self.follows_demotion(target, redaction)
     }
 
     /// Returns whether the redaction is authorised.
@@ -155,4 +213,8 @@ impl Graph<'_> {
             self.store(redacted);
         }
     }
+}
+
+fn is_own_message(target: &Pdu, redaction: &Node) -> bool {
+    target.fields.sender == redaction.sender() && target.fields.state_key.is_none()
 }

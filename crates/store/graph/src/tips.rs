@@ -9,9 +9,10 @@ use std::{collections::HashMap, sync::Arc};
 
 use halyard_model::Result;
 use ruma::OwnedEventId;
+use rustc_hash::FxHashSet;
 
 use crate::{
-    Graph, Node,
+    EventNo, Graph, Node,
     conflict::Resolved,
     graph::CREATE,
     storage::{State, States, Verdict},
@@ -26,6 +27,8 @@ pub(crate) struct Resolutions {
     pub unsettled: bool,
     /// How many states and conflicted events have been looked at.
     pub work: usize,
+    /// The conflicted events that the estimate of current state has yet to hear of.
+    pub conflicted: FxHashSet<EventNo>,
 }
 
 impl Graph<'_> {

@@ -24,7 +24,7 @@ impl Graph<'_> {
         // Before version 11, what is left of a redaction names no target, so it was withheld.
         if event.is_established()
             && event.pdu.redacts(&self.rules) != held.pdu.redacts(&self.rules)
-            && self.apply_redaction(&event, self.state_for_power(&event, intake))
+            && self.apply_redaction(&event, intake.present)
         {
             intake.released.push(event);
         }

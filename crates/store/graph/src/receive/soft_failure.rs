@@ -1,8 +1,9 @@
-//! Judges an event by current state.
+//! Judges an event by current state: the spec's [soft failure].
 //!
-//! Resolving the tips after each event of a long branch would take quadratic time. So once a turn
-//! has done enough of that, it goes by an estimate: the last resolved state, with the events accepted
-//! since laid over it. The estimate may pass an event, but hides none that a resolution would show.
+//! An event of a batch gets the verdict that it would get if the batch came one by one. Once a turn has
+//! done much resolving, it goes by the `estimate` wherever that must agree with a resolution.
+//!
+//! [soft failure]: https://spec.matrix.org/latest/server-server-api/#soft-failure
 
 use halyard_model::{Error, Membership, Result};
 use halyard_protocol::rooms::Source;
@@ -13,7 +14,7 @@ use crate::{EventNo, Graph, Marks, Node, doubt::MAX_CHANGES_SEARCHED};
 
 /// The resolution work of a turn after which the estimate is used.
 const EXACT_WORK: usize = 5_000;
-/// The further work that may go into checking it. Then the sender must bring fewer events at once.
+/// The further work for events that it does not decide. Then the sender must bring fewer events at once.
 const MAX_CHECKING_WORK: usize = 100_000;
 
 impl Graph<'_> {
@@ -26,37 +27,44 @@ impl Graph<'_> {
         if matches!(intake.source, Source::Backfill(_) | Source::RemoteJoin(_)) {
             return Ok(false);
         }
-        let (footing, is_exact) = (*place, self.resolutions.work < EXACT_WORK);
-        let fails = self.fails_present(event, footing, intake, is_exact)?;
+        let (footing, work) = (*place, self.resolutions.work);
+        let is_thrifty = work >= EXACT_WORK;
+        let is_exact = !is_thrifty || !self.estimate_decides(event, footing, intake);
+        if is_exact && intake.checking_work > MAX_CHECKING_WORK {
+            return Err(Error::too_large("the events need too many resolutions for one commit"));
+        }
+        let mut fails = self.fails_present(event, footing, intake, is_exact)?;
         if fails
             && (self.is_history(event)
                 || self.led_to_our_join(event)
-                || self.is_overtaken_redaction(event, intake))
+                || !event.is_state() && self.is_behind_a_member(event))
         {
-            place.is_past = true;
-            return Ok(false);
+            (place.is_past, fails) = (true, false);
         }
-        if !fails || is_exact || self.would_fail_exactly(event, footing, intake) {
-            return Ok(fails);
+        if !is_thrifty {
+            intake.estimate.is_stale = true;
+        } else {
+            intake.checking_work += self.resolutions.work - work;
+            if !fails {
+                self.note_for_estimate(event, *place, intake);
+            }
         }
-        if intake.checking_work > MAX_CHECKING_WORK {
-            return Err(Error::too_large("the events need too many resolutions for one commit"));
-        }
-        let work = self.resolutions.work;
-        let fails = self.fails_present(event, footing, intake, true)?;
-        intake.checking_work += self.resolutions.work - work;
         Ok(fails)
     }
 
     /// Whether a message counts as backfill does, whatever has become of its sender, because it lies in
-    /// a gap: before our join, or behind a member's event that was shown before it came. A redaction
-    /// needs more, since it can act on what came later: see `overtaken`.
+    /// a gap. A redaction can act on what came later, so for one it is not enough to precede our join.
     pub(super) fn is_history(&self, event: &Node) -> bool {
+        event.is_message()
+            && self.marks(event.id()).late
+            && (self.entry_after(event).is_some() || self.is_behind_a_member(event))
+    }
+
+    /// Whether a member's event that descends from it was shown before it came.
+    fn is_behind_a_member(&self, event: &Node) -> bool {
         let Marks { late, precedes, .. } = self.marks(event.id());
         let came_first = |shown: &EventNo| event.states.is_none() || *shown < event.no;
-        late && event.is_message()
-            && (self.entry_after(event).is_some()
-                || precedes.filter(came_first).is_some_and(|shown| self.is_by_member(shown)))
+        late && precedes.filter(came_first).is_some_and(|shown| self.is_by_member(shown))
     }
 
     /// Whether the state before our join has this late event, or one that follows from it. Current state
@@ -81,18 +89,6 @@ impl Graph<'_> {
                 || self.storage.departure(sender.server_name()) >= shown.no)
     }
 
-    /// For an event that the estimate fails: whether all that it is judged by is as last resolved.
-    fn would_fail_exactly(&self, event: &Node, footing: Footing, intake: &Intake) -> bool {
-        let keys =
-            self.auth_keys(event.event_type(), event.sender(), event.state_key(), event.content());
-        let mut slots = keys.iter().flatten().filter_map(|key| self.slot(key));
-        let value = |state, slot| self.forest.get(state, slot);
-        footing.basis == Basis::Parents
-            && !(intake.has_upheaval || self.follows_past(event))
-            && !self.is_by_knocker(event, intake.present)
-            && slots.all(|slot| value(intake.present, slot) == value(self.head.current, slot))
-    }
-
     fn fails_present(
         &mut self,
         event: &Node,
@@ -109,7 +105,7 @@ impl Graph<'_> {
             intake.present = footing.before;
         } else if is_exact {
             self.settle()?;
-            (intake.present, intake.has_upheaval) = (self.head.current, false);
+            (intake.present, intake.estimate.is_stale) = (self.head.current, false);
         }
         // An event of the past becomes no tip, so it changes nothing, unless it brings a claim.
         if (!footing.is_past || footing.basis == Basis::Claim)
@@ -136,7 +132,7 @@ impl Graph<'_> {
         Ok(fails)
     }
 
-    fn follows_past(&self, event: &Node) -> bool {
+    pub(super) fn follows_past(&self, event: &Node) -> bool {
         event.prev_events().filter_map(|id| self.find(id)).any(|parent| self.is_past(&parent))
     }
 }

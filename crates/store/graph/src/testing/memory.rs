@@ -72,6 +72,17 @@ impl MemoryRoom {
         Ok((reply, change))
     }
 
+    /// The same, as if the turn had done so much resolving that it prefers its estimate of current state.
+    pub fn late_in_a_turn<R>(
+        &mut self,
+        work: impl FnOnce(&mut Graph) -> Result<R>,
+    ) -> Result<(R, Change)> {
+        self.turn(|graph| {
+            graph.resolutions.work = u32::MAX as usize;
+            work(graph)
+        })
+    }
+
     pub fn graph(&self) -> Graph<'_> {
         Graph::open(&self.server, &self.room, self.head.clone(), self).expect("a supported version")
     }

@@ -46,3 +46,26 @@ fn a_clock_that_went_back_lets_no_message_undo_a_change() {
 fn a_message_undoes_a_change_by_a_clock_that_went_back_over_two_days() {
     assert!(!second_value_stands("m.room.topic", "topic", ["old", "new"], 49));
 }
+
+/// `Bob's topic, an hour ahead <- {Ann's topic, his message}`
+#[test]
+fn another_servers_fast_clock_lets_no_message_undo_a_change() {
+    let mut history = History::new(RoomVersionId::V11, BOB);
+    let levels = history.append(history.power_levels(BOB, &[(ANN, 50)]));
+    let join = history.append(member(ANN, ANN, "join"));
+    let mut room = room_for(&history, StandardResolver);
+    receive(&mut room, &history.join(&join));
+    let auth = [history.events[0].clone(), history.events[1].clone(), levels];
+    let bobs = |parent, draft| {
+        let place = Place { parents: &[parent], auth: &auth, depth: 7, ts: 101 * HOUR_MS };
+        let event = unsigned_event(&RoomVersionRules::V11, Some(&history.room), &draft, place);
+        ReceiveEvents { events: vec![event], ..history.push(&[]) }
+    };
+    let topic = |sender| draft(sender, "m.room.topic", Some(""), json!({ "topic": sender }));
+    let first = bobs(join, topic(BOB));
+    receive(&mut room, &first);
+    let second = room.turn(|graph| graph.send(&topic(ANN), &[], None, 100 * HOUR_MS)).unwrap().0;
+    let message = draft(BOB, "m.room.message", None, json!({}));
+    assert_eq!(receive(&mut room, &bobs(first.events[0].id.clone(), message)).0, []);
+    assert!(room.current_state().values().any(|event| *event == second));
+}

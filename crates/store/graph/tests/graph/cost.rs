@@ -16,7 +16,7 @@ use crate::{receive, room_for};
 
 const ANN: &str = LOCAL_USERS[0];
 
-struct Counting(Arc<AtomicUsize>);
+pub struct Counting(pub Arc<AtomicUsize>);
 
 impl Resolver for Counting {
     fn resolve(&self, conflict: &Conflict) -> Result<Vec<Arc<Node>>, String> {

@@ -3,6 +3,7 @@
 mod changes;
 mod clocks;
 mod cost;
+mod estimate;
 mod failing;
 mod resolution;
 mod rules;

@@ -109,10 +109,9 @@ fn a_redaction_that_crosses_our_rejoin_is_synced() {
     assert_eq!(timeline(&commit), [&redaction]);
 }
 
-/// `said <- Ann leaves <- redaction <- between <- Bob is demoted <- Ann rejoins`. The change does not
-/// descend from a redaction that `is_beside` it, which may be dated back.
+/// Bob redacts while we are away. His demotion, and maybe a ban, follows that or `is_beside` it.
 #[test]
-fn a_redaction_in_a_gap_acts_if_its_senders_demotion_or_ban_descends_from_it() {
+fn a_redaction_in_a_gap_acts_although_its_sender_has_been_demoted_or_banned() {
     for case in 0..8 {
         let [is_beside, is_banned, is_sent] = [1, 2, 4].map(|bit| case & bit != 0);
         let (mut scene, _) = Scene::joined(V11);
@@ -131,6 +130,6 @@ fn a_redaction_in_a_gap_acts_if_its_senders_demotion_or_ban_descends_from_it() {
         let gap = Vec::from_iter([&redaction, &between, &merge].into_iter().chain(&changes));
         let source = if is_sent { Source::Transaction } else { Source::Backfill(rejoin) };
         scene.receive(ReceiveEvents { source, ..scene.history.push(&gap) });
-        assert_eq!(scene.is_redacted(&said), !is_beside, "case {case}");
+        assert!(scene.is_redacted(&said), "case {case}");
     }
 }

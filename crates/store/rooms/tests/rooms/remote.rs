@@ -218,7 +218,7 @@ fn history_from_before_our_join_goes_before_the_timeline_and_changes_nothing_els
     assert_eq!(ids[ids.len() - 2], old);
 }
 
-/// `said <- {Bob is kicked, he redacts}`
+/// `said <- {Bob is kicked, he redacts}`. Devices are told once for each message, and not why.
 #[test]
 fn a_soft_failed_redaction_erases_only_its_senders_own_message() {
     for version in ROOM_VERSIONS {
@@ -228,19 +228,37 @@ fn a_soft_failed_redaction_erases_only_its_senders_own_message() {
         let others = scene.remote(message(ADMIN, "not his"));
         let own = scene.remote(message(BOB, "oops"));
         scene.remote(member(ADMIN, BOB, "leave"));
-        let late = scene.history.add(&[&own], message(ADMIN, "on its way"));
-        for target in [&topic, &others, &own, &late] {
+        let (late, tips) = (scene.history.add(&[&own], message(ADMIN, "on its way")), scene.tips());
+        for (target, is_synced) in
+            [(&topic, false), (&others, false), (&own, true), (&own, false), (&late, false)]
+        {
             let content = json!({"redacts": target, "reason": "a last word"});
             let redaction =
                 scene.history.add(&[&own], draft(BOB, "m.room.redaction", None, content));
             let commit = scene.push(&[&redaction]);
             assert!(!format!("{commit:?}").contains("a last word"));
-            assert!(commit.is_none_or(|commit| commit.timeline.is_empty()));
+            let synced = commit.iter().flat_map(|it| &it.timeline).filter(|it| !it.backfill);
+            let named = Vec::from_iter(synced.map(|it| it.event.redacts.as_ref()));
+            assert_eq!(named, Vec::from_iter(is_synced.then_some(Some(target))));
         }
+        assert_eq!(scene.tips(), tips);
         scene.push(&[&late]);
         let redacted = [&topic, &others, &own, &late].map(|it| scene.is_redacted(it));
         assert_eq!(redacted, [false, false, true, false]);
     }
+}
+
+/// `{oops <- Bob is kicked, he redacts}`, where `oops` comes last.
+#[test]
+fn a_soft_failed_redaction_waits_for_its_target() {
+    let (mut scene, join) = Scene::joined(V11);
+    let own = scene.history.append(message(BOB, "oops"));
+    let kick = scene.history.append(member(ADMIN, BOB, "leave"));
+    scene.receive(scene.claiming(&kick, &kick));
+    let redaction = scene.history.add(&[&join], redaction(BOB, &own));
+    assert_eq!(scene.push(&[&redaction]), None);
+    scene.push(&[&own]);
+    assert!(scene.is_redacted(&own));
 }
 
 /// `target <- redaction <- next`, where `target` comes after `redaction`, or after both.
@@ -293,6 +311,23 @@ fn a_huge_batch_hides_nothing_that_current_state_allows() {
     events.extend(["1", "2", "3"].map(|body| scene.history.append(message(BOB, body))));
     let commit = scene.push(&Vec::from_iter(&events)).unwrap();
     assert_eq!(timeline(&commit).len(), events.len());
+}
+
+/// As above. Cara joins, but the room had closed on another branch, which undoes her join.
+#[test]
+fn a_huge_batch_shows_nothing_that_current_state_forbids() {
+    const CARA: &str = "@cara:c.test";
+    let (mut scene, fork) = Scene::joined(V11);
+    let mut events = Vec::from_iter((0..150).map(|number| {
+        let note = draft(ADMIN, "org.example.note", Some(&number.to_string()), json!({}));
+        scene.history.add(&[&fork], note)
+    }));
+    let join = scene.history.add(&[&fork], member(CARA, CARA, "join"));
+    let closing = setting(ADMIN, "join_rules", json!({"join_rule": "invite"}));
+    events.extend([join.clone(), scene.history.add(&[&fork], closing)]);
+    let spam = scene.history.add(&[&join], message(CARA, "spam"));
+    let commit = scene.push(&Vec::from_iter(events.iter().chain([&spam]))).unwrap();
+    assert_eq!(timeline(&commit), Vec::from_iter(&events));
 }
 
 /// `old <- hello <- Bob goes <- later <- Ann joins`, and a queue brings the first four after the join.
