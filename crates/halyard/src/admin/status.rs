@@ -7,7 +7,9 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
+use futures::future::join_all;
 use halyard_model::{Placement, Role};
+use halyard_partition::ReadMigrations;
 use halyard_replica::{GroupId, Phase, Status};
 use itertools::Itertools;
 use serde::Serialize;
@@ -79,7 +81,9 @@ pub async fn show(
         let report = match remote.survey().await {
             Ok(survey) => {
                 let lost = lost::history(remote, &survey).await;
-                Ok(Report::of(&survey, &remote.config.cluster, expected, lost))
+                let mut report = Report::of(&survey, &remote.config.cluster, expected, lost);
+                report.problems.extend(migrations(remote, &survey).await);
+                Ok(report)
             }
             Err(error) => Err(error),
         };
@@ -94,6 +98,19 @@ pub async fn show(
     }
     ensure!(wait.is_none() || report.problems.is_empty(), "the cluster is not yet in order");
     Ok(())
+}
+
+async fn migrations(remote: &Remote, survey: &Survey) -> Vec<String> {
+    let stores = survey.answering().filter(|(name, node)| {
+        node.is_started && survey.map.nodes[*name].roles.contains(&Role::Store)
+    });
+    let of_each = stores.map(async |(name, _)| {
+        match remote.call(survey.address(name), ReadMigrations).await {
+            Ok(led) => led.iter().map(|(id, it)| format!("partition-{id} is {it}")).collect(),
+            Err(error) => vec![format!("{name} does not say whether it is migrating ({error:#})")],
+        }
+    });
+    join_all(of_each).await.concat()
 }
 
 impl Report {

@@ -11,6 +11,7 @@ use crate::{
     Rows, Txn, View,
     engine::{Store, serve_command, serve_imports, serve_query},
     ledger::Summary,
+    migration::Migrations,
     rows::decode,
     shard_index::ListedTables,
     txn::Pace,
@@ -41,6 +42,7 @@ pub struct Builder {
     handlers: HashMap<&'static str, Box<dyn Any + Send + Sync>>,
     pub(crate) jobs: HashMap<&'static str, RunJob>,
     fill_room: Option<FillRoom>,
+    pub(crate) migrations: Migrations,
     pub(crate) listed_tables: ListedTables,
     /// Each puts one command or query on the network.
     pub(crate) mounts: Vec<fn(&Store)>,

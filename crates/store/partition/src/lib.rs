@@ -5,13 +5,14 @@
 //! position. A query runs against a [`View`] on any replica, as of a position. Neither sees Raft
 //! or the log.
 //!
-//! Every table has its line in [`TableNo`].
+//! Every table has its line in [`TableNo`]. A [`Migration`] brings old rows up to date.
 
 mod builder;
 mod engine;
 mod expiry;
 mod ledger;
 mod memo;
+mod migration;
 mod order;
 mod positions;
 mod rows;
@@ -23,7 +24,8 @@ mod undo;
 mod view;
 
 pub use builder::{Builder, Job};
-pub use engine::{Store, progress};
+pub use engine::{Migrating, ReadMigrations, Store, progress};
+pub use migration::Migration;
 pub use order::Stamping;
 pub use rows::{
     AsKey, Key, Recent, Restored, Row, Rows, StartsWith, THIS_COMMIT, Table, TableId, TableNo,

@@ -17,6 +17,7 @@ use crate::{
     builder::{Answer, Decide},
     ledger::{COMMITS, Entry, Head, JOBS, Sealed, Summary, Target},
     memo::Memo,
+    migration::PARTITION_ITSELF,
     rows::{Applied, Overlay, Stamped, Written, decode, encode},
     shard_index::ShardIndex,
     staging,
@@ -159,6 +160,24 @@ impl MemoryPartition {
             JOBS.scan(&rows, ()).filter(|row| row.value.name == J::NAME).collect();
         jobs.sort_by_key(|row| row.commit);
         jobs.iter().map(|row| decode(&row.value.job)).collect()
+    }
+
+    /// Runs a migration whole, as if an earlier release had written all the rows so far.
+    pub fn migrate(&mut self, name: &str) -> Result<()> {
+        let migration = self.builder.migrations.0.iter().find(|it| it.name == name).cloned();
+        let migration = migration.unwrap_or_else(|| panic!("{name} is not registered"));
+        let mut page = self.transact(PARTITION_ITSELF, |txn| {
+            migration.forget(txn);
+            migration.turn_page(txn, None)
+        })?;
+        while !page.owners.is_empty() {
+            for owner in &page.owners {
+                while self.transact(owner, |txn| migration.step(txn))? {}
+            }
+            page = self.transact(PARTITION_ITSELF, |txn| migration.turn_page(txn, Some(&page)))?;
+        }
+        self.drop_memos();
+        Ok(())
     }
 
     /// What a change of leader does.

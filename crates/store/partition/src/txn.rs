@@ -135,7 +135,7 @@ impl Txn {
         reply
     }
 
-    fn wrote(&self) -> bool {
+    pub(crate) fn wrote(&self) -> bool {
         !self.rows.own.is_empty() || !matches!(self.body, Commit::Silent)
     }
 

@@ -11,7 +11,7 @@ use quick_cache::{DefaultHashBuilder, OptionsBuilder, Weighter, sync::Cache};
 
 use super::Store;
 use crate::{
-    Rows,
+    Rows, THIS_COMMIT,
     ledger::{COMMITS, Summary},
 };
 
@@ -81,6 +81,7 @@ async fn fetch(
     let hosted = store.hosted(partition)?;
     let newest = commits.iter().max().copied().unwrap_or_default();
     hosted.reach(newest).await?;
+    hosted.require_migrated_at(THIS_COMMIT)?;
     let fetch = Fetch { rows: hosted.rows(newest), store: store.clone(), partition, bytes_max };
     let found: Vec<_> = commits.into_iter().map(|commit| fetch.find(commit)).try_collect()?;
     let is_quick = found.iter().map(Found::bytes_to_rebuild).sum::<usize>() <= QUICK_REBUILD_BYTES;

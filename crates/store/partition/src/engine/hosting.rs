@@ -5,17 +5,18 @@ use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
 use halyard_budget::Gate;
 use halyard_cluster::Cluster;
-use halyard_model::{ClusterMap, CommitNo, PartitionId, Placement, Role};
+use halyard_model::{ClusterMap, CommitNo, Error, PartitionId, Placement, Role};
 use halyard_protocol::Declined;
 use halyard_replica::{Generation, Group, GroupId, Member, Members};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Semaphore, mpsc, watch};
 
 use super::{
     Store,
     audit::Findings,
     leader::Leader,
-    machine::{self, Ledger},
+    machine::{self, Ledger, Readable},
+    migrating::{self, Migrating},
     turns::Task,
 };
 use crate::{Rows, shard_index::ShardIndex, view::Translations};
@@ -30,7 +31,7 @@ const REPORT_ROOM_EVERY: Duration = Duration::from_secs(1);
 pub(super) struct Hosted {
     pub id: PartitionId,
     pub group: Group<Ledger>,
-    applied: watch::Receiver<CommitNo>,
+    applied: watch::Receiver<Readable>,
     /// Present while this node leads. `unanswered` bounds it.
     pub inbox: RwLock<Option<mpsc::UnboundedSender<Task>>>,
     pub unanswered: Semaphore,
@@ -38,6 +39,8 @@ pub(super) struct Hosted {
     pub findings: Findings,
     pub translations: Translations,
     pub shard_index: ShardIndex,
+    /// The last migration that this node began.
+    pub migrating: Mutex<Migrating>,
 }
 
 impl Hosted {
@@ -50,10 +53,20 @@ impl Hosted {
             return Err(self.elsewhere());
         }
         let mut applied = self.applied.clone();
-        let reached = applied.wait_for(|applied| *applied >= commit);
+        let reached = applied.wait_for(|applied| applied.newest >= commit);
         match tokio::time::timeout(CATCH_UP_WAIT, reached).await {
             Ok(Ok(_)) => Ok(()),
             _ => Err(self.elsewhere()),
+        }
+    }
+
+    /// Call once this replica has reached `commit`.
+    pub fn require_migrated_at(&self, commit: CommitNo) -> Result<(), Declined> {
+        match self.applied.borrow().oldest {
+            Some(oldest) if oldest <= commit => Ok(()),
+            // Not `Unavailable`, after which the same horizon would be tried on other replicas.
+            Some(_) => Err(Declined::Failed(Error::Overloaded { retry_after_ms: 100 })),
+            None => Err(Declined::Failed(Error::unavailable("old data is being migrated"))),
         }
     }
 
@@ -121,11 +134,12 @@ fn members(map: &ClusterMap, partition: PartitionId) -> Members {
 
 /// Serves the partition until the map takes it away, then deletes this node's copy.
 async fn hold(store: &Store, id: PartitionId, first: Members) -> io::Result<()> {
-    let (publish, applied) = watch::channel(CommitNo(0));
-    let group = store.0.host.open(GroupId(id.0.into()), Ledger::new(publish), first).await?;
+    let (publish, applied) = watch::channel(Readable::default());
+    let ledger = Ledger::new(store.0.builder.migrations.clone(), publish);
+    let group = store.0.host.open(GroupId(id.0.into()), ledger, first).await?;
     let unanswered = Semaphore::new(UNANSWERED_MAX);
     let ((inbox, findings), gate) = (Default::default(), Gate::for_writes());
-    let (translations, shard_index) = Default::default();
+    let (translations, shard_index, migrating) = Default::default();
     let hosted = Arc::new(Hosted {
         id,
         group,
@@ -136,6 +150,7 @@ async fn hold(store: &Store, id: PartitionId, first: Members) -> io::Result<()> 
         findings,
         translations,
         shard_index,
+        migrating,
     });
     let slot = &store.0.hosted[usize::from(id.0)];
     *slot.write() = Some(hosted.clone());
@@ -193,6 +208,7 @@ async fn lead_when_elected(store: &Store, hosted: &Arc<Hosted>) {
                 biased;
                 _ = doubts.wait_for(|doubt| doubt.is_some()) => "history may be lost",
                 stumble = Leader::run(store, hosted, leadership, tasks) => stumble,
+                never = migrating::run(store, hosted) => match never {},
             }
         };
         let stumbled = tokio::select! {

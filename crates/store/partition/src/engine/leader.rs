@@ -113,6 +113,9 @@ impl<'a> Leader<'a> {
         }));
         let with_jobs = JOBS.scan(&rows, ()).map(|row| Arc::<str>::from(row.key.0)).dedup();
         let owed = with_jobs.map(|owner| Owed { queues: vec![owner.clone()], owner, reply: None });
+        let mut pipeline = Pipeline::new(hosted.id, head, abandoned);
+        pipeline.founding_rows =
+            store.0.builder.migrations.founding_rows(store.0.cluster.map().format());
         Self {
             store,
             hosted,
@@ -120,7 +123,7 @@ impl<'a> Leader<'a> {
             turns: Turns::default(),
             memos: store.0.memos.for_new_leader(),
             deciding_slowly: FuturesUnordered::new(),
-            pipeline: Pipeline::new(hosted.id, head, abandoned),
+            pipeline,
             replicating: FuturesOrdered::new(),
             beat: None,
             outbox,

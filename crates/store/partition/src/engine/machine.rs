@@ -11,19 +11,35 @@ use tokio::sync::watch;
 use crate::{
     Rows, THIS_COMMIT, expiry,
     ledger::{COMMITS, Entry, HEAD, Head, Target},
+    migration::Migrations,
     positions,
     rows::{Applied, Overlay, Scan, Stamped, Written, bounds, unstamp},
 };
 
 pub(super) struct Ledger {
     head: Head,
-    /// The newest commit that a fresh view holds.
-    applied: watch::Sender<CommitNo>,
+    migrations: Migrations,
+    applied: watch::Sender<Readable>,
+}
+
+/// The commits as of which a fresh view can be read.
+#[derive(Clone, Copy, Default, PartialEq)]
+pub(super) struct Readable {
+    /// `None` until the partition has been migrated.
+    pub oldest: Option<CommitNo>,
+    pub newest: CommitNo,
 }
 
 impl Ledger {
-    pub fn new(applied: watch::Sender<CommitNo>) -> Self {
-        Self { head: Head::default(), applied }
+    pub fn new(migrations: Migrations, applied: watch::Sender<Readable>) -> Self {
+        Self { head: Head::default(), migrations, applied }
+    }
+
+    fn publish(&self, view: &View, oldest: Option<CommitNo>) {
+        let oldest =
+            oldest.or_else(|| self.migrations.serves_from(&rows(view.clone(), THIS_COMMIT)));
+        let now = Readable { oldest, newest: self.head.commit };
+        self.applied.send_if_modified(|applied| std::mem::replace(applied, now) != now);
     }
 }
 
@@ -50,7 +66,7 @@ impl Machine for Ledger {
 
     fn load(&mut self, view: &View) -> io::Result<()> {
         self.head = HEAD.get(&rows(view.clone(), THIS_COMMIT), ()).unwrap_or_default();
-        self.applied(view);
+        self.publish(view, None);
         Ok(())
     }
 
@@ -63,9 +79,10 @@ impl Machine for Ledger {
         Ok(is_accepted)
     }
 
-    fn applied(&mut self, _: &View) {
-        let commit = self.head.commit;
-        self.applied.send_if_modified(|applied| std::mem::replace(applied, commit) != commit);
+    fn applied(&mut self, view: &View) {
+        let Readable { oldest, newest } = *self.applied.borrow();
+        // An empty replica may go on to apply an earlier release's entries.
+        self.publish(view, oldest.filter(|_| newest > CommitNo(0)));
     }
 }
 

@@ -16,6 +16,7 @@ mod in_place;
 mod jobs;
 mod leader;
 mod machine;
+mod migrating;
 mod outbox;
 mod pipeline;
 mod serve;
@@ -28,6 +29,7 @@ use std::sync::Arc;
 use halyard_cluster::Cluster;
 use halyard_replica::Host;
 pub use machine::progress;
+pub use migrating::{Migrating, ReadMigrations};
 use parking_lot::RwLock;
 pub(crate) use serve::{serve_command, serve_imports, serve_query};
 
@@ -71,6 +73,7 @@ impl Builder {
         store.0.builder.mounts.iter().for_each(|mount| mount(&store));
         audit::serve(&store);
         bodies::serve(&store);
+        migrating::serve(&store);
         cluster.network().spawn(hosting::report_room(store.clone()));
         for partition in map.partition_ids() {
             cluster.network().spawn(hosting::follow_map(store.clone(), partition));

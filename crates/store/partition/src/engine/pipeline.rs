@@ -77,6 +77,8 @@ pub struct Pipeline {
     entry_bytes: usize,
     consequences: Consequences,
     staging: VecDeque<(Prepared, Owed)>,
+    /// For the partition's first commit to carry.
+    pub founding_rows: Vec<Change>,
 }
 
 impl Pipeline {
@@ -89,6 +91,7 @@ impl Pipeline {
             entry_bytes: 0,
             consequences: Consequences::default(),
             staging: VecDeque::new(),
+            founding_rows: Vec::new(),
         }
     }
 
@@ -135,11 +138,14 @@ impl Pipeline {
 
     pub fn seal(
         &mut self,
-        Prepared { mut summary, body, changes, adopts, .. }: Prepared,
+        Prepared { mut summary, body, mut changes, adopts, .. }: Prepared,
         owed: Owed,
     ) {
         let commit = self.head.commit.next();
         self.head.commit = commit;
+        if commit == CommitNo(1) {
+            changes.append(&mut self.founding_rows);
+        }
         summary.recorded = self.head.recorded;
         let sealed = Sealed::new(commit, &summary, changes, adopts);
         self.entry_bytes += sealed.rows.size();

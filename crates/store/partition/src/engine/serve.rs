@@ -20,7 +20,7 @@ use tokio::sync::{
 
 use super::{Store, hosting::Hosted, turns::Task};
 use crate::{
-    View,
+    THIS_COMMIT, View,
     builder::{Answer, Decide, DecideImport},
     rows::{decode, encode},
     txn::Pace,
@@ -138,6 +138,7 @@ pub(crate) fn serve_imports<C: Import>(store: &Store) {
 }
 
 fn hand_over(hosted: &Hosted, tasks: impl IntoIterator<Item = Task>) -> Result<(), Declined> {
+    hosted.require_migrated_at(THIS_COMMIT)?;
     let mut tasks = tasks.into_iter();
     let send_all = |inbox: &UnboundedSender<_>| tasks.all(|task| inbox.send(task).is_ok());
     let is_taken = hosted.inbox.read().as_ref().is_some_and(send_all);
@@ -159,6 +160,7 @@ pub(crate) fn serve_query<Q: Query>(store: &Store, pace: Pace) {
             let (hosted, started) = (store.hosted(partition)?, Instant::now());
             let upto = horizon.ordered.commit;
             hosted.reach_horizon(&store, &horizon).await?;
+            hosted.require_migrated_at(upto)?;
             let threads = &store.0.threads;
             let readers = match (query.is_long(), query.is_batch()) {
                 (true, _) => &threads.long_queries,

@@ -71,7 +71,18 @@ pub(crate) fn decode_key<K: Key>(stored: &[u8]) -> K {
 }
 
 /// The range of keys that start with any user's id, whatever their table.
-pub(super) const OF_USERS: [[u8; 2]; 2] = [[OWNER_FIRST, b'@' + 1], [OWNER_FIRST, b'@' + 2]];
+pub(super) const OF_USERS: [[u8; 2]; 2] = of_owners(b'@');
+
+pub(super) const fn of_owners(sigil: u8) -> [[u8; 2]; 2] {
+    [[OWNER_FIRST, sigil + 1], [OWNER_FIRST, sigil + 2]]
+}
+
+/// The first key after all of `owner`'s.
+pub(super) fn after_owner(owner: &str) -> KeyBytes {
+    let mut prefix = Encoded { bytes: KeyBytes::from_slice(&[OWNER_FIRST]), blank: None };
+    owner.encode(&mut prefix);
+    prefix.successor()
+}
 
 /// The bytes that a key shares with all its owner's others.
 pub(super) fn owner_prefix(stored: &[u8]) -> &[u8] {

@@ -23,6 +23,8 @@ pub enum TableNo {
     Undo = 8,
     Stamps = 9,
     CommitOutlines = 10,
+    Migrations = 11,
+    MigrationCursors = 12,
 
     // store/history
     Events = 16,

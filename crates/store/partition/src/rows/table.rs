@@ -12,7 +12,9 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use super::{
     AsKey, Change, Key, Merge, Rows, Scan, Stamped, StartsWith, TableNo, decode,
-    key::{Encoded, KeyBytes, OF_USERS, TableName, decode_key, owner_prefix},
+    key::{
+        Encoded, KeyBytes, OF_USERS, TableName, after_owner, decode_key, of_owners, owner_prefix,
+    },
 };
 use crate::{Txn, undo};
 
@@ -227,6 +229,13 @@ impl<V> Table<OwnedUserId, V> {
 }
 
 impl Rows {
+    /// The next room or user, by its `sigil`, that has a row in any table.
+    pub(crate) fn next_owner(&self, sigil: u8, after: Option<&str>) -> Option<String> {
+        let ([first, end], start) = (of_owners(sigil), after.map(after_owner));
+        let (key, _) = self.range(start.as_deref().unwrap_or(&first), &end).next()?;
+        Some(Key::decode(&mut &key[1..]))
+    }
+
     /// The stored keys of all users' rows in `tables`.
     pub(crate) fn keys_of_users(&self, tables: &[TableName]) -> impl Iterator<Item = Bytes> {
         let [first, end] = OF_USERS;

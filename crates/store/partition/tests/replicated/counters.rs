@@ -13,7 +13,7 @@ use parking_lot::RwLock;
 use ruma::{OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
 
-const COUNTS: Versioned<OwnedUserId, u64> = Versioned::new(TableNo::Test4);
+pub const COUNTS: Versioned<OwnedUserId, u64> = Versioned::new(TableNo::Test4);
 const BALLAST: Table<(OwnedUserId, halyard_model::CommitNo, u64), String> =
     Table::new(TableNo::Test5);
 
@@ -145,7 +145,7 @@ pub fn register(builder: &mut Builder) {
     });
 }
 
-fn count_of(rows: &Rows, counter: &UserId) -> u64 {
+pub fn count_of(rows: &Rows, counter: &UserId) -> u64 {
     COUNTS.stamped_at(rows, counter, rows.upto()).map_or(0, |(_, count)| count)
 }
 

@@ -1,6 +1,7 @@
 //! A partition on real Raft, sockets and disks, with the real log.
 
 mod counters;
+mod migrations;
 mod rig;
 mod stamps;
 

@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, path::PathBuf, time::Duration};
 use halyard_cluster::{Cluster, Seeds};
 use halyard_log::Bootstrap;
 use halyard_model::{Error, Node, PartitionId, Role};
-use halyard_partition::Store;
+use halyard_partition::{Migration, Store};
 use halyard_protocol::{Declined, Write};
 use halyard_replica::{Disk, DiskConfig, Host, OpenError};
 use halyard_wire::Network;
@@ -25,10 +25,16 @@ pub struct Rig {
     /// These keep the ports from other tests while a node is down.
     _reserved: Vec<TcpSocket>,
     dir: TempDir,
+    /// Of the stores that start from now on.
+    migrations: Vec<Migration>,
 }
 
 impl Rig {
     pub async fn start() -> Self {
+        Self::with(Vec::new()).await
+    }
+
+    pub async fn with(migrations: Vec<Migration>) -> Self {
         let roles = STORES.map(|name| (name, Role::Store)).into_iter().chain([("log", Role::Log)]);
         let reserved: Vec<_> = roles.clone().map(|_| bind("127.0.0.1:0")).collect();
         let nodes = roles.zip(&reserved).map(|((name, role), socket)| {
@@ -36,13 +42,14 @@ impl Rig {
         });
         let bootstrap = Bootstrap { nodes: nodes.collect(), partitions: 1 };
         let dir = TempDir::new().unwrap();
-        let launched = |name: &String| (name.clone(), launch(&bootstrap, &dir, name));
+        let launched =
+            |name: &String| (name.clone(), launch(&bootstrap, &dir, name, migrations.clone()));
         let running = bootstrap.nodes.keys().map(launched).collect();
         let (network, node) = (Network::new(&SECRET, "client"), Node::new("client", [Role::Sync]));
         let log = vec![bootstrap.nodes["log"].address.clone()];
         let seeds = Seeds { log, ..Seeds::default() };
         let client = soon(Cluster::join(network, seeds, "client".into(), node)).await;
-        let rig = Self { client, running, bootstrap, _reserved: reserved, dir };
+        let rig = Self { client, running, bootstrap, _reserved: reserved, dir, migrations };
         rig.leader().await;
         rig
     }
@@ -52,7 +59,15 @@ impl Rig {
     }
 
     pub fn restart(&mut self, name: &str) {
-        self.running.insert(name.to_owned(), launch(&self.bootstrap, &self.dir, name));
+        let launched = launch(&self.bootstrap, &self.dir, name, self.migrations.clone());
+        self.running.insert(name.to_owned(), launched);
+    }
+
+    /// Stops all the stores, and starts them as a release that has these migrations too.
+    pub fn upgrade(&mut self, migrations: impl IntoIterator<Item = Migration>) {
+        STORES.iter().for_each(|name| self.kill(name));
+        self.migrations.extend(migrations);
+        STORES.iter().for_each(|name| self.restart(name));
     }
 
     pub fn data_of(&self, name: &str) -> PathBuf {
@@ -141,7 +156,12 @@ impl Drop for Rig {
     }
 }
 
-fn launch(bootstrap: &Bootstrap, dir: &TempDir, name: &str) -> (Runtime, Network) {
+fn launch(
+    bootstrap: &Bootstrap,
+    dir: &TempDir,
+    name: &str,
+    migrations: Vec<Migration>,
+) -> (Runtime, Network) {
     let (bootstrap, name, dir) = (bootstrap.clone(), name.to_owned(), dir.path().join(name));
     let node = bootstrap.nodes[&name].clone();
     let network = Network::new(&SECRET, &node.address);
@@ -169,6 +189,7 @@ fn launch(bootstrap: &Bootstrap, dir: &TempDir, name: &str) -> (Runtime, Network
             let mut builder = Store::builder();
             counters::register(&mut builder);
             crate::stamps::register(&mut builder);
+            migrations.into_iter().for_each(|it| _ = builder.migration(it));
             builder.start(&host, &Cluster::join(network, seeds, name, node).await);
         }
     });
