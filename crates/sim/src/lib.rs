@@ -43,6 +43,8 @@ pub use remote::{Draft, Pdu, RemoteServer, Remotes};
 pub type StateKey = (String, String);
 
 const MEMBER: &str = "m.room.member";
+/// The server merges a room's tips with such an event, unasked, and shows it to no device.
+const DUMMY_EVENT: &str = "org.matrix.dummy_event";
 
 fn state_key(kind: &str, key: &str) -> StateKey {
     (kind.to_owned(), key.to_owned())

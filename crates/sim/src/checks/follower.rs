@@ -19,7 +19,7 @@ use super::{
     stream::Tally,
 };
 use crate::{
-    MEMBER, Section,
+    DUMMY_EVENT, MEMBER, Section,
     client::response::{Response, Room},
     clock::Micros,
     stamp::{Mark, Stamp},
@@ -152,8 +152,10 @@ impl Follower {
     fn check_private(&self, id: &str, room: &Room<'_>) -> Verdict {
         Promise::Private
             .require(self.rooms.contains_key(id), || "was never in this room".into())?;
-        let mut timeline = room.timeline.events.iter();
-        let leaked = self.kind.filtered && timeline.any(|event| event.kind == FILTERED_TYPE);
+        let has = |kind| room.timeline.events.iter().any(|event| event.kind == kind);
+        // No simulated server sends one.
+        Promise::Private.require(!has(DUMMY_EVENT), || "got the server's dummy event".into())?;
+        let leaked = self.kind.filtered && has(FILTERED_TYPE);
         Promise::Private.require(!leaked, || "got an event that its filter excludes".into())
     }
 

@@ -299,6 +299,14 @@ fn other_leaks_break_private() {
 }
 
 #[test]
+fn a_dummy_event_breaks_private_on_any_device() {
+    let dummy = json!({"event_id": "$dummy", "type": crate::DUMMY_EVENT, "content": {}});
+    for role in [Role::Counted, Role::Audited, Role::Exposed] {
+        assert_eq!(Scene::new(role, false).sync(joined(&[&dummy], &[])), [Private]);
+    }
+}
+
+#[test]
 fn a_lost_or_doubled_message_breaks_durable() {
     let mut scene = Scene::new(Role::Counted, false);
     scene.send(2);

@@ -27,7 +27,7 @@ use ruma::{
 };
 use ruma_state_res::Event;
 use serde_json::{Value, from_value, json};
-use tokio::sync::oneshot;
+use tokio::sync::{mpsc, oneshot};
 
 use super::{Draft, Pdu, RemoteServer, graph::Graph, server::request_json};
 use crate::{MEMBER, homeserver::Call, text};
@@ -134,6 +134,13 @@ impl RemoteServer {
     /// The latest events that the homeserver sent to this server, oldest first.
     pub fn received_pdus(&self) -> Vec<Arc<Pdu>> {
         self.0.received_pdus.lock().iter().cloned().collect()
+    }
+
+    /// Each dummy event that the homeserver sends in this room, once for each server that gets it.
+    pub(crate) fn watch_dummy_events(&self, room: &str) -> mpsc::UnboundedReceiver<Arc<Pdu>> {
+        let (watcher, events) = mpsc::unbounded_channel();
+        self.0.shared.dummy_watchers.lock().insert(room.to_owned(), watcher);
+        events
     }
 
     pub fn received_edus(&self) -> Vec<Value> {
@@ -253,9 +260,15 @@ impl RemoteServer {
         let mut list = |field: &str| from_value::<Vec<Value>>(transaction[field].take());
         let mut verdicts = json!({});
         for event in list("pdus")? {
+            let room = text(&event, "room_id")?;
             // A room that we were only invited to has no record.
-            let Ok(graph) = self.graph(&text(&event, "room_id")?) else { continue };
+            let Ok(graph) = self.graph(&room) else { continue };
             let pdu = self.take_in(&graph, event).await?;
+            if pdu.is_dummy()
+                && let Some(watcher) = self.0.shared.dummy_watchers.lock().get(&room)
+            {
+                _ = watcher.send(pdu.clone());
+            }
             verdicts[pdu.id.as_str()] = json!({});
             keep(&self.0.received_pdus, pdu);
         }

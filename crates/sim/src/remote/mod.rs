@@ -26,7 +26,11 @@ pub use pdu::Pdu;
 use ruma::signatures::PublicKeyMap;
 pub use server::RemoteServer;
 pub(crate) use server::SigningKey;
-use tokio::{net::TcpListener, sync::OnceCell, task::JoinSet};
+use tokio::{
+    net::TcpListener,
+    sync::{OnceCell, mpsc},
+    task::JoinSet,
+};
 
 use crate::Homeserver;
 
@@ -38,6 +42,8 @@ struct Shared {
     homeserver: OnceLock<Homeserver>,
     homeserver_keys: OnceCell<PublicKeyMap>,
     rooms: Mutex<HashMap<String, Arc<Mutex<Graph>>>>,
+    /// By room, who is told of the homeserver's dummy events.
+    dummy_watchers: Mutex<HashMap<String, mpsc::UnboundedSender<Arc<Pdu>>>>,
 }
 
 /// A set of remote servers, which stop when it is dropped.

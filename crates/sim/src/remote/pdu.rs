@@ -11,7 +11,7 @@ use ruma::{
 use serde::Deserialize;
 use serde_json::{Value, value::RawValue};
 
-use crate::StateKey;
+use crate::{DUMMY_EVENT, StateKey};
 
 #[derive(Debug, Deserialize)]
 pub struct Pdu {
@@ -51,6 +51,10 @@ impl Pdu {
 
     pub(crate) fn key(&self) -> Option<StateKey> {
         Some((self.kind.to_string(), self.state_key.clone()?))
+    }
+
+    pub(crate) fn is_dummy(&self) -> bool {
+        self.state_key.is_none() && self.kind == DUMMY_EVENT.into()
     }
 
     pub fn content(&self) -> Value {

@@ -50,6 +50,8 @@ pub enum Counter {
     SoftFailures,
     Rejections,
     WithheldEvents,
+    /// Events with which the server merged tips of its own accord.
+    DummyEvents,
     OwnMembershipChanges,
     GuestChanges,
     Faults,

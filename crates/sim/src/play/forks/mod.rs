@@ -1,5 +1,8 @@
 //! Plays one forked room. Its changes are made one at a time, so that the oracle knows the order
 //! in which the server met them, and each becomes a version in the room's history.
+//!
+//! Only the server's dummy events come unasked. The oracle admits one as soon as a remote server has
+//! it, or a local event cites it. It changes the tips, and is owed to no device.
 
 mod bulk;
 mod oracle;
@@ -58,6 +61,7 @@ pub struct Actor {
     members: Vec<String>,
     graph: Arc<Mutex<Graph>>,
     oracle: Oracle,
+    dummy_events: mpsc::UnboundedReceiver<Arc<Pdu>>,
     recent: VecDeque<String>,
     /// What each bulk change starts from.
     prepared: HashMap<usize, bulk::Prepared>,
@@ -70,7 +74,7 @@ pub struct Actor {
 impl Actor {
     pub async fn play(mut self, mut jobs: mpsc::Receiver<Job>) -> Result<()> {
         let mut agrees = true;
-        while let Some(Job { write, mut stamp }) = jobs.recv().await {
+        while let Some(Job { write, mut stamp }) = self.next_job(&mut jobs).await? {
             // Waiting for the server's answers counts as latency; waiting for the oracle does not.
             self.free_at = self.free_at.max(stamp.scheduled);
             stamp.scheduled = clock::now() - (self.free_at - stamp.scheduled);
@@ -89,6 +93,40 @@ impl Actor {
             self.check_current_state().await?;
         }
         Ok(())
+    }
+
+    async fn next_job(&mut self, jobs: &mut mpsc::Receiver<Job>) -> Result<Option<Job>> {
+        loop {
+            tokio::select! {
+                biased;
+                Some(dummy) = self.dummy_events.recv() => self.merge_by(dummy)?,
+                job = jobs.recv() => return Ok(job),
+            }
+        }
+    }
+
+    /// For a dummy event between two changes. It makes a version only if the tips then resolve
+    /// differently, as they may if it does not cite them all.
+    fn merge_by(&mut self, dummy: Arc<Pdu>) -> Result<()> {
+        if self.admit_dummies([dummy])? == 0 {
+            return Ok(());
+        }
+        let deltas = tokio::task::block_in_place(|| self.oracle.resolve(&self.graph.lock()))?;
+        if !deltas.is_empty() {
+            let (started, acked) = (clock::now(), clock::now());
+            let commit = Commit { started, acked, deltas, ..Commit::default() };
+            self.room().record.history.write().push(commit);
+        }
+        Ok(())
+    }
+
+    /// Gives the oracle `known`, and all that the remote servers have got.
+    fn admit_dummies(&mut self, known: impl IntoIterator<Item = Arc<Pdu>>) -> Result<usize> {
+        let heard =
+            known.into_iter().chain(std::iter::from_fn(|| self.dummy_events.try_recv().ok()));
+        let admitted = self.oracle.admit_dummies(&mut self.graph.lock(), heard)?;
+        self.world.stats.local().count(Counter::DummyEvents, admitted);
+        Ok(admitted)
     }
 
     fn room(&self) -> &Room {
@@ -215,7 +253,7 @@ impl Actor {
         self.adopt(started, &id).await
     }
 
-    /// Learns how the server built a local event, and any that a retry left before it.
+    /// Learns how the server built a local event, and any that a retry or a merge left before it.
     async fn adopt(&mut self, started: Micros, id: &str) -> Result<()> {
         let acked = clock::now();
         let mut unseen = Vec::new();
@@ -233,6 +271,9 @@ impl Actor {
                 .find(|id| !self.oracle.has_seen(id));
             unseen.insert(0, pdu);
         }
+        let (dummies, unseen): (Vec<_>, Vec<_>) =
+            unseen.into_iter().partition(|pdu| pdu.is_dummy());
+        self.admit_dummies(dummies)?;
         self.commit(started, acked, &unseen, Fate::Accepted, unseen.len() > 1)
     }
 
@@ -250,8 +291,9 @@ impl Actor {
         has_steps: bool,
     ) -> Result<()> {
         self.free_at += acked - started;
+        self.admit_dummies([])?;
         let graph = self.graph.clone();
-        let graph = graph.lock();
+        let mut graph = graph.lock();
         let mut counts = vec![Counter::Writes];
         let mut timeline = Vec::new();
         for pdu in pdus {
@@ -266,6 +308,8 @@ impl Actor {
             if fate == Fate::Accepted {
                 timeline.push(self.shown(&graph, pdu)?);
             }
+            let citing = self.oracle.admit_dummies(&mut graph, [])?;
+            counts.extend(std::iter::repeat_n(Counter::DummyEvents, citing));
         }
         if let Some(last) = timeline.last() {
             self.recent.push_front(last.event_id.clone());

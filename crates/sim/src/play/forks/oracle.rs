@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use imbl::ordmap::DiffItem;
 use ruma_state_res::Event;
 
@@ -32,13 +32,15 @@ pub struct Oracle {
     pub current: State,
     /// The fate of every event given since the room was set up.
     fates: HashMap<String, Fate>,
+    /// The server's dummy events that cite an event which has yet to be admitted.
+    early_dummies: Vec<Arc<Pdu>>,
 }
 
 impl Oracle {
     /// For a room whose history so far is a line that ends at `head`.
     pub fn new(graph: &Graph, head: &str) -> Result<Self> {
         let (tips, fates) = ([head.to_owned()].into(), [(head.to_owned(), Fate::Accepted)].into());
-        Ok(Self { tips, current: graph.state_after([head])?, fates })
+        Ok(Self { tips, current: graph.state_after([head])?, fates, early_dummies: Vec::new() })
     }
 
     pub fn has_seen(&self, id: &str) -> bool {
@@ -70,6 +72,28 @@ impl Oracle {
         }
         self.tips.insert(pdu.id.to_string());
         Ok(())
+    }
+
+    /// Admits the server's dummy events, each once and after its parents. Returns how many it did.
+    pub fn admit_dummies(
+        &mut self,
+        graph: &mut Graph,
+        heard: impl IntoIterator<Item = Arc<Pdu>>,
+    ) -> Result<usize> {
+        let (mut all, mut admitted) = (std::mem::take(&mut self.early_dummies), 0);
+        all.extend(heard);
+        all.sort_by_key(|pdu| pdu.depth);
+        for pdu in all {
+            if !pdu.prev_events.iter().all(|parent| self.has_seen(parent.as_str())) {
+                self.early_dummies.push(pdu);
+            } else if !self.has_seen(pdu.id.as_str()) {
+                graph.place(&pdu)?;
+                ensure!(!pdu.rejected(), "the auth rules reject the dummy event {}", pdu.id);
+                self.admit(graph, &pdu, Fate::Accepted)?;
+                admitted += 1;
+            }
+        }
+        Ok(admitted)
     }
 
     /// Resolves the tips, and gives the keys at which current state changed.
@@ -143,6 +167,30 @@ mod tests {
             assert!(!current.contains_key(&state_key(MEMBER, CARA)));
         })
         .await;
+    }
+
+    #[tokio::test]
+    async fn a_dummy_event_replaces_its_parents_as_a_tip_once_they_are_admitted() -> Result<()> {
+        let remotes = Remotes::start(&["a.test"]).await?;
+        let server = &remotes.servers()[0];
+        let graph = server.graph(&server.create_room(BOSS, "11", "public")?)?;
+        let graph = &mut *graph.lock();
+        let head = graph.tips();
+        let mut oracle = Oracle::new(graph, &head[0])?;
+        let join = server.build_in(graph, &Draft::join(CARA).after(&head))?;
+        let aside = server.build_in(graph, &Draft::message(BOSS, "aside").after(&head))?;
+        let dummy = Draft::new(BOSS, crate::DUMMY_EVENT, json!({})).after([&join.id, &aside.id]);
+        let dummy = server.build_in(graph, &dummy)?;
+
+        oracle.admit(graph, &join, Fate::Accepted)?;
+        assert_eq!(oracle.admit_dummies(graph, [dummy.clone()])?, 0);
+        oracle.admit(graph, &aside, Fate::Accepted)?;
+        assert_eq!(oracle.resolve(graph)?.len(), 1);
+        assert_eq!(oracle.admit_dummies(graph, [])?, 1);
+        assert_eq!(oracle.admit_dummies(graph, [dummy.clone()])?, 0);
+        assert_eq!(oracle.tips, [dummy.id.to_string()].into());
+        assert_eq!(oracle.resolve(graph)?, []);
+        Ok(())
     }
 
     #[tokio::test]

@@ -98,6 +98,7 @@ impl Actor {
             prepared: Default::default(),
             serial: 0,
             free_at: 0,
+            dummy_events: servers[0].watch_dummy_events(world.rooms[index].id()),
             world,
             index,
             cast,
