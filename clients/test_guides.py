@@ -14,20 +14,21 @@ HASH = "$2b$04$ZGX7KeusaluaMIW7y53o2eVPkO7U4hVoK7fM3uIkqcnw4d2Dp1tQ."
 def test_every_name_from_synapse_is_taken_and_only_active_accounts_log_in(
     world: SimpleNamespace,
 ) -> None:
-    flags = ["deactivated", "is_guest", "locked", "appservice_id"]
+    flags = ["deactivated", "is_guest", "locked", "suspended", "shadow_banned", "appservice_id"]
+    flags.append("approved")
     synapse = sqlite3.connect(":memory:")
     synapse.execute(
-        "CREATE TABLE users (name, password_hash,"
+        "CREATE TABLE users (name, password_hash, suspended DEFAULT 0, shadow_banned, approved,"
         " deactivated DEFAULT 0, is_guest DEFAULT 0, locked DEFAULT 0, appservice_id)"
     )
     for name in ["active", *flags]:
         synapse.execute("INSERT INTO users (name, password_hash) VALUES (?, ?)", (name, HASH))
     for flag in flags:
-        synapse.execute(f"UPDATE users SET {flag} = 1 WHERE name = '{flag}'")
+        synapse.execute(f"UPDATE users SET {flag} = {flag != 'approved'} WHERE name = '{flag}'")
     guide = (HERE.parent / "docs/from-synapse.md").read_text()
-    rows = synapse.execute(re.findall("query='([^']*)'", guide)[0])
+    rows = synapse.execute(re.findall('query="([^"]*)"', guide)[0])
     header = [column[0] for column in rows.description]
-    table = "".join(f"{name},{password or ''}\n" for name, password in [header, *rows])
+    table = "".join(",".join(cell or "" for cell in row) + "\n" for row in [header, *rows])
     admin = [world.home.binary, "admin", "--dir", world.home.directory]
     subprocess.run([*admin, "accounts", "import", "-"], input=table.encode(), check=True)
 
@@ -38,4 +39,7 @@ def test_every_name_from_synapse_is_taken_and_only_active_accounts_log_in(
         user = {"type": "m.id.user", "user": name}
         login = {"type": "m.login.password", "identifier": user, "password": PASSWORD}
         status = POOL.request("POST", f"{api}/login", json=login).status
-        assert status == (200 if name == "active" else 403), name
+        is_locked = name in ("locked", "suspended", "shadow_banned", "approved")
+        assert status == (200 if name == "active" else 401 if is_locked else 403), name
+    revival = [*admin, "accounts", "reset-password", "deactivated"]
+    assert subprocess.run(revival, input=PASSWORD.encode(), check=False).returncode == 1

@@ -1,8 +1,8 @@
 //! Makes accounts in bulk, for `halyard admin` and for `POST /accounts` on the admin listener.
 //!
-//! An access token is derived from the cluster's secret, the user and the device. So a repeated
+//! An access token is derived from the caller's secret, the user and the device. So a repeated
 //! import finds the accounts as it would have made them, and gives the same tokens again, without
-//! any token having been stored.
+//! any token having been stored, and to nobody else. The secret of `halyard admin` is the cluster's.
 
 use std::sync::{Arc, OnceLock};
 
@@ -10,7 +10,7 @@ use axum::Router;
 use halyard_cluster::Cluster;
 use halyard_http::admin_post;
 use halyard_model::{Error, Result};
-use halyard_protocol::accounts::ImportAccount;
+use halyard_protocol::accounts::{AccountStatus, ImportAccount};
 use itertools::Itertools;
 use ruma::{DeviceId, OwnedDeviceId, OwnedServerName, OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,7 @@ use serde_json::{json, value::RawValue};
 use crate::{passwords, registration::new_user_id, sessions::login_with_secret};
 
 pub const MAX_BATCH: usize = 1000;
+const SHORTEST_SECRET: usize = 16;
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -30,6 +31,8 @@ pub struct Entry {
     /// Each is logged in.
     #[serde(default)]
     pub devices: Vec<OwnedDeviceId>,
+    #[serde(default)]
+    pub status: AccountStatus,
 }
 
 impl Entry {
@@ -39,8 +42,13 @@ impl Entry {
             message if message.starts_with("invalid type") => Error::bad_json(
                 r#"A value has the wrong type. An entry is as {"user": "ann", "password_hash": "…", "devices": ["PHONE"]}"#,
             ),
+            message if message.starts_with("unknown variant") => Self::unknown_status(),
             message => Error::bad_json(message),
         })
+    }
+
+    pub fn unknown_status() -> Error {
+        Error::invalid_param("The status is not active, locked or deactivated")
     }
 }
 
@@ -68,6 +76,19 @@ impl Importer {
         Self { server_name, token_key }
     }
 
+    /// Without a secret nobody gets its tokens again.
+    fn for_caller(&self, secret: Option<String>) -> Result<Self> {
+        let token_key = match secret {
+            None => rand::random(),
+            Some(secret) if secret.chars().count() < SHORTEST_SECRET => {
+                let message = format!("The secret needs at least {SHORTEST_SECRET} characters");
+                return Err(Error::invalid_param(message));
+            }
+            Some(secret) => blake3::keyed_hash(&self.token_key, secret.as_bytes()).into(),
+        };
+        Ok(Self { token_key, ..self.clone() })
+    }
+
     /// Gives each entry's account or refusal, in order. Any other failure ends the batch, which
     /// can then be repeated.
     pub async fn import(
@@ -88,8 +109,16 @@ impl Importer {
     }
 
     fn prepare(&self, entry: Entry) -> Result<(ImportAccount, Imported)> {
-        let Entry { user, password_hash, devices } = entry;
-        let user = self.user_id(&user)?;
+        let Entry { user: name, password_hash, devices, status } = entry;
+        let user = self.user_id(&name)?;
+        if name != user.as_str() && name != user.localpart() {
+            let message = "A user name has no capitals. In lower case it is another id, which is in \
+                           none of this one's rooms";
+            return Err(Error::refused(400, "M_INVALID_USERNAME", message));
+        }
+        if status == AccountStatus::Deactivated && !devices.is_empty() {
+            return Err(Error::invalid_param("A deactivated account has no devices"));
+        }
         password_hash.as_deref().map(passwords::check_foreign).transpose()?;
         if let Some(device) = devices.iter().duplicates().next() {
             return Err(Error::invalid_param(format!("The device {device} is listed twice")));
@@ -102,7 +131,7 @@ impl Importer {
         };
         let (logins, devices) = devices.into_iter().map(log_in).collect::<Result<_>>()?;
         let imported = Imported { user_id: user.clone(), devices };
-        Ok((ImportAccount { user, password_hash, logins }, imported))
+        Ok((ImportAccount { user, password_hash, logins, status }, imported))
     }
 
     pub fn user_id(&self, name: &str) -> Result<OwnedUserId> {
@@ -127,19 +156,21 @@ impl Importer {
     }
 
     async fn answer(&self, cluster: Option<&Cluster>, batch: Batch) -> Result<serde_json::Value> {
-        let Batch { accounts } = batch;
+        let Batch { accounts, secret } = batch;
+        let importer = self.for_caller(secret)?;
         if accounts.len() > MAX_BATCH {
             return Err(Error::too_large(format!("A batch has at most {MAX_BATCH} accounts")));
         }
         let cluster = cluster.ok_or_else(|| Error::unavailable("this node is starting"))?;
         let entries = accounts.iter().map(|entry| Entry::parse(entry.get())).collect();
-        let outcomes = self.import(cluster, entries).await?.into_iter().map(|each| match each {
-            Ok(imported) => Ok(json!(imported)),
-            Err(Error::Refused { code, message, .. }) => {
-                Ok(json!({ "errcode": code, "error": message }))
-            }
-            Err(other) => Err(other),
-        });
+        let outcomes =
+            importer.import(cluster, entries).await?.into_iter().map(|each| match each {
+                Ok(imported) => Ok(json!(imported)),
+                Err(Error::Refused { code, message, .. }) => {
+                    Ok(json!({ "errcode": code, "error": message }))
+                }
+                Err(other) => Err(other),
+            });
         Ok(json!({ "accounts": outcomes.collect::<Result<Vec<_>>>()? }))
     }
 }
@@ -149,4 +180,5 @@ impl Importer {
 struct Batch {
     /// Parsed one by one, so that a mistake costs only its own entry.
     accounts: Vec<Box<RawValue>>,
+    secret: Option<String>,
 }

@@ -36,13 +36,13 @@ pub struct Refusal {
 
 impl ApiError {
     pub async fn into_refusal(self, request_arrived: Instant) -> Refusal {
+        let is_soft_logout = matches!(&self, Self::Standard(error) if error.is_soft_logout());
         let refusal = match self {
             Self::Detailed(status, body) => Refusal { status, retry_after_s: None, body },
             Self::Standard(Error::Refused { status, code, message }) => Refusal {
                 status: StatusCode::from_u16(status).unwrap_or(StatusCode::BAD_REQUEST),
                 retry_after_s: None,
-                body: match code == Error::LOCKED {
-                    // Or the client would throw its keys away.
+                body: match is_soft_logout {
                     true => json!({ "errcode": code, "error": message, "soft_logout": true }),
                     false => json!({ "errcode": code, "error": message }),
                 },

@@ -54,13 +54,23 @@ impl AccessToken {
     }
 
     pub fn parse(text: &str) -> Result<Self> {
+        let fields = text.strip_prefix("hly_").ok_or_else(Self::foreign)?;
         let user = || {
-            let encoded = text.strip_prefix("hly_")?.splitn(3, '_').nth(2)?;
+            let encoded = fields.splitn(3, '_').nth(2)?;
             String::from_utf8(URL_SAFE_NO_PAD.decode(encoded).ok()?).ok()?.try_into().ok()
         };
         let life = || u64::from_str_radix(text.split('_').nth(2)?.split_once('-')?.1, 16).ok();
         let (user, life) = (user().ok_or_else(Self::unknown)?, Life(life().unwrap_or(0)));
         Ok(Self { user, hash: Self::hash(text), life })
+    }
+
+    /// For a token that Halyard cannot have made, such as one of the server that had our name before.
+    pub(crate) fn foreign() -> Error {
+        Error::refused(
+            401,
+            "M_UNKNOWN_TOKEN",
+            "The access token is not of this server. Log in again",
+        )
     }
 
     /// Clients log out on this error, so it is only for a token known to have no session.

@@ -18,8 +18,6 @@ pub enum Error {
 }
 
 impl Error {
-    pub const LOCKED: &str = "M_USER_LOCKED";
-
     pub fn refused(status: u16, code: &str, message: impl ToString) -> Self {
         Self::Refused { status, code: code.to_owned(), message: message.to_string() }
     }
@@ -29,7 +27,14 @@ impl Error {
     }
 
     pub fn locked() -> Self {
-        Self::refused(401, Self::LOCKED, "The server's operator has locked this account")
+        Self::refused(401, "M_USER_LOCKED", "The server's operator has locked this account")
+    }
+
+    /// Whether the client is to keep its encryption keys, which it deletes on any other 401.
+    /// <https://spec.matrix.org/latest/client-server-api/#soft-logout>
+    pub fn is_soft_logout(&self) -> bool {
+        matches!(self, Self::Refused { status: 401, .. })
+            && [Self::locked(), crate::AccessToken::foreign()].contains(self)
     }
 
     pub fn not_found(message: impl ToString) -> Self {

@@ -22,6 +22,8 @@ use crate::{
 
 const BATCH: usize = 4;
 const AUDIENCE: usize = 400;
+/// With which a repeated import gives the same tokens.
+const SECRET: &str = "of the fault check";
 const DEVICE: &str = "CHECK";
 /// Longer than the bound on waking, and shorter than a silence.
 const PARKED: Duration = Duration::from_secs(3);
@@ -40,7 +42,7 @@ impl Admin {
 
     fn import(&self, users: &[String], device: &str) -> Request {
         let accounts = users.iter().map(|user| json!({"user": user, "devices": [device]}));
-        self.post("accounts", json!({"accounts": accounts.collect_vec()}))
+        self.post("accounts", json!({"accounts": accounts.collect_vec(), "secret": SECRET}))
     }
 
     fn post(&self, path: &'static str, body: Value) -> Request {

@@ -16,6 +16,8 @@ const DEFAULT_DEVICE: &str = "IMPORTED";
 const DELIMITERS: [char; 4] = ['\t', ';', '|', ','];
 /// How far down a title may have pushed the header.
 const LINES_SEARCHED_FOR_HEADER: usize = 10;
+/// What a spreadsheet calls the rows that it adds.
+const TOTALS: [&str; 5] = ["total", "totals", "subtotal", "sum", "count"];
 
 /// An entry or its refusal, by the number of its line.
 pub type Numbered = (usize, halyard_model::Result<Entry>);
@@ -31,6 +33,7 @@ enum Column {
     User,
     PasswordHash,
     Devices,
+    Status,
     /// It has no heading, and must stay empty.
     Blank,
 }
@@ -39,9 +42,12 @@ impl Column {
     fn named(heading: &str) -> Option<Self> {
         match &*heading.to_lowercase().replace([' ', '_', '-'], "") {
             "name" | "names" | "user" | "users" | "username" | "usernames" | "userid" | "mxid"
-            | "localpart" | "account" | "accounts" => Some(Self::User),
+            | "localpart" | "account" | "accounts" | "accountname" | "login" | "logins"
+            | "loginname" | "handle" | "id" | "uid" | "matrixid" | "nickname" | "member"
+            | "members" => Some(Self::User),
             "passwordhash" | "hash" => Some(Self::PasswordHash),
             "device" | "devices" | "deviceid" => Some(Self::Devices),
+            "status" => Some(Self::Status),
             "" => Some(Self::Blank),
             _ => None,
         }
@@ -65,28 +71,78 @@ impl AccountList {
                 Err(error) => bail!("it is not valid JSON: {error}"),
             }
         }
-        let lines = (1..).zip(text.lines());
-        let lines = lines.filter(|(_, line)| !is_decoration(line));
-        let lines = lines.skip_while(|(_, line)| is_hint(line)).collect_vec();
+        let (decorations, lines): (Vec<_>, Vec<_>) =
+            (1..).zip(text.lines()).partition(|(_, line)| is_decoration(line));
+        let lines = lines.into_iter().skip_while(|(_, line)| is_hint(line)).collect_vec();
         let header = find_header(&lines);
         let columns = header.map(|(index, mark)| columns(lines[index], mark)).transpose()?;
         let found = || lines.iter().find_map(|(_, line)| delimiter(line));
         let mut splitter =
             Splitter::new(header.map(|(_, mark)| mark).or_else(found).unwrap_or(','));
+        let headings = header.map(|(index, _)| splitter.cells(&lines[index].1.to_lowercase()));
         let header = header.map(|(index, _)| lines[index].0);
+        let is_table = lines.iter().any(|(_, line)| is_json(line) || delimiter(line).is_some());
+        let rules = rules_or_names(&decorations, header).filter(|_| !is_table);
+        let rules = rules.map(|number| (number, Err(may_be("a rule"))));
         let entry = |&(number, line): &(usize, &str)| {
             let (cells, columns) = (splitter.cells(line), columns.as_deref());
             let entry = match Some(number).cmp(&header) {
                 _ if is_json(line) => Entry::parse(line),
                 Ordering::Less => entry_above_header(cells, columns)?,
                 Ordering::Equal => return None,
-                Ordering::Greater => row_entry(cells, columns),
+                // Two exports in one file.
+                _ if has_several_headings(&cells) && is_same(&cells, headings.as_deref()) => {
+                    return None;
+                }
+                Ordering::Greater => match other_reading(&cells, headings.as_deref()) {
+                    Some(reading) => Err(may_be(reading)),
+                    None => row_entry(cells, columns),
+                },
             };
             Some((number, entry))
         };
-        let entries = lines.iter().filter_map(entry).merge_by(doubtful, |a, b| a.0 < b.0);
-        Ok(Self { header, entries: entries.collect() })
+        let entries = lines.iter().filter_map(entry).chain(doubtful).chain(rules);
+        Ok(Self { header, entries: entries.sorted_by_key(|(number, _)| *number).collect() })
     }
+}
+
+fn may_be(reading: &str) -> Error {
+    Error::invalid_param(format!(
+        "It may be an account or {reading}. Remove the line, or write the user as @name:server"
+    ))
+}
+
+/// What a row below the header may be, other than an account.
+fn other_reading(cells: &[String], headings: Option<&[String]>) -> Option<&'static str> {
+    let first = cells.iter().find(|cell| !cell.is_empty())?.to_lowercase();
+    if cells.iter().any(|cell| is_hash(cell) || cell.starts_with('@')) {
+        None
+    } else if is_same(cells, headings) || has_several_headings(cells) {
+        Some("a second header")
+    } else {
+        TOTALS.contains(&&*first).then_some("a total")
+    }
+}
+
+fn is_same(cells: &[String], headings: Option<&[String]>) -> bool {
+    headings.is_some_and(|it| cells.iter().map(|cell| cell.to_lowercase()).eq(it.iter().cloned()))
+}
+
+fn has_several_headings(cells: &[String]) -> bool {
+    let columns = cells.iter().filter_map(|cell| Column::named(cell));
+    columns.filter(|column| *column != Column::Blank).unique().count() > 1
+}
+
+/// The lines such as `___` in a list of names. Only a rule that frames the header is surely one.
+fn rules_or_names(
+    decorations: &[(usize, &str)],
+    header: Option<usize>,
+) -> impl Iterator<Item = usize> {
+    let frame =
+        decorations.partition_point(|(number, _)| header.is_some_and(|it| *number <= it + 1));
+    let (frame, rest) = decorations.split_at(frame);
+    let rest = rest.iter().filter(move |(_, line)| frame.iter().all(|(_, rule)| rule != line));
+    rest.filter(|(_, line)| !line.trim().is_empty() && may_be_name(line.trim())).map(|it| it.0)
 }
 
 /// Every line keeps its number. A Markdown fence is taken for a comment.
@@ -148,7 +204,7 @@ fn find_header(lines: &[(usize, &str)]) -> Option<(usize, char)> {
         let mut cells = Splitter::new(delimiter).cells(line);
         cells.retain(|cell| !cell.is_empty());
         let is = |wanted| cells.iter().any(|cell| Column::named(cell) == Some(wanted));
-        if cells.iter().filter_map(|cell| Column::named(cell)).unique().count() > 1 {
+        if has_several_headings(&cells) {
             return Some((index, delimiter));
         }
         // Further down a list of names, `user` is somebody's name. So it is beside a hash.
@@ -173,8 +229,8 @@ fn columns((number, header): (usize, &str), delimiter: char) -> Result<Vec<Colum
     else {
         let unknown = headings.iter().take_while(|it| Column::named(it).is_some()).count() + 1;
         bail!(
-            "line {number} is a header, and its column {unknown} is not `name`, `password_hash` \
-             or `devices`. Remove that column"
+            "line {number} is a header, and its column {unknown} is not `name`, `password_hash`, \
+             `devices` or `status`. Remove that column"
         );
     };
     ensure!(columns.contains(&Column::User), "line {number} is a header, and has no column `name`");
@@ -217,8 +273,12 @@ fn row_entry(cells: Vec<String>, header: Option<&[Column]>) -> halyard_model::Re
             Some(Column::User) => entry.user = cell,
             Some(Column::PasswordHash) => entry.password_hash = Some(cell),
             Some(Column::Devices) => {
-                entry.devices =
-                    cell.split([' ', ',']).filter(|id| !id.is_empty()).map_into().collect();
+                let ids = cell.split([',', ';']).map(str::trim);
+                entry.devices = ids.filter(|id| !id.is_empty()).map_into().collect();
+            }
+            Some(Column::Status) => {
+                let status = serde_json::from_value(cell.to_lowercase().into());
+                entry.status = status.map_err(|_| Entry::unknown_status())?;
             }
             Some(Column::Blank) | None => {
                 return Err(Error::invalid_param(format!(
@@ -232,7 +292,12 @@ fn row_entry(cells: Vec<String>, header: Option<&[Column]>) -> halyard_model::Re
 }
 
 fn named(user: String) -> Entry {
-    Entry { user, password_hash: None, devices: vec![DEFAULT_DEVICE.into()] }
+    Entry {
+        user,
+        password_hash: None,
+        devices: vec![DEFAULT_DEVICE.into()],
+        status: Default::default(),
+    }
 }
 
 struct Splitter(csv_core::Reader);
@@ -286,7 +351,7 @@ mod tests {
     /// Each entry as `line user hash devices`, or as `line` and its refusal.
     fn read(text: &str) -> Vec<String> {
         let describe = |(line, entry): Numbered| match entry {
-            Ok(Entry { user, password_hash, devices }) => {
+            Ok(Entry { user, password_hash, devices, .. }) => {
                 format!(
                     "{line} {user} {} {}",
                     password_hash.unwrap_or_default(),
@@ -296,6 +361,24 @@ mod tests {
             Err(error) => format!("{line} {error}"),
         };
         AccountList::parse(text).unwrap().entries.into_iter().map(describe).collect()
+    }
+
+    /// Each entry's name, or `?` for a refusal.
+    fn accounts(text: &str) -> Vec<String> {
+        let entries = AccountList::parse(text).unwrap().entries.into_iter();
+        entries.map(|(_, entry)| entry.map_or("?".into(), |it| it.user)).collect()
+    }
+
+    #[test]
+    fn no_heading_or_total_becomes_an_account() {
+        assert_eq!(accounts("login\nann\nLogin\ntotal\n@total:a"), ["ann", "?", "?", "@total:a"]);
+        assert_eq!(
+            accounts("name,devices\nann,A\nName,Devices\nbob,B\ntotal,2"),
+            ["ann", "bob", "?"]
+        );
+        assert_eq!(accounts("name,devices\nann,A\nuser,device"), ["ann", "?"]);
+        assert_eq!(accounts("name\nname\nann"), ["?", "ann"]);
+        assert_eq!(accounts("name,hash\ntotal,$a\nname,$a\nname,"), ["total", "name", "name"]);
     }
 
     #[test]
@@ -313,7 +396,7 @@ mod tests {
         ] {
             assert_eq!(read(text), [format!("{ann} ann $a,b "), format!("{bob} bob  ")], "{text}");
         }
-        assert_eq!(read("user,devices\nbot,A B"), ["2 bot  A+B"]);
+        assert_eq!(read("user,devices\nbot,\"A, Work laptop;B\""), ["2 bot  A+Work laptop+B"]);
         assert_eq!(read("```json\n// staff\n[\"ann\"]\n```"), ["3 ann  IMPORTED"]);
     }
 
@@ -340,7 +423,9 @@ mod tests {
     #[test]
     fn a_name_is_not_taken_for_a_rule_or_a_comment() {
         assert_eq!(read("name,hash\n-_-,\n---,\n\"//a\",$a"), ["2 -_-  ", "3 ---  ", "4 //a $a "]);
-        assert_eq!(read("=====\n._.\n...\n| --- |\n+--+--+\n//staff"), ["2 ._.  IMPORTED"]);
+        assert_eq!(accounts("=====\n._.\n...\n| --- |\n//staff"), ["?", "._.", "?"]);
+        assert_eq!(accounts("====\nname\n----\nann\n____\n===="), ["ann", "?"]);
+        assert_eq!(accounts("+--+\n| name |\n+--+\n| ann |\n+--+"), ["ann"]);
         let lines = read("name,hash\n// staff, 2026\n//ann,$a\nzed,");
         assert!(lines[0].starts_with("3 M_INVALID_PARAM") && lines[1..] == ["4 zed  "]);
     }

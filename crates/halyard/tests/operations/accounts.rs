@@ -4,6 +4,7 @@ use std::{fs, time::Duration};
 
 use anyhow::Result;
 use halyard_sim::{Device, Method, escape};
+use itertools::Itertools;
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
@@ -80,6 +81,86 @@ async fn an_exported_table_imports_without_its_header_and_no_error_shows_a_hash(
     Ok(())
 }
 
+#[tokio::test]
+async fn only_what_a_list_means_becomes_an_account_and_any_other_line_is_named() -> Result<()> {
+    let site = closed_site().await?;
+    let text = "login\ncat\n___\nAnn\nlogin\ndog\nTotal\n";
+    let printed = site.admin_with_input("accounts import -", text).await.unwrap_err().to_string();
+    let refused =
+        printed.lines().filter_map(|it| Some(it.strip_prefix("line ")?.split_once(':')?.0));
+    assert_eq!(Vec::from_iter(refused), ["3", "4", "5", "7"], "{printed}");
+    let laptop = site.admin_with_input("accounts import -", "name,device\nemu,Work laptop").await?;
+    assert!(laptop.starts_with("@emu:halyard.test\tWork laptop\t"), "{laptop}");
+
+    let listed = site.admin("accounts list").await?;
+    let expected = ["cat", "dog", "emu"].map(|name| format!("@{name}:{SERVER}\tactive\t1\t0"));
+    assert_eq!(listed.lines().sorted().collect_vec(), expected);
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_account_that_was_locked_or_closed_is_imported_so() -> Result<()> {
+    let site = closed_site().await?;
+    let table =
+        format!("name,hash,status\nann,{BCRYPT_HASH},Locked\nbob,{BCRYPT_HASH},deactivated");
+    for _ in 0..2 {
+        site.admin_with_input("accounts import -", &table).await?;
+    }
+    let refusal = format!("{:?}", site.homeserver.login("ann").await.err());
+    assert!(refusal.contains("M_USER_LOCKED"), "{refusal}");
+    site.admin("accounts unlock ann").await?;
+    site.homeserver.login("ann").await?;
+
+    let revived = site.admin_with_input("accounts reset-password bob", Device::PASSWORD).await;
+    assert_refused(revived, "not an active account");
+    assert_refused(site.admin_with_input("accounts import -", "bob").await, "M_USER_IN_USE");
+    assert!(site.homeserver.login("bob").await.is_err());
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_token_is_given_again_only_for_the_secret_that_it_was_made_with() -> Result<()> {
+    let site = closed_site().await?;
+    let admin = admin_listener(&site).await?;
+    let outcome = async |user: &str, secret: Option<&str>| {
+        let batch =
+            json!({"accounts": [{"user": user, "devices": ["IMPORTED"]}], "secret": secret});
+        anyhow::Ok(post(&admin, "accounts", batch).await?.1["accounts"][0].take())
+    };
+    let first = outcome("ann", Some("the importer's own")).await?;
+    assert!(first["devices"][0]["access_token"].is_string(), "{first}");
+    assert_eq!(outcome("ann", Some("the importer's own")).await?, first);
+    assert!(outcome("bob", None).await?["devices"][0]["access_token"].is_string());
+    site.admin_with_input("accounts import -", "cara").await?;
+
+    for user in ["ann", "bob", "cara"] {
+        for secret in [None, Some("somebody else's guess")] {
+            assert_eq!(outcome(user, secret).await?["errcode"], "M_USER_IN_USE");
+        }
+    }
+    assert_eq!(post(&admin, "accounts", json!({ "accounts": [], "secret": "123" })).await?.0, 400);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_token_of_the_former_server_gets_a_soft_logout_and_a_revoked_one_does_not() -> Result<()>
+{
+    let site = closed_site().await?;
+    site.admin_with_input("accounts create ann", Device::PASSWORD).await?;
+    let mut ann = site.homeserver.login("ann").await?;
+    ann.post("/logout", json!({})).await?;
+    for (token, is_soft) in [(ann.access_token.clone(), false), ("syt_YW5u_x_0aBcDe".into(), true)]
+    {
+        ann.access_token = token;
+        for (method, path) in [(Method::GET, "/sync"), (Method::PUT, "/rooms/!a:b/send/m.x/1")] {
+            let reply = ann.request(method, path, Some(&json!({}))).await?;
+            assert_eq!((reply.status, &reply.body["errcode"]), (401, &json!("M_UNKNOWN_TOKEN")));
+            assert_eq!(reply.body["soft_logout"] == true, is_soft, "{path}");
+        }
+    }
+    Ok(())
+}
+
 /// The admin listener's URL and password.
 pub async fn admin_listener(site: &Site) -> Result<[String; 2]> {
     let printed = site.admin("page").await?;
@@ -89,7 +170,7 @@ pub async fn admin_listener(site: &Site) -> Result<[String; 2]> {
 }
 
 pub async fn import(admin: &[String; 2], accounts: &Value) -> Result<(u16, Value)> {
-    post(admin, "accounts", json!({ "accounts": accounts })).await
+    post(admin, "accounts", json!({ "accounts": accounts, "secret": "the importer's own" })).await
 }
 
 pub async fn post([url, password]: &[String; 2], path: &str, body: Value) -> Result<(u16, Value)> {

@@ -21,6 +21,8 @@ pub(crate) struct Admin {
     authorization: String,
     /// Halyard 0.1.0 imports only accounts and members.
     imports_rooms: bool,
+    /// With which a retried import gives the same tokens. Releases up to 0.3.0 take none.
+    secret: Option<String>,
 }
 
 pub(crate) struct NewAccount {
@@ -38,7 +40,12 @@ impl Homeserver {
         let no_rooms = json!({"rooms": []});
         let answer = listeners.insist(post("/rooms", Some(&authorization), &no_rooms)).await?;
         let imports_rooms = answer.status != 404;
-        self.admin = Some(Arc::new(Admin { listeners, authorization, imports_rooms }));
+        let secret = format!("of the simulator {password}");
+        let no_accounts = json!({"accounts": [], "secret": secret});
+        let answer =
+            listeners.insist(post("/accounts", Some(&authorization), &no_accounts)).await?;
+        let secret = (answer.status == 200).then_some(secret);
+        self.admin = Some(Arc::new(Admin { listeners, authorization, imports_rooms, secret }));
         Ok(())
     }
 
@@ -110,7 +117,10 @@ impl Homeserver {
             let devices = (0..account.devices.max(1)).map(|nth| format!("SIM{nth}")).collect_vec();
             json!({"user": account.localpart, "devices": devices})
         });
-        let body = json!({"accounts": entries.collect_vec()});
+        let mut body = json!({"accounts": entries.collect_vec()});
+        if let Some(secret) = &admin.secret {
+            body["secret"] = secret.as_str().into();
+        }
         let call = post("/accounts", Some(&admin.authorization), &body);
         let reply = admin.listeners.demand(call).await?;
         let accounts = reply["accounts"].as_array().context("the admin API lists no accounts")?;

@@ -5,16 +5,16 @@ use halyard_partition::{Builder, Rows, Txn, View};
 use halyard_protocol::{
     At,
     accounts::{
-        Account, CheckedPassword, CreateAccount, Credentials, Deactivate, DeactivateAsOperator,
-        DeviceStatus, Devices, ImportAccount, Likeness, LoadAccounts, Profile, ProfileField,
-        ReadCredentials, ReadLikenesses, ReadProfile, SetPassword, SetProfile, StampProfile,
-        StartSession, name_in_use,
+        Account, AccountStatus, CheckedPassword, CreateAccount, Credentials, Deactivate,
+        DeactivateAsOperator, DeviceStatus, Devices, ImportAccount, Likeness, LoadAccounts,
+        Profile, ProfileField, ReadCredentials, ReadLikenesses, ReadProfile, SetLocked,
+        SetPassword, SetProfile, StampProfile, StartSession, name_in_use,
     },
 };
 use ruma::{OwnedUserId, UserId};
 
 use crate::{
-    AnnounceProfile, LeaveRooms, account_data, devices, inbox,
+    AnnounceProfile, LeaveRooms, account_data, devices, inbox, oversight,
     tables::{
         ACCOUNTS, AccountRow, KEY_COUNTS, KEY_STREAMS, LOCKED, PROFILE_CHANGES, SESSIONS,
         SIGNING_KEYS,
@@ -94,11 +94,16 @@ fn create(
 }
 
 fn import(txn: &mut Txn, command: ImportAccount) -> Result<()> {
-    let ImportAccount { user, password_hash, logins } = command;
+    let ImportAccount { user, password_hash, logins, status } = command;
     let has_session = |Session { device, token_hash }: &Session| {
         SESSIONS.get(txn, (&user, device)).as_ref() == Some(token_hash)
     };
-    if active(txn, &user).is_ok_and(|account| account.credentials.password_hash == password_hash)
+    let is_as_asked = |AccountRow { credentials, .. }| match status {
+        AccountStatus::Deactivated => credentials.deactivated,
+        AccountStatus::Locked if !LOCKED.contains(txn, &user) => false,
+        _ => !credentials.deactivated && credentials.password_hash == password_hash,
+    };
+    if ACCOUNTS.get(txn, &user).is_some_and(is_as_asked)
         && logins.iter().all(|login| has_session(&login.session))
     {
         return Ok(());
@@ -106,7 +111,11 @@ fn import(txn: &mut Txn, command: ImportAccount) -> Result<()> {
     create(txn, CreateAccount { user: user.clone(), password_hash, login: None })?;
     devices::check_count(logins.len())?;
     logins.into_iter().for_each(|login| devices::log_in(txn, &user, login));
-    Ok(())
+    match status {
+        AccountStatus::Active => Ok(()),
+        AccountStatus::Locked => oversight::set_locked(txn, SetLocked { user, is_locked: true }),
+        AccountStatus::Deactivated => deactivate(txn, user),
+    }
 }
 
 fn start_session(txn: &mut Txn, command: StartSession) -> Result<()> {

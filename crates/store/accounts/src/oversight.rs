@@ -42,7 +42,7 @@ fn listed(view: &View, user: OwnedUserId) -> Option<ListedAccount> {
     Some(ListedAccount { status, devices, uploaded_bytes: uploaded_bytes(view, &user), user })
 }
 
-fn set_locked(txn: &mut Txn, SetLocked { user, is_locked }: SetLocked) -> Result<()> {
+pub fn set_locked(txn: &mut Txn, SetLocked { user, is_locked }: SetLocked) -> Result<()> {
     active(txn, &user)?;
     match is_locked {
         true => LOCKED.put(txn, &user, &()),

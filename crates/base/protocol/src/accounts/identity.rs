@@ -20,12 +20,13 @@ pub fn name_in_use(user: &UserId) -> Error {
 }
 
 /// As [`CreateAccount`], but succeeds without a change if the account already has this password
-/// hash and these sessions.
+/// hash and these sessions, and is locked or deactivated if it is to be.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ImportAccount {
     pub user: OwnedUserId,
     pub password_hash: Option<String>,
     pub logins: Vec<Login>,
+    pub status: super::AccountStatus,
 }
 request!(Import ImportAccount by user);
 

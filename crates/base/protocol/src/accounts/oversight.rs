@@ -24,9 +24,10 @@ pub struct ListedAccount {
     pub uploaded_bytes: u64,
 }
 
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum AccountStatus {
+    #[default]
     Active,
     Locked,
     Deactivated,
