@@ -7,7 +7,7 @@
 use halyard_model::{Error, Position, Result};
 use serde::{Deserialize, Serialize};
 
-use super::{DirectRooms, ListRequest, Request, Subscription, fingerprint};
+use super::{Labels, ListRequest, Request, Subscription, fingerprint};
 use crate::{Few, Settings, SyncToken, Tokens};
 
 const MOST_WINDOWS: usize = 4;
@@ -114,16 +114,17 @@ impl Connection {
         self.subscriptions.binary_search(&subscription.mark).is_ok()
     }
 
-    /// A new list has no windows. The past of `m.direct` is not kept, so a list that depends on it
-    /// is a new one whenever it changes.
-    pub fn state_of(
-        &self,
-        list: &ListRequest,
-        direct: &DirectRooms,
-        settings: &Settings,
-    ) -> ListState {
+    /// Whether it has been told this count, of this very list.
+    pub fn knows_count(&self, list: &ListState) -> bool {
+        let told = |it: &ListState| (it.fingerprint | 1, it.count);
+        self.lists.iter().any(|known| told(known) == told(list))
+    }
+
+    /// A new list has no windows. The past of `m.direct` and of tags is not kept, so a list is a new
+    /// one whenever the labels that it reads change.
+    pub fn state_of(&self, list: &ListRequest, labels: &Labels, settings: &Settings) -> ListState {
         let fingerprint = list.fingerprint
-            ^ list.filter.is_dm.map_or(0, |_| fingerprint(direct))
+            ^ list.filter.fingerprint_of(labels)
             ^ u64::from(settings.ignores_anyone());
         match self.lists.iter().find(|known| known.fingerprint | 1 == fingerprint | 1) {
             Some(known) => ListState {

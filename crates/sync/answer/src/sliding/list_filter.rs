@@ -1,16 +1,16 @@
 //! Which rooms a list holds. It is judged as of a position, so that an old window can be redrawn.
 
-use std::collections::BTreeSet;
-
-use halyard_model::{Error, Json, Membership, Position, Result};
+use halyard_model::{Error, Membership, Position, Result};
 use ruma::{RoomId, UserId};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
+use super::Labels;
 use crate::{RoomSource, Selection, Viewer, step::ENCRYPTION};
 
 const CREATE: &str = "m.room.create";
-const MOST_ROOM_TYPES: usize = 32;
+/// Of room types, and of tags.
+const MOST_NAMES: usize = 32;
 
 /// Whether a room can be in a list at all.
 pub fn is_listed(membership: Option<Membership>) -> bool {
@@ -20,7 +20,7 @@ pub fn is_listed(membership: Option<Membership>) -> bool {
 #[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct ListFilter {
-    pub is_dm: Option<bool>,
+    is_dm: Option<bool>,
     is_encrypted: Option<bool>,
     is_invite: Option<bool>,
     /// `None` is a room with no type.
@@ -31,36 +31,45 @@ pub struct ListFilter {
     not_tags: Vec<String>,
 }
 
-/// The rooms in the user's `m.direct`.
-#[derive(Debug, Default, Serialize)]
-pub struct DirectRooms(BTreeSet<String>);
-
-impl DirectRooms {
-    /// Clients write account data freely, so content of the wrong shape counts as empty.
-    pub fn new(content: &Json) -> Self {
-        let content: Value = content.parse().unwrap_or_default();
-        let by_user = content.as_object().into_iter().flat_map(|users| users.values());
-        let rooms = by_user.filter_map(Value::as_array).flatten().filter_map(Value::as_str);
-        Self(rooms.map(str::to_owned).collect())
-    }
-}
-
 impl ListFilter {
     pub(super) fn checked(self) -> Result<Self> {
-        if !(self.spaces.is_empty() && self.tags.is_empty() && self.not_tags.is_empty()) {
-            return Err(Error::invalid_param("Lists cannot be filtered by spaces or tags"));
+        if !self.spaces.is_empty() {
+            return Err(Error::invalid_param("Lists cannot be filtered by spaces"));
         }
-        if self.room_types.len() + self.not_room_types.len() > MOST_ROOM_TYPES {
-            return Err(Error::invalid_param(format!("A filter may name {MOST_ROOM_TYPES} types")));
+        if self.named_tags().count().max(self.room_types.len() + self.not_room_types.len())
+            > MOST_NAMES
+        {
+            let message = format!("A filter may name {MOST_NAMES} types and {MOST_NAMES} tags");
+            return Err(Error::invalid_param(message));
         }
         Ok(self)
     }
 
     /// The part of the verdict that takes no read.
-    pub fn may_hold(&self, room: &RoomId, own: Option<Membership>, direct: &DirectRooms) -> bool {
+    pub fn may_hold(&self, room: &RoomId, own: Option<Membership>, labels: &Labels) -> bool {
         is_listed(own)
             && self.is_invite.is_none_or(|wanted| wanted == (own == Some(Membership::Invite)))
-            && self.is_dm.is_none_or(|wanted| wanted == direct.0.contains(room.as_str()))
+            && self.is_dm.is_none_or(|wanted| wanted == labels.is_direct(room))
+            && (self.tags.is_empty() || labels.has_any(room, &self.tags))
+            && !labels.has_any(room, &self.not_tags)
+    }
+
+    pub fn reads_labels(&self) -> bool {
+        self.is_dm.is_some() || self.reads_tags()
+    }
+
+    pub fn reads_tags(&self) -> bool {
+        self.named_tags().next().is_some()
+    }
+
+    /// Of the part of `labels` that it reads.
+    pub(super) fn fingerprint_of(&self, labels: &Labels) -> u64 {
+        self.is_dm.map_or(0, |_| labels.fingerprint_of_direct())
+            ^ labels.fingerprint_of(self.named_tags())
+    }
+
+    fn named_tags(&self) -> impl Iterator<Item = &String> {
+        self.tags.iter().chain(&self.not_tags)
     }
 
     /// Whether [`Self::holds`] can say no.
@@ -96,6 +105,7 @@ impl ListFilter {
 
     pub(super) fn weight(&self) -> usize {
         let types = self.room_types.iter().chain(&self.not_room_types);
-        types.map(|kind| 32 + kind.as_ref().map_or(0, String::len)).sum()
+        let names = types.map(Option::as_ref).chain(self.named_tags().map(Some));
+        names.map(|name| 32 + name.map_or(0, String::len)).sum()
     }
 }

@@ -5,6 +5,7 @@
 
 mod connection;
 mod entry;
+mod labels;
 mod list_filter;
 mod render;
 mod request;
@@ -12,7 +13,8 @@ mod wants;
 
 pub use connection::{Connection, ListState, Window, unknown_pos};
 pub use entry::{Claim, Claims, Entry, Occasion};
-pub use list_filter::{DirectRooms, ListFilter, is_listed};
+pub use labels::Labels;
+pub use list_filter::{ListFilter, is_listed};
 pub use render::Answer;
 pub use request::{ListRequest, Request, Subscription};
 pub use wants::Wants;

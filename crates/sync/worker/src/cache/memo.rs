@@ -36,6 +36,8 @@ pub enum Key {
     },
     /// The hashes of a list of users, by its identity.
     Sought(u64),
+    /// No fact, but the labels of the user with this serial. The value says as of when.
+    Labels(u64),
     /// An inline filter has no owner.
     Filter {
         owner: Option<Arc<str>>,

@@ -21,6 +21,7 @@ mod rooms;
 mod slider;
 mod sliding;
 mod sliding_exact;
+mod tagged;
 mod truth;
 mod typing;
 #[path = "../../../../store/history/tests/history/unread_truth.rs"]

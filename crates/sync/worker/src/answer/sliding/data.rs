@@ -1,19 +1,30 @@
 //! The account data that a sliding sync is owed. Each room's is counted from that room's own base.
 
-use std::collections::{BTreeSet, HashMap};
+use std::{
+    collections::{BTreeSet, HashMap},
+    sync::{Arc, LazyLock},
+};
 
 use halyard_answer::{
     RoomUpdate, Settings, SettingsChange,
-    sliding::{Connection, DirectRooms, Entry, Request},
+    sliding::{Connection, Entry, Labels, Request},
 };
 use halyard_model::{AccountData, Frontier, Position, Result};
 use halyard_protocol::{
     At,
-    accounts::{GetAccountData, ReadAccountData, ReadDataOf},
+    accounts::{ReadAccountData, ReadDataOf},
 };
 
 use super::survey::Wanted;
-use crate::{Backend, answer::attempt::Own, cache::user::User, shared::Shared};
+use crate::{
+    Backend,
+    answer::attempt::Own,
+    cache::{
+        memo::Key,
+        user::{Halt, User},
+    },
+    shared::Shared,
+};
 
 pub struct Data<'a, B> {
     shared: &'a Shared<B>,
@@ -48,14 +59,33 @@ impl<'a, B: Backend> Data<'a, B> {
     }
 
     /// Empty unless a list depends on them.
-    pub async fn direct_rooms(&self) -> Result<DirectRooms> {
-        if self.request.lists.iter().all(|list| list.filter.is_dm.is_none()) {
-            return Ok(DirectRooms::default());
+    pub async fn labels(&self) -> Result<Arc<Labels>, Halt> {
+        static NONE: LazyLock<Arc<Labels>> = LazyLock::new(Arc::default);
+        match self.request.lists.iter().any(|list| list.filter.reads_labels()) {
+            true => Box::pin(self.bring_labels_forward()).await,
+            false => Ok(NONE.clone()),
         }
-        let query =
-            GetAccountData { user: self.user.id.clone(), room: None, kind: "m.direct".into() };
-        let content = Box::pin(self.shared.read(self.frontier, query)).await?;
-        Ok(content.as_ref().map(DirectRooms::new).unwrap_or_default())
+    }
+
+    /// The store is asked only if the worker has dropped a write since they were last used.
+    async fn bring_labels_forward(&self) -> Result<Arc<Labels>, Halt> {
+        let Self { shared, user, frontier, .. } = *self;
+        let (key, upto) = (Key::Labels(user.serial), frontier.position);
+        let known = shared.memo.get::<At<Arc<Labels>>>(&key).filter(|known| known.position <= upto);
+        let (after, mut labels) =
+            known.as_ref().map(|it| (it.position, it.value.clone())).unwrap_or_default();
+        let kept = user.with_account(upto, |account| account.data_between(after, upto)).await?;
+        let written = match kept {
+            Some(written) if written.is_empty() => return Ok(labels),
+            Some(written) => written,
+            None => shared.account_data(frontier, user, after, None).await?,
+        };
+        if written.iter().any(Labels::depend_on) {
+            Arc::make_mut(&mut labels).take_in(written.iter());
+        }
+        let known = At { position: upto, value: labels.clone() };
+        shared.memo.insert(key, Arc::new(known), labels.weight());
+        Ok(labels)
     }
 
     /// A room that comes back into a range was last sent before the last answer. And one that has

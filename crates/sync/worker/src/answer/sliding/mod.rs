@@ -83,7 +83,7 @@ impl<B: Backend> Poll<'_, B> {
         }
 
         let mut data = Data::since_last(shared, user, frontier, request, &mut own).await?;
-        let direct = data.direct_rooms().await?;
+        let labels = data.labels().await?;
         let typing = user.with_rooms(upto, |rooms| {
             let (typing, ended) =
                 TypingReview::new(rooms, &own.typing, last.unwrap_or_default(), upto);
@@ -99,7 +99,7 @@ impl<B: Backend> Poll<'_, B> {
             request,
             connection,
             since,
-            direct: &direct,
+            labels: &labels,
             settings: &own.settings,
             settings_change: data.last_settings_change().1,
         };
@@ -148,9 +148,7 @@ impl<B: Backend> Poll<'_, B> {
         let cursor = messages.last().map_or(own.cursor, |last| last.number);
         let to_device = messages.into_iter().map(|message| message.event).collect();
         let update = Update { rooms, account_data, to_device, device_lists };
-        let is_recounted = (request.lists.iter().zip(&lists)).any(|(list, now)| {
-            connection.state_of(list, &direct, &own.settings).count != now.count
-        });
+        let is_recounted = !lists.iter().all(|list| connection.knows_count(list));
         if update.is_empty()
             && typing_ended.is_empty()
             && !is_recounted

@@ -8,7 +8,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use halyard_answer::{
     Few, RoomSource, Settings, SettingsChange, Since, Viewer,
     sliding::{
-        Claim, Claims, Connection, DirectRooms, ListRequest, ListState, Request, Window, is_listed,
+        Claim, Claims, Connection, Labels, ListRequest, ListState, Request, Window, is_listed,
     },
 };
 use halyard_model::{AccountData, Frontier, Membership, Position, Result};
@@ -35,7 +35,7 @@ pub struct Survey<'a, B> {
     pub connection: &'a Connection,
     /// The connection's last answer.
     pub since: Since,
-    pub direct: &'a DirectRooms,
+    pub labels: &'a Labels,
     pub settings: &'a Settings,
     /// Since the last answer.
     pub settings_change: SettingsChange,
@@ -66,7 +66,7 @@ impl<'a, B: Backend> Survey<'a, B> {
             return Ok(Found::default());
         }
         let states = || {
-            request.lists.iter().map(|list| connection.state_of(list, self.direct, self.settings))
+            request.lists.iter().map(|list| connection.state_of(list, self.labels, self.settings))
         };
         let mut lists = Vec::from_iter(states());
         if self.settings.ignores_anyone() {
@@ -95,7 +95,7 @@ impl<'a, B: Backend> Survey<'a, B> {
             }
             lists = states().collect();
         }
-        Box::pin(self.among_all(lists)).await
+        Box::pin(self.among_all(lists, data)).await
     }
 
     /// A load has only the senders of open invites. What a list held also depends on those of the
@@ -159,7 +159,11 @@ impl<'a, B: Backend> Survey<'a, B> {
         Ok(Some(claims))
     }
 
-    async fn among_all(&self, mut lists: Vec<ListState>) -> Result<Found<'a>, Halt> {
+    async fn among_all(
+        &self,
+        mut lists: Vec<ListState>,
+        data: &[At<AccountData>],
+    ) -> Result<Found<'a>, Halt> {
         let upto = self.frontier.position;
         let all = self.user.with_rooms(upto, |all| (all.all().to_vec(), all.activity.clone()));
         let (rooms, known) = all.await?;
@@ -168,7 +172,12 @@ impl<'a, B: Backend> Survey<'a, B> {
         for (list, state) in self.request.lists.iter().zip(&mut lists) {
             let mut unplaced = self.held_by(list, &rooms, 0..rooms.len(), upto).await?;
             state.count = unplaced.len();
-            let departed = self.departed(list, state, &rooms, &unplaced).await?;
+            let mut departed = self.departed(list, state, &rooms, &unplaced).await?;
+            if list.filter.reads_tags() && state.windows.is_empty() {
+                departed.extend(
+                    self.retagged(&rooms, data).filter(|it| unplaced.binary_search(it).is_err()),
+                );
+            }
             let cutoff = ranking.keep_most_active(&mut unplaced, list.size).await?;
             unplaced.extend(departed);
             let mut claim = |place: usize, base| {
@@ -201,7 +210,7 @@ impl<'a, B: Backend> Survey<'a, B> {
         at: Position,
     ) -> Result<Few<usize>> {
         let may_hold = |own: &OwnRoom| {
-            filter.may_hold(&own.standing.room, self.membership(own, at), self.direct)
+            filter.may_hold(&own.standing.room, self.membership(own, at), self.labels)
         };
         let places: Few<_> = places.filter(|place| may_hold(&rooms[*place])).collect();
         if !filter.reads_state() {
@@ -255,6 +264,16 @@ impl<'a, B: Backend> Survey<'a, B> {
         others.retain(|place| !state.windows.is_empty() && held.binary_search(place).is_err());
         departed.extend(self.held_by(list, rooms, others.into_iter(), last).await?);
         Ok(departed)
+    }
+
+    /// The joined rooms whose tags were written, and which may so have fallen out of a list.
+    fn retagged(&self, rooms: &[OwnRoom], data: &[At<AccountData>]) -> impl Iterator<Item = usize> {
+        let tags = data.iter().map(|data| &data.value).filter(|data| Labels::depend_on(data));
+        let written = BTreeSet::from_iter(tags.filter_map(|data| data.room.as_ref()));
+        (0..rooms.len()).filter(move |place| {
+            written.contains(&rooms[*place].standing.room)
+                && self.membership(&rooms[*place], self.frontier.position) == JOINED
+        })
     }
 
     fn with_subscriptions(
