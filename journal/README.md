@@ -105,6 +105,7 @@ became of each decision.
 | [What a departed server reads](what-a-departed-server-reads.md) | Only what we held when it left | Stands |
 | [Filling gaps in a timeline](filling-gaps-in-a-timeline.md) | Paging back fetches into any gap | Stands |
 | [Invites that overtake](invites-that-overtake.md) | An early invite is held | Stands |
+| [An inbox without clocks](an-inbox-without-clocks.md) | What gets 200 is stored with what it awaits, and a handshake is a numbered row | Stands |
 | [One queue for all peers](one-queue-for-all-peers.md) | One row for each commit, and a cursor for each server | Stands |
 
 ## Limits, media and push
@@ -163,9 +164,9 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [Other servers hold back the events of a node whose clock is over seven days ahead](bug-a-clock-far-ahead-holds-events.md) | Model-run test of federation | Open |
 | [A redaction that crossed our rejoin is not fetched, if a message follows it](bug-a-crossed-redaction-behind-a-message-is-not-fetched.md) | Model-run test of the fixes to federation | Open |
 | [An invite that never entered its room appears when we leave](bug-a-held-invite-appears-later.md) | Model's review of [invites that overtake](invites-that-overtake.md) | Open |
-| [The mark of a join under way depends on two workers' clocks](bug-a-joins-mark-depends-on-clocks.md) | Model-run test of recorded requests | Open |
+| [The mark of a join under way depends on two workers' clocks](bug-a-joins-mark-depends-on-clocks.md) | Model-run test of recorded requests | Fixed, now by [the inbox](an-inbox-without-clocks.md) |
 | [A keyword rule gives no highlight in the unread count](bug-a-keyword-is-not-highlighted.md) | Model-run test of sync | Open |
-| [A restore moves the published expiry of a replaced signing key](bug-a-restore-extends-an-expired-key.md) | Model-run test of the operator's tools | Open |
+| [A restore moves the published expiry of a replaced signing key](bug-a-restore-extends-an-expired-key.md) | Model-run test of the operator's tools | Fixed |
 | [An import skips or renames an odd name, and exits with 0](bug-an-import-changes-odd-names.md) | Model-run test of the operator's tools | Open |
 | [The upgrade from 0.2.0 keeps some of its damage, and misplaces a side branch](bug-an-upgrade-keeps-damage.md) | Model-run test of the operator's tools | Open |
 | [A lone sync node takes no detour to the log](bug-a-lone-worker-takes-no-detour.md) | Model-run test of recorded requests | Open |
@@ -202,7 +203,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [What waited for a key was lost when our last member left](bug-a-leave-drops-what-waits-for-a-key.md) | Model-run test of the fixes to federation | In part |
 | [A stranger could register a lost account's name, and have its rooms](bug-a-lost-name-is-free.md) | Model-run test of the operator's tools | In part |
 | [A merge stalled workers whose readers used sliding sync or a filter](bug-a-merge-stalled-readers-with-filters.md) | Model-run test of scale | In part |
-| [A receipt that overtook its sender's join was dropped](bug-a-receipt-overtakes-its-join.md) | Model-run test of clients | In part |
+| [A receipt that overtook its sender's join was dropped](bug-a-receipt-overtakes-its-join.md) | Model-run test of clients | Fixed, now by [the inbox](an-inbox-without-clocks.md) |
 | [An event that was passed on without its content stayed empty](bug-a-relayed-event-stayed-empty.md) | Model's review of [what peers are trusted with](a-dishonest-peer.md#finding-5) | In part |
 | [A restore on a machine whose clock was behind could rank below the disks that it replaced](bug-a-restore-by-a-slow-clock.md) | Model-run review of recovery | In part |
 | [A restore gave out one-time keys a second time](bug-a-restore-hands-out-a-key-twice.md) | Model-run test of the operator's tools | In part |
@@ -229,7 +230,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A server that was put out was sent a redaction without its target](bug-a-bare-redaction-named-no-target.md) | Model-run test of clients | Fixed |
 | [A new pusher got nothing while one link was broken](bug-a-broken-link-hides-a-new-pusher.md) | Model-run test of recorded requests | Fixed |
 | [A broken link let redacted text go to another server](bug-a-broken-link-sends-redacted-text.md) | Model-run test of recorded requests | Fixed |
-| [A crash during a knock held a room's changes for ten minutes, and a failed join lost events](bug-a-crash-in-a-handshake-holds-a-room.md) | `interop/run honest` | Fixed |
+| [A crash during a knock held a room's changes for ten minutes, and a failed join lost events](bug-a-crash-in-a-handshake-holds-a-room.md) | `interop/run honest` | Fixed, now by [the inbox](an-inbox-without-clocks.md) |
 | [A node that crashed during forcing set aside copies that were needed](bug-a-crash-in-forcing-destroys-a-copy.md) | Model-run test of the operator's tools | Fixed |
 | [A crash during forcing left a partition that no further forcing would touch](bug-a-crash-in-forcing-strands-a-partition.md) | Model-run test of the operator's tools | Fixed |
 | [An invite that the room had lost stayed on the invitee's server](bug-a-crossed-invite-stays.md) | Model-run test of the fixes to federation | Fixed |
@@ -274,7 +275,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A server's last leave was refused, because it then gave no history](bug-a-last-leave-is-refused.md) | `interop/run honest --synapse` | Fixed |
 | [A message from the other side of a split was listed before the room's creation](bug-a-late-event-was-listed-before-the-start.md) | Model-run test of clients | Fixed |
 | [A device that was added while its user's invite was on its way was never announced](bug-a-late-invite-hid-a-new-device.md) | Model-run test of clients | Fixed |
-| [A leave that was owed to another server was dropped, or undid the user's next join](bug-a-late-leave-is-lost-or-crosses-a-join.md) | Model-run test of the fixes to federation | Fixed |
+| [A leave that was owed to another server was dropped, or undid the user's next join](bug-a-late-leave-is-lost-or-crosses-a-join.md) | Model-run test of the fixes to federation | Fixed, now by [the inbox](an-inbox-without-clocks.md) |
 | [A late redaction lowered a count, and sync did not say so](bug-a-late-redaction-left-the-count.md) | Model-run test of sync | Fixed |
 | [A server whose join we heard of late still missed some changes of keys](bug-a-late-server-still-misses-keys.md) | Model-run test of the fixes to federation | Fixed |
 | [A store that came late let the others take writes on old disks](bug-a-late-store-hides-lost-history.md) | Model-run review of the fix for [writes on old disks](bug-writes-are-taken-on-old-disks.md) | Fixed |
@@ -363,7 +364,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [After a restart, broken links between the log's leader and the stores stopped all writes](bug-an-audit-takes-no-detour.md) | Model-run test of recorded requests | Fixed |
 | [A redaction that overtook its target was never listed](bug-an-early-redaction-was-not-listed.md) | Model-run test of sync | Fixed |
 | [The estimate of current state could hide an honest message](bug-an-estimate-hid-a-message.md) | Model's review of [judging a branch in one commit](judging-a-branch-in-one-commit.md) | Fixed |
-| [An event got 200 and was dropped while a paused worker was joining its room](bug-an-event-is-lost-during-a-stalled-join.md) | Model-run test of recorded requests | Fixed |
+| [An event got 200 and was dropped while a paused worker was joining its room](bug-an-event-is-lost-during-a-stalled-join.md) | Model-run test of recorded requests | Fixed, now by [the inbox](an-inbox-without-clocks.md) |
 | [An event whose signer's key could not be fetched was dropped for good, with 200](bug-an-event-without-a-key-is-dropped.md) | Model-run test of recorded requests | Fixed |
 | [An event whose history was refused got a 200 and was dropped](bug-an-event-without-history-is-dropped.md) | `interop/run honest` | Fixed |
 | [A sliding client kept an invite over its knock, though the sender was now ignored](bug-an-ignored-invite-stayed-over-a-knock.md) | Model-run test of the fixes to sync | Fixed |

@@ -11,12 +11,6 @@ hour ahead died during a join, and that room's transactions got 503 until the ho
 
 The mark holds the joining worker's time, and whoever gets a transaction compares it with its own. A lapsed mark is heeded for ten minutes.
 
-## Why it is open
+## Fix
 
-Heeding it for longer only moves the limit, and the same lapse lets a dead worker's join be undone, which would then wait as long. The store's clock is
-no better, since any replica may answer the read. A mark without a time has to be ended by someone who knows that its worker is gone, which changes the
-stored row after this release's format was fixed. That has not been tried.
-
-## Tests
-
-`known_issues/sync/slow_clock_drops_event_during_a_join.py` and `fast_clock_shuts_out_a_server.py` beside it.
+The mark was replaced by [a row without a time](an-inbox-without-clocks.md).

@@ -30,7 +30,7 @@ the leave, and soft-fails the older ones, whose sender has left by then.
 
 After the 10 s the join goes ahead, and can still cross the leave. It cannot be refused, since a template also does not cite a leave that a ban and an unban have
 replaced. Such a rejoin takes those 10 s. Refusing only where the template cites the old join would lock the user out of a host that has dropped the leave for good, as Synapse
-can. `a_rejoin_that_overtakes_a_stuck_leave_is_undone_when_the_room_closes` asserts the fault.
+can. [The inbox](an-inbox-without-clocks.md) has since closed this, by asking our own queue.
 
 ## Test
 

@@ -32,6 +32,9 @@ The checks were at first in the worker's memory, and the model-run test of feder
 user's partition, written before the answer, and a job checks it. That costs a commit for each fetch, and two a second for a user while a server's copy is behind.
 A partition that takes no writes must still give out keys, so the answer waits only 2 s for the row, and the write then goes on alone.
 
+The spec lets only a user's first update go without `prev_id`, and does not say that its absence means to fetch. So each update now names the one
+before it, and also an id that is never sent. For that one the spec demands the fetch. A checker that wants exactly one id still objects.
+
 ## Test
 
 `each_change_of_keys_is_announced_once_in_an_unbroken_stream` in `crates/store/accounts/tests/accounts/keys.rs`, and

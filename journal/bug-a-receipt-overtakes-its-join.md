@@ -30,5 +30,6 @@ its server cannot be told from a stranger, which rules out the other ways:
 ## Test
 
 `a_receipt_that_overtakes_its_join_is_shown_after_it` in `crates/halyard/tests/hostile_input/servers.rs`, and
-`a_late_receipt_replaces_none_that_was_sent_since` in `crates/store/history/tests/history/unread.rs`. What is left:
-`known_issues/federation/restart_loses_an_early_receipt.py`.
+`a_late_receipt_replaces_none_that_was_sent_since` in `crates/store/history/tests/history/unread.rs`.
+
+[The inbox](an-inbox-without-clocks.md) has since replaced this fix: it stores them in the room, within a quota.

@@ -83,10 +83,10 @@ pub async fn change(
     let send =
         |member_of| ctx.cluster.write(SendEvent { member_of, ..plain_send(room, draft.clone()) });
     let mut sent = send(Vec::new()).await;
-    // Few rooms are restricted, so only a refused join pays for finding out.
+    // Few rooms are restricted and few invites late, so only a refused join pays for finding out.
     if membership == Membership::Join && matches!(sent, Err(Error::Refused { status: 403, .. })) {
         let member_of = halyard_federation::member_of(ctx, room, user).await?;
-        if !member_of.is_empty() {
+        if !member_of.is_empty() || halyard_federation::fetch_held_invite(ctx, room, user).await? {
             sent = send(member_of).await;
         }
     }

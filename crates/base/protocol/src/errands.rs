@@ -5,7 +5,7 @@
 
 use halyard_model::{ClusterMap, Json, Node, PartitionId, Role, SignedEvent};
 use halyard_wire::Message;
-use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId};
+use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, UserId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -16,8 +16,7 @@ use crate::{
 /// Part of the disk format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Task {
-    /// The items are events that the subject, a server, sent and that we could not judge yet. A
-    /// number after a space names a further errand for that server.
+    /// The items are events that the subject, a server, sent and that we could not judge yet.
     Judge,
     /// The items are events that a join's state had to do without, for want of a key.
     CompleteState,
@@ -31,6 +30,20 @@ pub enum Task {
     Refetch,
     /// The items are servers through which the subject, our user, has brought us into the room.
     Follow,
+    /// The items are events that the subject, a server, sent while we were joining the room.
+    Enter,
+}
+
+impl Task {
+    /// Such an errand is a [tray](crate::inbox::Tray), whose items are read a page at a time.
+    pub fn is_of_inbox(self) -> bool {
+        matches!(self, Self::Judge | Self::Refetch | Self::Enter)
+    }
+}
+
+/// What the errands of one task hold, where their subject is a user.
+pub trait Item: Serialize {
+    const TASK: Task;
 }
 
 /// What a user was shown of an invite or a knock, and the servers that know best whether it stands.
@@ -38,6 +51,10 @@ pub enum Task {
 pub struct Pending {
     pub shown: OwnedEventId,
     pub via: Vec<OwnedServerName>,
+}
+
+impl Item for Pending {
+    const TASK: Task = Task::Confirm;
 }
 
 /// Shows a user the invite or knock among `cited`, which their room says is in force, if we hold it.
@@ -84,15 +101,14 @@ pub struct AddErrand {
 }
 request!(Command AddErrand by errand -> ());
 
-/// The same, but the [`runner`] is not told, and items that the errand holds change nothing. An
-/// [`AddErrand`] follows, unless a fault comes between.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PrepareErrand {
-    pub errand: Errand,
-    pub items: Vec<Json>,
+impl AddErrand {
+    pub fn of<I: Item>(room: &RoomId, user: &UserId, items: impl IntoIterator<Item = I>) -> Self {
+        let items = items.into_iter().map(|item| Json::of(&item)).collect();
+        Self { errand: Errand::new(room, I::TASK, user), items }
+    }
 }
-request!(Command PrepareErrand in Bulk by errand -> ());
 
+/// Leaves out those that wait for a commit to wake them, as [`ReadErrand`] does.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListErrands;
 request!(Query ListErrands in Bulk -> Vec<Errand>);
@@ -101,7 +117,16 @@ request!(Query ListErrands in Bulk -> Vec<Errand>);
 pub struct ReadErrand {
     pub errand: Errand,
 }
-request!(Query ReadErrand in Bulk by errand -> Option<(Load, Vec<Json>)>);
+request!(Query ReadErrand in Bulk by errand -> Option<Held>);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Held {
+    pub load: Load,
+    /// Since an item was last added, by the store's clock.
+    pub age_ms: u64,
+    /// None of an [inbox](Task::is_of_inbox).
+    pub items: Vec<Json>,
+}
 
 /// How much an errand holds. Part of the disk format.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -115,11 +140,6 @@ impl Load {
     pub fn fits(self) -> bool {
         self.items <= 5000 && self.bytes <= 16 << 20
     }
-}
-
-/// The server that an errand's subject names.
-pub fn origin_of(subject: &str) -> &str {
-    subject.split_once(' ').map_or(subject, |(origin, _)| origin)
 }
 
 /// Replaces an errand's items by those that are left, and ends it if there are none. It does nothing

@@ -7,7 +7,7 @@
 use halyard_model::{ClusterMap, CommitNo, Hint, Json, Node, PartitionId, Role};
 use halyard_wire::Message;
 use ruma::{
-    OwnedRoomId, OwnedServerName,
+    OwnedEventId, OwnedRoomId, OwnedServerName,
     exports::serde_json::{Value, json},
 };
 use serde::{Deserialize, Serialize};
@@ -133,6 +133,15 @@ pub struct QueuePage {
     pub upto: CommitNo,
 }
 
+/// Whether a server has yet to take one of our events from the queue. The answer may be seconds old.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IsQueued {
+    pub room: OwnedRoomId,
+    pub event: OwnedEventId,
+    pub server: OwnedServerName,
+}
+request!(Query IsQueued by room -> bool);
+
 /// How far one destination has got in one partition's queue.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct QueueCursor {
@@ -187,6 +196,14 @@ pub struct ReadMissed {
     pub after: String,
 }
 request!(Query ReadMissed in Bulk by server -> Vec<Missed>);
+
+/// Whether the room's newest event is set aside for a server.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IsSetAside {
+    pub server: OwnedServerName,
+    pub room: OwnedRoomId,
+}
+request!(Query IsSetAside by server -> bool);
 
 /// The server has taken these. A newer payload under the same name stays.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -245,22 +262,3 @@ pub struct ReadServerKeys {
     pub server: OwnedServerName,
 }
 request!(Query ReadServerKeys by server -> Vec<ServerKey>);
-
-/// Tells every node that a join through another server is under way, so that events which arrive
-/// before its state are put off and not dropped.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct MarkJoining {
-    pub room: OwnedRoomId,
-    /// Names this attempt among others on the same room.
-    pub attempt: u64,
-    /// When to give up on a node that died while joining. `None` ends the attempt.
-    pub until_ms: Option<u64>,
-}
-request!(Command MarkJoining by room -> ());
-
-/// The room's attempts, each with its deadline.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReadJoining {
-    pub room: OwnedRoomId,
-}
-request!(Query ReadJoining by room -> Vec<(u64, u64)>);

@@ -1,25 +1,21 @@
 //! Takes in a transaction's EDUs. A server speaks only for its own users, in rooms that admit it.
 
-use std::{collections::HashMap, time::Duration};
+use std::collections::HashMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
 use halyard_http::{Ctx, Services};
 use halyard_model::{Error, Frontier, Membership, Receipt, Result, StateKey, TypingRecord};
-use halyard_protocol::history::{SetLateReceipt, SetReceipt};
+use halyard_protocol::{
+    history::{SetLateReceipt, SetReceipt},
+    inbox::ParkReceipts,
+};
 use ruma::{
-    ID_MAX_BYTES, OwnedRoomId, OwnedUserId, RoomId, ServerName, UserId,
+    OwnedRoomId, OwnedUserId, RoomId, ServerName, UserId,
     api::federation::transactions::edu::{Edu, ReceiptData},
     serde::Raw,
 };
-use tokio::{
-    sync::Semaphore,
-    time::{Instant, sleep},
-};
 
-use crate::{
-    fetch::unless_refused,
-    room::{admit, is_joined, state_at},
-};
+use crate::{fetch::unless_refused, room::state_at};
 
 /// The EDU does not say for how long, and its sender repeats it.
 const TYPING_MS: u32 = 60_000;
@@ -27,11 +23,6 @@ const TYPING_OFFERS: usize = 8;
 const MAX_RECEIPTS: usize = 5000;
 /// In one room. More would stand in front of its messages.
 const RECEIPTS_AT_ONCE: usize = 128;
-const JOIN_AWAITED_FOR: Duration = Duration::from_secs(600);
-const MAX_PAUSE: Duration = Duration::from_secs(8);
-
-/// Any server can send receipts of users who never join, so few wait, and only in memory.
-static EARLY_RECEIPTS: Semaphore = Semaphore::const_new(1000);
 
 /// One room's EDUs. A user's later one replaces an earlier one.
 #[derive(Default)]
@@ -41,8 +32,8 @@ pub struct RoomEdus {
 }
 
 impl RoomEdus {
-    pub fn hold_receipts(self, services: &Ctx, room: &RoomId) {
-        self.receipts.into_values().for_each(|receipt| hold_for_join(services, room, receipt));
+    pub fn into_receipts(self) -> Vec<Receipt> {
+        self.receipts.into_values().collect()
     }
 }
 
@@ -98,6 +89,7 @@ fn receipt((user, read): (&OwnedUserId, &ReceiptData)) -> Option<Receipt> {
 /// which may also end a sender's stay.
 pub async fn into_room(
     services: &Ctx,
+    origin: &ServerName,
     before: Option<&Frontier>,
     frontier: &Frontier,
     room: &RoomId,
@@ -128,48 +120,35 @@ pub async fn into_room(
         match services.cluster.write(command).await {
             Err(Error::Refused { status: 403, .. }) if was_joined(&receipt.user).await? => {
                 let late = SetLateReceipt { room: room.to_owned(), receipt };
-                unless_refused(services.cluster.write(late).await).map(drop)
+                unless_refused(services.cluster.write(late).await).map(|_| None)
             }
-            Err(Error::Refused { status: 403, .. }) => {
-                hold_for_join(services, room, receipt);
-                Ok(())
-            }
-            outcome => unless_refused(outcome).map(drop),
+            Err(Error::Refused { status: 403, .. }) => Ok(Some(receipt)),
+            outcome => unless_refused(outcome).map(|_| None),
         }
     };
     let receipts: Vec<_> = receipts.into_values().map(set).collect();
-    let receipts = stream::iter(receipts).buffer_unordered(RECEIPTS_AT_ONCE).try_collect::<()>();
+    let receipts = async {
+        let early = stream::iter(receipts).buffer_unordered(RECEIPTS_AT_ONCE);
+        let early: Vec<_> = early.try_collect().await?;
+        park_receipts(services, origin, room, early.into_iter().flatten().collect()).await
+    };
     futures::try_join!(typing, receipts).map(drop)
 }
 
-/// A join comes from the server that hosted it, so the joiner's own receipt can overtake it.
-fn hold_for_join(services: &Ctx, room: &RoomId, receipt: Receipt) {
-    let thread = receipt.thread.as_deref().unwrap_or_default();
-    let ids = [receipt.user.as_str(), receipt.event.as_str(), thread];
-    if ids.iter().any(|id| id.len() > ID_MAX_BYTES) {
-        return;
+/// For receipts whose senders we do not know to be joined.
+pub async fn park_receipts(
+    services: &Services,
+    origin: &ServerName,
+    room: &RoomId,
+    receipts: Vec<Receipt>,
+) -> Result<()> {
+    if receipts.is_empty() {
+        return Ok(());
     }
-    let Ok(permit) = EARLY_RECEIPTS.try_acquire() else { return };
-    let (services, late) = (services.clone(), SetLateReceipt { room: room.into(), receipt });
-    tokio::spawn(async move {
-        let (_permit, began) = (permit, Instant::now());
-        while began.elapsed() < JOIN_AWAITED_FOR {
-            sleep((began.elapsed() / 2).clamp(Duration::from_millis(500), MAX_PAUSE)).await;
-            if let Ok(None | Some(true)) = unless_refused(set_if_joined(&services, &late).await) {
-                break;
-            }
-        }
-    });
-}
-
-async fn set_if_joined(services: &Services, late: &SetLateReceipt) -> Result<bool> {
-    let SetLateReceipt { room, receipt: Receipt { user, .. } } = late;
-    let has_joined = is_joined(services, room, user).await?;
-    if has_joined {
-        admit(services, room, user.server_name()).await?;
-        services.cluster.write(late.clone()).await?;
-    }
-    Ok(has_joined)
+    services
+        .cluster
+        .write(ParkReceipts { room: room.into(), origin: origin.into(), receipts })
+        .await
 }
 
 /// A notice is refused if it races with the end of the last one, or with a new leader of the log.

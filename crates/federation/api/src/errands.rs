@@ -1,29 +1,31 @@
 //! Runs the [errands](halyard_protocol::errands) of the partitions that fall to this node.
 //!
 //! Two nodes may run one at the same time while the map changes, so every task can be repeated.
+//! None is given up for its age: an old one is only tried more seldom.
 
 use std::{collections::HashMap, convert::Infallible, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use halyard_http::Ctx;
-use halyard_model::{ClusterMap, Json, PartitionId, Result};
-use halyard_peers::{back_off, now_ms};
-use halyard_protocol::errands::{
-    Errand, ListErrands, ReadErrand, SettleErrand, Task, origin_of, runner,
+use halyard_model::{ClusterMap, Error, Json, PartitionId, Result};
+use halyard_peers::back_off;
+use halyard_protocol::{
+    errands::{Errand, Held, ListErrands, Load, ReadErrand, SettleErrand, Task, runner},
+    inbox::{Awaits, Tray},
 };
+use itertools::Itertools;
 use quick_cache::sync::Cache;
+use ruma::{ServerName, UserId};
+use serde::{Serialize, de::DeserializeOwned};
 use tokio::{
     sync::{Notify, Semaphore, mpsc},
     task::JoinSet,
     time::{Instant, sleep, timeout},
 };
 
-use crate::{following, omitted, parking, pending, unsent};
+use crate::{following, handshake, inbox, omitted, pending, unsent};
 
-/// After its last item was added. Events are then kept on, but tried more seldom.
-const KEPT_FOR_MS: u64 = 7 * 24 * 3600 * 1000;
-/// Nothing is given up before this node has tried for this long, so a clock's jump loses nothing.
-const TRIED_AT_LEAST: Duration = Duration::from_secs(3600);
+const OLD_AFTER: Duration = Duration::from_secs(7 * 24 * 3600);
 const PAUSE_WHEN_OLD: Duration = Duration::from_secs(3600);
 /// Finds the errands that this node was not told of.
 const SWEEP_EVERY: Duration = Duration::from_secs(60);
@@ -31,6 +33,7 @@ const SWEEP_AGAIN_AFTER: Duration = Duration::from_secs(2);
 const SHORTEST_PAUSE: Duration = Duration::from_millis(200);
 /// Each attempt parses all the items, so a large errand rests longer, however often it grows.
 const BYTES_A_MS_OF_PAUSE: u64 = 512;
+const LONGEST_REST: Duration = Duration::from_secs(60);
 /// For each kind of task, so that none holds up another.
 const ATTEMPTS_AT_ONCE: usize = 32;
 /// So that a slow server cannot take them all.
@@ -39,6 +42,7 @@ const SHARES_REMEMBERED: usize = 10_000;
 
 /// Runs until the cluster's network closes.
 pub fn run_errands(ctx: Ctx) {
+    handshake::answer_other_workers(&ctx);
     let (found, mut arrivals) = mpsc::unbounded_channel();
     let (network, told) = (ctx.cluster.network().clone(), found.clone());
     network.on::<Errand>(move |errand| {
@@ -79,7 +83,7 @@ pub fn run_errands(ctx: Ctx) {
 /// The server that the errand waits for, where its subject tells.
 fn share_of(Errand { room, task, subject }: &Errand) -> &str {
     match task {
-        Task::Judge | Task::Refetch => origin_of(subject),
+        Task::Judge | Task::Refetch | Task::Enter => subject,
         Task::Invite => subject.split_once(':').map_or(subject, |(_, server)| server),
         Task::CompleteState | Task::Leave | Task::Confirm | Task::Follow => room.as_str(),
     }
@@ -126,6 +130,7 @@ async fn pursue(
     permits: [Arc<Semaphore>; 2],
 ) -> Errand {
     let mut started = Instant::now();
+    let mut watch = Watch { last_added_ms: 0, since: started };
     loop {
         let map = ctx.cluster.map();
         if !is_ours(&ctx, &map, map.partition_of(errand.room.as_str())) {
@@ -133,14 +138,14 @@ async fn pursue(
         }
         let permit = (permits[0].acquire().await, permits[1].acquire().await);
         let mut pace = Pace { rest: SHORTEST_PAUSE, pause: None };
-        match Box::pin(attempt(&ctx, &errand, started.elapsed(), &mut pace)).await {
+        match Box::pin(attempt(&ctx, &errand, &mut watch, &mut pace)).await {
             Ok(true) => return errand,
             Ok(false) => {}
             Err(error) => tracing::debug!(?errand, %error, "an errand will be tried again"),
         }
         drop(permit);
         sleep(pace.rest).await;
-        let is_old = started.elapsed() > Duration::from_millis(KEPT_FOR_MS);
+        let is_old = started.elapsed() > OLD_AFTER;
         let pause = if is_old { PAUSE_WHEN_OLD } else { back_off(started.elapsed()) };
         let pause = pace.pause.unwrap_or(pause).saturating_sub(pace.rest);
         if timeout(pause, grown.notified()).await.is_ok() {
@@ -157,66 +162,93 @@ struct Pace {
     pause: Option<Duration>,
 }
 
+/// Since when this node has seen nothing added to an errand. No jump of a clock can lengthen that.
+struct Watch {
+    last_added_ms: u64,
+    since: Instant,
+}
+
+impl Watch {
+    fn unchanged_for(&mut self, Load { last_added_ms, .. }: Load) -> Duration {
+        if self.last_added_ms != last_added_ms {
+            *self = Self { last_added_ms, since: Instant::now() };
+        }
+        self.since.elapsed()
+    }
+}
+
 /// Says whether the errand is over.
-async fn attempt(ctx: &Ctx, errand: &Errand, tried_for: Duration, pace: &mut Pace) -> Result<bool> {
-    let Some((read, items)) = ctx.read(ReadErrand { errand: errand.clone() }).await? else {
+async fn attempt(ctx: &Ctx, errand: &Errand, watch: &mut Watch, pace: &mut Pace) -> Result<bool> {
+    let Some(held) = ctx.read(ReadErrand { errand: errand.clone() }).await? else {
         return Ok(true);
     };
-    pace.rest += Duration::from_millis(read.bytes / BYTES_A_MS_OF_PAUSE);
-    let (count, age_ms) = (items.len(), now_ms().abs_diff(read.last_added_ms));
-    pace.pause = match errand.task {
-        Task::Confirm => Some(pending::pause(Duration::from_millis(age_ms))),
-        Task::Follow => Some(following::pause(Duration::from_millis(age_ms))),
-        _ => None,
-    };
-    let is_kept = is_kept(errand.task, age_ms, tried_for);
-    let left = match carry_out(ctx, errand, items, age_ms).await {
-        Ok(left) if is_kept || left.is_empty() => left,
-        Err(error) if is_kept && !error.is_refusal() => return Err(error),
-        outcome => {
-            tracing::info!(?errand, error = ?outcome.err(), "gave up an errand");
-            Vec::new()
+    pace.rest += Duration::from_millis(held.load.bytes / BYTES_A_MS_OF_PAUSE).min(LONGEST_REST);
+    let Errand { room, task, subject } = errand;
+    let (age, open) = (Duration::from_millis(held.age_ms), Open { ctx, errand, held: &held });
+    let user = || UserId::parse(subject).map_err(Error::invalid_param);
+    match task {
+        Task::Judge => open.judge_again(Awaits::Answer).await?,
+        Task::Refetch => open.judge_again(Awaits::History).await?,
+        Task::Enter => open.judge_again(Awaits::Entry).await?,
+        Task::CompleteState => {
+            open.settle(omitted::complete_state(ctx, room, held.items.clone()).await).await?
         }
-    };
-    if left.len() < count || left.is_empty() {
-        ctx.cluster.write(SettleErrand { errand: errand.clone(), read, left }).await?;
+        Task::Invite => open.run(|items| unsent::invite_again(ctx, room, items)).await?,
+        Task::Leave => {
+            let (user, age) = (user()?, watch.unchanged_for(held.load));
+            open.run(|items| unsent::leave_again(ctx, room, &user, items, age)).await?
+        }
+        Task::Confirm => {
+            pace.pause = Some(pending::pause(age));
+            let user = user()?;
+            open.run(|items| pending::confirm(ctx, room, user, items, age)).await?
+        }
+        Task::Follow => {
+            pace.pause = Some(following::pause(age));
+            let user = user()?;
+            open.run(|items| following::follow(ctx, room, user, items, age)).await?
+        }
     }
     Ok(false)
 }
 
-/// The senders of events had a 200, and a key can return at any time. So what waits for one is never
-/// given up.
-fn is_kept(task: Task, age_ms: u64, tried_for: Duration) -> bool {
-    matches!(task, Task::Judge | Task::CompleteState | Task::Confirm | Task::Follow)
-        || age_ms < KEPT_FOR_MS
-        || tried_for < TRIED_AT_LEAST
+/// An errand as one attempt has read it.
+struct Open<'a> {
+    ctx: &'a Ctx,
+    errand: &'a Errand,
+    held: &'a Held,
 }
 
-/// Returns the items that are left.
-async fn carry_out(ctx: &Ctx, errand: &Errand, items: Vec<Json>, age_ms: u64) -> Result<Vec<Json>> {
-    let Errand { room, task, subject } = errand;
-    match task {
-        Task::Judge | Task::Refetch => parking::judge_again(ctx, errand, items).await,
-        Task::CompleteState => omitted::complete_state(ctx, room, items).await,
-        Task::Invite => unsent::invite_again(ctx, room, items).await,
-        Task::Leave => unsent::leave_again(ctx, room, subject, items, age_ms).await,
-        Task::Confirm => {
-            pending::confirm(ctx, room, subject, items, Duration::from_millis(age_ms)).await
-        }
-        Task::Follow => {
-            following::follow(ctx, room, subject, items, Duration::from_millis(age_ms)).await
-        }
+impl Open<'_> {
+    async fn judge_again(&self, awaits: Awaits) -> Result<()> {
+        let origin = ServerName::parse(&self.errand.subject).map_err(Error::invalid_param)?;
+        let tray = Tray::new(&self.errand.room, &origin, awaits);
+        inbox::judge_again(self.ctx, tray, self.held.load.items).await
     }
-}
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+    /// `task` returns the items that are left.
+    async fn run<T: Serialize + DeserializeOwned, Left: Future<Output = Result<Vec<T>>>>(
+        &self,
+        task: impl FnOnce(Vec<T>) -> Left,
+    ) -> Result<()> {
+        let items = self.held.items.iter().map(Json::parse).try_collect();
+        let left = task(items.map_err(Error::bad_json)?).await;
+        self.settle(left.map(|left| left.iter().map(Json::of).collect())).await
+    }
 
-    #[test]
-    fn only_events_that_we_could_not_judge_outlast_seven_days() {
-        let tasks = [Task::Judge, Task::CompleteState, Task::Invite, Task::Leave, Task::Refetch];
-        let kept = tasks.map(|task| is_kept(task, 10 * KEPT_FOR_MS, 10 * TRIED_AT_LEAST));
-        assert_eq!(kept, [true, true, false, false, false]);
+    /// A refusal ends the errand.
+    async fn settle(&self, left: Result<Vec<Json>>) -> Result<()> {
+        let (errand, read) = (self.errand.clone(), self.held.load);
+        let left = match left {
+            Err(error) if error.is_refusal() => {
+                tracing::info!(?errand, %error, "gave up an errand");
+                Vec::new()
+            }
+            left => left?,
+        };
+        if left.len() < self.held.items.len() || left.is_empty() {
+            self.ctx.cluster.write(SettleErrand { errand, read, left }).await?;
+        }
+        Ok(())
     }
 }

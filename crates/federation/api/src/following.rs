@@ -5,18 +5,22 @@
 
 use std::time::Duration;
 
+use halyard_cluster::stamped;
 use halyard_http::{Ctx, Services};
 use halyard_identity::rules_of;
-use halyard_model::{Error, Json, Result};
-use halyard_protocol::errands::{AddErrand, Errand, Task};
+use halyard_model::{Json, Membership, Result};
+use halyard_protocol::{
+    errands::{AddErrand, Errand, Task},
+    inbox::ReadHeldInvite,
+};
 use itertools::Itertools;
 use ruma::{OwnedEventId, OwnedServerName, OwnedUserId, RoomId, ServerName, UserId};
 
 use crate::{
     fetch::{Fetch, unless_refused},
     guest::SERVERS_TRIED,
-    parking::judge_or_park,
-    room::{admit, is_joined, servers},
+    inbox::judge_or_park,
+    room::{admit, is_joined, member_event, servers},
     standing::{Answer, Question},
 };
 
@@ -44,22 +48,19 @@ pub async fn start(
 pub async fn follow(
     ctx: &Ctx,
     room: &RoomId,
-    user: &str,
-    hosts: Vec<Json>,
+    user: OwnedUserId,
+    hosts: Vec<OwnedServerName>,
     age: Duration,
-) -> Result<Vec<Json>> {
+) -> Result<Vec<OwnedServerName>> {
     if age < FIRST_ASKED_AFTER {
         return Ok(hosts);
     }
-    let user = OwnedUserId::try_from(user).map_err(Error::invalid_param)?;
     if age > ASKED_FOR || !is_joined(ctx, room, &user).await? {
         return Ok(Vec::new());
     }
-    let known: Vec<OwnedServerName> =
-        hosts.iter().rev().map(Json::parse).try_collect().map_err(Error::bad_json)?;
     let mut members = servers(ctx, room).await?;
     members.retain(|server| *server != ctx.server_name);
-    let known = Vec::from_iter(known.into_iter().filter(|host| members.contains(host)));
+    let known = Vec::from_iter(hosts.iter().rev().filter(|host| members.contains(host)).cloned());
     let question = Question { services: ctx, room, user: &user };
     let asked = Vec::from_iter(known.iter().chain(&members).unique().take(SERVERS_TRIED));
     for server in asked {
@@ -69,6 +70,27 @@ pub async fn follow(
         }
     }
     Ok(hosts)
+}
+
+/// For a join that was refused. If we have signed an invite of the user that no transaction has
+/// brought yet, this takes it from the inviter's server. Says whether it is worth trying again.
+pub async fn fetch_held_invite(ctx: &Ctx, room: &RoomId, user: &UserId) -> Result<bool> {
+    let held = ctx.read(ReadHeldInvite { room: room.into(), user: user.into() }).await?;
+    if let Some((invite, inviter)) = held {
+        let server = inviter.server_name().to_owned();
+        match (Question { services: ctx, room, user }).ask(&server).await {
+            Ok(Answer::Template(template)) if template.auth_events.contains(&invite) => {
+                stamped(None, take_tips(ctx, room, &server, vec![invite])).await?;
+            }
+            Err(error) if !error.is_refusal() && servers(ctx, room).await?.contains(&server) => {
+                return Err(error);
+            }
+            _ => {}
+        }
+    }
+    // The transaction may also have come since the join was refused.
+    let own = member_event(ctx, room, user).await?;
+    Ok(own.is_some_and(|own| own.membership == Some(Membership::Invite)))
 }
 
 async fn take_tips(

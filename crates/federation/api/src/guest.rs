@@ -2,7 +2,6 @@
 
 use std::{
     collections::HashSet,
-    slice,
     time::{Duration, Instant},
 };
 
@@ -13,10 +12,10 @@ use halyard_model::{Error, Json, MEMBER, Membership, Result, SignedEvent};
 use halyard_peers::{Limits, bad_answer, now_ms};
 use halyard_protocol::{
     Disorder,
-    errands::Pending,
-    rooms::{
-        CheckOrder, Draft, ReadRoomVersion, Received, RecordMembership, RecordOwnMembership, Walk,
-    },
+    errands::{AddErrand, Pending},
+    handshakes::{Cause, OwedLeave, SentJoin},
+    outgoing::{IsQueued, IsSetAside},
+    rooms::{CheckOrder, Draft, ReadRoomVersion, RecordMembership, RecordOwnMembership, Walk},
 };
 use itertools::Itertools;
 use ruma::{
@@ -34,11 +33,10 @@ use tokio::time::sleep;
 use crate::{
     fetch::{Fetch, unless_refused},
     following,
-    joining::{LONGEST_JOIN, mark_failed_join, while_marked},
+    handshake::Handshake,
     omitted::join_command,
     pending, preview,
     room::{check_order, is_resident, member_event, own_graph, servers},
-    unsent::{SentJoin, owe_leave},
 };
 
 pub const SERVERS_TRIED: usize = 8;
@@ -53,13 +51,9 @@ pub async fn join(ctx: &Ctx, room: &RoomId, draft: Draft, via: Vec<OwnedServerNa
     let joining = tokio::spawn(stamped(current_stamp(), async move {
         let guest = Guest { services: &ctx, room: &room, draft: &draft };
         let servers = guest.candidates(via).await?;
-        while_marked(
-            &ctx,
-            &room,
-            &draft.sender,
-            first_success(servers, |server| guest.join(server)),
-        )
-        .await
+        let handshake = guest.begin(Cause::Request).await?;
+        let joined = first_success(servers, |server| guest.join(&handshake, server)).await;
+        handshake.end(joined).await
     }));
     joining.await.map_err(Error::unavailable)?
 }
@@ -72,13 +66,9 @@ pub async fn knock(
 ) -> Result<()> {
     let guest = Guest { services, room, draft: &draft };
     let servers = guest.candidates(via).await?;
-    while_marked(
-        services,
-        room,
-        &draft.sender,
-        first_success(servers, |server| guest.knock(server)),
-    )
-    .await
+    let handshake = guest.begin(Cause::Request).await?;
+    let knocked = first_success(servers, |server| guest.knock(&handshake, server)).await;
+    handshake.end(knocked).await
 }
 
 /// Rejects an invite or takes back a knock. If no server will hear of it, it still ends for our
@@ -103,6 +93,7 @@ pub async fn leave(services: &Services, room: &RoomId, draft: Draft) -> Result<(
     }
     let mut servers = guest.candidates(Vec::new()).await?;
     servers.truncate(SERVERS_TRIED);
+    let handshake = guest.begin(Cause::Request).await?;
     let leaving = async {
         let told = first_success(servers.clone(), |server| guest.leave(server));
         let event = match told.await {
@@ -110,15 +101,18 @@ pub async fn leave(services: &Services, room: &RoomId, draft: Draft) -> Result<(
             Err(error) if Disorder::of(&error).is_some() => return Err(error),
             Err(error) => {
                 tracing::debug!(%room, %error, "leaving without telling the room");
-                owe_leave(services, room, &draft.sender, &servers, Some(&own.id), None).await?;
+                let owed = |server| OwedLeave { server, ended: Some(own.id.clone()), join: None };
+                let owed = AddErrand::of(room, &draft.sender, servers.iter().cloned().map(owed));
+                handshake.commit(owed).await?;
                 let place = json!({ "prev_events": [own.id], "auth_events": [own.id], "depth": 0 });
                 guest.sign(&place, &version)?
             }
         };
         let record = RecordMembership { room: room.into(), version, event, stripped_state: None };
-        services.cluster.write(RecordOwnMembership { record, seen: Some(own.id.clone()) }).await
+        handshake.commit(RecordOwnMembership { record, seen: Some(own.id.clone()) }).await
     };
-    while_marked(services, room, &draft.sender, leaving).await
+    let left = leaving.await;
+    handshake.end(left).await
 }
 
 pub fn own_leave(user: &UserId) -> Draft {
@@ -154,7 +148,11 @@ pub struct Guest<'a> {
     pub draft: &'a Draft,
 }
 
-impl Guest<'_> {
+impl<'a> Guest<'a> {
+    pub async fn begin(&self, cause: Cause) -> Result<Handshake<'a>> {
+        Handshake::begin(self.services, self.room, &self.draft.sender, cause).await
+    }
+
     pub async fn candidates(&self, via: Vec<OwnedServerName>) -> Result<Vec<OwnedServerName>> {
         let Self { services, room, draft } = *self;
         let own = member_event(services, room, &draft.sender).await?;
@@ -188,14 +186,24 @@ impl Guest<'_> {
         Ok(event)
     }
 
-    /// What `server` is about to be given may yet be refused here, or this node may die.
-    async fn prepare_to_undo(
+    /// Runs `give`, which hands `server` an event. That may yet be refused here, or this node may die,
+    /// so an errand stands ready to undo it.
+    async fn undoably(
         &self,
+        handshake: &Handshake<'_>,
         server: &OwnedServerName,
         join: Option<SentJoin>,
+        give: impl Future<Output = Result<()>>,
     ) -> Result<()> {
-        owe_leave(self.services, self.room, &self.draft.sender, slice::from_ref(server), None, join)
-            .await
+        let owed = OwedLeave { server: server.clone(), ended: None, join };
+        let undoing = AddErrand::of(self.room, &self.draft.sender, [owed]);
+        handshake.commit(undoing.clone()).await?;
+        let given = give.await;
+        // If this node was paused before it gave the event, the errand may have come and gone.
+        if given.is_err() {
+            self.services.cluster.write(undoing).await?;
+        }
+        given
     }
 
     /// Only the event's place in the graph and its authoriser come from `template`.
@@ -221,31 +229,36 @@ impl Guest<'_> {
         self.services.peers.identity().sign_event(event, &rules_of(version)?)
     }
 
-    async fn join(&self, server: OwnedServerName) -> Result<()> {
+    async fn join(&self, handshake: &Handshake<'_>, server: OwnedServerName) -> Result<()> {
         let template = self.make_join_after_leave(&server).await?;
         let version = template.room_version.unwrap_or(RoomVersionId::V1);
         let event = self.complete(&template.event, &version).await?;
+        let request =
+            send_join::Request::new(self.room.into(), event.id.clone(), event.pdu.to_raw());
         let join = SentJoin { version, event, stamp: current_stamp() };
-        self.prepare_to_undo(&server, Some(join.clone())).await?;
-        let (started, ours) = (Instant::now(), &join.event);
-        let request = send_join::Request::new(self.room.into(), ours.id.clone(), ours.pdu.to_raw());
-        let joined = match self.services.peers.send_within(&server, request, Limits::BULK).await {
-            Ok(answer) => self.take_state(server, join, answer.room_state, started).await,
-            Err(error) => Err(error),
+        let give = async {
+            let started = Instant::now();
+            let answer = self.services.peers.send_within(&server, request, Limits::BULK).await?;
+            self.take_state(handshake, server.clone(), join.clone(), answer.room_state, started)
+                .await
         };
-        if joined.is_err() {
-            mark_failed_join(self.services, self.room, &self.draft.sender).await?;
-        }
-        joined
+        self.undoably(handshake, &server, Some(join.clone()), Box::pin(give)).await
     }
 
-    /// A join that crossed the user's last leave would be undone when the room closes, so this waits a
-    /// while for the queue to deliver it. Sent ahead, it would have Synapse hide the messages before it.
+    /// A join that crossed the user's last leave would be undone when the room closes, so none is made
+    /// while we owe `server` that leave. Sent ahead, it would have Synapse hide the messages before it.
+    /// A server that has taken it and still does not cite it has replaced it, or dropped it for good.
     async fn make_join_after_leave(&self, server: &OwnedServerName) -> Result<make_join::Response> {
         let mut template = self.make_join(server).await?;
         let Some(leave) = self.leave_owed_to(server).await? else { return Ok(template) };
         let started = Instant::now();
-        while !cites(&template.event, &leave)? && started.elapsed() < LEAVE_TAKEN_WITHIN {
+        while !cites(&template.event, &leave)? {
+            if started.elapsed() > LEAVE_TAKEN_WITHIN {
+                if self.still_owes(server, &leave).await? {
+                    return Err(Error::unavailable(format!("{server} has yet to take your leave")));
+                }
+                return self.make_join(server).await;
+            }
             self.services.peers.note_heard(server);
             sleep(ASKED_AGAIN_AFTER).await;
             template = self.make_join(server).await?;
@@ -253,12 +266,20 @@ impl Guest<'_> {
         Ok(template)
     }
 
-    /// The user's last leave, if it was queued for `server`.
+    /// What leaves the queue undelivered is set aside first, so the queue is asked first.
+    async fn still_owes(&self, server: &ServerName, event: &EventId) -> Result<bool> {
+        let queued =
+            IsQueued { room: self.room.into(), event: event.into(), server: server.into() };
+        let aside = IsSetAside { server: server.into(), room: self.room.into() };
+        Ok(self.services.read(queued).await? || self.services.read(aside).await?)
+    }
+
+    /// The user's last leave or kick, if it was queued for `server`.
     async fn leave_owed_to(&self, server: &OwnedServerName) -> Result<Option<OwnedEventId>> {
         let Self { services, room, draft } = *self;
         let own = member_event(services, room, &draft.sender).await?;
-        let own =
-            own.filter(|it| it.membership == Some(Membership::Leave) && it.sender == draft.sender);
+        let own = own
+            .filter(|it| it.membership == Some(Membership::Leave) && services.is_local(&it.sender));
         let Some(leave) = own else { return Ok(None) };
         if !servers(services, room).await?.contains(server) {
             return Ok(None);
@@ -282,6 +303,7 @@ impl Guest<'_> {
         if !cites(&template.event, &join.event.id)? {
             return Ok(false);
         }
+        let handshake = self.begin(Cause::Request).await?;
         let joining = stamped(join.stamp, async {
             let (peers, id, started) = (&self.services.peers, &join.event.id, Instant::now());
             let event = peers.send(&server, get_event::v1::Request::new(id.clone())).await?.pdu;
@@ -290,13 +312,15 @@ impl Guest<'_> {
             let mut answer = send_join::RoomState::new();
             (answer.event, answer.state, answer.auth_chain) =
                 (Some(event), state.pdus, state.auth_chain);
-            self.take_state(server, join, answer, started).await
+            self.take_state(&handshake, server, join, answer, started).await
         });
-        while_marked(self.services, self.room, &self.draft.sender, joining).await.map(|()| true)
+        let joined = joining.await;
+        handshake.end(joined).await.map(|()| true)
     }
 
     async fn take_state(
         &self,
+        handshake: &Handshake<'_>,
         server: OwnedServerName,
         SentJoin { version, event: ours, .. }: SentJoin,
         answer: send_join::RoomState,
@@ -338,25 +362,16 @@ impl Guest<'_> {
         let command =
             tokio::task::spawn_blocking(move || join_command(&owned, version, join, state, chain));
         let command = command.await.map_err(Error::unavailable)??;
-        if started.elapsed() > LONGEST_JOIN {
-            return Err(Error::unavailable("the join took too long"));
-        }
         if command.receive.events.is_empty() {
             return Err(bad_answer(format!("{server} gave no state that authorises our join")));
         }
-        let received = self.services.cluster.write(command).await?;
+        handshake.commit(command).await?;
         let committed = started.elapsed();
         tracing::info!(%room, %server, events, dropped, ?fetched, ?checked, ?committed, "took a room's state");
-        match received {
-            Received::Done { rejected } => match rejected.iter().find(|(id, _)| *id == ours.id) {
-                Some((_, why)) => Err(Error::forbidden(why)),
-                None => Ok(()),
-            },
-            Received::Missing { .. } => Err(bad_answer(format!("{server}'s state is incomplete"))),
-        }
+        Ok(())
     }
 
-    async fn knock(&self, server: OwnedServerName) -> Result<()> {
+    async fn knock(&self, handshake: &Handshake<'_>, server: OwnedServerName) -> Result<()> {
         let Self { services, room, draft } = *self;
         let seen = member_event(services, room, &draft.sender).await?.map(|own| own.id.clone());
         let mut request = make_knock::Request::new(room.into(), draft.sender.clone());
@@ -364,15 +379,17 @@ impl Guest<'_> {
         let template = services.peers.send(&server, request).await?;
         let version = template.room_version;
         let event = self.complete(&template.event, &version).await?;
-        self.prepare_to_undo(&server, None).await?;
         let request = send_knock::Request::new(room.into(), event.id.clone(), event.pdu.to_raw());
-        let shown = services.peers.send(&server, request).await?.knock_room_state;
-        let shown = preview::check(services, room, &rules_of(&version)?, shown).await;
-        let stripped_state = Some(shown);
-        let host = Pending { shown: event.id.clone(), via: vec![server] };
-        pending::watch(services, room, &draft.sender, host).await?;
-        let record = RecordMembership { room: room.into(), version, event, stripped_state };
-        services.cluster.write(RecordOwnMembership { record, seen }).await
+        let give = async {
+            let shown = services.peers.send(&server, request).await?.knock_room_state;
+            let shown = preview::check(services, room, &rules_of(&version)?, shown).await;
+            let stripped_state = Some(shown);
+            let host = Pending { shown: event.id.clone(), via: vec![server.clone()] };
+            pending::watch(services, room, &draft.sender, host).await?;
+            let record = RecordMembership { room: room.into(), version, event, stripped_state };
+            handshake.commit(RecordOwnMembership { record, seen }).await
+        };
+        self.undoably(handshake, &server, None, give).await
     }
 
     async fn leave(&self, server: OwnedServerName) -> Result<SignedEvent> {

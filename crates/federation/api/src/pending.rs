@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use halyard_http::Services;
 use halyard_model::{Error, Json, Membership, Result};
-use halyard_peers::now_ms;
 use halyard_protocol::{
     errands::{AddErrand, Errand, Pending, ReadErrand, ShowPending, Task},
+    handshakes::Cause,
     rooms::{ReadRoomVersion, RecordMembership, RecordOwnMembership},
 };
 use itertools::Itertools;
@@ -19,7 +19,6 @@ use serde_json::json;
 
 use crate::{
     guest::{Guest, SERVERS_TRIED, own_leave},
-    joining::between_handshakes,
     room::{is_resident, member_event},
     standing::{Answer, Door, Question},
 };
@@ -39,8 +38,7 @@ pub fn pause(age: Duration) -> Duration {
 }
 
 pub async fn watch(services: &Services, room: &RoomId, user: &UserId, it: Pending) -> Result<()> {
-    let errand = Errand::new(room, Task::Confirm, user);
-    services.cluster.write(AddErrand { errand, items: vec![Json::of(&it)] }).await
+    services.cluster.write(AddErrand::of(room, user, [it])).await
 }
 
 /// A repeat must not put the first question off for ever.
@@ -51,9 +49,9 @@ pub async fn ask_soon(
     it: Pending,
 ) -> Result<()> {
     let read = services.read(ReadErrand { errand: Errand::new(room, Task::Confirm, user) }).await?;
-    let is_due_soon = read.is_some_and(|(load, items)| {
-        let age = Duration::from_millis(now_ms().abs_diff(load.last_added_ms));
-        age < 2 * FIRST_ASKED_AFTER && items.contains(&Json::of(&it))
+    let is_due_soon = read.is_some_and(|held| {
+        Duration::from_millis(held.age_ms) < 2 * FIRST_ASKED_AFTER
+            && held.items.contains(&Json::of(&it))
     });
     if is_due_soon { Ok(()) } else { watch(services, room, user, it).await }
 }
@@ -65,7 +63,7 @@ pub async fn contacts(
     user: &UserId,
 ) -> Result<Vec<OwnedServerName>> {
     let read = services.read(ReadErrand { errand: Errand::new(room, Task::Confirm, user) }).await?;
-    let items = parse(&read.unwrap_or_default().1)?;
+    let items = parse(&read.unwrap_or_default().items)?;
     Ok(items.into_iter().rev().flat_map(|item| item.via).collect())
 }
 
@@ -77,20 +75,19 @@ fn parse(items: &[Json]) -> Result<Vec<Pending>> {
 pub async fn confirm(
     services: &Services,
     room: &RoomId,
-    user: &str,
-    mut items: Vec<Json>,
+    user: OwnedUserId,
+    mut items: Vec<Pending>,
     age: Duration,
-) -> Result<Vec<Json>> {
+) -> Result<Vec<Pending>> {
     items.drain(..items.len().saturating_sub(ITEMS_KEPT));
     if age < FIRST_ASKED_AFTER {
         return Ok(items);
     }
-    let user = OwnedUserId::try_from(user).map_err(Error::invalid_param)?;
     let own = member_event(services, room, &user).await?;
     let (seen, membership) = own.as_ref().map(|own| (own.id.clone(), own.membership)).unzip();
     let is_pending = matches!(membership, Some(Some(Membership::Invite | Membership::Knock)));
     let (about_own, others): (Vec<_>, Vec<_>) =
-        parse(&items)?.into_iter().rev().partition(|item| Some(&item.shown) == seen.as_ref());
+        items.iter().cloned().rev().partition(|item| Some(&item.shown) == seen.as_ref());
     let is_open = is_pending || !about_own.is_empty();
     let is_over = match own {
         _ if is_pending => false,
@@ -154,11 +151,13 @@ async fn end(guest: &Guest<'_>, ended: OwnedEventId, via: Vec<OwnedServerName>) 
     let event = guest.sign(&place, &version)?;
     let item = Pending { shown: event.id.clone(), via };
     let record = RecordMembership { room: room.into(), version, event, stripped_state: None };
+    let handshake = guest.begin(Cause::Errand).await?;
     let ending = async {
         watch(services, room, &draft.sender, item).await?;
-        services.cluster.write(RecordOwnMembership { record, seen: Some(ended) }).await
+        handshake.commit(RecordOwnMembership { record, seen: Some(ended) }).await
     };
-    between_handshakes(services, room, &draft.sender, ending).await
+    let ended = ending.await;
+    handshake.end(ended).await
 }
 
 #[cfg(test)]

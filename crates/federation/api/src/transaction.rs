@@ -1,63 +1,29 @@
 //! Takes in a transaction: each room's events as one commit, and all rooms at once.
 //!
-//! The answer is 200 only when every event in it is committed, refused for good or parked.
+//! The answer is 200 only when every event in it is committed, refused for good or in an [inbox](crate::inbox).
 //! Otherwise it is a 5xx, and the sender repeats the transaction, which has no second effect.
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    sync::LazyLock,
-    time::Duration,
-};
+use std::collections::HashMap;
 
 use futures::future::join_all;
-use halyard_http::{ApiResult, Ctx, Services, Signed};
-use halyard_identity::rules_of;
-use halyard_model::{Error, Json, Result};
-use halyard_peers::Pdu;
-use halyard_protocol::{
-    forks::ReadAbsence,
-    rooms::{AdmitServer, ReadRoomVersion, ReceiveFrom, Received, Source},
-};
-use quick_cache::sync::Cache;
+use halyard_http::{ApiResult, Ctx, Signed};
+use halyard_model::{Error, Result};
+use halyard_protocol::rooms::AdmitServer;
 use ruma::{
-    OwnedEventId, OwnedRoomId, OwnedServerName, RoomId, RoomVersionId, ServerName,
+    OwnedRoomId, OwnedServerName,
     api::federation::transactions::send_transaction_message::v1 as send,
 };
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::value::RawValue;
-use tokio::time::timeout;
 
 use crate::{
-    backfill::backfill,
-    branch::Branch,
     edus::{self, ForRooms, RoomEdus},
-    fetch::{Fetch, Rejected, unless_refused},
-    invites::receive_withdrawal,
-    joining::{await_joins, has_stalled, stalled_join},
-    originals::{mend_state, restore_originals},
-    parking::{judge_or_park, pass_over},
-    room::{admit, is_resident, not_resident, servers},
+    inbox::judge_or_park,
+    judge::{Verdicts, has_taken_events, version_of},
 };
 
 const MAX_PDUS: usize = 50;
 const MAX_EDUS: usize = 100;
-const MAX_ABSENCE_PAGES: usize = 10;
-const MAX_ABSENCE_TIME: Duration = Duration::from_secs(20);
-
-/// The versions of rooms that have taken events, after which a version is fixed. A server sends its
-/// next transaction only after the answer, so each read before the write would slow its backlog.
-static VERSIONS: LazyLock<Cache<OwnedRoomId, RoomVersionId>> = LazyLock::new(|| Cache::new(50_000));
-
-pub type Verdicts = BTreeMap<OwnedEventId, Result<(), String>>;
-
-/// The events that may get a place later.
-#[derive(Default)]
-pub struct Unplaced {
-    /// For want of a key.
-    pub unjudged: Vec<Json>,
-    /// Those whose history the sending server did not give: its own, or any while we are outside.
-    pub unfetched: Vec<Json>,
-}
 
 pub async fn receive(ctx: Ctx, request: Signed<send::Request>) -> ApiResult<send::Response> {
     let Signed { origin, body } = request;
@@ -115,7 +81,7 @@ async fn into_room(
 ) -> Result<Verdicts> {
     // The events may be the joins that entitle the EDUs' senders, or an ACL that denies them. A
     // room that is not known may be one that we are still joining.
-    let edus_follow = has_state || VERSIONS.get(&room).is_none();
+    let edus_follow = has_state || !has_taken_events(&room);
     let before = if has_state && edus.is_some() { Some(ctx.feed.fresh().await?) } else { None };
     let taking_events = async {
         if events.is_empty() {
@@ -125,16 +91,16 @@ async fn into_room(
     };
     let taking_edus = async {
         let Some(edus) = edus else { return Ok(()) };
-        if VERSIONS.get(&room).is_none() && has_stalled(read_version(ctx, &room).await.map(drop))? {
-            // Putting the transaction off would hold up all of that server's rooms.
-            edus.hold_receipts(ctx, &room);
-            return Ok(());
-        }
+        version_of(ctx, &room).await?;
         let frontier = ctx.feed.fresh().await?;
         let admit = AdmitServer { room: room.clone(), server: origin.clone() };
-        match unless_refused(ctx.cluster.read(&frontier, admit).await)?.flatten() {
-            Some(_) => edus::into_room(ctx, before.as_deref(), &frontier, &room, edus).await,
-            None => Ok(()),
+        match ctx.cluster.read(&frontier, admit).await {
+            Ok(Some(_)) => {
+                edus::into_room(ctx, origin, before.as_deref(), &frontier, &room, edus).await
+            }
+            Ok(None) => edus::park_receipts(ctx, origin, &room, edus.into_receipts()).await,
+            Err(error) if error.is_refusal() => Ok(()),
+            Err(error) => Err(error),
         }
     };
     if edus_follow {
@@ -143,170 +109,4 @@ async fn into_room(
     }
     let (verdicts, taken) = futures::join!(taking_events, taking_edus);
     taken.and(verdicts)
-}
-
-async fn read_version(services: &Services, room: &RoomId) -> Result<Option<RoomVersionId>> {
-    let read = || services.read(ReadRoomVersion { room: room.into() });
-    if let Some(version) = read().await? {
-        return Ok(Some(version));
-    }
-    await_joins(services, room).await?;
-    read().await
-}
-
-pub async fn judge(
-    ctx: &Ctx,
-    origin: &OwnedServerName,
-    room: &RoomId,
-    events: Vec<Box<RawValue>>,
-) -> Result<(Verdicts, Unplaced)> {
-    let version = match VERSIONS.get(room) {
-        Some(version) => Some(version),
-        None => read_version(ctx, room).await?,
-    };
-    // Without the room's version, its events have no ids to report on.
-    let Some(version) = version else { return Ok(Default::default()) };
-    let room = room.to_owned();
-    let rules = rules_of(&version)?;
-    let mut checked = ctx.peers.check_events(&room, &rules, events).await.settled()?;
-    restore_originals(ctx, &room, &rules, origin, &mut checked.passed).await?;
-    let mut verdicts: Verdicts =
-        checked.passed.iter().map(|event| (event.signed.id.clone(), Ok(()))).collect();
-    let unjudged = Vec::from_iter(checked.unchecked.into_iter().map(|event| event.pdu));
-    let mut unplaced = Unplaced { unjudged, unfetched: Vec::new() };
-    let newest = checked.passed.last().map(|event| event.signed.id.clone());
-    let rejected =
-        match commit(ctx, origin, room.clone(), version, checked.passed, &mut unplaced).await {
-            Ok(rejected) => rejected,
-            Err(error) if error.is_refusal() => {
-                verdicts.keys().map(|id| (id.clone(), error.to_string())).collect()
-            }
-            Err(error) => return Err(error),
-        };
-    if let Some(newest) = newest {
-        mend_state(ctx, origin, &room, &rules, &newest, !rejected.is_empty());
-    }
-    for (id, why) in rejected {
-        tracing::debug!(%origin, %id, why, "refused an event");
-        verdicts.entry(id).and_modify(|verdict| *verdict = Err(why));
-    }
-    for (id, why) in checked.dropped {
-        tracing::debug!(%origin, ?id, %why, "dropped an event");
-        verdicts.extend(id.map(|id| (id, Err(why.to_string()))));
-    }
-    Ok((verdicts, unplaced))
-}
-
-async fn commit(
-    ctx: &Ctx,
-    origin: &OwnedServerName,
-    room: OwnedRoomId,
-    version: RoomVersionId,
-    events: Vec<Pdu>,
-    unplaced: &mut Unplaced,
-) -> Result<Rejected> {
-    if events.is_empty() {
-        return Ok(Vec::new());
-    }
-    let receive = Branch::new(events.clone()).command(&room, Source::Transaction);
-    let command = ReceiveFrom { server: origin.clone(), version: version.clone(), receive };
-    let first_try = ctx.cluster.write(command).await;
-    if let Some(Received::Done { rejected }) = unless_refused(first_try)? {
-        VERSIONS.insert(room, version);
-        return Ok(rejected);
-    }
-    let has_stalled = has_stalled(await_joins(ctx, &room).await)?;
-    let rejected = fetch_and_commit(ctx, origin, room, version, events, unplaced).await;
-    // What could be taken at once has been. The join may yet be committed, and needs them all.
-    if has_stalled { Err(stalled_join()) } else { rejected }
-}
-
-async fn fetch_and_commit(
-    ctx: &Ctx,
-    origin: &OwnedServerName,
-    room: OwnedRoomId,
-    version: RoomVersionId,
-    mut events: Vec<Pdu>,
-    unplaced: &mut Unplaced,
-) -> Result<Rejected> {
-    if read_version(ctx, &room).await?.ok_or_else(|| not_resident(&room))? != version {
-        VERSIONS.remove(&room);
-        return Err(Error::unavailable("the events were checked by another version's rules"));
-    }
-    let members = servers(ctx, &room).await?;
-    let is_outside = !members.contains(&ctx.server_name);
-    if is_outside {
-        events = withdraw(ctx, origin, &room, &version, events).await?;
-        // A member's events may be a merge that undoes the removal of our last user.
-        if events.is_empty() || !members.contains(origin) {
-            return Ok(refuse(events, "this server is not in the room"));
-        }
-    }
-    let mut branch = Branch::new(events.clone());
-    admit(ctx, &room, origin).await?;
-    if let Ok(filled) = timeout(MAX_ABSENCE_TIME, fill_absence(ctx, &room, &events)).await {
-        filled?;
-    }
-    let permit = ctx.peers.fetch_permit(origin).await;
-    let (services, server, rules) = (ctx.clone(), origin.clone(), rules_of(&version)?);
-    let in_room = room.clone();
-    // A long fetch outlives the sender's patience. Its next try then finds the work done.
-    let fetching = tokio::spawn(async move {
-        let _permit = permit;
-        let fetch = Fetch { services: &services, server, room: in_room, rules, is_news: true };
-        fetch.commit(&mut branch, Source::Transaction).await.map(|rejected| (rejected, branch))
-    });
-    let (mut rejected, branch) = fetching.await.map_err(Error::unavailable)??;
-    events.retain(|event| !branch.holds(&event.signed.id));
-    // What was committed may have taken us out of the room.
-    if !events.is_empty() && !is_resident(ctx, &room).await? {
-        events = withdraw(ctx, origin, &room, &version, events).await?;
-    }
-    if !branch.unchecked.is_empty() {
-        unplaced.unjudged.extend(pass_over(ctx, &room, &branch).await?);
-        unplaced.unjudged.extend(events.iter().map(|event| event.signed.pdu.clone()));
-    } else {
-        // Outside the room we are refused what a rejoin may bring.
-        let kept = events.iter().filter(|it| is_outside || it.sender.server_name() == origin);
-        // A copy without its content would come to stand for the event.
-        unplaced
-            .unfetched
-            .extend(kept.filter(|it| !it.fails_hash).map(|event| event.signed.pdu.clone()));
-    }
-    rejected.extend(refuse(events, "its history could not be fetched"));
-    Ok(rejected)
-}
-
-/// Fetches what happened while we were away, as far back as `events` if they are part of it. They then
-/// have their place as history. If no server gives it, they are judged like a side of a split.
-async fn fill_absence(services: &Services, room: &RoomId, events: &[Pdu]) -> Result<()> {
-    let events = Vec::from_iter(events.iter().map(|event| event.signed.clone()));
-    for _ in 0..MAX_ABSENCE_PAGES {
-        let gap = services.read(ReadAbsence { room: room.into(), events: events.clone() }).await?;
-        let Some(gap) = gap else { break };
-        if backfill(services, room, gap).await.is_err() {
-            break;
-        }
-    }
-    Ok(())
-}
-
-/// Takes the events that end an invite or a knock in a room that we are not in. Returns the others.
-async fn withdraw(
-    services: &Services,
-    origin: &ServerName,
-    room: &RoomId,
-    version: &RoomVersionId,
-    events: Vec<Pdu>,
-) -> Result<Vec<Pdu>> {
-    let mut others = Vec::new();
-    for event in events {
-        let taken = receive_withdrawal(services, origin, room, version, event.clone()).await;
-        others.extend(unless_refused(taken)?.is_none().then_some(event));
-    }
-    Ok(others)
-}
-
-fn refuse(events: Vec<Pdu>, why: &str) -> Rejected {
-    events.into_iter().map(|event| (event.signed.id, why.to_owned())).collect()
 }

@@ -1,6 +1,7 @@
 //! What could not be settled with another server at the time is settled later.
 
 mod handshakes;
+mod inbox;
 mod invites;
 mod omitted;
 mod waiting;
@@ -31,8 +32,12 @@ struct Stage {
 
 impl Stage {
     async fn start(topology: Topology) -> Result<Self> {
+        Self::launch(Launch::new(env!("CARGO_BIN_EXE_halyard"), topology)).await
+    }
+
+    async fn launch(launch: Launch) -> Result<Self> {
         let remotes = Remotes::start(&["host.test", "third.test", "gone.test"]).await?;
-        let server = Launch::new(env!("CARGO_BIN_EXE_halyard"), topology).start(&remotes).await?;
+        let server = launch.start(&remotes).await?;
         let [host, third, gone] = [0, 1, 2].map(|index| remotes.servers()[index].clone());
         let ann = server.homeserver.register("ann").await?;
         let room = host.create_room(MOD, "11", "public")?;

@@ -106,9 +106,9 @@ async fn a_rejoin_follows_the_queued_leave_which_overtakes_no_message() -> Resul
     Ok(())
 }
 
-/// A known issue. This fails once it is fixed.
 #[tokio::test]
-async fn a_rejoin_that_overtakes_a_stuck_leave_is_undone_when_the_room_closes() -> Result<()> {
+async fn a_rejoin_is_put_off_while_its_leave_is_stuck_and_then_outlasts_the_rooms_closing()
+-> Result<()> {
     let s = Stage::start(Topology::Serve).await?;
     let room = s.far.create_room(FAY, "11", "public")?;
     s.alice.join_via(&room, s.far.name()).await?;
@@ -116,10 +116,13 @@ async fn a_rejoin_that_overtakes_a_stuck_leave_is_undone_when_the_room_closes() 
     s.far.limit_requests(10_000);
     let path = format!("/rooms/{}/leave", escape(&room));
     s.alice.post(&path, json!({ "reason": "x".repeat(20_000) })).await?;
+    let path = format!("/join/{}?via={}", escape(&room), s.far.name());
+    assert_eq!(s.alice.request_once(Method::POST, &path, Some(&json!({}))).await?.status, 503);
+    s.far.limit_requests(usize::MAX);
     s.alice.join_via(&room, s.far.name()).await?;
     assert_eq!(section(&s.alice, &room).await?, "join");
 
     s.far.send(&room, Draft::join_rule(FAY, "invite")).await?;
-    assert_eq!(section(&s.alice, &room).await?, "leave");
+    assert_eq!(section(&s.alice, &room).await?, "join");
     Ok(())
 }

@@ -7,7 +7,7 @@ mod queue;
 mod servers;
 
 use halyard_partition::Builder;
-pub use queue::{redact_pdu, send_edu, send_pdus};
+pub use queue::{owes_up_to, redact_pdu, send_edu, send_pdus};
 
 pub fn register(builder: &mut Builder) {
     builder
@@ -17,10 +17,9 @@ pub fn register(builder: &mut Builder) {
         .slow_command(queue::save_progress)
         .command(missed::note)
         .query(missed::read)
+        .quick_query(missed::holds)
         .slow_command(missed::forget)
         .query(missed::list)
         .command(servers::save_keys)
-        .query(servers::read_keys)
-        .command(servers::mark_joining)
-        .query(servers::read_joining);
+        .query(servers::read_keys);
 }

@@ -6,7 +6,8 @@ use std::ops::Bound;
 use halyard_model::Result;
 use halyard_partition::{Table, TableNo, Txn, View};
 use halyard_protocol::outgoing::{
-    ForgetMissed, ListMissing, Missed, NoteMissed, Payload, ReadMissed, fetch_keys_again,
+    ForgetMissed, IsSetAside, ListMissing, Missed, NoteMissed, Payload, ReadMissed,
+    fetch_keys_again,
 };
 use ruma::{OwnedServerName, exports::serde_json::Value};
 
@@ -65,6 +66,10 @@ pub fn read(view: &View, ReadMissed { server, after }: ReadMissed) -> Result<Vec
         has_room && row.key.0 == server
     });
     Ok(rows.map(|row| (row.key.1, row.value)).collect())
+}
+
+pub fn holds(view: &View, IsSetAside { server, room }: IsSetAside) -> Result<bool> {
+    Ok(MISSED.contains(view, (&server, room.as_str())))
 }
 
 pub fn forget(txn: &mut Txn, ForgetMissed { server, taken }: ForgetMissed) -> Result<()> {

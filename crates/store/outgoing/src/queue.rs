@@ -80,6 +80,14 @@ pub fn redact_pdu(
     Some(redacted)
 }
 
+/// Whether a server has yet to take what `commit` queued for it, or a commit shortly before that.
+pub fn owes_up_to(view: &View, server: &OwnedServerName, commit: CommitNo) -> bool {
+    let cursor = CURSORS.get(view, (Slots::of(server), server)).unwrap_or_default();
+    let rows = QUEUE.range(view, ..=(commit,)).rev().take(ROWS_A_PAGE);
+    let owed = rows.take_while(|row| row.key.0 > cursor.delivered);
+    owed.flat_map(|row| row.value).any(|parcel| parcel.destinations.contains(server))
+}
+
 pub fn queue_edu(txn: &mut Txn, queue: QueueEdu) -> Result<()> {
     // Only changes of keys come with a stamp. An old one must not follow a newer one.
     txn.in_order(&["announced keys"])?;

@@ -14,7 +14,8 @@ use serde_json::Value;
 use crate::{
     creation,
     gaps::survey,
-    hosted, invites,
+    hosted,
+    inbox::invites,
     omitted::Returned,
     order,
     tables::{HEADS, TRANSACTIONS},

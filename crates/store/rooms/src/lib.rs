@@ -10,8 +10,9 @@ mod contested;
 mod creation;
 mod errands;
 mod gaps;
+mod handshakes;
 mod hosted;
-mod invites;
+mod inbox;
 mod omitted;
 mod order;
 mod pending;
@@ -34,7 +35,8 @@ pub fn register(builder: &mut Builder, server: Server) {
     let server = Arc::new(server);
     contested::register(builder);
     errands::register(builder);
-    invites::register(builder);
+    handshakes::register(builder, &server);
+    inbox::register(builder, &server);
     unsent::register(builder);
     builder
         .command(command(&server, commands::create_room))

@@ -7,7 +7,7 @@ use halyard_graph::Server;
 use halyard_model::{Error, Json, Result, SignedEvent};
 use halyard_partition::{Table, TableNo, Txn, View};
 use halyard_protocol::{
-    errands::{Errand, JoinRoom, PassOver, PassedOver, ReadErrand, ReadOmitted, Task},
+    errands::{Errand, JoinRoom, PassOver, PassedOver, ReadOmitted, Task},
     rooms::{GraphEvents, ReceiveEvents, Received, Source},
 };
 use ruma::{EventId, OwnedEventId, OwnedRoomId, RoomId};
@@ -15,7 +15,7 @@ use ruma::{EventId, OwnedEventId, OwnedRoomId, RoomId};
 use crate::{
     errands,
     gaps::{self, survey},
-    order, queries,
+    inbox, order, queries,
     tables::HEADS,
     turn::{Turn, unknown_room},
 };
@@ -53,7 +53,6 @@ pub fn join_room(server: &Server, txn: &mut Txn, command: JoinRoom) -> Result<Re
             INCOMPLETE.delete(txn, (&room,));
         }
         errands::end(txn, &completion);
-        errands::wake(txn, &room, Task::Refetch);
     }
     // Others have had the join for a while, and no change of keys was announced to the room meanwhile.
     halyard_history::note_rekeyed(txn, &room, &user);
@@ -74,7 +73,7 @@ pub fn read(
     ReadOmitted { room }: ReadOmitted,
 ) -> Result<GraphEvents> {
     let errand = Errand::new(&room, Task::CompleteState, "");
-    let waiting = errands::read(view, ReadErrand { errand })?.unwrap_or_default().1;
+    let waiting = errands::items(view, &errand);
     let lacked = |id: &EventId| OMITTED.contains(view, (&room, id));
     queries::read(server, view, &room, |graph| Ok(graph.omitted_for_peers(&waiting, lacked)))?
         .ok_or_else(unknown_room)
@@ -89,7 +88,7 @@ pub fn send_farewell(turn: &mut Turn, room: &RoomId, events: Vec<Json>) -> Resul
         return Ok(());
     }
     let told = halyard_history::servers(turn.txn, room);
-    let later = errands::unjudged_from(turn.txn, room, &told);
+    let later = inbox::unjudged_from(turn.txn, room, &told);
     let omitted = errands::items(turn.txn, &Errand::new(room, Task::CompleteState, ""));
     if later.is_empty() && omitted.is_empty() {
         return Ok(());

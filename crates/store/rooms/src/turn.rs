@@ -9,7 +9,9 @@ use ruma::{EventId, RoomId, RoomVersionId, UserId};
 
 use crate::{
     cache::{CachedRows, RoomCache},
-    contested, hosted, invites, omitted, pending,
+    contested, hosted,
+    inbox::{self, invites, receipts},
+    omitted, pending,
     tables::{self, HEADS, RoomRows},
     traffic::Traffic,
     unsent, withdrawal,
@@ -93,6 +95,9 @@ impl<'a> Turn<'a> {
             let has_local_members = writes.head.has_local_members();
             if !had_local_members && !has_local_members {
                 pending::watch(self.txn, self.room, pending::among(self.server, &change.deltas));
+            }
+            if is_federated && !had_local_members && has_local_members {
+                inbox::wake_on_entry(self.txn, self.room);
             }
             let is_last_out = had_local_members && !has_local_members;
             let farewell = if is_last_out { change.outgoing.clone() } else { Vec::new() };
@@ -189,6 +194,7 @@ impl<'a> Turn<'a> {
         contested.into_iter().for_each(|it| contested::note(self.txn, self.room, it));
         if is_federated {
             invites::forget_arrived(self.txn, self.room, &deltas);
+            receipts::wake(self.txn, self.room, &deltas);
             self.introduce_newcomers(&timeline, &deltas);
         }
         let ours = &self.server.identity.server_name;

@@ -7,7 +7,7 @@ use halyard_model::{CommitNo, Event, Json, Result, SignedEvent};
 use halyard_partition::{Builder, Job, THIS_COMMIT, Table, TableNo, Txn, View};
 use halyard_protocol::{
     errands::ReadIfRedacted,
-    outgoing::{RedactedInQueue, Slots, owner},
+    outgoing::{IsQueued, RedactedInQueue, Slots, owner},
 };
 use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, RoomId, RoomVersionId};
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,10 @@ impl Job for TellSenders {
 }
 
 pub fn register(builder: &mut Builder) {
+    builder.query(|view, IsQueued { room, event, server }| {
+        let stored = EVENT_NUMBERS.stamped(view, (&event, &room));
+        Ok(stored.is_some_and(|(commit, _)| halyard_outgoing::owes_up_to(view, &server, commit)))
+    });
     builder.job(|cluster, TellSenders(redacted)| async move {
         let (map, slots) =
             (cluster.map(), BTreeSet::from_iter(redacted.destinations.iter().map(Slots::of)));

@@ -88,6 +88,8 @@ pub enum TableNo {
     OfferedInvites = 195,
     Causes = 197,
     KeylessEvents = 213,
+    Handshakes = 340,
+    EarlyReceipts = 341,
 
     // store/accounts
     Accounts = 112,
@@ -135,13 +137,13 @@ pub enum TableNo {
     OutgoingCursors = 177,
     OutgoingScanned = 178,
     ServerKeys = 179,
-    JoinLeases = 180,
     MissedPayloads = 186,
 
     // No longer used
     DeliveriesInOrder = 134,
     Retired168 = 168,
     Retired174 = 174,
+    JoinLeases = 180,
 
     // For tests
     Test1 = 240,

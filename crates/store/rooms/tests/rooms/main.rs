@@ -3,11 +3,11 @@
 mod contested;
 mod dishonest;
 mod gaps;
+mod inbox;
 mod local;
 mod old_rooms;
 mod originals;
 mod readers;
-mod refetch;
 mod remote;
 mod serving;
 mod stays;

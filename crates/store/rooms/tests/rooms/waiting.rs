@@ -312,7 +312,7 @@ fn a_member_whom_a_whole_stay_lacked_is_there_after_a_rejoin_that_continues_it()
 
 #[test]
 fn our_last_leave_goes_to_the_server_of_a_waiting_join_that_a_member_sent() {
-    for (sender, expected) in [("a.test", 1), ("a.test 1", 1), ("stranger.test", 0)] {
+    for (sender, expected) in [("a.test", 1), ("stranger.test", 0)] {
         let (mut scene, _) = Scene::joined(V11);
         let join = scene.history.append(member(CARA, CARA, "join"));
         let errand = Errand::new(&scene.history.room, Task::Judge, sender);

@@ -4,11 +4,16 @@
 //! overtaken the event that takes our last member out, and then nothing more is sent to us. So it is
 //! held until it arrives, or until we leave and it becomes an invite from outside like any other.
 
-use halyard_model::{Delta, Json, Membership, SignedEvent};
-use halyard_partition::{Builder, Job, Table, TableNo, Txn};
-use halyard_protocol::rooms::RecordMembership;
-use ruma::{OwnedRoomId, RoomId, RoomVersionId};
+use std::sync::Arc;
+
+use halyard_graph::Server;
+use halyard_model::{Delta, Json, Membership, Result, SignedEvent};
+use halyard_partition::{Builder, Job, Table, TableNo, Txn, View};
+use halyard_protocol::{inbox::ReadHeldInvite, rooms::RecordMembership};
+use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, RoomVersionId};
 use serde::{Deserialize, Serialize};
+
+use crate::{queries, query};
 
 /// By invitee, so a later invite replaces an earlier one.
 const HELD: Table<(OwnedRoomId, String), HeldInvite> = Table::new(TableNo::HeldInvites);
@@ -25,7 +30,8 @@ impl Job for HeldInvite {
     const NAME: &'static str = "HeldInvite";
 }
 
-pub fn register(builder: &mut Builder) {
+pub fn register(builder: &mut Builder, server: &Arc<Server>) {
+    builder.quick_query(query(server, read));
     builder.job(|cluster, HeldInvite { room, version, event, stripped_state }| async move {
         match cluster.write(RecordMembership { room, version, event, stripped_state }).await {
             Err(error) if error.is_refusal() => Ok(()),
@@ -34,16 +40,30 @@ pub fn register(builder: &mut Builder) {
     });
 }
 
+#[derive(Deserialize)]
+struct Member {
+    sender: OwnedUserId,
+    state_key: String,
+    content: serde_json::Value,
+}
+
+fn read(
+    server: &Server,
+    view: &View,
+    ReadHeldInvite { room, user }: ReadHeldInvite,
+) -> Result<Option<(OwnedEventId, OwnedUserId)>> {
+    let Some(HeldInvite { event, .. }) = HELD.get(view, (&room, user.as_str())) else {
+        return Ok(None);
+    };
+    let has_come = queries::read(server, view, &room, |graph| Ok(graph.holds(&event.id, true)))?;
+    let invite = event.pdu.parse().ok().filter(|_| has_come == Some(false));
+    Ok(invite.map(|Member { sender, .. }| (event.id, sender)))
+}
+
 /// Does nothing for a knock or a leave.
 pub fn hold(txn: &mut Txn, record: RecordMembership) {
-    #[derive(Deserialize)]
-    struct Member {
-        state_key: String,
-        content: serde_json::Value,
-    }
-
     let RecordMembership { room, version, event, stripped_state } = record;
-    if let Ok(Member { state_key, content }) = event.pdu.parse()
+    if let Ok(Member { state_key, content, .. }) = event.pdu.parse()
         && content["membership"] == "invite"
     {
         let invite = HeldInvite { room, version, event, stripped_state };

@@ -1,0 +1,226 @@
+//! Judges the events that one server has sent for one room: checks them, fetches what they lack, and
+//! commits them. It reports those that may get a place later, and stores none of those itself.
+
+use std::{collections::BTreeMap, sync::LazyLock, time::Duration};
+
+use halyard_http::{Ctx, Services};
+use halyard_identity::rules_of;
+use halyard_model::{Error, Json, Result};
+use halyard_peers::Pdu;
+use halyard_protocol::{
+    forks::ReadAbsence,
+    rooms::{ReadRoomVersion, ReceiveFrom, Received, Source},
+};
+use quick_cache::sync::Cache;
+use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, RoomId, RoomVersionId, ServerName};
+use serde_json::value::RawValue;
+use tokio::time::timeout;
+
+use crate::{
+    backfill::backfill,
+    branch::Branch,
+    fetch::{Fetch, Rejected, unless_refused},
+    handshake::{Awaited, await_handshakes},
+    invites::receive_withdrawal,
+    originals::{mend_state, restore_originals},
+    parking::pass_over,
+    room::{admit, is_resident, not_resident, servers},
+};
+
+const MAX_ABSENCE_PAGES: usize = 10;
+const MAX_ABSENCE_TIME: Duration = Duration::from_secs(20);
+
+/// The versions of rooms that have taken events, after which a version is fixed. A server sends its
+/// next transaction only after the answer, so each read before the write would slow its backlog.
+static VERSIONS: LazyLock<Cache<OwnedRoomId, RoomVersionId>> = LazyLock::new(|| Cache::new(50_000));
+
+pub type Verdicts = BTreeMap<OwnedEventId, Result<(), String>>;
+
+/// The events that may get a place later.
+#[derive(Default)]
+pub struct Unplaced {
+    /// For want of a key.
+    pub unjudged: Vec<Json>,
+    /// Those whose history the sending server did not give: its own, or any while we are outside.
+    pub unfetched: Vec<Json>,
+    /// We had no member in the room, so any of the events may fare better after a join.
+    pub is_outside: bool,
+}
+
+pub fn has_taken_events(room: &RoomId) -> bool {
+    VERSIONS.get(room).is_some()
+}
+
+/// If we do not know the room, this waits a while for any join of it.
+pub async fn version_of(services: &Services, room: &RoomId) -> Result<Option<RoomVersionId>> {
+    match VERSIONS.get(room) {
+        Some(version) => Ok(Some(version)),
+        None => read_version(services, room).await,
+    }
+}
+
+async fn read_version(services: &Services, room: &RoomId) -> Result<Option<RoomVersionId>> {
+    let read = || services.read(ReadRoomVersion { room: room.into() });
+    if let Some(version) = read().await? {
+        return Ok(Some(version));
+    }
+    await_handshakes(services, room).await?;
+    read().await
+}
+
+pub async fn judge(
+    ctx: &Ctx,
+    origin: &OwnedServerName,
+    room: &RoomId,
+    events: Vec<Box<RawValue>>,
+) -> Result<(Verdicts, Unplaced)> {
+    // Without the room's version, its events have no ids to report on.
+    let Some(version) = version_of(ctx, room).await? else {
+        return Ok((Verdicts::new(), Unplaced { is_outside: true, ..Unplaced::default() }));
+    };
+    let room = room.to_owned();
+    let rules = rules_of(&version)?;
+    let mut checked = ctx.peers.check_events(&room, &rules, events).await.settled()?;
+    restore_originals(ctx, &room, &rules, origin, &mut checked.passed).await?;
+    let mut verdicts: Verdicts =
+        checked.passed.iter().map(|event| (event.signed.id.clone(), Ok(()))).collect();
+    let unjudged = Vec::from_iter(checked.unchecked.into_iter().map(|event| event.pdu));
+    let mut unplaced = Unplaced { unjudged, ..Unplaced::default() };
+    let newest = checked.passed.last().map(|event| event.signed.id.clone());
+    let rejected =
+        match commit(ctx, origin, room.clone(), version, checked.passed, &mut unplaced).await {
+            Ok(rejected) => rejected,
+            Err(error) if error.is_refusal() => {
+                verdicts.keys().map(|id| (id.clone(), error.to_string())).collect()
+            }
+            Err(error) => return Err(error),
+        };
+    if let Some(newest) = newest {
+        mend_state(ctx, origin, &room, &rules, &newest, !rejected.is_empty());
+    }
+    for (id, why) in rejected {
+        tracing::debug!(%origin, %id, why, "refused an event");
+        verdicts.entry(id).and_modify(|verdict| *verdict = Err(why));
+    }
+    for (id, why) in checked.dropped {
+        tracing::debug!(%origin, ?id, %why, "dropped an event");
+        verdicts.extend(id.map(|id| (id, Err(why.to_string()))));
+    }
+    Ok((verdicts, unplaced))
+}
+
+async fn commit(
+    ctx: &Ctx,
+    origin: &OwnedServerName,
+    room: OwnedRoomId,
+    version: RoomVersionId,
+    events: Vec<Pdu>,
+    unplaced: &mut Unplaced,
+) -> Result<Rejected> {
+    if events.is_empty() {
+        return Ok(Vec::new());
+    }
+    let receive = Branch::new(events.clone()).command(&room, Source::Transaction);
+    let command = ReceiveFrom { server: origin.clone(), version: version.clone(), receive };
+    let first_try = ctx.cluster.write(command).await;
+    if let Some(Received::Done { rejected }) = unless_refused(first_try)? {
+        VERSIONS.insert(room, version);
+        return Ok(rejected);
+    }
+    // The events may follow a join that is about to be committed, and then lack nothing.
+    if let Awaited::StillRunning = await_handshakes(ctx, &room).await? {
+        return Err(Error::unavailable(format!("still joining {room}")));
+    }
+    fetch_and_commit(ctx, origin, room, version, events, unplaced).await
+}
+
+async fn fetch_and_commit(
+    ctx: &Ctx,
+    origin: &OwnedServerName,
+    room: OwnedRoomId,
+    version: RoomVersionId,
+    mut events: Vec<Pdu>,
+    unplaced: &mut Unplaced,
+) -> Result<Rejected> {
+    if read_version(ctx, &room).await?.ok_or_else(|| not_resident(&room))? != version {
+        VERSIONS.remove(&room);
+        return Err(Error::unavailable("the events were checked by another version's rules"));
+    }
+    let members = servers(ctx, &room).await?;
+    let is_outside = !members.contains(&ctx.server_name);
+    unplaced.is_outside = is_outside;
+    if is_outside {
+        events = withdraw(ctx, origin, &room, &version, events).await?;
+        // A member's events may be a merge that undoes the removal of our last user.
+        if events.is_empty() || !members.contains(origin) {
+            return Ok(refuse(events, "this server is not in the room"));
+        }
+    }
+    let mut branch = Branch::new(events.clone());
+    admit(ctx, &room, origin).await?;
+    if let Ok(filled) = timeout(MAX_ABSENCE_TIME, fill_absence(ctx, &room, &events)).await {
+        filled?;
+    }
+    let permit = ctx.peers.fetch_permit(origin).await;
+    let (services, server, rules) = (ctx.clone(), origin.clone(), rules_of(&version)?);
+    let in_room = room.clone();
+    // A long fetch outlives the sender's patience. Its next try then finds the work done.
+    let fetching = tokio::spawn(async move {
+        let _permit = permit;
+        let fetch = Fetch { services: &services, server, room: in_room, rules, is_news: true };
+        fetch.commit(&mut branch, Source::Transaction).await.map(|rejected| (rejected, branch))
+    });
+    let (mut rejected, branch) = fetching.await.map_err(Error::unavailable)??;
+    events.retain(|event| !branch.holds(&event.signed.id));
+    // What was committed may have taken us out of the room.
+    if !events.is_empty() && !is_resident(ctx, &room).await? {
+        events = withdraw(ctx, origin, &room, &version, events).await?;
+    }
+    if !branch.unchecked.is_empty() {
+        unplaced.unjudged.extend(pass_over(ctx, &room, &branch).await?);
+        unplaced.unjudged.extend(events.iter().map(|event| event.signed.pdu.clone()));
+    } else {
+        // Outside the room we are refused what a rejoin may bring.
+        let kept = events.iter().filter(|it| is_outside || it.sender.server_name() == origin);
+        // A copy without its content would come to stand for the event.
+        unplaced
+            .unfetched
+            .extend(kept.filter(|it| !it.fails_hash).map(|event| event.signed.pdu.clone()));
+    }
+    rejected.extend(refuse(events, "its history could not be fetched"));
+    Ok(rejected)
+}
+
+/// Fetches what happened while we were away, as far back as `events` if they are part of it. They then
+/// have their place as history. If no server gives it, they are judged like a side of a split.
+async fn fill_absence(services: &Services, room: &RoomId, events: &[Pdu]) -> Result<()> {
+    let events = Vec::from_iter(events.iter().map(|event| event.signed.clone()));
+    for _ in 0..MAX_ABSENCE_PAGES {
+        let gap = services.read(ReadAbsence { room: room.into(), events: events.clone() }).await?;
+        let Some(gap) = gap else { break };
+        if backfill(services, room, gap).await.is_err() {
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Takes the events that end an invite or a knock in a room that we are not in. Returns the others.
+async fn withdraw(
+    services: &Services,
+    origin: &ServerName,
+    room: &RoomId,
+    version: &RoomVersionId,
+    events: Vec<Pdu>,
+) -> Result<Vec<Pdu>> {
+    let mut others = Vec::new();
+    for event in events {
+        let taken = receive_withdrawal(services, origin, room, version, event.clone()).await;
+        others.extend(unless_refused(taken)?.is_none().then_some(event));
+    }
+    Ok(others)
+}
+
+fn refuse(events: Vec<Pdu>, why: &str) -> Rejected {
+    events.into_iter().map(|event| (event.signed.id, why.to_owned())).collect()
+}

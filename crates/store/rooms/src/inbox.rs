@@ -1,0 +1,112 @@
+//! Stores each room's [inbox](halyard_protocol::inbox).
+//!
+//! | What waits | For | Then |
+//! |---|---|---|
+//! | Events | A key, a server, their history, or our entry into the room | An errand judges them again |
+//! | [Receipts](receipts) | Their sender's join | A job sets them |
+//! | [Invites](invites) | The transaction that brings them, or our leaving | A job shows them |
+
+pub mod invites;
+pub mod receipts;
+
+use std::sync::Arc;
+
+use halyard_graph::Server;
+use halyard_model::{Error, Hint, Json, Result};
+use halyard_partition::{Builder, Rows, Txn};
+use halyard_protocol::{
+    errands::{Errand, Load, Task},
+    inbox::{Awaits, Park, ReadTray, Tray, Unpark},
+};
+use ruma::{OwnedServerName, RoomId};
+
+use crate::{errands, handshakes, tables::HEADS};
+
+/// As many as one transaction holds, so that the limits on a fetch mean the same.
+const EVENTS_A_PAGE: usize = 50;
+/// A server in the room could as well fill the disk with valid events.
+const QUOTAS_OF_A_MEMBER: u64 = 100;
+
+pub fn register(builder: &mut Builder, server: &Arc<Server>) {
+    invites::register(builder, server);
+    receipts::register(builder, server);
+    builder
+        .slow_command(park)
+        .slow_command(|txn, Unpark { tray, events }| {
+            errands::remove(txn, &tray.errand(), events);
+            Ok(())
+        })
+        .query(|view, ReadTray { tray, from }| {
+            Ok(errands::placed(view, &tray.errand(), from).take(EVENTS_A_PAGE).collect())
+        });
+}
+
+fn is_resident(rows: &Rows, room: &RoomId) -> bool {
+    HEADS.get(rows, (room,)).is_some_and(|head| head.has_local_members())
+}
+
+/// Whether we are in the room, or may be about to be.
+fn is_for_us(rows: &Rows, room: &RoomId) -> bool {
+    is_resident(rows, room) || handshakes::may_enter(rows, room)
+}
+
+/// Such an errand is not run, and costs nothing but its rows.
+pub fn is_asleep(rows: &Rows, errand: &Errand) -> bool {
+    errand.task == Task::Enter && !is_resident(rows, &errand.room)
+}
+
+/// For the commit that brings us into the room.
+pub fn wake_on_entry(txn: &mut Txn, room: &RoomId) {
+    for task in [Task::Enter, Task::Refetch, Task::Judge] {
+        errands::wake(txn, room, task);
+    }
+}
+
+fn park(txn: &mut Txn, Park { tray, events, is_quiet }: Park) -> Result<()> {
+    if tray.awaits == Awaits::Entry && !is_for_us(txn, &tray.room) {
+        return Ok(());
+    }
+    let errand = tray.errand();
+    let earlier = errands::load(txn, &errand).unwrap_or_default();
+    let mut load = match is_quiet {
+        true => errands::append(txn, &errand, earlier, &events),
+        false => errands::add(txn, errand.clone(), &events),
+    };
+    if tray.awaits == Awaits::History {
+        if !load.fits() {
+            load = drop_middle(txn, &errand, earlier);
+        }
+    } else if halyard_history::joined_from(txn, &tray.room, &tray.origin) > 0 {
+        load.items /= QUOTAS_OF_A_MEMBER;
+        load.bytes /= QUOTAS_OF_A_MEMBER;
+    }
+    if load.fits() { Ok(()) } else { Err(Error::too_large("too much is waiting already")) }
+}
+
+/// A server may refuse history for good, so it is not put off when that tray is full. The newer half
+/// of what it held `earlier` goes. A server's events build on its earlier ones, so the walk back from
+/// those that have just come finds them again.
+fn drop_middle(txn: &mut Txn, errand: &Errand, earlier: Load) -> Load {
+    let (mut items, mut bytes) = (0, 0);
+    let held = errands::placed(txn, errand, 0).take(earlier.items as usize);
+    let newer = held.skip_while(|(_, event)| {
+        (items, bytes) = (items + 1, bytes + event.as_str().len() as u64);
+        items <= earlier.items / 2 && bytes <= earlier.bytes / 2
+    });
+    let newer = newer.map(|(place, event)| (place, Hint::of(event.as_str()))).collect();
+    errands::remove(txn, errand, newer)
+}
+
+/// The events that these servers sent and that await an answer, up to one quota in all.
+pub fn unjudged_from(rows: &Rows, room: &RoomId, servers: &[OwnedServerName]) -> Vec<Json> {
+    let trays = servers.iter().map(|server| Tray::new(room, server, Awaits::Answer).errand());
+    let trays = Vec::from_iter(trays);
+    let mut load = Load::default();
+    let fits = |event: &Json| {
+        load.items += 1;
+        load.bytes += event.as_str().len() as u64;
+        load.fits()
+    };
+    let events = trays.iter().flat_map(|errand| errands::placed(rows, errand, 0));
+    events.map(|(_, event)| event).take_while(fits).collect()
+}

@@ -1,0 +1,139 @@
+//! What waits in a room's inbox, and the handshakes that it may wait for.
+
+use halyard_model::{Hint, Json};
+use halyard_protocol::{
+    errands::{AddErrand, JoinRoom, ListErrands},
+    handshakes::{
+        BeginHandshake, Begun, Cause, EndHandshake, Fence, Fenced, HandshakeId, HandshakeState,
+        OwedLeave, ReadHandshakes, TakeOverHandshake,
+    },
+    inbox::{Awaits, Park, ReadTray, Tray, Unpark},
+};
+use ruma::RoomVersionId::V11;
+
+use crate::*;
+
+fn events(count: usize) -> Vec<Json> {
+    (0..count).map(|number| Json::of(&json!({ "depth": number }))).collect()
+}
+
+impl Scene {
+    fn tray(&self, origin: &str, awaits: Awaits) -> Tray {
+        Tray::new(&self.history.room, origin.try_into().unwrap(), awaits)
+    }
+
+    fn put(&mut self, tray: &Tray, events: &[Json]) -> Result<()> {
+        self.partition.write(Park { tray: tray.clone(), events: events.into(), is_quiet: false })
+    }
+
+    fn held(&self, tray: &Tray) -> Vec<Json> {
+        let (mut held, mut from) = (Vec::new(), 0);
+        loop {
+            let page = self.partition.read(ReadTray { tray: tray.clone(), from }).unwrap();
+            let Some((last, _)) = page.last() else { return held };
+            from = last + 1;
+            held.extend(page.into_iter().map(|(_, event)| event));
+        }
+    }
+
+    fn id(&self, user: &str, number: u64) -> HandshakeId {
+        HandshakeId { room: self.history.room.clone(), user: user.try_into().unwrap(), number }
+    }
+
+    fn begins(&mut self, id: &HandshakeId, cause: Cause) -> bool {
+        let begin = BeginHandshake { id: id.clone(), cause, worker: "sync-1".into() };
+        self.partition.write(begin).unwrap() == Begun::Yes
+    }
+
+    fn commit_join(&mut self, id: &HandshakeId, join: &OwnedEventId) -> Fence {
+        let (omitted, omitted_state, guards) = Default::default();
+        let (user, receive) = (id.user.clone(), self.history.join(join));
+        let command = JoinRoom { user, receive, omitted, omitted_state, guards };
+        self.partition.write(Fenced { id: id.clone(), command }).unwrap()
+    }
+
+    fn handshakes(&self) -> Vec<(HandshakeId, HandshakeState)> {
+        self.partition.read(ReadHandshakes { room: self.history.room.clone() }).unwrap()
+    }
+}
+
+/// A walk back from the newest finds all the others.
+#[test]
+fn of_events_without_history_the_newest_are_kept_however_many_wait() {
+    let (mut scene, _) = Scene::joined(V11);
+    let (tray, events) = (scene.tray("b.test", Awaits::History), events(5100));
+    for part in [&events[..5000], &events[5000..5050], &events[5050..]] {
+        scene.put(&tray, part).unwrap();
+    }
+    assert_eq!(scene.held(&tray), [&events[..2500], &events[5000..]].concat());
+}
+
+#[test]
+fn a_stranger_has_a_smaller_quota_than_a_member_and_repeats_use_none() {
+    let ((mut scene, _), events) = (Scene::joined(V11), events(5001));
+    for (origin, is_member) in [("b.test", true), ("stranger.test", false)] {
+        let tray = scene.tray(origin, Awaits::Answer);
+        scene.put(&tray, &events[..5000]).unwrap();
+        scene.put(&tray, &events[..50]).unwrap();
+        assert_eq!(scene.put(&tray, &events[5000..]).is_ok(), is_member);
+        assert_eq!(scene.held(&tray), events[..5000 + usize::from(is_member)]);
+    }
+}
+
+#[test]
+fn a_late_removal_takes_no_other_event_from_that_place() {
+    let ((mut scene, _), events) = (Scene::joined(V11), events(2));
+    let tray = scene.tray("b.test", Awaits::Answer);
+    let first = Unpark { tray: tray.clone(), events: vec![(0, Hint::of(events[0].as_str()))] };
+    for event in events.chunks(1) {
+        scene.put(&tray, event).unwrap();
+        scene.partition.write(first.clone()).unwrap();
+    }
+    assert_eq!(scene.held(&tray), events[1..]);
+}
+
+#[test]
+fn events_await_only_a_join_that_has_begun_and_sleep_until_it_is_committed() {
+    let (mut scene, events) = (Scene::outside(V11), events(2));
+    let (tray, id) = (scene.tray("b.test", Awaits::Entry), scene.id(ANN, 1));
+    scene.put(&tray, &events[..1]).unwrap();
+    assert!(scene.begins(&id, Cause::Request));
+    scene.put(&tray, &events[1..]).unwrap();
+    assert_eq!(scene.partition.read(ListErrands).unwrap(), []);
+
+    let join = scene.history.append(member(ANN, ANN, "join"));
+    assert_eq!(scene.commit_join(&id, &join), Fence::Passed);
+    assert!(scene.partition.read(ListErrands).unwrap().contains(&tray.errand()));
+    assert_eq!(scene.held(&tray), events[1..]);
+}
+
+#[test]
+fn a_handshake_that_was_taken_over_commits_nothing_and_another_finishes_it() {
+    let mut scene = Scene::outside(V11);
+    let [first, second] = [1, 2].map(|number| scene.id(ANN, number));
+    let join = scene.history.append(member(ANN, ANN, "join"));
+    assert!(scene.begins(&first, Cause::Request));
+    let owed = OwedLeave { server: "a.test".try_into().unwrap(), ended: None, join: None };
+    scene.partition.write(AddErrand::of(&first.room, &first.user, [owed])).unwrap();
+    scene.partition.write(TakeOverHandshake { id: first.clone() }).unwrap();
+    assert_eq!(scene.commit_join(&first, &join), Fence::TakenOver);
+    scene.partition.write(EndHandshake { id: first.clone() }).unwrap();
+    assert_eq!(scene.handshakes(), [(first, HandshakeState::Abandoned)]);
+
+    assert!(scene.begins(&second, Cause::Request));
+    assert_eq!(scene.commit_join(&second, &join), Fence::Passed);
+    scene.partition.write(EndHandshake { id: second }).unwrap();
+    assert_eq!(scene.handshakes(), []);
+}
+
+#[test]
+fn a_late_leave_and_a_request_do_not_cross() {
+    let mut scene = Scene::outside(V11);
+    let (leave, own, neighbours) = (scene.id(ANN, 1), scene.id(ANN, 2), scene.id(BEN, 3));
+    assert!(scene.begins(&leave, Cause::Errand));
+    assert!(!scene.begins(&own, Cause::Request));
+    assert!(scene.begins(&neighbours, Cause::Request));
+    scene.partition.write(TakeOverHandshake { id: leave.clone() }).unwrap();
+    assert!(!scene.begins(&leave, Cause::Errand));
+    assert!(scene.begins(&own, Cause::Request));
+}
