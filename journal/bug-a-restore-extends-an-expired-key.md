@@ -9,13 +9,14 @@ A backup was taken, the key changed, and the backup restored with the present ke
 
 ## Cause
 
-The backup has the old key as current, so the first start retires it at that moment. `adopt-keys` only ever raises an expiry.
+The backup has the old key as current, so the first start retires it at that moment. `adopt-keys` only ever raised an expiry.
 
-## Why it is open
+## Fix
 
-`adopt-keys` could lower the expiry to the document's. But a document may be older than a later use of that key, and other servers would then refuse
-our events from that time. Lowering it only if the present key signed the document should be safe. That has not been tried.
+`adopt-keys` takes the document's expiry if that document has our present key as current. Any other may be older than a later use of the key, and
+other servers would then refuse our events from that time.
 
 ## Test
 
-`known_issues/operator/restore_extends_an_expired_key.py`.
+`known_issues/fixed/restore_extends_an_expired_key.py`, and `only_a_document_of_our_present_key_lowers_an_old_keys_expiry` in
+`crates/federation/peers/tests/signatures.rs`.

@@ -85,7 +85,8 @@ pub async fn adopt_keys(
     former: &[ServerKey],
 ) -> Result<()> {
     let adopt = |archived| {
-        let all = keys::extend(archived, former.to_vec());
+        let mut all = keys::extend(archived, former.to_vec());
+        keys::correct_expiries(&mut all, former);
         for ServerKey { id, public, .. } in former {
             let cause = match all.iter().find(|held| held.id == *id) {
                 Some(held) if held.public == *public => continue,
@@ -156,11 +157,13 @@ impl Peers {
         Ok(newest.ok().and_then(Result::ok).unwrap_or(held))
     }
 
-    /// An operator may have [adopted](adopt_keys) more.
+    /// An operator may have [adopted](adopt_keys) more, or other expiries.
     async fn reload_own_keys(&self) -> Result<Arc<[ServerKey]>> {
         let archived = self.0.keyring.archive.load(self.identity().server_name.clone()).await?;
         let mut held = self.own_keys_held().await?.lock();
-        *held = keys::extend(held.to_vec(), archived).into();
+        let mut kept = held.to_vec();
+        kept.retain(|key| key.is_current() || archived.iter().all(|it| it.id != key.id));
+        *held = keys::extend(kept, archived).into();
         Ok(held.clone())
     }
 
@@ -198,7 +201,11 @@ impl Peers {
     ) -> Result<(Arc<[ServerKey]>, Option<Error>)> {
         if self.identity().is_ours(server) {
             let held = self.own_keys_held().await?.lock().clone();
-            let keys = if all_met(needs, &held) { held } else { self.reload_own_keys().await? };
+            let keys = match all_met(needs, &held) {
+                true if all_met(needs, &[keys::own_key(self.identity())]) => held,
+                true => self.own_keys().await?,
+                false => self.reload_own_keys().await?,
+            };
             return Ok((keys, None));
         }
         let known = entry(&self.0.keyring.servers, server);

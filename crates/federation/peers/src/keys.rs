@@ -64,6 +64,23 @@ pub fn retire(mut keys: Vec<ServerKey>, now_ms: u64) -> Vec<ServerKey> {
     keys
 }
 
+/// A restored archive retires our old key only at the restore. If the `former` keys were published
+/// beside our present one, they tell when its use really ended. An older document may precede a later use.
+pub fn correct_expiries(known: &mut [ServerKey], former: &[ServerKey]) {
+    let listed = |key: &ServerKey, standing| {
+        former
+            .iter()
+            .find(|it| it.id == key.id && it.public == key.public && it.standing == standing)
+    };
+    if known.iter().any(|key| key.is_current() && listed(key, KeyStanding::Retired).is_some()) {
+        for key in known.iter_mut().filter(|key| !key.is_current()) {
+            if let Some(expired) = listed(key, KeyStanding::Expired) {
+                *key = expired.clone();
+            }
+        }
+    }
+}
+
 /// Whether `signer` has signed `document` with one of `keys`.
 pub fn is_signed(
     document: &Raw<ServerSigningKeys>,

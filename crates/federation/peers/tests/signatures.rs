@@ -339,6 +339,20 @@ async fn keys_that_are_adopted_while_a_node_starts_are_kept_with_its_own() {
 }
 
 #[tokio::test]
+async fn only_a_document_of_our_present_key_lowers_an_old_keys_expiry() {
+    let (remote, name, old) = (Remote::default(), server_name!("them.test"), key(1));
+    remote.node("them.test", 1).await.own_keys().await.unwrap();
+    let node = remote.node("them.test", 3).await;
+    node.own_keys().await.unwrap();
+    for (signer, passing) in [(key(2), 2), (key(3), 1)] {
+        let expired = json!({ old.key_id(): { "key": old.public_key(), "expired_ts": 100 } });
+        let saved = serde_json::from_value(document(&signer, &signer, expired)).unwrap();
+        adopt_keys(&remote.archive, name, &former_keys(name, &saved).unwrap()).await.unwrap();
+        assert_eq!(check(&node, &[event(&old, 100), event(&old, 101)]).await.passed.len(), passing);
+    }
+}
+
+#[tokio::test]
 async fn the_key_that_a_notary_holds_is_used_although_it_hangs_on_another() {
     let (remote, events) = (Remote::default(), [event(&key(1), 1), event(&key(2), 1)]);
     *remote.cached.lock() = vec![signed(document(&key(1), &key(1), json!({})), &notary())];
