@@ -47,6 +47,15 @@ impl ApiError {
                     false => json!({ "errcode": code, "error": message }),
                 },
             },
+            Self::Standard(ref error @ Error::IncompatibleVersion(ref version)) => Refusal {
+                status: StatusCode::BAD_REQUEST,
+                retry_after_s: None,
+                body: json!({
+                    "errcode": "M_INCOMPATIBLE_ROOM_VERSION",
+                    "error": error.to_string(),
+                    "room_version": version,
+                }),
+            },
             Self::Standard(Error::Overloaded { retry_after_ms }) => {
                 let body = json!({
                     "errcode": "M_LIMIT_EXCEEDED",

@@ -1,5 +1,6 @@
 //! Why a request failed, in the terms that a client is told.
 
+use ruma::RoomVersionId;
 use serde::{Deserialize, Serialize};
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
@@ -15,6 +16,9 @@ pub enum Error {
     /// A queue is full or a rate limit was reached. The request had no effect.
     #[error("too many requests; retry in {retry_after_ms} ms")]
     Overloaded { retry_after_ms: u64 },
+    /// A refusal of a room that has this version, which one of two servers does not support.
+    #[error("Both servers must support room version {0}")]
+    IncompatibleVersion(RoomVersionId),
 }
 
 impl Error {
@@ -66,6 +70,6 @@ impl Error {
     }
 
     pub fn is_refusal(&self) -> bool {
-        matches!(self, Self::Refused { .. })
+        matches!(self, Self::Refused { .. } | Self::IncompatibleVersion(_))
     }
 }

@@ -3,14 +3,13 @@
 //! Each is a handshake: we hand out a template, and the other server sends it back signed.
 
 use futures::future::try_join_all;
-use halyard_http::{ApiError, ApiResult, Ctx, Routes, Services, Signed};
+use halyard_http::{ApiResult, Ctx, Routes, Services, Signed};
 use halyard_identity::rules_of;
 use halyard_model::{Error, Json, MEMBER, Membership, Result, SignedEvent};
 use halyard_protocol::{
     errands::ReadOmitted,
     rooms::{Draft, PrepareEvent, ReadAllowedRooms, Walk},
 };
-use http::StatusCode;
 use ruma::{
     EventId, OwnedUserId, RoomId, RoomVersionId, ServerName, UserId,
     api::federation::membership::{
@@ -30,15 +29,6 @@ use crate::{
 pub fn routes() -> Routes {
     let templates = Routes::new().ruma(make_join).ruma(make_leave).ruma(make_knock);
     templates.ruma(send_join).ruma(send_leave).ruma(send_knock)
-}
-
-pub fn incompatible(version: &RoomVersionId) -> ApiError {
-    let body = json!({
-        "errcode": "M_INCOMPATIBLE_ROOM_VERSION",
-        "error": format!("Both servers must support room version {version}"),
-        "room_version": version,
-    });
-    ApiError::Detailed(StatusCode::BAD_REQUEST, body)
 }
 
 /// One step of a handshake with a server that the room admits.
@@ -65,8 +55,12 @@ impl<'a> Handshake<'a> {
         Ok(Self { services, origin, room, version, membership })
     }
 
-    fn require_version(&self, supported: &[RoomVersionId]) -> ApiResult<()> {
-        if supported.contains(&self.version) { Ok(()) } else { Err(incompatible(&self.version)) }
+    fn require_version(&self, supported: &[RoomVersionId]) -> Result<()> {
+        if supported.contains(&self.version) {
+            Ok(())
+        } else {
+            Err(Error::IncompatibleVersion(self.version.clone()))
+        }
     }
 
     /// Refused unless the auth rules, and a restricted room's conditions, allow the change now.

@@ -22,7 +22,6 @@ use serde::Deserialize;
 use serde_json::{Value, json, value::RawValue};
 
 use crate::{
-    host::incompatible,
     pending::ask_soon,
     preview,
     room::{add_handshake, admit, check_order, is_resident, member_event},
@@ -130,7 +129,7 @@ impl IncomingRequest for Invitation {
 pub async fn receive(ctx: Ctx, request: Signed<Invitation>) -> ApiResult<v2::Response> {
     let Signed { origin, body: Invitation(body) } = request;
     let (room, version) = (body.room_id, body.room_version);
-    let rules = rules_of(&version).map_err(|_| incompatible(&version))?;
+    let rules = rules_of(&version).map_err(|_| Error::IncompatibleVersion(version.clone()))?;
     // Of a room that we are not in, we know only a stale ACL, or what an earlier inviter claimed.
     if is_resident(&ctx, &room).await? && admit(&ctx, &room, &origin).await? != version {
         return Err(Error::invalid_param(format!("{room} is not of version {version}")).into());

@@ -233,10 +233,16 @@ fn failure(server: &ServerName, response: &http::Response<Bytes>) -> Error {
     struct Body {
         errcode: String,
         error: String,
+        room_version: serde_json::Value,
     }
 
     let body: Body = serde_json::from_slice(response.body()).unwrap_or_default();
     let status = response.status().as_u16();
+    if let (400, "M_INCOMPATIBLE_ROOM_VERSION") = (status, &*body.errcode)
+        && let Ok(version) = serde_json::from_value(body.room_version)
+    {
+        return Error::IncompatibleVersion(version);
+    }
     let said: String = body.error.chars().take(200).collect();
     let message = format!("{server} answered {status}: {said}");
     let code = match body.errcode.as_str() {
