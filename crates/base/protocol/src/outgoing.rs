@@ -7,7 +7,7 @@
 use halyard_model::{ClusterMap, CommitNo, Hint, Json, Node, PartitionId, Role};
 use halyard_wire::Message;
 use ruma::{
-    OwnedEventId, OwnedRoomId, OwnedServerName,
+    OwnedEventId, OwnedRoomId, OwnedServerName, UInt,
     exports::serde_json::{Value, json},
 };
 use serde::{Deserialize, Serialize};
@@ -82,10 +82,23 @@ pub struct QueueEdu {
 }
 request!(Command QueueEdu by owner -> ());
 
-/// An update that holds no key, so it may come at any time. With no `prev_id`, a server that has
-/// cached the user's keys fetches them all again.
+/// No update has this id. It fits the narrowest integer in which a server may keep one.
+pub const UNSENT_STREAM_ID: u32 = i32::MAX as u32;
+
+/// The `prev_id` of a device list update: the one before it, and one that no server knows.
+///
+/// A server [must then fetch the list](https://spec.matrix.org/v1.16/server-server-api/#device-management).
+/// Otherwise it would apply an update that a stalled node delivers late, and revive a deleted device.
+pub fn previous_updates(stream_id: u64) -> Vec<UInt> {
+    let previous = (stream_id > 1).then(|| UInt::new_saturating(stream_id - 1));
+    previous.into_iter().chain([UNSENT_STREAM_ID.into()]).collect()
+}
+
+/// An update that holds no key, so it may come at any time. A server that has cached the user's keys
+/// fetches them all again.
 pub fn fetch_keys_again(user: &str, stream_id: u64) -> Json {
-    update_of_no_device(json!({ "stream_id": stream_id, "user_id": user }))
+    let previous = previous_updates(stream_id);
+    update_of_no_device(json!({ "prev_id": previous, "stream_id": stream_id, "user_id": user }))
 }
 
 /// The same, but a server whose copy is of `stream_id` only tells its clients of a change.

@@ -202,6 +202,11 @@ async fn a_stranger_cannot_make_us_hold_a_large_remote_profile() -> Result<()> {
     Ok(())
 }
 
+/// An update names the one before it, and one that is never sent, so that its list is fetched.
+fn fetch_again(id: i32) -> Value {
+    if id == 1 { json!([1, [i32::MAX]]) } else { json!([id, [id - 1, i32::MAX]]) }
+}
+
 async fn stream_ids(far: &RemoteServer, count: usize) -> Result<Vec<Value>> {
     let updates = || {
         let edus = far.received_edus().into_iter();
@@ -222,7 +227,7 @@ async fn a_server_that_fetched_a_list_just_before_a_change_is_told_again() -> Re
     let other = stage.server.homeserver.login("bob").await?;
     far.request(Method::GET, &format!("/v1/user/devices/{}", bob.user_id), None).await?.ok()?;
     upload_identity(&other).await?;
-    assert_eq!(stream_ids(far, 3).await?[..3], [1, 2, 2].map(|id| json!([id, null])));
+    assert_eq!(stream_ids(far, 3).await?[..3], [1, 2, 2].map(fetch_again));
     Ok(())
 }
 
@@ -252,7 +257,7 @@ async fn a_server_that_fetched_an_empty_list_gets_an_update_that_it_can_apply() 
     upload_identity(bob).await?;
     bob.post("/logout", json!({})).await?;
     far.request(Method::GET, &format!("/v1/user/devices/{}", bob.user_id), None).await?.ok()?;
-    assert_eq!(stream_ids(far, 3).await?, [json!([1, null]), json!([2, null]), json!([2, [2]])]);
+    assert_eq!(stream_ids(far, 3).await?, [fetch_again(1), fetch_again(2), json!([2, [2]])]);
     Ok(())
 }
 
@@ -265,6 +270,6 @@ async fn a_change_of_cross_signing_keys_has_a_server_fetch_the_list() -> Result<
     let (master, _) = signing_key(bob, "master")?;
     bob.post("/keys/device_signing/upload", json!({ "master_key": master })).await?;
     assert_eq!(next_edu(far, "m.signing_key_update").await?["master_key"]["keys"], master["keys"]);
-    assert_eq!(stream_ids(far, 1).await?, [json!([1, null])]);
+    assert_eq!(stream_ids(far, 1).await?, [fetch_again(1)]);
     Ok(())
 }

@@ -119,7 +119,7 @@ mod tests {
     use halyard_partition::testing::MemoryPartition;
     use halyard_protocol::{
         accounts::CreateAccount,
-        outgoing::{Addressees, Payload, ReadQueue},
+        outgoing::{Addressees, Payload, ReadQueue, UNSENT_STREAM_ID},
     };
     use ruma::{owned_server_name, owned_user_id};
 
@@ -131,7 +131,7 @@ mod tests {
     }
     use Step::*;
 
-    /// Plays each step in its second. Returns when an update is queued, and whether it has a `prev_id`.
+    /// Plays each step in its second. Returns when an update is queued, and whether a server can apply it.
     fn updates(steps: &[(u64, Step)]) -> Vec<(u64, bool)> {
         let mut store = MemoryPartition::new(|builder| {
             crate::accounts::register(builder);
@@ -160,9 +160,9 @@ mod tests {
             let read = ReadQueue { after, addressed_to: Addressees::One(far.clone()) };
             let page = store.read(read).unwrap();
             after = page.upto;
-            let has_prev_id = |edu: &Json| edu.as_str().contains("prev_id");
+            let can_apply = |edu: &Json| !edu.as_str().contains(&UNSENT_STREAM_ID.to_string());
             for payload in page.rows.iter().flat_map(|row| &row.1).flat_map(|it| &it.payloads) {
-                updates.push((second, matches!(payload, Payload::Edu(edu) if has_prev_id(edu))));
+                updates.push((second, matches!(payload, Payload::Edu(edu) if can_apply(edu))));
             }
         }
         updates

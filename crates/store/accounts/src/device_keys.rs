@@ -4,7 +4,7 @@ use halyard_model::{AccountChange, Error, Json, KeyCounts, Result};
 use halyard_partition::{Builder, Rows, Txn};
 use halyard_protocol::{
     accounts::{NoteRemoteKeys, ReadKeys, UploadKeys, UserKeys},
-    outgoing::fetch_keys_again,
+    outgoing::{fetch_keys_again, previous_updates},
 };
 use ruma::{
     DeviceId, OwnedDeviceId, UInt, UserId,
@@ -109,8 +109,8 @@ pub fn announce(txn: &mut Txn, user: &UserId, devices: Vec<OwnedDeviceId>, signi
     for device in devices {
         let keys = DEVICES.get(txn, (user, &device)).and_then(|row| row.keys);
         let id = UInt::new_saturating(stream_id + 1);
-        // With no `prev_id` a server fetches the list, so an update that is repeated late undoes none.
         let mut update = DeviceListUpdateContent::new(user.to_owned(), device, id);
+        update.prev_id = previous_updates(stream_id + 1);
         update.deleted = Some(keys.is_none());
         update.keys = keys.as_ref().map(Raw::from);
         edus.push(Json::of(&Edu::DeviceListUpdate(update)));

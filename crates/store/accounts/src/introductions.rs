@@ -11,7 +11,7 @@ use halyard_partition::{Builder, Job};
 use halyard_protocol::{
     accounts::ReadKeys,
     history::{MemberRoom, ReadServers},
-    outgoing::QueueEdu,
+    outgoing::{QueueEdu, previous_updates},
 };
 use ruma::{
     OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, ServerName, UInt, UserId,
@@ -90,9 +90,9 @@ async fn send_devices(
     }
     let none = keys.devices.is_empty().then(|| (NO_DEVICE.into(), None));
     for (device, identity) in keys.devices.into_iter().map(|(id, it)| (id, Some(it))).chain(none) {
-        // With no `prev_id`, a server that has cached the list fetches all of it again.
         let stream_id = UInt::new_saturating(keys.stream_id);
         let mut update = DeviceListUpdateContent::new(user.into(), device, stream_id);
+        update.prev_id = previous_updates(keys.stream_id);
         update.deleted = identity.is_none().then_some(true);
         update.keys = identity.as_ref().map(Raw::from);
         let edu = Json::of(&Edu::DeviceListUpdate(update));

@@ -196,3 +196,14 @@ async fn neither_a_delegation_nor_a_redirect_leads_past_the_guard() {
     assert_eq!(net.connections.load(Ordering::SeqCst), 2);
     assert_eq!(inside.connections.load(Ordering::SeqCst), 0);
 }
+
+#[test]
+fn a_refusal_for_a_rooms_version_keeps_that_version_if_it_is_one() {
+    let refusal = |version: serde_json::Value| {
+        let body = serde_json::json!({ "errcode": "M_INCOMPATIBLE_ROOM_VERSION", "room_version": version });
+        let response = http::Response::builder().status(400).body(body.to_string().into());
+        failure(ruma::server_name!("old.test"), &response.unwrap())
+    };
+    assert_eq!(refusal("9".into()), Error::IncompatibleVersion(ruma::RoomVersionId::V9));
+    assert!(matches!(refusal(9.into()), Error::Refused { status: 400, .. }));
+}

@@ -122,5 +122,8 @@ fn each_change_of_keys_is_announced_once_in_an_unbroken_stream() {
         let content = &edu.parse::<Value>().unwrap()["content"];
         json!([content["stream_id"], content["prev_id"], content["deleted"]])
     });
-    assert_eq!(stream.collect::<Vec<_>>(), [json!([1, null, false]), json!([2, null, true])]);
+    assert_eq!(
+        stream.collect::<Vec<_>>(),
+        [json!([1, [i32::MAX], false]), json!([2, [1, i32::MAX], true])]
+    );
 }
