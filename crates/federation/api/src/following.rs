@@ -6,15 +6,12 @@
 use std::time::Duration;
 
 use halyard_cluster::stamped;
-use halyard_http::{Ctx, Services};
+use halyard_http::Ctx;
 use halyard_identity::rules_of;
-use halyard_model::{Json, Membership, Result};
-use halyard_protocol::{
-    errands::{AddErrand, Errand, Task},
-    inbox::ReadHeldInvite,
-};
+use halyard_model::{Membership, Result};
+use halyard_protocol::inbox::ReadHeldInvite;
 use itertools::Itertools;
-use ruma::{OwnedEventId, OwnedServerName, OwnedUserId, RoomId, ServerName, UserId};
+use ruma::{OwnedEventId, OwnedServerName, OwnedUserId, RoomId, UserId};
 
 use crate::{
     fetch::{Fetch, unless_refused},
@@ -30,18 +27,6 @@ const ASKED_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
 /// How long to wait before asking again, `age` after the join.
 pub fn pause(age: Duration) -> Duration {
     FIRST_ASKED_AFTER.checked_sub(age).unwrap_or(age / 2)
-}
-
-/// For a join that is about to bring us into the room.
-pub async fn start(
-    services: &Services,
-    room: &RoomId,
-    user: &UserId,
-    host: &ServerName,
-) -> Result<()> {
-    let errand = Errand::new(room, Task::Follow, user);
-    unless_refused(services.cluster.write(AddErrand { errand, items: vec![Json::of(&host)] }).await)
-        .map(drop)
 }
 
 /// Returns the items that are left.

@@ -12,7 +12,7 @@ use halyard_model::{Error, Json, MEMBER, Membership, Result, SignedEvent};
 use halyard_peers::{Limits, bad_answer, now_ms};
 use halyard_protocol::{
     Disorder,
-    errands::{AddErrand, Pending},
+    errands::{AddErrand, Errand, Pending, Task},
     handshakes::{Cause, OwedLeave, SentJoin},
     outgoing::{IsQueued, IsSetAside},
     rooms::{CheckOrder, Draft, ReadRoomVersion, RecordMembership, RecordOwnMembership, Walk},
@@ -32,11 +32,11 @@ use tokio::time::sleep;
 
 use crate::{
     fetch::{Fetch, unless_refused},
-    following,
     handshake::Handshake,
     omitted::join_command,
-    pending, preview,
+    preview,
     room::{check_order, is_resident, member_event, own_graph, servers},
+    watched,
 };
 
 pub const SERVERS_TRIED: usize = 8;
@@ -158,7 +158,7 @@ impl<'a> Guest<'a> {
         let own = member_event(services, room, &draft.sender).await?;
         let inviter = own.as_ref().map(|event| event.sender.server_name().to_owned());
         // A knock has no inviter, an inviter may leave, and from version 12 an id names no server.
-        let contacts = pending::contacts(services, room, &draft.sender).await?;
+        let contacts = watched::contacts(services, room, &draft.sender).await?;
         let shown =
             own.as_ref().and_then(|own| own.unsigned.stripped_state()).map(preview::authors);
         let founder = room.server_name().map(ServerName::to_owned);
@@ -347,7 +347,9 @@ impl<'a> Guest<'a> {
                 tracing::debug!(%room, %error, "a join will follow a gap");
             }
         } else {
-            following::start(self.services, room, &self.draft.sender, &server).await?;
+            let errand = Errand::new(room, Task::Follow, &self.draft.sender);
+            let follow = AddErrand { errand, items: vec![Json::of(&server)] };
+            unless_refused(self.services.cluster.write(follow).await)?;
         }
         let in_state: HashSet<_> = answer.state.iter().map(|event| event.get()).collect();
         let chain = answer.auth_chain.into_iter().filter(|event| !in_state.contains(event.get()));
@@ -385,7 +387,7 @@ impl<'a> Guest<'a> {
             let shown = preview::check(services, room, &rules_of(&version)?, shown).await;
             let stripped_state = Some(shown);
             let host = Pending { shown: event.id.clone(), via: vec![server.clone()] };
-            pending::watch(services, room, &draft.sender, host).await?;
+            watched::watch(services, room, &draft.sender, host).await?;
             let record = RecordMembership { room: room.into(), version, event, stripped_state };
             handshake.commit(RecordOwnMembership { record, seen }).await
         };

@@ -22,9 +22,9 @@ use serde::Deserialize;
 use serde_json::{Value, json, value::RawValue};
 
 use crate::{
-    pending::ask_soon,
     preview,
     room::{add_handshake, admit, check_order, is_resident, member_event},
+    watched::ask_soon,
 };
 
 /// Invites the remote user whom `draft` names.

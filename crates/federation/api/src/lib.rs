@@ -27,6 +27,7 @@ mod room;
 mod standing;
 mod transaction;
 mod unsent;
+mod watched;
 
 pub use authors::ask_authors;
 pub use backfill::backfill;

@@ -7,24 +7,23 @@
 use std::time::Duration;
 
 use halyard_http::Services;
-use halyard_model::{Error, Json, Membership, Result};
+use halyard_model::{Membership, Result};
 use halyard_protocol::{
-    errands::{AddErrand, Errand, Pending, ReadErrand, ShowPending, Task},
+    errands::{Errand, Pending, ReadErrand, ShowPending, Task},
     handshakes::Cause,
     rooms::{ReadRoomVersion, RecordMembership, RecordOwnMembership},
 };
 use itertools::Itertools;
-use ruma::{OwnedEventId, OwnedServerName, OwnedUserId, RoomId, UserId};
+use ruma::{OwnedEventId, OwnedServerName, OwnedUserId, RoomId};
 use serde_json::json;
 
 use crate::{
     guest::{Guest, SERVERS_TRIED, own_leave},
     room::{is_resident, member_event},
     standing::{Answer, Door, Question},
+    watched::{FIRST_ASKED_AFTER, watch},
 };
 
-/// An inviter stores the invite only once it has our answer.
-const FIRST_ASKED_AFTER: Duration = Duration::from_secs(10);
 const LONGEST_PAUSE: Duration = Duration::from_secs(24 * 3600);
 /// What has ended may come back.
 const ENDED_IS_ASKED_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -35,40 +34,6 @@ const ITEMS_KEPT: usize = 8;
 /// How long to wait before asking again, `age` after the last change.
 pub fn pause(age: Duration) -> Duration {
     FIRST_ASKED_AFTER.checked_sub(age).unwrap_or(age / 2).min(LONGEST_PAUSE)
-}
-
-pub async fn watch(services: &Services, room: &RoomId, user: &UserId, it: Pending) -> Result<()> {
-    services.cluster.write(AddErrand::of(room, user, [it])).await
-}
-
-/// A repeat must not put the first question off for ever.
-pub async fn ask_soon(
-    services: &Services,
-    room: &RoomId,
-    user: &UserId,
-    it: Pending,
-) -> Result<()> {
-    let read = services.read(ReadErrand { errand: Errand::new(room, Task::Confirm, user) }).await?;
-    let is_due_soon = read.is_some_and(|held| {
-        Duration::from_millis(held.age_ms) < 2 * FIRST_ASKED_AFTER
-            && held.items.contains(&Json::of(&it))
-    });
-    if is_due_soon { Ok(()) } else { watch(services, room, user, it).await }
-}
-
-/// The servers through which the user was invited or knocked, newest first.
-pub async fn contacts(
-    services: &Services,
-    room: &RoomId,
-    user: &UserId,
-) -> Result<Vec<OwnedServerName>> {
-    let read = services.read(ReadErrand { errand: Errand::new(room, Task::Confirm, user) }).await?;
-    let items = parse(&read.unwrap_or_default().items)?;
-    Ok(items.into_iter().rev().flat_map(|item| item.via).collect())
-}
-
-fn parse(items: &[Json]) -> Result<Vec<Pending>> {
-    items.iter().map(Json::parse).try_collect().map_err(Error::bad_json)
 }
 
 /// Returns the items that are left.
