@@ -70,7 +70,8 @@ fn end(txn: &mut Txn, EndHandshake { id }: EndHandshake) -> Result<()> {
 
 fn take_over(txn: &mut Txn, TakeOverHandshake { id }: TakeOverHandshake) -> Result<()> {
     let may_be_sent = errands::load(txn, &Errand::new(&id.room, Task::Leave, &id.user)).is_some();
-    if may_be_sent && is_running(txn, &id) {
+    let state = HANDSHAKES.get(txn, key(&id));
+    if may_be_sent && matches!(state, Some(HandshakeState::Running { cause: Cause::Request, .. })) {
         abandon(txn, &id);
     }
     end(txn, EndHandshake { id })

@@ -52,6 +52,11 @@ impl Scene {
         self.partition.write(Fenced { id: id.clone(), command }).unwrap()
     }
 
+    fn owe_leave(&mut self, id: &HandshakeId) {
+        let owed = OwedLeave { server: "a.test".try_into().unwrap(), ended: None, join: None };
+        self.partition.write(AddErrand::of(&id.room, &id.user, [owed])).unwrap();
+    }
+
     fn handshakes(&self) -> Vec<(HandshakeId, HandshakeState)> {
         self.partition.read(ReadHandshakes { room: self.history.room.clone() }).unwrap()
     }
@@ -113,8 +118,7 @@ fn a_handshake_that_was_taken_over_commits_nothing_and_another_finishes_it() {
     let [first, second] = [1, 2].map(|number| scene.id(ANN, number));
     let join = scene.history.append(member(ANN, ANN, "join"));
     assert!(scene.begins(&first, Cause::Request));
-    let owed = OwedLeave { server: "a.test".try_into().unwrap(), ended: None, join: None };
-    scene.partition.write(AddErrand::of(&first.room, &first.user, [owed])).unwrap();
+    scene.owe_leave(&first);
     scene.partition.write(TakeOverHandshake { id: first.clone() }).unwrap();
     assert_eq!(scene.commit_join(&first, &join), Fence::TakenOver);
     scene.partition.write(EndHandshake { id: first.clone() }).unwrap();
@@ -136,4 +140,15 @@ fn a_late_leave_and_a_request_do_not_cross() {
     scene.partition.write(TakeOverHandshake { id: leave.clone() }).unwrap();
     assert!(!scene.begins(&leave, Cause::Errand));
     assert!(scene.begins(&own, Cause::Request));
+}
+
+/// The join that it was undoing would otherwise be finished, while the leave may be on its way.
+#[test]
+fn a_late_leave_that_is_taken_over_leaves_nothing_to_finish() {
+    let mut scene = Scene::outside(V11);
+    let id = scene.id(ANN, 1);
+    scene.owe_leave(&id);
+    assert!(scene.begins(&id, Cause::Errand));
+    scene.partition.write(TakeOverHandshake { id }).unwrap();
+    assert_eq!(scene.handshakes(), []);
 }
