@@ -107,6 +107,8 @@ became of each decision.
 | [Invites that overtake](invites-that-overtake.md) | An early invite is held | Stands |
 | [An inbox without clocks](an-inbox-without-clocks.md) | What gets 200 is stored with what it awaits, and a handshake is a numbered row | Stands |
 | [One queue for all peers](one-queue-for-all-peers.md) | One row for each commit, and a cursor for each server | Stands |
+| [Erased accounts](erased-accounts.md) | One row in each room says from where a user's events are redacted for newcomers | Stands |
+| [Searching public rooms for people](searching-public-rooms-for-people.md) | Each partition indexes its open rooms' members by the starts of their words | Stands |
 
 ## Limits, media and push
 

@@ -22,7 +22,7 @@ pub async fn deactivate(
     Client { user, body, .. }: Client<deactivate::Request>,
 ) -> ApiResult<deactivate::Response> {
     let checked = require_password(&ctx, &user, body.auth.as_ref()).await?;
-    ctx.cluster.write(Deactivate { user: user.clone(), checked }).await?;
+    ctx.cluster.write(Deactivate { user: user.clone(), checked, erases: body.erase }).await?;
     // The client need not wait for servers that are down.
     let network = ctx.cluster.network().clone();
     network.spawn(async move {

@@ -194,7 +194,9 @@ impl Accounts {
         match &self.0[user] {
             Some(Likeness::Profile(profile)) => Ok(join.draft_with(profile.value.clone())),
             // It could never leave again.
-            Some(Likeness::Deactivated) => Err(Error::forbidden(format!("{user} is deactivated"))),
+            Some(Likeness::Deactivated { .. }) => {
+                Err(Error::forbidden(format!("{user} is deactivated")))
+            }
             None => Err(Error::not_found(format!("There is no user {user}"))),
         }
     }

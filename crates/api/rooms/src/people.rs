@@ -1,18 +1,21 @@
-//! The search for people, among those who share a room with the searcher.
+//! The search for people, among those who share a room with the searcher or are in a public one.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, time::Duration};
 
-use futures::future::try_join_all;
+use futures::future::{join, join_all, try_join_all};
 use halyard_http::{ApiResult, Client, Ctx};
 use halyard_model::{Error, Event, Membership};
-use halyard_protocol::finding::SearchMembers;
+use halyard_protocol::finding::{SearchMembers, SearchPublicMembers};
 use ruma::api::client::user_directory::search_users::v3::{Request, Response, User};
 use serde_json::Value;
+use tokio::time::timeout;
 
 const MOST_RESULTS: u32 = 100;
 /// The smallest rooms are searched first, since they hold the people whom one knows.
 const MOST_MEMBERS_SEARCHED: u32 = 20_000;
 const LONGEST_TERM: usize = 255;
+/// Every partition has public rooms, and one that is down must not stop every search.
+const PATIENCE: Duration = Duration::from_secs(3);
 
 pub async fn search(ctx: Ctx, Client { user, body, .. }: Client<Request>) -> ApiResult<Response> {
     let term = search_term(&body.search_term)?;
@@ -37,17 +40,28 @@ pub async fn search(ctx: Ctx, Client { user, body, .. }: Client<Request>) -> Api
         let query = SearchMembers { rooms, term: term.clone(), limit: limit + 1 };
         ctx.cluster.read_partition(&frontier, partition, query)
     });
-    let found = try_join_all(searches).await?.concat();
-    let found: BTreeMap<_, _> = found.iter().map(|join| (&join.sender, person(join))).collect();
+    let public = frontier.map.partition_ids().map(|partition| {
+        let query = SearchPublicMembers { term: term.clone(), limit: limit + 1 };
+        timeout(PATIENCE, ctx.cluster.read_partition(&frontier, partition, query))
+    });
+    let (known, public) = join(try_join_all(searches), join_all(public)).await;
+    let mut found = BTreeMap::new();
+    for answer in public {
+        let (joins, has_more) = answer.ok().and_then(Result::ok).unwrap_or((Vec::new(), true));
+        limited |= has_more;
+        found.extend(joins.iter().map(|join| (join.sender.clone(), (true, person(join)))));
+    }
+    found.extend(known?.concat().iter().map(|join| (join.sender.clone(), (false, person(join)))));
 
     let mut results: Vec<_> = found.into_values().collect();
-    results.sort_by_cached_key(|person| {
+    results.sort_by_cached_key(|(is_stranger, person)| {
         let names = [person.user_id.localpart(), person.display_name.as_deref().unwrap_or("")];
-        !names.iter().any(|name| name.to_lowercase().starts_with(term.trim_start_matches('@')))
+        let begins = |name: &&str| name.to_lowercase().starts_with(term.trim_start_matches('@'));
+        (*is_stranger, !names.iter().any(begins))
     });
     limited |= results.len() > limit as usize;
-    results.truncate(limit as usize);
-    Ok(Response::new(results, limited))
+    let results = results.into_iter().take(limit as usize).map(|(_, person)| person);
+    Ok(Response::new(results.collect(), limited))
 }
 
 /// As the stores compare it.

@@ -86,7 +86,7 @@ impl<'a> Bundles<'a> {
     pub fn render<T>(&self, entry: &Entry) -> Raw<T> {
         match self.by_event.contains_key(&entry.event.event.id) {
             true => raw(&self.value(entry)),
-            false => self.reader.render(&entry.event.event),
+            false => self.reader.render(&self.reader.viewer().copy_of(entry)),
         }
     }
 
@@ -117,7 +117,7 @@ impl<'a> Bundles<'a> {
         if !chunk.is_empty() {
             relations.insert("m.reference".into(), json!({ "chunk": chunk }));
         }
-        let rendered = self.reader.render::<Value>(&entry.event.event);
+        let rendered = self.reader.render::<Value>(&self.reader.viewer().copy_of(entry));
         let mut event = rendered.deserialize().unwrap_or_default();
         if !relations.is_empty() {
             event["unsigned"]["m.relations"] = relations.into();

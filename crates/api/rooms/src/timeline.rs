@@ -207,7 +207,8 @@ macro_rules! relations_endpoint {
             let mut walk = walk(&reader, from, to, body.dir, limit, &everything).await?;
             let (parent, recurses) = (body.event_id, body.recurse);
             walk.relation = Some(Relation { parent, rel_type, event_type, recurses });
-            let walked = walk.run(&reader).await?;
+            let mut walked = walk.run(&reader).await?;
+            walked.entries.retain(|child| !reader.viewer().finds_erased(child));
 
             let mut response = $endpoint::Response::new(render(&reader, &walked.entries).await?);
             response.next_batch = walked.more.then(|| reader.print_token(walked.end));

@@ -100,6 +100,20 @@ request!(Query SearchMembers -> Vec<Arc<Event>> {
     }
 });
 
+/// The joins of up to `limit` members of a partition's public and world-readable rooms, in whose name or
+/// id a word begins `term`. Also whether more may match.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SearchPublicMembers {
+    /// In lower case.
+    pub term: String,
+    pub limit: u32,
+}
+request!(Query SearchPublicMembers -> (Vec<Arc<Event>>, bool) {
+    fn is_long(&self) -> bool {
+        true
+    }
+});
+
 /// The member events of a room's banned users, without the cost of reading everyone else's, and
 /// the commit as of which they were read.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -229,6 +229,8 @@ pub struct Entry {
     pub event: TimelineEvent,
     /// History is missing just before this event.
     pub gap: bool,
+    /// Where its subject was [erased](crate::erased_users).
+    pub erased: Option<Position>,
 }
 
 /// An event of the timeline. One that only ever entered current state has the cursor of the

@@ -1,9 +1,11 @@
 //! One user's standing in one room over time, and the history that it lets them see.
 
-use halyard_model::{MEMBER, Membership, Position, Visibility};
+use std::sync::Arc;
+
+use halyard_model::{Event, MEMBER, Membership, Position, Visibility};
 use ruma::{OwnedUserId, UserId};
 
-use crate::{At, history::Entry};
+use crate::{At, erased_users::erased_copy, history::Entry};
 
 #[derive(Clone, Copy)]
 pub struct Viewer<'a> {
@@ -73,6 +75,20 @@ impl Viewer<'_> {
         let mut later = self.memberships.iter().filter(|change| change.position > at);
         let next_join = later.find(|change| is_join(change)).map(|change| change.position);
         visibility.admits(self.membership_at(at), next_join.is_some()).then_some(at).or(next_join)
+    }
+
+    /// Whether the user gets only a redacted copy, not having had the event before it was erased.
+    pub fn finds_erased(self, entry: &Entry) -> bool {
+        entry.erased.map(|position| self.upto(position)).is_some_and(|then| {
+            let was_open = entry.event.audience.visibility == Visibility::WorldReadable;
+            !then.can_see(entry) || (was_open && then.first_join().is_none())
+        })
+    }
+
+    /// The user's copy of an event that they can see.
+    pub fn copy_of(self, entry: &Entry) -> Arc<Event> {
+        let event = &entry.event.event;
+        if self.finds_erased(entry) { erased_copy(event) } else { event.clone() }
     }
 
     pub fn can_see(self, entry: &Entry) -> bool {

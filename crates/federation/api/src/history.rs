@@ -15,7 +15,10 @@ use ruma::{
     },
 };
 
-use crate::room::{admit, raw, raw_state};
+use crate::{
+    erased_users::hide_erased,
+    room::{admit, raw, raw_state},
+};
 
 pub const MAX_MISSING_EVENTS: u32 = 1000;
 pub const MAX_BACKFILL_EVENTS: u32 = 100;
@@ -32,7 +35,8 @@ async fn walk(
     walk: Walk,
 ) -> Result<GraphEvents> {
     admit(services, &room, &server).await?;
-    services.read(ReadGraph { room, server, walk }).await
+    let found = services.read(ReadGraph { room: room.clone(), server: server.clone(), walk });
+    hide_erased(services, &room, &server, found.await?).await
 }
 
 fn at_most(limit: UInt, most: u32) -> u32 {

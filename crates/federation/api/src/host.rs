@@ -22,6 +22,7 @@ use serde::Deserialize;
 use serde_json::{json, value::RawValue};
 
 use crate::{
+    erased_users::hide_erased,
     preview,
     room::{add_handshake, admit, is_resident, member_of, not_resident, own_graph, raw_state},
 };
@@ -180,6 +181,7 @@ async fn send_join(
     let mut before = own_graph(&ctx, &body.room_id, Walk::StateBefore(join.id)).await?;
     before.events.extend(omitted.events);
     before.auth_chain.extend(omitted.auth_chain);
+    let before = hide_erased(&ctx, &body.room_id, &origin, before).await?;
     let mut state = send_join::RoomState::new();
     (state.state, state.auth_chain) = raw_state(before).await;
     state.event = Some(join.pdu.to_raw());

@@ -14,7 +14,7 @@ fn space() -> Value {
 }
 
 #[tokio::test]
-async fn people_are_found_only_by_those_who_share_a_room_with_them() -> Result<()> {
+async fn people_in_private_rooms_are_found_only_by_those_who_share_one() -> Result<()> {
     let stage = Stage::new().await?;
     let (ann, bob) = (&stage.ann, &stage.bob);
     let name = json!({ "displayname": "Émile Zed" });
@@ -31,8 +31,48 @@ async fn people_are_found_only_by_those_who_share_a_room_with_them() -> Result<(
     }
     assert_eq!(search("@", 1).await?["limited"], true);
     bob.leave(&rooms[0]).await?;
+    ann.set_state(&rooms[1], "m.room.join_rules", "", json!({ "join_rule": "invite" })).await?;
     ann.leave(&rooms[1]).await?;
     assert_eq!(search("bob", 10).await?, nobody);
+    Ok(())
+}
+
+#[tokio::test]
+async fn anyone_finds_the_members_of_public_and_world_readable_rooms() -> Result<()> {
+    let stage = Stage::new().await?;
+    let (ann, bob, far) = (&stage.ann, &stage.bob, &stage.far);
+    let count = async |term: &str| {
+        let found =
+            ann.post("/user_directory/search", json!({ "search_term": term, "limit": 100 }));
+        anyhow::Ok(column(&found.await?["results"], "user_id").len())
+    };
+    let room = &bob.create_room(json!({})).await?;
+    let rename = |name: &str| {
+        let content = json!({ "membership": "join", "displayname": name });
+        bob.set_state(room, "m.room.member", &bob.user_id, content)
+    };
+    let show = |to: &str| {
+        bob.set_state(room, "m.room.history_visibility", "", json!({ "history_visibility": to }))
+    };
+    rename("Émile van Zed").await?;
+    assert_eq!(count("bob").await?, 0);
+    show("world_readable").await?;
+    for term in ["bo", "@BOB:halyard.test", "ÉMILE", "van z", "zed"] {
+        assert_eq!(count(term).await?, 1, "{term}");
+    }
+    rename("Robert").await?;
+    assert_eq!((count("zed").await?, count("rob").await?), (0, 1));
+    show("shared").await?;
+    assert_eq!(count("bob").await?, 0);
+
+    let hall = &far.create_room("@fay:far.test", "11", "public")?;
+    for number in 0..60 {
+        far.build(hall, Draft::join(&format!("@guest{number}:far.test"))).await?;
+    }
+    bob.join_via(hall, "far.test").await?;
+    eventually("all are indexed", async || Ok(count("guest").await? == 60)).await?;
+    bob.leave(hall).await?;
+    assert_eq!(count("guest").await?, 0);
     Ok(())
 }
 

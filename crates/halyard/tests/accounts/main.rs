@@ -1,6 +1,7 @@
 //! The endpoints about accounts and keys, on a running server.
 
 mod defaults;
+mod erasing;
 mod federation;
 mod finding;
 mod keys;
@@ -12,6 +13,7 @@ mod parameters;
 mod private_data;
 mod profiles_and_aliases;
 mod push;
+mod room_settings;
 mod sessions;
 mod stock_clients;
 mod threads;

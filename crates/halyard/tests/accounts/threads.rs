@@ -126,3 +126,38 @@ async fn relations_recurse_three_levels_in_the_order_of_the_timeline() -> Result
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_user_reacts_alike_only_once_until_that_is_redacted() -> Result<()> {
+    let stage = Stage::new().await?;
+    let (ann, bob, room) = (&stage.ann, &stage.bob, &stage.room().await?);
+    let (vote, other) = (&ann.say(room, "vote").await?, &ann.say(room, "other").await?);
+    let to = |event: &str, key: &str| json!({ "m.relates_to": { "rel_type": "m.annotation", "event_id": event, "key": key } });
+    let path = |id: &str| format!("/rooms/{room}/send/m.reaction/{id}");
+    let first = bob.put(&path("first"), to(vote, "+1")).await?;
+    assert_eq!(bob.put(&path("first"), to(vote, "+1")).await?, first);
+    let again = async || attempt(bob, Method::PUT, &path("second"), to(vote, "+1")).await;
+    assert_eq!(again().await?, "400 M_DUPLICATE_ANNOTATION");
+
+    ann.send(room, "m.reaction", to(vote, "+1")).await?;
+    bob.send(room, "m.reaction", to(other, "+1")).await?;
+    bob.send(room, "m.reaction", to(vote, &"+".repeat(9000))).await?;
+    bob.send(room, "org.test.vote", to(vote, "+1")).await?;
+    let first = first["event_id"].as_str().unwrap();
+    bob.put(&format!("/rooms/{room}/redact/{first}/1"), json!({})).await?;
+    assert_eq!(again().await?, "200");
+    Ok(())
+}
+
+#[tokio::test]
+async fn no_thread_starts_at_a_reply_and_no_outsider_learns_what_is_one() -> Result<()> {
+    let stage = Stage::new().await?;
+    let (ann, room) = (&stage.ann, &stage.ann.create_room(json!({})).await?);
+    let reply = relate(ann, room, "m.thread", &ann.say(room, "root").await?).await?;
+    let nested = json!({ "m.relates_to": { "rel_type": "m.thread", "event_id": reply } });
+    let path = &format!("/rooms/{room}/send/m.room.message/nested");
+    for (user, due) in [(ann, "400 M_UNKNOWN"), (&stage.bob, "403 M_FORBIDDEN")] {
+        assert_eq!(attempt(user, Method::PUT, path, nested.clone()).await?, due);
+    }
+    Ok(())
+}

@@ -133,6 +133,8 @@ async fn upgrade_a_restless_room(version: &str, crashes: bool) -> Result<()> {
         let is_copy = |it: &Value| ["state_key", "content"].iter().all(|key| it[key] == event[key]);
         assert!(carried.iter().any(is_copy), "{event}");
     }
+    let history = ann.get(&format!("/rooms/{new}/messages?dir=b&limit=1000")).await?;
+    assert!(history.to_string().contains("org.halyard.upgrading"), "the moderators paused");
     assert_eq!(joined(ann).await?.len(), 2);
     stage.bob.join(new).await.map(drop)
 }

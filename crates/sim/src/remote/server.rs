@@ -322,9 +322,20 @@ impl RemoteServer {
 
     /// Makes a room that the homeserver knows nothing of. Returns its id.
     pub fn create_room(&self, creator: &str, version: &str, join_rule: &str) -> Result<String> {
+        self.create_room_from(creator, version, join_rule, json!({}))
+    }
+
+    /// The same, with further content for the create event.
+    pub fn create_room_from(
+        &self,
+        creator: &str,
+        version: &str,
+        join_rule: &str,
+        mut create: Value,
+    ) -> Result<String> {
         let mut graph = Graph::new("", version)?;
         let rules = graph.rules.authorization.clone();
-        let mut create = json!({"room_version": version});
+        create["room_version"] = version.into();
         let mut power = json!({"users": {}});
         let nonce = format!("{:x}", rand::random::<u64>());
         if rules.room_create_event_id_as_room_id {

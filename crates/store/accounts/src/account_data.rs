@@ -57,7 +57,7 @@ fn in_order(txn: &mut Txn, data: &AccountData) -> Result<()> {
     txn.in_order(&["data", room_key(&data.room), &data.kind])
 }
 
-fn get(
+pub fn get(
     rows: &Rows,
     user: &UserId,
     room: &Option<OwnedRoomId>,
@@ -69,7 +69,7 @@ fn get(
     Some((commit, content.expect("each revision that is kept has its content")))
 }
 
-fn set(txn: &mut Txn, user: &UserId, data: AccountData) -> Result<()> {
+pub fn set(txn: &mut Txn, user: &UserId, data: AccountData) -> Result<()> {
     check_size("Account data", data.content.as_str(), MAX_DATA_BYTES)?;
     check_size("A type", &data.kind, MAX_KIND_BYTES)?;
     let (room, kind) = (room_key(&data.room), &data.kind);
@@ -87,6 +87,19 @@ fn set(txn: &mut Txn, user: &UserId, data: AccountData) -> Result<()> {
     DATA_BY_COMMIT.put(txn, (user, THIS_COMMIT, room, kind), &());
     txn.publish_account(user, AccountChange::Data(data));
     Ok(())
+}
+
+/// Deletes up to `most` pieces and as many filters, and says how many. No device is left to be told.
+pub fn erase(txn: &mut Txn, user: &UserId, most: usize) -> usize {
+    let pieces = Vec::from_iter(DATA_BY_COMMIT.scan(txn, (user,)).take(most).map(|row| row.key));
+    for (_, written, room, kind) in &pieces {
+        DATA_BY_COMMIT.delete(txn, (user, written, room, kind));
+        DATA_REVISIONS.delete(txn, (user, room, kind));
+        (0..REVISIONS_KEPT).for_each(|slot| DATA_CONTENTS.delete(txn, (user, room, kind, slot)));
+    }
+    let filters = Vec::from_iter(FILTERS.scan(txn, (user,)).take(most).map(|row| row.key));
+    filters.iter().for_each(|key| FILTERS.delete(txn, key));
+    pieces.len() + filters.len()
 }
 
 /// Rounded up, so that a small piece, such as a read marker, changes without changing the total.

@@ -14,9 +14,9 @@ use halyard_protocol::{
 use ruma::{OwnedUserId, UserId};
 
 use crate::{
-    AnnounceProfile, LeaveRooms, account_data, devices, inbox, oversight,
+    AnnounceProfile, LeaveRooms, account_data, devices, erasing, inbox, oversight,
     tables::{
-        ACCOUNTS, AccountRow, KEY_COUNTS, KEY_STREAMS, LOCKED, PROFILE_CHANGES, SESSIONS,
+        ACCOUNTS, AccountRow, ERASED, KEY_COUNTS, KEY_STREAMS, LOCKED, PROFILE_CHANGES, SESSIONS,
         SIGNING_KEYS,
     },
 };
@@ -31,8 +31,11 @@ pub fn register(builder: &mut Builder) {
         .command(set_password)
         .command(set_profile)
         .command(|txn, StampProfile { .. }| txn.in_order(&[PROFILE_KEY]))
-        .command(|txn, Deactivate { user, checked }| {
+        .command(|txn, Deactivate { user, checked, erases }| {
             require_unchanged(txn, &user, Some(checked))?;
+            if erases {
+                erasing::begin(txn, &user);
+            }
             deactivate(txn, user)
         })
         .command(|txn, DeactivateAsOperator { user }| match ACCOUNTS.get(txn, &user) {
@@ -167,7 +170,7 @@ fn deactivate(txn: &mut Txn, user: OwnedUserId) -> Result<()> {
 fn likeness(view: &View, user: &UserId) -> Option<Likeness> {
     let (written, account) = ACCOUNTS.stamped(view, user)?;
     if account.credentials.deactivated {
-        return Some(Likeness::Deactivated);
+        return Some(Likeness::Deactivated { is_erased: ERASED.contains(view, user) });
     }
     let changed = PROFILE_CHANGES.stamped(view, user).map_or(written, |(commit, ())| commit);
     // A change after the horizon has a job of its own still to come, which finds every room.

@@ -17,7 +17,7 @@ use halyard_protocol::{
 use ruma::{OwnedServerName, OwnedUserId, ServerName, UserId};
 use serde::{Deserialize, Serialize};
 
-use crate::{likeness, whereabouts::Whereabouts};
+use crate::{profile_sync, whereabouts::Whereabouts};
 
 const ROOMS_AT_ONCE: usize = 128;
 
@@ -175,13 +175,15 @@ async fn announce_signature(finder: Whereabouts, job: AnnounceSignature) -> Resu
 async fn announce_likeness(finder: Whereabouts, user: OwnedUserId) -> Result<()> {
     let cluster = &finder.cluster;
     let frontier = cluster.frontier().await?;
-    let Some((user, likeness)) = likeness::read(cluster, &frontier, vec![user]).await?.pop() else {
+    let Some((user, likeness)) = profile_sync::read(cluster, &frontier, vec![user]).await?.pop()
+    else {
         return Ok(());
     };
-    let rooms = finder.rooms_of(&frontier, &user, likeness::replaces(&likeness)).await?;
+    let mut rooms = finder.all_rooms_of(&frontier, &user).await?;
+    rooms.retain(|room| profile_sync::concerns(&likeness, room.membership()));
     let shows = rooms
         .into_iter()
-        .map(|room| likeness::show(cluster, &frontier, room.room, &user, &likeness));
+        .map(|room| profile_sync::show(cluster, &frontier, room.room, &user, &likeness));
     write_each(shows.collect()).await
 }
 

@@ -114,10 +114,22 @@ fn update(txn: &mut Txn, command: UpdateBackup) -> Result<()> {
 
 fn delete(txn: &mut Txn, DeleteBackup { user, version }: DeleteBackup) -> Result<()> {
     if BACKUPS.get(txn, (&user, version)).ok_or_else(no_backup)?.is_some() {
-        BACKUPS.put(txn, (&user, version), &None);
-        txn.enqueue(&EmptyBackup { user, version });
+        discard(txn, &user, version);
     }
     Ok(())
+}
+
+fn discard(txn: &mut Txn, user: &UserId, version: u64) {
+    BACKUPS.put(txn, (user, version), &None);
+    txn.enqueue(&EmptyBackup { user: user.to_owned(), version });
+}
+
+/// Deletes up to `most` of the user's backups, and says how many.
+pub fn erase(txn: &mut Txn, user: &UserId, most: usize) -> usize {
+    let kept = BACKUPS.scan(txn, (user,)).filter(|row| row.value.is_some());
+    let versions = Vec::from_iter(kept.take(most).map(|row| row.key.1));
+    versions.iter().for_each(|version| discard(txn, user, *version));
+    versions.len()
 }
 
 /// Of two keys for one session, the spec keeps the one that ranks higher here.

@@ -16,15 +16,17 @@ mod copies;
 mod cross_signing;
 mod device_keys;
 mod devices;
+mod erasing;
 mod inbox;
 mod introductions;
-mod likeness;
 mod newcomers;
 mod oversight;
 mod pre_keys;
+mod profile_sync;
 mod pushers;
 mod registration_tokens;
 mod retelling;
+mod room_settings;
 mod signed;
 mod tables;
 mod upgrades;
@@ -34,8 +36,9 @@ pub use announcements::{AnnounceKeys, AnnounceProfile, LeaveRooms};
 use halyard_model::{Error, Result};
 use halyard_partition::Builder;
 pub use introductions::{IntroduceDevices, ResendDevices};
-pub use likeness::note_newcomers;
 pub use pre_keys::retire_one_time_keys;
+pub use profile_sync::note_newcomers;
+pub use room_settings::FollowUpgrade;
 use ruma::ServerName;
 
 pub fn register(builder: &mut Builder, server_name: &ServerName) {
@@ -48,14 +51,16 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     cross_signing::register(builder);
     device_keys::register(builder);
     devices::register(builder);
+    erasing::register(builder);
     inbox::register(builder);
     introductions::register(builder, server_name);
-    likeness::register(builder);
+    profile_sync::register(builder);
     oversight::register(builder);
     pre_keys::register(builder);
     pushers::register(builder);
     registration_tokens::register(builder);
     retelling::register(builder, server_name);
+    room_settings::register(builder, server_name);
     upgrades::register(builder);
 }
 

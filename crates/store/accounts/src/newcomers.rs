@@ -18,7 +18,7 @@ use halyard_model::{Frontier, PartitionId, Result};
 use halyard_protocol::accounts::Likeness;
 use ruma::OwnedUserId;
 
-use crate::likeness;
+use crate::profile_sync;
 
 const ROOMS_PER_ROUND: usize = 256;
 /// More fill calls of their own.
@@ -73,7 +73,7 @@ async fn begin(cluster: Cluster, rooms: Vec<Vec<OwnedUserId>>) -> Result<Arc<Rou
     let readings = by_partition.into_iter().map(|(partition, users)| {
         let (cluster, frontier) = (cluster.clone(), frontier.clone());
         let reading = async move {
-            let found = likeness::read(&cluster, &frontier, users).await?;
+            let found = profile_sync::read(&cluster, &frontier, users).await?;
             Ok(Arc::new(found.into_iter().collect()))
         };
         (partition, reading.boxed().shared())

@@ -32,6 +32,8 @@ pub const DEVICE_LISTS: Table<User, Vec<Device>> = Table::new(TableNo::DeviceLis
 /// Written by each change of profile, for the sake of the row's commit.
 pub const PROFILE_CHANGES: Table<User, ()> = Table::new(TableNo::ProfileChanges).undoable();
 pub const LOCKED: Table<User, ()> = Table::new(TableNo::Locked).undoable();
+/// Deactivated with `erase`.
+pub const ERASED: Table<User, ()> = Table::new(TableNo::ErasedAccounts).undoable();
 pub const UPLOADED_BYTES: Table<User, u64> = Table::new(TableNo::UploadedBytes).undoable();
 
 /// The stream id that other servers know. It is written at each change of the user's keys.
@@ -76,6 +78,8 @@ pub const DATA_CONTENTS: Table<(User, DataRoom, DataKind, u64), Json> =
 pub const DATA_BY_COMMIT: Table<(User, CommitNo, DataRoom, DataKind), ()> =
     Table::new(TableNo::DataByCommit);
 pub const FILTERS: Table<(User, String), Json> = Table::new(TableNo::Filters).undoable();
+/// The rooms that have got the user's settings for the room that they replace.
+pub const FOLLOWED_UPGRADES: Table<(User, Room), ()> = Table::new(TableNo::FollowedUpgrades);
 /// The size of all of a user's account data. No row means that it has not been counted.
 pub const DATA_KIB: Table<User, u64> = Table::new(TableNo::DataKib);
 

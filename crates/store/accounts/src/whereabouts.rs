@@ -25,14 +25,23 @@ impl Whereabouts {
         user: &UserId,
         memberships: &[Membership],
     ) -> Result<Vec<MemberRoom>> {
+        let mut rooms = self.all_rooms_of(frontier, user).await?;
+        rooms.retain(|room| room.membership().is_some_and(|now| memberships.contains(&now)));
+        Ok(rooms)
+    }
+
+    /// Those in which `user` ever had a membership.
+    pub async fn all_rooms_of(
+        &self,
+        frontier: &Frontier,
+        user: &UserId,
+    ) -> Result<Vec<MemberRoom>> {
         let located = self.locate(user).await;
         let partitions = located.unwrap_or_else(|| frontier.map.partition_ids().collect());
         let query = RoomsOf { users: vec![user.to_owned()], counted: false };
         let ask = |id| self.cluster.read_partition(frontier, id, query.clone());
         let answers = try_join_all(partitions.into_iter().map(ask)).await?;
-        let wanted =
-            |room: &MemberRoom| room.membership().is_some_and(|now| memberships.contains(&now));
-        Ok(answers.into_iter().flatten().flatten().filter(wanted).collect())
+        Ok(answers.into_iter().flatten().flatten().collect())
     }
 
     async fn locate(&self, user: &UserId) -> Option<Vec<PartitionId>> {

@@ -16,7 +16,7 @@ use crate::{
     events::{self, Place, Stored},
     gaps,
     members::{self, Move},
-    rekeyed, state, timeline, totals,
+    people, rekeyed, state, timeline, totals,
 };
 
 /// What one commit does to a room.
@@ -105,6 +105,7 @@ pub fn commit(
     for new in values.filter(|new| new.unsigned.prev_content.is_some()) {
         *new = events::event(txn, room, &new.id);
     }
+    people::follow(txn, server_name, room, &body.deltas);
     memo.follow(&body);
     body.sender = lone_sender(&body)
         .and_then(|user| memo.member_event(user, || member_event(txn, room, user, THIS_COMMIT)));

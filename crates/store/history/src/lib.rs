@@ -5,8 +5,10 @@
 //! resolution.
 
 mod alerts;
+mod annotations;
 mod commit;
 mod counter;
+mod erased_users;
 mod events;
 mod finding;
 mod gaps;
@@ -14,6 +16,7 @@ mod marks;
 mod members;
 mod memo;
 mod notifying;
+mod people;
 mod receipts;
 mod rekeyed;
 mod relations;
@@ -24,11 +27,14 @@ mod totals;
 mod unread;
 
 pub use commit::{RoomChange, commit};
+pub use erased_users::hide_erased;
 pub use finding::{have_changed, setting};
 use halyard_partition::Builder;
 pub use members::{joined_from, servers};
 pub use memo::HistoryMemo;
+pub use people::SweepPeople;
 pub use rekeyed::{note as note_rekeyed, rekeyed_since};
+pub use relations::check_relation;
 use ruma::ServerName;
 pub use timeline::{read_event, read_timeline};
 
@@ -37,6 +43,8 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     let rosters = roster::Rosters::default();
     let (describing, listing, rekeying) = (ours.clone(), ours.clone(), ours.clone());
     let catching_up = ours.clone();
+    annotations::register(builder);
+    people::register(builder, &ours);
     members::serve_seats(builder, ours.clone());
     builder
         .room_events(commit::fill_body)
@@ -46,6 +54,8 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
         .command(commit::forget)
         .command(commit::admit_reader)
         .query(move |view, query| Ok(rosters.read(view, &ours, query)))
+        .slow_command(erased_users::erase)
+        .quick_query(erased_users::read)
         .command(finding::set_listed)
         .query(move |view, query| Ok(finding::read_directory(view, &listing, query)))
         .query(finding::search_members)

@@ -17,7 +17,7 @@ use halyard_protocol::{
 use ruma::{OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, ServerName, UserId};
 use serde::{Deserialize, Serialize};
 
-use crate::{events, state, totals, unread};
+use crate::{events, hide_erased, state, totals, unread};
 
 /// Remote users are here too: their key changes must find their rooms.
 const STANDINGS: Table<(OwnedUserId, OwnedRoomId), Standing> = Table::new(TableNo::Standings);
@@ -140,6 +140,15 @@ fn choose_heroes(txn: &mut Txn, room: &RoomId, moves: &[Move]) {
     }
 }
 
+/// The joined and invited members with the numbers of their arrivals, from one on.
+pub fn present_from(
+    rows: &Rows,
+    room: &RoomId,
+    arrival: u64,
+) -> impl Iterator<Item = (u64, OwnedUserId)> {
+    PRESENT.range(rows, (room, arrival)..=(room, u64::MAX)).map(|row| (row.key.1, row.value))
+}
+
 /// The servers that have a joined member, ours included.
 pub fn servers(rows: &Rows, room: &RoomId) -> Vec<OwnedServerName> {
     SERVERS.get(rows, room).unwrap_or_default()
@@ -208,6 +217,7 @@ pub fn read_heroes(view: &View, query: ReadHeroes) -> Result<Vec<Arc<Event>>> {
         let gone = gone.take(HEROES_KEPT - heroes.len());
         heroes.extend(gone.map(|member| events::event(view, room, &member.id)));
     }
+    hide_erased(view, room, &mut heroes);
     Ok(heroes)
 }
 

@@ -2,25 +2,51 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 
-use halyard_model::{CommitNo, Cursor, Event, Ignored, Result};
-use halyard_partition::View;
+use halyard_model::{CommitNo, Cursor, Error, Event, Ignored, Membership, Result};
+use halyard_partition::{Rows, View};
 use halyard_protocol::{
     Viewer,
     history::{Entry, Page, RECURSION_DEPTH, ReadRelations},
     relations::{Bundle, ReadBundles, ReadThreads, Thread, Threads},
+    rooms::Draft,
 };
 use ruma::{EventId, OwnedEventId, RoomId};
 use serde_json::Value;
 
 use crate::{
-    events,
-    timeline::{self, ANY_RELATION, THREAD},
+    annotations::{ANNOTATION, is_duplicate},
+    events::{self, Stored},
+    state,
+    timeline::{self, ANY_RELATION, Relation, THREAD},
 };
 
 /// Of each kind for one event, and of a room's replies for one page of its threads.
 const MOST_SCANNED: usize = 10_000;
 const MOST_REFERENCES: usize = 100;
 const PAGE_BYTES: usize = 2 << 20;
+
+/// Refuses a member's event whose relation the spec has servers refuse. Other servers' are taken as they come.
+pub fn check_relation(rows: &Rows, room: &RoomId, draft: &Draft) -> Result<()> {
+    let Draft { sender, kind, content, .. } = draft;
+    let Some(Relation { rel_type, event_id }) = timeline::relation_in(content) else {
+        return Ok(());
+    };
+    let is_child = |parent: Stored| timeline::relation(&parent.shown.event).is_some();
+    let (code, message) = match &*rel_type {
+        ANNOTATION if is_duplicate(rows, room, sender, kind, content) => {
+            ("M_DUPLICATE_ANNOTATION", "You have already sent this reaction")
+        }
+        THREAD if events::find(rows, room, &event_id).is_some_and(is_child) => {
+            ("M_UNKNOWN", "A thread cannot start at an event that relates to another")
+        }
+        _ => return Ok(()),
+    };
+    // The auth rules refuse an outsider, who must learn nothing here.
+    match state::membership(rows, room, sender) {
+        Some(Membership::Join) => Err(Error::refused(400, code, message)),
+        _ => Ok(()),
+    }
+}
 
 pub fn read_relations(view: &View, query: ReadRelations) -> Result<Page> {
     let range = [query.after, query.before].map(|cursor| timeline::place_of(view, cursor));
@@ -67,7 +93,7 @@ pub fn read_threads(view: &View, query: ReadThreads) -> Result<Threads> {
         }
         last =
             view.position_of(place.commit).map(|position| Cursor { position, index: place.index });
-        let entry = || timeline::entry(view, events::find(view, room, &root)?);
+        let entry = || timeline::entry(view, room, events::find(view, room, &root)?);
         let find = || {
             // This spares a newcomer the replies of every thread that is hidden from them.
             entry().filter(|root| viewer.can_see(root))?;
@@ -107,8 +133,10 @@ impl Relations<'_> {
         timeline::children(view, room, parent, rel_type, at)
             .take(MOST_SCANNED)
             .take_while(|_| view.has_time())
-            .filter_map(move |(_, id)| timeline::entry(view, events::indexed(view, room, &id)))
-            .filter(move |child| viewer.can_see(child))
+            .filter_map(move |(_, id)| {
+                timeline::entry(view, room, events::indexed(view, room, &id))
+            })
+            .filter(move |child| viewer.can_see(child) && !viewer.finds_erased(child))
     }
 }
 

@@ -12,7 +12,7 @@ use itertools::Itertools;
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, UserId};
 use serde::{Deserialize, Serialize};
 
-use crate::{alerts, events, members::is_present, totals};
+use crate::{alerts, events, hide_erased, members::is_present, totals};
 
 /// By whether the key is a member's, so that reading the rest never passes over the members.
 const STATE: Versioned<(OwnedRoomId, bool, String, String), Slot> = Versioned::new(TableNo::State);
@@ -195,6 +195,7 @@ fn folded(view: &View, room: &RoomId, after: CommitNo, upto: CommitNo) -> Vec<At
         }
     }
     kept.reverse();
+    hide_erased(view, room, kept.iter_mut().filter_map(|delta| delta.value.new.as_mut()));
     kept
 }
 
@@ -279,5 +280,6 @@ pub fn read_state(view: &View, query: ReadState) -> Result<State> {
             state.deleted.push((key, slot.event));
         }
     }
+    hide_erased(view, room, &mut state.events);
     Ok(state)
 }

@@ -4,7 +4,7 @@
 
 use std::ops::Bound;
 
-use halyard_model::{CommitNo, Cursor, Event, Position, Result, Tally, TimelineEvent};
+use halyard_model::{CommitNo, Cursor, Event, Json, Position, Result, Tally, TimelineEvent};
 use halyard_partition::{Row, Rows, Table, TableNo, Txn, View};
 use halyard_protocol::history::{
     Entry, Page, ReadActivity, ReadEvent, ReadRelations, ReadTimeline,
@@ -12,7 +12,10 @@ use halyard_protocol::history::{
 use ruma::{EventId, OwnedEventId, OwnedRoomId, RoomId};
 use serde::{Deserialize, Serialize};
 
-use crate::events::{self, Place, Stored};
+use crate::{
+    annotations, erased_users,
+    events::{self, Place, Stored},
+};
 
 /// Runs of ids, by the index of each run's first.
 const TIMELINE: Table<(OwnedRoomId, CommitNo, i64), Run> = Table::new(TableNo::Timeline);
@@ -50,13 +53,17 @@ pub struct Relation {
 }
 
 pub fn relation(event: &Event) -> Option<Relation> {
+    relation_in(&event.content)
+}
+
+pub fn relation_in(content: &Json) -> Option<Relation> {
     #[derive(Deserialize)]
     struct Content {
         #[serde(rename = "m.relates_to")]
         relation: Relation,
     }
-    // Content is canonical JSON, so no key is spelt with escapes, and most need not be parsed.
-    let content = Some(&event.content).filter(|it| it.as_str().contains("\"m.relates_to\""))?;
+    // Most need not be parsed. A client may spell the key with escapes.
+    ["\"m.relates_to\"", "\\u00"].into_iter().find(|sign| content.as_str().contains(sign))?;
     let relation = content.parse::<Content>().ok()?.relation;
     let longest = relation.rel_type.len().max(relation.event_id.as_str().len());
     (longest <= RELATION_BYTES_MAX).then_some(relation)
@@ -91,6 +98,7 @@ pub fn add_relation(txn: &mut Txn, room: &RoomId, event: &Event, Place { commit,
         for rel_type in [ANY_RELATION, &rel_type] {
             RELATIONS.put(txn, (room, &event_id, rel_type, commit, index), &child);
         }
+        annotations::add(txn, room, event);
         if rel_type == THREAD {
             REPLIES.put(txn, (room, commit, index), &event_id);
         }
@@ -117,6 +125,7 @@ pub fn indexes_after(
 pub fn drop_relation(txn: &mut Txn, room: &RoomId, stored: &Stored) {
     let Some(Relation { rel_type, event_id }) = relation(&stored.shown.event) else { return };
     let Place { commit, index } = stored.place;
+    annotations::remove(txn, room, &stored.shown.event);
     for rel_type in [ANY_RELATION, &rel_type].into_iter().filter(|_| stored.in_timeline) {
         RELATIONS.delete(txn, (room, &event_id, rel_type, commit, index));
     }
@@ -205,6 +214,22 @@ pub fn children<'a>(
     found.map(|row| (Place { commit: row.key.3, index: row.key.4 }, row.value.id))
 }
 
+/// A row of the index of relations: the parent, the `rel_type` and the child's place.
+pub type RelationKey = (OwnedEventId, String, CommitNo, i64);
+
+/// The room's whole index of relations, from a key on.
+pub fn relations_from(
+    rows: &Rows,
+    room: &RoomId,
+    from: Option<RelationKey>,
+) -> impl Iterator<Item = (RelationKey, OwnedEventId)> {
+    let all = || RELATIONS.scan(rows, (room,)).map(|row| row.key);
+    let from = from.map(|(parent, kind, commit, index)| (room.into(), parent, kind, commit, index));
+    let range = from.or_else(|| all().next()).zip(all().next_back());
+    let found = range.into_iter().flat_map(|(first, last)| RELATIONS.range(rows, first..=last));
+    found.map(|Row { key, value, .. }| ((key.1, key.2, key.3, key.4), value.id))
+}
+
 /// Replies in threads with their roots, newest first. A redacted one is still among them.
 pub fn replies_before(
     rows: &Rows,
@@ -217,7 +242,8 @@ pub fn replies_before(
 }
 
 pub fn read_event(view: &View, query: ReadEvent) -> Result<Option<Entry>> {
-    Ok(events::find(view, &query.room, &query.event).and_then(|stored| entry(view, stored)))
+    Ok(events::find(view, &query.room, &query.event)
+        .and_then(|stored| entry(view, &query.room, stored)))
 }
 
 /// A cursor between commits, or past the horizon, falls at the end of the commit before it.
@@ -227,10 +253,11 @@ pub fn place_of(view: &View, cursor: Cursor) -> Place {
     Place { commit, index: if inside { cursor.index } else { i64::MAX } }
 }
 
-pub fn entry(view: &View, stored: Stored) -> Option<Entry> {
+pub fn entry(view: &View, room: &RoomId, stored: Stored) -> Option<Entry> {
     let position = view.position_of(stored.place.commit)?;
     let cursor = Cursor { position, index: stored.place.index };
-    Some(Entry { cursor, event: stored.shown, gap: stored.gap })
+    let erased = erased_users::position(view, room, &stored.shown.event);
+    Some(Entry { cursor, event: stored.shown, gap: stored.gap, erased })
 }
 
 pub fn page(
@@ -245,7 +272,7 @@ pub fn page(
     for id in ids.by_ref().take(limit as usize) {
         let stored = events::indexed(view, room, &id);
         bytes += stored.shown.event.bytes();
-        entries.extend(entry(view, stored));
+        entries.extend(entry(view, room, stored));
         if (bytes >= PAGE_BYTES && entries.len() >= 2) || !view.has_time() {
             break;
         }

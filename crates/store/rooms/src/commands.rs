@@ -65,6 +65,7 @@ pub fn send_event(server: &Server, txn: &mut Txn, command: SendEvent) -> Result<
         return Ok(first);
     }
     order::of_draft(txn, &draft)?;
+    halyard_history::check_relation(txn, &room, &draft)?;
     let mut turn = draft_turn(server, txn, &room, !member_of.is_empty())?;
     let event = turn.run(|graph| {
         let target = draft.state_key.as_ref().and_then(|user| graph.membership(user));

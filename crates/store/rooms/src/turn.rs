@@ -14,7 +14,7 @@ use crate::{
     omitted, pending,
     tables::{self, HEADS, RoomRows},
     traffic::Traffic,
-    unsent, withdrawal,
+    unsent, upgrades, withdrawal,
 };
 
 pub struct Turn<'a> {
@@ -199,6 +199,7 @@ impl<'a> Turn<'a> {
         }
         let ours = &self.server.identity.server_name;
         halyard_accounts::note_newcomers(self.txn, ours, self.room, &timeline, &deltas);
+        upgrades::note_links(self.txn, ours, self.room, &deltas);
         metrics::counter!("halyard_room_events_total").increment(timeline.len() as u64);
         let earlier = self.gap_before.map(|event| (event.to_owned(), earlier));
         let change = RoomChange { timeline, precedes, gap, deltas, redacted, restated, earlier };

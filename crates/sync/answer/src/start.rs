@@ -91,7 +91,7 @@ async fn set_earlier_in_commit(
             && viewer.can_see(&placed.entry)
     };
     let (earlier, mut state) = (earlier.iter().rev().filter(sets_a_key), Merged::default());
-    state.extend(earlier.map(|placed| Shown::new(placed.shown.event.clone())));
+    state.extend(earlier.map(|placed| Shown::new(viewer.copy_of(&placed.entry))));
     Ok(state)
 }
 

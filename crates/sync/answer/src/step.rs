@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::Arc};
 use halyard_model::{
     Cursor, Delta, Membership, Position, Receipt, RoomCommit, RoomTotals, TimelineEvent,
 };
-use halyard_protocol::history::Entry;
+use halyard_protocol::{Viewer, history::Entry};
 use ruma::{OwnedUserId, UserId};
 
 use crate::{Few, List, Merged, Shown, StateList, UserList, list::Item};
@@ -91,6 +91,16 @@ impl Placed {
         Arc::new(Self { shown: Shown::of(entry.event.event.clone()), entry })
     }
 
+    /// The copy that a user gets who can see it.
+    pub fn for_viewer(self: Arc<Self>, viewer: Viewer) -> Arc<Self> {
+        if !viewer.finds_erased(&self.entry) {
+            return self;
+        }
+        let mut entry = self.entry.clone();
+        entry.event.event = viewer.copy_of(&entry);
+        Self::new(entry)
+    }
+
     /// Roughly the memory that it takes. One commit of many joins gives each a long audience.
     pub fn weight(&self) -> usize {
         let exceptions = self.entry.event.audience.exceptions.iter();
@@ -119,7 +129,7 @@ impl Prepared {
         let step = Step::new(position, deltas.iter(), key_changes.iter());
         let place = |(index, event): (i64, &TimelineEvent)| {
             let (cursor, gap) = (Cursor { position, index }, commit.gap && index == 0);
-            Placed::new(Entry { cursor, event: event.clone(), gap })
+            Placed::new(Entry { cursor, event: event.clone(), gap, erased: None })
         };
         let timeline: Few<_> = (0..).zip(&commit.timeline).map(place).collect();
         let events: usize = timeline.iter().map(|placed| placed.weight()).sum();

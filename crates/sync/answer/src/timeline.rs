@@ -67,6 +67,7 @@ impl Timeline {
             let stretch = room.timeline(after, before, count).await?;
             scanned += stretch.events.len();
             for placed in stretch.events {
+                let placed = placed.for_viewer(viewer);
                 let (gap, event) = (placed.entry.gap, &placed.shown.event);
                 bytes_scanned += event.bytes();
                 let is_early = Some(placed.entry.cursor.position) < arrived;

@@ -110,6 +110,8 @@ request!(Command SetPassword by user -> () {
 pub struct Deactivate {
     pub user: OwnedUserId,
     pub checked: CheckedPassword,
+    /// Also deletes its private data, and has its rooms [erase it](crate::erased_users).
+    pub erases: bool,
 }
 request!(Command Deactivate by user -> () {
     const AWAITS_JOBS: bool = true;
@@ -162,7 +164,7 @@ request!(Query ReadLikenesses -> Vec<Option<Likeness>>);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Likeness {
     Profile(At<Profile>),
-    Deactivated,
+    Deactivated { is_erased: bool },
 }
 
 /// The change reaches each joined room afterwards, as a new member event.

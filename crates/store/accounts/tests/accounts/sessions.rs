@@ -42,7 +42,7 @@ fn whatever_the_old_password_allowed_is_refused_once_it_has_changed() {
         refusal(store.write(change)),
         refusal(store.write(deletion)),
         refusal(store.write(keys)),
-        refusal(store.write(Deactivate { user: ann(), checked: checked() })),
+        refusal(store.write(Deactivate { user: ann(), checked: checked(), erases: false })),
     ];
     assert_eq!(refusals, ["M_FORBIDDEN"; 5]);
     assert_eq!(published(&store, before), [AccountChange::SessionEnded("STOLEN".into())]);
@@ -52,7 +52,7 @@ fn whatever_the_old_password_allowed_is_refused_once_it_has_changed() {
 #[test]
 fn a_deactivated_account_leaves_its_rooms_and_keeps_its_name() {
     let mut store = with_devices(&["PHONE"]);
-    store.write(Deactivate { user: ann(), checked: checked() }).unwrap();
+    store.write(Deactivate { user: ann(), checked: checked(), erases: false }).unwrap();
 
     assert_eq!(tokens_at(&store, store.position()), []);
     assert_eq!(store.jobs::<LeaveRooms>().len(), 1);

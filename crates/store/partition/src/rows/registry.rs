@@ -57,6 +57,12 @@ pub enum TableNo {
     HiddenAlerts = 58,
     AlertWithdrawals = 59,
     Rekeyed = 185,
+    ErasedUsers = 420,
+    ServersAtErasures = 421,
+    Annotations = 422,
+    PeopleByPhrase = 423,
+    PhrasesOfPeople = 424,
+    OpenRooms = 425,
 
     // store/rooms
     RoomHeads = 64,
@@ -131,6 +137,8 @@ pub enum TableNo {
     CursorEpochs = 172,
     Retold = 173,
     Copies = 175,
+    ErasedAccounts = 426,
+    FollowedUpgrades = 427,
 
     // store/outgoing
     OutgoingQueue = 176,

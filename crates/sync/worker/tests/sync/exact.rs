@@ -143,6 +143,7 @@ impl Case<'_> {
         let entries = self.history.of_room(&id, self.upto).flat_map(|(position, commit)| {
             let cursor = Cursor { position, index: 0 };
             commit.timeline.iter().map(move |event| Entry {
+                erased: None,
                 cursor,
                 event: event.clone(),
                 gap: false,

@@ -248,6 +248,7 @@ impl History {
     fn entries(&self, room: &RoomId, now: Position) -> impl DoubleEndedIterator<Item = Entry> {
         self.of_room(room, now).flat_map(|(position, commit)| {
             commit.timeline.iter().enumerate().map(move |(index, event)| Entry {
+                erased: None,
                 cursor: Cursor { position, index: index as i64 },
                 event: event.clone(),
                 gap: commit.gap && index == 0,

@@ -284,7 +284,12 @@ impl Case<'_> {
         let viewer = Viewer { user: &ann, memberships: &own.memberships };
         let entries = self.history.of_room(&id, self.now).flat_map(|(position, commit)| {
             let (cursor, gap) = (Cursor { position, index: 0 }, false);
-            commit.timeline.iter().map(move |event| Entry { cursor, event: event.clone(), gap })
+            commit.timeline.iter().map(move |event| Entry {
+                cursor,
+                event: event.clone(),
+                gap,
+                erased: None,
+            })
         });
         entries.filter(|it| viewer.can_see(it)).map(|it| it.event.event.id.to_string()).collect()
     }

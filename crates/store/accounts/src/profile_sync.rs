@@ -17,6 +17,7 @@ use halyard_partition::{Builder, Job, Txn};
 use halyard_protocol::{
     Stamp,
     accounts::{Likeness, Profile, ReadLikenesses},
+    erased_users::EraseUser,
     rooms::{Draft, SendEvent},
 };
 use ruma::{OwnedRoomId, OwnedUserId, RoomId, ServerName, UserId};
@@ -24,6 +25,10 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::{announcements::write_each, newcomers::Rounds};
+
+const ENDED_BY_DEACTIVATION: &[Membership] =
+    &[Membership::Join, Membership::Invite, Membership::Knock];
+const ERASED: Likeness = Likeness::Deactivated { is_erased: true };
 
 /// Local users have joined or knocked, showing these profiles.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -77,7 +82,7 @@ pub fn note_newcomers(
     }
     let returned = deltas.iter().filter_map(|delta| {
         let event = delta.new.as_ref().filter(|event| {
-            event.membership.is_some_and(|it| replaces(&Likeness::Deactivated).contains(&it))
+            event.membership.is_some_and(|it| ENDED_BY_DEACTIVATION.contains(&it))
         })?;
         let user = UserId::parse(&delta.key.key).ok().filter(|user| user.server_name() == us)?;
         // An invite from outside is in no timeline, and was checked when it came.
@@ -93,7 +98,7 @@ pub fn note_newcomers(
 async fn check_returned(cluster: Cluster, job: CheckReturned) -> Result<()> {
     let frontier = cluster.frontier().await?;
     let mut due = read(&cluster, &frontier, job.users).await?;
-    due.retain(|(_, now)| matches!(now, Likeness::Deactivated));
+    due.retain(|(_, now)| matches!(now, Likeness::Deactivated { .. }));
     let leaves =
         due.iter().map(|(user, now)| show(&cluster, &frontier, job.room.clone(), user, now));
     write_each(leaves.collect()).await
@@ -121,11 +126,16 @@ pub async fn read(
 }
 
 /// The room checks these again, so that a new name never undoes a leave that raced with it.
-pub fn replaces(likeness: &Likeness) -> &'static [Membership] {
+fn replaces(likeness: &Likeness) -> &'static [Membership] {
     match likeness {
         Likeness::Profile(_) => &[Membership::Join],
-        Likeness::Deactivated => &[Membership::Join, Membership::Invite, Membership::Knock],
+        Likeness::Deactivated { .. } => ENDED_BY_DEACTIVATION,
     }
+}
+
+/// Whether a room in which the user has this membership must be told.
+pub fn concerns(likeness: &Likeness, membership: Option<Membership>) -> bool {
+    *likeness == ERASED || membership.is_some_and(|it| replaces(likeness).contains(&it))
 }
 
 /// A profile is stamped with the position of its change. So however late or often this runs, it
@@ -138,7 +148,7 @@ pub async fn show(
     likeness: &Likeness,
 ) -> Result<()> {
     let (content, stamp) = match likeness {
-        Likeness::Deactivated => (json!({ "membership": "leave" }), None),
+        Likeness::Deactivated { .. } => (json!({ "membership": "leave" }), None),
         Likeness::Profile(profile) => {
             let mut content = json!(profile.value);
             content.as_object_mut().expect("it is a struct").retain(|_, value| !value.is_null());
@@ -153,6 +163,12 @@ pub async fn show(
         content: Json::of(&content),
     };
     let target_is = replaces(likeness).to_vec();
+    let erase = EraseUser { room: room.clone(), user: user.to_owned() };
     let send = SendEvent { room, draft, transaction: None, target_is, member_of: Vec::new() };
-    stamped(stamp, cluster.write(send)).await.map(drop)
+    match stamped(stamp, cluster.write(send)).await {
+        Err(error) if !error.is_refusal() => Err(error),
+        // After the leave, which tells workers the profile once more as its `prev_content`.
+        _ if *likeness == ERASED => cluster.write(erase).await,
+        sent => sent.map(drop),
+    }
 }
