@@ -37,3 +37,11 @@ lost a body or began to follow the room after the notice. The store is asked abo
 ## Tests
 
 `crates/sync/worker/tests/sync/up_to_date.rs` counts reads over minutes of paused time, in both syncs.
+
+`crates/halyard/tests/steady_costs.rs` plays Tern's peak at a thousandth of its size for three minutes, and counts. Its first form compared all
+reads together, and would have passed 0.3.0: those of a worker that is warming up fall faster than these grew. So it compares each query apart.
+
+| By minute | `ReadChanges` | All reads for each delivery | Rows for each commit |
+|---|---|---|---|
+| 0.3.0 | 47, 173, 252 | 0.175, 0.117, 0.095 | Not counted |
+| Now | 0, 0, 0 | 0.123, 0.105, 0.080 | 6.8, 6.7, 6.8 |

@@ -32,6 +32,7 @@ pub struct Consequences {
     pub owed: Vec<(CommitNo, Owed)>,
     /// Owners of large commits, which are not in the overlay and so keep their turn until now.
     pub turns_ended: Vec<Arc<str>>,
+    rows: usize,
 }
 
 /// A commit that has no number yet, ready to be sealed at small cost.
@@ -39,6 +40,8 @@ pub struct Prepared {
     summary: Summary,
     body: Body,
     changes: Vec<Change>,
+    /// How many it writes or deletes, in pieces too.
+    rows: usize,
     unsent: VecDeque<Piece>,
     adopts: Option<Staged>,
     pub keeps_undo: bool,
@@ -49,10 +52,12 @@ impl Prepared {
         let summary = Summary::new(&mut draft, request, CommitNo(0));
         let body = Body { commit: draft.body, bytes: summary.body_bytes };
         let Draft { changes, keeps_undo, .. } = draft;
-        Self { summary, body, changes, unsent: VecDeque::new(), adopts: None, keeps_undo }
+        let rows = changes.len();
+        Self { summary, body, changes, rows, unsent: VecDeque::new(), adopts: None, keeps_undo }
     }
 
     pub fn carry(&mut self, changes: Vec<Change>) {
+        self.rows += changes.len();
         self.changes.extend(changes);
     }
 
@@ -138,7 +143,7 @@ impl Pipeline {
 
     pub fn seal(
         &mut self,
-        Prepared { mut summary, body, mut changes, adopts, .. }: Prepared,
+        Prepared { mut summary, body, mut changes, rows, adopts, .. }: Prepared,
         owed: Owed,
     ) {
         let commit = self.head.commit.next();
@@ -151,6 +156,7 @@ impl Pipeline {
         self.entry_bytes += sealed.rows.size();
         self.unapplied.push(&owed.owner, commit, sealed.rows.clone());
         self.entry.commits.push(sealed);
+        self.consequences.rows += rows;
         self.consequences.commits.push((summary.record(self.partition, commit), body));
         self.owe(owed);
     }
@@ -175,6 +181,7 @@ impl Pipeline {
     }
 
     pub fn applied(&mut self, consequences: &Consequences) {
+        metrics::counter!("halyard_partition_rows_total").increment(consequences.rows as u64);
         if let Some((newest, _)) = consequences.commits.last() {
             self.unapplied.forget_upto(newest.commit);
         }
