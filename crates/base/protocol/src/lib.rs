@@ -11,6 +11,7 @@ pub mod forks;
 pub mod handshakes;
 pub mod history;
 pub mod inbox;
+pub mod notary;
 pub mod outgoing;
 pub mod push;
 pub mod relations;

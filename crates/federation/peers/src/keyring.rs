@@ -2,12 +2,17 @@
 //!
 //! One fetch at a time goes to a server, and a failing one is asked less and less often.
 
+mod notary;
+
 use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
 use halyard_cluster::Cluster;
 use halyard_model::{Error, Result};
-use halyard_protocol::outgoing::{ReadServerKeys, SaveServerKeys, ServerKey};
+use halyard_protocol::{
+    notary::{KeyDocument, ReadKeyDocuments, SaveKeyDocument},
+    outgoing::{ReadServerKeys, SaveServerKeys, ServerKey},
+};
 use quick_cache::sync::Cache;
 use ruma::{
     MilliSecondsSinceUnixEpoch, OwnedServerName, OwnedServerSigningKeyId, ServerName, UInt,
@@ -41,6 +46,8 @@ const OWN_KEYS_WITHIN: Duration = Duration::from_secs(1);
 pub trait KeyArchive: Send + Sync + 'static {
     fn load(&self, server: OwnedServerName) -> BoxFuture<'_, Result<Vec<ServerKey>>>;
     fn save(&self, save: SaveServerKeys) -> BoxFuture<'_, Result<bool>>;
+    fn load_documents(&self, server: OwnedServerName) -> BoxFuture<'_, Result<Vec<KeyDocument>>>;
+    fn save_document(&self, save: SaveKeyDocument) -> BoxFuture<'_, Result<()>>;
 }
 
 impl KeyArchive for Cluster {
@@ -52,6 +59,17 @@ impl KeyArchive for Cluster {
     }
 
     fn save(&self, save: SaveServerKeys) -> BoxFuture<'_, Result<bool>> {
+        Box::pin(self.write(save))
+    }
+
+    fn load_documents(&self, server: OwnedServerName) -> BoxFuture<'_, Result<Vec<KeyDocument>>> {
+        Box::pin(async {
+            let frontier = self.frontier().await?;
+            self.read(&frontier, ReadKeyDocuments { server }).await
+        })
+    }
+
+    fn save_document(&self, save: SaveKeyDocument) -> BoxFuture<'_, Result<()>> {
         Box::pin(self.write(save))
     }
 }
@@ -117,6 +135,21 @@ struct Known {
 struct Fetching {
     not_before: Option<Instant>,
     failing: Option<(Outage, Error)>,
+}
+
+impl Fetching {
+    /// Records how a request to the server has ended.
+    fn note(&mut self, server: &ServerName, failure: Option<Error>) {
+        let (earlier, now) = (self.failing.take().map(|(outage, _)| outage), Instant::now());
+        self.not_before = Some(now + REFETCH_AFTER);
+        if let Some(error) = failure {
+            tracing::debug!(%server, %error, "cannot fetch keys");
+            metrics::counter!("halyard_federation_key_failures_total").increment(1);
+            let outage = Outage::after_failure(earlier, now);
+            self.not_before = Some(outage.next_try);
+            self.failing = Some((outage, error));
+        }
+    }
 }
 
 type Criteria = BTreeMap<OwnedServerSigningKeyId, QueryCriteria>;
@@ -277,15 +310,7 @@ impl Peers {
                 found = self.learn(server, |held| keys::extend(held, attested.clone())).await?;
             }
         }
-        let (earlier, now) = (fetching.failing.take().map(|(outage, _)| outage), Instant::now());
-        fetching.not_before = Some(now + REFETCH_AFTER);
-        if let Err(error) = published {
-            tracing::debug!(%server, %error, "cannot fetch keys");
-            metrics::counter!("halyard_federation_key_failures_total").increment(1);
-            let outage = Outage::after_failure(earlier, now);
-            fetching.not_before = Some(outage.next_try);
-            fetching.failing = Some((outage, error));
-        }
+        fetching.note(server, published.err());
         Ok(())
     }
 
@@ -302,7 +327,9 @@ impl Peers {
 
     async fn ask_server(&self, server: &ServerName) -> Result<Vec<ServerKey>> {
         let answer = self.send_within(server, get_server_keys::v2::Request::new(), FETCH).await?;
-        keys::published(server, &answer.server_key, now_ms())
+        let published = keys::published(server, &answer.server_key, now_ms())?;
+        self.keep_document(server, &answer.server_key).await;
+        Ok(published)
     }
 
     /// The keys in those of `server`'s documents that `notary` has signed too.

@@ -13,7 +13,10 @@ use futures::future::BoxFuture;
 use halyard_identity::Identity;
 use halyard_model::{Error, Json, Result};
 use halyard_peers::{Checked, KeyArchive, PeerSettings, Peers, adopt_keys, former_keys, now_ms};
-use halyard_protocol::outgoing::{Payload, SaveServerKeys, ServerKey};
+use halyard_protocol::{
+    notary::{KeyDocument, SaveKeyDocument},
+    outgoing::{Payload, SaveServerKeys, ServerKey},
+};
 use http::StatusCode;
 use parking_lot::Mutex;
 use ruma::{
@@ -47,6 +50,14 @@ impl KeyArchive for Archive {
             *held = save.keys;
         }
         Box::pin(async move { Ok(is_unchanged) })
+    }
+
+    fn load_documents(&self, _: OwnedServerName) -> BoxFuture<'_, Result<Vec<KeyDocument>>> {
+        Box::pin(async { Ok(Vec::new()) })
+    }
+
+    fn save_document(&self, _: SaveKeyDocument) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async { Ok(()) })
     }
 }
 

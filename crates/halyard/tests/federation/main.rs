@@ -6,6 +6,7 @@ mod converging;
 mod dishonest;
 mod fetching;
 mod following;
+mod notary;
 mod outage;
 mod pending;
 mod receiving;

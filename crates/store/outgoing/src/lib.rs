@@ -2,6 +2,7 @@
 //!
 //! What a commit owes is written by that commit, so a crash can lose neither without the other.
 
+mod key_documents;
 mod missed;
 mod queue;
 mod servers;
@@ -15,6 +16,8 @@ pub fn register(builder: &mut Builder) {
         .query(queue::read_queue)
         .query(queue::read_progress)
         .slow_command(queue::save_progress)
+        .command(key_documents::save)
+        .query(key_documents::read)
         .command(missed::note)
         .query(missed::read)
         .quick_query(missed::holds)

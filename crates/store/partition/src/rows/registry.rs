@@ -146,6 +146,7 @@ pub enum TableNo {
     OutgoingScanned = 178,
     ServerKeys = 179,
     MissedPayloads = 186,
+    KeyDocuments = 320,
 
     // No longer used
     DeliveriesInOrder = 134,
