@@ -2,17 +2,13 @@
 
 use std::sync::Arc;
 
-use halyard_answer::render_event;
+use halyard_answer::Settings;
 use halyard_budget::contain;
 use halyard_model::{AccountData, Event, MEMBER, StateKey};
-use halyard_rules::Powers;
-use ruma::{
-    OwnedEventId, OwnedRoomId, OwnedUserId, UserId,
-    push::{Action, PushConditionRoomCtx, Ruleset},
-};
+use halyard_protocol::push::Badge;
+use halyard_rules::{Effort, PUSH_RULES, PushRules, Subject, display_name};
+use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, UserId, push::Action};
 use serde_json::{Map, Value, json};
-
-use crate::{effort::Effort, rules};
 
 /// The state that a [`Scene`] of this event needs, besides its user's member event.
 pub fn keys(event: &Event) -> Vec<StateKey> {
@@ -30,28 +26,22 @@ pub fn notifications(scenes: &[Scene], effort: &Effort) -> Option<Vec<Notificati
 }
 
 pub struct Rules {
-    ruleset: Ruleset,
-    ignored: Value,
+    push_rules: PushRules,
+    pub settings: Settings,
 }
 
 impl Rules {
-    pub fn new(user: &UserId, settings: &[AccountData]) -> Self {
-        let setting = |kind: &str| -> Value {
-            let found = settings.iter().find(|data| data.room.is_none() && data.kind == kind);
-            found.and_then(|data| data.content.parse().ok()).unwrap_or_default()
-        };
-        let stored = setting("m.push_rules")["global"].to_string();
-        let ruleset =
-            serde_json::from_str(&stored).unwrap_or_else(|_| Ruleset::server_default(user));
-        Self { ruleset, ignored: setting("m.ignored_user_list") }
+    pub fn new(user: &UserId, written: &[AccountData]) -> Self {
+        let mut settings = Settings::default();
+        written.iter().for_each(|data| settings.take_in(user, data));
+        let rules = written.iter().find(|data| data.kind == PUSH_RULES);
+        Self { push_rules: PushRules::parse(user, rules.map(|data| &data.content)), settings }
     }
 }
 
 /// An event, and its room as it was then.
 pub struct Scene {
     pub event: Arc<Event>,
-    /// When it counts as written, in milliseconds since the epoch.
-    pub written_ms: u64,
     pub user: OwnedUserId,
     pub room: OwnedRoomId,
     pub joined: u32,
@@ -60,9 +50,8 @@ pub struct Scene {
 }
 
 pub struct Notification {
-    pub room: OwnedRoomId,
-    pub event: OwnedEventId,
-    pub written_ms: u64,
+    /// `None` if it has only counts to tell.
+    pub about: Option<(OwnedRoomId, OwnedEventId)>,
     ids: Map<String, Value>,
     /// What a pusher with the format `event_id_only` is not told.
     details: Map<String, Value>,
@@ -70,20 +59,15 @@ pub struct Notification {
 }
 
 impl Scene {
-    fn context(&self) -> PushConditionRoomCtx {
-        let name = self.content(MEMBER, self.user.as_str())["displayname"].take();
-        let name = name.as_str().unwrap_or(self.user.localpart()).to_owned();
-        PushConditionRoomCtx::new(self.room.clone(), self.joined.into(), self.user.clone(), name)
-    }
-
     fn judge(&self, effort: &Effort) -> Option<Notification> {
-        let (event, Rules { ruleset, ignored }) = (&*self.event, &*self.rules);
-        if ignored["ignored_users"].get(event.sender.as_str()).is_some() {
+        let (event, Rules { push_rules, settings }) = (&*self.event, &*self.rules);
+        if settings.ignores(&event.sender) {
             return None;
         }
-        let shown = serde_json::from_str(render_event(event, Some(&self.room), None).get()).ok()?;
-        let powers = Powers::in_state(|kind| self.find(kind, "").cloned());
-        let actions = rules::actions(ruleset, &shown, &self.context(), powers.as_ref(), effort);
+        let name = display_name(&self.user, self.find(MEMBER, self.user.as_str()).map(|it| &**it));
+        let state = |kind: &str| self.find(kind, "").cloned();
+        let mut subject = Subject::new(event, &self.room, self.joined, &state, effort);
+        let actions = push_rules.actions(&mut subject, &name);
         actions.iter().any(Action::should_notify).then(|| self.word(event, actions))
     }
 
@@ -114,9 +98,7 @@ impl Scene {
         });
         details["room_alias"] = self.content("m.room.canonical_alias", "")["alias"].as_str().into();
         Notification {
-            room: self.room.clone(),
-            event: event.id.clone(),
-            written_ms: self.written_ms,
+            about: Some((self.room.clone(), event.id.clone())),
             ids: fields(ids),
             details: fields(details),
             tweaks: tweaks.collect(),
@@ -143,13 +125,25 @@ impl Scene {
 }
 
 impl Notification {
+    /// One that only lowers the badge.
+    pub fn of_counts() -> Self {
+        let ids = fields(json!({ "prio": "low" }));
+        Self { about: None, ids, details: Map::new(), tweaks: Map::new() }
+    }
+
     /// The request to the gateway of a pusher with these settings.
-    pub fn body(&self, pusher: &Value, set_ts: u64) -> Value {
+    pub fn body(&self, pusher: &Value, set_ts: u64, badge: Option<Badge>) -> Value {
         let mut data = fields(pusher["data"].clone());
         data.remove("url");
         let mut notification = self.ids.clone();
         if pusher["data"]["format"] != "event_id_only" {
             notification.extend(self.details.clone());
+        }
+        if let Some(Badge { unread, missed_calls }) = badge {
+            // The spec would omit any zero, but gateways clear a badge only for one that they are told.
+            let missed_calls = (missed_calls > 0).then_some(missed_calls);
+            let counts = fields(json!({ "unread": unread, "missed_calls": missed_calls }));
+            notification.insert("counts".into(), counts.into());
         }
         let device = json!({
             "app_id": pusher["app_id"],

@@ -4,15 +4,13 @@
 //! learns from the thin records which of their rooms changed, and reads those from the pusher's
 //! stored cursor. A node that has no pusher does not follow the records.
 
-mod effort;
+mod badge;
 mod endpoints;
-mod glob;
 mod judge;
 mod places;
 mod pusher;
 mod recall;
 mod registry;
-mod rules;
 mod slots;
 
 pub use endpoints::routes;

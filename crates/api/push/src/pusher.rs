@@ -8,29 +8,31 @@ use futures::{
 };
 use halyard_answer::Viewer;
 use halyard_model::{
-    Cursor, Epoch, Error, Frontier, Hint, Json, Membership, PartitionId, Position, Result,
-    StateKey, now_ms,
+    Cursor, Epoch, Error, Frontier, Hint, Json, Membership, PartitionId, Position, Result, StateKey,
 };
 use halyard_protocol::{
     At,
     accounts::LoadAccounts,
     history::{Entry, ReadChanges, ReadEvent, ReadState, ReadTimeline},
-    push::{AdvancePusher, DropPusher, PusherId, ReadPusher, StoredPusher},
+    push::{AdvancePusher, Badge, DropPusher, NotePushFailing, PusherId, ReadPusher, StoredPusher},
 };
+use halyard_rules::Effort;
 use ruma::OwnedRoomId;
 use serde_json::Value;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
-    effort::Effort,
+    badge::{PAUSE_AFTER_FAILURE, Shares},
     judge::{self, Notification, Rules, Scene},
     registry::{DueRooms, Span, Watcher},
     slots::{RETRY_PAUSE, Shared},
 };
 
 const EVENTS_A_PAGE: u32 = 20;
-/// After an outage, older events are passed over.
-const STALE_AFTER_MS: u64 = 24 * 3600 * 1000;
+/// A gateway that has failed for so long gets one attempt for each notification, until it takes one.
+const GIVE_UP_AFTER: Duration = Duration::from_secs(24 * 3600);
+/// Receipts within this time share one notification of the lower counts.
+const RECOUNT_WITHIN: Duration = Duration::from_secs(3);
 /// How much a node that takes over may push again.
 const SAVE_PUSHED_WITHIN: Duration = Duration::from_secs(2);
 const SAVE_SILENT_WITHIN: Duration = Duration::from_secs(60);
@@ -51,6 +53,11 @@ struct Task<'a> {
     /// Nor has their account.
     account_since: Position,
     save_by: Option<Instant>,
+    shares: Shares,
+    /// What the gateway was last told, as far as this task knows.
+    told: Badge,
+    /// When to see whether the counts have fallen below that.
+    recount_by: Option<Instant>,
 }
 
 struct Watched {
@@ -95,6 +102,9 @@ impl<'a> Task<'a> {
             memberships_since: noted,
             account_since: noted,
             save_by: (epoch != Some(log.epoch)).then(Instant::now),
+            shares: Shares::default(),
+            told: Badge::default(),
+            recount_by: None,
         };
         let mut due = DueRooms::default();
         task.load_rooms(&log, &log.map.partition_ids().collect(), &mut due).await?;
@@ -126,6 +136,10 @@ impl<'a> Task<'a> {
                     || last.position > self.cursor
             })
         });
+        let is_joined = |room: &&Arc<Watched>| {
+            room.memberships.last().is_some_and(|last| last.value == Some(Membership::Join))
+        };
+        self.shares.set_rooms(self.rooms.iter().filter(is_joined).map(|it| &*it.room));
         let hints = self.rooms.iter().map(|it| it.hint);
         let watched = hints.clone().chain([Hint::of(self.id.user.as_str())]).collect();
         self.shared.registry.lock().watch(self.watcher, watched);
@@ -140,6 +154,7 @@ impl<'a> Task<'a> {
             return Err(Error::unavailable("the log is in another epoch"));
         }
         due.rooms.0.into_iter().for_each(|(room, span)| rooms.add(room, span));
+        let mut may_fall = due.account || !due.memberships.is_empty();
         if due.account {
             self.account_since = frontier.position;
         }
@@ -150,19 +165,25 @@ impl<'a> Task<'a> {
         if due.pusher && self.current().await?.is_none() {
             return Ok(false);
         }
-        if frontier.position <= self.cursor {
-            return Ok(true);
-        }
         let due_rooms =
             self.rooms.iter().filter_map(|it| Some((*rooms.0.get(&it.hint)?, it.clone())));
-        for (span, room) in Vec::from_iter(due_rooms) {
+        let due_rooms = Vec::from_iter(due_rooms);
+        due_rooms.iter().for_each(|(_, it)| may_fall |= self.shares.note_change(&it.room));
+        if may_fall && self.told.unread > 0 {
+            bring_forward(&mut self.recount_by, RECOUNT_WITHIN);
+        }
+        if frontier.position <= self.cursor {
+            return self.lower_badge(&frontier).await;
+        }
+        for (span, room) in due_rooms {
             let upto = span.upto.min(frontier.position);
             let mut after = Some(Cursor::end_of(span.after.max(self.cursor)));
             while let Some(from) = after {
                 let notifications;
                 (notifications, after) = self.read_page(&frontier, &room, (from, upto)).await?;
                 for notification in notifications {
-                    if !self.push(&notification).await? {
+                    let badge = self.badge(&frontier).await?;
+                    if !self.push(&notification, badge).await? {
                         return Ok(false);
                     }
                 }
@@ -170,14 +191,39 @@ impl<'a> Task<'a> {
         }
         rooms.0.clear();
         self.cursor = frontier.position;
+        self.lower_badge(&frontier).await
+    }
+
+    async fn badge(&mut self, frontier: &Frontier) -> Result<Option<Badge>> {
+        let rules = self.rules(frontier).await?;
+        Ok(self.shares.sum(self.shared, frontier, &self.id.user, &rules).await)
+    }
+
+    /// Tells the gateway of counts that have fallen, when it is time to. Returns false once the pusher is gone.
+    async fn lower_badge(&mut self, frontier: &Frontier) -> Result<bool> {
+        if self.recount_by.take_if(|deadline| *deadline <= Instant::now()).is_none() {
+            return Ok(true);
+        }
+        let badge = self.badge(frontier).await?;
+        let is_lower = |told: Badge| badge.map(|it| it.unread < told.unread);
+        if is_lower(self.told) == Some(true)
+            && !self.push(&Notification::of_counts(), badge).await?
+        {
+            return Ok(false);
+        }
+        self.recount_by = match is_lower(self.told) {
+            None => Some(Instant::now() + PAUSE_AFTER_FAILURE),
+            Some(has_failed) => has_failed.then(|| Instant::now() + LONGEST_RETRY_PAUSE),
+        };
         Ok(true)
     }
 
     /// Waits until something is due, and stores the cursor when it is time to.
     async fn rest(&mut self) {
-        while let Some(deadline) = self.save_by {
+        while let Some(deadline) = self.save_by.into_iter().chain(self.recount_by).min() {
             if Instant::now() < deadline
                 && timeout_at(deadline, self.watcher.wake.notified()).await.is_ok()
+                || self.save_by != Some(deadline)
             {
                 return;
             }
@@ -189,9 +235,19 @@ impl<'a> Task<'a> {
         self.watcher.wake.notified().await;
     }
 
-    fn save_within(&mut self, time: Duration) {
-        let deadline = Instant::now() + time;
-        self.save_by = Some(self.save_by.map_or(deadline, |earlier| earlier.min(deadline)));
+    async fn rules(&self, frontier: &Frontier) -> Result<Arc<Rules>> {
+        let user = &self.id.user;
+        let account = LoadAccounts { users: vec![user.clone()] };
+        let rules = self.shared.recall.read(
+            (frontier, self.account_since),
+            user.as_str(),
+            account,
+            |found| {
+                let settings = found.into_iter().flatten().flat_map(|account| account.settings);
+                Rules::new(user, &Vec::from_iter(settings))
+            },
+        );
+        rules.await
     }
 
     /// The pusher as it is now, unless it has been deleted.
@@ -254,29 +310,21 @@ impl<'a> Task<'a> {
             events.extend(own_member().await?.iter().map(|event| (invite.position, event.clone())));
         }
         events.retain(|(_, event)| {
-            event.sender != *user
-                && event.unsigned.redacted_because.is_none()
-                && !is_stale(event.origin_server_ts)
+            event.sender != *user && event.unsigned.redacted_because.is_none()
         });
         if events.is_empty() {
             return Ok((Vec::new(), next));
         }
 
-        let account = LoadAccounts { users: vec![user.clone()] };
-        let rules = recall.read((frontier, self.account_since), user.as_str(), account, |found| {
-            let settings = found.into_iter().flatten().flat_map(|account| account.settings);
-            Rules::new(user, &Vec::from_iter(settings))
-        });
         let rooms_then = events.iter().map(|&(at, ref event)| {
             let totals = ReadChanges { room: room.clone(), after: at, upto: at };
             let totals = recall.read((frontier, at), room.as_str(), totals, |it| it.totals);
             try_join(totals, state(upto, at, judge::keys(event)))
         });
         let (rules, own, rooms_then) =
-            futures::try_join!(rules, own_member(), try_join_all(rooms_then))?;
+            futures::try_join!(self.rules(frontier), own_member(), try_join_all(rooms_then))?;
         let scenes =
             events.into_iter().zip(rooms_then).map(|((_, event), (totals, state))| Scene {
-                written_ms: event.origin_server_ts.min(now_ms()),
                 event,
                 user: user.clone(),
                 room: room.clone(),
@@ -285,7 +333,7 @@ impl<'a> Task<'a> {
                 state: own.iter().chain(&*state).cloned().collect(),
             });
         let scenes: Arc<[Scene]> = scenes.collect();
-        self.save_within(SAVE_SILENT_WITHIN);
+        bring_forward(&mut self.save_by, SAVE_SILENT_WITHIN);
         drop(place);
         let ways =
             [(&shared.judging, Effort::quick()), (&shared.judging_slowly, Effort::unlimited())];
@@ -299,16 +347,18 @@ impl<'a> Task<'a> {
         Ok((Vec::new(), next))
     }
 
-    /// Tries until it is taken, refused or stale. Returns false once the pusher is gone.
-    async fn push(&mut self, notification: &Notification) -> Result<bool> {
+    /// Tries until it is taken, refused or given up on. Returns false once the pusher is gone.
+    async fn push(&mut self, notification: &Notification, badge: Option<Badge>) -> Result<bool> {
         let (ctx, sending) = (&self.shared.ctx, &self.shared.sending);
         let (mut pause, mut awaited) = (RETRY_PAUSE, None);
         loop {
             // Nothing waits between these reads and the call, so it heeds all that was acknowledged.
             let (stored, is_redacted) =
                 futures::try_join!(self.current(), self.is_redacted(notification))?;
-            let Some(StoredPusher { pusher, is_locked, .. }) = stored else { return Ok(false) };
-            if is_locked || is_redacted || is_stale(notification.written_ms) {
+            let Some(StoredPusher { pusher, is_locked, failing_for, .. }) = stored else {
+                return Ok(false);
+            };
+            if is_locked || is_redacted {
                 count("withheld");
                 break;
             }
@@ -319,7 +369,7 @@ impl<'a> Task<'a> {
                 awaited = Some(sending.take(url.into()).await);
                 continue;
             };
-            let body = Json::of(&notification.body(&settings, pusher.set_ts));
+            let body = Json::of(&notification.body(&settings, pusher.set_ts, badge));
             let answer = ctx.peers.notify_gateway(url, &body).await;
             drop(place);
             count(if answer.is_ok() { "sent" } else { "failed" });
@@ -328,6 +378,10 @@ impl<'a> Task<'a> {
                     let answer: Value = serde_json::from_slice(&answer).unwrap_or_default();
                     let mut rejected = answer["rejected"].as_array().into_iter().flatten();
                     if !rejected.any(|key| *key == self.id.key) {
+                        self.told = badge.unwrap_or(self.told);
+                        if !failing_for.is_zero() {
+                            self.note_failing(Duration::ZERO).await;
+                        }
                         break;
                     }
                     // If it has been set again meanwhile, it stays and is tried again.
@@ -337,22 +391,41 @@ impl<'a> Task<'a> {
                 Err(Error::Refused { status: 400 | 413, .. }) => break,
                 Err(error) => tracing::debug!(%error, user = %self.id.user, "a push failed"),
             }
-            sleep(pause).await;
+            // Counts alone must not hold up the events behind them.
+            if failing_for >= GIVE_UP_AFTER || notification.about.is_none() {
+                break;
+            }
+            wait_to_retry(pause).await;
+            if pause == LONGEST_RETRY_PAUSE {
+                self.note_failing(failing_for + pause).await;
+            }
             pause = LONGEST_RETRY_PAUSE.min(pause * 2);
         }
-        self.save_within(SAVE_PUSHED_WITHIN);
+        bring_forward(&mut self.save_by, SAVE_PUSHED_WITHIN);
         Ok(true)
     }
 
-    async fn is_redacted(&self, Notification { room, event, .. }: &Notification) -> Result<bool> {
+    /// If this is lost, giving up comes a little later, or the next success makes up for it.
+    async fn note_failing(&self, failing_for: Duration) {
+        let note = NotePushFailing { id: self.id.clone(), since: self.since, failing_for };
+        _ = self.shared.ctx.cluster.write(note).await;
+    }
+
+    async fn is_redacted(&self, notification: &Notification) -> Result<bool> {
+        let Some((room, event)) = &notification.about else { return Ok(false) };
         let query = ReadEvent { room: room.clone(), event: event.clone() };
         let found = self.shared.ctx.read(query).await?;
         Ok(found.is_some_and(|entry| entry.event.event.unsigned.redacted_because.is_some()))
     }
 }
 
-fn is_stale(written_ms: u64) -> bool {
-    now_ms().saturating_sub(written_ms) >= STALE_AFTER_MS
+async fn wait_to_retry(pause: Duration) {
+    fail::fail_point!("push.pause", |_| ());
+    sleep(pause).await;
+}
+
+fn bring_forward(deadline: &mut Option<Instant>, within: Duration) {
+    *deadline = deadline.iter().copied().chain([Instant::now() + within]).min();
 }
 
 fn count(outcome: &'static str) {

@@ -5,7 +5,9 @@ use std::{collections::BTreeSet, sync::Arc};
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
-use crate::{AccountCommit, Audience, Event, Json, Membership, StateKey, UnreadChanges, Urgency};
+use crate::{
+    AccountCommit, Audience, Event, Json, Membership, StateKey, ThreadMark, UnreadChanges, Urgency,
+};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(from = "Encoded", into = "Encoded")]
@@ -22,8 +24,22 @@ enum Encoded {
     Room(Arc<RoomCommit>),
     Account(Arc<AccountCommit>),
     Silent,
+    RoomWithUnread4(Arc<RoomCommit>, UnreadChanges4),
+    RoomWithHidden4(Arc<RoomCommit>, UnreadChanges4, BTreeSet<OwnedUserId>),
     RoomWithUnread(Arc<RoomCommit>, UnreadChanges),
-    RoomWithHidden(Arc<RoomCommit>, UnreadChanges, BTreeSet<OwnedUserId>),
+}
+
+/// Only read, from the bodies that formats 3 and 4 stored.
+type UnreadChanges4 = (Vec<Alert4>, Vec<Alert4>, Vec<ThreadMark>);
+
+/// What formats 3 and 4 had for an [`Alert`](crate::Alert).
+#[derive(Serialize, Deserialize)]
+pub struct Alert4 {
+    number: u64,
+    sender: OwnedUserId,
+    pub thread: Option<OwnedEventId>,
+    pub everyone: Urgency,
+    named: BTreeSet<OwnedUserId>,
 }
 
 impl From<Commit> for Encoded {
@@ -32,10 +48,7 @@ impl From<Commit> for Encoded {
             Commit::Room(room) if room.unread.is_empty() => Self::Room(room),
             Commit::Room(room) => {
                 let unread = room.unread.clone();
-                match unread.hidden_from.clone() {
-                    users if users.is_empty() => Self::RoomWithUnread(room, unread),
-                    users => Self::RoomWithHidden(room, unread, users),
-                }
+                Self::RoomWithUnread(room, unread)
             }
             Commit::Account(account) => Self::Account(account),
             Commit::Silent => Self::Silent,
@@ -53,8 +66,9 @@ impl From<Encoded> for Commit {
                 Arc::make_mut(&mut room).unread = unread;
                 Self::Room(room)
             }
-            Encoded::RoomWithHidden(room, unread, hidden_from) => {
-                Encoded::RoomWithUnread(room, UnreadChanges { hidden_from, ..unread }).into()
+            Encoded::RoomWithUnread4(room, _) | Encoded::RoomWithHidden4(room, ..) => {
+                let unread = UnreadChanges { recounts_all: true, ..UnreadChanges::default() };
+                Encoded::RoomWithUnread(room, unread).into()
             }
         }
     }
@@ -155,30 +169,20 @@ pub struct RoomTotals {
     pub tally: Tally,
 }
 
-/// Running counts over a room's whole timeline. A member's unread counts start from the room's
-/// tally less the tally at their mark, so an event costs the same however many members there are.
+/// How many [alerts](crate::Alert) a room's timeline has had. A member's unread ones are those after
+/// the tally at their mark, so an event costs the same however many members there are.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Tally {
     pub notifying: u64,
+    /// It stays as format 4 left it.
     pub room_mentions: u64,
-}
-
-impl Tally {
-    /// How the tally counts the one event that took it to `after`.
-    pub fn urgency_of_step_to(self, after: Self) -> Urgency {
-        match () {
-            () if after.room_mentions > self.room_mentions => Urgency::Highlight,
-            () if after.notifying > self.notifying => Urgency::Notify,
-            () => Urgency::Silent,
-        }
-    }
 }
 
 /// Where a local member has read the main timeline up to, by receipt, by speaking or by joining.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ReadMark {
     pub tally: Tally,
-    /// Events after the mark that name this member, redacted or not.
+    /// Unused since format 5.
     pub mentions: u32,
 }
 

@@ -5,6 +5,7 @@
 
 mod access_token;
 mod account;
+mod alert;
 mod clock;
 mod commit;
 mod error;
@@ -24,6 +25,7 @@ mod visibility;
 
 pub use access_token::*;
 pub use account::*;
+pub use alert::*;
 pub use clock::*;
 pub use commit::*;
 pub use error::*;

@@ -1,21 +1,21 @@
 //! A member's unread counts, and how a commit changes them.
 //!
-//! Each event that notifies anyone has a number: the room's tally just after it. Most are plain
-//! messages of the main timeline, which the tally alone accounts for. An [`Alert`] describes any
-//! other, once for the whole room.
+//! The store counts once, when the member is loaded. From then on a worker puts each commit's
+//! [alerts](Alert) to the member's rules, and adds. Where that cannot tell, it asks the store again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{borrow::Cow, collections::BTreeMap};
 
 use ruma::{OwnedEventId, OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
 
-use crate::{RoomCommit, Tally};
+use crate::{Alert, CountingRules, RoomCommit, Tally, Thread};
 
-/// How many of a member's unread threads are counted one by one.
+/// How many of a member's unread threads a device is told of one by one.
 pub const THREADS_LISTED: usize = 100;
-
-/// The users whom a member ignores.
-pub type Ignored = BTreeSet<OwnedUserId>;
+/// How many are counted apart until a device asks for them.
+pub const THREADS_LISTED_UNASKED: usize = 8;
+/// The store counts more alerts than this sooner than a worker tries them.
+const MOST_ALERTS_TRIED: u64 = 1024;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Count {
@@ -50,28 +50,6 @@ impl Urgency {
     }
 }
 
-/// Whom one event notifies, and where.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Alert {
-    pub number: u64,
-    pub sender: OwnedUserId,
-    /// The root. `None` is the main timeline.
-    pub thread: Option<OwnedEventId>,
-    pub everyone: Urgency,
-    /// Local members whom it highlights in any case.
-    pub named: BTreeSet<OwnedUserId>,
-}
-
-impl Alert {
-    pub fn count_for(&self, user: &UserId, ignored: &Ignored) -> Count {
-        match () {
-            () if ignored.contains(&self.sender) => Count::default(),
-            () if self.named.contains(user) => Urgency::Highlight.count(),
-            () => self.everyone.count(),
-        }
-    }
-}
-
 /// A member has read a thread, or every thread, up to a number.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ThreadMark {
@@ -83,20 +61,24 @@ pub struct ThreadMark {
 /// What a commit does to unread counts beyond its tally and its read marks.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct UnreadChanges {
-    /// One that the tally had before this commit replaces a withdrawn one.
+    /// The alerts of its timeline, or none if each is [plain](Alert::plain).
     pub raised: Vec<Alert>,
-    /// Of events that are now redacted, or have got their content.
-    pub withdrawn: Vec<Alert>,
+    /// Earlier alerts, as they were and as they now are. Most are of events that it redacts.
+    pub amended: Vec<(Alert, Alert)>,
     /// In the order of users.
     pub thread_marks: Vec<ThreadMark>,
-    /// Members from whom the event of one of these alerts may be hidden. Encoded by [`crate::Commit`].
-    #[serde(skip)]
-    pub hidden_from: BTreeSet<OwnedUserId>,
+    /// Any count may have changed, in a way that only the store can tell.
+    pub recounts_all: bool,
 }
 
 impl UnreadChanges {
     pub fn is_empty(&self) -> bool {
-        self.raised.is_empty() && self.withdrawn.is_empty() && self.thread_marks.is_empty()
+        self.raised.is_empty() && self.thread_marks.is_empty() && !self.amends()
+    }
+
+    /// Whether earlier events may now count otherwise.
+    pub fn amends(&self) -> bool {
+        self.recounts_all || !self.amended.is_empty()
     }
 }
 
@@ -106,6 +88,9 @@ pub struct Backlog {
     pub read: u64,
     pub newest: u64,
     pub count: Count,
+    /// Bit `n` says whether `newest - n` counts. So a receipt that lags a little needs no store.
+    pub last_notifications: u64,
+    pub last_highlights: u64,
 }
 
 impl Backlog {
@@ -113,12 +98,34 @@ impl Backlog {
         self.count.notifications == 0
     }
 
-    /// `count` is that of events numbered from `first` to `last`.
-    pub fn add(&mut self, first: u64, last: u64, count: Count) {
-        if count.notifications > 0 {
-            self.read = if self.is_empty() { first - 1 } else { self.read.min(first - 1) };
-            (self.newest, self.count) = (self.newest.max(last), self.count + count);
+    /// Adds each number after `after`, up to `upto`.
+    pub fn add(&mut self, after: u64, upto: u64, urgency: Urgency) {
+        let (Count { notifications, highlights }, length) = (urgency.count(), upto - after);
+        let count =
+            Count { notifications: notifications * length, highlights: highlights * length };
+        let (last_notifications, last_highlights) =
+            (ones(count.notifications), ones(count.highlights));
+        self.merge(Self { read: after, newest: upto, count, last_notifications, last_highlights });
+    }
+
+    fn merge(&mut self, other: Self) {
+        if other.is_empty() {
+            return;
         }
+        if self.is_empty() {
+            return *self = other;
+        }
+        let newest = self.newest.max(other.newest);
+        let both = |bits: fn(&Self) -> u64| {
+            shifted(bits(self), newest - self.newest) | shifted(bits(&other), newest - other.newest)
+        };
+        *self = Self {
+            read: self.read.min(other.read),
+            newest,
+            count: self.count + other.count,
+            last_notifications: both(|it| it.last_notifications),
+            last_highlights: both(|it| it.last_highlights),
+        };
     }
 
     fn may_hold(&self, number: u64) -> bool {
@@ -126,12 +133,11 @@ impl Backlog {
     }
 
     fn withdraw(&mut self, number: u64, count: Count) -> Option<()> {
-        if self.may_hold(number) {
-            self.count = Count {
-                notifications: self.count.notifications.checked_sub(count.notifications)?,
-                highlights: self.count.highlights.checked_sub(count.highlights)?,
-            };
-        }
+        self.count = Count {
+            notifications: self.count.notifications.checked_sub(count.notifications)?,
+            highlights: self.count.highlights.checked_sub(count.highlights)?,
+        };
+        self.keep_last(!shifted(1, self.newest - number));
         Some(())
     }
 
@@ -139,24 +145,51 @@ impl Backlog {
         if number >= self.newest {
             *self = Self::default();
         } else if self.may_hold(number) {
+            let left = self.newest - number;
             let unbroken = Count { notifications: self.newest - self.read, highlights: 0 };
-            (self.count == unbroken).then_some(())?;
-            (self.read, self.count.notifications) = (number, self.newest - number);
+            self.keep_last(ones(left));
+            self.count = match left <= u64::BITS.into() {
+                true => Count {
+                    notifications: self.last_notifications.count_ones().into(),
+                    highlights: self.last_highlights.count_ones().into(),
+                },
+                false => (self.count == unbroken)
+                    .then_some(Count { notifications: left, highlights: 0 })?,
+            };
+            self.read = number;
         }
         Some(())
     }
+
+    fn keep_last(&mut self, bits: u64) {
+        self.last_notifications &= bits;
+        self.last_highlights &= bits;
+    }
 }
 
-/// All that one member has not read in one room, before their push rules.
+fn shifted(bits: u64, by: u64) -> u64 {
+    if by < u64::BITS.into() { bits << by } else { 0 }
+}
+
+fn ones(count: u64) -> u64 {
+    !shifted(u64::MAX, count)
+}
+
+/// All that one member has not read in one room, under their rules.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unread {
     /// The room's tally when this was true.
     pub tally: Tally,
     pub main: Backlog,
-    /// By root. None is empty.
+    /// By root. None is empty, and each has all that counts in its thread.
     pub threads: BTreeMap<OwnedEventId, Backlog>,
-    /// Threads beyond [`THREADS_LISTED`], together.
+    /// The other threads, together.
     pub unlisted: Backlog,
+    /// The member has read no reply after this number by a mark for its own thread.
+    pub read_in_threads: u64,
+    /// No unread alert that the rules silence has a higher number. It is 0 if there is none.
+    pub silenced_in_main: u64,
+    pub silenced_in_threads: u64,
 }
 
 impl Unread {
@@ -165,50 +198,54 @@ impl Unread {
         threads.fold(self.main.count + self.unlisted.count, |sum, count| sum + count)
     }
 
-    /// Keeps the threads with the newest unread events listed.
-    pub fn unlist_oldest_threads(&mut self) {
-        if self.threads.len() <= THREADS_LISTED {
-            return;
-        }
-        let mut newest = Vec::from_iter(self.threads.values().map(|thread| thread.newest));
-        let oldest_listed = *newest.select_nth_unstable(self.threads.len() - THREADS_LISTED).1;
-        for (_, old) in self.threads.extract_if(.., |_, thread| thread.newest < oldest_listed) {
-            self.unlisted.add(old.read + 1, old.newest, old.count);
-        }
+    /// Then the counts are zero under any rules.
+    pub fn is_all_read(&self) -> bool {
+        self.total().notifications == 0 && self.silenced_in_main.max(self.silenced_in_threads) == 0
+    }
+
+    /// Whether it lists every unread thread, or the [`THREADS_LISTED`] with the newest unread events.
+    pub fn lists_newest_threads(&self) -> bool {
+        // A thread whose newest reply was redacted may be older than it seems.
+        let is_newer =
+            |it: &Backlog| it.newest > self.unlisted.newest && it.last_notifications & 1 == 1;
+        self.unlisted.is_empty()
+            || self.threads.len() >= THREADS_LISTED && self.threads.values().all(is_newer)
     }
 
     /// The counts after the room's next commit. `None` if only the store can tell, as when the
-    /// member has read part of a mixed backlog.
-    pub fn after(mut self, commit: &RoomCommit, user: &UserId, ignored: &Ignored) -> Option<Self> {
-        let UnreadChanges { raised, withdrawn, thread_marks, hidden_from } = &commit.unread;
-        let recounts = raised.iter().any(|alert| alert.number <= self.tally.notifying);
-        (!recounts && !hidden_from.contains(user)).then_some(())?;
-        self.add_plain_messages(commit, ignored)?;
-        for alert in raised {
-            let count = alert.count_for(user, ignored);
-            let backlog = match &alert.thread {
-                _ if count.notifications == 0 => continue,
-                // It may be one of those that are counted together.
-                Some(root) if !self.unlisted.is_empty() && !self.threads.contains_key(root) => {
-                    return None;
-                }
-                Some(root) => self.threads.entry(root.clone()).or_default(),
-                None => &mut self.main,
-            };
-            backlog.add(alert.number, alert.number, count);
-        }
-        for alert in withdrawn {
-            let backlog = match &alert.thread {
-                Some(_) if self.unlisted.may_hold(alert.number) => return None,
-                Some(root) => self.threads.get_mut(root),
-                None => Some(&mut self.main),
-            };
-            if let Some(backlog) = backlog {
-                backlog.withdraw(alert.number, alert.count_for(user, ignored))?;
+    /// member has read part of a long and mixed backlog.
+    pub fn after(
+        mut self,
+        commit: &RoomCommit,
+        user: &UserId,
+        own_rules: Option<&CountingRules>,
+    ) -> Option<Self> {
+        let UnreadChanges { raised, amended, thread_marks, recounts_all } = &commit.unread;
+        (!recounts_all).then_some(())?;
+        let rules = CountingRules::or_default(own_rules);
+        let before = std::mem::replace(&mut self.tally, commit.totals.tally).notifying;
+        let gained = self.tally.notifying.checked_sub(before)?;
+        for (was, is) in amended {
+            match (rules.urgency(was, user), rules.urgency(is, user)) {
+                (old, new) if old == new => {}
+                (old, Urgency::Silent) => self.withdraw(is, old.count())?,
+                _ => return None,
             }
         }
+        if raised.is_empty() && own_rules.is_none() {
+            self.main.add(before, self.tally.notifying, Urgency::Notify);
+        } else if gained > 0 {
+            let alerts = (gained <= MOST_ALERTS_TRIED).then(|| match raised.is_empty() {
+                true => Cow::Owned(commit.plain_alerts(before).collect()),
+                false => Cow::Borrowed(&raised[..]),
+            });
+            let alerts = alerts.filter(|alerts| alerts.len() as u64 == gained)?;
+            alerts.iter().for_each(|alert| self.add(alert, rules.urgency(alert, user)));
+        }
         if let Ok(own) = commit.read_marks.binary_search_by_key(&user, |(reader, _)| reader) {
-            self.main.read_upto(commit.read_marks[own].1.tally.notifying)?;
+            let upto = commit.read_marks[own].1.tally.notifying;
+            self.main.read_upto(upto)?;
+            self.silenced_in_main *= u64::from(self.silenced_in_main > upto);
         }
         let own = &thread_marks[thread_marks.partition_point(|mark| *mark.user < *user)..];
         for mark in own.iter().take_while(|mark| mark.user == user) {
@@ -218,32 +255,83 @@ impl Unread {
             self.threads.retain(|_, thread| !thread.is_empty());
             self.unlist_oldest_threads();
         }
-        (self.unlisted.is_empty() || self.threads.len() >= THREADS_LISTED).then_some(self)
+        Some(self)
     }
 
-    /// They are what the tally has gained beyond the commit's alerts.
-    fn add_plain_messages(&mut self, commit: &RoomCommit, ignored: &Ignored) -> Option<()> {
-        let (before, raised) = (self.tally, &commit.unread.raised);
-        self.tally = commit.totals.tally;
-        let room_mentions = raised.iter().filter(|alert| alert.everyone == Urgency::Highlight);
-        (before.room_mentions + room_mentions.count() as u64 == self.tally.room_mentions)
-            .then_some(())?;
-        let plain = self.tally.notifying.checked_sub(before.notifying + raised.len() as u64)?;
-        let mut senders = commit.timeline.iter().map(|shown| &shown.event.sender);
-        if plain > 0 && !ignored.is_empty() && senders.clone().any(|one| ignored.contains(one)) {
-            return senders.all(|one| ignored.contains(one)).then_some(());
+    fn add(&mut self, alert: &Alert, urgency: Urgency) {
+        let backlog = match &alert.thread {
+            _ if urgency == Urgency::Silent => return self.note_silenced(alert),
+            None => &mut self.main,
+            Some(Thread { root, first })
+                if self.unlisted.is_empty() || *first > self.unlisted.newest =>
+            {
+                self.threads.entry(root.clone()).or_default()
+            }
+            Some(Thread { root, .. }) => self.threads.get_mut(root).unwrap_or(&mut self.unlisted),
+        };
+        backlog.add(alert.number - 1, alert.number, urgency);
+    }
+
+    fn note_silenced(&mut self, alert: &Alert) {
+        let newest = match alert.thread {
+            None => &mut self.silenced_in_main,
+            Some(_) => &mut self.silenced_in_threads,
+        };
+        *newest = alert.number.max(*newest);
+    }
+
+    fn withdraw(&mut self, alert: &Alert, count: Count) -> Option<()> {
+        let backlog = match alert.thread.as_ref().map(|thread| self.threads.get_mut(&thread.root)) {
+            None => &mut self.main,
+            Some(Some(listed)) => listed,
+            Some(None)
+                if alert.number <= self.read_in_threads && self.unlisted.may_hold(alert.number) =>
+            {
+                return None;
+            }
+            Some(None) => &mut self.unlisted,
+        };
+        if backlog.may_hold(alert.number) {
+            backlog.withdraw(alert.number, count)?;
+            self.note_silenced(alert);
         }
-        let count = Count { notifications: plain, highlights: 0 };
-        self.main.add(before.notifying + 1, self.tally.notifying, count);
         Some(())
     }
 
     fn read_threads(&mut self, mark: &ThreadMark) -> Option<()> {
-        match &mark.thread {
-            None => (self.threads.values_mut().chain([&mut self.unlisted]))
-                .try_for_each(|thread| thread.read_upto(mark.upto)),
-            Some(_) if !self.unlisted.is_empty() => None,
-            Some(root) => self.threads.get_mut(root).map_or(Some(()), |it| it.read_upto(mark.upto)),
+        match mark.thread.as_ref().map(|root| self.threads.get_mut(root)) {
+            Some(listed) => {
+                self.read_in_threads = self.read_in_threads.max(mark.upto);
+                match listed {
+                    Some(listed) => listed.read_upto(mark.upto),
+                    None => self.unlisted.is_empty().then_some(()),
+                }
+            }
+            None => {
+                self.silenced_in_threads *= u64::from(self.silenced_in_threads > mark.upto);
+                let mut all = self.threads.values_mut().chain([&mut self.unlisted]);
+                all.try_for_each(|thread| thread.read_upto(mark.upto))
+            }
         }
+    }
+
+    fn unlist_oldest_threads(&mut self) {
+        if self.threads.len() <= THREADS_LISTED {
+            return;
+        }
+        let mut newest = Vec::from_iter(self.threads.values().map(|thread| thread.newest));
+        let oldest_listed = *newest.select_nth_unstable(self.threads.len() - THREADS_LISTED).1;
+        for (_, old) in self.threads.extract_if(.., |_, thread| thread.newest < oldest_listed) {
+            self.unlisted.merge(old);
+        }
+    }
+}
+
+impl RoomCommit {
+    /// Its timeline's alerts if all are plain. `before` is the room's tally before it.
+    pub fn plain_alerts(&self, before: u64) -> impl Iterator<Item = Alert> {
+        let live = self.timeline.iter().filter(|shown| !shown.backfill);
+        let alerts = live.filter_map(|shown| Alert::plain(0, &shown.event, self.totals.joined));
+        alerts.zip(before + 1..).map(|(alert, number)| Alert { number, ..alert })
     }
 }

@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use halyard_model::{
-    Cursor, Delta, Epoch, Event, Ignored, Membership, PartitionId, Position, Receipt, Replaced,
-    RoomTotals, Roster, StateKey, TimelineEvent, Unread,
+    CountingRules, Cursor, Delta, Epoch, Event, Membership, PartitionId, Position, Receipt,
+    Replaced, RoomTotals, Roster, StateKey, TimelineEvent, Unread,
 };
 use halyard_wire::{Lane, Message};
 use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId};
@@ -25,7 +25,7 @@ pub const MANY_USERS: usize = 32;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RoomsOf {
     pub users: Vec<OwnedUserId>,
-    /// Also count what is unread in each joined room, as if the user ignored nobody, and name who
+    /// Also count what is unread in each joined room, under the default rules, and name who
     /// sent the invites that are open.
     pub counted: bool,
 }
@@ -99,7 +99,10 @@ impl MemberRoom {
 pub struct CountUnread {
     pub room: OwnedRoomId,
     pub user: OwnedUserId,
-    pub ignored: Arc<Ignored>,
+    /// `None` for the default ones.
+    pub rules: Option<Arc<CountingRules>>,
+    /// How many threads to count apart, of those with the newest unread events.
+    pub threads_listed: usize,
 }
 request!(Query CountUnread by room -> Unread);
 

@@ -1,11 +1,16 @@
 //! Pushers. Each is kept with its account, and served by the sync node that has the user's slot.
+//! What a room is told of its members' push rules is here too.
 
-use halyard_model::{ClusterMap, Epoch, Hint, Json, Node, Position, Role};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
+
+use halyard_model::{
+    AccountWatch, ClusterMap, CountingRules, Epoch, Hint, Json, Node, Position, Role, Watch,
+};
 use halyard_wire::Message;
-use ruma::{OwnedDeviceId, OwnedUserId, UserId};
+use ruma::{OwnedDeviceId, OwnedRoomId, OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
 
-use crate::request;
+use crate::{At, accounts::Likeness, request};
 
 pub fn push_slot(user: &UserId) -> u8 {
     Hint::of(user.as_str()).0 as u8
@@ -46,7 +51,7 @@ macro_rules! owned_by_user {
         }
     )*};
 }
-owned_by_user!(SetPusher, AdvancePusher, DropPusher, ReadPusher);
+owned_by_user!(SetPusher, AdvancePusher, NotePushFailing, DropPusher, ReadPusher);
 
 /// `None` deletes it. One that is set again keeps its cursor.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -66,6 +71,18 @@ pub struct AdvancePusher {
     pub epoch: Epoch,
 }
 request!(Command AdvancePusher -> () {
+    const GIVES_WAY: bool = true;
+});
+
+/// For how long a gateway has failed since it last took a notification, as the pauses between
+/// attempts add up. Does nothing unless the pusher is still the one from `since`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NotePushFailing {
+    pub id: PusherId,
+    pub since: Position,
+    pub failing_for: Duration,
+}
+request!(Command NotePushFailing -> () {
     const GIVES_WAY: bool = true;
 });
 
@@ -90,6 +107,8 @@ pub struct StoredPusher {
     pub epoch: Option<Epoch>,
     /// Its account is.
     pub is_locked: bool,
+    /// See [`NotePushFailing`].
+    pub failing_for: Duration,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -113,4 +132,49 @@ pub struct PusherChanged(pub PusherId);
 impl Message for PusherChanged {
     const NAME: &'static str = "push.PusherChanged";
     type Reply = halyard_model::Result<()>;
+}
+
+/// A room's share of the `counts` in a member's notifications.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CountBadge {
+    pub room: OwnedRoomId,
+    pub user: OwnedUserId,
+    /// `None` for the default ones.
+    pub rules: Option<Arc<CountingRules>>,
+}
+request!(Query CountBadge by room -> Badge);
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Badge {
+    pub unread: u64,
+    /// Those of them that are invitations to calls.
+    pub missed_calls: u64,
+}
+
+/// Replaces what a room watches for on a local member's behalf.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetWatches {
+    pub room: OwnedRoomId,
+    pub user: OwnedUserId,
+    pub watches: Vec<Watch>,
+    /// The user has just joined, and they also apply to what has come since.
+    pub since_join: bool,
+}
+request!(Command SetWatches by room -> () {
+    const GIVES_WAY: bool = true;
+});
+
+/// In the order asked for, with `None` for a user who has no account.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadForRooms {
+    pub users: Vec<OwnedUserId>,
+}
+request!(Query ReadForRooms -> Vec<Option<ForRooms>>);
+
+/// All of an account that its rooms must agree with.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ForRooms {
+    pub likeness: Likeness,
+    /// With when they last changed.
+    pub watches: Option<At<BTreeSet<AccountWatch>>>,
 }

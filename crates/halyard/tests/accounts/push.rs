@@ -1,13 +1,17 @@
 //! Push, to a gateway on loopback that the operator has listed as a peer.
 
-use std::sync::{
-    Arc,
-    atomic::{AtomicBool, Ordering::SeqCst},
+use std::{
+    fs,
+    os::unix::fs::PermissionsExt,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
 };
 
 use axum::{Json, Router, http::StatusCode, routing::post};
 use halyard_model::PartitionId;
-use halyard_sim::Draft;
+use halyard_sim::{Draft, escape};
 use tokio::{
     net::TcpListener,
     sync::{mpsc, oneshot},
@@ -26,13 +30,17 @@ struct Gateway {
 }
 
 impl Gateway {
-    /// It rejects the key `stale`, and always fails on the text `indigestible`.
     async fn with_stage(topology: Topology) -> Result<(Self, Stage)> {
+        Self::launch(Launch::new(env!("CARGO_BIN_EXE_halyard"), topology)).await
+    }
+
+    /// It rejects the key `stale`.
+    async fn launch(mut launch: Launch) -> Result<(Self, Stage)> {
         let ((take, taken), is_down) =
             (mpsc::unbounded_channel(), Arc::new(AtomicBool::new(false)));
         let (fails, (wait, waiting)) = (is_down.clone(), mpsc::unbounded_channel());
         let notify = async move |Json(mut body): Json<Value>| {
-            if fails.load(SeqCst) || body["notification"]["content"]["body"] == "indigestible" {
+            if fails.load(SeqCst) {
                 return Err(StatusCode::INTERNAL_SERVER_ERROR);
             }
             if body["notification"]["devices"][0]["data"]["is_slow"] == true {
@@ -48,7 +56,6 @@ impl Gateway {
             Ok(Json(json!({ "rejected": ["stale"] })))
         };
         let listener = TcpListener::bind("127.0.0.1:0").await?;
-        let mut launch = Launch::new(env!("CARGO_BIN_EXE_halyard"), topology);
         launch.flags.push(format!("--peer=push.test=http://{}", listener.local_addr()?));
         tokio::spawn(axum::serve(listener, Router::new().route(PATH, post(notify))).into_future());
         Ok((Self { taken, is_down, waiting }, Stage::launch(launch).await?))
@@ -58,7 +65,17 @@ impl Gateway {
         Ok(timeout(Duration::from_secs(60), self.waiting.recv()).await?.unwrap())
     }
 
+    /// The next notification of an event.
     async fn next(&mut self) -> Result<Value> {
+        loop {
+            let pushed = self.next_of_any_kind().await?;
+            if pushed.get("event_id").is_some() {
+                return Ok(pushed);
+            }
+        }
+    }
+
+    async fn next_of_any_kind(&mut self) -> Result<Value> {
         Ok(timeout(Duration::from_secs(60), self.taken.recv()).await?.unwrap())
     }
 }
@@ -374,17 +391,52 @@ async fn a_push_that_waited_is_judged_by_the_room_as_it_was_then() -> Result<()>
 }
 
 #[tokio::test]
-async fn a_push_that_always_fails_is_passed_over_once_it_is_a_day_old() -> Result<()> {
+async fn an_event_is_pushed_however_it_is_dated() -> Result<()> {
     let (mut gateway, stage) = Gateway::with_stage(Topology::Serve).await?;
     let (room, far) = (&stage.room().await?, &stage.far.user("far"));
     stage.far.join(room, far).await?;
     stage.bob.post("/pushers/set", pusher("phone")).await?;
-    let now = u64::from(ruma::MilliSecondsSinceUnixEpoch::now().get());
-    let timestamp = Some(now - (24 * 3600 - 3) * 1000);
-    let draft = halyard_sim::Draft::message(far, "indigestible");
-    stage.far.send(room, halyard_sim::Draft { timestamp, ..draft }).await?;
+    for timestamp in [halyard_model::now_ms() - 48 * 3600 * 1000, 1].map(Some) {
+        let event =
+            stage.far.send(room, Draft { timestamp, ..Draft::message(far, "hello") }).await?;
+        assert_eq!(gateway.next().await?["event_id"], event);
+    }
+    Ok(())
+}
+
+/// The pauses between attempts are left out, and still add up.
+#[tokio::test]
+async fn a_push_is_passed_over_after_a_day_of_failures_though_its_node_restarts() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    let (executable, halyard) = (dir.path().join("hasty"), env!("CARGO_BIN_EXE_halyard"));
+    fs::write(
+        &executable,
+        format!("#!/bin/sh\nexec env FAILPOINTS=push.pause=return '{halyard}' \"$@\"\n"),
+    )?;
+    fs::set_permissions(&executable, fs::Permissions::from_mode(0o755))?;
+    let (mut gateway, mut stage) =
+        Gateway::launch(Launch::new(&executable, Topology::Serve)).await?;
+    let room = &stage.room().await?;
+    stage.bob.post("/pushers/set", slow_pusher("phone")).await?;
+    // Ten pauses are shorter than the ten minutes of which a day has 144.
+    let fail = async |gateway: &mut Gateway, long_pauses: usize| {
+        for _ in 0..10 + long_pauses {
+            _ = gateway.next_call().await?.send((StatusCode::BAD_GATEWAY, json!({})));
+        }
+        gateway.next_call().await
+    };
+    stage.ann.say(room, "never taken").await?;
+    let _unanswered = fail(&mut gateway, 100).await?;
+    stage.server.kill_all();
+    stage.server.restart().await?;
+    _ = fail(&mut gateway, 44).await?.send((StatusCode::BAD_GATEWAY, json!({})));
+
     let next = stage.ann.say(room, "next").await?;
+    drop(gateway.next_call().await?);
     assert_eq!(gateway.next().await?["event_id"], next);
+    let last = stage.ann.say(room, "gets a whole day again").await?;
+    drop(fail(&mut gateway, 144).await?);
+    assert_eq!(gateway.next().await?["event_id"], last);
     Ok(())
 }
 
@@ -498,6 +550,7 @@ async fn an_invite_from_another_server_is_pushed_with_its_names_and_its_membersh
         "sender": fay, "sender_display_name": "Fay",
         "room_name": "Allotment", "room_alias": "#plot:far.test",
         "content": { "membership": "invite" }, "membership": "invite", "user_is_target": true,
+        "counts": { "unread": 0 },
     });
     assert_eq!(pushed, expected);
     Ok(())
@@ -520,5 +573,28 @@ async fn power_levels_with_a_key_that_is_no_user_id_still_say_who_may_mention_th
     assert_eq!(gateway.next().await?["devices"][0]["tweaks"]["highlight"], true);
     let synced = sync(ann, &Value::Null).await?;
     assert_eq!(synced["rooms"]["join"][room]["unread_notifications"]["highlight_count"], 1);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_push_counts_what_is_unread_in_all_rooms_and_reading_lowers_that() -> Result<()> {
+    let (mut gateway, stage) = Gateway::with_stage(Topology::Serve).await?;
+    let (ann, bob) = (&stage.ann, &stage.bob);
+    let (room, other, muted) = (&stage.room().await?, &stage.room().await?, &stage.room().await?);
+    bob.put(&format!("/pushrules/global/room/{muted}"), json!({ "actions": [] })).await?;
+    ann.say(muted, "chatter").await?;
+    let earlier = ann.say(other, "before the pusher").await?;
+    let mut discreet = pusher("phone");
+    discreet["data"]["format"] = "event_id_only".into();
+    bob.post("/pushers/set", discreet).await?;
+    ann.say(room, "hello").await?;
+    assert_eq!(gateway.next().await?["counts"], json!({ "unread": 2 }));
+    let call = ann.send(room, "m.call.invite", json!({})).await?;
+    assert_eq!(gateway.next().await?["counts"], json!({ "unread": 3, "missed_calls": 1 }));
+    for (room, event, left) in [(room, call, 1), (other, earlier, 0)] {
+        bob.post(&format!("/rooms/{room}/receipt/m.read/{}", escape(&event)), json!({})).await?;
+        let pushed = gateway.next_of_any_kind().await?;
+        assert_eq!((&pushed["counts"], pushed.get("event_id")), (&json!({ "unread": left }), None));
+    }
     Ok(())
 }

@@ -197,3 +197,54 @@ async fn a_room_is_listed_when_something_hidden_changes_its_counts() -> Result<(
     chat.stage.ann.put(&path, json!({})).await?;
     chat.expect([0, 0]).await
 }
+
+fn keyword(pattern: &str) -> Value {
+    json!({ "pattern": pattern, "actions": ["notify", { "set_tweak": "highlight" }] })
+}
+
+#[tokio::test]
+async fn a_keyword_highlights_from_when_it_is_set_also_in_a_muted_room() -> Result<()> {
+    let launch = Launch::new(env!("CARGO_BIN_EXE_halyard"), Topology::CLUSTER);
+    let mut chat = Chat::on(Stage::launch(launch).await?).await?;
+    let (ann, bob, room) = (&chat.stage.ann.clone(), &chat.stage.bob.clone(), &chat.room.clone());
+    bob.put("/pushrules/global/content/cake", keyword("cake")).await?;
+    let cake = ann.say(room, "there is Cake!").await?;
+    ann.say(room, "and pancakes").await?;
+    chat.expect([2, 1]).await?;
+    bob.put(&format!("/pushrules/global/room/{}", escape(room)), json!({ "actions": [] })).await?;
+    ann.say(room, "more cake").await?;
+    chat.expect([2, 2]).await?;
+    ann.put(&format!("/rooms/{room}/redact/{}/1", escape(&cake)), json!({})).await?;
+    chat.expect([1, 1]).await?;
+    bob.call(Method::DELETE, "/pushrules/global/content/cake", None).await?;
+    chat.expect([0, 0]).await
+}
+
+#[tokio::test]
+async fn a_keyword_applies_in_a_room_that_is_joined_later() -> Result<()> {
+    let stage = Stage::new().await?;
+    stage.bob.put("/pushrules/global/content/cake", keyword("c?ke")).await?;
+    let room = &stage.room().await?;
+    stage.ann.say(room, "cake").await?;
+    let is_highlighted = async || {
+        let synced = sync(&stage.bob, &Value::Null).await?;
+        Ok(pair(&synced["rooms"]["join"][room]["unread_notifications"]) == json!([1, 1]))
+    };
+    eventually("the keyword highlights", is_highlighted).await
+}
+
+#[tokio::test]
+async fn a_change_to_a_default_rule_or_for_a_sender_applies_to_all_that_is_unread() -> Result<()> {
+    let mut chat = Chat::new().await?;
+    let (ann, bob) = (&chat.stage.ann.clone(), &chat.stage.bob.clone());
+    ann.send(&chat.room, "m.room.message", json!({ "msgtype": "m.notice", "body": "beep" }))
+        .await?;
+    chat.expect([0, 0]).await?;
+    let notices = "/pushrules/global/override/.m.rule.suppress_notices/enabled";
+    bob.put(notices, json!({ "enabled": false })).await?;
+    chat.expect([1, 0]).await?;
+    chat.say(true, None).await?;
+    chat.expect([2, 1]).await?;
+    bob.put(&format!("/pushrules/global/sender/{}", ann.user_id), json!({ "actions": [] })).await?;
+    chat.expect([1, 1]).await
+}

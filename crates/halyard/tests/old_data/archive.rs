@@ -117,6 +117,9 @@ pub async fn unpack(kind: Kind, archive: &Path) -> Result<(Launched, Outside, Ke
         node.admin_listen = None;
     }
     fs::write(folder.join("plan.toml"), toml::to_string(&plan)?)?;
-    let kept = serde_json::from_slice(&fs::read(folder.join(KEPT))?)?;
+    let mut kept = serde_json::from_slice(&fs::read(folder.join(KEPT))?)?;
+    if archive.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(b"0.1.0")) {
+        story::uncount_redacted(&mut kept);
+    }
     Ok((server, outside, kept))
 }

@@ -12,11 +12,13 @@ use halyard_protocol::{
         SwapAccountData,
     },
 };
+use halyard_rules::PUSH_RULES;
 use ruma::{OwnedRoomId, UserId};
 
 use crate::{
     check_size,
     tables::{DATA_BY_COMMIT, DATA_CONTENTS, DATA_KIB, DATA_REVISIONS, FILTERS},
+    watches,
 };
 
 /// As many as a `Recent` table keeps.
@@ -27,7 +29,7 @@ const MAX_DATA_BYTES: usize = 1 << 20;
 const MAX_TOTAL_MIB: u64 = 256;
 const MAX_KIND_BYTES: usize = 255;
 const MAX_FILTER_BYTES: usize = 65_536;
-const SETTINGS: [&str; 2] = ["m.ignored_user_list", "m.push_rules"];
+const SETTINGS: [&str; 2] = ["m.ignored_user_list", PUSH_RULES];
 
 pub fn register(builder: &mut Builder) {
     builder
@@ -76,6 +78,9 @@ pub fn set(txn: &mut Txn, user: &UserId, data: AccountData) -> Result<()> {
     let held = get(txn, user, &data.room, kind);
     if held.as_ref().is_some_and(|(_, content)| *content == data.content) {
         return Ok(());
+    }
+    if data.room.is_none() && kind == PUSH_RULES {
+        watches::follow_rules(txn, user, &data.content)?;
     }
     count(txn, user, held.as_ref().map_or(0, |(_, content)| kib(content)), kib(&data.content))?;
     if let Some((written, _)) = held {

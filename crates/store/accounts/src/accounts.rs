@@ -10,6 +10,7 @@ use halyard_protocol::{
         Profile, ProfileField, ReadCredentials, ReadLikenesses, ReadProfile, SetLocked,
         SetPassword, SetProfile, StampProfile, StartSession, name_in_use,
     },
+    push::{ForRooms, ReadForRooms},
 };
 use ruma::{OwnedUserId, UserId};
 
@@ -19,6 +20,7 @@ use crate::{
         ACCOUNTS, AccountRow, ERASED, KEY_COUNTS, KEY_STREAMS, LOCKED, PROFILE_CHANGES, SESSIONS,
         SIGNING_KEYS,
     },
+    watches,
 };
 
 const PROFILE_KEY: &str = "profile";
@@ -52,6 +54,16 @@ pub fn register(builder: &mut Builder) {
         .quick_query(|view, ReadLikenesses { users }| {
             let users = users.iter().take_while(|_| view.has_time());
             Ok(users.map(|user| likeness(view, user)).collect())
+        })
+        .quick_query(|view, ReadForRooms { users }| {
+            let users = users.iter().take_while(|_| view.has_time());
+            let read = |user: &UserId| {
+                Some(ForRooms {
+                    likeness: likeness(view, user)?,
+                    watches: watches::read(view, user),
+                })
+            };
+            Ok(users.map(|user| read(user)).collect())
         })
         .quick_query(|view, LoadAccounts { users }| {
             Ok(users

@@ -13,6 +13,7 @@ use halyard_partition::{Builder, Job};
 use halyard_protocol::{
     history::{MemberRoom, NoteKeyChange, ReadServers, ReadState},
     outgoing::QueueEdu,
+    push::ForRooms,
 };
 use ruma::{OwnedServerName, OwnedUserId, ServerName, UserId};
 use serde::{Deserialize, Serialize};
@@ -175,7 +176,8 @@ async fn announce_signature(finder: Whereabouts, job: AnnounceSignature) -> Resu
 async fn announce_likeness(finder: Whereabouts, user: OwnedUserId) -> Result<()> {
     let cluster = &finder.cluster;
     let frontier = cluster.frontier().await?;
-    let Some((user, likeness)) = profile_sync::read(cluster, &frontier, vec![user]).await?.pop()
+    let Some((user, ForRooms { likeness, .. })) =
+        profile_sync::read(cluster, &frontier, vec![user]).await?.pop()
     else {
         return Ok(());
     };

@@ -30,6 +30,7 @@ mod room_settings;
 mod signed;
 mod tables;
 mod upgrades;
+mod watches;
 mod whereabouts;
 
 pub use announcements::{AnnounceKeys, AnnounceProfile, LeaveRooms};
@@ -62,6 +63,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     retelling::register(builder, server_name);
     room_settings::register(builder, server_name);
     upgrades::register(builder);
+    watches::register(builder, server_name);
 }
 
 fn check_size(what: &str, text: &str, max_bytes: usize) -> Result<()> {

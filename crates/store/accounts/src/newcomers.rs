@@ -15,7 +15,7 @@ use futures::{
 };
 use halyard_cluster::{Batcher, Cluster};
 use halyard_model::{Frontier, PartitionId, Result};
-use halyard_protocol::accounts::Likeness;
+use halyard_protocol::push::ForRooms;
 use ruma::OwnedUserId;
 
 use crate::profile_sync;
@@ -27,7 +27,7 @@ const USERS_PER_ROOM: usize = 100;
 const PAUSE_PER_FURTHER_ROOM: Duration = Duration::from_millis(10);
 const LONGEST_PAUSE: Duration = Duration::from_millis(400);
 
-type Reading = Shared<BoxFuture<'static, Result<Arc<HashMap<OwnedUserId, Likeness>>>>>;
+type Reading = Shared<BoxFuture<'static, Result<Arc<HashMap<OwnedUserId, ForRooms>>>>>;
 
 struct Round {
     frontier: Arc<Frontier>,
@@ -44,14 +44,14 @@ impl Rounds {
         &self,
         cluster: &Cluster,
         users: Vec<OwnedUserId>,
-    ) -> Result<(Arc<Frontier>, Vec<(OwnedUserId, Likeness)>)> {
+    ) -> Result<(Arc<Frontier>, Vec<(OwnedUserId, ForRooms)>)> {
         let round = match users.len() > USERS_PER_ROOM {
             true => begin(cluster.clone(), vec![users.clone()]).await?,
             false => self.0.get_or_init(|| start(cluster.clone())).submit(users.clone()).await?,
         };
         let reads = users.into_iter().map(async |user| -> Result<_> {
             let reading = &round.readings[&round.frontier.map.partition_of(user.as_str())];
-            Ok(reading.clone().await?.get(&user).cloned().map(|likeness| (user, likeness)))
+            Ok(reading.clone().await?.get(&user).cloned().map(|account| (user, account)))
         });
         let found = futures::future::try_join_all(reads).await?;
         Ok((round.frontier.clone(), found.into_iter().flatten().collect()))

@@ -16,15 +16,16 @@ use halyard_model::{
 use halyard_partition::{Builder, Job, Txn};
 use halyard_protocol::{
     Stamp,
-    accounts::{Likeness, Profile, ReadLikenesses},
+    accounts::{Likeness, Profile},
     erased_users::EraseUser,
+    push::{ForRooms, ReadForRooms},
     rooms::{Draft, SendEvent},
 };
 use ruma::{OwnedRoomId, OwnedUserId, RoomId, ServerName, UserId};
 use serde::{Deserialize, Serialize};
 use serde_json::json;
 
-use crate::{announcements::write_each, newcomers::Rounds};
+use crate::{announcements::write_each, newcomers::Rounds, watches};
 
 const ENDED_BY_DEACTIVATION: &[Membership] =
     &[Membership::Join, Membership::Invite, Membership::Knock];
@@ -97,7 +98,8 @@ pub fn note_newcomers(
 
 async fn check_returned(cluster: Cluster, job: CheckReturned) -> Result<()> {
     let frontier = cluster.frontier().await?;
-    let mut due = read(&cluster, &frontier, job.users).await?;
+    let accounts = read(&cluster, &frontier, job.users).await?;
+    let mut due = bring_watches(&cluster, &frontier, &job.room, accounts).await?;
     due.retain(|(_, now)| matches!(now, Likeness::Deactivated { .. }));
     let leaves =
         due.iter().map(|(user, now)| show(&cluster, &frontier, job.room.clone(), user, now));
@@ -105,7 +107,8 @@ async fn check_returned(cluster: Cluster, job: CheckReturned) -> Result<()> {
 }
 
 async fn check_newcomers(rounds: Arc<Rounds>, cluster: Cluster, job: CheckNewcomers) -> Result<()> {
-    let (frontier, mut due) = rounds.read(&cluster, job.shown.keys().cloned().collect()).await?;
+    let (frontier, accounts) = rounds.read(&cluster, job.shown.keys().cloned().collect()).await?;
+    let mut due = bring_watches(&cluster, &frontier, &job.room, accounts).await?;
     due.retain(
         |(user, now)| !matches!(now, Likeness::Profile(now) if now.value == job.shown[user]),
     );
@@ -115,14 +118,29 @@ async fn check_newcomers(rounds: Arc<Rounds>, cluster: Cluster, job: CheckNewcom
     write_each(shows.collect()).await
 }
 
+/// Gives the room these users' watches. Returns the rest of what was read.
+async fn bring_watches(
+    cluster: &Cluster,
+    read_at: &Frontier,
+    room: &RoomId,
+    accounts: Vec<(OwnedUserId, ForRooms)>,
+) -> Result<Vec<(OwnedUserId, Likeness)>> {
+    let carried = accounts.iter().filter_map(|(user, account)| {
+        let own = account.watches.as_ref()?;
+        Some(watches::carry(cluster, read_at, (room.to_owned(), user), own, true))
+    });
+    write_each(carried.collect()).await?;
+    Ok(accounts.into_iter().map(|(user, account)| (user, account.likeness)).collect())
+}
+
 pub async fn read(
     cluster: &Cluster,
     frontier: &Frontier,
     users: Vec<OwnedUserId>,
-) -> Result<Vec<(OwnedUserId, Likeness)>> {
-    let found = cluster.read_each(frontier, users.clone(), |users| ReadLikenesses { users });
+) -> Result<Vec<(OwnedUserId, ForRooms)>> {
+    let found = cluster.read_each(frontier, users.clone(), |users| ReadForRooms { users });
     let found = users.into_iter().zip(found.await?);
-    Ok(found.filter_map(|(user, likeness)| Some((user, likeness?))).collect())
+    Ok(found.filter_map(|(user, account)| Some((user, account?))).collect())
 }
 
 /// The room checks these again, so that a new name never undoes a leave that raced with it.

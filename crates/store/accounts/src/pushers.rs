@@ -1,19 +1,24 @@
-//! Pushers and their cursors. Only a client's request or a push that was sent writes here.
+//! Pushers and their cursors. Only a client's request or a push that was tried writes here.
+
+use std::time::Duration;
 
 use halyard_cluster::Cluster;
 use halyard_model::{Error, Result};
-use halyard_partition::{Builder, Job, Txn, View};
+use halyard_partition::{Builder, Job, Table, TableNo, Txn, View};
 use halyard_protocol::push::{
-    AdvancePusher, DropPusher, FindPushers, ListPushers, Pusher, PusherChanged, PusherId,
-    ReadPusher, SetPusher, StoredPusher, push_owner, push_slot,
+    AdvancePusher, DropPusher, FindPushers, ListPushers, NotePushFailing, Pusher, PusherChanged,
+    PusherId, ReadPusher, SetPusher, StoredPusher, push_owner, push_slot,
 };
-use ruma::{DeviceId, UserId};
+use ruma::{DeviceId, OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     devices,
     tables::{CURSOR_EPOCHS, LOCKED, PUSH_KEYS, PUSHERS},
 };
+
+/// See [`NotePushFailing`]. None is zero.
+const FAILING: Table<(OwnedUserId, String, String), Duration> = Table::new(TableNo::FailingPushers);
 
 const MAX_PUSHERS: usize = 20;
 
@@ -30,13 +35,20 @@ pub fn register(builder: &mut Builder) {
     builder
         .command(set)
         .command(advance)
+        .command(note_failing)
         .command(drop_rejected)
         .job(announce)
         .quick_query(|view, ReadPusher { id }| {
             let key = (&id.user, &id.app, &id.key);
             let (epoch, is_locked) =
                 (CURSOR_EPOCHS.get(view, key), LOCKED.contains(view, &id.user));
-            Ok(PUSHERS.get(view, key).map(|pusher| StoredPusher { pusher, epoch, is_locked }))
+            let failing_for = FAILING.get(view, key).unwrap_or_default();
+            Ok(PUSHERS.get(view, key).map(|pusher| StoredPusher {
+                pusher,
+                epoch,
+                is_locked,
+                failing_for,
+            }))
         })
         .quick_query(|view, ListPushers { user }| {
             Ok(PUSHERS.scan(view, (user,)).map(|row| row.value).collect())
@@ -54,6 +66,7 @@ fn set(txn: &mut Txn, SetPusher { id, pusher }: SetPusher) -> Result<()> {
     devices::find(txn, &id.user, &pusher.device)?;
     if let Some(Pusher { since, cursor, .. }) = PUSHERS.get(txn, key) {
         PUSHERS.put(txn, key, &Pusher { since, cursor, ..pusher });
+        FAILING.delete(txn, key);
         return Ok(());
     }
     if PUSHERS.scan(txn, (&id.user,)).count() >= MAX_PUSHERS {
@@ -71,6 +84,7 @@ fn delete(txn: &mut Txn, id: PusherId) {
     if PUSHERS.contains(txn, (&id.user, &id.app, &id.key)) {
         PUSHERS.delete(txn, (&id.user, &id.app, &id.key));
         CURSOR_EPOCHS.delete(txn, (&id.user, &id.app, &id.key));
+        FAILING.delete(txn, (&id.user, &id.app, &id.key));
         PUSH_KEYS.delete(txn, (&id.app, &id.key, &id.user));
         txn.enqueue(&AnnouncePusher(id));
     }
@@ -89,6 +103,19 @@ fn advance(txn: &mut Txn, AdvancePusher { id, since, cursor, epoch }: AdvancePus
     if let Some(pusher) = PUSHERS.get(txn, key).filter(|pusher| pusher.since == since) {
         PUSHERS.put(txn, key, &Pusher { cursor, ..pusher });
         CURSOR_EPOCHS.put(txn, key, &epoch);
+    }
+    Ok(())
+}
+
+fn note_failing(
+    txn: &mut Txn,
+    NotePushFailing { id, since, failing_for }: NotePushFailing,
+) -> Result<()> {
+    let key = (&id.user, &id.app, &id.key);
+    match PUSHERS.get(txn, key).filter(|pusher| pusher.since == since) {
+        Some(_) if failing_for.is_zero() => FAILING.delete(txn, key),
+        Some(_) => FAILING.put(txn, key, &failing_for),
+        None => {}
     }
     Ok(())
 }
@@ -119,6 +146,6 @@ async fn announce(cluster: Cluster, AnnouncePusher(id): AnnouncePusher) -> Resul
     let owner = push_owner(&map, push_slot(&id.user));
     let (_, owner) = owner.ok_or_else(|| Error::unavailable("no sync node is up"))?;
     let call = cluster.call_node(&owner.address, PusherChanged(id));
-    let reply = tokio::time::timeout(std::time::Duration::from_secs(5), call).await;
+    let reply = tokio::time::timeout(Duration::from_secs(5), call).await;
     reply.map_err(Error::unavailable)??
 }

@@ -1,31 +1,36 @@
-//! The events that the room's tally counts wrongly for most members: replies in threads, those
-//! that notify only whom they name, and redacted ones. Each has one row, whoever is to read it.
-//! So has an event that is hidden from some member, or that got its content only after it was counted.
+//! A room's [alerts](Alert), one row each, whoever is to read them.
+//!
+//! Each [`ALERTS_A_BATCH`]th alert has its batch added to the sets of their [labels](Label), so
+//! an ordinary one writes only its own row. An [`Index`] puts the sets and the last few rows together.
+//!
+//! A redaction amends an alert and its labels in place. What it was is kept under that commit, for
+//! readers whose horizon is earlier.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::RangeInclusive,
+};
 
-use halyard_model::{Alert, CommitNo, Urgency};
+use halyard_model::{Alert, CommitNo};
 use halyard_partition::{Rows, THIS_COMMIT, Table, TableNo, Txn};
-use ruma::{OwnedRoomId, OwnedUserId, RoomId, UserId};
+use ruma::{OwnedRoomId, RoomId};
 use serde::{Deserialize, Serialize};
 
-const EXCEPTIONS: Table<(OwnedRoomId, u64), Exception> = Table::new(TableNo::AlertExceptions);
+use crate::labels::{Label, Numbers};
+
+const ALERTS: Table<(OwnedRoomId, u64), Alert> = Table::new(TableNo::Alerts);
 const NEWEST: Table<OwnedRoomId, Newest> = Table::new(TableNo::NewestAlerts);
-/// For each member, the exceptions that they may not see.
-const HIDDEN: Table<(OwnedRoomId, OwnedUserId, u64), ()> = Table::new(TableNo::HiddenAlerts);
-/// Exceptions that highlight everyone, and that the tally took for plain messages.
-const UNTALLIED: Table<(OwnedRoomId, u64), ()> = Table::new(TableNo::UntalliedAlerts);
-/// The commits that withdrew or replaced any.
+/// Each alert that a commit amended, as it was before.
+const AMENDED: Table<(OwnedRoomId, CommitNo, u64), Alert> = Table::new(TableNo::AmendedAlerts);
+/// The commits that amended any.
 const WITHDRAWALS: Table<(OwnedRoomId, CommitNo), ()> = Table::new(TableNo::AlertWithdrawals);
 
-#[derive(Serialize, Deserialize)]
-pub struct Exception {
-    pub alert: Alert,
-    /// By the commit that wrote the row.
-    pub withdrawn: bool,
-}
+const ALERTS_A_BATCH: u64 = 64;
+/// A batch with more is labelled off the async threads.
+const MOST_LABELS_AT_ONCE: usize = 256;
 
-/// The highest numbers among a room's exceptions, which spare most readers a scan.
+/// The highest numbers among a room's alerts that are not plain. A member who has read past them,
+/// and has the default rules, is counted by one subtraction.
 #[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Newest {
     pub any: u64,
@@ -37,31 +42,44 @@ pub fn newest(rows: &Rows, room: &RoomId) -> Newest {
     NEWEST.get(rows, room).unwrap_or_default()
 }
 
-pub fn raise(txn: &mut Txn, room: &RoomId, alert: &Alert, hidden_from: &BTreeSet<OwnedUserId>) {
-    if alert.thread.is_some() || alert.everyone == Urgency::Silent || !hidden_from.is_empty() {
-        put(txn, room, alert, false);
+/// It may have been amended after the horizon.
+pub fn get(rows: &Rows, room: &RoomId, number: u64) -> Option<Alert> {
+    ALERTS.get(rows, (room, number))
+}
+
+/// `alert` has the room's next number.
+pub fn raise(txn: &mut Txn, room: &RoomId, alert: &Alert, is_plain: bool) {
+    ALERTS.put(txn, (room, alert.number), alert);
+    if !is_plain {
+        note_newest(txn, room, alert);
     }
-    hidden_from.iter().for_each(|user| HIDDEN.put(txn, (room, user, alert.number), &()));
-}
-
-pub fn withdraw(txn: &mut Txn, room: &RoomId, alert: &Alert) {
-    put(txn, room, alert, true);
-    WITHDRAWALS.put(txn, (room, THIS_COMMIT), &());
-}
-
-pub fn replace(txn: &mut Txn, room: &RoomId, tallied: &Alert, alert: &Alert) {
-    put(txn, room, alert, false);
-    WITHDRAWALS.put(txn, (room, THIS_COMMIT), &());
-    if alert.everyone == Urgency::Highlight && tallied.everyone != Urgency::Highlight {
-        UNTALLIED.put(txn, (room, alert.number), &());
+    if let Some(thread) = &alert.thread {
+        Label::InThread(&thread.root).set(txn, room, [alert.number], true);
+    }
+    if labelled_upto(alert.number) == alert.number {
+        let batch = (room, alert.number + 1 - ALERTS_A_BATCH)..=(room, alert.number);
+        let batch = Vec::from_iter(ALERTS.range(txn, batch).map(|row| row.value));
+        let labels = by_label(&batch);
+        // Refused time, the command is run again.
+        if labels.len() <= MOST_LABELS_AT_ONCE || txn.need_time().is_ok() {
+            labels.into_iter().for_each(|(label, numbers)| label.set(txn, room, numbers, true));
+        }
     }
 }
 
-/// What an exception is to the room's tally.
-pub fn as_tallied(rows: &Rows, room: &RoomId, alert: &Alert) -> Urgency {
-    match alert.everyone {
-        Urgency::Highlight if !UNTALLIED.contains(rows, (room, alert.number)) => Urgency::Highlight,
-        _ => Urgency::Notify,
+/// `newest` is the room's last number. An alert keeps its thread.
+pub fn amend(txn: &mut Txn, room: &RoomId, was: &Alert, is: &Alert, newest: u64) {
+    if !AMENDED.contains(txn, (room, THIS_COMMIT, was.number)) {
+        AMENDED.put(txn, (room, THIS_COMMIT, was.number), was);
+    }
+    WITHDRAWALS.put(txn, (room, THIS_COMMIT), &());
+    ALERTS.put(txn, (room, is.number), is);
+    note_newest(txn, room, is);
+    if is.number <= labelled_upto(newest) {
+        let [had, has] = [was, is].map(|alert| BTreeSet::from_iter(Label::all_of(alert)));
+        for label in had.symmetric_difference(&has) {
+            label.set(txn, room, [is.number], has.contains(label));
+        }
     }
 }
 
@@ -75,38 +93,63 @@ pub fn last_withdrawal(
     Some(WITHDRAWALS.range(rows, (room, after.next())..=(room, upto)).next_back()?.key.1)
 }
 
-/// Those of the numbers in a range that `user` may not see.
-pub fn hidden_from(
-    rows: &Rows,
-    room: &RoomId,
-    user: &UserId,
-    first: u64,
-    last: u64,
-) -> BTreeSet<u64> {
-    HIDDEN.range(rows, (room, user, first)..=(room, user, last)).map(|row| row.key.2).collect()
-}
-
-fn put(txn: &mut Txn, room: &RoomId, alert: &Alert, withdrawn: bool) {
-    EXCEPTIONS.put(txn, (room, alert.number), &Exception { alert: alert.clone(), withdrawn });
+fn note_newest(txn: &mut Txn, room: &RoomId, alert: &Alert) {
     let Newest { any, in_thread } = newest(txn, room);
     let in_thread = if alert.thread.is_some() { in_thread.max(alert.number) } else { in_thread };
     NEWEST.put(txn, room, &Newest { any: any.max(alert.number), in_thread });
 }
 
-pub fn get(rows: &Rows, room: &RoomId, number: u64) -> Option<Exception> {
-    let (written, exception) = EXCEPTIONS.stamped(rows, (room, number))?;
-    Some(Exception { withdrawn: exception.withdrawn && written <= rows.upto(), ..exception })
+fn labelled_upto(newest: u64) -> u64 {
+    newest - newest % ALERTS_A_BATCH
 }
 
-/// Newest first.
-pub fn between(
-    rows: &Rows,
-    room: &RoomId,
-    after: u64,
-    upto: u64,
-) -> impl Iterator<Item = Exception> {
-    EXCEPTIONS.range(rows, (room, after + 1)..=(room, upto)).rev().map(|row| Exception {
-        withdrawn: row.value.withdrawn && row.commit <= rows.upto(),
-        ..row.value
-    })
+/// `alerts` are in order.
+fn by_label<'a>(alerts: impl IntoIterator<Item = &'a Alert>) -> BTreeMap<Label<'a>, Vec<u64>> {
+    let mut labels = BTreeMap::<_, Vec<_>>::new();
+    for alert in alerts {
+        Label::all_of(alert).for_each(|label| labels.entry(label).or_default().push(alert.number));
+    }
+    labels
+}
+
+/// The labels of a room's alerts as of the horizon.
+pub struct Index<'a> {
+    rows: &'a Rows,
+    room: &'a RoomId,
+    labelled_upto: u64,
+    /// The alerts that the stored sets lack, or have as they became after the horizon.
+    apart: Numbers,
+    labels_apart: BTreeMap<Label<'a>, Vec<u64>>,
+}
+
+impl Index<'_> {
+    /// Gives `read` the index of `range`, which ends at the horizon's tally.
+    pub fn with<T>(
+        rows: &Rows,
+        room: &RoomId,
+        range: &RangeInclusive<u64>,
+        read: impl FnOnce(&Index) -> T,
+    ) -> T {
+        let labelled_upto = labelled_upto(*range.end());
+        let last = (room, (labelled_upto + 1).max(*range.start()))..=(room, *range.end());
+        let mut alerts =
+            BTreeMap::from_iter(ALERTS.range(rows, last).map(|row| (row.key.1, row.value)));
+        if NEWEST.stamped(rows, room).is_some_and(|(written, _)| written > rows.upto()) {
+            // The oldest copy of an alert comes last, and stays.
+            let since = AMENDED.range(rows, (room, rows.upto().next())..=(room, THIS_COMMIT));
+            alerts.extend(since.rev().map(|row| (row.key.2, row.value)));
+        }
+        let (apart, labels_apart) = (alerts.keys().copied().collect(), by_label(alerts.values()));
+        read(&Index { rows, room, labelled_upto, apart, labels_apart })
+    }
+
+    /// Those in `range` that have a label of [`Label::all_of`].
+    pub fn numbers(&self, label: Label, range: &RangeInclusive<u64>) -> Numbers {
+        let labelled = *range.start()..=self.labelled_upto.min(*range.end());
+        let mut numbers = label.read(self.rows, self.room, &labelled) - &self.apart;
+        let labels_apart: &BTreeMap<Label, _> = &self.labels_apart;
+        numbers
+            .extend(labels_apart.get(&label).into_iter().flatten().filter(|it| range.contains(it)));
+        numbers
+    }
 }

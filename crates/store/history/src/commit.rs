@@ -16,7 +16,7 @@ use crate::{
     events::{self, Place, Stored},
     gaps,
     members::{self, Move},
-    people, rekeyed, state, timeline, totals,
+    people, rekeyed, state, timeline, totals, watches,
 };
 
 /// What one commit does to a room.
@@ -67,7 +67,8 @@ pub fn commit(
 
     let joined = moves.iter().filter(|change| change.gain(Membership::Join) > 0);
     let joiners = joined.map(|change| &*change.user).collect();
-    let mut counter = Counter::new(txn, server_name, room, before.tally, joiners);
+    let search = watches::follow(txn, room, moves.iter().map(|change| &*change.user), memo);
+    let mut counter = Counter::new(txn, server_name, room, body.totals, search, joiners);
     // Before the timeline, which takes the stored copy of an event that was only state so far.
     let mut rewritten = Vec::new();
     for event in redacted {

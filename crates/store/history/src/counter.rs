@@ -1,26 +1,34 @@
-//! Follows a commit's timeline, moving the room's tally and its local members' marks.
+//! Follows a commit's timeline: describes each event once for all members, and moves the room's
+//! tally and its senders' marks.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use halyard_model::{
-    Alert, Event, MEMBER, Membership, RoomCommit, StateKey, Tally, TimelineEvent, UnreadChanges,
-    Urgency,
+    Alert, Event, MEMBER, Membership, Reach, RoomCommit, RoomTotals, Tally, Thread, TimelineEvent,
+    Traits, UnreadChanges,
 };
-use halyard_partition::{Rows, THIS_COMMIT, Txn};
+use halyard_partition::{Rows, Txn};
 use ruma::{EventId, OwnedEventId, OwnedUserId, RoomId, ServerName, UserId};
 
 use crate::{
-    alerts::{self, Exception},
+    alerts,
     events::{self, Stored},
+    labels::Label,
     marks::Marks,
-    notifying, state,
-    timeline::{self, Relation, relation},
+    state,
+    timeline::{self, Relation, THREAD, relation},
+    watches::{self, Search},
 };
+
+/// As the spec recommends.
+const RELATIONS_FOLLOWED: usize = 3;
 
 pub struct Counter<'a> {
     room: &'a RoomId,
     server_name: &'a ServerName,
     pub tally: Tally,
+    joined: u32,
+    search: Search<'a>,
     marks: Marks<'a>,
     changes: UnreadChanges,
     /// Local users whom this commit makes members.
@@ -30,28 +38,23 @@ pub struct Counter<'a> {
 }
 
 impl<'a> Counter<'a> {
+    /// `totals` has the tally from before the commit, and the members from after it.
     pub fn new(
         txn: &mut Txn,
         server_name: &'a ServerName,
         room: &'a RoomId,
-        tally: Tally,
+        RoomTotals { tally, joined, .. }: RoomTotals,
+        search: Search<'a>,
         joiners: HashSet<&'a UserId>,
     ) -> Self {
         let mut marks = Marks::new(room);
         joiners.iter().for_each(|user| marks.join(txn, user, tally));
         let (changes, relations) = Default::default();
-        Self { room, server_name, tally, marks, changes, joiners, relations }
+        Self { room, server_name, tally, joined, search, marks, changes, joiners, relations }
     }
 
     pub fn count(&mut self, txn: &mut Txn, TimelineEvent { event, audience, .. }: &TimelineEvent) {
-        let (everyone, named) = self.judge(txn, event);
-        // One commit of many joins gives each a long audience.
-        let hidden_from = match everyone == Urgency::Silent && named.is_empty() {
-            true => BTreeSet::new(),
-            false => self.members_among(txn, audience.shuts_out().cloned().collect()),
-        };
-        let named = &self.members_among(txn, named) - &hidden_from;
-        let notifies = everyone != Urgency::Silent || !named.is_empty();
+        let (mut alert, may_notify) = self.describe(txn, event);
         let (sender, is_local) = (&event.sender, event.sender.server_name() == self.server_name);
         // A new name or avatar goes to all of a user's rooms, which they have not thereby read.
         let is_own_member =
@@ -63,31 +66,58 @@ impl<'a> Counter<'a> {
         let speaks = is_local && !is_own_member && !invites_afar;
         let link = relation(event);
         self.relations.extend(link.clone().map(|link| (event.id.clone(), link)));
-        let thread = link
-            .filter(|_| notifies || speaks)
-            .and_then(|link| notifying::thread(link, |id| self.relation_of(txn, id)));
+        let root = link.filter(|_| may_notify || speaks).and_then(|link| self.root_of(txn, link));
 
-        self.tally.notifying += u64::from(notifies);
-        self.tally.room_mentions += u64::from(everyone == Urgency::Highlight);
-        let number = self.tally.notifying;
-        let is_plain = everyone == Urgency::Notify && named.is_empty() && thread.is_none();
-        if notifies && !(is_plain && hidden_from.is_empty()) {
-            let alert =
-                Alert { number, sender: sender.clone(), thread: thread.clone(), everyone, named };
-            self.raise(txn, alert, hidden_from);
+        if may_notify {
+            self.tally.notifying += 1;
+            let hidden_from = audience.shuts_out().chain((!speaks).then_some(sender));
+            alert.hidden_from = self.members_among(txn, hidden_from.cloned().collect());
+            alert.thread = root.clone().map(|root| thread(txn, self.room, root, alert.number));
+            let is_plain = Alert::plain(alert.number, event, self.joined).as_ref() == Some(&alert);
+            alerts::raise(txn, self.room, &alert, is_plain);
+            self.changes.raised.push(alert);
         }
         if event.membership == Some(Membership::Join) && self.joiners.contains(&**sender) {
             self.marks.read_all(txn, sender, self.tally);
-        } else if speaks && thread.is_some() {
-            self.marks.read_thread(txn, sender, thread.as_deref(), number);
+        } else if speaks && root.is_some() {
+            self.marks.read_thread(txn, sender, root.as_deref(), self.tally.notifying);
         } else if speaks {
             self.marks.read_main(txn, sender, self.tally);
         }
     }
 
-    fn judge(&self, rows: &Rows, event: &Event) -> (Urgency, BTreeSet<OwnedUserId>) {
-        let key = |kind: &str| StateKey::new(kind, "");
-        notifying::judge(event, |kind| state::event_at(rows, self.room, &key(kind), THIS_COMMIT))
+    /// What the event's content makes of the next alert, and whether any member's rules may want it.
+    fn describe(&self, txn: &mut Txn, event: &Event) -> (Alert, bool) {
+        let state = |kind: &str| watches::state_event(txn, self.room, kind);
+        let (traits, named) = halyard_rules::traits_of(event, self.joined, &state);
+        let named = self.members_among(txn, named);
+        let reach = match traits.may_notify() || !named.is_empty() {
+            true => Reach::Alerts,
+            false if traits.has(Traits::MEMBER) => Reach::All,
+            false => Reach::AllButMembers,
+        };
+        let met = self.search.run(txn, self.room, self.joined, event, reach);
+        let alert = Alert {
+            number: self.tally.notifying + 1,
+            sender: event.sender.clone(),
+            thread: None,
+            traits,
+            named,
+            hidden_from: BTreeSet::new(),
+            watches: met.iter().filter_map(|watch| watch.id).collect(),
+        };
+        (alert, !traits.has(Traits::REDACTED) && (reach == Reach::Alerts || !met.is_empty()))
+    }
+
+    /// The root of the thread that an event with this relation replies in, or that what it edits or
+    /// reacts to is in.
+    fn root_of(&self, rows: &Rows, mut link: Relation) -> Option<OwnedEventId> {
+        for _ in 1..RELATIONS_FOLLOWED {
+            if link.rel_type != THREAD {
+                link = self.relation_of(rows, &link.event_id)?;
+            }
+        }
+        (link.rel_type == THREAD).then_some(link.event_id)
     }
 
     fn relation_of(&self, rows: &Rows, id: &EventId) -> Option<Relation> {
@@ -107,60 +137,47 @@ impl<'a> Counter<'a> {
         users
     }
 
-    fn raise(&mut self, txn: &mut Txn, alert: Alert, hidden_from: BTreeSet<OwnedUserId>) {
-        if alert.thread.is_none() && alert.everyone != Urgency::Highlight {
-            alert.named.iter().for_each(|user| self.marks.mention(txn, user, alert.number));
-        }
-        alerts::raise(txn, self.room, &alert, &hidden_from);
-        self.changes.hidden_from.extend(hidden_from);
-        self.changes.raised.push(alert);
-    }
-
-    /// Call it before `redacted` is pruned.
     pub fn withdraw(&mut self, txn: &mut Txn, redacted: &Stored) {
-        let Some(alert) = self.alert_of(txn, redacted) else { return };
-        alerts::withdraw(txn, self.room, &alert);
-        self.changes.withdrawn.push(alert);
-        // Not only those whom it shuts out now: it did not count for a reader who was admitted since.
-        let exceptions = redacted.shown.audience.exceptions.iter();
-        self.changes.hidden_from.extend(exceptions.map(|(user, _)| user.clone()));
+        let Some(was) = alert_of(txn, self.room, redacted) else { return };
+        let (traits, named, watches) = (was.traits | Traits::REDACTED, [].into(), [].into());
+        self.amend(txn, was.clone(), Alert { traits, named, watches, ..was });
     }
 
     /// Counts an event that came pruned as it now reads, under the number that it has. It stays in the
     /// main timeline, whose marks are the ones that may have passed it.
     pub fn recount(&mut self, txn: &mut Txn, stored: &Stored, whole: &Event) {
-        let Some(counted) = self.alert_of(txn, stored) else { return };
-        let (everyone, named) = self.judge(txn, whole);
-        let mut named = self.members_among(txn, named);
-        stored.shown.audience.shuts_out().for_each(|user| _ = named.remove(user));
-        let alert = Alert { everyone, named, ..counted.clone() };
-        if alert != counted {
-            alerts::replace(txn, self.room, &counted, &alert);
-            self.changes.withdrawn.push(counted);
-            self.changes.raised.push(alert);
+        let Some(was) = alert_of(txn, self.room, stored) else { return };
+        let (Alert { traits, named, watches, .. }, _) = self.describe(txn, whole);
+        self.amend(txn, was.clone(), Alert { traits, named, watches, ..was });
+    }
+
+    fn amend(&mut self, txn: &mut Txn, was: Alert, is: Alert) {
+        if was != is {
+            alerts::amend(txn, self.room, &was, &is, self.tally.notifying);
+            self.changes.amended.push((was, is));
         }
     }
 
-    /// How a stored event is counted, if it is.
-    fn alert_of(&self, rows: &Rows, stored: &Stored) -> Option<Alert> {
-        let (event, number) = (&stored.shown.event, stored.tally.notifying);
-        if stored.shown.backfill || event.unsigned.redacted_because.is_some() {
-            return None;
+    /// `body` has its timeline and its totals.
+    pub fn save(mut self, txn: &mut Txn, body: &mut RoomCommit) {
+        let before = self.tally.notifying - self.changes.raised.len() as u64;
+        if Vec::from_iter(body.plain_alerts(before)) == self.changes.raised {
+            self.changes.raised = Vec::new();
         }
-        let before = timeline::tally_before(rows, self.room, stored.place);
-        let everyone = before.urgency_of_step_to(stored.tally);
-        match alerts::get(rows, self.room, number) {
-            _ if everyone == Urgency::Silent => None,
-            Some(Exception { alert, .. }) => Some(alert),
-            None => {
-                let named = self.members_among(rows, notifying::judge(event, |_| None).1);
-                Some(Alert { number, sender: event.sender.clone(), thread: None, everyone, named })
-            }
-        }
-    }
-
-    pub fn save(self, txn: &mut Txn, body: &mut RoomCommit) {
         body.unread = self.changes;
         self.marks.save(txn, body);
     }
+}
+
+/// For a new alert with this number.
+pub fn thread(rows: &Rows, room: &RoomId, root: OwnedEventId, number: u64) -> Thread {
+    Thread { first: Label::InThread(&root).first(rows, room).unwrap_or(number), root }
+}
+
+/// That of a stored event, if it has one.
+pub fn alert_of(rows: &Rows, room: &RoomId, stored: &Stored) -> Option<Alert> {
+    let number = stored.tally.notifying;
+    let has_one = !stored.shown.backfill
+        && timeline::tally_before(rows, room, stored.place).notifying < number;
+    has_one.then(|| alerts::get(rows, room, number))?
 }

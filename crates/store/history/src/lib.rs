@@ -12,10 +12,11 @@ mod erased_users;
 mod events;
 mod finding;
 mod gaps;
+mod labels;
 mod marks;
 mod members;
 mod memo;
-mod notifying;
+mod old_alerts;
 mod people;
 mod receipts;
 mod rekeyed;
@@ -25,6 +26,7 @@ mod state;
 mod timeline;
 mod totals;
 mod unread;
+mod watches;
 
 pub use commit::{RoomChange, commit};
 pub use erased_users::hide_erased;
@@ -37,6 +39,7 @@ pub use rekeyed::{note as note_rekeyed, rekeyed_since};
 pub use relations::check_relation;
 use ruma::ServerName;
 pub use timeline::{read_event, read_timeline};
+pub use watches::set as set_watches;
 
 pub fn register(builder: &mut Builder, server_name: &ServerName) {
     let (server_name, ours) = (server_name.to_owned(), server_name.to_owned());
@@ -45,6 +48,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     let catching_up = ours.clone();
     annotations::register(builder);
     people::register(builder, &ours);
+    old_alerts::register(builder, &ours);
     members::serve_seats(builder, ours.clone());
     builder
         .room_events(commit::fill_body)
@@ -76,5 +80,6 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
         .quick_query(timeline::read_timeline)
         .quick_query(timeline::read_event)
         .quick_query(relations::read_relations)
+        .quick_query(unread::read_badge)
         .quick_query(unread::read);
 }

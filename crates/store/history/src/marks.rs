@@ -1,22 +1,18 @@
 //! How far each local member has read, in the main timeline and in threads.
 //!
-//! An event moves marks only for its sender and for those whom it names, however many members
-//! there are.
+//! An event moves only its sender's marks, however many members there are.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use halyard_model::{ReadMark, RoomCommit, Tally, ThreadMark};
-use halyard_partition::{Recent, Rows, Table, TableNo, Txn};
+use halyard_partition::{Recent, Rows, TableNo, Txn};
 use ruma::{EventId, OwnedRoomId, OwnedUserId, RoomId, UserId};
 
-use crate::alerts;
+use crate::{alerts, labels::Label};
 
 /// In the main timeline. Every local member has one.
 const MARKS: Recent<(OwnedRoomId, OwnedUserId), ReadMark> =
     Recent::new(TableNo::ReadMarks).undoable();
-/// The numbers of the main timeline's events that name a member. None is deleted, so that they
-/// can be read as of any horizon.
-const MENTIONS: Table<(OwnedUserId, OwnedRoomId, u64), ()> = Table::new(TableNo::Mentions);
 /// By root, or by the empty string for every thread.
 const THREAD_MARKS: Recent<(OwnedRoomId, OwnedUserId, String), u64> =
     Recent::new(TableNo::ThreadMarks).undoable();
@@ -30,16 +26,34 @@ pub fn thread(rows: &Rows, room: &RoomId, user: &UserId, root: Option<&EventId>)
     THREAD_MARKS.get(rows, (room, user, root.map_or("", EventId::as_str))).unwrap_or(0)
 }
 
-/// Newest first.
-pub fn mentions(
-    rows: &Rows,
+/// A mark for one thread reads the replies up to it, which counting finds under one label.
+fn label_read(
+    txn: &mut Txn,
     room: &RoomId,
     user: &UserId,
-    after: u64,
-    upto: u64,
-) -> impl Iterator<Item = u64> {
-    let range = (user, room, after + 1)..=(user, room, upto);
-    MENTIONS.range(rows, range).rev().map(|row| row.key.2)
+    root: &EventId,
+    range: RangeInclusive<u64>,
+) {
+    let replies = Label::InThread(root).read(txn, room, &range);
+    Label::ReadBy(user).set(txn, room, replies, true);
+}
+
+/// Does so for at most `limit` of the marks that earlier formats stored. Returns the last one's user
+/// and root, to go on from, unless that was the end.
+pub fn label_old_marks(
+    txn: &mut Txn,
+    room: &RoomId,
+    done: Option<(OwnedUserId, String)>,
+    limit: usize,
+) -> Option<(OwnedUserId, String)> {
+    let marks = THREAD_MARKS.scan(txn, (room,)).map(|row| ((row.key.1, row.key.2), row.value));
+    let marks = Vec::from_iter(marks.filter(|(key, _)| Some(key) > done.as_ref()).take(limit));
+    for ((user, root), upto) in &marks {
+        if let Ok(root) = <&EventId>::try_from(root.as_str()) {
+            label_read(txn, room, user, root, 1..=*upto);
+        }
+    }
+    marks.into_iter().nth(limit - 1).map(|(key, _)| key)
 }
 
 /// The marks that one commit moves.
@@ -73,30 +87,20 @@ impl<'a> Marks<'a> {
 
     /// A mark never moves back.
     pub fn read_main(&mut self, rows: &Rows, user: &UserId, tally: Tally) {
-        let mut mark = self.get(rows, user);
-        if tally.notifying <= mark.tally.notifying {
-            return;
+        if tally.notifying > self.get(rows, user).tally.notifying {
+            self.moved.insert(user.to_owned(), ReadMark { tally, ..ReadMark::default() });
         }
-        if mark.mentions > 0 {
-            let passed = mentions(rows, self.room, user, mark.tally.notifying, tally.notifying);
-            mark.mentions -= passed.count() as u32;
-        }
-        self.moved.insert(user.to_owned(), ReadMark { tally, ..mark });
     }
 
     pub fn read_thread(&mut self, txn: &mut Txn, user: &UserId, root: Option<&EventId>, upto: u64) {
-        if upto > 0 && upto > thread(txn, self.room, user, root) {
+        let read = if upto > 0 { thread(txn, self.room, user, root) } else { 0 };
+        if upto > read {
+            root.into_iter()
+                .for_each(|root| label_read(txn, self.room, user, root, read + 1..=upto));
             THREAD_MARKS.put(txn, (self.room, user, root.map_or("", EventId::as_str)), upto);
             let thread = root.map(ToOwned::to_owned);
             self.in_threads.push(ThreadMark { user: user.to_owned(), thread, upto });
         }
-    }
-
-    pub fn mention(&mut self, txn: &mut Txn, user: &UserId, number: u64) {
-        let mut mark = self.get(txn, user);
-        mark.mentions += 1;
-        MENTIONS.put(txn, (user, self.room, number), &());
-        self.moved.insert(user.to_owned(), mark);
     }
 
     pub fn save(mut self, txn: &mut Txn, body: &mut RoomCommit) {

@@ -6,7 +6,8 @@ use std::{
 };
 
 use halyard_model::{
-    CommitNo, Delta, Event, Hint, Ignored, Membership, Result, RoomTotals, Roster, StateKey,
+    CommitNo, Delta, Event, Hint, Membership, Result, RoomTotals, Roster, StateKey,
+    THREADS_LISTED_UNASKED,
 };
 use halyard_partition::{Builder, Rows, THIS_COMMIT, Table, TableNo, Txn, Versioned, View};
 use halyard_protocol::{
@@ -235,8 +236,8 @@ pub fn rooms_of(view: &View, query: RoomsOf) -> Result<Vec<Vec<MemberRoom>>> {
             member_room(view, row.key.1, user, (row.commit, row.value), &mut latest)
         });
         let with_counts = |own: MemberRoom| {
-            let count =
-                || unread::count(view, &own.room, user, &Ignored::new(), own.latest.value.tally);
+            let member = unread::Member { view, room: &own.room, user };
+            let count = || member.count(None, THREADS_LISTED_UNASKED, own.latest.value.tally);
             let unread = (query.counted && own.membership() == Some(Membership::Join)).then(count);
             let inviters = if query.counted { inviters(view, user, &own) } else { Vec::new() };
             MemberRoom { unread, inviters, ..own }

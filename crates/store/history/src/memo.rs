@@ -3,6 +3,7 @@
 use std::{collections::HashMap, sync::Arc};
 
 use halyard_model::{Event, RoomCommit, RoomTotals};
+use halyard_rules::Watchlist;
 use ruma::{OwnedUserId, UserId};
 
 /// A room whose speakers need more starts afresh.
@@ -10,20 +11,21 @@ const SPEAKERS_BYTES_MAX: usize = 256 << 10;
 /// What a member event holds besides its content.
 const EVENT_BYTES: usize = 512;
 
-/// Only [`commit`](crate::commit) changes what this holds. Each call of it must be given the same
-/// memo as the one before, or a new one.
+/// Only [`commit`](crate::commit) and [`set_watches`](crate::set_watches) change what this holds. Each
+/// call of them must be given the same memo as the one before, or a new one.
 #[derive(Default)]
 pub struct HistoryMemo {
     pub(crate) totals: Option<RoomTotals>,
     /// The member events of those who have spoken lately.
     speakers: HashMap<OwnedUserId, Arc<Event>>,
     speakers_bytes: usize,
+    pub(crate) watchlist: Option<Watchlist>,
 }
 
 impl HistoryMemo {
     /// Roughly the memory that it holds.
     pub fn bytes(&self) -> usize {
-        self.speakers_bytes
+        self.speakers_bytes + self.watchlist.as_ref().map_or(0, Watchlist::bytes)
     }
 
     /// Takes in a commit's changes.

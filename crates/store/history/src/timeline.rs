@@ -168,6 +168,14 @@ pub fn newest_first(rows: &Rows, room: &RoomId) -> impl Iterator<Item = Stored> 
     ids.take_while(|_| rows.has_time()).map(move |id| events::indexed(rows, room, &id))
 }
 
+/// Every event after `place`, oldest first.
+pub fn after(rows: &Rows, room: &RoomId, place: Place) -> impl Iterator<Item = Stored> {
+    let first_run = (room, place.commit, place.index.saturating_sub(IDS_PER_ROW as i64));
+    let runs = TIMELINE.range(rows, first_run..=(room, rows.upto(), i64::MAX));
+    let events = runs.flat_map(|run| run.value.ids).map(move |id| events::indexed(rows, room, &id));
+    events.filter(move |stored| stored.place > place)
+}
+
 pub fn read_timeline(view: &View, query: ReadTimeline) -> Result<Page> {
     let (room, after, before) =
         (&query.room, place_of(view, query.after), place_of(view, query.before));

@@ -23,6 +23,16 @@ pub fn stamped_at(rows: &Rows, room: &RoomId, at: CommitNo) -> (CommitNo, RoomTo
     (commit, totals)
 }
 
+/// The number of joined members just after `at`.
+pub fn joined_at(rows: &Rows, room: &RoomId, at: CommitNo) -> u32 {
+    changed_at(rows, room, at).joined
+}
+
+fn changed_at(rows: &Rows, room: &RoomId, at: CommitNo) -> RoomTotals {
+    let changed = CHANGED.range(rows, (room, CommitNo(0))..=(room, at)).next_back();
+    changed.map(|row| row.value).unwrap_or_default()
+}
+
 pub fn encryption() -> StateKey {
     StateKey::new("m.room.encryption", "")
 }
@@ -31,9 +41,8 @@ fn stored_at(rows: &Rows, room: &RoomId, at: CommitNo) -> (CommitNo, RoomTotals)
     match NEWEST.stamped(rows, room).unwrap_or_default() {
         (commit, totals) if commit <= at => (commit, totals),
         _ => {
-            let changed = CHANGED.range(rows, (room, CommitNo(0))..=(room, at)).next_back();
             let tally = timeline::tally_at(rows, room, at);
-            (at, RoomTotals { tally, ..changed.map(|row| row.value).unwrap_or_default() })
+            (at, RoomTotals { tally, ..changed_at(rows, room, at) })
         }
     }
 }

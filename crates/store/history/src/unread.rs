@@ -1,164 +1,155 @@
-//! Counts what a member has not read: the room's tally less the tally at their mark, corrected for
-//! the room's exceptions, their own mentions and those whom they ignore.
+//! Counts what a member has not read, by trying their push rules on sets of alerts.
+//!
+//! It starts from the numbers after the member's marks. Each rule in turn takes those that have all
+//! its [labels](Label), as it would take one event. No event is read, and no text is matched.
 
-use std::collections::{BTreeMap, BTreeSet, HashMap};
+use std::ops::RangeInclusive;
 
-use halyard_model::{Backlog, Count, Ignored, ReadMark, Result, Tally, Unread, Urgency};
+use halyard_model::{
+    Backlog, Count, CountingRule, CountingRules, Result, Tally, Traits, Unread, Urgency,
+};
 use halyard_partition::View;
-use halyard_protocol::history::CountUnread;
-use itertools::Itertools;
-use ruma::{OwnedEventId, RoomId, UserId};
+use halyard_protocol::{
+    history::CountUnread,
+    push::{Badge, CountBadge},
+};
+use ruma::{RoomId, UserId};
 
 use crate::{
-    alerts::{self, Exception},
-    events::Stored,
-    marks, members, timeline, totals,
+    alerts::{self, Index},
+    labels::{Label, Numbers},
+    marks, totals,
 };
-
-/// Bounds each scan but that of a member's own mentions. What lies further back counts as plain messages of the main timeline.
-const MOST_SCANNED: usize = 5000;
-/// So few unread events are read without first asking whether that can find anything.
-const FEW_EVENTS: u64 = 32;
 
 pub fn read(view: &View, query: CountUnread) -> Result<Unread> {
     let tally = totals::at(view, &query.room, view.upto()).tally;
-    Ok(count(view, &query.room, &query.user, &query.ignored, tally))
+    let member = Member { view, room: &query.room, user: &query.user };
+    Ok(member.count(query.rules.as_deref(), query.threads_listed, tally))
 }
 
-/// `tally` is the room's at the horizon.
-pub fn count(view: &View, room: &RoomId, user: &UserId, ignored: &Ignored, tally: Tally) -> Unread {
-    let mut unread = Unread { tally, ..Unread::default() };
-    let Some(mark) = (tally.notifying > 0).then(|| marks::main(view, room, user)).flatten() else {
-        return unread;
-    };
-    let is_ahead = mark.tally.notifying > tally.notifying;
-    let mark = if is_ahead { ReadMark { tally, mentions: 0 } } else { mark };
-
-    let newest = alerts::newest(view, room);
-    let threads_read = match newest.in_thread {
-        0 => 0,
-        _ => marks::thread(view, room, user, None),
-    };
-    let main_read = mark.tally.notifying;
-    let after =
-        if newest.in_thread > threads_read { threads_read.min(main_read) } else { main_read };
-    let upto = newest.any.min(tally.notifying);
-    let exceptions = match after < upto {
-        true => alerts::between(view, room, after, upto).take(MOST_SCANNED).collect(),
-        false => Vec::new(),
-    };
-    let hidden = match exceptions.last() {
-        Some(Exception { alert, .. }) => alerts::hidden_from(view, room, user, alert.number, upto),
-        None => BTreeSet::new(),
-    };
-    let reader = Reader { view, room, user, ignored, hidden, tally, mark };
-    unread.main = reader.main(&exceptions);
-    unread.threads = reader.threads(&exceptions, threads_read);
-    unread.unlist_oldest_threads();
-    unread
+pub fn read_badge(view: &View, CountBadge { room, user, rules }: CountBadge) -> Result<Badge> {
+    let tally = totals::at(view, &room, view.upto()).tally;
+    let member = Member { view, room: &room, user: &user };
+    let count = |rules: Option<&_>| member.count(rules, 0, tally).total().notifications;
+    let unread = count(rules.as_deref());
+    let mut for_calls = CountingRules::or_default(rules.as_deref()).clone();
+    for_calls.rules.iter_mut().for_each(|rule| rule.traits = rule.traits | Traits::CALL);
+    Ok(Badge { unread, missed_calls: if unread > 0 { count(Some(&for_calls)) } else { 0 } })
 }
 
-struct Reader<'a> {
-    view: &'a View,
-    room: &'a RoomId,
-    user: &'a UserId,
-    ignored: &'a Ignored,
-    /// The numbers of exceptions that the member may not see.
-    hidden: BTreeSet<u64>,
-    tally: Tally,
-    mark: ReadMark,
+#[derive(Clone, Copy)]
+pub struct Member<'a> {
+    pub view: &'a View,
+    pub room: &'a RoomId,
+    pub user: &'a UserId,
 }
 
-/// An event that is not, to this member's main timeline, what it is to the tally.
-struct Correction {
-    tallied: Count,
-    right: Count,
-}
-
-impl Reader<'_> {
-    fn count_of(&self, exception: &Exception) -> Count {
-        match exception.withdrawn || self.hidden.contains(&exception.alert.number) {
-            true => Count::default(),
-            false => exception.alert.count_for(self.user, self.ignored),
-        }
-    }
-
-    fn correction(&self, exception: &Exception) -> Correction {
-        let alert = &exception.alert;
-        Correction {
-            tallied: alerts::as_tallied(self.view, self.room, alert).count(),
-            right: if alert.thread.is_none() { self.count_of(exception) } else { Count::default() },
-        }
-    }
-
-    fn main(&self, exceptions: &[Exception]) -> Backlog {
-        let (read, newest) = (self.mark.tally.notifying, self.tally.notifying);
-        let mut corrections = HashMap::new();
-        if self.mark.mentions > 0 {
-            let mentions = marks::mentions(self.view, self.room, self.user, read, newest);
-            for number in mentions {
-                let named = || Correction {
-                    tallied: Urgency::Notify.count(),
-                    right: Urgency::Highlight.count(),
-                };
-                let exception = alerts::get(self.view, self.room, number);
-                corrections.insert(number, exception.map_or_else(named, |it| self.correction(&it)));
-            }
-        }
-        corrections.extend(self.sent_by_ignored());
-        let unread = exceptions.iter().take_while(|it| it.alert.number > read);
-        corrections.extend(unread.map(|it| (it.alert.number, self.correction(it))));
-
-        let highlights = self.tally.room_mentions - self.mark.tally.room_mentions;
-        let mut count = Count { notifications: newest - read, highlights };
-        for Correction { tallied, right } in corrections.into_values() {
-            count = count + right;
-            count.notifications -= tallied.notifications;
-            count.highlights -= tallied.highlights;
-        }
-        Backlog { read, newest, count }
-    }
-
-    /// No row says who sent a plain message, so this reads the unread events themselves.
-    fn sent_by_ignored(&self) -> Vec<(u64, Correction)> {
-        let read = self.mark.tally.notifying;
-        let was_here = |user: &_| members::has_standing(self.view, self.room, user);
-        let unread = self.tally.notifying - read;
-        if self.ignored.is_empty()
-            || unread == 0
-            || unread > FEW_EVENTS && !self.ignored.iter().map(|user| &**user).any(was_here)
-        {
-            return Vec::new();
-        }
-        let events =
-            timeline::newest_first(self.view, self.room).map(|Stored { shown, tally, .. }| {
-                (!shown.backfill).then(|| (tally, self.ignored.contains(&shown.event.sender)))
-            });
-        let events = events.chain([Some((Tally::default(), false))]).take(MOST_SCANNED).flatten();
-        // A pair is an event and the one before it.
-        let pairs = events.tuple_windows().take_while(|((tally, _), _)| tally.notifying > read);
-        let correct = |((tally, is_ignored), (before, _)): ((Tally, bool), (Tally, bool))| {
-            let tallied = before.urgency_of_step_to(tally).count();
-            (is_ignored && tallied.notifications > 0)
-                .then_some((tally.notifying, Correction { tallied, right: Count::default() }))
+impl Member<'_> {
+    /// `tally` is the room's at the horizon.
+    pub fn count(
+        self,
+        rules: Option<&CountingRules>,
+        threads_listed: usize,
+        tally: Tally,
+    ) -> Unread {
+        let (Self { view, room, user }, last) = (self, tally.notifying);
+        let mut unread = Unread { tally, ..Unread::default() };
+        let Some(mark) = (last > 0).then(|| marks::main(view, room, user)).flatten() else {
+            return unread;
         };
-        pairs.filter_map(correct).collect()
+        let (main_read, newest) = (mark.tally.notifying.min(last), alerts::newest(view, room));
+        let threads_read = (newest.in_thread > 0).then(|| marks::thread(view, room, user, None));
+        let threads_read = threads_read.filter(|read| *read < newest.in_thread).unwrap_or(last);
+        let all_read = main_read.min(threads_read);
+        if all_read == last || rules.is_none() && newest.any <= all_read {
+            unread.main.add(main_read, last, Urgency::Notify);
+            return unread;
+        }
+        let range = all_read + 1..=last;
+        Index::with(view, room, &range, |index| {
+            let (mut main, mut replies) = (Numbers::new(), index.numbers(Label::Reply, &range));
+            main.insert_range(main_read + 1..=last);
+            main -= &replies;
+            replies.remove_range(..=threads_read);
+            let read_in_threads = Label::ReadBy(user).read(view, room, &span(&replies));
+            unread.read_in_threads = read_in_threads.max().unwrap_or(0);
+            replies -= read_in_threads;
+
+            let verdicts = self.judge(index, CountingRules::or_default(rules), &main | &replies);
+            let newest_silenced = |all: &Numbers| (all - &verdicts.notifying).max().unwrap_or(0);
+            unread.silenced_in_main = newest_silenced(&main);
+            unread.silenced_in_threads = newest_silenced(&replies);
+            unread.main = verdicts.backlog(&main);
+            replies &= &verdicts.notifying;
+            while unread.threads.len() < threads_listed
+                && view.has_time()
+                && let Some(newest) = replies.max()
+                && let Some(thread) = alerts::get(view, room, newest).and_then(|alert| alert.thread)
+            {
+                let range = thread.first.max(threads_read + 1)..=newest;
+                let own = Label::InThread(&thread.root).read(view, room, &range) & &replies;
+                unread.threads.insert(thread.root, verdicts.backlog(&own));
+                replies -= own;
+            }
+            unread.unlisted = verdicts.backlog(&replies);
+        });
+        unread
     }
 
-    fn threads(&self, exceptions: &[Exception], all_read: u64) -> BTreeMap<OwnedEventId, Backlog> {
-        let mut threads = HashMap::new();
-        for exception in exceptions.iter().take_while(|it| it.alert.number > all_read) {
-            let (Some(root), number) = (&exception.alert.thread, exception.alert.number) else {
-                continue;
-            };
-            let (read, backlog) = threads.entry(root).or_insert_with(|| {
-                (marks::thread(self.view, self.room, self.user, Some(root)), Backlog::default())
-            });
-            if number > *read {
-                backlog.add(number, number, self.count_of(exception));
+    /// Does to each of `open` what [`CountingRules::urgency`] does to one alert.
+    fn judge(self, index: &Index, rules: &CountingRules, mut open: Numbers) -> Verdicts {
+        let with = |among: &Numbers, label| index.numbers(label, &span(among)) & among;
+        let ignored = rules.ignored.iter().map(|user| Label::SentBy(user));
+        let never = [Label::Trait(Traits::REDACTED), Label::HiddenFrom(self.user)];
+        for label in never.into_iter().chain(ignored).take_while(|_| self.view.has_time()) {
+            open -= with(&open, label);
+        }
+        let mut verdicts = Verdicts::default();
+        for rule in rules.rules.iter().take_while(|_| self.view.has_time()) {
+            let CountingRule { traits, sender, names_reader, watch, urgency } = rule;
+            let mut labels = (watch.map(Label::Meets).into_iter())
+                .chain(sender.as_deref().map(Label::SentBy))
+                .chain(names_reader.then_some(Label::Names(self.user)))
+                .chain(traits.each().rev().map(Label::Trait));
+            let first = labels.next().map_or_else(|| open.clone(), |label| with(&open, label));
+            let met = labels.fold(first, |met, label| with(&met, label));
+            open -= &met;
+            if *urgency == Urgency::Highlight {
+                verdicts.highlighting |= &met;
+            }
+            if *urgency != Urgency::Silent {
+                verdicts.notifying |= met;
             }
         }
-        let unread = threads.into_iter().filter(|(_, (_, backlog))| !backlog.is_empty());
-        unread.map(|(root, (_, backlog))| (root.clone(), backlog)).collect()
+        verdicts
+    }
+}
+
+/// It is empty if `numbers` is.
+fn span(numbers: &Numbers) -> RangeInclusive<u64> {
+    numbers.min().unwrap_or(1)..=numbers.max().unwrap_or(0)
+}
+
+#[derive(Default)]
+struct Verdicts {
+    notifying: Numbers,
+    highlighting: Numbers,
+}
+
+impl Verdicts {
+    fn backlog(&self, numbers: &Numbers) -> Backlog {
+        let (notifying, highlighting) = (numbers & &self.notifying, numbers & &self.highlighting);
+        let (first, newest) = span(&notifying).into_inner();
+        let last = |numbers: &Numbers| {
+            let ages = numbers.iter().rev().map(|number| newest - number);
+            ages.take_while(|age| *age < u64::BITS.into()).map(|age| 1 << age).sum()
+        };
+        Backlog {
+            read: first - 1,
+            newest,
+            count: Count { notifications: notifying.len(), highlights: highlighting.len() },
+            last_notifications: last(&notifying),
+            last_highlights: last(&highlighting),
+        }
     }
 }

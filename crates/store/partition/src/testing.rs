@@ -123,6 +123,14 @@ impl MemoryPartition {
         reply.map(|reply| decode(&encode(&reply)))
     }
 
+    /// The bytes of the values that answering `query` reads.
+    pub fn bytes_read<Q: Query>(&self, query: Q) -> usize {
+        let (answer, view) =
+            (self.builder.handler::<Answer<Q>>(Q::NAME), self.view_at(self.position()));
+        answer(&view, query).expect("the query is answered");
+        view.bytes_read.get()
+    }
+
     pub fn view_at(&self, position: Position) -> View {
         let commit = CommitNo(position.0 / POSITIONS_APART).min(self.head.commit);
         let unrecorded = vec![(commit, Position(commit.0 * POSITIONS_APART))];

@@ -43,6 +43,7 @@ pub fn register(builder: &mut Builder, server: Server) {
         .import(command(&server, commands::import_room))
         .command(creation::abandon)
         .command(order::check)
+        .command(command(&server, turn::Turn::set_watches))
         .command(command(&server, commands::send_event))
         .command(command(&server, commands::send_events))
         .command(command(&server, upgrades::replace))

@@ -5,6 +5,7 @@ use halyard_graph::{Change, EventNo, Graph, Head, Server};
 use halyard_history::{HistoryMemo, RoomChange};
 use halyard_model::{Delta, Error, Membership, Result, TimelineEvent};
 use halyard_partition::Txn;
+use halyard_protocol::push::SetWatches;
 use ruma::{EventId, RoomId, RoomVersionId, UserId};
 
 use crate::{
@@ -38,6 +39,17 @@ impl<'a> Turn<'a> {
 
     pub fn head(&self) -> Option<&Head> {
         self.new_head.as_ref().or(self.cache.as_ref().map(|cache| &cache.head))
+    }
+
+    /// Here, because the room's history keeps the watches in its memo.
+    pub fn set_watches(server: &Server, txn: &mut Txn, command: SetWatches) -> Result<()> {
+        let room = command.room.clone();
+        let Turn { txn, cache, .. } = &mut Turn::new(server, txn, &room);
+        halyard_history::set_watches(
+            txn,
+            command,
+            &mut cache.as_mut().ok_or_else(unknown_room)?.history,
+        )
     }
 
     /// Starts the room if it is new. Until we hold its state, its version is only another server's

@@ -1,6 +1,7 @@
 //! What a client's filter lets through.
 
 use halyard_model::{Error, Result};
+use halyard_rules::split_path;
 use ruma::{
     OwnedRoomId, RoomId,
     api::client::filter::{EventFormat, FilterDefinition},
@@ -138,21 +139,6 @@ fn keep(object: &mut Map<String, Value>, paths: &[Vec<String>], depth: usize) {
             _ => false,
         }
     });
-}
-
-/// Splits at each dot that no backslash escapes.
-pub fn split_path(field: &str) -> Vec<String> {
-    let (mut path, mut name) = (Vec::new(), String::new());
-    let mut letters = field.chars().peekable();
-    while let Some(letter) = letters.next() {
-        match letter {
-            '.' => path.push(std::mem::take(&mut name)),
-            '\\' => name.push(letters.next_if(|next| matches!(next, '.' | '\\')).unwrap_or('\\')),
-            _ => name.push(letter),
-        }
-    }
-    path.push(name);
-    path
 }
 
 #[cfg(test)]

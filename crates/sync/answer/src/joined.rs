@@ -50,19 +50,16 @@ impl Joined {
         summary: Option<Summary>,
         SettingsChange { ignored, rules }: SettingsChange,
     ) -> Result<Self> {
-        let all = room.unread(question.settings.ignored.as_ref()).await?;
-        let is_recounted =
-            (ignored && all.tally.notifying > 0) || (rules && all.total().notifications > 0);
-        let audible = |count| question.settings.audible(room.id(), count);
-        let backlogs = all.threads.values().chain([&all.main, &all.unlisted]);
-        let heard = backlogs.filter(|backlog| audible(backlog.count).notifications > 0);
-        let newest_unread = heard.map(|backlog| backlog.newest).max().unwrap_or(0);
-        let has_notified = all.tally.notifying > 0;
         let by_thread = question.filter.counts_by_thread;
-        let unread = audible(if by_thread { all.main.count } else { all.total() });
+        let all = room.unread(question.settings.counting_rules(room.id()), by_thread).await?;
+        let has_notified = all.tally.notifying > 0;
+        let is_recounted = (ignored && has_notified) || (rules && !all.is_all_read());
+        let backlogs = all.threads.values().chain([&all.main, &all.unlisted]);
+        let newest_unread =
+            backlogs.filter(|it| !it.is_empty()).map(|it| it.newest).max().unwrap_or(0);
+        let unread = if by_thread { all.main.count } else { all.total() };
         let threads = all.threads.into_iter().filter(|_| by_thread);
-        let threads = threads.map(|(root, thread)| (root, audible(thread.count)));
-        let unread_threads = threads.filter(|(_, count)| count.notifications > 0).collect();
+        let unread_threads = threads.map(|(root, thread)| (root, thread.count)).collect();
 
         let filter = &question.filter.ephemeral;
         let limit = if filter.allows_room(room.id()) { filter.limit } else { 0 };

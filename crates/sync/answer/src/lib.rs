@@ -31,7 +31,7 @@ pub use body::Body;
 pub use classic::{Dialect, Response};
 pub use device_lists::DeviceLists;
 pub use event::{Shown, render_event};
-pub use filter::{Filter, split_path};
+pub use filter::Filter;
 pub use halyard_protocol::Viewer;
 pub use joined::{Joined, Summary};
 pub use list::{ITEMS_PER_BLOCK, LONG_LIST, List, StateList, UserList};

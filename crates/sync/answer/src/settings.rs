@@ -1,29 +1,18 @@
-//! The account data that shapes every sync: who is ignored, and which rooms are muted.
+//! The account data that shapes every sync: who is ignored, and what counts as unread.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::sync::Arc;
 
-use halyard_model::{AccountData, Count, Ignored, Json};
+use halyard_model::{AccountData, CountingRules, Ignored, Json};
+use halyard_rules::{Counting, PUSH_RULES, PushRules};
 use ruma::{RoomId, UserId, push::Ruleset};
 use serde_json::{Value, json};
 
 const IGNORED_USERS: &str = "m.ignored_user_list";
-const PUSH_RULES: &str = "m.push_rules";
 
-#[derive(Clone, Debug, Default)]
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Settings {
-    /// `None` is nobody.
-    pub(crate) ignored: Option<Arc<Ignored>>,
-    /// The master push rule is on.
-    silent: bool,
-    muted: BTreeMap<String, Mute>,
-}
-
-#[derive(Clone, Copy, Debug)]
-enum Mute {
-    /// By an override rule, which comes before the rules for mentions.
-    Wholly,
-    /// By a room rule, which comes after them.
-    ButForMentions,
+    ignored: Arc<Ignored>,
+    counting: Counting,
 }
 
 /// Which settings were written since a device's token. Each can change the counts of rooms in
@@ -59,53 +48,34 @@ impl Settings {
     }
 
     /// Clients write account data freely, so content of the wrong shape counts as empty.
-    pub fn take_in(&mut self, data: &AccountData) {
-        let content: Value = data.content.parse().unwrap_or_default();
+    pub fn take_in(&mut self, user: &UserId, data: &AccountData) {
         match data.kind.as_str() {
             IGNORED_USERS => {
+                let content: Value = data.content.parse().unwrap_or_default();
                 let users = content["ignored_users"].as_object();
                 let users = users.into_iter().flat_map(|users| users.keys());
-                let users = Ignored::from_iter(users.filter_map(|user| UserId::parse(user).ok()));
-                self.ignored = (!users.is_empty()).then(|| Arc::new(users));
+                self.ignored =
+                    Arc::new(users.filter_map(|user| UserId::parse(user).ok()).collect());
+                self.counting = self.counting.with_ignored(self.ignored.clone());
             }
-            PUSH_RULES => self.take_in_rules(&content["global"]),
+            PUSH_RULES => {
+                self.counting =
+                    self.counting.with_rules(&PushRules::parse(user, Some(&data.content)));
+            }
             _ => {}
         }
     }
 
-    fn take_in_rules(&mut self, rules: &Value) {
-        let silencing = |kind: &str| {
-            let notifies = |rule: &Value| {
-                rule["actions"].as_array().is_some_and(|all| all.iter().any(|one| one == "notify"))
-            };
-            let rules = rules[kind].as_array().into_iter().flatten();
-            rules.filter(move |rule| rule["enabled"] == true && !notifies(rule))
-        };
-        self.silent = silencing("override").any(|rule| rule["rule_id"] == ".m.rule.master");
-        let partly = silencing("room")
-            .filter_map(|rule| Some((rule["rule_id"].as_str()?.to_owned(), Mute::ButForMentions)));
-        let wholly = silencing("override").filter_map(|rule| {
-            let [condition] = rule["conditions"].as_array()?.as_slice() else { return None };
-            let room = condition["pattern"].as_str().filter(|_| condition["key"] == "room_id")?;
-            Some((room.to_owned(), Mute::Wholly))
-        });
-        self.muted = partly.chain(wholly).collect();
-    }
-
     pub fn ignores_anyone(&self) -> bool {
-        self.ignored.is_some()
+        !self.ignored.is_empty()
     }
 
     pub fn ignores(&self, user: &UserId) -> bool {
-        self.ignored.as_ref().is_some_and(|ignored| ignored.contains(user))
+        self.ignored.contains(user)
     }
 
-    /// What is left of `count` in a room that may be muted.
-    pub(crate) fn audible(&self, room: &RoomId, count: Count) -> Count {
-        match (self.silent, self.muted.get(room.as_str())) {
-            (true, _) | (_, Some(Mute::Wholly)) => Count::default(),
-            (_, Some(Mute::ButForMentions)) => Count { notifications: count.highlights, ..count },
-            (_, None) => count,
-        }
+    /// `None` if the default ones apply in that room.
+    pub fn counting_rules(&self, room: &RoomId) -> Option<Arc<CountingRules>> {
+        self.counting.in_room(room)
     }
 }

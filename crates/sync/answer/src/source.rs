@@ -8,7 +8,7 @@ use std::{sync::Arc, task::Poll};
 
 use futures::{StreamExt, poll, stream::FuturesOrdered};
 use halyard_model::{
-    AccountData, Cursor, Ignored, Membership, Position, Receipt, Result, RoomTotals, Unread,
+    AccountData, CountingRules, Cursor, Membership, Position, Receipt, Result, RoomTotals, Unread,
 };
 use halyard_protocol::At;
 use ruma::{EventId, OwnedUserId, RoomId};
@@ -119,11 +119,14 @@ pub trait RoomSource: Sync {
     /// The member events of those whom the room may be named after.
     fn heroes(&self, at: Position) -> impl Future<Output = Result<Arc<Vec<Arc<Shown>>>>> + Send;
 
-    /// As of the position that the answer is for.
-    fn unread(&self, ignored: Option<&Arc<Ignored>>)
-    -> impl Future<Output = Result<Unread>> + Send;
+    /// As of the position that the answer is for. Unless `by_thread`, it may list too few threads.
+    fn unread(
+        &self,
+        rules: Option<Arc<CountingRules>>,
+        by_thread: bool,
+    ) -> impl Future<Output = Result<Unread>> + Send;
 
-    /// Whether an event that notified anyone was redacted in the range.
+    /// Whether earlier events came to count otherwise in the range, as by a redaction.
     fn withdraws(
         &self,
         after: Position,

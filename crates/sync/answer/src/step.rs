@@ -117,7 +117,7 @@ pub struct Prepared {
     /// The member event of the timeline's sender, if the commit brought it.
     pub sender: Option<Arc<Shown>>,
     pub receipts: Vec<Receipt>,
-    /// It redacts an event that notified someone.
+    /// It makes earlier events count otherwise, as by redacting one.
     pub withdraws: bool,
     /// Roughly the memory that it takes.
     pub weight: usize,
@@ -142,7 +142,7 @@ impl Prepared {
             timeline,
             sender,
             receipts: commit.receipts.clone(),
-            withdraws: !commit.unread.withdrawn.is_empty(),
+            withdraws: commit.unread.amends(),
             weight,
         }
     }

@@ -20,7 +20,9 @@ pub struct SwapAccountData {
     pub data: AccountData,
     pub expected: Option<Json>,
 }
-request!(Command SwapAccountData by user -> Result<(), Option<Json>>);
+request!(Command SwapAccountData by user -> Result<(), Option<Json>> {
+    const AWAITS_JOBS: bool = true;
+});
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GetAccountData {

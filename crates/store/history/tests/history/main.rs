@@ -8,4 +8,6 @@ mod state;
 mod timeline;
 mod unread;
 mod unread_model;
+mod unread_naive;
 mod unread_truth;
+mod watches;

@@ -29,7 +29,7 @@ fn a_message_that_gets_its_content_is_counted_as_it_then_reads() {
         // As a worker does: it asks the store only if the commit does not tell.
         let mut check = |room: &Room, expected| {
             let (now, bob) = (room.0.position(), user("bob"));
-            let followed = carried.clone().after(&room.body(now), &bob, &nobody);
+            let followed = carried.clone().after(&room.body(now), &bob, None);
             carried = followed.unwrap_or_else(|| room.unread_at(now, "bob", &nobody));
             let followed = (carried.total().notifications, carried.total().highlights);
             let counts = [followed, room.unread("bob"), room.unread("cara")];

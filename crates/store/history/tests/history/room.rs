@@ -4,12 +4,19 @@ use std::sync::Arc;
 
 use halyard_history::{HistoryMemo, RoomChange};
 use halyard_model::{
-    Audience, Commit, Cursor, Delta, Event, Ignored, Json, Position, Receipt, Result, RoomCommit,
-    TimelineEvent, Unread, Unsigned,
+    Audience, Commit, CountingRules, Cursor, Delta, Event, Ignored, Json, Position, Receipt,
+    Result, RoomCommit, THREADS_LISTED, TimelineEvent, Unread, Unsigned,
 };
 use halyard_partition::testing::MemoryPartition;
-use halyard_protocol::history::{CountUnread, MemberRoom, Page, ReadTimeline, RoomOf, SetReceipt};
-use ruma::{EventId, OwnedEventId, OwnedRoomId, OwnedUserId, UserId, owned_room_id, server_name};
+use halyard_protocol::{
+    history::{CountUnread, MemberRoom, Page, ReadTimeline, RoomOf, SetReceipt},
+    push::SetWatches,
+};
+use halyard_rules::{Counting, PushRules, is_about};
+use ruma::{
+    EventId, OwnedEventId, OwnedRoomId, OwnedUserId, UserId, owned_room_id, push::Ruleset,
+    server_name,
+};
 use serde_json::{Value, json};
 
 pub fn room_id() -> OwnedRoomId {
@@ -63,6 +70,26 @@ pub fn names(page: &Page) -> Vec<&str> {
 pub fn whole_timeline() -> ReadTimeline {
     let (after, before) = (Cursor::START, Cursor::end_of(Position(u64::MAX)));
     ReadTimeline { room: room_id(), after, before, backwards: false, limit: 100 }
+}
+
+/// The default rules, with these fields set in the rules of these kinds and ids. A new rule goes first.
+pub fn ruleset(name: &str, changes: Vec<(&str, &str, Value)>) -> Ruleset {
+    let mut all = json!(Ruleset::server_default(&user(name)));
+    for (kind, id, fields) in changes.into_iter().rev() {
+        let mut rules = all[kind].as_array().cloned().unwrap_or_default();
+        let place = rules.iter().position(|rule| rule["rule_id"] == id).unwrap_or_else(|| {
+            rules.insert(0, json!({ "rule_id": id, "default": false, "enabled": true }));
+            0
+        });
+        rules[place].as_object_mut().unwrap().extend(fields.as_object().unwrap().clone());
+        all[kind] = rules.into();
+    }
+    serde_json::from_str(&all.to_string()).unwrap()
+}
+
+/// The default rules, for a member who ignores these users.
+pub fn ignoring(users: &Ignored) -> Option<Arc<CountingRules>> {
+    Counting::default().with_ignored(Arc::new(users.clone())).in_room(&room_id())
 }
 
 pub struct Room(pub MemoryPartition);
@@ -127,8 +154,33 @@ impl Room {
     }
 
     pub fn unread_at(&self, at: Position, name: &str, ignored: &Ignored) -> Unread {
-        let ignored = Arc::new(ignored.clone());
-        self.0.read_at(at, CountUnread { room: room_id(), user: user(name), ignored }).unwrap()
+        self.count(at, name, ignoring(ignored), THREADS_LISTED)
+    }
+
+    pub fn count(
+        &self,
+        at: Position,
+        name: &str,
+        rules: Option<Arc<CountingRules>>,
+        threads_listed: usize,
+    ) -> Unread {
+        self.0
+            .read_at(at, CountUnread { room: room_id(), user: user(name), rules, threads_listed })
+            .unwrap()
+    }
+
+    /// What the job does that follows a change of push rules, or a join.
+    pub fn watch(&mut self, name: &str, rules: &Ruleset, since_join: bool) {
+        let all = Counting::watches(&PushRules::new(&user(name), rules)).into_iter();
+        let watches = all.filter(|it| is_about(&it.room, &room_id())).map(|it| it.watch).collect();
+        let command = SetWatches { room: room_id(), user: user(name), watches, since_join };
+        let committed = self.0.transact(room_id().as_str(), |txn| {
+            let mut memo = txn.take_memo::<HistoryMemo>().unwrap_or_default();
+            halyard_history::set_watches(txn, command.clone(), &mut memo)?;
+            txn.keep_memo(memo, 0);
+            Ok(())
+        });
+        committed.unwrap();
     }
 
     /// Notifications and highlights.

@@ -3,7 +3,9 @@ use halyard_model::{
     Audience, Count, Error, Event, Ignored, Membership, Position, Receipt, THREADS_LISTED,
     TimelineEvent, Visibility,
 };
-use halyard_protocol::history::{AdmitReader, Forget, ReadReceipts, RoomOf, SetLateReceipt};
+use halyard_protocol::history::{
+    AdmitReader, Forget, ReadReceipts, RoomOf, RoomsOf, SetLateReceipt,
+};
 use serde_json::json;
 
 use crate::room::{Room, event, id, member, message, room_id, shown, state, user};
@@ -169,8 +171,7 @@ fn threads_beyond_those_listed_still_count_and_come_up_as_others_are_read() {
         let at =
             room.send([message(&format!("in{root}"), "ann", json!({ "m.relates_to": relation }))]);
         let stored = || room.unread_at(at, "bob", &Ignored::new());
-        followed =
-            followed.after(&room.body(at), &user("bob"), &Ignored::new()).unwrap_or_else(stored);
+        followed = followed.after(&room.body(at), &user("bob"), None).unwrap_or_else(stored);
     }
     let listed = |room: &Room| room.unread_at(room.0.position(), "bob", &Ignored::new()).threads;
     assert_eq!(followed.total().notifications, roots.len() as u64);
@@ -214,7 +215,9 @@ fn a_worker_leaves_it_to_the_store_when_an_unlisted_thread_may_come_up() {
     for (root, is_listed) in [("root7", true), ("root0", false)] {
         let at = room.send([reply(&format!("again{root}"), root)]);
         let stored = room.unread_at(at, "bob", nobody);
-        let followed = before.after(&room.body(at), &user("bob"), nobody).map(|it| it.threads);
+        let followed = before.after(&room.body(at), &user("bob"), None).unwrap();
+        assert_eq!(followed.total(), stored.total());
+        let followed = followed.lists_newest_threads().then_some(followed.threads);
         assert_eq!(stored.threads[&id(root)].count.notifications, 2);
         assert_eq!(followed.as_ref(), is_listed.then_some(&stored.threads));
         before = stored;
@@ -243,8 +246,8 @@ fn an_event_counts_only_for_those_who_may_see_it() {
                 let stored = room.unread_at(at, name, nobody).total();
                 assert_eq!(stored.notifications, count, "{name} at {at} with {content}");
                 let before = room.unread_at(at.previous(), name, nobody);
-                let carried = before.after(&room.body(at), &user(name), nobody);
-                assert!(carried.map_or(name == "bob", |it| it.total() == stored));
+                let carried = before.after(&room.body(at), &user(name), None);
+                assert_eq!(carried.unwrap().total(), stored);
             }
         }
     }
@@ -264,7 +267,7 @@ fn an_event_that_never_counted_lowers_no_count_when_it_is_admitted_and_redacted(
     let before = room.unread_at(room.0.position(), "bob", &Ignored::new());
     let at = room.redact(say("hidden"));
     assert_eq!(room.unread("bob"), (1, 0));
-    let carried = before.after(&room.body(at), &user("bob"), &Ignored::new());
+    let carried = before.after(&room.body(at), &user("bob"), None);
     assert_eq!(carried.map_or(1, |it| it.total().notifications), 1);
 }
 
@@ -291,4 +294,25 @@ fn every_unread_mention_is_a_highlight_however_many_follow() {
     room.send((0..5050).map(say));
     room.redact(say(0));
     assert_eq!(room.unread("bob"), (5049, 5049));
+}
+
+#[test]
+fn each_reply_counts_in_its_thread_however_many_follow_and_a_load_reads_none_of_them() {
+    let mut room = Room::with(&["ann", "bob", "cara"]);
+    let reply = |number: usize| {
+        let root = format!("$root{}", if number < 5050 { 0 } else { number / 10 });
+        let content = json!({ "m.relates_to": { "rel_type": "m.thread", "event_id": root } });
+        message(&number.to_string(), if number == 1 { "cara" } else { "ann" }, content)
+    };
+    room.send((0..5050).map(reply));
+    let at = room.redact(reply(0));
+    for (ignored, left) in [(Ignored::new(), 5049), ([user("cara")].into(), 5048)] {
+        let unread = room.unread_at(at, "bob", &ignored);
+        assert_eq!(unread.threads[&id("root0")].count.notifications, left);
+        assert!(unread.main.is_empty());
+    }
+    room.send((5050..10_050).map(reply));
+    assert_eq!(room.unread("bob"), (10_049, 0));
+    let loaded = room.0.bytes_read(RoomsOf { users: vec![user("bob")], counted: true });
+    assert!(loaded < 5000, "a load reads {loaded} bytes");
 }

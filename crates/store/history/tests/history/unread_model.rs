@@ -7,7 +7,7 @@ use proptest::{prelude::*, test_runner::RngSeed};
 use serde_json::json;
 
 use crate::{
-    room::{Room, event, member, room_id, state, user},
+    room::{Room, event, ignoring, member, room_id, state, user},
     unread_truth::{Counts, READERS, Talk, Unreads, Write, talk},
 };
 
@@ -83,7 +83,7 @@ proptest! {
             let (now, truth) = (room.0.position(), model.counts(reader, &ignored));
             for (at, ..) in room.0.commits(before) {
                 let (body, count) = (room.body(at), carried.len());
-                let after = |unread: Unread| unread.after(&body, &user(name), &ignored);
+                let after = |unread: Unread| unread.after(&body, &user(name), ignoring(&ignored).as_deref());
                 carried = carried.into_iter().filter_map(after).collect();
                 prop_assert!(!needs_no_store || carried.len() == count);
             }

@@ -89,7 +89,7 @@ pub struct Rows {
     pub(crate) deadline: Option<Instant>,
     /// A query that has read more bytes of values than this must give up too.
     pub(crate) allowance: usize,
-    bytes_read: Cell<usize>,
+    pub(crate) bytes_read: Cell<usize>,
     /// The deadline or the allowance has ended a scan early, so the answer is worthless.
     pub(crate) is_cut_short: Cell<bool>,
     /// The commits that [`undo`](crate::undo) takes back, once a table has asked.

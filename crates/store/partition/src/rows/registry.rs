@@ -63,6 +63,11 @@ pub enum TableNo {
     PeopleByPhrase = 423,
     PhrasesOfPeople = 424,
     OpenRooms = 425,
+    Alerts = 380,
+    AmendedAlerts = 381,
+    AlertLabels = 382,
+    RepliesRead = 383,
+    RoomWatches = 384,
 
     // store/rooms
     RoomHeads = 64,
@@ -139,6 +144,8 @@ pub enum TableNo {
     Copies = 175,
     ErasedAccounts = 426,
     FollowedUpgrades = 427,
+    AccountWatches = 385,
+    FailingPushers = 386,
 
     // store/outgoing
     OutgoingQueue = 176,

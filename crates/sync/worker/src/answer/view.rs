@@ -9,8 +9,8 @@ use halyard_answer::{
 };
 use halyard_budget::take_turns;
 use halyard_model::{
-    AccountData, Cursor, Error, Frontier, Ignored, MEMBER, Membership, Position, Receipt, Result,
-    RoomTotals, StateKey, Unread,
+    AccountData, CountingRules, Cursor, Error, Frontier, MEMBER, Membership, Position, Receipt,
+    Result, RoomTotals, StateKey, THREADS_LISTED, THREADS_LISTED_UNASKED, Unread,
 };
 use halyard_protocol::{
     At, Owned, Query,
@@ -460,24 +460,25 @@ impl<B: Backend> RoomSource for View<'_, B> {
         self.remembered(Fact::Heroes(at), read).await
     }
 
-    async fn unread(&self, ignored: Option<&Arc<Ignored>>) -> Result<Unread> {
+    async fn unread(&self, rules: Option<Arc<CountingRules>>, by_thread: bool) -> Result<Unread> {
         let unread = match self.followed.as_ref().and_then(|glance| glance.counted.as_ref()) {
-            Some(known) if known.ignored.as_ref() == ignored => return Ok(known.unread.clone()),
-            // Ignoring people cannot lower a count of zero.
-            Some(Counted { unread, ignored: None, .. }) if unread.total().notifications == 0 => {
-                unread.clone()
+            Some(known)
+                if known.rules == rules && (!by_thread || known.unread.lists_newest_threads()) =>
+            {
+                return Ok(known.unread.clone());
             }
+            Some(known) if known.unread.is_all_read() => known.unread.clone(),
             _ => {
-                let (user, ignored) = (self.user.id.clone(), ignored.cloned().unwrap_or_default());
-                let query = CountUnread { room: self.room(), user, ignored };
+                let (room, user, rules) = (self.room(), self.user.id.clone(), rules.clone());
+                let threads_listed =
+                    if by_thread { THREADS_LISTED } else { THREADS_LISTED_UNASKED };
+                let query = CountUnread { room, user, rules, threads_listed };
                 Box::pin(self.shared.read(self.frontier, query)).await?
             }
         };
         if let Some(glance) = &self.followed {
-            let (position, ignored) = (self.frontier.position, ignored.cloned());
-            glance
-                .room
-                .note_count(self.user, Counted { position, unread: unread.clone(), ignored });
+            let position = self.frontier.position;
+            glance.room.note_count(self.user, Counted { position, unread: unread.clone(), rules });
         }
         Ok(unread)
     }

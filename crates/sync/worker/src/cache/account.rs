@@ -78,7 +78,7 @@ impl Account {
     pub fn new(user: &UserId, as_of: Position, loaded: accounts::Account) -> Self {
         static DEFAULTS: LazyLock<Arc<Settings>> = LazyLock::new(Arc::default);
         let mut settings = DEFAULTS.clone();
-        loaded.settings.iter().for_each(|data| Arc::make_mut(&mut settings).take_in(data));
+        loaded.settings.iter().for_each(|data| Arc::make_mut(&mut settings).take_in(user, data));
         let device = |status: accounts::DeviceStatus| {
             let stored = At { position: as_of, value: status.last_to_device };
             DeviceState::new(user, status.session, status.key_counts, stored)
@@ -117,7 +117,7 @@ impl Account {
         match change {
             AccountChange::Data(data) => {
                 if Settings::depend_on(data) {
-                    Arc::make_mut(&mut self.settings).take_in(data);
+                    Arc::make_mut(&mut self.settings).take_in(user, data);
                     self.settings_changed = position;
                 }
                 if self.data.len() == DATA_KEPT {

@@ -5,7 +5,7 @@
 
 use std::{collections::VecDeque, sync::Arc};
 
-use halyard_model::{Ignored, Position, RoomCommit, Unread};
+use halyard_model::{CountingRules, Position, RoomCommit, Unread};
 use halyard_protocol::At;
 use ruma::UserId;
 
@@ -16,8 +16,8 @@ const MOST_COMMITS: usize = 128;
 pub struct Counted {
     pub position: Position,
     pub unread: Unread,
-    /// Those whose events were left out. `None` is nobody.
-    pub ignored: Option<Arc<Ignored>>,
+    /// `None` for the default ones.
+    pub rules: Option<Arc<CountingRules>>,
 }
 
 /// The room's commits after `from` that bear on anyone's counts.
@@ -64,13 +64,11 @@ impl Countable {
 
     /// `counted` with the commits up to `upto` taken in, unless only the store can tell.
     pub fn advance(&self, mut counted: Counted, user: &UserId, upto: Position) -> Option<Counted> {
-        static NOBODY: Ignored = Ignored::new();
         (counted.position >= self.from).then_some(())?;
         let newer = self.commits.iter().rev().take_while(|it| it.position > counted.position);
         let first = self.commits.len() - newer.count();
         for commit in self.commits.range(first..).take_while(|commit| commit.position <= upto) {
-            let ignored = counted.ignored.as_deref().unwrap_or(&NOBODY);
-            counted.unread = counted.unread.after(&commit.value, user, ignored)?;
+            counted.unread = counted.unread.after(&commit.value, user, counted.rules.as_deref())?;
             counted.position = commit.position;
         }
         Some(counted)

@@ -113,7 +113,7 @@ impl Directory {
         });
         // The room brings it forward, or drops it if a commit since is not there.
         let counted =
-            known.unread.map(|unread| Counted { position: known.as_of, unread, ignored: None });
+            known.unread.map(|unread| Counted { position: known.as_of, unread, rules: None });
         room.add_follower(user, place, counted);
         (room, changed.max(typed))
     }

@@ -1,12 +1,10 @@
 //! The real store's counting of unread events, for histories with threads, receipts and redactions.
 
-use std::sync::Arc;
-
 use halyard_history::{HistoryMemo, RoomChange};
-use halyard_model::{Commit, Delta, Ignored, Position, RoomCommit, Unread};
+use halyard_model::{Commit, Delta, Position, RoomCommit, Unread};
 use halyard_partition::testing::MemoryPartition;
 use halyard_protocol::history::{CountUnread, SetReceipt};
-use ruma::{RoomId, UserId, server_name};
+use ruma::server_name;
 
 pub struct Counter {
     store: MemoryPartition,
@@ -48,9 +46,8 @@ impl Counter {
         }
     }
 
-    pub fn unread(&self, room: &RoomId, user: &UserId, ignored: &Ignored, now: Position) -> Unread {
+    pub fn unread(&self, query: CountUnread, now: Position) -> Unread {
         let (_, at) = self.positions.iter().rfind(|(position, _)| *position <= now).unwrap();
-        let (room, user, ignored) = (room.to_owned(), user.to_owned(), Arc::new(ignored.clone()));
-        self.store.read_at(*at, CountUnread { room, user, ignored }).unwrap()
+        self.store.read_at(*at, query).unwrap()
     }
 }

@@ -1,9 +1,22 @@
 //! Counts and receipts that change while no event is shown.
 
 use halyard_model::{Event, Json, Receipt, Record, TypingRecord};
+use ruma::push::Ruleset;
 use serde_json::{Value, json};
 
 use crate::{client::*, counter::Counter, rooms::ann_and_bob, slider::*, world::*};
+
+/// Gives Ann the default push rules, and one of this kind that silences a room.
+pub fn mute(world: &World, kind: &str, name: &str) {
+    let mut all = json!(Ruleset::server_default(&user("ann")));
+    let conditions = json!([{"kind": "event_match", "key": "room_id", "pattern": room(name)}]);
+    let rule = json!({
+        "rule_id": room(name), "default": false, "enabled": true, "actions": [], "conditions": conditions,
+    });
+    all[kind] =
+        [rule].into_iter().chain(all[kind].as_array().cloned().unwrap_or_default()).collect();
+    world.set_data("ann", None, "m.push_rules", json!({"global": all}));
+}
 
 fn with_signals() -> Value {
     let on = json!({"enabled": true});

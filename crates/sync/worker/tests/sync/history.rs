@@ -103,7 +103,7 @@ impl History {
                 seats.filter(|seat| shards.contains(&seat.user.shard())).collect()
             },
             RoomOf: |query| self.member_room(&query.room, &query.user, now),
-            CountUnread: |query| self.unread(&query.room, &query.user, &query.ignored, now),
+            CountUnread: |query| self.unread(&query.room, &query.user, query.rules.clone(), now),
             ReadState: |query| self.read_state(query, now),
             ReadPresent: |query| {
                 let state = self.state(&query.room, query.at).into_iter();
@@ -171,15 +171,22 @@ impl History {
         memberships.first()?;
         let (position, last) = self.of_room(room, now).last()?;
         let latest = At { position, value: last.totals };
-        let unread = Some(self.unread(room, user, &Ignored::new(), now));
+        let unread = Some(self.unread(room, user, None, now));
         let (room, forgotten) = (room.to_owned(), false);
         Some(MemberRoom { room, memberships, inviters, forgotten, unread, latest })
     }
 
     /// Without a counter, histories have no threads, and their redactions withdraw nothing.
-    pub fn unread(&self, room: &RoomId, user: &UserId, ignored: &Ignored, now: Position) -> Unread {
+    pub fn unread(
+        &self,
+        room: &RoomId,
+        user: &UserId,
+        rules: Option<Arc<CountingRules>>,
+        now: Position,
+    ) -> Unread {
         if let Some(counter) = &self.counter {
-            return counter.unread(room, user, ignored, now);
+            let (room, user, threads_listed) = (room.to_owned(), user.to_owned(), THREADS_LISTED);
+            return counter.unread(CountUnread { room, user, rules, threads_listed }, now);
         }
         let commits = || self.of_room(room, now).map(|(_, commit)| commit);
         let mut marks = commits().flat_map(|commit| &commit.read_marks);
@@ -187,15 +194,18 @@ impl History {
         let read = mark.map_or(0, |(_, mark)| mark.tally.notifying);
         let mut unread = Unread::default();
         for commit in commits() {
-            let mut plain = commit.timeline.iter().filter(|shown| shown.event.state_key.is_none());
+            let plain = commit.timeline.iter().filter(|shown| shown.event.state_key.is_none());
+            let mut plain =
+                plain.map(|it| Event { kind: "m.room.message".into(), ..(*it.event).clone() });
             for number in unread.tally.notifying + 1..=commit.totals.tally.notifying {
-                let count = match commit.unread.raised.iter().find(|alert| alert.number == number) {
-                    Some(alert) => alert.count_for(user, ignored),
-                    None if ignored.contains(&plain.next().unwrap().event.sender) => continue,
-                    None => Urgency::Notify.count(),
-                };
-                if number > read {
-                    unread.main.add(number, number, count);
+                let raised =
+                    commit.unread.raised.iter().find(|alert| alert.number == number).cloned();
+                let alert =
+                    raised.or_else(|| Alert::plain(number, &plain.next()?, commit.totals.joined));
+                match CountingRules::or_default(rules.as_deref()).urgency(&alert.unwrap(), user) {
+                    _ if number <= read => {}
+                    Urgency::Silent => unread.silenced_in_main = number,
+                    urgency => unread.main.add(number - 1, number, urgency),
                 }
             }
             unread.tally = commit.totals.tally;
@@ -230,7 +240,7 @@ impl History {
             changes.totals = commit.totals;
             if position > query.after {
                 changes.deltas.extend(all_at(position, &commit.deltas));
-                let withdrawal = commit.unread.withdrawn.first().map(|_| position);
+                let withdrawal = commit.unread.amends().then_some(position);
                 changes.withdrawal = withdrawal.or(changes.withdrawal);
                 changes.key_changes.extend(all_at(position, &commit.key_changes));
             }

@@ -6,7 +6,7 @@ use halyard_model::*;
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-use crate::{client::*, world::*};
+use crate::{client::*, counts::mute, world::*};
 
 /// Ann has synced once, and shares room `r` with Bob.
 pub async fn ann_and_bob() -> (World, halyard_worker::Worker<World>, Client) {
@@ -325,16 +325,15 @@ async fn unread_counts_follow_the_read_mark_and_push_rules() {
             number: 3,
             sender: user("bob"),
             thread: None,
-            everyone: Urgency::Notify,
+            traits: Traits::MESSAGE,
+            hidden_from: [].into(),
+            watches: [].into(),
             named: [user("ann")].into(),
         });
     });
     assert_eq!(counts().await, json!([2, 1]));
-    let condition = json!({"kind": "event_match", "key": "room_id", "pattern": room("r")});
-    let rule =
-        json!({"rule_id": room("r"), "enabled": true, "actions": [], "conditions": [condition]});
-    world.set_data("ann", None, "m.push_rules", json!({"global": {"room": [rule]}}));
+    mute(&world, "room", "r");
     assert_eq!(counts().await, json!([1, 1]));
-    world.set_data("ann", None, "m.push_rules", json!({"global": {"override": [rule]}}));
+    mute(&world, "override", "r");
     assert_eq!(counts().await, json!([0, 0]));
 }

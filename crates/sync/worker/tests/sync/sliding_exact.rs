@@ -7,7 +7,7 @@ use std::{
 };
 
 use halyard_answer::Viewer;
-use halyard_model::{Cursor, Ignored, Membership, Position, Record, StateKey, TypingRecord};
+use halyard_model::{Cursor, Membership, Position, Record, StateKey, TypingRecord};
 use halyard_protocol::history::Entry;
 use halyard_worker::Worker;
 use proptest::{
@@ -329,7 +329,7 @@ impl Case<'_> {
         if entry["initial"] == true {
             assert!(held.timeline.len() >= visible.len().min(asked.limit));
         }
-        let unread = self.history.unread(&id, &user("ann"), &Ignored::new(), self.now);
+        let unread = self.history.unread(&id, &user("ann"), None, self.now);
         assert_eq!(json!(held.notifications), json!(unread.total().notifications), "{name}");
         assert!(held.typists.is_empty() || self.truth.typing.contains(name), "typing in {name}");
         self.check_data(Some(id.to_string()));

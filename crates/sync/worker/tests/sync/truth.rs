@@ -11,7 +11,7 @@ use halyard_model::{
 use proptest::{collection::vec, option::weighted, prelude::*, sample::select};
 use serde_json::{Value, json};
 
-use crate::{unread_truth::*, world::*};
+use crate::{counts::mute, unread_truth::*, world::*};
 
 pub type Name = &'static str;
 
@@ -186,8 +186,7 @@ impl Truth {
             }
             Act::Mute(name) => {
                 self.muted = Some(name);
-                let rule = json!({"rule_id": room(name), "enabled": true, "actions": []});
-                world.set_data("ann", None, "m.push_rules", json!({"global": {"room": [rule]}}));
+                mute(world, "room", name);
             }
             Act::Redact(room, key) => self.redact(world, room, slot(key)),
             Act::Rekey(who) => {

@@ -6,6 +6,11 @@ use std::cell::Cell;
 pub struct Effort(Cell<Option<usize>>);
 
 impl Effort {
+    /// A few milliseconds, which an async thread can spare.
+    pub fn brief() -> Self {
+        Self(Cell::new(Some(1 << 19)))
+    }
+
     /// About a tenth of a second.
     pub fn quick() -> Self {
         Self(Cell::new(Some(1 << 24)))
@@ -19,6 +24,11 @@ impl Effort {
     pub fn spend(&self, steps: usize) -> bool {
         self.0.set(self.0.get().and_then(|left| left.checked_sub(steps)));
         !self.has_run_out()
+    }
+
+    #[cfg(test)]
+    pub(crate) fn left(&self) -> usize {
+        self.0.get().unwrap_or(0)
     }
 
     pub fn has_run_out(&self) -> bool {

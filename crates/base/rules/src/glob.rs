@@ -9,6 +9,7 @@ use crate::effort::Effort;
 
 /// What a plain search passes over in one step of [`Effort`].
 const BYTES_A_STEP: usize = 8;
+pub const WILDCARDS: [char; 2] = ['?', '*'];
 
 /// A text in lower case, since case never matters.
 pub struct Text(String);
@@ -32,6 +33,10 @@ impl Text {
         Self(lower_case(text))
     }
 
+    pub fn as_str(&self) -> &str {
+        &self.0
+    }
+
     pub fn matches(&self, pattern: &str, extent: Extent, effort: &Effort) -> bool {
         let pattern = lower_case(pattern);
         let tokens = pattern.chars().map(|character| match character {
@@ -40,7 +45,7 @@ impl Text {
             other => Token::Character(other),
         });
         // Most keywords are in few messages, and a plain search says so much sooner.
-        let longest = pattern.split(['?', '*']).max_by_key(|run| run.len());
+        let longest = pattern.split(WILDCARDS).max_by_key(|run| run.len());
         effort.spend(pattern.len())
             && self.contains(longest.unwrap_or_default(), effort)
             && self.search(tokens, extent, effort)
@@ -66,31 +71,44 @@ impl Text {
         if prefixes.length > self.0.len() || !effort.spend(self.0.len() * prefixes.matched.len()) {
             return false;
         }
-        let is_word = |character: char| character.is_ascii_alphanumeric() || character == '_';
-        let mut previous = None;
-        for next in self.0.chars().map(Some).chain([None]) {
-            let is_edge = extent == Extent::Words
-                && !(previous.is_some_and(is_word) && next.is_some_and(is_word));
-            if is_edge || previous.is_none() {
+        let characters = self.0.char_indices().map(|(at, next)| (at, Some(next)));
+        for (at, next) in characters.chain([(self.0.len(), None)]) {
+            let is_edge = extent == Extent::Words && is_edge(&self.0, at);
+            if is_edge || at == 0 {
                 prefixes.begin();
             }
             if (is_edge || next.is_none()) && prefixes.has_whole() {
                 return true;
             }
             next.into_iter().for_each(|character| prefixes.step(character));
-            previous = next;
         }
         false
     }
 }
 
+/// Whether this offset is not inside a word.
+pub fn is_edge(text: &str, at: usize) -> bool {
+    let is_word = |at| {
+        text.as_bytes().get(at).is_some_and(|it: &u8| it.is_ascii_alphanumeric() || *it == b'_')
+    };
+    at == 0 || !(is_word(at - 1) && is_word(at))
+}
+
 /// Character by character, so that a word is the same wherever it stands.
-fn lower_case(text: &str) -> String {
-    let lower = |character: char| match character.to_lowercase().next() {
+pub fn lower_case(text: &str) -> String {
+    text.chars().map(lower).collect()
+}
+
+/// Whether `text` matches a pattern in lower case that has no wildcard.
+pub fn is_same(text: &str, pattern: &str) -> bool {
+    text.chars().map(lower).eq(pattern.chars())
+}
+
+fn lower(character: char) -> char {
+    match character.to_lowercase().next() {
         Some('ς') => 'σ',
         lower => lower.unwrap_or(character),
-    };
-    text.chars().map(lower).collect()
+    }
 }
 
 /// Bit `n` of each set is about the prefix that holds `n` tokens other than `*`.

@@ -1,0 +1,200 @@
+//! Splits a user's push rules into what their rooms must watch for, and what counting then does.
+//!
+//! Most rules need no watch: the default ones with any actions, and those that silence a room or a
+//! sender. These apply to all that is unread. A watch applies to the events from when it was set.
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use halyard_model::{
+    AccountWatch, Condition, CountingRule, CountingRules, Ignored, Reach, Traits, Urgency, Watch,
+    WatchId,
+};
+use ruma::{RoomId, UserId};
+use sha2::{Digest, Sha256};
+
+use crate::{
+    PushRules,
+    glob::{WILDCARDS, is_same},
+    push_rules::PushRule,
+    traits::take_traits,
+    watchlist::keyword,
+};
+
+/// How many watches of one account a room finds by looking them up: plain keywords, and senders.
+const MOST_KEYWORDS: usize = 256;
+/// How many passes over an event its other watches may take: one for each condition, and one more
+/// for each [`BYTES_A_PASS`] of that.
+const MOST_PASSES: usize = 64;
+const BYTES_A_PASS: usize = 64;
+
+/// One account's rules for unread counts.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Counting {
+    /// Each with the condition that names its room, if it is for only one.
+    rules: Vec<(Option<Condition>, CountingRule)>,
+    /// For the rooms that no rule names.
+    general: Arc<CountingRules>,
+    is_general_default: bool,
+}
+
+impl Default for Counting {
+    fn default() -> Self {
+        let rules = CountingRules::or_default(None).rules.iter();
+        Self::of(rules.map(|rule| (None, rule.clone())).collect(), Arc::default())
+    }
+}
+
+impl Counting {
+    pub fn with_rules(&self, rules: &PushRules) -> Self {
+        Self::of(Split::of(rules).rules, self.general.ignored.clone())
+    }
+
+    pub fn with_ignored(&self, ignored: Arc<Ignored>) -> Self {
+        Self::of(self.rules.clone(), ignored)
+    }
+
+    fn of(rules: Vec<(Option<Condition>, CountingRule)>, ignored: Arc<Ignored>) -> Self {
+        let general = rules.iter().filter(|(room, _)| room.is_none()).map(|(_, rule)| rule.clone());
+        let general = Arc::new(CountingRules { ignored, rules: general.collect() });
+        Self { rules, is_general_default: *general == *CountingRules::or_default(None), general }
+    }
+
+    /// `None` if the default rules apply there.
+    pub fn in_room(&self, room: &RoomId) -> Option<Arc<CountingRules>> {
+        if !self.rules.iter().any(|(only, _)| only.is_some() && is_about(only, room)) {
+            return (!self.is_general_default).then(|| self.general.clone());
+        }
+        let rules = self.rules.iter().filter(|(only, _)| is_about(only, room));
+        let rules = rules.map(|(_, rule)| rule.clone()).collect();
+        Some(Arc::new(CountingRules { ignored: self.general.ignored.clone(), rules }))
+    }
+
+    /// What the account's rooms must watch for.
+    pub fn watches(rules: &PushRules) -> BTreeSet<AccountWatch> {
+        Split::of(rules).watches
+    }
+}
+
+/// Whether a rule or a watch applies in `room`, given the condition that names its own.
+pub fn is_about(only: &Option<Condition>, room: &RoomId) -> bool {
+    match only {
+        Some(Condition::Room(named)) => named == room,
+        Some(Condition::Matches { pattern, .. }) => is_same(room.as_str(), pattern),
+        _ => true,
+    }
+}
+
+fn names_a_room(condition: &Condition) -> bool {
+    match condition {
+        Condition::Matches { path, pattern } => {
+            *path == ["room_id"] && !pattern.contains(WILDCARDS)
+        }
+        _ => matches!(condition, Condition::Room(_)),
+    }
+}
+
+#[derive(Default)]
+struct Split {
+    rules: Vec<(Option<Condition>, CountingRule)>,
+    watches: BTreeSet<AccountWatch>,
+    keywords: usize,
+    passes: usize,
+    /// An earlier rule takes every member event.
+    silences_members: bool,
+}
+
+impl Split {
+    fn of(rules: &PushRules) -> Self {
+        let mut split = Self::default();
+        // Joining reads everything, so a member has no unread invite.
+        let counted = rules.rules.iter().filter(|rule| rule.id != ".m.rule.invite_for_me");
+        counted.for_each(|rule| split.add(&rules.user, rule));
+        split
+    }
+
+    fn add(&mut self, user: &UserId, written: &PushRule) {
+        let mut conditions = written.conditions.clone();
+        let room = conditions.iter().position(names_a_room).map(|found| conditions.remove(found));
+        let mut rest = conditions.clone();
+        let mut rule = CountingRule::new(take_traits(&mut rest), written.urgency());
+        match &rest[..] {
+            [] => {}
+            [Condition::Sender(sender)] => rule.sender = Some(sender.clone()),
+            _ if written.id == ".m.rule.is_user_mention" => rule.names_reader = true,
+            _ => rule.watch = Some(watch_id(user, &conditions)),
+        }
+        let always_has_alert = rule.traits.may_notify() || rule.names_reader;
+        let reach = match rule.urgency == Urgency::Silent || always_has_alert {
+            true => Reach::Alerts,
+            false if self.silences_members => Reach::AllButMembers,
+            false => Reach::All,
+        };
+        if rule.watch.is_some() || reach != Reach::Alerts {
+            let watch = Watch { id: rule.watch, conditions, reach };
+            if self.take_from_quota(&watch) {
+                self.watches.insert(AccountWatch { room: room.clone(), watch });
+            } else if rule.watch.is_some() {
+                return;
+            }
+        }
+        self.silences_members |=
+            room.is_none() && rule == CountingRule::new(Traits::MEMBER, Urgency::Silent);
+        self.rules.push((room, rule));
+    }
+
+    fn take_from_quota(&mut self, watch: &Watch) -> bool {
+        let passes = |condition| 1 + encoded(condition).len() / BYTES_A_PASS;
+        let (used, needed, most) = match keyword(watch).is_some()
+            || matches!(watch.conditions[..], [Condition::Sender(_)])
+        {
+            true => (&mut self.keywords, 1, MOST_KEYWORDS),
+            false => (&mut self.passes, watch.conditions.iter().map(passes).sum(), MOST_PASSES),
+        };
+        let fits = *used + needed <= most;
+        *used += if fits { needed } else { 0 };
+        fits
+    }
+}
+
+/// It is stored, and nobody must be able to find other conditions for another's id.
+fn watch_id(user: &UserId, conditions: &[Condition]) -> WatchId {
+    let is_personal = conditions.iter().any(|it| matches!(it, Condition::HasDisplayName(_)));
+    let hash = Sha256::digest(encoded(&(conditions, is_personal.then_some(user))));
+    WatchId(u64::from_le_bytes(*hash.first_chunk().expect("it has 32 bytes")))
+}
+
+fn encoded<T: serde::Serialize>(value: &T) -> Vec<u8> {
+    postcard::to_stdvec(value).expect("a condition can be stored")
+}
+
+#[cfg(test)]
+mod tests {
+    use ruma::{push::Ruleset, room_id, user_id};
+    use serde_json::{Value, json};
+
+    use super::*;
+
+    fn defaults_with(kind: &str, own: impl Iterator<Item = (String, Value)>) -> PushRules {
+        let ann = user_id!("@ann:a");
+        let mut rules = json!(Ruleset::server_default(ann));
+        let rule = |(id, actions)| json!({ "rule_id": id, "pattern": id, "default": false, "enabled": true, "actions": actions });
+        rules[kind] = own.map(rule).collect();
+        PushRules::new(ann, &serde_json::from_str(&rules.to_string()).unwrap())
+    }
+
+    #[test]
+    fn muting_a_room_needs_no_watch_and_leaves_the_default_rules_elsewhere() {
+        let rules = defaults_with("room", [("!muted:a".into(), json!([]))].into_iter());
+        let counting = Counting::default().with_rules(&rules);
+        assert_eq!(Counting::watches(&rules), BTreeSet::new());
+        assert_eq!(counting.in_room(room_id!("!other:a")), None);
+        assert!(counting.in_room(room_id!("!muted:a")).is_some());
+    }
+
+    #[test]
+    fn keywords_and_wildcards_each_have_a_quota() {
+        let patterns = (0..1000).flat_map(|nth| [format!("*word{nth}"), format!("word{nth}")]);
+        let rules = defaults_with("content", patterns.map(|it| (it, json!(["notify"]))));
+        assert_eq!(Counting::watches(&rules).len(), MOST_KEYWORDS + MOST_PASSES);
+    }
+}

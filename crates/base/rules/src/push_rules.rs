@@ -1,0 +1,215 @@
+//! A user's [push rules] as one list, each with plain conditions.
+//!
+//! `ruma` can try rules too. But it compiles each pattern to a regular expression and panics on a long
+//! one, and it spells out the whole path of every field, which can take 4,000 times an event's size.
+//!
+//! [push rules]: https://spec.matrix.org/latest/client-server-api/#push-rules
+
+use std::ops::{Bound, RangeBounds};
+
+use halyard_model::{Condition, Json, Urgency};
+use ruma::{
+    OwnedUserId, UserId,
+    events::push_rules::PushRulesEventContent,
+    push::{Action, AnyPushRuleRef, PushCondition, Ruleset},
+};
+use serde_json::json;
+
+use crate::{Subject, glob::lower_case};
+
+/// The type of the account data that holds them.
+pub const PUSH_RULES: &str = "m.push_rules";
+
+/// `m.mentions` replaces them.
+const OLD_MENTION_RULES: [&str; 3] =
+    [".m.rule.contains_display_name", ".m.rule.contains_user_name", ".m.rule.roomnotif"];
+
+/// Those that are enabled and can be met, in the order in which they are tried.
+pub struct PushRules {
+    pub(crate) user: OwnedUserId,
+    pub(crate) rules: Vec<PushRule>,
+}
+
+pub(crate) struct PushRule {
+    pub id: String,
+    pub conditions: Vec<Condition>,
+    pub actions: Vec<Action>,
+}
+
+impl PushRules {
+    pub fn new(user: &UserId, rules: &Ruleset) -> Self {
+        let rules = rules.iter().filter(|rule| rule.enabled()).filter_map(PushRule::new);
+        Self { user: user.to_owned(), rules: rules.collect() }
+    }
+
+    /// `content` is that of the account data. Without any, the default rules apply.
+    pub fn parse(user: &UserId, content: Option<&Json>) -> Self {
+        let stored = content.and_then(|it| it.parse::<PushRulesEventContent>().ok());
+        Self::new(user, &stored.map_or_else(|| Ruleset::server_default(user), |it| it.global))
+    }
+
+    /// Those of the first rule that the event meets. `name` is the user's in that room.
+    pub fn actions(&self, subject: &mut Subject, name: &str) -> &[Action] {
+        let mut has_name = None;
+        let mut meets = |condition: &Condition| match condition {
+            Condition::HasDisplayName(_) => *has_name
+                .get_or_insert_with(|| subject.meets(&Condition::HasDisplayName(name.to_owned()))),
+            _ => subject.meets(condition),
+        };
+        let met = self.rules.iter().find(|rule| rule.conditions.iter().all(&mut meets));
+        met.map_or(&[], |rule| &rule.actions)
+    }
+}
+
+impl PushRule {
+    fn new(rule: AnyPushRuleRef) -> Option<Self> {
+        let mut conditions = match rule {
+            AnyPushRuleRef::Override(rule) | AnyPushRuleRef::Underride(rule) => {
+                rule.conditions.iter().map(condition).collect::<Option<_>>()?
+            }
+            AnyPushRuleRef::Content(rule) => vec![matches("content.body", &rule.pattern)],
+            AnyPushRuleRef::Room(rule) => vec![Condition::Room(rule.rule_id.clone())],
+            AnyPushRuleRef::Sender(rule) => vec![Condition::Sender(rule.rule_id.clone())],
+            _ => return None,
+        };
+        if OLD_MENTION_RULES.contains(&rule.rule_id()) {
+            conditions.push(Condition::Lacks { path: split_path(r"content.m\.mentions") });
+        }
+        Some(Self { id: rule.rule_id().to_owned(), conditions, actions: rule.actions().to_vec() })
+    }
+
+    pub fn urgency(&self) -> Urgency {
+        match self.actions.iter().any(Action::should_notify) {
+            true if self.actions.iter().any(Action::is_highlight) => Urgency::Highlight,
+            true => Urgency::Notify,
+            false => Urgency::Silent,
+        }
+    }
+}
+
+/// `None` for one that no event meets.
+fn condition(written: &PushCondition) -> Option<Condition> {
+    Some(match written {
+        PushCondition::EventMatch(it) => matches(&it.key, &it.pattern),
+        PushCondition::EventPropertyIs(it) => {
+            Condition::Is { path: split_path(&it.key), value: json!(it.value).to_string() }
+        }
+        PushCondition::EventPropertyContains(it) => {
+            Condition::Contains { path: split_path(&it.key), value: json!(it.value).to_string() }
+        }
+        #[expect(deprecated, reason = "users' own rules still have it")]
+        PushCondition::ContainsDisplayName => Condition::HasDisplayName(String::new()),
+        PushCondition::RoomMemberCount(it) => {
+            let end = |bound: Bound<&ruma::UInt>, inward, open| match bound.map(|it| u64::from(*it))
+            {
+                Bound::Included(count) => Some(count),
+                Bound::Excluded(count) => count.checked_add_signed(inward),
+                Bound::Unbounded => Some(open),
+            };
+            Condition::Members(
+                end(it.is.start_bound(), 1, 0)?,
+                end(it.is.end_bound(), -1, u64::MAX)?,
+            )
+        }
+        PushCondition::SenderNotificationPermission(it) => {
+            Condition::SenderMayNotify(it.key.to_string())
+        }
+        _ => return None,
+    })
+}
+
+pub(crate) fn matches(key: &str, pattern: &str) -> Condition {
+    Condition::Matches { path: split_path(key), pattern: lower_case(pattern) }
+}
+
+/// The names in a [dotted path](https://spec.matrix.org/latest/appendices/#dot-separated-property-paths).
+pub fn split_path(field: &str) -> Vec<String> {
+    let (mut path, mut name) = (Vec::new(), String::new());
+    let mut letters = field.chars().peekable();
+    while let Some(letter) = letters.next() {
+        match letter {
+            '.' => path.push(std::mem::take(&mut name)),
+            '\\' => name.push(letters.next_if(|next| matches!(next, '.' | '\\')).unwrap_or('\\')),
+            _ => name.push(letter),
+        }
+    }
+    path.push(name);
+    path
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::executor::block_on;
+    use ruma::{owned_room_id, owned_user_id, push::PushConditionRoomCtx, serde::Raw};
+    use serde_json::Value;
+
+    use super::*;
+    use crate::Effort;
+
+    fn room(members: u32) -> PushConditionRoomCtx {
+        let (room, user) = (owned_room_id!("!r:a"), owned_user_id!("@ann:a"));
+        PushConditionRoomCtx::new(room, members.into(), user, "Annie".into())
+    }
+
+    #[test]
+    fn ordinary_events_meet_the_same_rules_as_in_ruma() {
+        let mut rules = json!(Ruleset::server_default(&room(2).user_id));
+        let rule = |id: &str, more: Value| {
+            let actions = json!([{ "set_tweak": id }]);
+            let mut rule =
+                json!({ "rule_id": id, "default": false, "enabled": true, "actions": actions });
+            rule.as_object_mut().unwrap().extend(more.as_object().unwrap().clone());
+            rule
+        };
+        rules["content"] = json!([
+            rule("off", json!({ "pattern": "*", "enabled": false })),
+            rule(".m.rule.contains_user_name", json!({ "pattern": "ann" })),
+            rule("keyword", json!({ "pattern": "c?ke" })),
+        ]);
+        rules["sender"] = json!([rule("@cara:a", json!({}))]);
+        rules["room"] = json!([rule("!other:a", json!({}))]);
+        let conditions = [
+            json!({ "kind": "contains_display_name" }),
+            json!({ "kind": "event_property_is", "key": r"content.a\\b\.c.d", "value": 1 }),
+            json!({ "kind": "event_property_is", "key": "content.none", "value": null }),
+            json!({ "kind": "unknown" }),
+        ];
+        for (id, condition) in conditions.iter().enumerate() {
+            let rule = rule(&id.to_string(), json!({ "conditions": [condition] }));
+            rules["override"].as_array_mut().unwrap().push(rule);
+        }
+        let rules: Ruleset = serde_json::from_str(&rules.to_string()).unwrap();
+        let contents = [
+            json!({ "body": "hi" }),
+            json!({ "body": "Hi, Ann" }),
+            json!({ "body": "Hi, Ann", "m.mentions": {} }),
+            json!({ "body": "CAKE!" }),
+            json!({ "body": "annie?" }),
+            json!({ "body": "hi", "msgtype": "m.notice" }),
+            json!({ "m.mentions": { "user_ids": [1, "@ann:a"] } }),
+            json!({ "m.mentions": { "room": true } }),
+            json!({ "m.relates_to": { "rel_type": "m.replace" } }),
+            json!({ "membership": "invite" }),
+            json!({ r"a\b.c": { "d": 1 } }),
+            json!({ "none": null }),
+        ];
+        for kind in ["m.room.message", "m.room.encrypted", "m.room.member", "m.reaction", "x"] {
+            for (sender, room) in [("@bob:a", room(2)), ("@bob:a", room(3)), ("@cara:a", room(2))] {
+                for content in &contents {
+                    let event = json!({
+                        "type": kind, "sender": sender, "content": content,
+                        "state_key": "@ann:a", "room_id": room.room_id,
+                    });
+                    let expected = block_on(rules.get_actions(&Raw::new(&event).unwrap(), &room));
+                    let (joined, effort) =
+                        (room.member_count.try_into().unwrap(), Effort::unlimited());
+                    let mut subject = Subject::of_json(event.clone(), joined, &|_| None, &effort);
+                    let found = PushRules::new(&room.user_id, &rules)
+                        .actions(&mut subject, "Annie")
+                        .to_vec();
+                    assert_eq!(json!(found), json!(expected), "{event}");
+                }
+            }
+        }
+    }
+}
