@@ -40,7 +40,9 @@ async fn fetch<B: Backend>(shared: &Shared<B>, since: &Arc<Frontier>, partition:
     let query = || ReadRoster { partition, epoch: since.epoch };
     let read = async {
         while is_wanted(&shared.directory.read().rosters) {
-            match shared.backend.read(since, partition, query()).await {
+            // A later roster only has more, and a partition answers for no time before its migrations.
+            let at = shared.newest(since.epoch).unwrap_or_else(|_| since.clone());
+            match shared.backend.read(&at, partition, query()).await {
                 Ok(roster) => return Some(roster),
                 Err(error) => tracing::warn!(%error, %partition, "cannot fetch a roster yet"),
             }
