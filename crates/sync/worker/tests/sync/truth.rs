@@ -270,7 +270,8 @@ impl Truth {
             let new = membership.map(|membership| {
                 let membership = key.is_member().then_some(membership);
                 let sender = if membership == Some("invite") { sender } else { "bob" };
-                let content = json!({"membership": membership, "n": self.clock});
+                let content =
+                    json!({"membership": membership, "room_version": "11", "n": self.clock});
                 event(sender, &key.kind, Some(&key.key), content)
             });
             change.timeline.extend(new.clone().filter(|_| !is_merge));
