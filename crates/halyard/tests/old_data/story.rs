@@ -154,3 +154,17 @@ pub async fn carry_on(ann: &Device, room: &str) -> Result<String> {
     ensure!(newest["chunk"][0]["event_id"] == merge, "{merge} is not the newest of {newest}");
     Ok(merge)
 }
+
+/// Version 0.1.0 went on counting Bob's redacted message as unread.
+pub fn uncount_redacted(kept: &mut Kept) {
+    let room = &kept.room;
+    let counts = [format!("/rooms/join/{room}/unread_notifications"), format!("/rooms/{room}")];
+    let answers = kept.answers.iter_mut().map(|it| &mut it.1);
+    for answer in answers.chain(kept.queries.iter_mut().map(|it| &mut it.2)) {
+        for counts in &counts {
+            if let Some(count) = answer.pointer_mut(&format!("{counts}/notification_count")) {
+                *count = json!(count.as_i64().map(|count| count - 1));
+            }
+        }
+    }
+}

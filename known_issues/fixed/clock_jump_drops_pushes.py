@@ -1,4 +1,4 @@
-"""Each notifying event under a day old is pushed at least once, and a clock jump costs nothing but events' timestamps.
+"""Each notifying event is pushed at least once, and a clock jump costs nothing but events' timestamps.
 
 The store's clock is two days behind while Bob says one thing, and right when he says the next. Ann's gateway must get both.
 With `--control` the clock stays right.
