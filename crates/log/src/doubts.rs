@@ -6,22 +6,22 @@
 //! it orders no commit if it leads the log, and decides none if it leads a partition.
 //!
 //! A partition without a leader may be the only one that would show the loss. So it stops holding
-//! up the others only once one of its copies has shown all that the log has ordered.
+//! up the others only once one of its copies has shown all that the log has ordered, and none has
+//! a rival.
 //!
-//! A partition learns a commit's position only with its next. So a log that went back by just those
-//! last commits agrees with it, and orders them again. Until it has, its reign is provisional.
+//! Until the log has ordered again what it [may have lost](crate::proofs), or has waited long for
+//! that, its reign is provisional.
 
-use std::{collections::BTreeMap, time::Duration};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use halyard_cluster::{
     Cluster,
     admin::{Audited, Testimony},
 };
-use halyard_model::Frontier;
 use halyard_replica::{Doubt, Host};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::{Log, audits::ANSWER_WAIT};
+use crate::{Log, audits::ANSWER_WAIT, leader::Leader, lineage};
 
 /// How long after the last partition came up one that has no leader may still elect one.
 const WAIT_FOR_SILENT: Duration = Duration::from_secs(10);
@@ -33,7 +33,10 @@ pub fn raise(host: &Host) {
 }
 
 /// Ends when the doubt has, for good.
-pub async fn settle(host: Host, cluster: Cluster, mut log: Option<Log>) {
+pub async fn settle(host: Host, cluster: Cluster, log: Option<Log>) {
+    cluster.network().spawn(lineage::follow(host.clone(), cluster.clone()));
+    let leader = log.map(|Log(leader)| leader);
+    let mut provisional = leader.clone();
     let (since, mut inquiry) = (Instant::now(), Inquiry::new(cluster.map().partitions.len()));
     loop {
         // A store that hangs makes each audit slow, which counts as waiting for it.
@@ -44,6 +47,7 @@ pub async fn settle(host: Host, cluster: Cluster, mut log: Option<Log>) {
         };
         let standing = match audit {
             Ok(Ok(audited)) => {
+                leader.iter().for_each(|leader| leader.proofs.lock().hear(&audited));
                 Some(inquiry.hear(audited, asked + asked.elapsed().saturating_sub(ANSWER_WAIT)))
             }
             Ok(Err(_)) => None,
@@ -59,30 +63,29 @@ pub async fn settle(host: Host, cluster: Cluster, mut log: Option<Log>) {
         let may_order = matches!(standing, Some(Standing::Cleared | Standing::Presumed));
         // A partition that stays away keeps the log from ordering, but must not stop the others' reads.
         if (may_order || inquiry.has_given_up)
-            && let Some(log) = log.take()
+            && let Some(leader) = provisional.take()
         {
-            let held = if may_order { inquiry.heard.clone() } else { Audited::new() };
-            cluster.network().spawn(catch_up(log, cluster.clone(), held));
+            cluster.network().spawn(catch_up(leader, cluster.clone(), may_order));
         }
-        if standing == Some(Standing::Cleared) {
+        if standing == Some(Standing::Cleared) && leader.as_deref().is_none_or(has_proven_all) {
             return;
         }
         sleep((since.elapsed() / 16).clamp(PAUSES.0, PAUSES.1)).await;
     }
 }
 
+fn has_proven_all(leader: &Leader) -> bool {
+    let log = leader.frontier();
+    log.map.partition_ids().filter(|id| !leader.proofs.lock().is_proven(*id, &log)).count() == 0
+        && leader.is_founded()
+}
+
 /// Ends a provisional reign, once the log has ordered the commits that the partitions' leaders hold.
-async fn catch_up(Log(leader): Log, cluster: Cluster, held: Audited) {
-    let has_all = |log: &Frontier| {
-        held.iter().all(|(id, testimony)| {
-            match (testimony, log.partitions.get(usize::from(id.0))) {
-                (Testimony::Agrees(newest), Some(ordered)) => ordered.commit >= *newest,
-                _ => true,
-            }
-        })
-    };
+async fn catch_up(leader: Arc<Leader>, cluster: Cluster, may_order: bool) {
     let mut tail = leader.tail.subscribe();
-    drop(timeout(WAIT_FOR_SILENT, tail.wait_for(|tail| has_all(&tail.frontier))).await);
+    let has_all =
+        tail.wait_for(|tail| !may_order || !leader.proofs.lock().awaits_any(&tail.frontier));
+    drop(timeout(WAIT_FOR_SILENT, has_all).await);
     leader.note_caught_up();
     // The next reign begins with the next round.
     drop(cluster.frontier().await);
@@ -132,7 +135,7 @@ impl Inquiry {
             Standing::Unproven
         } else if self.heard.values().all(|it| it.is_final()) {
             Standing::Cleared
-        } else if self.has_given_up {
+        } else if self.has_given_up && !self.heard.values().any(|it| *it == Testimony::Disputed) {
             Standing::Presumed
         } else {
             Standing::Unproven
@@ -178,5 +181,6 @@ mod tests {
         assert_eq!(hear(0, &[(0, AGREES)]), Standing::Unproven);
         assert_eq!(hear(900, &[(0, AGREES)]), Standing::Unproven);
         assert_eq!(hear(901, &[(1, Held)]), Standing::Presumed);
+        assert_eq!(hear(902, &[(1, Testimony::Disputed)]), Standing::Unproven);
     }
 }

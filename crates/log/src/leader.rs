@@ -17,15 +17,16 @@ use futures::{
 };
 use halyard_cluster::SharedTail;
 use halyard_exchange::{Partitions, Refused};
-use halyard_model::{Epoch, Error, Frontier, Record, Reign, ReignKind};
+use halyard_model::{Epoch, Error, Frontier, PartitionId, Record, Reign, ReignKind};
 use halyard_protocol::Declined;
-use halyard_replica::{Doubts, Generation, Group, Leadership, ProposeError};
+use halyard_replica::{Doubts, Group, Leadership, ProposeError};
 use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use crate::{
     machine::{Entry, LogMachine, Sealed},
     notices::Notices,
+    proofs::Proofs,
     recovery::{Renew, version_by_clock},
 };
 
@@ -40,6 +41,7 @@ pub struct Leader {
     reign: Mutex<Option<(Leadership, Reign)>>,
     /// Since this node started, the log has ordered what the partitions then held, or cannot.
     has_caught_up: AtomicBool,
+    pub proofs: Mutex<Proofs>,
     notices: Mutex<Notices>,
     is_sealed: Arc<AtomicBool>,
     /// An epoch that an operator is about to end.
@@ -49,9 +51,9 @@ pub struct Leader {
 
 impl Leader {
     pub fn new(group: Group<LogMachine>, tail: SharedTail, is_sealed: Arc<AtomicBool>) -> Self {
-        let (reign, has_caught_up, notices, suspended) = Default::default();
+        let (reign, has_caught_up, proofs, notices, suspended) = Default::default();
         let doubts = group.doubts();
-        Self { group, tail, reign, has_caught_up, notices, is_sealed, suspended, doubts }
+        Self { group, tail, reign, has_caught_up, proofs, notices, is_sealed, suspended, doubts }
     }
 
     pub fn note_caught_up(&self) {
@@ -63,11 +65,20 @@ impl Leader {
         if doubt.is_some_and(|doubt| doubt.is_loss_known) {
             return ReignKind::AfterLoss;
         }
-        // A log without room could not catch up, and its reads go on.
         let is_catching_up = !self.has_caught_up.load(Ordering::SeqCst)
-            && (doubt.is_some() || self.frontier().is_provisional())
-            && self.group.has_room();
+            && (doubt.is_some() || self.frontier().is_provisional());
         if is_catching_up { ReignKind::Provisional } else { ReignKind::Ordinary }
+    }
+
+    /// See [`Frontier::unproven`]. What an earlier leader has proven stays so.
+    fn unproven(&self) -> Vec<PartitionId> {
+        let log = self.frontier();
+        let mut unproven = match log.reign_kind {
+            ReignKind::Ordinary => log.unproven.to_vec(),
+            _ => log.map.partition_ids().collect(),
+        };
+        unproven.retain(|id| !self.proofs.lock().is_proven(*id, &log));
+        unproven
     }
 
     pub fn frontier(&self) -> Arc<Frontier> {
@@ -100,18 +111,32 @@ impl Leader {
     /// that it commits proves leadership as a bare round trip does, so it is also a fence.
     pub fn order(self: &Arc<Self>, mut records: Vec<Record>) -> (Round, Refused) {
         let is_commit = |record: &Record| matches!(record, Record::Commit(_));
-        if self.doubts.now().is_none() || !records.iter().any(is_commit) {
-            return self.order_all(records);
+        let is_in_doubt = self.doubts.now().is_some();
+        if !records.iter().any(is_commit) || (!is_in_doubt && self.group.has_room()) {
+            return self.order_all(records, Entry::Append);
         }
         // The rest of the round goes on, since it may begin a reign and is a fence.
-        records.retain(|record| !is_commit(record));
-        let (round, refused) = self.order_all(records);
-        let in_doubt =
-            Error::unavailable("the log orders no commit until the partitions agree with it");
-        (round.map(|round| round.and(Err(Declined::Failed(in_doubt)))).boxed(), refused)
+        if is_in_doubt {
+            records.retain(|record| !is_commit(record));
+            let why = "the log orders no commit until the partitions agree with it";
+            return failing(self.order_all(records, Entry::Append), why);
+        }
+        // A partition is not read while the log may have lost its commits, so those use the reserve.
+        let (log, asked) = (self.frontier(), records.len());
+        let is_awaited = |record: &Record| matches!(record, Record::Commit(commit) if self.proofs.lock().awaits(commit, &log));
+        if !records.iter().any(is_awaited) {
+            return self.order_all(records, Entry::Append);
+        }
+        records.retain(|record| !is_commit(record) || is_awaited(record));
+        let (is_whole, round) = (records.len() == asked, self.order_all(records, Entry::Reorder));
+        if is_whole { round } else { failing(round, "the log's disks are nearly full") }
     }
 
-    fn order_all(self: &Arc<Self>, mut records: Vec<Record>) -> (Round, Refused) {
+    fn order_all(
+        self: &Arc<Self>,
+        mut records: Vec<Record>,
+        entry: fn(Vec<Record>) -> Entry,
+    ) -> (Round, Refused) {
         let leadership = match self.leadership() {
             Ok(_) if self.is_suspended() => Err(Sealed.into()),
             other => other,
@@ -128,7 +153,7 @@ impl Leader {
             let confirmed = async move { leader.confirm().await.map(|()| Partitions::new()) };
             return (confirmed.boxed(), refused);
         }
-        let round = self.propose(leadership, Entry::Append(records));
+        let round = self.propose(leadership, entry(records));
         if typists.is_empty() {
             return (round, refused);
         }
@@ -151,28 +176,27 @@ impl Leader {
     /// The record that comes before whatever else a leadership orders, until the log has it.
     fn opening(&self, leadership: Leadership) -> Option<Record> {
         let mut drawn = self.reign.lock();
-        let kind = self.due_reign();
-        // Requests that were answered in this leadership are not held up afterwards.
-        let has_ended = |held: ReignKind| held != kind && kind != ReignKind::Provisional;
-        drawn.take_if(|(drawn_for, reign)| *drawn_for != leadership || has_ended(reign.kind));
-        let draw = || (leadership, kind.number(rand::random()));
-        let record = Record::Reign(drawn.get_or_insert_with(draw).1);
+        drawn.take_if(|(drawn_for, _)| *drawn_for != leadership);
+        let kind = match (self.due_reign(), &*drawn) {
+            // Requests that were answered in this leadership are not held up afterwards.
+            (ReignKind::Provisional, Some((_, reign))) => reign.kind,
+            (due, _) => due,
+        };
+        let unproven = if kind == ReignKind::Ordinary { self.unproven() } else { Vec::new() };
+        drawn.take_if(|(_, reign)| reign.kind != kind || *reign.unproven != unproven);
+        let draw =
+            || (leadership, Reign { unproven: unproven.into(), ..kind.number(rand::random()) });
+        let record = Record::Reign(drawn.get_or_insert_with(draw).1.clone());
         self.frontier().accepts(&record).then_some(record)
     }
 
     pub async fn renew(&self, renew: Renew) -> Result<(), Declined> {
-        let Renew { partitions, least_terms, is_loss_known } = renew;
         let leadership = self.leadership()?;
-        if partitions.len() != self.frontier().partitions.len() {
+        if renew.partitions.len() != self.frontier().partitions.len() {
             return Err(Declined::Failed(Error::invalid_param("a renewal needs every partition")));
         }
-        // The clock may have been put back since it gave the lost map its version.
-        let term = least_terms.iter().copied().fold(self.group.status().term, u64::max);
-        let version = version_by_clock().max(Generation::of(term).first_term());
-        self.propose(leadership, Entry::Leap(version)).await?;
-        self.propose(leadership, Entry::LeastTerms(least_terms)).await?;
-        let entry = if is_loss_known { Entry::RenewAfterLoss } else { Entry::Renew };
-        self.propose(leadership, entry(Epoch(rand::random()), partitions)).await.map(drop)
+        let renew = Renew { map_version: renew.map_version.max(version_by_clock()), ..renew };
+        self.propose(leadership, Entry::Renew(Epoch(rand::random()), renew)).await.map(drop)
     }
 
     /// Entries are ordered as they are given here, whenever their futures run.
@@ -210,8 +234,11 @@ impl Leader {
             return Err(Sealed.into());
         }
         let frontier = self.frontier();
-        let is_provisional =
-            self.reign.lock().is_some_and(|(_, reign)| reign.kind == ReignKind::Provisional);
+        let is_provisional = self
+            .reign
+            .lock()
+            .as_ref()
+            .is_some_and(|(_, reign)| reign.kind == ReignKind::Provisional);
         if is_provisional && !frontier.is_provisional() {
             return Err(Declined::Failed(Error::unavailable("the log has not begun its reign")));
         }
@@ -226,6 +253,12 @@ impl Leader {
     fn elsewhere(&self) -> Declined {
         elsewhere(&self.group)
     }
+}
+
+/// For a round from which commits were left out.
+fn failing((round, refused): (Round, Refused), why: &'static str) -> (Round, Refused) {
+    let failure = Declined::Failed(Error::unavailable(why));
+    (round.map(|round| round.and(Err(failure))).boxed(), refused)
 }
 
 fn elsewhere(group: &Group<LogMachine>) -> Declined {

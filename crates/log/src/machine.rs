@@ -14,14 +14,15 @@ use std::{
 use halyard_cluster::SharedTail;
 use halyard_exchange::{Partitions, Run, named_in};
 use halyard_model::{
-    ClusterMap, Epoch, Frontier, MapChange, PartitionId, Position, Record, Reign, WithoutReigns,
+    ClusterMap, Epoch, Frontier, MapChange, Ordered, Ordered4, PartitionId, Position, Record,
+    Reign, WithoutReigns,
 };
 use halyard_replica::{Batch, Machine, View};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::sync::watch;
 
-use crate::recovery::{Progress, renewed};
+use crate::recovery::{Renew, renewed};
 
 /// The epoch and the position.
 const HEAD_KEY: &[u8] = b"h";
@@ -31,6 +32,8 @@ const REIGN_KIND_KEY: &[u8] = b"k";
 const WHOLE_SINCE_KEY: &[u8] = b"w";
 const INHERITED_KEY: &[u8] = b"i";
 const LEAST_TERMS_KEY: &[u8] = b"t";
+const UNPROVEN_KEY: &[u8] = b"u";
+const REPLACED_KEY: &[u8] = b"e";
 /// Present from a seal until the renewal.
 const SEAL_KEY: &[u8] = b"s";
 
@@ -38,7 +41,16 @@ const SEAL_KEY: &[u8] = b"s";
 const PARTITIONS_PER_ROW: usize = 32;
 
 fn partitions_key(row: usize) -> Vec<u8> {
-    [&b"p"[..], &(row as u16).to_be_bytes()].concat()
+    [&b"o"[..], &(row as u16).to_be_bytes()].concat()
+}
+
+/// A row that has not been written since format 4 is under another key, and has no hashes.
+fn read_partitions(view: &View, row: usize) -> io::Result<Vec<Arc<Ordered>>> {
+    if let Some(partitions) = read(view, &partitions_key(row))? {
+        return Ok(partitions);
+    }
+    let old: Vec<Ordered4> = read_present(view, &[b"p", &partitions_key(row)[1..]].concat())?;
+    Ok(old.into_iter().map(|it| Arc::new(it.into())).collect())
 }
 
 #[derive(Serialize, Deserialize)]
@@ -48,18 +60,19 @@ pub enum Entry {
     Append(Vec<Record>),
     /// Ends this epoch: nothing more is ordered in it.
     Seal(Epoch),
-    /// Starts this epoch, if the log is sealed.
-    Renew(Epoch, Vec<Progress>),
+    /// A number in a name is the last format that wrote it. Those four are now one [`Self::Renew`].
+    Renew4(Epoch, Vec<Ordered4>),
     /// Starts a log that takes the place of a lost one, and must first be renewed.
     FoundSealed(#[serde(with = "WithoutReigns")] Frontier),
     /// Changes the map of a sealed log, since its renewal may need a node that has moved.
     Remap(MapChange),
-    /// Raises the version of a sealed log's map to at least this.
-    Leap(u64),
-    /// Like [`Self::Renew`], when some disks are known to have gone back.
-    RenewAfterLoss(Epoch, Vec<Progress>),
-    /// Sets a sealed log's [`Frontier::least_terms`], which its renewal keeps.
-    LeastTerms(Vec<u64>),
+    Leap4(u64),
+    RenewAfterLoss4(Epoch, Vec<Ordered4>),
+    LeastTerms4(Vec<u64>),
+    /// Starts this epoch, if the log is sealed.
+    Renew(Epoch, Renew),
+    /// Like [`Self::Append`], for commits that the log may have ordered once and lost.
+    Reorder(Vec<Record>),
 }
 
 /// An append was refused.
@@ -87,6 +100,14 @@ impl LogMachine {
     fn replace(&mut self, frontier: Frontier, batch: &mut Batch) -> io::Result<()> {
         save(batch, rows(&frontier, frontier.map.partition_ids(), true)?);
         self.restart_at(frontier);
+        Ok(())
+    }
+
+    fn renew(&mut self, epoch: Epoch, renew: Renew, batch: &mut Batch) -> io::Result<()> {
+        let Some(sealed) = &self.frontier else { return Ok(()) };
+        self.replace(renewed(sealed, epoch, renew), batch)?;
+        batch.delete(SEAL_KEY);
+        self.is_sealed.store(false, Ordering::SeqCst);
         Ok(())
     }
 
@@ -125,7 +146,7 @@ impl Machine for LogMachine {
         let Some((epoch, position)) = read(view, HEAD_KEY)? else { return Ok(()) };
         let map: Arc<ClusterMap> = read_present(view, MAP_KEY)?;
         let rows = 0..map.partitions.len().div_ceil(PARTITIONS_PER_ROW);
-        let rows = rows.map(|row| read_present::<Vec<_>>(view, &partitions_key(row)));
+        let rows = rows.map(|row| read_partitions(view, row));
         let partitions = rows.flatten_ok().try_collect()?;
         let reigns: Arc<[(Position, _)]> = read(view, REIGNS_KEY)?.unwrap_or_default();
         let of_format_4 = || Some(Reign::of_format_4(reigns.last()?.1).kind);
@@ -143,6 +164,8 @@ impl Machine for LogMachine {
             whole_since,
             inherited,
             least_terms,
+            unproven: read(view, UNPROVEN_KEY)?.unwrap_or_default(),
+            replaced: read(view, REPLACED_KEY)?.unwrap_or_default(),
         });
         self.is_sealed.store(view.get(SEAL_KEY)?.is_some(), Ordering::SeqCst);
         Ok(())
@@ -150,10 +173,10 @@ impl Machine for LogMachine {
 
     fn apply(&mut self, _term: u64, entry: Entry, batch: &mut Batch) -> io::Result<Self::Outcome> {
         let is_sealed = self.is_sealed.load(Ordering::SeqCst);
-        let is_loss_known = matches!(entry, Entry::RenewAfterLoss(..));
+        let is_loss_known = matches!(entry, Entry::RenewAfterLoss4(..));
         match (entry, &mut self.frontier) {
-            (Entry::Append(_), _) if is_sealed => return Ok(Err(Sealed)),
-            (Entry::Append(records), Some(frontier)) => {
+            (Entry::Append(_) | Entry::Reorder(_), _) if is_sealed => return Ok(Err(Sealed)),
+            (Entry::Append(records) | Entry::Reorder(records), Some(frontier)) => {
                 let before = (frontier.map.version, frontier.era());
                 let (run, appended) = order(frontier, records);
                 let named = appended.keys().copied();
@@ -168,14 +191,14 @@ impl Machine for LogMachine {
                 self.replace(frontier, batch)?;
             }
             (Entry::Seal(epoch), Some(frontier)) if epoch == frontier.epoch => self.seal(batch),
-            (
-                Entry::Renew(epoch, partitions) | Entry::RenewAfterLoss(epoch, partitions),
-                Some(frontier),
-            ) if is_sealed => {
-                let frontier = renewed(frontier, epoch, partitions, is_loss_known);
-                self.replace(frontier, batch)?;
-                batch.delete(SEAL_KEY);
-                self.is_sealed.store(false, Ordering::SeqCst);
+            (Entry::Renew(epoch, renew), _) if is_sealed => self.renew(epoch, renew, batch)?,
+            (Entry::Renew4(epoch, held) | Entry::RenewAfterLoss4(epoch, held), Some(frontier))
+                if is_sealed =>
+            {
+                let partitions = held.into_iter().map_into().collect();
+                let least_terms = frontier.least_terms.to_vec();
+                let renew = Renew { partitions, least_terms, is_loss_known, ..Renew::default() };
+                self.renew(epoch, renew, batch)?;
             }
             (Entry::Remap(change), Some(frontier))
                 if is_sealed && change.follows(&frontier.map) =>
@@ -184,14 +207,14 @@ impl Machine for LogMachine {
                 change.apply_to(Arc::make_mut(&mut frontier.map));
                 self.replace(frontier, batch)?;
             }
-            (Entry::Leap(version), Some(frontier))
+            (Entry::Leap4(version), Some(frontier))
                 if is_sealed && version > frontier.map.version =>
             {
                 let mut frontier = frontier.clone();
                 Arc::make_mut(&mut frontier.map).version = version;
                 self.replace(frontier, batch)?;
             }
-            (Entry::LeastTerms(terms), Some(frontier)) if is_sealed => {
+            (Entry::LeastTerms4(terms), Some(frontier)) if is_sealed => {
                 let frontier = Frontier { least_terms: terms.into(), ..frontier.clone() };
                 self.replace(frontier, batch)?;
             }
@@ -243,6 +266,8 @@ pub fn rows(
         rows.push((WHOLE_SINCE_KEY.into(), encode(&frontier.whole_since)?));
         rows.push((INHERITED_KEY.into(), encode(&frontier.inherited)?));
         rows.push((LEAST_TERMS_KEY.into(), encode(&frontier.least_terms)?));
+        rows.push((UNPROVEN_KEY.into(), encode(&frontier.unproven)?));
+        rows.push((REPLACED_KEY.into(), encode(&frontier.replaced)?));
     }
     Ok(rows)
 }
@@ -265,7 +290,7 @@ fn read_present<T: DeserializeOwned>(view: &View, key: &[u8]) -> io::Result<T> {
 
 #[cfg(test)]
 mod tests {
-    use halyard_model::{CommitNo, CommitRecord, MapChange, Placement, Position};
+    use halyard_model::{CommitHash, CommitNo, CommitRecord, MapChange, Placement, Position};
 
     use super::*;
 
@@ -280,6 +305,7 @@ mod tests {
     fn commit(partition: u16, commit: u64, recorded: u64) -> Record {
         Record::Commit(CommitRecord {
             partition: PartitionId(partition),
+            hash: Default::default(),
             commit: CommitNo(commit),
             recorded: CommitNo(recorded),
             room: None,
@@ -301,6 +327,18 @@ mod tests {
         assert_eq!(*run, [first, second]);
         assert_eq!(frontier.position, Position(2));
         assert_eq!(appended[&PartitionId(1)].commit, CommitNo(0));
+    }
+
+    #[test]
+    fn the_next_commit_of_another_history_gets_none() {
+        let hashed = |number, hash| {
+            let Record::Commit(record) = commit(0, number, 0) else { unreachable!() };
+            Record::Commit(CommitRecord { hash, ..record })
+        };
+        let [ours, theirs] = [1, 2].map(|digest| CommitHash::NONE.then(digest));
+        let (first, second) = (hashed(1, ours), hashed(2, ours.then(3)));
+        let records = vec![first.clone(), hashed(2, theirs.then(3)), second.clone()];
+        assert_eq!(*order(&mut frontier(), records).0, [first, second]);
     }
 
     #[test]

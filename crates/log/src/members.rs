@@ -48,7 +48,6 @@ pub fn of(map: &ClusterMap) -> Members {
         wanted: map.log.replicas.iter().map(member).collect(),
         others: others.map(|(name, _)| member(name)).collect(),
         planned: map.log.replicas.iter().map(member).collect(),
-        replaces: None,
     }
 }
 

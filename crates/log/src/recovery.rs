@@ -6,12 +6,11 @@
 
 use std::{io, sync::Arc, time::SystemTime};
 
-use halyard_model::{
-    ClusterMap, CommitNo, Epoch, Frontier, MAP_VERSION_LEAP, Ordered, Position, ReignKind,
-};
+use halyard_model::{ClusterMap, Epoch, Frontier, MAP_VERSION_LEAP, Ordered, Position, ReignKind};
 use halyard_protocol::Declined;
 use halyard_replica::{Disk, Generation, GroupId};
 use halyard_wire::Message;
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::machine::rows;
@@ -41,15 +40,19 @@ impl Message for Suspend {
 }
 
 /// Reopens a sealed log in a new epoch.
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Renew {
     /// One for each, read from a leadership that began after the seal, since an earlier one may
-    /// remember lost positions.
-    pub partitions: Vec<Progress>,
+    /// remember lost positions. Its positions begin with one that every replica with that commit has.
+    pub partitions: Vec<Ordered>,
     /// See [`Frontier::least_terms`].
     pub least_terms: Vec<u64>,
     /// Some node has shown that disks went back, which those of the log and the partitions may not.
     pub is_loss_known: bool,
+    /// The epochs that the nodes know of, which a log on old or empty disks does not.
+    pub replaced: Vec<Epoch>,
+    /// Likewise, the highest version of any node's map.
+    pub map_version: u64,
 }
 
 impl Message for Renew {
@@ -57,30 +60,22 @@ impl Message for Renew {
     type Reply = Result<(), Declined>;
 }
 
-/// How far a partition's rows have come.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Progress {
-    pub commit: CommitNo,
-    /// The newest recorded positions, from one that every replica with `commit` has.
-    pub positions: Vec<(CommitNo, Position)>,
-}
-
 /// Prepares an empty disk to found the log at a backup's position, with `map` and a new epoch.
 ///
-/// The partitions must come after the generation that is `replaced`. The stores' clocks may differ
-/// from this one, so the map's version tells them of it.
+/// The partitions are founded in the generation after the one that is `replaced`.
 pub fn restore(
     disk: &Disk,
     backup: &Frontier,
     map: &ClusterMap,
     replaced: Generation,
 ) -> io::Result<()> {
-    let version = replaced.first_term().max(backup.map.version + MAP_VERSION_LEAP);
+    let version = version_by_clock().max(backup.map.version + MAP_VERSION_LEAP);
     let frontier = Frontier {
         epoch: Epoch(rand::random()),
         map: Arc::new(ClusterMap { version, ..map.clone() }),
         reigns: Arc::default(),
         reign_kind: ReignKind::Ordinary,
+        replaced: backup.lineage().collect(),
         inherited: backup.position,
         least_terms: vec![replaced.next().first_term(); backup.partitions.len()].into(),
         ..backup.clone()
@@ -88,8 +83,8 @@ pub fn restore(
     disk.import_rows(GroupId::LOG, rows(&frontier, frontier.map.partition_ids(), true)?)
 }
 
-/// Disks that are old or empty do not say how far the map has leapt, so only the clock can put a new
-/// one after it.
+/// A node takes only a newer map than its own. This spares a restart to one that ran on and could not
+/// be asked for its version. It never decides which disks are right.
 pub(crate) fn version_by_clock() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_secs() * MAP_VERSION_LEAP
 }
@@ -102,22 +97,20 @@ pub(crate) fn replacement(map: &ClusterMap) -> Frontier {
 
 /// Orders exactly the commits that the partitions hold. Each keeps its position if either side
 /// knows it, and otherwise comes after every position that either side knows.
-pub(crate) fn renewed(
-    old: &Frontier,
-    epoch: Epoch,
-    partitions: Vec<Progress>,
-    is_loss_known: bool,
-) -> Frontier {
+pub(crate) fn renewed(old: &Frontier, epoch: Epoch, renew: Renew) -> Frontier {
+    let Renew { partitions, least_terms, is_loss_known, replaced, map_version } = renew;
     // A log that went back cannot say that the partitions did not.
-    let differs = |(held, logged): (&Progress, &Arc<Ordered>)| {
-        let recorded = held.positions.last().copied().unwrap_or_default().0;
+    let differs = |(held, logged): (&Ordered, &Arc<Ordered>)| {
+        let recorded = held.unrecorded.last().copied().unwrap_or_default().0;
         !(recorded..=held.commit).contains(&logged.commit)
+            || (held.commit == logged.commit && held.hash != logged.hash)
     };
     let may_be_short = is_loss_known || partitions.iter().zip(&old.partitions).any(differs);
-    let recorded = partitions.iter().flat_map(|it| &it.positions).map(|(_, position)| *position);
+    let recorded = partitions.iter().flat_map(|it| &it.unrecorded).map(|(_, position)| *position);
     let inherited = recorded.fold(old.position, Position::max);
     let mut newest = inherited;
-    let order = |(Progress { commit, mut positions }, logged): (Progress, &Arc<Ordered>)| {
+    let order = |(held, logged): (Ordered, &Arc<Ordered>)| {
+        let Ordered { commit, hash, unrecorded: mut positions } = held;
         let mut last = positions.last().copied().unwrap_or_default();
         while last.0 < commit {
             let next = last.0.next();
@@ -128,10 +121,11 @@ pub(crate) fn renewed(
             });
             positions.push(last);
         }
-        Arc::new(Ordered { commit, unrecorded: positions })
+        Arc::new(Ordered { commit, hash, unrecorded: positions })
     };
     let partitions = partitions.into_iter().zip(&old.partitions).map(order).collect();
-    let map = ClusterMap { version: old.map.version + MAP_VERSION_LEAP, ..(*old.map).clone() };
+    let version = old.map.version.max(map_version) + MAP_VERSION_LEAP;
+    let map = ClusterMap { version, ..(*old.map).clone() };
     let whole_since = if may_be_short { newest.next() } else { old.whole_since };
     let (map, reigns) = (Arc::new(map), Arc::default());
     Frontier {
@@ -143,12 +137,16 @@ pub(crate) fn renewed(
         reign_kind: ReignKind::Ordinary,
         whole_since,
         inherited,
-        ..old.clone()
+        unproven: Arc::default(),
+        least_terms: least_terms.into(),
+        replaced: old.lineage().chain(replaced).unique().collect(),
     }
 }
 
 #[cfg(test)]
 mod tests {
+    use halyard_model::CommitNo;
+
     use super::*;
 
     /// The newest commit, and some commits' positions.
@@ -156,7 +154,7 @@ mod tests {
 
     fn ordered((commit, positions): Side) -> Arc<Ordered> {
         let unrecorded = positions.iter().map(|it| (CommitNo(it.0), Position(it.1))).collect();
-        Arc::new(Ordered { commit: CommitNo(commit), unrecorded })
+        Arc::new(Ordered { commit: CommitNo(commit), unrecorded, ..Ordered::default() })
     }
 
     /// Returns whether anything may have been lost.
@@ -169,10 +167,8 @@ mod tests {
     ) -> bool {
         let (position, partitions) = (Position(at), log.map(ordered).into());
         let old = Frontier { position, partitions, ..Frontier::new(Epoch(1), Arc::default()) };
-        let held = held
-            .map(ordered)
-            .map(|it| Progress { commit: it.commit, positions: it.unrecorded.clone() });
-        let new = renewed(&old, Epoch(2), held.into(), false);
+        let partitions = held.map(ordered).map(Arc::unwrap_or_clone).into();
+        let new = renewed(&old, Epoch(2), Renew { partitions, ..Renew::default() });
         assert_eq!(
             (new.position, new.partitions.clone()),
             (Position(newest), expected.map(ordered).into())

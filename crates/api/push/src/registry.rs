@@ -167,6 +167,7 @@ mod tests {
         for (named, is_reloaded) in [(room, false), (user, true)] {
             let record = Record::Commit(CommitRecord {
                 partition: PartitionId(0),
+                hash: Default::default(),
                 commit: CommitNo(1),
                 recorded: CommitNo(0),
                 room: Some(room),

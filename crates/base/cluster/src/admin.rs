@@ -56,6 +56,8 @@ pub type Audited = BTreeMap<PartitionId, Testimony>;
 pub enum Testimony {
     /// One copy has all that the log has ordered. It does not lead, so it speaks for no other.
     Held,
+    /// One copy waits, because another holds a different history.
+    Disputed,
     /// With its newest commit, which the log may not have ordered yet.
     Agrees(CommitNo),
     Lost(Loss),
@@ -64,13 +66,13 @@ pub enum Testimony {
 impl Testimony {
     /// Whether it speaks for the whole partition.
     pub fn is_final(self) -> bool {
-        self != Self::Held
+        self > Self::Disputed
     }
 
     pub fn loss(self) -> Option<Loss> {
         match self {
             Self::Lost(loss) => Some(loss),
-            Self::Held | Self::Agrees(_) => None,
+            Self::Held | Self::Disputed | Self::Agrees(_) => None,
         }
     }
 }

@@ -11,7 +11,9 @@ use std::{num::NonZeroU32, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{ClusterMap, CommitNo, Epoch, Era, PartitionId, Position, Record, ReignKind};
+use crate::{
+    ClusterMap, CommitHash, CommitNo, Epoch, Era, PartitionId, Position, Record, ReignKind,
+};
 
 /// Release 0.2.0 kept only this many, so a list that is as long may lack its first.
 const REIGNS_ONCE_KEPT: usize = 1024;
@@ -30,6 +32,9 @@ pub struct Frontier {
     pub reigns: Arc<[(Position, NonZeroU32)]>,
     /// That of the last of them.
     pub reign_kind: ReignKind,
+    /// In an ordinary reign, the partitions that have not shown, since the log last restarted whole,
+    /// that it has all their acknowledged commits. Ascending.
+    pub unproven: Arc<[PartitionId]>,
     /// The first position after the last forced recovery that found disks gone back, or zero.
     pub whole_since: Position,
     /// The positions after this one may have meant something else in an earlier epoch.
@@ -37,6 +42,8 @@ pub struct Frontier {
     /// For each partition, a Raft term that only the disks which this epoch began with have reached.
     /// Empty before the first restore or forced recovery.
     pub least_terms: Arc<[u64]>,
+    /// Every epoch that a restore or a forced recovery gave up on the way to this one.
+    pub replaced: Arc<[Epoch]>,
 }
 
 /// How a frontier is stored when a new epoch is to start from it.
@@ -45,6 +52,7 @@ pub struct Frontier {
 pub struct WithoutReigns {
     epoch: Epoch,
     position: Position,
+    #[serde(with = "crate::released::partitions")]
     partitions: Vec<Arc<Ordered>>,
     map: Arc<ClusterMap>,
     #[serde(skip)]
@@ -57,12 +65,18 @@ pub struct WithoutReigns {
     inherited: Position,
     #[serde(skip)]
     least_terms: Arc<[u64]>,
+    #[serde(skip)]
+    unproven: Arc<[PartitionId]>,
+    #[serde(skip)]
+    replaced: Arc<[Epoch]>,
 }
 
 /// How far the log has ordered one partition.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Ordered {
     pub commit: CommitNo,
+    #[serde(default)]
+    pub hash: CommitHash,
     /// Ascending, and ending with `commit`: the positions that the partition may not yet hold.
     pub unrecorded: Vec<(CommitNo, Position)>,
 }
@@ -73,13 +87,15 @@ pub struct Horizon {
     pub era: Era,
     pub position: Position,
     pub ordered: Arc<Ordered>,
+    /// The log may have lost later commits that were acknowledged. Only a leader that has none answers.
+    pub may_be_short: bool,
 }
 
 impl Frontier {
     pub fn new(epoch: Epoch, map: Arc<ClusterMap>) -> Self {
         let partitions = map.partitions.iter().map(|_| Arc::default()).collect();
         let [position, whole_since, inherited] = [Position(0); 3];
-        let (reigns, reign_kind, least_terms) = Default::default();
+        let (reigns, reign_kind, unproven, least_terms, replaced) = Default::default();
         Self {
             epoch,
             position,
@@ -90,12 +106,24 @@ impl Frontier {
             whole_since,
             inherited,
             least_terms,
+            unproven,
+            replaced,
         }
     }
 
     /// A replica in an earlier term may hold commits that were given up, however many it holds.
     pub fn least_term(&self, partition: PartitionId) -> u64 {
         self.least_terms.get(usize::from(partition.0)).copied().unwrap_or_default()
+    }
+
+    /// This epoch, and those that it replaced.
+    pub fn lineage(&self) -> impl Iterator<Item = Epoch> {
+        self.replaced.iter().copied().chain([self.epoch])
+    }
+
+    /// Whether the log is known to have every commit of this partition that was acknowledged.
+    pub fn is_sure_of(&self, partition: PartitionId) -> bool {
+        self.reign_kind == ReignKind::Ordinary && self.unproven.binary_search(&partition).is_err()
     }
 
     /// Before the first reign, this is the epoch's own number.
@@ -149,7 +177,9 @@ impl Frontier {
         match record {
             Record::Commit(record) => {
                 let ordered = self.partitions.get(usize::from(record.partition.0));
-                ordered.is_some_and(|ordered| ordered.commit.next() == record.commit)
+                ordered.is_some_and(|last| {
+                    last.commit.next() == record.commit && record.hash.follows(last.hash)
+                })
             }
             Record::MapChange(change) => change.follows(&self.map),
             Record::Typing(_) => true,
@@ -170,20 +200,22 @@ impl Frontier {
                     ordered.unrecorded.partition_point(|(commit, _)| *commit <= record.recorded);
                 ordered.unrecorded.drain(..recorded);
                 ordered.unrecorded.push((record.commit, self.position));
-                ordered.commit = record.commit;
+                (ordered.commit, ordered.hash) = (record.commit, record.hash);
             }
             Record::MapChange(change) => change.apply_to(Arc::make_mut(&mut self.map)),
             Record::Typing(_) => {}
             Record::Reign(reign) => {
                 self.reigns = [&self.reigns[..], &[(self.position, reign.number)]].concat().into();
-                self.reign_kind = reign.kind;
+                (self.reign_kind, self.unproven) = (reign.kind, reign.unproven.clone());
             }
         }
     }
 
     pub fn horizon(&self, partition: PartitionId) -> Horizon {
         let ordered = self.partitions[usize::from(partition.0)].clone();
-        Horizon { era: self.era(), position: self.position, ordered }
+        // No client is answered as of a provisional frontier.
+        let may_be_short = !self.is_sure_of(partition) && !self.is_provisional();
+        Horizon { era: self.era(), position: self.position, ordered, may_be_short }
     }
 }
 
@@ -223,6 +255,7 @@ mod tests {
             let mut log = snapshot.clone();
             log.advance(&Record::Commit(CommitRecord {
                 partition: PartitionId(partition),
+                hash: Default::default(),
                 commit: CommitNo(1),
                 recorded: CommitNo(0),
                 room: None,

@@ -38,6 +38,7 @@ pub use map::*;
 pub use map_change::*;
 pub use parcel::*;
 pub use record::*;
+pub use released::Ordered4;
 pub use roster::*;
 pub use unread::*;
 pub use visibility::*;

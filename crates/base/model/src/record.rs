@@ -18,11 +18,13 @@ pub enum Record {
 }
 
 /// The first record of each leader of the log.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Reign {
     /// Drawn at random.
     pub number: NonZeroU32,
     pub kind: ReignKind,
+    /// See [`Frontier::unproven`].
+    pub unproven: Arc<[PartitionId]>,
 }
 
 /// What a reign says of a log that has restarted whole.
@@ -40,7 +42,30 @@ pub enum ReignKind {
 impl ReignKind {
     /// Such a reign, with a random number.
     pub fn number(self, random: u32) -> Reign {
-        Reign { number: NonZeroU32::new(random).unwrap_or(NonZeroU32::MIN), kind: self }
+        let number = NonZeroU32::new(random).unwrap_or(NonZeroU32::MIN);
+        Reign { number, kind: self, unproven: Arc::default() }
+    }
+}
+
+/// A running hash of a partition's commits. Two copies with the same one hold the same history.
+///
+/// Its upper half repeats the lower half of the one before, so the log can tell from a record alone
+/// whether it follows the last that was ordered.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CommitHash(#[serde(with = "postcard::fixint::le")] pub u64);
+
+impl CommitHash {
+    /// Before the first commit, and of every commit that was made before format 5.
+    pub const NONE: Self = Self(0);
+
+    /// That of the next commit, whose own contents hash to `digest`.
+    pub fn then(self, digest: u64) -> Self {
+        let own = xxh3_64_with_seed(&digest.to_le_bytes(), self.0) as u32;
+        Self(self.0 << u32::BITS | u64::from(own.max(1)))
+    }
+
+    pub fn follows(self, previous: Self) -> bool {
+        self.0 >> u32::BITS == u64::from(previous.0 as u32)
     }
 }
 
@@ -48,6 +73,7 @@ impl ReignKind {
 pub struct CommitRecord {
     pub partition: PartitionId,
     pub commit: CommitNo,
+    pub hash: CommitHash,
     /// A replica that has applied this commit knows the position of every commit up to here.
     pub recorded: CommitNo,
     pub room: Option<Hint>,

@@ -8,8 +8,8 @@ use std::{num::NonZeroU32, sync::Arc};
 use serde::{Deserialize, Serialize, Serializer};
 
 use crate::{
-    Added, CommitNo, CommitRecord, Hint, MapChange, Node, ParcelId, PartitionId, Placement, Record,
-    Reign, ReignKind, TypingRecord,
+    Added, CommitHash, CommitNo, CommitRecord, Hint, MapChange, Node, Ordered, ParcelId,
+    PartitionId, Placement, Position, Record, Reign, ReignKind, TypingRecord,
 };
 
 /// A number in a name is the last format that wrote it.
@@ -69,7 +69,43 @@ impl From<Commit4> for CommitRecord {
         if changes_sessions {
             users.dedup();
         }
-        Self { partition, commit, recorded, room, users, changes_sessions, outgoing, parcel }
+        let hash = CommitHash::NONE;
+        Self { partition, commit, hash, recorded, room, users, changes_sessions, outgoing, parcel }
+    }
+}
+
+/// An [`Ordered`], in the log's rows and entries.
+#[derive(Serialize, Deserialize)]
+pub struct Ordered4 {
+    commit: CommitNo,
+    unrecorded: Vec<(CommitNo, Position)>,
+}
+
+impl From<Ordered4> for Ordered {
+    fn from(Ordered4 { commit, unrecorded }: Ordered4) -> Self {
+        Self { commit, hash: CommitHash::NONE, unrecorded }
+    }
+}
+
+/// The partitions of a stored frontier. A log's first entry has no commits, and so keeps the encoding
+/// without hashes. A backup's manifest is JSON, where they are optional.
+pub(crate) mod partitions {
+    use serde::Deserializer;
+
+    use super::*;
+
+    pub fn serialize<S: Serializer>(all: &[Arc<Ordered>], to: S) -> Result<S::Ok, S::Error> {
+        if to.is_human_readable() {
+            return all.serialize(to);
+        }
+        to.collect_seq(all.iter().map(|it| (it.commit, &it.unrecorded)))
+    }
+
+    pub fn deserialize<'de, D: Deserializer<'de>>(from: D) -> Result<Vec<Arc<Ordered>>, D::Error> {
+        if from.is_human_readable() {
+            return Vec::deserialize(from);
+        }
+        Ok(Vec::<Ordered4>::deserialize(from)?.into_iter().map(|it| Arc::new(it.into())).collect())
     }
 }
 
@@ -95,6 +131,6 @@ impl Reign {
             0x80 => ReignKind::AfterLoss,
             _ => ReignKind::Ordinary,
         };
-        Self { number, kind }
+        kind.number(number.get())
     }
 }

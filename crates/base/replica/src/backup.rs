@@ -82,8 +82,7 @@ impl Disk {
         self.seed(group, || Ok(std::mem::take(&mut piece)))
     }
 
-    /// Has every group that is founded from imported rows here come after `generation`, whatever
-    /// the clock says. Blocks.
+    /// Has every group that is founded from imported rows here come after `generation`. Blocks.
     pub fn supersede(&self, generation: Generation) -> io::Result<()> {
         let mut batch = self.batch();
         batch.insert(self.raft(), [Kind::Superseded as u8], encode(&generation));

@@ -31,15 +31,25 @@ enum Stage {
     },
 }
 
+/// Closes the ballot also if the call that asked for the vote is dropped.
+struct Casting<'a> {
+    ballot: &'a Ballot,
+    began: Instant,
+}
+
+impl Drop for Casting<'_> {
+    fn drop(&mut self) {
+        let grace = self.began.elapsed().min(TICK);
+        self.ballot.0.send_replace(Stage::Closed { until: Instant::now() + grace, grace });
+    }
+}
+
 impl Ballot {
     /// Runs the write of a vote.
     pub async fn cast<T>(&self, sync: impl Future<Output = T>) -> T {
-        let began = Instant::now();
         self.0.send_replace(Stage::Syncing);
-        let outcome = sync.await;
-        let grace = began.elapsed().min(TICK);
-        self.0.send_replace(Stage::Closed { until: Instant::now() + grace, grace });
-        outcome
+        let _closes = Casting { ballot: self, began: Instant::now() };
+        sync.await
     }
 
     /// Leaves another replica this long to ask for our vote.

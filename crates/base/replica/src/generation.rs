@@ -1,41 +1,22 @@
-//! Tells a history that an operator has replaced from the one that replaced it.
+//! Tells a history that an operator has replaced from the one that replaced it. No clock is used.
 //!
 //! After a forced recovery or a restore, a replica that was left out may have applied entries that
 //! the group no longer has. Raft assumes that this cannot happen, and would let it rejoin with the
-//! wrong rows. So both start a new generation, kept in the upper half of the term, and a replica
+//! wrong rows. So both start a new [`Generation`], kept in the upper half of the term, and a replica
 //! with entries never enters a later generation unless the operator included it.
-
-use std::time::{SystemTime, UNIX_EPOCH};
+//!
+//! A generation only counts those events, so two restores of one backup get the same. Each also
+//! draws a random epoch, and a [`Lineage`] says which epochs that replaced. Generations rank two
+//! replicas only if one's lineage includes the other's epoch. Otherwise neither displaces the other.
 
 use serde::{Deserialize, Serialize};
 
-/// A restored cluster's groups are founded within so many seconds, each by its own node's clock.
-const FOUNDING_SPREAD: u64 = 600;
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Generation(u64);
 
 impl Generation {
     pub fn of(term: u64) -> Self {
         Self(term >> u32::BITS)
-    }
-
-    /// For a history that replaces disks which cannot be asked, as in a restore. Only the clock can
-    /// put it after them. That matters only if such a disk is started by mistake.
-    pub fn by_clock() -> Self {
-        Self(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs())
-    }
-
-    /// For a history that replaces lost disks, if the latest generation that the others show is this.
-    /// One that is far ahead came from a clock that has been put back, and which may have given the
-    /// lost disks a slightly later one.
-    pub fn next_after_loss(self) -> Self {
-        let now = Self::by_clock();
-        if self.0 > now.0 + FOUNDING_SPREAD {
-            Self(self.0 + FOUNDING_SPREAD)
-        } else {
-            self.max(now).next()
-        }
     }
 
     pub fn next(self) -> Self {
@@ -44,6 +25,19 @@ impl Generation {
 
     pub fn first_term(self) -> u64 {
         self.0 << u32::BITS
+    }
+}
+
+/// The random id of a cluster's history, and those of the histories that were given up for it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Lineage {
+    pub epoch: u64,
+    pub replaced: Vec<u64>,
+}
+
+impl Lineage {
+    pub fn includes(&self, epoch: u64) -> bool {
+        self.epoch == epoch || self.replaced.contains(&epoch)
     }
 }
 

@@ -6,9 +6,7 @@ use std::{
     time::Duration,
 };
 
-use openraft::{
-    EntryPayload, LogIdOptionExt, RaftLogReader, ReadPolicy, async_runtime::WatchReceiver,
-};
+use openraft::{LogIdOptionExt, ReadPolicy, async_runtime::WatchReceiver};
 use tokio::{
     sync::watch,
     time::{Instant, sleep},
@@ -18,12 +16,12 @@ use tokio_util::sync::DropGuard;
 use crate::{
     disk::{Space, View},
     doubt::Doubts,
+    generation::Lineage,
     host::Host,
     machine::Machine,
     proposals::{Leadership, Pending, Proposals, ProposeError, unpack},
     recovery::is_removed,
     replica::{Phase, Replica, Status},
-    storage::Applied,
     types::{Member, Members},
 };
 
@@ -62,14 +60,13 @@ impl<M: Machine> Group<M> {
 
     /// The rows, and the entries that follow them in this replica's log, committed or not.
     pub async fn view_and_unapplied(&self) -> io::Result<(View, Vec<M::Entry>)> {
-        let view = self.view();
-        let first = Applied::of(&view)?.last.next_index();
-        let entries = self.0.replica.storage.log.clone().try_get_log_entries(first..).await?;
-        let proposed = entries.iter().filter_map(|entry| match &entry.payload {
-            EntryPayload::Normal(proposal) if !proposal.is_opening() => Some(unpack(proposal)),
-            _ => None,
-        });
-        Ok((view, proposed.collect::<io::Result<_>>()?))
+        let (view, proposals) = self.0.replica.storage.view_and_unapplied().await?;
+        Ok((view, proposals.iter().map(unpack).collect::<io::Result<_>>()?))
+    }
+
+    /// The history in which this replica last agreed with the log.
+    pub fn lineage(&self) -> io::Result<Option<Lineage>> {
+        self.0.replica.storage.lineage()
     }
 
     /// `Some` while this replica leads. On any change, drop whatever was built on pending proposals.
@@ -171,6 +168,12 @@ impl<M: Machine> Group<M> {
             }
             sleep(REMOVAL_CHECK_INTERVAL).await;
         }
+    }
+
+    /// Resolves once this replica was outvoted and has set its rows aside. After [`Self::delete`],
+    /// the node can join the group as a new member.
+    pub async fn outvoted(&self) {
+        self.0.replica.spent.cancelled().await;
     }
 
     /// Waits for a moment that the node's groups share, so that periodic work wakes it only once.

@@ -1,7 +1,7 @@
 //! A node's replicas, and the routing of calls to them.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     io, mem,
     sync::{
         Arc, OnceLock, Weak,
@@ -10,29 +10,32 @@ use std::{
     time::Duration,
 };
 
-use futures::future::join_all;
+use futures::{FutureExt, future::join_all};
 use halyard_wire::Network;
 use parking_lot::{Mutex, RwLock};
-use tokio::{sync::watch, time::sleep};
+use tokio::time::{sleep, timeout};
 
 use crate::{
     disk::{Disk, View},
-    doubt::{Doubt, Doubts},
-    generation::Generation,
+    doubt::Doubt,
+    generation::{Generation, Lineage},
     group::Group,
     machine::Machine,
     net::{self, Probe, Refusal},
     pace::Pulse,
     proposals::{Applier, Proposals},
-    recovery::{Report, Reports, keeps_majority},
-    replica::{Phase, Replica, Status, StopGuard, stored_report},
-    rivals::Fingerprint,
+    recovery::{
+        Report, Reports, keeps_majority,
+        rivals::{Fingerprint, Witness},
+    },
+    replica::{Outside, Phase, Replica, Status, StopGuard, stored_report},
     starting,
-    storage::{Pause, StateMachine, Storage},
+    storage::{MachineSlot, Pause, StateMachine, Storage},
     survey::Survey,
     types::{GroupId, Member, Members},
 };
 
+const REOPEN_WAIT: Duration = Duration::from_secs(5);
 const GIVE_WAY_INTERVAL: Duration = Duration::from_millis(500);
 
 /// There is one for each node, however many roles the node has.
@@ -48,7 +51,7 @@ pub struct Replicas {
     changing: tokio::sync::RwLock<()>,
     /// Groups that were forced before their replicas had been opened.
     forced: Mutex<BTreeMap<GroupId, Generation>>,
-    doubt: watch::Sender<Option<Doubt>>,
+    outside: Arc<Outside>,
     /// Held while the node finds out whether its database can be set aside.
     giving_way: tokio::sync::Mutex<()>,
     /// Set while it asks, so that of two nodes that need each other's copies one at least sees it.
@@ -65,7 +68,7 @@ enum Found<'a> {
 
 impl Host {
     pub fn new(disk: Disk, network: Network) -> Self {
-        let (pulse, open, changing, forced, doubt, giving_way, overdrawn) = Default::default();
+        let (pulse, open, changing, forced, outside, giving_way, overdrawn) = Default::default();
         let replicas = Replicas {
             disk,
             network: network.clone(),
@@ -73,7 +76,7 @@ impl Host {
             open,
             changing,
             forced,
-            doubt,
+            outside,
             giving_way,
             may_give_way: AtomicBool::new(false),
             holders: OnceLock::new(),
@@ -100,7 +103,7 @@ impl Host {
         machine: M,
         members: Members,
     ) -> io::Result<Group<M>> {
-        let Replicas { disk, network, pulse, open, changing, forced, doubt, .. } = &*self.0;
+        let Replicas { disk, network, pulse, open, changing, forced, outside, .. } = &*self.0;
         let _changing = changing.write().await;
         if let Some(earlier) = self.0.get(group) {
             assert!(earlier.stop.is_cancelled(), "{group} is already open");
@@ -108,8 +111,8 @@ impl Host {
         }
         let storage = Storage::load_or_create(disk, group).await?;
         let proposals = Arc::new(Proposals::new());
-        let applier = Box::new(Applier::new(machine, proposals.clone()));
-        let mut machine = StateMachine::new(storage.rows.clone(), applier)?;
+        let slot = MachineSlot::new(Applier::new(machine, proposals.clone()));
+        let mut machine = StateMachine::new(storage.rows.clone(), slot.clone()).await?;
         machine.replay(storage.log.clone()).await?;
         let replica = Arc::new(Replica::new::<M>(
             group,
@@ -118,18 +121,39 @@ impl Host {
             pulse.clone(),
             storage,
             members,
-            Doubts::new(doubt.subscribe()),
+            outside.clone(),
         ));
         let mut forced = forced.lock();
         replica.allegiance.lock().invited_to = forced.remove(&group);
         open.write().insert(group, Arc::downgrade(&replica));
-        network.spawn(starting::run(StopGuard(replica.clone()), machine, proposals.clone()));
+        let run =
+            starting::Run { host: Arc::downgrade(&self.0), slot, proposals: proposals.clone() };
+        network.spawn(starting::run(StopGuard(replica.clone()), machine, run));
         Ok(Group::new(self.clone(), replica, proposals))
     }
 
     /// `holders` says where the cluster now has a group, whatever this node's copy of it knows.
     pub fn locate_groups(&self, holders: impl Fn(GroupId) -> Vec<Member> + Send + Sync + 'static) {
         self.0.holders.get_or_init(|| Box::new(holders));
+    }
+
+    /// Says how to ask the log about a group whose replicas differ. Call it before one is opened.
+    pub fn set_witness<F>(&self, ask: impl Fn(GroupId) -> F + Send + Sync + 'static)
+    where
+        F: Future<Output = Option<Witness>> + Send + 'static,
+    {
+        self.0.outside.witness.get_or_init(|| Box::new(move |group| ask(group).boxed()));
+    }
+
+    /// The log's. Each replica notes it on the disk, once it is ready and in no doubt.
+    pub fn set_lineage(&self, lineage: Lineage) {
+        self.0.outside.lineage.send_replace(Some(lineage));
+    }
+
+    /// Every epoch that the node's replicas know of.
+    pub fn epochs(&self) -> BTreeSet<u64> {
+        let lineages = self.0.all().into_iter().filter_map(|it| it.storage.lineage().ok()?);
+        lineages.flat_map(|it| it.replaced.into_iter().chain([it.epoch])).collect()
     }
 
     pub fn statuses(&self) -> Vec<Status> {
@@ -143,14 +167,15 @@ impl Host {
 
     /// While there is one, the node's replicas leave the lead to those that have none.
     pub fn set_doubt(&self, doubt: Option<Doubt>) {
-        let has_changed = self.0.doubt.send_if_modified(|held| mem::replace(held, doubt) != doubt);
+        let has_changed =
+            self.0.outside.doubt.send_if_modified(|held| mem::replace(held, doubt) != doubt);
         if has_changed && doubt.is_none_or(|doubt| doubt.is_loss_known) {
             self.0.disk.note_loss(doubt.is_some());
         }
     }
 
     pub fn doubt(&self) -> Option<Doubt> {
-        *self.0.doubt.borrow()
+        *self.0.outside.doubt.borrow()
     }
 
     /// Lets this node's replica go on with the peers that answer, in `generation`. Every node
@@ -185,7 +210,9 @@ impl Host {
         let mut opening = replica.opening.subscribe();
         let earlier = (*opening.borrow())?;
         replica.reopen.notify_one();
-        opening.wait_for(|now| now.is_some_and(|now| now != earlier)).await.ok()?;
+        let reopened = opening.wait_for(|now| now.is_some_and(|now| now != earlier));
+        // It may hand the lead over instead.
+        timeout(REOPEN_WAIT, reopened).await.ok()?.ok()?;
         Some(replica.storage.rows.view())
     }
 
@@ -213,20 +240,23 @@ impl Replicas {
         self.open.read().values().filter_map(Weak::upgrade).collect()
     }
 
-    /// For a replica whose group has gone on to a later generation. It can be rebuilt only with the
-    /// whole database, so it waits for as long as any group would lose its majority by that.
+    /// For a replica whose group may have gone on without it. It can be rebuilt only with the whole
+    /// database, so it waits for as long as any group would lose its majority by that.
     pub async fn give_way(self: Arc<Self>, left_behind: Arc<Replica>) {
         let Ok(_giving_way) = self.giving_way.try_lock() else { return };
-        self.may_give_way.store(true, SeqCst);
+        let is_superseded = self.is_superseded(&left_behind).await;
+        self.may_give_way.store(is_superseded, SeqCst);
         let Ok(groups) = self.disk.groups() else { return };
         let others = groups.into_iter().filter(|group| *group != left_behind.group);
         let spared = others.map(async |group| {
             let replica = self.get(group);
             replica.as_ref().is_some_and(|it| it.storage.log.last().is_none())
-                || keeps_majority(self.ask_holders(group, replica).await)
+                || keeps_majority(self.ask_holders(group, replica.as_deref()).await)
         });
         let cause = format!("{} was recovered or restored without this node", left_behind.group);
-        if join_all(Vec::from_iter(spared)).await.into_iter().all(|is_spared| is_spared) {
+        if is_superseded
+            && join_all(Vec::from_iter(spared)).await.into_iter().all(|is_spared| is_spared)
+        {
             self.disk.condemn(cause);
         } else if left_behind.raft.load().is_some() {
             // It must answer no more reads, and after a restart it does not.
@@ -238,11 +268,23 @@ impl Replicas {
         sleep(GIVE_WAY_INTERVAL.mul_f32(rand::random_range(1.0..2.0))).await;
     }
 
+    /// A later generation proves nothing by itself, since it may be of an unrelated restore.
+    async fn is_superseded(&self, replica: &Replica) -> bool {
+        let Ok(own) = replica.report() else { return false };
+        let holders = self.holders(replica.group, Some(replica));
+        replica.compare_with(&own, &holders, None).await.values().any(|it| it.supersedes(&own))
+    }
+
     /// A copy may be left over from a role that the node has lost, or know only machines that are gone.
-    async fn ask_holders(&self, group: GroupId, replica: Option<Arc<Replica>>) -> Reports {
+    fn holders(&self, group: GroupId, replica: Option<&Replica>) -> Vec<Member> {
         let mut nodes = self.holders.get().map_or(Vec::new(), |of| of(group));
         nodes.extend(replica.iter().flat_map(|it| it.members.borrow().wanted.clone()));
         nodes.retain(|node| node.name != self.disk.node());
+        nodes
+    }
+
+    async fn ask_holders(&self, group: GroupId, replica: Option<&Replica>) -> Reports {
+        let nodes = self.holders(group, replica);
         let survey = &Survey::new(&self.network, group);
         let calls = nodes.into_iter().map(|node| async move {
             let report = survey.report(&node).await?;

@@ -230,20 +230,27 @@ async fn possible_step(
 
 pub async fn fitness(replica: &Replica, raft: &Raft) -> Fitness {
     let sync = timeout(SLOW_SYNC, replica.disk.write(replica.disk.batch()));
-    match tokio::join!(reaches_majority(replica, raft), sync) {
+    match tokio::join!(reaches_majority(replica, raft, None), sync) {
         (false, _) => Fitness::CutOff,
         (true, Ok(Ok(()))) => Fitness::Fit,
         (true, _) => Fitness::SlowDisk,
     }
 }
 
-async fn reaches_majority(replica: &Replica, raft: &Raft) -> bool {
+/// With a `term`, only the voters that have entered it count.
+pub async fn reaches_majority(replica: &Replica, raft: &Raft, term: Option<u64>) -> bool {
     let stored = raft.metrics().borrow_watched().membership_config.clone();
     let peers = stored.voter_ids().filter(|id| *id != replica.storage.id);
     let members = replica.members.borrow().clone();
-    let survey = Survey::new(&replica.network, replica.group);
+    let survey = &Survey::new(&replica.network, replica.group);
     let peers = peers.filter_map(|id| stored.get_node(&id)).map(|node| members.locate(node));
-    let calls = FuturesUnordered::from_iter(peers.map(|node| survey.report(node)));
+    let call = |node| async move {
+        match term {
+            Some(term) => survey.enter_term(node, term).await,
+            None => survey.report(node).await.map(drop),
+        }
+    };
+    let calls = FuturesUnordered::from_iter(peers.map(call));
     let needed = calls.len().div_ceil(2);
     calls.filter_map(ready).take(needed).count().await == needed
 }

@@ -6,7 +6,10 @@ use fjall::Slice;
 use rustc_hash::FxHashMap;
 use serde::{Serialize, de::DeserializeOwned};
 
-use crate::disk::{Expired, RESERVED, View};
+use crate::{
+    disk::{Expired, RESERVED, View},
+    recovery::rivals::Mark,
+};
 
 const ROWS_EXPECTED: usize = 100;
 
@@ -20,6 +23,12 @@ pub trait Machine: Send + 'static {
     /// Whether the entry is small and may be the way out of a full disk, so that it can use the reserve.
     fn may_use_reserve(_entry: &Self::Entry) -> bool {
         false
+    }
+
+    /// Of the commit with this number, or else the newest, once the `unapplied` entries are in `rows`.
+    /// `None` if it is not held, or cannot be told from another history's.
+    fn mark(_rows: View, _unapplied: &[Self::Entry], _number: Option<u64>) -> Option<Mark> {
+        None
     }
 
     /// Rebuilds whatever is kept in memory: at the start, and after a snapshot replaced the rows.

@@ -70,7 +70,7 @@ impl Group<'_> {
     fn caught_up(&self, name: &str) -> Option<&Report> {
         let last = |report: &Report| Some(report.history.as_ref()?.last?.index);
         self.reports.get(name).filter(|report| {
-            report.is_ready
+            report.is_ready()
                 && report.id.is_some_and(|id| self.membership.get_node(&id).is_some())
                 && last(report).map(|last| last + MAX_LAG) >= last(self.own)
         })
@@ -90,9 +90,9 @@ impl Group<'_> {
             let is_well = report.limp <= own.limp.max(LIMPING / 2);
             let is_much_better = own.limp >= LIMPING.max(MUCH_LESS * report.limp);
             // A leader in doubt takes no writes, which outweighs any limp.
-            let (is_well, is_much_better) = match (own.in_doubt_for, report.in_doubt_for) {
+            let (is_well, is_much_better) = match (own.doubt, report.doubt) {
                 (None, Some(_)) => (false, false),
-                (Some(doubted), None) => (is_well, is_much_better || doubted >= LASTING_DOUBT),
+                (Some(doubted), None) => (is_well, is_much_better || doubted.age >= LASTING_DOUBT),
                 _ => (is_well, is_much_better),
             };
             // Every handover interrupts writes, so a second choice is not worth one.
@@ -107,7 +107,7 @@ impl Group<'_> {
             !self.members.wants(name) || self.current_id(name).is_some_and(|now| now != *id)
         };
         let newcomer = |member: &Member| {
-            let id = self.current_id(&member.name)?;
+            let id = self.reports.get(&member.name).filter(|it| self.own.may_recruit(it))?.id?;
             self.membership.get_node(&id).is_none().then(|| Step::AddLearner(id, member.clone()))
         };
         let obsolete = self.membership.non_write_voter_ids().find(is_obsolete);
@@ -133,6 +133,7 @@ mod tests {
     use std::collections::BTreeMap;
 
     use super::*;
+    use crate::recovery::State;
 
     /// Whom `leader` hands over to, among nodes 0, 1 and 2 with these limps. Node 0 is preferred.
     fn successor(leader: u64, limps_ms: [u64; 3]) -> Option<ReplicaId> {
@@ -141,7 +142,8 @@ mod tests {
         let members = Members { wanted: nodes.values().cloned().collect(), ..Members::default() };
         let membership = Membership::new(vec![nodes.keys().copied().collect()], nodes).unwrap();
         let reports = (0..).zip(limps_ms).map(|(id, limp)| {
-            let well = Report { id: Some(id), is_ready: true, can_lead: true, ..Report::default() };
+            let well =
+                Report { id: Some(id), state: State::Ready, can_lead: true, ..Report::default() };
             (id.to_string(), Report { limp: Duration::from_millis(limp), ..well })
         });
         next_step(&leader.to_string(), &membership, &members, &reports.collect()).map(|step| {

@@ -11,7 +11,7 @@ use std::{
 };
 
 use arc_swap::ArcSwapOption;
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all};
 use halyard_wire::Network;
 use openraft::{Instant, RaftMetrics, async_runtime::WatchReceiver, raft::VoteRequest};
 use parking_lot::Mutex;
@@ -20,16 +20,20 @@ use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    disk::Disk,
-    doubt::Doubts,
-    generation::Allegiance,
+    disk::{Disk, View, blocking},
+    doubt::{Doubt, Doubts},
+    generation::{Allegiance, Lineage},
+    leading::reaches_majority,
     machine::Machine,
     net::Incoming,
     pace::{Pace, Pulse},
     proposals::unpack,
-    recovery::{Report, Reports},
+    recovery::{
+        Doubted, Office, Report, Reports, State,
+        rivals::{Mark, Witness},
+    },
     storage::{Applied, Storage},
-    survey::Survey,
+    survey::{Place, Survey},
     types::{GroupId, LogId, Member, Members, NOBODY, Proposal, Raft, ReplicaId, Types, Vote},
 };
 
@@ -66,6 +70,18 @@ pub struct Status {
     pub applied_index: u64,
 }
 
+pub type AskWitness = Box<dyn Fn(GroupId) -> BoxFuture<'static, Option<Witness>> + Send + Sync>;
+type FindMark = fn(View, &[Proposal], Option<u64>) -> io::Result<Option<Mark>>;
+
+/// What a node's replicas learn from beyond their own groups.
+#[derive(Default)]
+pub struct Outside {
+    pub doubt: watch::Sender<Option<Doubt>>,
+    /// The log's.
+    pub lineage: watch::Sender<Option<Lineage>>,
+    pub witness: OnceLock<AskWitness>,
+}
+
 pub struct Replica {
     pub group: GroupId,
     pub disk: Disk,
@@ -73,20 +89,25 @@ pub struct Replica {
     pub pulse: Arc<Pulse>,
     pub storage: Storage,
     pub members: watch::Sender<Members>,
+    pub state: Mutex<State>,
+    /// The state as an operator sees it.
     pub phase: watch::Sender<Phase>,
     pub rivals: Mutex<Vec<String>>,
-    pub started_with: OnceLock<BTreeSet<u64>>,
+    pub started_with: Mutex<Option<BTreeSet<u64>>>,
+    /// The life of the last peer that dismissed this replica.
+    pub dismissals: watch::Sender<u64>,
+    /// It was outvoted, and has set its rows aside.
+    pub spent: CancellationToken,
     pub may_found: AtomicBool,
-    pub is_founding: AtomicBool,
     /// See [`Machine::may_use_reserve`].
     pub may_use_reserve: fn(&Proposal) -> bool,
+    find_mark: FindMark,
+    pub outside: Arc<Outside>,
     pub doubts: Doubts,
     /// Absent while waiting, which is what keeps the replica out of every quorum.
     pub raft: ArcSwapOption<Raft>,
     /// Held while Raft takes over the stored vote.
     pub starting: tokio::sync::Mutex<()>,
-    /// While catching up, the log that a candidate must have to get this replica's vote.
-    pub floor: Mutex<Option<LogId>>,
     pub incoming: tokio::sync::Mutex<Option<Incoming>>,
     pub allegiance: Arc<Mutex<Allegiance>>,
     /// The followers whose disks took no new writes when they last answered this replica.
@@ -108,7 +129,7 @@ impl Replica {
         pulse: Arc<Pulse>,
         storage: Storage,
         members: Members,
-        doubts: Doubts,
+        outside: Arc<Outside>,
     ) -> Self {
         Self {
             group,
@@ -121,14 +142,20 @@ impl Replica {
             members: watch::Sender::new(members),
             phase: watch::Sender::new(Phase::Waiting(Vec::new())),
             rivals: Mutex::default(),
-            started_with: OnceLock::new(),
+            state: Mutex::default(),
+            started_with: Mutex::default(),
+            dismissals: watch::Sender::default(),
+            spent: CancellationToken::new(),
             may_found: AtomicBool::new(!M::NEEDS_LEAVE_TO_FOUND),
             may_use_reserve: |proposal| unpack(proposal).is_ok_and(|it| M::may_use_reserve(&it)),
-            is_founding: AtomicBool::new(false),
-            doubts,
+            find_mark: |rows, unapplied, number| {
+                let unapplied: io::Result<Vec<_>> = unapplied.iter().map(unpack).collect();
+                Ok(M::mark(rows, &unapplied?, number))
+            },
+            doubts: Doubts::new(outside.doubt.subscribe()),
+            outside,
             raft: ArcSwapOption::empty(),
             starting: tokio::sync::Mutex::new(()),
-            floor: Mutex::new(None),
             incoming: tokio::sync::Mutex::new(None),
             exhausted: Arc::default(),
             opening: watch::Sender::new(None),
@@ -140,6 +167,10 @@ impl Replica {
 
     pub fn name(&self) -> &str {
         self.disk.node()
+    }
+
+    pub fn state(&self) -> State {
+        *self.state.lock()
     }
 
     pub fn is_ready(&self) -> bool {
@@ -176,25 +207,35 @@ impl Replica {
             .as_ref()
             .filter(|raft| raft.is_leader())
             .map(|raft| raft.server_metrics().borrow_watched().vote.leader_id.term);
-        let may_campaign = raft.is_some() && self.floor.lock().is_none();
-        let (has_quorum, doubt) = (self.opening.borrow().is_some(), self.doubts.now());
+        // Likewise, so that a founder is seen as one, or with what it has founded.
+        let (state, has_quorum) = (self.state(), self.opening.borrow().is_some());
+        let doubted =
+            |Doubt { since, is_loss_known }| Doubted { age: since.elapsed(), is_loss_known };
+        let doubt = self.doubts.now().map(doubted);
         let stored = stored_report(&self.disk, Some(&self.storage))?;
+        // Raft says that it leads until its disk has taken the vote of a later term.
+        let is_elected = elected_in.is_some_and(|term| term >= self.storage.term());
         Ok(Report {
+            state,
+            office: match (has_quorum, is_elected) {
+                (true, _) => Office::Leading,
+                (false, true) => Office::Elected,
+                (false, false) => Office::None,
+            },
+            doubt,
+            started_with: self.started_with.lock().clone(),
             wanted: self.members.borrow().wanted_names(),
-            is_ready: self.is_ready(),
+            may_found: self.may_found.load(SeqCst),
             can_lead: self.can_lead(),
             limp: self.pulse.limp(),
-            may_found: self.may_found.load(SeqCst),
-            is_founding: self.is_founding.load(SeqCst),
-            started_with: self.started_with.get().cloned(),
-            may_campaign,
-            // Raft says that it leads until its disk has taken the vote of a later term.
-            is_elected: elected_in.is_some_and(|term| term >= self.storage.term()),
-            has_quorum,
-            in_doubt_for: doubt.map(|doubt| doubt.since.elapsed()),
-            knows_of_loss: doubt.is_some_and(|doubt| doubt.is_loss_known),
             ..stored
         })
+    }
+
+    /// See [`Machine::mark`].
+    pub async fn mark(&self, number: Option<u64>) -> io::Result<Option<Mark>> {
+        let ((rows, unapplied), find) = (self.storage.view_and_unapplied().await?, self.find_mark);
+        blocking(move || find(rows, &unapplied, number)).await
     }
 
     pub fn own_report(&self) -> io::Result<Reports> {
@@ -210,13 +251,12 @@ impl Replica {
     /// The same, and finds which are rivals of this replica as it was at `own`. With a `term`,
     /// each must first enter that.
     pub async fn compare_with(&self, own: &Report, nodes: &[Member], term: Option<u64>) -> Reports {
-        let survey = &Survey::new(&self.network, self.group);
-        let fingerprint = |index| async move { self.storage.fingerprint(index).await.ok() };
+        let survey = &Survey::by(self);
         let ask = |peer| async move {
             if let Some(term) = term {
                 survey.enter_term(&peer, term).await?;
             }
-            survey.compared(own, fingerprint, &peer).await
+            survey.compared(Place::Here(self), own, &peer).await
         };
         self.gather(nodes, ask).await
     }
@@ -237,12 +277,23 @@ impl Replica {
     /// Refuses the leaders of earlier terms from now on, and votes for no one in this one. A
     /// replica that is left out of the term's generation takes part in none of that anyway.
     pub async fn enter_term(&self, term: u64) -> io::Result<()> {
-        let _starting = self.starting.lock().await;
+        let starting = self.starting.lock().await;
         if self.stop.is_cancelled() || !self.admits(term) {
             return Ok(());
         }
         let Some(raft) = self.raft.load_full() else { return self.storage.adopt_term(term).await };
         let led = raft.is_leader() && self.storage.term() < term;
+        self.use_up_terms(&raft, term).await?;
+        drop(starting);
+        // Its followers give up its lease as they enter the term, so the election is quick.
+        if led && reaches_majority(self, &raft, Some(term)).await {
+            raft.trigger().elect(true).await.map_err(io::Error::other)?;
+        }
+        Ok(())
+    }
+
+    /// Casts a vote for no one in `term`, unless the replica has reached that.
+    pub async fn use_up_terms(&self, raft: &Raft, term: u64) -> io::Result<()> {
         while let Some(vote) = self.storage.log.vote().filter(|vote| vote.leader_id.term < term) {
             // As from a candidate with the best of logs, to which the leader has handed over.
             let request = VoteRequest {
@@ -251,9 +302,6 @@ impl Replica {
                 leadership_transfer_from: Some(vote),
             };
             raft.vote(request).await.map_err(io::Error::other)?;
-        }
-        if led {
-            raft.trigger().elect(false).await.map_err(io::Error::other)?;
         }
         Ok(())
     }
@@ -349,6 +397,7 @@ pub fn stored_report(disk: &Disk, storage: Option<&Storage>) -> io::Result<Repor
         // In this order, because founding turns the seed into history.
         report.has_seed = storage.has_seed()?;
         report.history = storage.history()?;
+        report.lineage = storage.lineage()?;
     }
     Ok(report)
 }
@@ -360,6 +409,7 @@ impl Drop for StopGuard {
     fn drop(&mut self) {
         self.0.raft.store(None);
         self.0.opening.send_replace(None);
+        *self.0.state.lock() = State::Asking;
         self.0.phase.send_replace(Phase::Stopped);
     }
 }

@@ -1,39 +1,42 @@
 //! A replica's life: wait for its peers, start Raft, catch up, and serve until it is stopped.
+//!
+//! This is the IO around [`crate::recovery`], which makes every decision.
 
+mod asking;
 mod purging;
+mod setting_aside;
 
 use std::{
-    collections::BTreeSet,
     convert::Infallible,
     io,
-    sync::{Arc, atomic::Ordering::SeqCst},
+    sync::{Arc, Weak},
     time::Duration,
 };
 
 use openraft::{Config, SnapshotPolicy, async_runtime::WatchReceiver};
 use tokio::time::sleep;
 
-use self::purging::purge_old_entries;
+use self::{
+    asking::{Admission, WIDER_TRY, hear, wait_for_peers},
+    purging::purge_old_entries,
+};
 use crate::{
     backoff::hold_back_hasty_elections,
     campaign::{LEASE, campaign_when_leader_is_silent},
+    host::Replicas,
     leading::{lead, send_heartbeats},
     machine::Machine,
     net::Peers,
     pace::TICK,
     proposals::Proposals,
     rebuilds::Rebuilds,
-    recovery::{Report, Reports, Verdict, judge, may_be_counted_on},
+    recovery::{Input, State},
     replica::{Phase, Replica, StopGuard},
-    storage::StateMachine,
-    types::{LogId, Raft},
+    storage::{MachineSlot, StateMachine},
+    types::Raft,
 };
 
-const ASK_INTERVAL: Duration = Duration::from_millis(50);
 const CATCH_UP_CHECK_INTERVAL: Duration = Duration::from_millis(10);
-/// Once in so many tries, a replica that is stuck asks more widely or afresh.
-const WIDER_TRY: u64 = 20;
-const COMPLAINING_TRY: u64 = 200;
 
 /// openraft takes the upper bound as the lease.
 const ELECTION_TIMEOUT_MS: (u64, u64) = (150, LEASE.as_millis() as u64);
@@ -67,20 +70,27 @@ fn raft_config(replica: &Replica) -> Config {
     }
 }
 
-pub async fn run<M: Machine>(
-    guard: StopGuard,
-    machine: StateMachine,
-    proposals: Arc<Proposals<M>>,
-) {
+/// What outlasts one run of Raft.
+pub struct Run<M: Machine> {
+    pub host: Weak<Replicas>,
+    pub slot: MachineSlot,
+    pub proposals: Arc<Proposals<M>>,
+}
+
+pub async fn run<M: Machine>(guard: StopGuard, machine: StateMachine, run: Run<M>) {
     let replica = &guard.0;
     tokio::select! {
         biased;
         () = replica.stop.cancelled() => {}
         _ = replica.disk.failed() => {}
-        Err(error) = serve(replica, machine, &proposals) => {
+        Err(error) = serve_between_dismissals(replica, machine, &run) => {
             replica.disk.fail(format!("the replica of {} failed: {error}", replica.group));
         }
     }
+    stop_raft(replica).await;
+}
+
+async fn stop_raft(replica: &Replica) {
     if let Some(raft) = replica.raft.swap(None)
         && let Err(error) = raft.shutdown().await
     {
@@ -88,22 +98,49 @@ pub async fn run<M: Machine>(
     }
 }
 
-async fn serve<M: Machine>(
-    replica: &Replica,
+/// A dismissal restarts this one replica, and leaves the node's others running.
+async fn serve_between_dismissals<M: Machine>(
+    replica: &Arc<Replica>,
     mut machine: StateMachine,
-    proposals: &Proposals<M>,
+    run: &Run<M>,
+) -> io::Result<Infallible> {
+    let mut dismissals = replica.dismissals.subscribe();
+    loop {
+        let dismissed = async {
+            while dismissals.changed().await.is_ok()
+                && matches!(replica.state(), State::Dismissed { .. })
+            {}
+            *dismissals.borrow()
+        };
+        let by = tokio::select! {
+            failure = serve(replica, machine, run) => return failure,
+            by = dismissed => by,
+        };
+        tracing::warn!(group = %replica.group, "a majority holds another history, and goes on alone");
+        replica.phase.send_replace(Phase::Waiting(Vec::new()));
+        replica.opening.send_replace(None);
+        stop_raft(replica).await;
+        machine = StateMachine::new(replica.storage.rows.clone(), run.slot.clone()).await?;
+        replica.started_with.lock().take();
+        replica.allegiance.lock().invited_to = None;
+        enter(replica, replica.state().next(Input::Dismissal { by }).0);
+    }
+}
+
+fn enter(replica: &Replica, state: State) {
+    *replica.state.lock() = state;
+}
+
+async fn serve<M: Machine>(
+    replica: &Arc<Replica>,
+    mut machine: StateMachine,
+    Run { host, proposals, .. }: &Run<M>,
 ) -> io::Result<Infallible> {
     let storage = &replica.storage;
-    let (floor, is_founder) = match wait_for_peers(replica).await? {
-        Admission::Founded { from_seed } => {
-            if from_seed {
-                machine.load()?;
-            }
-            (None, true)
-        }
-        Admission::Joined { floor } => (floor, false),
-    };
-    *replica.floor.lock() = floor;
+    let admission = wait_for_peers(replica, host).await?;
+    if admission == Admission::FoundedFromSeed {
+        machine.load()?;
+    }
     replica.rivals.lock().clear();
     replica.allegiance.lock().follow(storage.term());
 
@@ -118,10 +155,11 @@ async fn serve<M: Machine>(
 
     let leading = lead(replica, &raft, proposals);
     let following = async {
-        catch_up(replica, &raft, floor, is_founder).await?;
+        catch_up(replica, &raft, admission).await?;
         tokio::try_join!(
             campaign_when_leader_is_silent(&raft, &replica.pulse),
-            hold_back_hasty_elections(&raft, &replica.pulse)
+            hold_back_hasty_elections(&raft, &replica.pulse),
+            note_lineages(replica)
         )
     };
     let (heartbeats, purging) =
@@ -130,121 +168,8 @@ async fn serve<M: Machine>(
     Ok(never)
 }
 
-enum Admission {
-    Founded { from_seed: bool },
-    Joined { floor: Option<LogId> },
-}
-
-async fn wait_for_peers(replica: &Replica) -> io::Result<Admission> {
-    let (group, storage) = (replica.group, &replica.storage);
-    let (mut tries, mut later_term) = (0, None);
-    loop {
-        tries += 1;
-        let (verdict, reports) = survey(replica, tries % WIDER_TRY == 0, later_term).await?;
-        let is_forced = replica.allegiance.lock().invited_to.is_some();
-        let has_said_so = replica.is_founding.swap(matches!(verdict, Verdict::Found(_)), SeqCst);
-        match verdict {
-            Verdict::Found(_) if !has_said_so => {}
-            Verdict::Empty => {
-                replica.phase.send_replace(Phase::Empty);
-                sleep(ASK_INTERVAL).await;
-            }
-            Verdict::Join { term, .. }
-                if later_term.is_none()
-                    && !is_forced
-                    && may_be_counted_on(replica.name(), &reports) =>
-            {
-                later_term = Some(term + 1);
-            }
-            Verdict::Found(membership) => {
-                tracing::info!(%group, "founding the group");
-                let from_seed = storage.has_seed()?;
-                let replaces = replica.members.borrow().replaces;
-                // A member that joined a lost history would leave an earlier generation behind.
-                let terms = reports.values().filter_map(|it| Some(it.history.as_ref()?.term));
-                if let Some(term) = terms.max() {
-                    let _starting = replica.starting.lock().await;
-                    storage.adopt_term(term).await?;
-                }
-                storage.found(membership, replaces).await?;
-                return Ok(Admission::Founded { from_seed });
-            }
-            Verdict::Join { term, floor } => {
-                replica.started_with.get_or_init(|| reports.values().map(|it| it.life).collect());
-                if reports.values().any(Report::vouches) {
-                    replica.doubts.vouch();
-                }
-                storage.drop_seed().await?;
-                let _starting = replica.starting.lock().await;
-                storage.adopt_term(term).await?;
-                return Ok(Admission::Joined { floor });
-            }
-            Verdict::Wait(nodes) => {
-                let names: Vec<_> = nodes.into_iter().map(|node| node.name).collect();
-                let rivals = reports.into_iter().filter(|(_, report)| report.is_rival);
-                let rivals = Vec::from_iter(rivals.map(|(name, _)| name));
-                let is_time_to_complain = tries % COMPLAINING_TRY == 2 * WIDER_TRY;
-                if is_time_to_complain && !rivals.is_empty() {
-                    tracing::error!(
-                        "{} holds another history of {group} than {rivals:?}, and takes no part \
-                         in it. See \"History is lost\" in the runbook.",
-                        replica.name()
-                    );
-                } else if is_time_to_complain {
-                    tracing::warn!(
-                        "{} is not voting in {group} yet: it needs {names:?} to confirm that its \
-                         disk is up to date, and voting from an old disk could lose acknowledged \
-                         writes. Start them, or see \"A node is gone for good\" in the runbook.",
-                        replica.name()
-                    );
-                }
-                *replica.rivals.lock() = rivals;
-                replica.phase.send_replace(Phase::Waiting(names));
-                sleep(ASK_INTERVAL).await;
-            }
-        }
-    }
-}
-
-/// Asks the wanted members, then whichever nodes their answers show to matter. With a `term`, only
-/// those that have entered it are heard.
-async fn survey(
-    replica: &Replica,
-    widely: bool,
-    term: Option<u64>,
-) -> io::Result<(Verdict, Reports)> {
-    let members = replica.members.borrow().clone();
-    let own = replica.report()?;
-    let mut reports = Reports::from([(replica.name().to_owned(), own.clone())]);
-    let mut asked = BTreeSet::new();
-    let mut next = members.wanted.clone();
-    if widely {
-        next.extend(members.others.iter().cloned());
-    }
-    loop {
-        next.retain(|node| asked.insert(node.name.clone()));
-        reports.extend(replica.compare_with(&own, &next, term).await);
-        match judge(replica.name(), &members, &reports, None) {
-            Verdict::Wait(nodes) if nodes.iter().any(|node| !asked.contains(&node.name)) => {
-                next = nodes;
-            }
-            Verdict::Wait(_) | Verdict::Empty => {
-                let forced = replica.allegiance.lock().invited_to;
-                return Ok((judge(replica.name(), &members, &reports, forced), reports));
-            }
-            verdict => return Ok((verdict, reports)),
-        }
-    }
-}
-
-/// Lets the replica campaign once its log has reached `floor`, and serve once its rows have.
-async fn catch_up(
-    replica: &Replica,
-    raft: &Raft,
-    mut floor: Option<LogId>,
-    is_founder: bool,
-) -> io::Result<()> {
-    let mut may_campaign = false;
+/// Lets the replica campaign once its log has reached the floor, and serve once its rows have.
+async fn catch_up(replica: &Replica, raft: &Raft, admission: Admission) -> io::Result<()> {
     for tries in 1.. {
         let (applied, is_member, is_led) = {
             let metrics = raft.metrics();
@@ -252,30 +177,43 @@ async fn catch_up(
             let is_member = now.membership_config.get_node(&replica.storage.id).is_some();
             (now.last_applied, is_member, now.last_leader_contact.is_some())
         };
-        if !may_campaign && replica.storage.log.last() >= floor {
-            may_campaign = true;
-            *replica.floor.lock() = None;
-            raft.runtime_config().elect(true);
-            let first = replica.members.borrow().wanted.first().map(|first| first.name.clone());
-            if !is_led && (is_founder || first.as_deref() == Some(replica.name())) {
-                raft.trigger().elect(true).await.map_err(io::Error::other)?;
+        let (before, last) = (replica.state(), replica.storage.log.last());
+        let (state, _) = before.next(Input::Progress { last, applied, is_member });
+        enter(replica, state);
+        match state {
+            State::Ready => break,
+            State::Applying { .. } if state != before => {
+                raft.runtime_config().elect(true);
+                let first = replica.members.borrow().wanted.first().map(|first| first.name.clone());
+                let is_first = first.as_deref() == Some(replica.name());
+                if !is_led && (is_first || admission != Admission::Joined) {
+                    raft.trigger().elect(true).await.map_err(io::Error::other)?;
+                }
+                continue;
             }
-        }
-        if may_campaign && is_member && applied.is_some() && applied >= floor {
-            break;
-        }
-        // The floor may be an entry that its only holder has since lost in a crash, unsynced.
-        if !may_campaign
-            && !is_led
-            && tries % WIDER_TRY == 0
-            && let (Verdict::Join { floor: fresh, .. }, _) = survey(replica, false, None).await?
-        {
-            floor = floor.min(fresh);
-            *replica.floor.lock() = floor;
+            State::CatchingUp { .. } if !is_led && tries % WIDER_TRY == 0 => {
+                enter(replica, hear(replica, false).await?.0);
+            }
+            _ => {}
         }
         sleep(CATCH_UP_CHECK_INTERVAL).await;
     }
     tracing::debug!(group = %replica.group, "caught up");
     replica.phase.send_replace(Phase::Ready);
     Ok(())
+}
+
+/// A replica passes only into an epoch that replaced its own, whichever log it is started under.
+async fn note_lineages(replica: &Replica) -> io::Result<Infallible> {
+    let (mut lineages, mut doubts) = (replica.outside.lineage.subscribe(), replica.doubts.clone());
+    loop {
+        doubts.wait_for(|doubt| doubt.is_none()).await;
+        let (of_log, noted) = (lineages.borrow_and_update().clone(), replica.storage.lineage()?);
+        if let Some(lineage) = of_log
+            && noted.is_none_or(|noted| lineage.replaced.contains(&noted.epoch))
+        {
+            replica.storage.note_lineage(&lineage).await?;
+        }
+        lineages.changed().await.expect("the replica holds the sender");
+    }
 }

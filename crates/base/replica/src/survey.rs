@@ -4,14 +4,20 @@ use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::join_all;
 use halyard_wire::{Message, Network};
-use tokio::time::timeout;
+use tokio::{sync::OnceCell, time::timeout};
 
 use crate::{
     generation::Generation,
     leading::Fitness,
-    net::{AskFingerprint, EnterTerm, Probe, Refusal, Rehearse},
-    recovery::{Report, Reports, has_majority},
-    rivals::{Comparison, Fingerprint, compare},
+    net::{AskFingerprint, AskMark, Dismiss, EnterTerm, Probe, Refusal, Rehearse},
+    recovery::{
+        Report, Reports, has_majority,
+        rivals::{
+            Comparison, Fingerprint, Holders, Mark, Rivalry, Witness, compare, defends_unapplied,
+            must_be_held,
+        },
+    },
+    replica::Replica,
     types::{GroupId, Member},
 };
 
@@ -23,11 +29,26 @@ pub struct Survey<'a> {
     network: &'a Network,
     group: GroupId,
     patience: Duration,
+    asker: Option<&'a Replica>,
+    /// The log is asked only if replicas differ, and then once.
+    witness: OnceCell<Option<Witness>>,
+}
+
+/// Where a replica is.
+#[derive(Clone, Copy)]
+pub enum Place<'a> {
+    Here(&'a Replica),
+    At(&'a Member),
 }
 
 impl<'a> Survey<'a> {
     pub fn new(network: &'a Network, group: GroupId) -> Self {
-        Self { network, group, patience: REPLICA_PATIENCE }
+        Self { network, group, patience: REPLICA_PATIENCE, asker: None, witness: OnceCell::new() }
+    }
+
+    /// One that can also ask the log.
+    pub fn by(asker: &'a Replica) -> Self {
+        Self { asker: Some(asker), ..Self::new(&asker.network, asker.group) }
     }
 
     async fn call<M, T>(&self, node: &Member, message: M) -> Option<T>
@@ -53,27 +74,87 @@ impl<'a> Survey<'a> {
         self.call(node, EnterTerm(self.probe(node), term)).await
     }
 
-    async fn fingerprint(&self, node: &Member, index: u64) -> Option<Fingerprint> {
-        self.call(node, AskFingerprint(self.probe(node), index)).await
+    pub async fn dismiss(&self, node: &Member, rival: &Report, own: &Report) {
+        self.call(node, Dismiss { to: self.probe(node), rival: rival.life, by: own.life }).await;
+    }
+
+    async fn fingerprint(&self, place: Place<'_>, index: u64) -> Option<Fingerprint> {
+        match place {
+            Place::Here(replica) => replica.storage.fingerprint(index).await.ok(),
+            Place::At(node) => self.call(node, AskFingerprint(self.probe(node), index)).await,
+        }
+    }
+
+    /// Here and below, the outer `None` means that a replica did not answer.
+    async fn mark(&self, place: Place<'_>, number: Option<u64>) -> Option<Option<Mark>> {
+        match place {
+            Place::Here(replica) => replica.mark(number).await.ok(),
+            Place::At(node) => self.call(node, AskMark(self.probe(node), number)).await,
+        }
+    }
+
+    async fn holds(&self, place: Place<'_>, mark: Option<Mark>) -> Option<bool> {
+        let Some(mark) = mark else { return Some(false) };
+        Some(self.mark(place, Some(mark.number)).await? == Some(mark))
+    }
+
+    async fn differ(&self, one: Place<'_>, other: Place<'_>, index: Option<u64>) -> Option<bool> {
+        let Some(index) = index else { return Some(false) };
+        let theirs = self.fingerprint(other, index).await?;
+        Some(self.fingerprint(one, index).await?.differs_from(theirs))
+    }
+
+    async fn witness(&self) -> Option<Witness> {
+        let ask = self.asker?.outside.witness.get()?;
+        let asking = || async { timeout(self.patience, ask(self.group)).await.ok()? };
+        *self.witness.get_or_init(asking).await
     }
 
     /// The report of `peer`, which says whether it is a rival of the replica that `own` describes.
-    pub async fn compared<F: Future<Output = Option<Fingerprint>>>(
-        &self,
-        own: &Report,
-        own_fingerprint: impl FnOnce(u64) -> F,
-        peer: &Member,
-    ) -> Option<Report> {
-        let report = self.report(peer).await?;
+    pub async fn compared(&self, asker: Place<'_>, own: &Report, peer: &Member) -> Option<Report> {
+        let (report, peer) = (self.report(peer).await?, Place::At(peer));
         let is_rival = match compare(own, &report) {
             Comparison::Alike => false,
             Comparison::Rivals => true,
-            Comparison::DependsOn(index) => {
-                let theirs = self.fingerprint(peer, index).await?;
-                own_fingerprint(index).await?.differs_from(theirs)
+            Comparison::DependsOn { applied, unapplied } => {
+                self.differ(asker, peer, applied).await?
+                    || (self.differ(asker, peer, unapplied).await?
+                        && self.defends_unapplied(asker, peer, &report).await?)
             }
         };
-        Some(Report { is_rival, ..report })
+        Some(Report { rivalry: is_rival.then(Rivalry::default), ..report })
+    }
+
+    async fn defends_unapplied(
+        &self,
+        asker: Place<'_>,
+        peer: Place<'_>,
+        report: &Report,
+    ) -> Option<bool> {
+        let witness = self.witness().await;
+        let ordered = witness.map(|it| it.ordered);
+        let (asker, peer) = (self.holds(asker, ordered).await?, self.holds(peer, ordered).await?);
+        Some(defends_unapplied(report, witness, Holders { asker, peer }))
+    }
+
+    /// Finds out who else differs from `rival`, and what going on without it would lose. `allies`
+    /// include the asker.
+    pub async fn rivalry(
+        &self,
+        allies: &[(Place<'_>, &Report)],
+        rival: &Member,
+    ) -> Option<Rivalry> {
+        let (here, there) = (Place::Here(self.asker?), Place::At(rival));
+        let needed = must_be_held(self.witness().await, self.mark(there, None).await?);
+        let holds_our_commits = self.holds(there, self.mark(here, None).await?).await?;
+        let mut rivalry = Rivalry { holds_our_commits, ..Rivalry::default() };
+        for &(place, ally) in allies {
+            if self.compared(place, ally, rival).await?.is_rival() {
+                rivalry.opponents.extend(ally.id);
+                rivalry.is_dispensable |= self.holds(place, needed).await?;
+            }
+        }
+        Some(rivalry)
     }
 }
 
@@ -92,11 +173,11 @@ pub struct Majority {
 
 /// Those among `nodes` that answer, hold one history, and are a majority of its voters.
 pub async fn majority(network: &Network, group: GroupId, nodes: &[Member]) -> Option<Majority> {
-    let survey = &Survey { network, group, patience: OPERATOR_PATIENCE };
+    let survey = &Survey { patience: OPERATOR_PATIENCE, ..Survey::new(network, group) };
     let views = join_all(nodes.iter().map(async |node| {
         let own = survey.report(node).await?;
         let peers = nodes.iter().filter(|peer| peer.name != node.name).map(async |peer| {
-            let report = survey.compared(&own, |index| survey.fingerprint(node, index), peer);
+            let report = survey.compared(Place::At(node), &own, peer);
             Some((peer.name.clone(), report.await?))
         });
         let mut view: Reports = join_all(peers).await.into_iter().flatten().collect();
@@ -106,7 +187,7 @@ pub async fn majority(network: &Network, group: GroupId, nodes: &[Member]) -> Op
     let views = Vec::from_iter(views.await.into_iter().flatten());
     let mut rivals = BTreeSet::new();
     for (node, view) in &views {
-        let seen = view.iter().filter(|(_, report)| report.is_rival).map(|(peer, _)| peer);
+        let seen = view.iter().filter(|(_, report)| report.is_rival()).map(|(peer, _)| peer);
         rivals.extend(seen.flat_map(|peer| [(*node, peer), (peer, *node)]));
     }
     let sides = views.iter().map(|(node, view)| {

@@ -6,8 +6,6 @@ use bytes::Bytes;
 use openraft::{impls::leader_id_std::LeaderId, type_config::alias};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::generation::Generation;
-
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct GroupId(pub u32);
 
@@ -42,8 +40,6 @@ pub struct Members {
     /// Named by something other than this disk. A group of one may have grown to them since the
     /// disk was copied, so it hears them before it starts.
     pub planned: Vec<Member>,
-    /// If the group is founded from imported rows, it comes after this, whatever the clock says.
-    pub replaces: Option<Generation>,
 }
 
 impl Members {

@@ -1,7 +1,7 @@
 //! What every node answers to an operator, also while it waits for the log.
 
 use halyard_cluster::Feed;
-use halyard_log::recovery::Progress;
+use halyard_model::{Epoch, Ordered};
 use halyard_replica::{Generation, GroupId, Host, Status};
 use halyard_wire::{Message, Network};
 use serde::{Deserialize, Serialize};
@@ -32,6 +32,9 @@ pub struct Inspected {
     pub replicas: Vec<Status>,
     /// Those on its disk, whether or not they are open.
     pub partitions: Vec<GroupId>,
+    /// All that its replicas know of.
+    pub epochs: Vec<Epoch>,
+    pub map_version: u64,
 }
 
 /// Includes the node's replica of a group in a forced recovery.
@@ -59,7 +62,7 @@ pub struct TakeStock(pub GroupId);
 impl Message for TakeStock {
     const NAME: &'static str = "node.TakeStock";
     /// `None` if the node does not lead it.
-    type Reply = Option<Progress>;
+    type Reply = Option<Ordered>;
 }
 
 pub fn serve(network: &Network, vitals: Vitals) {
@@ -88,6 +91,8 @@ pub fn serve(network: &Network, vitals: Vitals) {
             is_ahead_of_log: vitals.feed.get().is_some_and(Feed::is_ahead_of_log),
             is_in_doubt: vitals.host.as_ref().is_some_and(|host| host.doubt().is_some()),
             replicas: vitals.replicas(),
+            epochs: vitals.host.iter().flat_map(Host::epochs).map(Epoch).collect(),
+            map_version: vitals.cluster.get().map_or(0, |cluster| cluster.map().version),
             partitions: vitals
                 .host
                 .iter()
@@ -98,7 +103,6 @@ pub fn serve(network: &Network, vitals: Vitals) {
     });
 }
 
-async fn take_stock(host: Host, group: GroupId) -> Option<Progress> {
-    let (commit, positions) = halyard_partition::progress(host.lead_afresh(group).await?);
-    Some(Progress { commit, positions })
+async fn take_stock(host: Host, group: GroupId) -> Option<Ordered> {
+    host.lead_afresh(group).await.map(halyard_partition::progress)
 }

@@ -16,8 +16,8 @@ use futures::{
     future::{join_all, try_join_all},
     stream,
 };
-use halyard_log::recovery::{Progress, Renew, Suspend};
-use halyard_model::{Epoch, Role};
+use halyard_log::recovery::{Renew, Suspend};
+use halyard_model::{Epoch, Ordered, Role};
 use halyard_replica::{Generation, GroupId, Majority, Member, Phase};
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -268,7 +268,7 @@ impl Forcing<'_> {
             let replicas = survey.answering().flat_map(|(_, node)| &node.replicas);
             let terms = replicas.filter(|it| !chosen.contains_key(&it.group)).map(|it| it.term);
             let latest = terms.chain(logged.iter().copied()).max().unwrap_or_default();
-            next = next.max(Generation::of(latest).next_after_loss());
+            next = next.max(Generation::of(latest).next());
         }
         *chosen.entry(group).or_insert(next)
     }
@@ -336,10 +336,7 @@ impl Forcing<'_> {
         let partitions = (0..).map(GroupId).zip(&survey.frontier.partitions);
         let stocks = partitions.map(async |(group, logged)| {
             if !is_included(&group) {
-                return Ok(Progress {
-                    commit: logged.commit,
-                    positions: logged.unrecorded.clone(),
-                });
+                return Ok(Ordered::clone(logged));
             }
             let stock = remote.call(leader(group)?, TakeStock(group)).await?;
             stock.with_context(|| format!("{group} changed its leader"))
@@ -350,7 +347,11 @@ impl Forcing<'_> {
             led.map_or(survey.frontier.least_term(id), Generation::first_term)
         });
         let least_terms = least_terms.collect();
-        let renewed = remote.call(log, Renew { partitions, least_terms, is_loss_known }).await?;
+        let replaced =
+            survey.answering().flat_map(|(_, node)| node.epochs.clone()).unique().collect();
+        let map_version = survey.answering().map(|(_, node)| node.map_version).fold(0, u64::max);
+        let renew = Renew { partitions, least_terms, is_loss_known, replaced, map_version };
+        let renewed = remote.call(log, renew).await?;
         renewed.ok().context("the log changed its leader")
     }
 }

@@ -109,9 +109,8 @@ async fn reads_go_on_after_a_whole_restart_while_commits_wait_for_a_full_log() -
     timeout(PATIENCE, syncer.device.state(room)).await?.map(drop)
 }
 
-/// A known issue: this fails once it is mended.
 #[tokio::test]
-async fn a_read_misses_the_last_commit_of_a_log_that_went_back_and_is_full() -> Result<()> {
+async fn no_read_misses_the_last_commit_of_a_log_that_went_back_and_is_full() -> Result<()> {
     let nodes = ["log-1", "store-1", "sync-1"];
     let (mut site, load) = filled(&nodes, &nodes[..1]).await?;
     fs::rename(site.data("log-1").join("ballast"), site.path("ballast"))?;
@@ -124,6 +123,6 @@ async fn a_read_misses_the_last_commit_of_a_log_that_went_back_and_is_full() -> 
     site.start(&nodes)?;
     site.until("status", "log-1's disk is nearly full").await?;
     until_listening(&site).await?;
-    assert_eq!(ann.request(Method::GET, &path, None).await?.status, 404);
+    assert_eq!(timeout(PATIENCE, ann.request(Method::GET, &path, None)).await??.status, 200);
     Ok(())
 }

@@ -251,6 +251,7 @@ impl Traffic {
     async fn deliver_next(&mut self) {
         let record = Record::Commit(CommitRecord {
             partition: PARTITION,
+            hash: Default::default(),
             commit: self.commit.next(),
             recorded: self.commit,
             room: None,

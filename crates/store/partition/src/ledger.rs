@@ -8,13 +8,14 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use halyard_model::{
-    Commit, CommitNo, CommitRecord, Hint, PartitionId, Position, Result, RoomCommit,
+    Added, Commit, CommitHash, CommitNo, CommitRecord, Hint, PartitionId, Position, Result,
+    RoomCommit,
 };
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Rows, THIS_COMMIT, Table, TableNo, positions,
-    rows::{Change, Packed, Stamped, Written, decode, encode},
+    rows::{Change, Packed, Stamped, Written, decode, encode, unstamp},
     staging::{DEFERRED, PIECE_BYTES, Piece, Staged},
     txn::Draft,
 };
@@ -56,6 +57,7 @@ pub(crate) struct Summary {
     pub outline: Bytes,
     /// About how large the whole body is.
     pub body_bytes: usize,
+    pub hash: Added<CommitHash, 5>,
 }
 
 impl Summary {
@@ -71,7 +73,18 @@ impl Summary {
                 },
             ));
         }
-        Self { request, recorded, notice: draft.notice.clone(), outline, body_bytes }
+        Self {
+            request,
+            recorded,
+            notice: draft.notice.clone(),
+            outline,
+            body_bytes,
+            hash: Added::default(),
+        }
+    }
+
+    pub fn hash(&self) -> CommitHash {
+        self.hash.into_inner().unwrap_or(CommitHash::NONE)
     }
 
     pub fn outline(&self, rows: &Rows, commit: CommitNo) -> Commit {
@@ -88,6 +101,7 @@ impl Summary {
         CommitRecord {
             partition,
             commit,
+            hash: self.hash(),
             recorded: self.recorded,
             room,
             users,
@@ -141,6 +155,11 @@ impl Sealed {
         changes.push(COMMITS.change(commit, Some(summary)));
         Self { rows: Packed::new(&changes, commit), adopts }
     }
+
+    pub fn summary(&self) -> Summary {
+        let row = self.rows.rows().last().and_then(|(_, row)| row);
+        decode(&unstamp(row.expect("a commit's last row is its summary")).1)
+    }
 }
 
 fn event_bytes(body: &Commit) -> usize {
@@ -183,15 +202,16 @@ pub(crate) trait Target {
 }
 
 impl Head {
-    /// The newest commit, if `entries` were applied.
-    pub fn commit_after(mut self, entries: &[Entry]) -> CommitNo {
+    /// The commits that applying `entries` would add.
+    pub fn commits_in(mut self, entries: &[Entry]) -> Vec<&Sealed> {
+        let mut commits = Vec::new();
         for entry in entries {
             if entry.follows == self.entry {
                 self.entry = entry.id;
-                self.commit.0 += entry.commits.len() as u64;
+                commits.extend(&entry.commits);
             }
         }
-        self.commit
+        commits
     }
 
     /// Returns false, having changed nothing, if the entry is refused.

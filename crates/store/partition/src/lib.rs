@@ -10,6 +10,7 @@
 mod builder;
 mod engine;
 mod expiry;
+mod hashes;
 mod ledger;
 mod memo;
 mod migration;

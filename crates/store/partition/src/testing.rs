@@ -134,10 +134,10 @@ impl MemoryPartition {
     pub fn view_at(&self, position: Position) -> View {
         let commit = CommitNo(position.0 / POSITIONS_APART).min(self.head.commit);
         let unrecorded = vec![(commit, Position(commit.0 * POSITIONS_APART))];
-        let ordered = Arc::new(Ordered { commit, unrecorded });
+        let ordered = Arc::new(Ordered { commit, unrecorded, ..Ordered::default() });
         View {
             rows: self.rows(commit),
-            horizon: Horizon { era: Default::default(), position, ordered },
+            horizon: Horizon { era: Default::default(), position, ordered, may_be_short: false },
             translations: self.translations.clone(),
             shard_index: self.shard_index.clone(),
         }

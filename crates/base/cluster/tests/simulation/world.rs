@@ -243,6 +243,7 @@ impl World {
             store.last_commit = store.last_commit.next();
             let record = CommitRecord {
                 partition: PartitionId(partition as u16),
+                hash: Default::default(),
                 commit: store.last_commit,
                 recorded: CommitNo(store.last_commit.0 - 1 - store.outbox.len() as u64),
                 room: Some(Hint(self.rng.random_range(0..ROOMS))),

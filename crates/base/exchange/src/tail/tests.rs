@@ -35,6 +35,7 @@ fn commit(tail: &mut Tail, users: usize) -> Run {
     let recorded = tail.frontier.partitions[0].commit;
     let record = CommitRecord {
         partition: PartitionId(0),
+        hash: Default::default(),
         commit: recorded.next(),
         recorded,
         room: None,

@@ -94,6 +94,8 @@ pub enum Kind {
     Loss,
     /// The generation of the cluster whose backup was restored here.
     Superseded,
+    /// The history in which the replica last agreed with the log.
+    Lineage,
 }
 
 impl Kind {
@@ -239,6 +241,10 @@ impl Disk {
     /// is opened they lack whatever was not flushed.
     pub(crate) fn view(&self, group: GroupId) -> io::Result<Option<View>> {
         Ok(self.tree(Kind::Rows, group)?.map(|rows| rows.view()))
+    }
+
+    pub(crate) fn dir(&self) -> &Path {
+        &self.0.health.config.dir
     }
 
     pub(crate) fn node(&self) -> &str {

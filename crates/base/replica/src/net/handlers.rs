@@ -13,15 +13,16 @@ use openraft::{
 };
 
 use super::{
-    Append, Appended, AskFingerprint, AskVote, EnterTerm, HasRoom, InstallSnapshot, LargeAppend,
-    ListPartitions, Probe, Refusal, Rehearse, SnapshotPiece, TakeOver, To,
+    Append, Appended, AskFingerprint, AskMark, AskVote, Dismiss, EnterTerm, HasRoom,
+    InstallSnapshot, LargeAppend, ListPartitions, Probe, Refusal, Rehearse, SnapshotPiece,
+    TakeOver, To,
 };
 use crate::{
     disk::{Space, Tree, blocking},
     host::Replicas,
     leading::{Fitness, fitness},
+    recovery::{rivals::are_apart, term_to_enter},
     replica::Replica,
-    rivals::are_apart,
     storage::SnapshotRows,
     types::{Entry, LogId, Raft, Types, Vote, entry_bytes},
 };
@@ -41,6 +42,10 @@ pub fn register(network: &Network, host: &Weak<Replicas>) {
         host.fingerprint(probe, index).await
     });
     on(network, host, |host, ListPartitions| async move { Ok(host.disk.partitions()?) });
+    on(network, host, |host, AskMark(probe, number)| async move {
+        Ok(named(&host, &probe)?.mark(number).await?)
+    });
+    on(network, host, dismiss);
     on(network, host, enter_term);
     on(network, host, rehearse);
     on(network, host, append);
@@ -123,7 +128,7 @@ fn ensure_room(
         host.overdrawn.store(0, Relaxed);
         return Ok(());
     }
-    let (floor, term) = (*replica.floor.lock(), request.vote.leader_id.term);
+    let (floor, term) = (replica.state().floor(), request.vote.leader_id.term);
     let is_old = |entry: &Entry| Some(entry.log_id) <= floor || entry.log_id.leader_id.term < term;
     let is_way_out = |entry: &Entry| match &entry.payload {
         EntryPayload::Normal(proposal) => (replica.may_use_reserve)(proposal),
@@ -149,6 +154,14 @@ async fn enter_term(host: Arc<Replicas>, EnterTerm(to, term): EnterTerm) -> Resu
     Ok(named(&host, &to)?.enter_term(term).await?)
 }
 
+async fn dismiss(host: Arc<Replicas>, Dismiss { to, rival, by }: Dismiss) -> Result<(), Refusal> {
+    // Another process may have another disk.
+    if rival == host.disk.life() {
+        named(&host, &to)?.dismissals.send_replace(by);
+    }
+    Ok(())
+}
+
 async fn rehearse(host: Arc<Replicas>, Rehearse(to): Rehearse) -> Result<Fitness, Refusal> {
     let replica = named(&host, &to)?;
     let raft = replica.raft.load_full().ok_or(Refusal::Recovering)?;
@@ -170,6 +183,8 @@ async fn append(
     let term = request.vote.leader_id.term;
     let held = replica.storage.log.last().filter(|last| last.leader_id.term == term);
     request.leader_commit = request.leader_commit.min(sent.max(held));
+    // It would also believe a leader that it turns down, which may be a rival.
+    request.leader_commit.take_if(|_| term < replica.storage.term());
     let appended = raft.append_entries(request).await.map_err(failed)?;
     Ok((appended.into(), HasRoom(replica.disk.space() < Space::Exhausted)))
 }
@@ -179,18 +194,22 @@ async fn vote(host: Arc<Replicas>, ask: AskVote) -> Result<VoteResponse<Types>, 
     if ask.is_pre_vote {
         replica.storage.log.ballot.until_free_to_answer().await;
     }
-    // Raft would compare the candidate's log with ours, which may have lost its end.
-    let is_behind = ask.request.last_log_id < *replica.floor.lock();
+    let is_behind = ask.request.last_log_id < replica.state().floor();
     // Raft would prefer a rival's log if it ends in a later term.
     let applied = raft.metrics().borrow_watched().last_applied;
     let is_rival = ask.request.last_log_id.zip(applied).is_some_and(|(a, b)| are_apart(a, b));
     if is_behind || is_rival || !replica.admits(ask.request.vote.leader_id.term) {
         return Err(Refusal::Recovering);
     }
-    match ask.is_pre_vote {
-        true => raft.pre_vote(ask.request).await.map_err(failed),
-        false => raft.vote(ask.request).await.map_err(failed),
+    if !ask.is_pre_vote {
+        return raft.vote(ask.request).await.map_err(failed);
     }
+    let term = term_to_enter(ask.request.vote.leader_id.term);
+    let response = raft.pre_vote(ask.request).await.map_err(failed)?;
+    if response.vote_granted {
+        replica.use_up_terms(&raft, term).await?;
+    }
+    Ok(response)
 }
 
 async fn take_over(
@@ -198,7 +217,7 @@ async fn take_over(
     TakeOver(to, request): TakeOver,
 ) -> Result<TransferLeaderResponse<Types>, Refusal> {
     let (replica, raft) = running(&host, to)?;
-    if replica.floor.lock().is_some() {
+    if replica.state().floor().is_some() {
         return Err(Refusal::Recovering);
     }
     raft.handle_transfer_leader(request).await.map_err(failed)

@@ -22,8 +22,10 @@ pub use self::{
 use crate::{
     leading::Fitness,
     pace::Cue,
-    recovery::Report,
-    rivals::Fingerprint,
+    recovery::{
+        Report,
+        rivals::{Fingerprint, Mark},
+    },
     storage::Piece,
     types::{GroupId, LogId, ReplicaId, Types, Vote},
 };
@@ -63,6 +65,18 @@ pub struct Probe {
 /// Of the entry at this index.
 #[derive(Serialize, Deserialize)]
 pub struct AskFingerprint(pub Probe, pub u64);
+
+/// See [`Machine::mark`](crate::Machine::mark).
+#[derive(Serialize, Deserialize)]
+pub struct AskMark(pub Probe, pub Option<u64>);
+
+/// Tells a rival that it is outvoted. Both numbers are [lives](Report::life).
+#[derive(Serialize, Deserialize)]
+pub struct Dismiss {
+    pub to: Probe,
+    pub rival: u64,
+    pub by: u64,
+}
 
 /// Has a replica refuse the leaders and candidates of earlier terms.
 #[derive(Serialize, Deserialize)]
@@ -158,6 +172,8 @@ macro_rules! messages {
 messages! {
     Probe: "replica.probe", Urgent -> Report;
     AskFingerprint: "replica.fingerprint", Urgent -> Fingerprint;
+    AskMark: "replica.mark", Urgent -> Option<Mark>;
+    Dismiss: "replica.dismiss", Urgent -> ();
     EnterTerm: "replica.enter_term", Urgent -> ();
     Rehearse: "replica.rehearse", Urgent -> Fitness;
     ListPartitions: "replica.list_partitions", Urgent -> Vec<GroupId>;

@@ -1,4 +1,4 @@
-//! Keeps among a group's rows what tells its history from a [rival's](crate::rivals), after the log
+//! Keeps among a group's rows what tells its history from a [rival's](crate::recovery::rivals), after the log
 //! has been trimmed. They travel with a snapshot, and not with a backup.
 
 use std::{io, ops::Bound};
@@ -9,12 +9,17 @@ use super::Applied;
 use crate::{
     disk::{RESERVED, View},
     machine::Batch,
-    rivals::{hash, is_landmark},
+    recovery::rivals::{hash, is_landmark},
     types::{Entry, decode, encode},
 };
 
 fn key(index: u64) -> Vec<u8> {
     [RESERVED, &index.to_be_bytes()].concat()
+}
+
+/// Tells a group that is founded from imported rows from any other that was.
+pub fn of_founding() -> (Vec<u8>, Vec<u8>) {
+    (key(0), encode(&rand::random::<u64>()))
 }
 
 pub fn note(entry: &Entry, batch: &mut Batch) {

@@ -15,14 +15,19 @@ use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader, storage::RaftLogStor
 pub use self::{
     log::Log,
     rows::{Applied, Pause, Piece, Pieces, Rows},
-    state_machine::{Apply, SnapshotRows, StateMachine},
+    state_machine::{Apply, MachineSlot, SnapshotRows, StateMachine},
 };
 use crate::{
-    disk::{Disk, Kind, RESERVED, blocking},
-    generation::Generation,
-    recovery::History,
-    rivals::{Fingerprint, hash},
-    types::{Entry, GroupId, LogId, Membership, NOBODY, ReplicaId, StoredMembership, Vote, encode},
+    disk::{Disk, Kind, RESERVED, View, blocking},
+    generation::{Generation, Lineage},
+    recovery::{
+        History,
+        rivals::{Fingerprint, hash},
+    },
+    types::{
+        Entry, GroupId, LogId, Membership, NOBODY, Proposal, ReplicaId, StoredMembership, Vote,
+        encode,
+    },
 };
 
 #[derive(Clone)]
@@ -92,6 +97,28 @@ impl Storage {
         .await
     }
 
+    /// The rows, and the proposals that follow them in the log, committed or not.
+    pub async fn view_and_unapplied(&self) -> io::Result<(View, Vec<Proposal>)> {
+        let view = self.rows.view();
+        let first = Applied::of(&view)?.last.next_index();
+        let entries = self.log.clone().try_get_log_entries(first..).await?;
+        let proposed = entries.into_iter().filter_map(|entry| match entry.payload {
+            EntryPayload::Normal(proposal) if !proposal.is_opening() => Some(proposal),
+            _ => None,
+        });
+        Ok((view, proposed.collect()))
+    }
+
+    pub fn lineage(&self) -> io::Result<Option<Lineage>> {
+        self.disk.raft_view().decoded(&Kind::Lineage.key(self.group))
+    }
+
+    pub async fn note_lineage(&self, lineage: &Lineage) -> io::Result<()> {
+        let mut batch = self.disk.batch();
+        batch.insert(self.disk.raft(), Kind::Lineage.key(self.group), encode(lineage));
+        self.disk.write(batch).await
+    }
+
     pub fn term(&self) -> u64 {
         self.log.vote().map_or(0, |vote| vote.leader_id.term)
     }
@@ -109,24 +136,20 @@ impl Storage {
     }
 
     /// Starts the group's history, from the imported rows if there are any.
-    pub async fn found(
-        &self,
-        membership: Membership,
-        replaces: Option<Generation>,
-    ) -> io::Result<()> {
+    pub async fn found(&self, membership: Membership) -> io::Result<()> {
         let Some(seed) = self.disk.tree(Kind::Seed, self.group)? else {
             let log_id = LogId::new_term_index(0, 0);
             let entry = Entry { log_id, payload: EntryPayload::Membership(membership) };
             return self.log.append_synced(entry).await;
         };
         let superseded = self.disk.raft_view().decoded(&[Kind::Superseded as u8])?;
-        let least = replaces.max(superseded).map_or(Generation::of(0), Generation::next);
-        let term = Generation::by_clock().max(least).first_term();
+        let term = Generation::next(superseded.unwrap_or_default()).first_term();
         let first = LogId::new_term_index(term, 0);
         // With the first entry applied but not in the log, the others are sent a snapshot.
         let membership = StoredMembership::new(Some(first), membership);
         let applied = Applied { last: Some(first), membership, ..Applied::default() };
-        seed.write([(RESERVED.into(), Some(encode(&applied).into()))], 1).await?;
+        let rows = [(RESERVED.to_vec(), encode(&applied)), landmarks::of_founding()];
+        seed.write(rows.map(|(key, value)| (key.into(), Some(value.into()))), 1).await?;
         self.rows.replace(seed).await?;
         // Only now: a peer that saw neither seed nor history here would found the group as well.
         self.drop_seed().await?;
@@ -147,8 +170,15 @@ impl Storage {
 
     pub async fn delete(&self) -> io::Result<()> {
         let mut batch = self.disk.batch();
-        let kinds =
-            [Kind::ReplicaId, Kind::Rows, Kind::Seed, Kind::Vote, Kind::Purged, Kind::Applied];
+        let kinds = [
+            Kind::ReplicaId,
+            Kind::Rows,
+            Kind::Seed,
+            Kind::Vote,
+            Kind::Purged,
+            Kind::Applied,
+            Kind::Lineage,
+        ];
         for kind in kinds {
             batch.remove(self.disk.raft(), kind.key(self.group));
         }

@@ -1,6 +1,6 @@
 //! Applies committed entries to the rows, and swaps the rows for a snapshot's.
 
-use std::{io, mem, ops::Range};
+use std::{io, mem, ops::Range, sync::Arc};
 
 use futures::{Stream, StreamExt, stream};
 use openraft::{
@@ -8,6 +8,7 @@ use openraft::{
     storage::{ApplyResponder, EntryResponder, RaftStateMachine},
     type_config::alias::{SnapshotMetaOf, SnapshotOf},
 };
+use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use super::{Applied, Log, Rows, landmarks};
 use crate::{
@@ -32,16 +33,30 @@ pub struct SnapshotRows {
     tree: Tree,
 }
 
+/// Never contended: openraft wants `Sync`, which machines need not be.
+type Erased = parking_lot::Mutex<Box<dyn Apply>>;
+
+/// Lends a machine to one run of Raft at a time.
+#[derive(Clone)]
+pub struct MachineSlot(Arc<Mutex<Erased>>);
+
+impl MachineSlot {
+    pub fn new(machine: impl Apply) -> Self {
+        Self(Arc::new(Mutex::new(Erased::new(Box::new(machine)))))
+    }
+}
+
 pub struct StateMachine {
     rows: Rows,
     applied: Applied,
-    // Never contended: openraft wants `Sync`, which machines need not be.
-    machine: parking_lot::Mutex<Box<dyn Apply>>,
+    machine: OwnedMutexGuard<Erased>,
 }
 
 impl StateMachine {
-    pub fn new(rows: Rows, machine: Box<dyn Apply>) -> io::Result<Self> {
-        let mut this = Self { rows, applied: Applied::default(), machine: machine.into() };
+    /// Waits until an earlier run of Raft has let go of the machine.
+    pub async fn new(rows: Rows, slot: MachineSlot) -> io::Result<Self> {
+        let machine = slot.0.lock_owned().await;
+        let mut this = Self { rows, applied: Applied::default(), machine };
         this.load()?;
         Ok(this)
     }

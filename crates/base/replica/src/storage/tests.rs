@@ -11,7 +11,7 @@ use openraft::{
     testing::log::{StoreBuilder, Suite},
 };
 
-use super::{Apply, Log, StateMachine, Storage};
+use super::{Apply, Log, MachineSlot, StateMachine, Storage};
 use crate::{
     Batch, Disk, DiskConfig, GroupId, View,
     types::{Entry, LogId, Proposal, Serial, Types},
@@ -40,7 +40,7 @@ impl StoreBuilder<Types, Log, StateMachine> for Groups {
     async fn build(&self) -> Result<((), Log, StateMachine), StorageError<Types>> {
         let group = GroupId(self.1.fetch_add(1, Ordering::Relaxed));
         let Storage { log, rows, .. } = Storage::load_or_create(&self.0, group).await.unwrap();
-        Ok(((), log, StateMachine::new(rows, Box::new(Keys)).unwrap()))
+        Ok(((), log, StateMachine::new(rows, MachineSlot::new(Keys)).await.unwrap()))
     }
 }
 

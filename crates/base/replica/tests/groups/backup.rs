@@ -35,9 +35,8 @@ fn a_group_is_founded_from_the_rows_as_they_were_when_the_view_was_taken() {
 }
 
 #[test]
-fn a_restored_group_comes_after_the_one_that_was_backed_up_though_the_clock_is_behind() {
-    let year = 365 * 24 * 3600;
-    let backed_up = Generation::of(Generation::by_clock().first_term() + (year << u32::BITS));
+fn a_restored_group_is_of_the_generation_after_the_one_that_was_backed_up() {
+    let backed_up = Generation::of(7 << u32::BITS);
     let mut cluster = Cluster::stopped(1, &[0]);
     let disk = Disk::open(cluster.disk_config(0)).unwrap();
     disk.supersede(backed_up).unwrap();
@@ -45,36 +44,7 @@ fn a_restored_group_comes_after_the_one_that_was_backed_up_though_the_clock_is_b
     drop(disk);
     cluster.start(0);
     cluster.settle();
-    assert!(Generation::of(cluster.status(0).term) > backed_up);
-}
-
-#[test]
-fn a_restored_group_comes_after_the_generation_that_a_log_with_a_faster_clock_names() {
-    let named = Generation::of(Generation::by_clock().first_term() + (3600 << u32::BITS));
-    let mut cluster = Cluster::stopped(1, &[0]);
-    Disk::open(cluster.disk_config(0)).unwrap().import(GROUP, &backup_of(1)[..]).unwrap();
-    cluster.replaces = Some(named);
-    cluster.start(0);
-    cluster.settle();
-    assert!(Generation::of(cluster.status(0).term) > named);
-}
-
-/// A known issue: this fails once it is mended. The first restore's clock stands for the right one.
-#[test]
-fn of_two_restores_of_one_backup_the_first_wins_if_the_clock_went_back_between() {
-    let (backup, year) = (backup_of(1), 365 * 24 * 3600);
-    let ahead = Generation::of(Generation::by_clock().first_term() + (year << u32::BITS));
-    let [first, second] = [Some(ahead), None].map(|clock| {
-        let mut cluster = Cluster::stopped(1, &[0]);
-        let disk = Disk::open(cluster.disk_config(0)).unwrap();
-        clock.into_iter().for_each(|clock| disk.supersede(clock).unwrap());
-        disk.import(GROUP, &backup[..]).unwrap();
-        drop(disk);
-        cluster.start(0);
-        cluster.settle();
-        Generation::of(cluster.status(0).term)
-    });
-    assert!(first > second);
+    assert_eq!(Generation::of(cluster.status(0).term), backed_up.next());
 }
 
 #[test]

@@ -20,12 +20,12 @@ use futures::executor::block_on;
 use halyard_link_proxy::{Valve, Way};
 use halyard_replica::{
     Disk, DiskConfig, Doubt, Generation, Group, GroupId, Host, Member, Members, OpenError, Phase,
-    Status,
+    Status, Witness,
 };
 use halyard_wire::Network;
 use tokio::runtime::{Builder, Runtime};
 
-use crate::register::{Gated, digest, numbers};
+use crate::register::{Gated, MARKING_BYTES, digest, mark, numbers};
 
 pub const GROUP: GroupId = GroupId(7);
 const PATIENCE: Duration = Duration::from_secs(90);
@@ -61,7 +61,8 @@ pub struct Cluster {
     /// For each node, the addresses through which it reaches the others.
     routes: Vec<Vec<String>>,
     misdirected: Vec<(usize, usize)>,
-    pub replaces: Option<Generation>,
+    /// What the log says to nodes that start from now on.
+    pub witness: Option<Witness>,
     nowhere: TcpListener,
     deaf: Vec<Arc<AtomicBool>>,
     _proxies: Runtime,
@@ -93,7 +94,7 @@ impl Cluster {
             routes: routes.collect(),
             listeners,
             misdirected: Vec::new(),
-            replaces: None,
+            witness: None,
             nowhere: listen(),
             deaf,
             _proxies: proxies,
@@ -139,6 +140,8 @@ impl Cluster {
             tokio::spawn(network.serve(listener.unwrap()));
             let host = Host::new(disk, network);
             host.set_doubt(self.doubt);
+            let witness = self.witness;
+            host.set_witness(move |_| std::future::ready(witness));
             let group =
                 host.open(GROUP, Gated(Arc::clone(&gate)), self.members(node)).await.unwrap();
             (host, group)
@@ -239,7 +242,6 @@ impl Cluster {
             wanted: self.wanted.iter().copied().map(member).collect(),
             others: others.map(member).collect(),
             planned: Vec::new(),
-            replaces: self.replaces,
         }
     }
 
@@ -257,6 +259,24 @@ impl Cluster {
 
     pub fn leads(&self, node: usize) -> bool {
         self.node(node).group.leadership().borrow().is_some()
+    }
+
+    /// From here on the group marks its writes, as a partition does and the log does not.
+    pub fn begin_marking(&mut self) {
+        self.write_through(&self.up(), 1, MARKING_BYTES);
+        self.settle();
+    }
+
+    /// As if the log had ordered all that `node` has applied, and nothing that is written later.
+    pub fn let_log_witness(&mut self, node: usize, is_sure: bool) {
+        let ordered = mark(&self.node(node).group.view(), None).unwrap();
+        self.witness = Some(Witness { ordered, is_sure });
+    }
+
+    /// Takes effect, but no client is told.
+    pub fn write_unacknowledged(&mut self) {
+        self.write(1);
+        self.acknowledged.pop_last();
     }
 
     pub fn write(&mut self, count: u64) {

@@ -8,7 +8,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::{FutureExt, executor::block_on};
-use halyard_replica::{Disk, DiskConfig, OpenError, Phase, ProposeError, View};
+use halyard_replica::{Disk, DiskConfig, Generation, OpenError, Phase, ProposeError, View};
 
 use crate::{
     cluster::{Cluster, GROUP, eventually, files},
@@ -357,6 +357,27 @@ fn of_five_what_a_replica_acknowledged_before_it_was_rolled_back_makes_no_quorum
     eventually("node 1 votes", || (!waits()).then_some(()));
     fs::remove_file(cluster.dir(2).join("ballast")).unwrap();
     assert!(block_on(pending).is_err(), "a write was acknowledged that only two of five hold");
+}
+
+/// Otherwise it could become a candidate several terms ahead of them. A replica that had voted for it
+/// and lost that vote would then use up too early a term, and the vote could still count.
+#[test]
+fn of_five_no_pre_vote_is_granted_from_a_term_below_the_candidates() {
+    let mut cluster = Cluster::started(5, 0);
+    // It restarts, so that it has a connection to each of the others.
+    cluster.restart(4);
+    cluster.settle();
+    // They can learn its term from no reply, and it never hears enough to ask for a real vote.
+    cluster.misdirect(&Vec::from_iter((0..4).flat_map(|from| (0..5).map(move |to| (from, to)))));
+    cluster.deafen(4, true);
+    cluster.kill(0);
+    cluster.force(1..5);
+    let (ahead, candidate) = (Generation::of(0).next(), cluster.node(4));
+    candidate.runtime.block_on(candidate.host.begin_generation(GROUP, ahead)).unwrap();
+    eventually("a majority is in its term", || {
+        let level = (1..5).filter(|node| cluster.status(*node).term == ahead.first_term());
+        (level.count() >= 3).then_some(())
+    });
 }
 
 /// fjall's checksums leave out each batch's sequence number, which decides whose write wins.

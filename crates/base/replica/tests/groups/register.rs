@@ -6,9 +6,12 @@ use std::{
     sync::{Arc, Mutex},
 };
 
-use halyard_replica::{Batch, Machine, View};
+use halyard_replica::{Batch, Machine, Mark, View};
 
 const DIGEST: &[u8] = b"digest";
+const MARKS: &[u8] = b"marks";
+/// A value of this size is the first to be marked.
+pub const MARKING_BYTES: usize = 77;
 
 pub struct Register;
 
@@ -24,6 +27,12 @@ impl Machine for Register {
         let before = batch.get(DIGEST)?;
         let chained = [before.as_deref().unwrap_or_default(), &number.to_be_bytes()].concat();
         batch.put(DIGEST, crc32fast::hash(&chained).to_be_bytes());
+        let marks =
+            batch.get(MARKS)?.map(|count| u64::from_be_bytes(count[..].try_into().unwrap()));
+        if let Some(count) = marks.or((value.len() == MARKING_BYTES).then_some(0)) {
+            batch.put(MARKS, (count + 1).to_be_bytes());
+            batch.put(mark_key(count + 1), crc32fast::hash(&chained).to_be_bytes());
+        }
         batch.put([&b"n"[..], &number.to_be_bytes()].concat(), &value[..]);
         Ok(())
     }
@@ -38,6 +47,10 @@ pub struct Gated(pub Arc<Mutex<()>>);
 impl Machine for Gated {
     type Entry = (u64, bytes::Bytes);
     type Outcome = ();
+
+    fn mark(rows: View, _: &[Self::Entry], number: Option<u64>) -> Option<Mark> {
+        mark(&rows, number)
+    }
 
     fn load(&mut self, _: &View) -> io::Result<()> {
         if self.0.try_lock().is_err() {
@@ -58,6 +71,17 @@ impl Machine for Gated {
         }
         Register.apply(term, entry, batch)
     }
+}
+
+fn mark_key(number: u64) -> Vec<u8> {
+    [MARKS, &number.to_be_bytes()].concat()
+}
+
+pub fn mark(view: &View, number: Option<u64>) -> Option<Mark> {
+    let newest = u64::from_be_bytes(view.get(MARKS).unwrap()?[..].try_into().unwrap());
+    let number = number.unwrap_or(newest);
+    let hash = u32::from_be_bytes(view.get(&mark_key(number)).unwrap()?[..].try_into().unwrap());
+    Some(Mark { number, hash: hash.into() })
 }
 
 pub fn digest(view: &View) -> Option<Vec<u8>> {

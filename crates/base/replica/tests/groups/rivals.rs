@@ -7,7 +7,10 @@ use futures::FutureExt;
 use halyard_replica::{Doubt, Phase};
 use tokio::time::Instant;
 
-use crate::cluster::{Cluster, eventually, name};
+use crate::{
+    cluster::{A_WHILE, Cluster, eventually, files, name},
+    register::digest,
+};
 
 fn swap(cluster: &mut Cluster, nodes: Range<usize>) {
     nodes.clone().for_each(|node| cluster.kill(node));
@@ -128,6 +131,34 @@ fn four_newer_disks_do_not_elect_the_fifth_that_runs_on_an_old_one() {
     eventually("node 0 stops", || cluster.node(0).host.disk().failed().now_or_never());
 }
 
+/// Its log is the longer, and its calls say that more is committed than they hold.
+#[test]
+fn forced_replicas_do_not_believe_a_rival_that_still_takes_itself_for_their_leader() {
+    let mut cluster = copied(3);
+    cluster.settle();
+    // So that node 1, which hears the rival first, is the one to be elected.
+    cluster.kill(2);
+    cluster.write(2);
+    (0..2).for_each(|node| cluster.kill(node));
+    (0..3).for_each(|node| cluster.swap_disks(node));
+    (0..3).for_each(|node| cluster.start(node));
+    (0..50).for_each(|_| cluster.write_unacknowledged());
+    let leadership = eventually("node 0 leads", || *cluster.node(0).group.leadership().borrow());
+    (1..3).for_each(|node| cluster.kill(node));
+    // It keeps offering this.
+    drop(cluster.node(0).group.propose(leadership, (u64::MAX, Bytes::new())));
+    (1..3).for_each(|node| cluster.swap_disks(node));
+    (1..3).for_each(|node| cluster.start(node));
+    until_kept_waiting(&cluster, 1..3, 0);
+
+    cluster.force(1..2);
+    std::thread::sleep(A_WHILE);
+    cluster.force(2..3);
+    cluster.write_through(&[1, 2], 1, 1);
+    until_led(&cluster, 1..3);
+    (1..3).for_each(|node| cluster.assert_holds_all(node));
+}
+
 #[test]
 fn a_newer_disk_is_kept_however_far_the_old_ones_have_run_on() {
     let mut cluster = copied(3);
@@ -178,47 +209,94 @@ fn until_kept_waiting(cluster: &Cluster, nodes: Range<usize>, rival: usize) {
     }
 }
 
-/// A known issue: this fails once it is mended.
-#[test]
-fn newer_disks_wait_for_a_right_one_that_lagged_and_started_with_two_old_ones() {
+/// The third has followed two old disks, which have then got their newer ones back.
+fn with_a_right_disk_that_lagged(is_log_sure: bool, has_a_write_of_its_own: bool) -> Cluster {
     let mut cluster = Cluster::started(3, 0);
+    cluster.begin_marking();
     (0..3).for_each(|node| cluster.kill(node));
     (0..2).for_each(|node| cluster.copy_stopped_disk(node));
     // The third answers the others' questions, and hears nothing more of them.
     cluster.misdirect(&[(2, 0), (2, 1)]);
     (0..3).for_each(|node| cluster.start(node));
     cluster.write_through(&[0, 1], 50, 1);
+    cluster.let_log_witness(usize::from(cluster.leads(1)), is_log_sure);
     cluster.kill(2);
     cluster.misdirect(&[]);
 
     swap(&mut cluster, 0..2);
     cluster.start(2);
     until_led(&cluster, 0..3);
-    cluster.write(1);
+    if has_a_write_of_its_own {
+        cluster.write_unacknowledged();
+    }
     eventually("it follows", || {
         (cluster.status(2).applied_index >= cluster.status(0).applied_index).then_some(())
     });
     swap(&mut cluster, 0..2);
+    cluster
+}
+
+#[test]
+fn newer_disks_outvote_a_right_one_that_lagged_and_started_with_two_old_ones() {
+    let mut cluster = with_a_right_disk_that_lagged(false, false);
+    cluster.write_through(&[0, 1], 1, 1);
+    let outvoted = cluster.node(2);
+    eventually("it gives way", || outvoted.group.outvoted().now_or_never());
+    assert_eq!(files(&cluster.dir(2).join("outvoted")).len(), 1);
+    outvoted.runtime.block_on(outvoted.group.delete()).unwrap();
+    cluster.restart(2);
+    cluster.settle();
+}
+
+#[test]
+fn so_they_do_if_it_has_a_write_that_the_log_never_ordered_but_its_copy_stays() {
+    let mut cluster = with_a_right_disk_that_lagged(true, true);
+    let held = digest(&cluster.node(2).group.view());
+    cluster.write_through(&[0, 1], 1, 1);
+    until_led(&cluster, 0..2);
+    (0..2).for_each(|node| cluster.assert_holds_all(node));
+    eventually("it names its rivals", || (cluster.status(2).rivals.len() == 2).then_some(()));
+    std::thread::sleep(A_WHILE);
+    assert_eq!(cluster.node(2).group.outvoted().now_or_never(), None);
+    assert_eq!(digest(&cluster.node(2).group.view()), held);
+}
+
+#[test]
+fn they_wait_for_it_if_the_log_may_have_ordered_that_write_and_lost_it() {
+    let cluster = with_a_right_disk_that_lagged(false, true);
+    until_kept_waiting(&cluster, 0..2, 2);
+    std::thread::sleep(A_WHILE);
     until_kept_waiting(&cluster, 0..2, 2);
 }
 
-/// A known issue: this fails once it is mended.
+/// It replaced that entry while they were on old disks. Only a leader can see that the loss is over.
 #[test]
-fn a_disk_that_ends_in_an_unacknowledged_entry_waits_for_a_peer_that_knows_of_a_loss() {
-    let mut cluster = Cluster::started(3, 0);
-    cluster.settle();
-    let (leader, before) = (cluster.node(0).group.clone(), cluster.status(0).last_index);
-    let leadership = eventually("node 0 leads", || *leader.leadership().borrow());
-    cluster.misdirect(&[(0, 1), (0, 2), (1, 0), (2, 0)]);
-    drop(leader.propose(leadership, (u64::MAX, Bytes::new())));
-    drop(leader);
-    eventually("only it has the entry", || (cluster.status(0).last_index > before).then_some(()));
-    cluster.kill(0);
-    cluster.misdirect(&[]);
-    cluster.write_through(&[1, 2], 1, 1);
+fn disks_that_end_in_an_unacknowledged_entry_do_not_wait_for_a_peer_that_knows_of_a_loss() {
+    for is_log_sure in [true, false] {
+        let mut cluster = Cluster::started(3, 0);
+        cluster.begin_marking();
+        cluster.let_log_witness(0, is_log_sure);
+        (0..2).for_each(|node| cluster.copy_disk(node));
+        let leader = cluster.node(0).group.clone();
+        let leadership = eventually("node 0 leads", || *leader.leadership().borrow());
+        let before = cluster.status(0).last_index;
+        cluster.misdirect(&[(0, 2), (1, 0), (1, 2), (2, 0), (2, 1)]);
+        cluster.deafen(0, true);
+        drop((leader.propose(leadership, (u64::MAX, Bytes::new())), leader));
+        eventually("two have the entry", || (cluster.status(1).last_index > before).then_some(()));
+        (0..2).for_each(|node| cluster.kill(node));
+        cluster.misdirect(&[]);
+        cluster.deafen(0, false);
+        (0..2).for_each(|node| cluster.swap_disks(node));
+        (0..2).for_each(|node| cluster.start(node));
+        cluster.settle();
+        cluster.node(2).host.set_doubt(Some(Doubt { since: Instant::now(), is_loss_known: true }));
 
-    let loss = Some(Doubt { since: Instant::now(), is_loss_known: true });
-    cluster.node(2).host.set_doubt(loss);
-    cluster.start(0);
-    until_kept_waiting(&cluster, 0..1, 2);
+        swap(&mut cluster, 0..2);
+        // A sure log shows that the entry may go. Otherwise the third gives way.
+        let going_on = 0..2 + usize::from(is_log_sure);
+        cluster.write(1);
+        until_led(&cluster, going_on.clone());
+        going_on.for_each(|node| cluster.assert_holds_all(node));
+    }
 }

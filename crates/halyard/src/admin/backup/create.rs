@@ -73,6 +73,7 @@ pub async fn create(remote: &Remote, folder: &Path) -> Result<()> {
     let contents = Contents {
         server_name: remote.config.server_name.clone(),
         cluster: remote.config.fingerprint()?.to_string(),
+        replaced: frontier.replaced.to_vec(),
         frontier: Arc::unwrap_or_clone(frontier),
         hashes: hashes.into_values().collect(),
         generation: cut.generation,

@@ -13,7 +13,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use halyard_model::{Frontier, PartitionId, WithoutReigns};
+use halyard_model::{Epoch, Frontier, PartitionId, WithoutReigns};
 use halyard_replica::{FORMAT_VERSION, Generation, OLDEST_FORMAT_VERSION};
 use ruma::OwnedServerName;
 use serde::{Deserialize, Serialize};
@@ -49,6 +49,9 @@ struct Contents {
     /// The latest of any group. Earlier formats do not say.
     #[serde(default)]
     generation: Option<Generation>,
+    /// See [`Frontier::replaced`].
+    #[serde(default)]
+    replaced: Vec<Epoch>,
 }
 
 /// A backup that has been checked, or has just been written.

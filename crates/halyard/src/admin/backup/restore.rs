@@ -11,8 +11,9 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use halyard_log::Bootstrap;
+use halyard_model::Frontier;
 use halyard_partition::Restored;
-use halyard_replica::{Generation, GroupId};
+use halyard_replica::GroupId;
 
 use super::{Backup, Contents, rows_file};
 use crate::{
@@ -75,8 +76,8 @@ fn fill(config: &Config, Backup { folder, contents, .. }: &Backup) -> Result<usi
     contents.generation.into_iter().try_for_each(|generation| disk.supersede(generation))?;
     let mut groups = 0;
     if map.log.replicas.contains(name) {
-        let replaced = contents.generation.into_iter().fold(Generation::by_clock(), Ord::max);
-        halyard_log::recovery::restore(&disk, &contents.frontier, &map, replaced)?;
+        let log = Frontier { replaced: contents.replaced[..].into(), ..contents.frontier.clone() };
+        halyard_log::recovery::restore(&disk, &log, &map, contents.generation.unwrap_or_default())?;
         groups += 1;
     }
     for (partition, placement) in map.partition_ids().zip(&map.partitions) {

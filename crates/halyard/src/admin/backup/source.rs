@@ -87,7 +87,7 @@ impl Source {
             if let Some((view, pause)) = self.host.pause(GroupId(partition.0.into())).await {
                 pauses.push(pause);
                 exports.insert(partition, view.export());
-                commits.insert(partition, halyard_partition::progress(view).0);
+                commits.insert(partition, halyard_partition::progress(view).commit);
             }
         }
         let (exports, resumed, used) = (Mutex::new(exports), Notify::new(), Notify::new());

@@ -1,14 +1,14 @@
-//! Forcing a cluster that was restored by a clock which has since been put back.
+//! Forcing or restoring a cluster that was restored by a clock which has since been put back.
 
 #![cfg(target_os = "linux")]
 
-use std::fs;
+use std::{fs, time::Duration};
 
 use anyhow::Result;
 use halyard::node::DISK_FAILED;
-use tokio::process::Command;
+use tokio::{process::Command, time::sleep};
 
-use super::{FORCE, SYNC, swap_disks};
+use super::{FORCE, SYNC, restart_with_swapped_disks, swap_disks};
 use crate::{
     load::Load,
     site::{LOGS, STORES, Site, output},
@@ -83,6 +83,38 @@ async fn a_store_disk_that_forcing_gave_up_is_set_aside_though_its_clock_was_ahe
 async fn a_log_disk_that_forcing_gave_up_is_set_aside_though_its_clock_was_ahead() -> Result<()> {
     let mut site = restored_a_day_ahead(&LOGS, &STORES[..1]).await?;
     ensure_former_disk_is_set_aside(&mut site, &LOGS).await
+}
+
+/// The first restore is ahead by the clock, and by a forced recovery too.
+#[tokio::test]
+async fn of_two_restores_of_one_backup_neither_displaces_the_other() -> Result<()> {
+    let keepers = [&LOGS[..1], &STORES].concat();
+    let mut site = restored_a_day_ahead(&LOGS[..1], &STORES).await?;
+    site.kill(&STORES).await?;
+    site.start(&STORES[1..])?;
+    site.until(FORCE, "new epoch").await?;
+    fs::remove_dir_all(site.data(STORES[0]))?;
+    site.start(&STORES[..1])?;
+    site.settle().await?;
+
+    site.kill(&[&keepers[..], &SYNC].concat()).await?;
+    keepers.iter().try_for_each(|node| fs::rename(site.data(node), site.path(node)))?;
+    site.admin("restore backup").await?;
+    site.start(&[&keepers[..], &SYNC].concat())?;
+    let ann = site.homeserver.register("ann").await?;
+    site.settle().await?;
+
+    // The cluster starts on the first restore by mistake, and its own disks return in turn.
+    restart_with_swapped_disks(&mut site, &keepers).await?;
+    site.settle().await?;
+    swap_disks(&mut site, &STORES[..1]).await?;
+    site.until("status", "store-1 holds another history than store-2, store-3").await?;
+    // Long enough for their leaders to have called it.
+    sleep(Duration::from_secs(3)).await;
+    restart_with_swapped_disks(&mut site, &[LOGS[0], STORES[1], STORES[2]]).await?;
+    site.settle().await?;
+    assert!(!site.data(STORES[0]).join("set-aside-1").exists());
+    ann.get("/account/whoami").await.map(drop)
 }
 
 #[tokio::test]

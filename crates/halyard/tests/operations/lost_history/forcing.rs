@@ -10,7 +10,8 @@ use halyard_sim::{Device, Method, escape};
 use serde_json::{Value, json};
 
 use super::{
-    FORCE, SYNC, copy_disks, count, site_with_a_partition_apart, swap_disks, until_all_are_ready,
+    FORCE, SYNC, copy_disks, count, restart_with_swapped_disks, site_with_a_partition_apart,
+    swap_disks,
 };
 use crate::{
     load::Load,
@@ -96,16 +97,23 @@ async fn a_newer_disk_that_returns_after_forcing_is_set_aside() -> Result<()> {
     Ok(())
 }
 
+/// The whole cluster runs on old disks and takes writes. Then only the log and two stores get their
+/// former ones back, which hold what `load` has said.
+async fn mix_two_used_histories(site: &mut Site, load: &mut Load, stores: &[&str]) -> Result<()> {
+    let keepers = [&LOGS[..1], stores].concat();
+    copy_disks(site, &keepers).await?;
+    count(load, 2).await?;
+    restart_with_swapped_disks(site, &keepers).await?;
+    Writers::new(site).await?.write_what_is_given_up(site).await?;
+    restart_with_swapped_disks(site, &keepers[..3]).await
+}
+
 #[tokio::test]
 async fn forcing_between_two_histories_keeps_the_one_that_most_copies_hold() -> Result<()> {
     let mut site = Site::of(&[&LOGS[..1], &STORES, &SYNC].concat()).await?;
     let mut load = Load::new(&site.homeserver).await?;
-    copy_disks(&mut site, &STORES).await?;
-    count(&mut load, 2).await?;
+    mix_two_used_histories(&mut site, &mut load, &STORES).await?;
     let said = load.said();
-    swap_disks(&mut site, &STORES).await?;
-    site.until("status", "history is lost").await?;
-    swap_disks(&mut site, &STORES[..2]).await?;
     for node in &STORES[..2] {
         site.until("status", &format!("{node} holds another history than store-3 of")).await?;
     }
@@ -125,12 +133,7 @@ async fn forcing_is_refused_if_the_nodes_that_it_leaves_behind_are_needed_elsewh
     let stores = [&STORES[..], &["store-4"]].concat();
     let mut site = Site::of(&[&LOGS[..1], &stores, &SYNC].concat()).await?;
     let mut load = Load::new(&site.homeserver).await?;
-    copy_disks(&mut site, &stores).await?;
-    count(&mut load, 2).await?;
-    swap_disks(&mut site, &stores).await?;
-    site.until("status", "history is lost").await?;
-    until_all_are_ready(&site).await?;
-    swap_disks(&mut site, &stores[..2]).await?;
+    mix_two_used_histories(&mut site, &mut load, &stores).await?;
     for node in &stores[..2] {
         site.until("status", &format!("{node} holds another history")).await?;
     }
@@ -260,6 +263,18 @@ async fn disks_that_forcing_gave_up_are_noticed_though_they_hold_as_many_commits
     swap_disks(&mut site, &STORES).await?;
     site.until("status", "history is lost").await?;
     site.until(FORCE, "new epoch").await?;
+    writers.notice_given_up_disks(&mut site, &commits).await
+}
+
+#[tokio::test]
+async fn disks_from_before_a_whole_rollback_are_noticed_though_they_hold_as_many_commits()
+-> Result<()> {
+    let keepers = [&LOGS[..1], &STORES].concat();
+    let mut site = Site::of(&[&keepers[..], &SYNC].concat()).await?;
+    let writers = Writers::new(&site).await?;
+    copy_disks(&mut site, &keepers).await?;
+    let commits = writers.write_what_is_given_up(&site).await?;
+    restart_with_swapped_disks(&mut site, &keepers).await?;
     writers.notice_given_up_disks(&mut site, &commits).await
 }
 

@@ -126,6 +126,34 @@ async fn nor_does_one_that_a_follower_answers_under_stores_that_run_on() -> Resu
 }
 
 #[tokio::test]
+async fn nor_does_one_while_another_partition_has_no_copy_up() -> Result<()> {
+    let stores = [&STORES[..], &["store-4", "store-5", "store-6"]].concat();
+    let mut site = Site::of(&[&LOGS[..1], &stores, &SYNC].concat()).await?;
+    let status = site.settle().await?;
+    let holds = |nth: u16, store: &str| {
+        !status["groups"][usize::from(1 + nth)]["replicas"][store].is_null()
+    };
+    let are_apart = |one, other| stores.iter().all(|it| holds(one, it) != holds(other, it));
+    let own = (0..4).find(|own| (0..4).any(|other| are_apart(*own, other)));
+    let own = own.context("every two partitions share a store")?;
+    let (hers, late): (Vec<_>, Vec<_>) = stores.iter().partition(|store| holds(own, store));
+    let ann = site.homeserver.register(&name_in(PartitionId(own))).await?;
+    let path = copy_log_before_last_commit(&mut site, &ann.user_id).await?;
+    site.kill(&[&LOGS[..1], &stores].concat()).await?;
+    exchange_disks(&site, &LOGS[..1])?;
+    site.start(&[&LOGS[..1], &hers, &SYNC].concat())?;
+
+    let is_refused = async || {
+        let Ok(reply) = ann.request_once(Method::GET, &path, None).await else { return Ok(false) };
+        ensure!(reply.status == 503, "a read got {} {}", reply.status, reply.body);
+        Ok(reply.body.to_string().contains("has yet to order the last commits"))
+    };
+    eventually("her partition refuses", is_refused).await?;
+    site.start(&late)?;
+    timeout(PATIENCE, ann.get(&path)).await?.map(drop)
+}
+
+#[tokio::test]
 async fn reads_go_on_when_the_log_restarts_while_a_partition_has_no_copy_up() -> Result<()> {
     let (mut site, dead, _) = site_with_a_partition_apart().await?;
     let ann = site.homeserver.register("ann").await?;

@@ -41,6 +41,13 @@ pub async fn swap_disks(site: &mut Site, nodes: &[&str]) -> Result<()> {
     site.start(nodes)
 }
 
+/// The worker restarts too, so that it remembers nothing of the other disks.
+async fn restart_with_swapped_disks(site: &mut Site, nodes: &[&str]) -> Result<()> {
+    site.kill(&SYNC).await?;
+    swap_disks(site, nodes).await?;
+    site.start(&SYNC)
+}
+
 pub fn exchange_disks(site: &Site, nodes: &[&str]) -> Result<()> {
     for node in nodes {
         fs::rename(site.data(node), site.path("swapping"))?;

@@ -29,6 +29,11 @@ async fn return_one_at_a_time(group: [&str; 3], other: &str, is_emptied: bool) -
     let [first, second, third] = group;
     for (node, rivals) in [(first, format!("{second}, {third}")), (second, third.into())] {
         swap_disks(&mut site, &[node]).await?;
+        // Two stores go on without the third. The log has no witness, and waits for all.
+        if node == STORES[1] && !is_emptied {
+            load.step().await?;
+            break;
+        }
         let words = match is_emptied {
             true => format!("waiting for {}:", rivals.replace(',', " and")),
             false => format!("{node} holds another history than {rivals} of"),
@@ -53,6 +58,35 @@ async fn newer_disks_that_return_to_the_log_one_at_a_time_are_kept() -> Result<(
 #[tokio::test]
 async fn disks_that_return_one_at_a_time_to_stores_that_started_empty_are_kept() -> Result<()> {
     return_one_at_a_time(STORES, LOGS[0], true).await
+}
+
+/// Its own disk lagged, and so it has no newer one. `restarted` go down with the other two.
+async fn outvote_a_store_that_joined_two_old_disks(restarted: &[&str]) -> Result<()> {
+    let mut site = Site::of(&[&LOGS[..1], &STORES, &SYNC].concat()).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    copy_disks(&mut site, &STORES).await?;
+    count(&mut load, 2).await?;
+    swap_disks(&mut site, &STORES).await?;
+    site.until("status", "history is lost").await?;
+    until_all_are_ready(&site).await?;
+
+    site.kill(restarted).await?;
+    swap_disks(&mut site, &STORES[..2]).await?;
+    site.start(restarted)?;
+    site.settle().await?;
+    assert!(site.data(STORES[2]).join("outvoted").exists());
+    site.kill(&STORES[..1]).await?;
+    load.step().await
+}
+
+#[tokio::test]
+async fn newer_disks_outvote_a_store_that_joined_two_old_ones_and_runs_on() -> Result<()> {
+    outvote_a_store_that_joined_two_old_disks(&[]).await
+}
+
+#[tokio::test]
+async fn so_they_do_when_the_whole_cluster_restarts() -> Result<()> {
+    outvote_a_store_that_joined_two_old_disks(&[SYNC[0], LOGS[0], STORES[2]]).await
 }
 
 /// The log gets its newer disk back, but only a leader can see that, and it takes a disk that lags

@@ -1,11 +1,12 @@
 //! Compares a partition's rows with the log, since either may have lost history on all its disks.
 //!
-//! The log orders only what the partition has replicated, and the partition records only positions
-//! that the log has given. A leader checks both before it decides anything. Every replica checks
-//! the second before it answers for an era that it has not seen. Nothing is written, so a refusal
-//! ends when the newer disks are back.
+//! The log is the witness of every acknowledged commit, so a replica is right only if it holds the
+//! last commit that the log has ordered, with the same [hash](halyard_model::CommitHash). And the log
+//! is right only if it has every position that the replica has recorded.
 //!
-//! Disks that an operator gave up may hold just as many commits. Their Raft term tells them apart.
+//! A leader checks both before it decides anything, and any replica before it answers for an era that
+//! it has not seen. Each read checks the hash again. Nothing is written, so a refusal ends when the
+//! right disks are back.
 
 use std::{
     convert::Infallible,
@@ -22,10 +23,11 @@ use halyard_cluster::{
     admin::{Audit, Loss, Testimony},
 };
 use halyard_model::{
-    CommitNo, Era, Error, Frontier, Horizon, Ordered, Position, ReignKind, Result,
+    CommitNo, Epoch, Era, Error, Frontier, Horizon, Ordered, PartitionId, Position, ReignKind,
+    Result,
 };
 use halyard_protocol::{Declined, Stamp};
-use halyard_replica::Phase;
+use halyard_replica::{Mark, Phase, Witness};
 use parking_lot::RwLock;
 use tokio::{
     sync::mpsc,
@@ -33,7 +35,7 @@ use tokio::{
 };
 
 use super::{Store, hosting::Hosted, machine, turns::Task};
-use crate::{Stamping, THIS_COMMIT, ledger::HEAD, positions};
+use crate::{Stamping, THIS_COMMIT, hashes, ledger::HEAD, positions};
 
 /// For a reader or an operator, who can then ask another node.
 const LOG_WAIT: Duration = Duration::from_secs(2);
@@ -47,6 +49,8 @@ pub(super) struct Findings {
     ordered: AtomicU64,
     /// The log's last answer to this node, when it led.
     told: RwLock<Arc<Ordered>>,
+    /// The hash that a reader last brought, and this replica was found to hold.
+    matched: AtomicU64,
     latest: RwLock<Option<Result<Arc<Frontier>, Loss>>>,
 }
 
@@ -75,22 +79,29 @@ async fn audit(cluster: &Cluster, hosted: &Hosted) -> Result<Finding> {
     let head = || HEAD.get(&rows(), ()).unwrap_or_default();
     // Each side is read before the one that must have caught up with it.
     let ordered = head().recorded.max(CommitNo(hosted.findings.ordered.load(Relaxed)));
+    let epoch = hosted.epoch()?;
     let frontier = cluster.frontier().await?;
     let logged = frontier.horizon(hosted.id).ordered;
     let differs =
         |(commit, given): &_| positions::of(&rows(), *commit).is_some_and(|it| it != *given);
-    let is_behind = || head().commit < logged.commit || hosted.may_be_given_up(&frontier);
+    // `None` while the replica may only be lagging.
+    let is_right = || match hashes::of(&rows(), logged.commit) {
+        _ if hosted.may_be_given_up(epoch, &frontier) => Some(false),
+        held => held.map(|hash| hash == logged.hash),
+    };
     let finding = if logged.commit < ordered || logged.unrecorded.iter().any(differs) {
         Finding::Lost(Loss::InLog)
-    } else if is_behind() && hosted.group.read_barrier().await.is_err() {
-        if hosted.may_be_given_up(&frontier) {
-            return Err(Error::unavailable("this replica is of an earlier generation"));
-        }
-        Finding::Behind
-    } else if is_behind() {
-        Finding::Lost(Loss::InPartition)
     } else {
-        Finding::Agrees
+        // Only a leader speaks for the partition.
+        let leads = is_right() != Some(true) && hosted.group.read_barrier().await.is_ok();
+        match (is_right(), leads) {
+            (Some(true), _) => Finding::Agrees,
+            (_, true) => Finding::Lost(Loss::InPartition),
+            (Some(false), _) => {
+                return Err(Error::unavailable("this replica holds another history"));
+            }
+            (None, _) => Finding::Behind,
+        }
     };
     let now = if let Finding::Lost(loss) = finding { Err(loss) } else { Ok(frontier) };
     let before = hosted.findings.latest.write().replace(now);
@@ -116,9 +127,29 @@ impl Hosted {
         ))
     }
 
-    /// Otherwise it has yet to hear of its group's new generation.
-    fn may_be_given_up(&self, log: &Frontier) -> bool {
+    /// That in which this replica last agreed with the log.
+    fn epoch(&self) -> Result<Option<Epoch>> {
+        Ok(self.group.lineage().map_err(Error::unavailable)?.map(|it| Epoch(it.epoch)))
+    }
+
+    /// A disk that was replaced, or is of another restore, agrees with the log if the partition has
+    /// been quiet since. It must not lead a second group. Or else the replica has yet to hear of its
+    /// group's new generation.
+    fn may_be_given_up(&self, epoch: Option<Epoch>, log: &Frontier) -> bool {
         self.group.status().term < log.least_term(self.id)
+            || epoch.is_some_and(|epoch| log.lineage().all(|known| known != epoch))
+    }
+
+    /// For a commit that this replica has reached.
+    fn holds(&self, ordered: &Ordered) -> bool {
+        let matched = &self.findings.matched;
+        if matched.load(Relaxed) == ordered.hash.0 {
+            return true;
+        }
+        // Without its summary the commit is older than any that was audited.
+        let held = hashes::of(&self.rows(THIS_COMMIT), ordered.commit).unwrap_or(ordered.hash);
+        matched.store(held.0, Relaxed);
+        held == ordered.hash
     }
 
     fn newest_commit(&self) -> CommitNo {
@@ -144,6 +175,9 @@ impl Hosted {
             let is_lost = were_all_founded(store).await.ok()? && is_empty();
             return is_lost.then_some(Testimony::Lost(Loss::InPartition));
         }
+        if !self.group.status().rivals.is_empty() {
+            return Some(Testimony::Disputed);
+        }
         if self.inbox.read().is_none() {
             return self.holds_all_ordered(store).await?.then_some(Testimony::Held);
         }
@@ -156,14 +190,15 @@ impl Hosted {
 
     /// Counts entries that are not applied, since only a leader could say that they are committed.
     async fn holds_all_ordered(&self, store: &Store) -> Option<bool> {
-        let head_of = |view| HEAD.get(&machine::rows(view, THIS_COMMIT), ());
-        let recorded = head_of(self.group.view()).unwrap_or_default().recorded;
-        let log = store.0.cluster.frontier().await.ok()?;
-        let logged = log.horizon(self.id).ordered.commit;
+        let recorded = HEAD.get(&self.rows(THIS_COMMIT), ()).unwrap_or_default().recorded;
+        let (epoch, log) = (self.epoch().ok()?, store.0.cluster.frontier().await.ok()?);
+        let logged = log.horizon(self.id).ordered;
         let (view, unapplied) = self.group.view_and_unapplied().await.ok()?;
-        let held = head_of(view).unwrap_or_default().commit_after(&unapplied);
+        let held =
+            hashes::after(&machine::rows(view, THIS_COMMIT), &unapplied, Some(logged.commit));
         let is_founded = !self.group.status().voters.is_empty();
-        Some(is_founded && !self.may_be_given_up(&log) && (recorded..=held).contains(&logged))
+        let agrees = recorded <= logged.commit && held == Some((logged.commit, logged.hash));
+        Some(is_founded && agrees && !self.may_be_given_up(epoch, &log))
     }
 
     /// Waits until this replica can answer as of `horizon`.
@@ -174,15 +209,30 @@ impl Hosted {
             return Err(self.elsewhere());
         }
         self.reach(horizon.ordered.commit).await?;
-        // The commits that the log lacks may have been acknowledged, and it orders none now.
-        let is_after_loss = matches!(
-            &*self.findings.latest.read(),
-            Some(Ok(log)) if log.reign_kind == ReignKind::AfterLoss
-        );
-        match is_after_loss && horizon.ordered.commit < self.newest_commit() {
-            true => Err(Declined::Failed(self.refusal(Loss::InLog))),
-            false => Ok(()),
+        // A follower that was behind at its audit may since have caught up with the wrong leader.
+        if !self.holds(&horizon.ordered) {
+            return Err(self.elsewhere());
         }
+        if horizon.may_be_short {
+            Box::pin(self.ensure_none_after(horizon.ordered.commit)).await?;
+        }
+        Ok(())
+    }
+
+    /// A later commit may have been acknowledged, and only a leader knows that there is none.
+    async fn ensure_none_after(&self, ordered: CommitNo) -> Result<(), Declined> {
+        let leads = matches!(timeout(LOG_WAIT, self.group.read_barrier()).await, Ok(Ok(())));
+        if ordered < self.newest_commit() {
+            let log = self.findings.log();
+            return Err(Declined::Failed(match log.map(|log| log.reign_kind) {
+                Ok(ReignKind::AfterLoss) | Err(_) => self.refusal(Loss::InLog),
+                Ok(_) => Error::unavailable(format!(
+                    "the log has restarted, and has yet to order the last commits of partition-{}",
+                    self.id
+                )),
+            }));
+        }
+        leads.then_some(()).ok_or_else(|| self.elsewhere())
     }
 
     /// Call when the command's turn has come, since a later one may have shown a newer era.
@@ -251,7 +301,19 @@ impl Hosted {
     }
 }
 
+async fn witness(cluster: Cluster, partition: PartitionId) -> Option<Witness> {
+    let log = cluster.frontier().await.ok()?;
+    let Ordered { commit, hash, .. } = **log.partitions.get(usize::from(partition.0))?;
+    let ordered = Mark { number: commit.0, hash: hash.0 };
+    Some(Witness { ordered, is_sure: log.is_sure_of(partition) })
+}
+
 pub(super) fn serve(store: &Store) {
+    let cluster = store.0.cluster.clone();
+    store.0.host.set_witness(move |group| {
+        let (cluster, number) = (cluster.clone(), u16::try_from(group.0).ok());
+        async move { witness(cluster, PartitionId(number?)).await }
+    });
     let serving = store.clone();
     store.0.cluster.network().on(move |Audit| {
         let store = serving.clone();

@@ -7,7 +7,7 @@ use halyard_budget::Gate;
 use halyard_cluster::Cluster;
 use halyard_model::{ClusterMap, CommitNo, Error, PartitionId, Placement, Role};
 use halyard_protocol::Declined;
-use halyard_replica::{Generation, Group, GroupId, Member, Members};
+use halyard_replica::{Group, GroupId, Member, Members};
 use parking_lot::{Mutex, RwLock};
 use tokio::sync::{Semaphore, mpsc, watch};
 
@@ -127,12 +127,10 @@ fn members(map: &ClusterMap, partition: PartitionId) -> Members {
         wanted: replicas.iter().filter_map(member).collect(),
         others: others.filter_map(member).collect(),
         planned: replicas.iter().filter(|_| !may_be_alone).filter_map(member).collect(),
-        // A restored log takes no partition of this generation or an earlier one.
-        replaces: Some(Generation::of(map.version)),
     }
 }
 
-/// Serves the partition until the map takes it away, then deletes this node's copy.
+/// Serves the partition until the map takes it away or it is outvoted, then deletes this node's copy.
 async fn hold(store: &Store, id: PartitionId, first: Members) -> io::Result<()> {
     let (publish, applied) = watch::channel(Readable::default());
     let ledger = Ledger::new(store.0.builder.migrations.clone(), publish);
@@ -158,11 +156,12 @@ async fn hold(store: &Store, id: PartitionId, first: Members) -> io::Result<()> 
     tokio::select! {
         () = steer(store, &hosted) => {}
         () = lead_when_elected(store, &hosted) => {}
+        () = hosted.group.outvoted() => {}
         never = hosted.found_if_new(store) => match never {},
     }
     *slot.write() = None;
     store.0.cluster.report_leading(id, None);
-    tracing::info!(partition = %id, "deleting a replica that has moved to other nodes");
+    tracing::info!(partition = %id, "deleting a replica that other nodes have taken over");
     hosted.group.delete().await
 }
 

@@ -30,7 +30,7 @@ use super::{
     turns::{Task, Turns},
 };
 use crate::{
-    Rows, THIS_COMMIT, Txn,
+    Rows, THIS_COMMIT, Txn, hashes,
     ledger::{COMMITS, HEAD, JOBS, REPLIES, Reply},
     memo::{Memo, Memos},
     rows::Change,
@@ -105,6 +105,7 @@ impl<'a> Leader<'a> {
     fn resume(store: &'a Store, hosted: &'a Hosted, leadership: Leadership) -> Self {
         let rows = machine::rows(hosted.group.view().watched(), THIS_COMMIT);
         let head = HEAD.get(&rows, ()).unwrap_or_default();
+        let hash = hashes::of(&rows, head.commit).expect("the newest commit is recent");
         let abandoned = DEFERRED.scan(&rows, ()).map(|row| row.key).collect();
         let mut outbox = Outbox::new(store.0.cluster.clone(), hosted.id, head.recorded);
         outbox.send((head.recorded.0 + 1..=head.commit.0).map(CommitNo).map(|commit| {
@@ -113,7 +114,7 @@ impl<'a> Leader<'a> {
         }));
         let with_jobs = JOBS.scan(&rows, ()).map(|row| Arc::<str>::from(row.key.0)).dedup();
         let owed = with_jobs.map(|owner| Owed { queues: vec![owner.clone()], owner, reply: None });
-        let mut pipeline = Pipeline::new(hosted.id, head, abandoned);
+        let mut pipeline = Pipeline::new(hosted.id, head, hash, abandoned);
         pipeline.founding_rows =
             store.0.builder.migrations.founding_rows(store.0.cluster.map().format());
         Self {

@@ -4,12 +4,12 @@ use std::{io, sync::Arc};
 
 use bytes::Bytes;
 use halyard_budget::uncontained;
-use halyard_model::{CommitNo, Position};
-use halyard_replica::{Batch, Machine, Slice, View};
+use halyard_model::{CommitHash, CommitNo, Ordered};
+use halyard_replica::{Batch, Machine, Mark, Slice, View};
 use tokio::sync::watch;
 
 use crate::{
-    Rows, THIS_COMMIT, expiry,
+    Rows, THIS_COMMIT, expiry, hashes,
     ledger::{COMMITS, Entry, HEAD, Head, Target},
     migration::Migrations,
     positions,
@@ -49,13 +49,14 @@ pub fn rows(view: View, upto: CommitNo) -> Rows {
 
 /// A replica's newest commit, and its recorded positions from the last that this commit knew of.
 /// A lagging follower with the same newest commit may lack the later ones.
-pub fn progress(view: View) -> (CommitNo, Vec<(CommitNo, Position)>) {
+pub fn progress(view: View) -> Ordered {
     let rows = rows(view, THIS_COMMIT);
     let head = HEAD.get(&rows, ()).unwrap_or_default();
     let known = COMMITS.get(&rows, head.commit).map_or(CommitNo(0), |summary| summary.recorded);
     let commits = (known.0..=head.recorded.0).map(CommitNo);
     let positions = commits.filter_map(|commit| Some((commit, positions::of(&rows, commit)?)));
-    (head.commit, positions.collect())
+    let hash = hashes::of(&rows, head.commit).expect("the newest commit is recent");
+    Ordered { commit: head.commit, hash, unrecorded: positions.collect() }
 }
 
 impl Machine for Ledger {
@@ -63,6 +64,13 @@ impl Machine for Ledger {
     /// Whether the entry was accepted.
     type Outcome = bool;
     const NEEDS_LEAVE_TO_FOUND: bool = true;
+
+    fn mark(view: View, unapplied: &[Entry], number: Option<u64>) -> Option<Mark> {
+        let found = hashes::after(&rows(view, THIS_COMMIT), unapplied, number.map(CommitNo));
+        // Commits from before there were hashes all look alike.
+        let (commit, hash) = found.filter(|it| it.0 == CommitNo(0) || it.1 != CommitHash::NONE)?;
+        Some(Mark { number: commit.0, hash: hash.0 })
+    }
 
     fn load(&mut self, view: &View) -> io::Result<()> {
         self.head = HEAD.get(&rows(view.clone(), THIS_COMMIT), ()).unwrap_or_default();

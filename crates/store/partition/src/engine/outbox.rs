@@ -26,7 +26,7 @@ pub struct Outbox {
     appending: JoinSet<Result<Arc<Ordered>, LogLostCommits>>,
 }
 
-/// The log ends before a commit that it had ordered, and so takes none that follows.
+/// The log ends before a commit that it had ordered, or in one that this leader does not hold.
 pub struct LogLostCommits;
 
 impl Outbox {
@@ -68,6 +68,10 @@ impl Outbox {
                 Err(lost) => return Some(Err(lost)),
             }
         };
+        let place = (ordered.commit.0 - self.ordered.next().0) as usize;
+        if self.unordered.get(place).is_none_or(|(record, _)| record.hash != ordered.hash) {
+            return Some(Err(LogLostCommits));
+        }
         fail::fail_point!("partition.ordered_not_recorded");
         self.ordered = ordered.commit;
         while self.unordered.pop_front_if(|(record, _)| record.commit <= ordered.commit).is_some() {

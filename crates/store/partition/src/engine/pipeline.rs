@@ -7,10 +7,11 @@
 
 use std::{collections::VecDeque, mem::take, sync::Arc};
 
-use halyard_model::{CommitNo, CommitRecord, PartitionId, Position, Result};
+use halyard_model::{Added, CommitHash, CommitNo, CommitRecord, PartitionId, Position, Result};
 
 use super::{bodies::Body, turns::Caller, unapplied::Unapplied};
 use crate::{
+    hashes,
     ledger::{Entry, Head, Reply, Sealed, Summary},
     rows::{Change, Overlay},
     staging::{self, PIECE_BYTES, Piece, Staged},
@@ -38,6 +39,7 @@ pub struct Consequences {
 /// A commit that has no number yet, ready to be sealed at small cost.
 pub struct Prepared {
     summary: Summary,
+    digest: u64,
     body: Body,
     changes: Vec<Change>,
     /// How many it writes or deletes, in pieces too.
@@ -53,7 +55,17 @@ impl Prepared {
         let body = Body { commit: draft.body, bytes: summary.body_bytes };
         let Draft { changes, keeps_undo, .. } = draft;
         let rows = changes.len();
-        Self { summary, body, changes, rows, unsent: VecDeque::new(), adopts: None, keeps_undo }
+        let digest = hashes::digest(&changes, &summary.outline);
+        Self {
+            summary,
+            digest,
+            body,
+            changes,
+            rows,
+            unsent: VecDeque::new(),
+            adopts: None,
+            keeps_undo,
+        }
     }
 
     pub fn carry(&mut self, changes: Vec<Change>) {
@@ -77,6 +89,7 @@ pub struct Pipeline {
     partition: PartitionId,
     /// As it will be once everything here is applied.
     head: Head,
+    hash: CommitHash,
     unapplied: Unapplied,
     entry: Entry,
     entry_bytes: usize,
@@ -87,10 +100,16 @@ pub struct Pipeline {
 }
 
 impl Pipeline {
-    pub fn new(partition: PartitionId, head: Head, abandoned: Vec<(u64, u32)>) -> Self {
+    pub fn new(
+        partition: PartitionId,
+        head: Head,
+        hash: CommitHash,
+        abandoned: Vec<(u64, u32)>,
+    ) -> Self {
         Self {
             partition,
             head,
+            hash,
             unapplied: Unapplied::default(),
             entry: Entry { abandoned, ..Entry::default() },
             entry_bytes: 0,
@@ -143,7 +162,7 @@ impl Pipeline {
 
     pub fn seal(
         &mut self,
-        Prepared { mut summary, body, mut changes, rows, adopts, .. }: Prepared,
+        Prepared { mut summary, digest, body, mut changes, rows, adopts, .. }: Prepared,
         owed: Owed,
     ) {
         let commit = self.head.commit.next();
@@ -152,6 +171,9 @@ impl Pipeline {
             changes.append(&mut self.founding_rows);
         }
         summary.recorded = self.head.recorded;
+        // The random id of the last entry tells apart the histories from before there were hashes.
+        self.hash = self.hash.then(digest ^ self.head.entry);
+        summary.hash = Added::new(self.hash);
         let sealed = Sealed::new(commit, &summary, changes, adopts);
         self.entry_bytes += sealed.rows.size();
         self.unapplied.push(&owed.owner, commit, sealed.rows.clone());
@@ -215,7 +237,7 @@ mod tests {
     fn a_stale_leaders_entries_are_refused_even_where_their_numbers_fit() {
         let (mut head, mut applied) = (Head::default(), Overlay::new());
         let [mut stale, mut current] =
-            [(); 2].map(|()| Pipeline::new(PartitionId(0), head, vec![]));
+            [(); 2].map(|()| Pipeline::new(PartitionId(0), head, CommitHash::NONE, vec![]));
         assert!(head.apply(decide(&mut current, 1).0, &mut applied));
         assert!(!head.apply(decide(&mut stale, 2).0, &mut applied));
         assert!(!head.apply(decide(&mut stale, 3).0, &mut applied));
@@ -223,13 +245,29 @@ mod tests {
     }
 
     #[test]
+    fn a_commits_hash_is_that_of_its_record_before_and_after_it_is_applied() {
+        let (mut head, mut applied) = (Head::default(), Overlay::new());
+        let mut pipeline = Pipeline::new(PartitionId(0), head, CommitHash::NONE, vec![]);
+        let (entries, made): (Vec<_>, Vec<_>) = (0..3).map(|_| decide(&mut pipeline, 1)).unzip();
+        let records = Vec::from_iter(made.iter().map(|it| &it.commits[0].0));
+        assert!(records.is_sorted_by(|earlier, later| later.hash.follows(earlier.hash)));
+        for (done, entry) in entries.iter().enumerate() {
+            let rows = Rows::new(Arc::new(applied.clone()), Overlay::new(), THIS_COMMIT);
+            let find = |wanted| hashes::after(&rows, &entries[done..], wanted);
+            assert!(records.iter().all(|it| find(Some(it.commit)) == Some((it.commit, it.hash))));
+            assert_eq!((find(None), find(Some(CommitNo(4)))), (find(Some(CommitNo(3))), None));
+            head.apply(entry.clone(), &mut applied);
+        }
+    }
+
+    #[test]
     fn a_staged_row_reads_as_before_until_its_commit_even_after_an_abandoned_attempt() {
         const FILLER: Table<u8, Vec<u8>> = Table::new(TableNo::Test5);
         let (mut head, mut applied) = (Head::default(), Overlay::new());
-        let mut pipeline = Pipeline::new(PartitionId(0), head, vec![]);
+        let mut pipeline = Pipeline::new(PartitionId(0), head, CommitHash::NONE, vec![]);
         head.apply(decide(&mut pipeline, 1).0, &mut applied);
         for (value, entries) in [(2, 2), (3, 3)] {
-            pipeline = Pipeline::new(PartitionId(0), head, vec![]);
+            pipeline = Pipeline::new(PartitionId(0), head, CommitHash::NONE, vec![]);
             let filler = FILLER.change(0_u8, Some(&vec![0; PIECE_BYTES]));
             let draft = Draft::silent(vec![ROW.change(0_u8, Some(&value)), filler]);
             pipeline.commit(Prepared::whole(draft, None).cut_if_large(), nothing_owed());
@@ -263,7 +301,7 @@ mod tests {
         let mut draft = Draft { body: Commit::Room(body.into()), ..Draft::silent(Vec::new()) };
         draft.notice.room = Some(Hint::of("!room:test"));
         let (body, mut head, mut applied) = (draft.body.clone(), Head::default(), Overlay::new());
-        let mut pipeline = Pipeline::new(PartitionId(0), head, vec![]);
+        let mut pipeline = Pipeline::new(PartitionId(0), head, CommitHash::NONE, vec![]);
         pipeline.commit(Prepared::whole(draft, None).cut_if_large(), nothing_owed());
         while head.commit == CommitNo(0) {
             let entry = pipeline.take_entry().0;
@@ -279,7 +317,7 @@ mod tests {
         const FLAG: Table<u8, ()> = Table::new(TableNo::Test5);
         const FILLER: Table<u8, Vec<u8>> = Table::new(TableNo::Test6);
         let (mut head, mut applied) = (Head::default(), Overlay::new());
-        let mut pipeline = Pipeline::new(PartitionId(0), head, vec![]);
+        let mut pipeline = Pipeline::new(PartitionId(0), head, CommitHash::NONE, vec![]);
         for _ in 0..2 {
             let flag = Change { is_flag: true, ..FLAG.change(0_u8, Some(&())) };
             let draft = Draft::silent(vec![flag, FILLER.change(0_u8, Some(&vec![0; PIECE_BYTES]))]);
@@ -295,7 +333,7 @@ mod tests {
     fn an_owner_reads_its_newest_write_however_far_applying_lags() {
         for lag in [0, 1, 5] {
             let (mut head, mut applied) = (Head::default(), Overlay::new());
-            let mut pipeline = Pipeline::new(PartitionId(0), head, vec![]);
+            let mut pipeline = Pipeline::new(PartitionId(0), head, CommitHash::NONE, vec![]);
             let mut in_flight = VecDeque::new();
             for value in 0..30 + lag {
                 if value < 30 {

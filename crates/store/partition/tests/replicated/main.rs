@@ -2,6 +2,7 @@
 
 mod counters;
 mod migrations;
+mod mixed_disks;
 mod rig;
 mod stamps;
 

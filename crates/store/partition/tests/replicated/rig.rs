@@ -1,13 +1,19 @@
 //! One log node and three replicas of one partition, each with a runtime of its own to drop.
 
-use std::{collections::BTreeMap, path::PathBuf, time::Duration};
+use std::{
+    collections::BTreeMap,
+    fs::File,
+    path::PathBuf,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use halyard_cluster::{Cluster, Seeds};
-use halyard_log::Bootstrap;
+use halyard_log::{Bootstrap, doubts};
 use halyard_model::{Error, Node, PartitionId, Role};
 use halyard_partition::{Migration, Store};
 use halyard_protocol::{Declined, Write};
-use halyard_replica::{Disk, DiskConfig, Host, OpenError};
+use halyard_replica::{Disk, DiskConfig, Host, OpenError, Phase, Status};
 use halyard_wire::Network;
 use tempfile::TempDir;
 use tokio::{net::TcpSocket, runtime::Runtime, sync::mpsc};
@@ -18,15 +24,18 @@ pub const PARTITION: PartitionId = PartitionId(0);
 pub const STORES: [&str; 3] = ["store-1", "store-2", "store-3"];
 const SECRET: [u8; 32] = [5; 32];
 
+struct Running(Runtime, Network, Arc<OnceLock<Host>>);
+
 pub struct Rig {
     pub client: Cluster,
-    running: BTreeMap<String, (Runtime, Network)>,
+    running: BTreeMap<String, Running>,
     bootstrap: Bootstrap,
     /// These keep the ports from other tests while a node is down.
     _reserved: Vec<TcpSocket>,
     dir: TempDir,
     /// Of the stores that start from now on.
     migrations: Vec<Migration>,
+    is_doubting: bool,
 }
 
 impl Rig {
@@ -35,6 +44,15 @@ impl Rig {
     }
 
     pub async fn with(migrations: Vec<Migration>) -> Self {
+        Self::new(migrations, false).await
+    }
+
+    /// Its nodes start in doubt, as those of a real cluster do.
+    pub async fn doubting() -> Self {
+        Self::new(Vec::new(), true).await
+    }
+
+    async fn new(migrations: Vec<Migration>, is_doubting: bool) -> Self {
         let roles = STORES.map(|name| (name, Role::Store)).into_iter().chain([("log", Role::Log)]);
         let reserved: Vec<_> = roles.clone().map(|_| bind("127.0.0.1:0")).collect();
         let nodes = roles.zip(&reserved).map(|((name, role), socket)| {
@@ -42,14 +60,16 @@ impl Rig {
         });
         let bootstrap = Bootstrap { nodes: nodes.collect(), partitions: 1 };
         let dir = TempDir::new().unwrap();
-        let launched =
-            |name: &String| (name.clone(), launch(&bootstrap, &dir, name, migrations.clone()));
+        let launched = |name: &String| {
+            (name.clone(), launch(&bootstrap, &dir, name, migrations.clone(), is_doubting))
+        };
         let running = bootstrap.nodes.keys().map(launched).collect();
         let (network, node) = (Network::new(&SECRET, "client"), Node::new("client", [Role::Sync]));
         let log = vec![bootstrap.nodes["log"].address.clone()];
         let seeds = Seeds { log, ..Seeds::default() };
         let client = soon(Cluster::join(network, seeds, "client".into(), node)).await;
-        let rig = Self { client, running, bootstrap, _reserved: reserved, dir, migrations };
+        let rig =
+            Self { client, running, bootstrap, _reserved: reserved, dir, migrations, is_doubting };
         rig.leader().await;
         rig
     }
@@ -59,7 +79,8 @@ impl Rig {
     }
 
     pub fn restart(&mut self, name: &str) {
-        let launched = launch(&self.bootstrap, &self.dir, name, self.migrations.clone());
+        let launched =
+            launch(&self.bootstrap, &self.dir, name, self.migrations.clone(), self.is_doubting);
         self.running.insert(name.to_owned(), launched);
     }
 
@@ -68,6 +89,39 @@ impl Rig {
         STORES.iter().for_each(|name| self.kill(name));
         self.migrations.extend(migrations);
         STORES.iter().for_each(|name| self.restart(name));
+    }
+
+    /// A killed node's threads may hold it a little longer.
+    pub fn until_disk_is_free(&self, name: &str) {
+        File::open(self.data_of(name)).unwrap().lock().unwrap();
+    }
+
+    /// Of each node's one replica, once that is open.
+    pub fn statuses(&self) -> BTreeMap<&str, Status> {
+        let status = |running: &Running| running.2.get()?.statuses().pop();
+        self.running.iter().filter_map(|(name, it)| Some((&**name, status(it)?))).collect()
+    }
+
+    async fn until(&self, is_so: impl Fn(BTreeMap<&str, Status>) -> Option<bool>) {
+        soon(async {
+            while is_so(self.statuses()) != Some(true) {
+                tokio::time::sleep(Duration::from_millis(10)).await;
+            }
+        })
+        .await;
+    }
+
+    pub async fn until_it_has_asked(&self, name: &str) {
+        self.until(|all| Some(all.get(name)?.phase != Phase::Waiting(Vec::new()))).await;
+    }
+
+    pub async fn until_stores_are_level(&self) {
+        self.until(|mut all| {
+            all.remove("log");
+            let end = all.values().find(|status| status.leads)?.last_index;
+            Some(all.values().filter(|status| status.applied_index == end).count() == STORES.len())
+        })
+        .await;
     }
 
     pub fn data_of(&self, name: &str) -> PathBuf {
@@ -161,13 +215,15 @@ fn launch(
     dir: &TempDir,
     name: &str,
     migrations: Vec<Migration>,
-) -> (Runtime, Network) {
+    is_doubting: bool,
+) -> Running {
     let (bootstrap, name, dir) = (bootstrap.clone(), name.to_owned(), dir.path().join(name));
     let node = bootstrap.nodes[&name].clone();
     let network = Network::new(&SECRET, &node.address);
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime.worker_threads(2).thread_name(&name).enable_all().build().unwrap();
-    let handle = network.clone();
+    let (handle, opened) = (network.clone(), Arc::<OnceLock<Host>>::default());
+    let slot = opened.clone();
     runtime.spawn(async move {
         tokio::spawn(network.serve(bind(&node.address).listen(1024).unwrap()));
         let (node_name, replicated) = (name.clone(), name != "log");
@@ -180,25 +236,33 @@ fn launch(
                 opened => break opened.unwrap(),
             }
         };
-        let host = Host::new(disk, network.clone());
-        if name == "log" {
-            halyard_log::start(&host, &network, bootstrap).await.unwrap();
-        } else {
-            let log = vec![bootstrap.nodes["log"].address.clone()];
-            let seeds = Seeds { log, ..Seeds::default() };
+        let host = slot.get_or_init(|| Host::new(disk, network.clone())).clone();
+        if is_doubting {
+            doubts::raise(&host);
+        }
+        let seeds = Seeds { log: vec![bootstrap.nodes["log"].address.clone()], ..Seeds::default() };
+        let (is_log, mut log) = (name == "log", None);
+        if is_log {
+            log = Some(halyard_log::start(&host, &network, bootstrap).await.unwrap());
+        }
+        let cluster = Cluster::join(network.clone(), seeds, name, node).await;
+        if is_doubting {
+            network.spawn(doubts::settle(host.clone(), cluster.clone(), log));
+        }
+        if !is_log {
             let mut builder = Store::builder();
             counters::register(&mut builder);
             crate::stamps::register(&mut builder);
             migrations.into_iter().for_each(|it| _ = builder.migration(it));
-            builder.start(&host, &Cluster::join(network, seeds, name, node).await);
+            builder.start(&host, &cluster);
         }
     });
-    (runtime, handle)
+    Running(runtime, handle, opened)
 }
 
-fn stop((runtime, network): (Runtime, Network)) {
+fn stop(Running(runtime, network, host): Running) {
     network.close();
-    std::thread::spawn(|| drop((network, runtime))).join().unwrap();
+    std::thread::spawn(|| drop((network, runtime, host))).join().unwrap();
 }
 
 fn bind(address: &str) -> TcpSocket {

@@ -3,7 +3,7 @@
 use std::{process::Command, sync::Arc, time::Duration};
 
 use halyard_cluster::stamped;
-use halyard_log::recovery::{Peek, Progress, Renew, Suspend};
+use halyard_log::recovery::{Peek, Renew, Suspend};
 use halyard_model::{Epoch, Frontier, Result};
 use halyard_partition::{Builder, Table, TableNo, Txn};
 use halyard_protocol::{
@@ -87,13 +87,8 @@ async fn a_stray_of_the_last_epoch_lands_over_no_write_of_this_one() {
     let (network, log) = (rig.client.network(), rig.address_of("log"));
     network.call(log, Suspend).await.unwrap();
     let sealed = until(async || network.call(log, Peek).await.ok().filter(|it| it.is_sealed)).await;
-    let held = &sealed.frontier.partitions[0];
-    let held = Progress { commit: held.commit, positions: held.unrecorded.clone() };
-    network
-        .call(log, Renew { partitions: vec![held], least_terms: Vec::new(), is_loss_known: false })
-        .await
-        .unwrap()
-        .unwrap();
+    let held = (*sealed.frontier.partitions[0]).clone();
+    network.call(log, Renew { partitions: vec![held], ..Renew::default() }).await.unwrap().unwrap();
 
     let new = frontier(&rig).await;
     assert_ne!(new.epoch, old.epoch);

@@ -302,6 +302,7 @@ impl Inner {
         self.history.commits.push(At { position: self.frontier.position.next(), value: body });
         self.order(Record::Commit(CommitRecord {
             partition,
+            hash: Default::default(),
             commit,
             recorded,
             room,

@@ -1,0 +1,226 @@
+//! Decides whether a replica has heard enough peers, and what it must then assume of its own past.
+//!
+//! Only the newest membership needs covering. Nothing newer was committed, or one of the peers
+//! heard would have it; and a change always passes through a joint membership that names both sides.
+
+use std::collections::BTreeSet;
+
+use super::{Office, Report, Reports, State, founding};
+use crate::{
+    generation::Generation,
+    types::{LogId, Member, Members, Membership, ReplicaId},
+};
+
+/// One round of asking, as the replica on the node `me` sees it.
+#[derive(Clone, Copy)]
+pub struct Hearing<'a> {
+    pub me: &'a str,
+    pub members: &'a Members,
+    pub reports: &'a Reports,
+    /// An operator has accepted that those who do not answer may know more, and has named the
+    /// generation that goes on without them.
+    pub forced: Option<Generation>,
+}
+
+#[derive(Debug, PartialEq, Eq)]
+pub enum Verdict {
+    /// These nodes have not answered, or no longer have the replica that matters. With none, the
+    /// group has gone on to a later generation without this replica.
+    Wait(Vec<Member>),
+    /// No node has any entry or imported rows, and this one has no leave to do without.
+    Empty,
+    /// No node has any entry, and this one is to start it.
+    Found(Membership),
+    /// These rivals are outvoted, and do not know yet.
+    Dismiss(Vec<Member>),
+    /// Vote in no term up to `term`, and for no log (one's own included) that is behind `floor`.
+    Join { term: u64, floor: Option<LogId> },
+}
+
+impl Hearing<'_> {
+    pub fn verdict(&self) -> Verdict {
+        match self.judge(None) {
+            Verdict::Wait(_) | Verdict::Empty | Verdict::Dismiss(_) if self.forced.is_some() => {
+                self.judge(self.forced)
+            }
+            verdict => verdict,
+        }
+    }
+
+    /// Whether a voter that was not heard could be counting on the asker's earlier life.
+    pub(super) fn may_be_counted_on(&self) -> bool {
+        let own_id = self.reports[self.me].id;
+        self.forced.is_none()
+            && Voters::newest(self.reports).is_some_and(|voters| {
+                own_id.is_some_and(|id| voters.membership.get_node(&id).is_some())
+                    && voters.ids().any(|id| voters.ally(id).is_none())
+            })
+    }
+
+    pub(super) fn node_with(&self, test: impl Fn(&Report) -> bool) -> Option<Member> {
+        let voters = Voters::newest(self.reports)?;
+        voters.ids().find(|id| voters.report(*id).is_some_and(&test)).map(|id| voters.node(id))
+    }
+
+    fn judge(&self, forced: Option<Generation>) -> Verdict {
+        let Self { me, members, reports, .. } = *self;
+        let Some(voters) = Voters::newest(reports) else {
+            return founding::judge(me, members, reports, forced.is_some());
+        };
+        let own = &reports[me];
+        let is_outvoted = |id: &ReplicaId| forced.is_none() && voters.outvote(own, *id);
+        let outvoted = BTreeSet::from_iter(voters.ids().filter(is_outvoted));
+        let is_unaware = |id: &&ReplicaId| {
+            voters.report(**id).is_some_and(|it| !matches!(it.state, State::Dismissed { .. }))
+        };
+        let unaware = Vec::from_iter(outvoted.iter().filter(is_unaware).map(|id| voters.node(*id)));
+        if !unaware.is_empty() {
+            return Verdict::Dismiss(unaware);
+        }
+
+        let awaited = &voters.unheard(own, &outvoted) | &voters.unsafe_to_follow(own);
+        let mut awaited = Vec::from_iter(awaited.into_iter().map(|id| voters.node(id)));
+        if voters.may_have_grown(own) {
+            let is_silent = |node: &&Member| reports.get(&node.name).is_none_or(Report::is_rival);
+            awaited.extend(members.planned.iter().filter(is_silent).cloned());
+        }
+        let may_go_without = forced.is_some() && has_majority(reports);
+        if !awaited.is_empty() && !may_go_without {
+            return Verdict::Wait(awaited);
+        }
+
+        // Only voters: an entry that no candidate has must not become a condition for being elected.
+        let allies = || voters.ids().filter_map(|id| voters.ally(id));
+        let floor = allies().filter_map(Report::last).max();
+        // A dismissed rival speaks for its votes, and not for its log.
+        let heard = allies().chain(outvoted.iter().filter_map(|id| voters.report(*id)));
+        let term = heard.map(Report::term).max().unwrap_or_default();
+        let is_left_behind = own.last().is_some() && own.generation() < Generation::of(term);
+        match forced {
+            Some(generation) => Verdict::Join { term: term.max(generation.first_term()), floor },
+            None if is_left_behind => Verdict::Wait(Vec::new()),
+            None => Verdict::Join { term, floor },
+        }
+    }
+}
+
+/// Whether these replicas could elect a leader.
+pub fn has_majority(reports: &Reports) -> bool {
+    Voters::newest(reports).is_some_and(|voters| voters.most_allies(|_| true))
+}
+
+/// Whether these replicas could elect a leader, without any that is left behind or may give way.
+/// One that is still starting may need the asker's word to go on.
+pub fn keeps_majority(mut reports: Reports) -> bool {
+    let newest = reports.values().map(Report::generation).max();
+    reports.retain(|_, it| it.is_ready() && !it.may_give_way && Some(it.generation()) == newest);
+    has_majority(&reports)
+}
+
+/// The newest membership that the asker or an ally knows. An *ally* is a voter that is no rival.
+struct Voters<'a> {
+    membership: &'a Membership,
+    reports: &'a Reports,
+}
+
+impl<'a> Voters<'a> {
+    fn newest(reports: &'a Reports) -> Option<Self> {
+        let allies = reports.values().filter(|report| !report.is_rival());
+        let histories = allies.filter_map(|report| report.history.as_ref());
+        let with_members = histories.filter(|history| history.membership.log_id().is_some());
+        let membership = with_members.max_by_key(|history| history.last)?.membership.membership();
+        Some(Self { membership, reports })
+    }
+
+    fn ids(&self) -> impl Iterator<Item = ReplicaId> {
+        self.membership.voter_ids()
+    }
+
+    fn node(&self, id: ReplicaId) -> Member {
+        self.membership.get_node(&id).expect("every voter has a node").clone()
+    }
+
+    /// Of whichever replica that voter's node has now.
+    fn report(&self, id: ReplicaId) -> Option<&'a Report> {
+        self.reports.get(&self.membership.get_node(&id)?.name)
+    }
+
+    fn ally(&self, id: ReplicaId) -> Option<&'a Report> {
+        self.report(id).filter(|report| report.id == Some(id) && !report.is_rival())
+    }
+
+    /// Whether the allies that pass `test` are a quorum.
+    fn most_allies(&self, test: impl Fn(&Report) -> bool) -> bool {
+        self.membership.get_joint_config().iter().all(|voters| {
+            let passing = voters.iter().filter_map(|id| self.ally(*id)).filter(|it| test(it));
+            passing.count() > voters.len() / 2
+        })
+    }
+
+    /// Those who could have made a quorum with the asker's earlier life, unknown to all who answer.
+    fn unheard(&self, own: &Report, dismissed: &BTreeSet<ReplicaId>) -> BTreeSet<ReplicaId> {
+        let mut missing = BTreeSet::new();
+        for voters in self.membership.get_joint_config() {
+            let unheard = voters.difference(dismissed).filter(|id| self.ally(**id).is_none());
+            let unheard = Vec::from_iter(unheard.copied());
+            let is_voter = own.id.is_some_and(|id| voters.contains(&id));
+            // A group of one has no voter to ask.
+            if unheard.len() + usize::from(is_voter) > voters.len() / 2 {
+                missing.extend(unheard);
+            }
+        }
+        missing
+    }
+
+    /// Whether a quorum differs from this rival, and loses nothing acknowledged by going on.
+    /// One with other voters or of another generation may have a quorum of its own.
+    fn outvote(&self, own: &Report, id: ReplicaId) -> bool {
+        let Some(rival) = self.report(id).filter(|it| it.id == Some(id)) else { return false };
+        let (Some(rivalry), Some(history)) = (&rival.rivalry, &rival.history) else { return false };
+        rivalry.is_dispensable
+            && self.most_allies(|it| it.id.is_some_and(|id| rivalry.opponents.contains(&id)))
+            && history.membership.get_joint_config() == self.membership.get_joint_config()
+            && rival.generation() == own.generation()
+            && rival.is_related_to(own)
+    }
+
+    /// Those who might overwrite the asker's log, or draw it into a history that is not the right one.
+    fn unsafe_to_follow(&self, own: &Report) -> BTreeSet<ReplicaId> {
+        // Only a leader can end a doubt, so the asker stays out only if one can be elected without it.
+        let is_outrun = self.most_allies(|it| it.last() > own.last());
+        let is_overruled = self.most_allies(|it| may_overrule(own, it));
+        let is_unsafe = |peer: &Report| {
+            // Raft would follow a rival that leads, however few agree with that one.
+            (peer.is_rival() && peer.office != Office::None)
+                || (is_outrun && may_mislead(own, peer))
+                || (is_overruled && may_overrule(own, peer))
+        };
+        self.ids().filter(|id| self.report(*id).is_some_and(is_unsafe)).collect()
+    }
+
+    /// Whether the asker is its group's only voter, as it was at the founding or is while others
+    /// copy it. One that has taken over from another does not wait for that.
+    fn may_have_grown(&self, own: &Report) -> bool {
+        let changed_at = own.history.as_ref().and_then(|history| *history.membership.log_id());
+        own.id.is_some_and(|id| self.ids().eq([id]))
+            && (changed_at.is_some_and(|at| at.index == 0)
+                || self.membership.non_write_voter_ids().next().is_some())
+    }
+}
+
+/// A disk that lags agrees with both of two histories. If it has just returned to a group that is
+/// known to run on old disks, catching up could make it a rival of those that are yet to return.
+fn may_mislead(own: &Report, peer: &Report) -> bool {
+    own.history.is_some()
+        && (peer.knew_of_loss || (peer.knows_of_loss() && peer.started_without(own)))
+        && peer.last() > own.last()
+}
+
+/// A peer in doubt may be on an old disk, and know of no loss yet. If it has not heard this process,
+/// nothing keeps it from voting for a log that lacks the end of this one.
+fn may_overrule(own: &Report, peer: &Report) -> bool {
+    own.history.is_some()
+        && peer.doubt.is_some()
+        && peer.state.may_campaign()
+        && peer.started_without(own)
+}
