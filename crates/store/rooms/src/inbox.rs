@@ -7,6 +7,7 @@
 //! | [Invites](invites) | The transaction that brings them, or our leaving | A job shows them |
 
 pub mod invites;
+mod migration;
 pub mod receipts;
 
 use std::sync::Arc;
@@ -29,6 +30,7 @@ const QUOTAS_OF_A_MEMBER: u64 = 100;
 
 pub fn register(builder: &mut Builder, server: &Arc<Server>) {
     invites::register(builder, server);
+    migration::register(builder);
     receipts::register(builder, server);
     builder
         .slow_command(park)
