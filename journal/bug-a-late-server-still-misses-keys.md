@@ -21,7 +21,11 @@ that join's parents if they are older, in case its clock is ahead.
 `interop/run honest` found one more. Our user added a device while the host had their join and we did not, and a third server had joined
 meanwhile. So a join through another server now counts as a change of keys.
 
+That still went by two servers' clocks, with five minutes of slack, and took only the newest 1,000 changes. Each member now has one row, with the
+commit of their last change. The server is told of all since the newest event of ours that its join descends from, which was certainly committed before the
+join was made. If the 200 events behind its joins hold none, it is told of every member who ever changed keys there. That costs a quiet room more updates than before.
+
 ## Test
 
-The three `a_late_server_*` tests in `crates/halyard/tests/unaware.rs`, and
+The `a_late_server_*` tests in `crates/halyard/tests/unaware.rs`, and
 `a_server_that_joins_beside_our_join_hears_of_the_keys_that_changed_meanwhile` in `crates/halyard/tests/errands`.

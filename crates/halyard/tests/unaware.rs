@@ -123,6 +123,35 @@ async fn a_late_server_gets_the_keys_that_changed_before_its_user_was_renamed() 
 }
 
 #[tokio::test]
+async fn a_late_server_gets_the_keys_that_changed_whatever_the_clocks_of_its_side_say() -> Result<()>
+{
+    let s = Stage::start().await?;
+    let an_hour_on = u64::from(MilliSecondsSinceUnixEpoch::now().get()) + 3_600_000;
+    let later = |draft| Draft { timestamp: Some(an_hour_on), ..draft };
+    let said = s.far.build(&s.room, later(Draft::message(FAY, "hello").after([&s.base]))).await?;
+    let join = s.near.build(&s.room, later(Draft::join(NED).after([&said]))).await?;
+    s.change_keys().await?;
+    s.far.deliver(&s.room, &[said]).await?;
+    s.far.deliver(&s.room, &[join]).await?;
+    gets_keys(&s.near).await
+}
+
+#[tokio::test]
+async fn a_late_server_is_not_told_of_keys_that_changed_before_what_its_join_cites() -> Result<()> {
+    let mut s = Stage::start().await?;
+    s.change_keys().await?;
+    s.ann = s.server.homeserver.register("bob").await?;
+    s.ann.join(&s.room).await?;
+    s.base = s.ann.say(&s.room, "hello").await?;
+    gets_event(&s.far, &s.base).await?;
+    s.change_keys().await?;
+    s.hear_of_ned().await?;
+    gets_keys(&s.near).await?;
+    assert!(s.near.received_edus().iter().all(|edu| edu["content"]["user_id"] == s.ann.user_id));
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_server_gets_a_change_of_state_from_a_side_that_did_not_know_of_it() -> Result<()> {
     let s = Stage::start().await?;
     s.near.join(&s.room, NED).await?;

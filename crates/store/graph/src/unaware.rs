@@ -3,7 +3,7 @@
 //! An event goes to the servers in its own state. So whoever sees a fork bring a server in, or put
 //! it out, passes on what the other side did not send it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use halyard_model::{Json, Membership, SignedEvent, Visibility};
 use itertools::Itertools;
@@ -15,6 +15,8 @@ use crate::{
     graph::{JOIN_RULES, POWER_LEVELS},
     local::MAX_PARENTS,
 };
+
+const MAX_ANCESTORS_SEARCHED: usize = 200;
 
 fn is_join(event: &Node) -> bool {
     event.pdu.membership == Some(Membership::Join)
@@ -64,21 +66,31 @@ impl Graph<'_> {
         most
     }
 
-    /// Since when a server that has just come into current state may have been in the room. The
-    /// parents of its joins count too, since its own clock may be ahead.
-    pub fn earliest_arrival_ms(&self, server: &ServerName) -> u64 {
+    /// Events of ours that were committed before a server, which has just come into current state, can
+    /// have been in the room: one behind each of its joins. There are none unless each has one nearby.
+    ///
+    /// Another server's event proves nothing, as it may have reached us after the join was made. Nor does
+    /// a member event of ours, which a handshake gives away first.
+    pub fn written_before_arrival(&self, server: &ServerName) -> Vec<OwnedEventId> {
         let departure = self.storage.departure(server);
-        let written_ms = |event: &Node| u64::from(event.pdu.fields.origin_server_ts.get());
         let slots = self.storage.member_slots(server).into_iter();
         let joins = slots.filter_map(|it| self.at_slot(self.head.current, it)).flat_map(|last| {
             let changes = self.memberships_up_to(last).take(MAX_CHANGES_SEARCHED);
             changes.take_while(|it| is_join(it) || it.no > departure).filter(|it| is_join(it))
         });
-        let arrivals = joins.map(|join| {
-            let parents = join.pdu.fields.prev_events.iter().filter_map(|id| self.find(id));
-            parents.map(|it| written_ms(&it)).max().unwrap_or(u64::MAX).min(written_ms(&join))
+        let mut budget = 0..MAX_ANCESTORS_SEARCHED;
+        let own_ancestors = joins.map(|join| {
+            let mut pending = BTreeSet::from([join.no]);
+            loop {
+                let event = self.node(budget.next().and(pending.pop_last())?);
+                if self.is_local(&event.pdu.fields.sender) && event.pdu.membership.is_none() {
+                    return Some(event.id().clone());
+                }
+                pending
+                    .extend(event.pdu.fields.prev_events.iter().filter_map(|id| self.number(id)));
+            }
         });
-        arrivals.min().unwrap_or_default()
+        own_ancestors.collect::<Option<_>>().unwrap_or_default()
     }
 
     /// For a server that has just been put out of current state, by these member events or by none,

@@ -55,6 +55,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
         .command(move |txn, command| receipts::set(txn, &server_name, command))
         .command(move |txn, command| receipts::set_late(txn, &catching_up, command))
         .command(move |txn, note| commit::note_key_change(txn, &rekeying, note))
+        .migration(rekeyed::migration())
         .command(commit::forget)
         .command(commit::admit_reader)
         .query(move |view, query| Ok(rosters.read(view, &ours, query)))

@@ -18,6 +18,9 @@ use crate::{
     unsent, upgrades, withdrawal,
 };
 
+/// A job that fails starts again from its first user.
+const USERS_A_JOB: usize = 100;
+
 pub struct Turn<'a> {
     server: &'a Server,
     pub txn: &'a mut Txn,
@@ -173,10 +176,12 @@ impl<'a> Turn<'a> {
             if is_ours || self.server.identity.is_ours(&server) {
                 continue;
             }
-            let since_ms = self.run(|graph| Ok(graph.earliest_arrival_ms(&server)))?;
-            let users = halyard_history::rekeyed_since(self.txn, self.room, since_ms);
-            if !users.is_empty() {
-                self.txn.enqueue(&ResendDevices { server, users });
+            let before = self.run(|graph| Ok(graph.written_before_arrival(&server)))?;
+            for users in
+                halyard_history::rekeyed_since(self.txn, self.room, &before).chunks(USERS_A_JOB)
+            {
+                let users = users.iter().cloned().collect();
+                self.txn.enqueue(&ResendDevices { server: server.clone(), users });
             }
         }
         for (server, removals) in went {

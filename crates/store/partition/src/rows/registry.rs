@@ -56,7 +56,8 @@ pub enum TableNo {
     UntalliedAlerts = 55,
     HiddenAlerts = 58,
     AlertWithdrawals = 59,
-    Rekeyed = 185,
+    RekeyedByUser = 342,
+    RekeyedByCommit = 343,
     ErasedUsers = 420,
     ServersAtErasures = 421,
     Annotations = 422,
@@ -160,6 +161,7 @@ pub enum TableNo {
     Retired168 = 168,
     Retired174 = 174,
     JoinLeases = 180,
+    Rekeyed = 185,
 
     // For tests
     Test1 = 240,
