@@ -103,7 +103,8 @@ became of each decision.
 | [Fetching a branch](fetching-a-branch.md) | The sync node walks back, and fetches state where it cannot | Stands. That state is now only [a claim](claimed-state.md) |
 | [Claimed state](claimed-state.md) | No server's word is taken for a room's state | Stands |
 | [What a departed server reads](what-a-departed-server-reads.md) | Only what we held when it left | Stands |
-| [Filling gaps in a timeline](filling-gaps-in-a-timeline.md) | Paging back fetches into any gap | Stands |
+| [Filling gaps in a timeline](filling-gaps-in-a-timeline.md) | Paging back fetches into any gap | Gaps stand. Their order and fetching are [replaced](placing-late-events.md) |
+| [Placing late events](placing-late-events.md) | A late event goes before the earliest deeper hole, and an errand fills holes | Stands |
 | [Invites that overtake](invites-that-overtake.md) | An early invite is held | Stands |
 | [An inbox without clocks](an-inbox-without-clocks.md) | What gets 200 is stored with what it awaits, and a handshake is a numbered row | Stands |
 | [One queue for all peers](one-queue-for-all-peers.md) | One row for each commit, and a cursor for each server | Stands |
@@ -164,13 +165,13 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | Bug | Found by | Today |
 |---|---|---|
 | [Other servers hold back the events of a node whose clock is over seven days ahead](bug-a-clock-far-ahead-holds-events.md) | Model-run test of federation | Open |
-| [A redaction that crossed our rejoin is not fetched, if a message follows it](bug-a-crossed-redaction-behind-a-message-is-not-fetched.md) | Model-run test of the fixes to federation | Open |
+| [A redaction that crossed our rejoin is not fetched, if a message follows it](bug-a-crossed-redaction-behind-a-message-is-not-fetched.md) | Model-run test of the fixes to federation | Fixed, by [another rule](placing-late-events.md) |
 | [An invite that never entered its room appears when we leave](bug-a-held-invite-appears-later.md) | Model's review of [invites that overtake](invites-that-overtake.md) | Open |
 | [The mark of a join under way depends on two workers' clocks](bug-a-joins-mark-depends-on-clocks.md) | Model-run test of recorded requests | Fixed, now by [the inbox](an-inbox-without-clocks.md) |
 | [A keyword rule gives no highlight in the unread count](bug-a-keyword-is-not-highlighted.md) | Model-run test of sync | Open |
 | [A restore moves the published expiry of a replaced signing key](bug-a-restore-extends-an-expired-key.md) | Model-run test of the operator's tools | Fixed |
 | [An import skips or renames an odd name, and exits with 0](bug-an-import-changes-odd-names.md) | Model-run test of the operator's tools | Open |
-| [The upgrade from 0.2.0 keeps some of its damage, and misplaces a side branch](bug-an-upgrade-keeps-damage.md) | Model-run test of the operator's tools | Open |
+| [The upgrade from 0.2.0 keeps some of its damage, and misplaces a side branch](bug-an-upgrade-keeps-damage.md) | Model-run test of the operator's tools | In part. History and redactions are [repaired](placing-late-events.md) |
 | [A lone sync node takes no detour to the log](bug-a-lone-worker-takes-no-detour.md) | Model-run test of recorded requests | Open |
 | [The host of a rejoin can add a member](bug-a-rejoins-host-adds-a-member.md) | Model's review of [what peers are trusted with](a-dishonest-peer.md#finding-8) | Open |
 | [A relay that reaches no store holds up large commits](bug-a-relay-without-stores-holds-large-bodies.md) | Model-run test of recorded requests | Open |
@@ -186,7 +187,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A ban or a stricter visibility does not hold while it waits for its key](bug-a-waiting-restriction-does-not-hold.md) | Model-run test of the fixes to federation | Open |
 | [A dishonest author can keep his message from a new member](bug-an-author-picks-his-readers.md) | Model's review of [claimed state](claimed-state.md) | Open |
 | [An invitee's new keys reach only the inviter's server](bug-an-invitees-keys-reach-one-server.md) | Reading the code | Open |
-| [History behind a missing key is out of order](bug-history-behind-a-missing-key-is-out-of-order.md) | Model-run test of federation | Open |
+| [History behind a missing key is out of order](bug-history-behind-a-missing-key-is-out-of-order.md) | Model-run test of federation | Fixed, by [another rule](placing-late-events.md) |
 | [A repeated import gives the tokens of devices that are in use](bug-import-gives-a-live-token.md) | Model-run reading of the journal and the docs | Open |
 | [One user can fill the stores' disks](bug-one-user-fills-the-disk.md) | Model-run reading of the journal and the docs | Open |
 | [Redacted text stays in the data folder](bug-redacted-text-stays-on-disk.md) | Model-run reading of the journal and the docs | Open |
@@ -197,7 +198,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A store's clock that went back let one message undo a change of state](bug-a-clock-that-went-back-reopened-a-room.md) | Model-run test of recorded requests | In part |
 | [A moderator's redaction erased nothing if their demotion reached us first](bug-a-demotion-overtakes-a-redaction.md) | Model-run test of the fixes to federation | Fixed, by [another rule](redactions-that-cross.md) |
 | [A disk from before a single node grew served alone](bug-a-disk-from-before-growth-serves-alone.md) | Model-run test of the operator's tools | In part |
-| [A member's first stay is listed before the room's creation](bug-a-first-stay-is-listed-before-the-start.md) | Model-run test of the fixes to federation | In part |
+| [A member's first stay is listed before the room's creation](bug-a-first-stay-is-listed-before-the-start.md) | Model-run test of the fixes to federation | Fixed, by [another rule](placing-late-events.md) |
 | [A leader kept the lead while one read of its disk hung](bug-a-hung-read-keeps-the-lead.md) | Model-run test of recorded requests | In part |
 | [A server that joined through us never got the state that we could not check](bug-a-join-through-us-lacks-unchecked-state.md) | Model-run test of the fixes to federation | In part |
 | [A server that joined during a split never got the other side](bug-a-joiner-misses-the-other-side.md) | Model-run test of federation | In part |
@@ -213,9 +214,9 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [With a partition down, a rolling restart of the log held all writes for 8 s](bug-a-rolling-restart-waits-in-doubt.md) | Model-run test of the fixes to recovery | In part |
 | [After lost history a sliding client kept a room that its user was not in](bug-a-sliding-client-kept-a-room-after-lost-history.md) | Model-run test of clients | In part |
 | [An event that one server soft-fails wins the merge on another](bug-a-soft-failed-event-wins-elsewhere.md) | `interop/run honest` | In part |
-| [A user whom a merge removed was never told](bug-a-user-removed-by-a-merge-is-not-told.md) | Model-run test of federation | In part |
+| [A user whom a merge removed was never told](bug-a-user-removed-by-a-merge-is-not-told.md) | Model-run test of federation | In part. Shallow sides and missing history are [fixed](placing-late-events.md) |
 | [Messages kept the earlier visibility after a change of it had waited for its key](bug-a-waiting-visibility-opens-live-messages.md) | Model-run test of the fixes to federation | In part |
-| [An ancestor can be listed on the wrong side of a gap](bug-an-ancestor-comes-late.md) | Model's review of [judging a branch in one commit](judging-a-branch-in-one-commit.md) | In part |
+| [An ancestor can be listed on the wrong side of a gap](bug-an-ancestor-comes-late.md) | Model's review of [judging a branch in one commit](judging-a-branch-in-one-commit.md) | In part. The order of history is [fixed](placing-late-events.md) |
 | [Ignored invites hid a real one, and an invite hid the end of a stay](bug-an-invite-hid-what-came-before-it.md) | Model-run test of sync | In part |
 | [Outside a room, a user kept an invite or a knock that the room did not have, or lost one that it had](bug-an-invite-or-knock-differs-from-the-room.md) | `interop/run honest` | In part |
 | [A join that was backdated to a public time opened a closed room's messages](bug-backdated-join-reads-history.md) | Model-run test of federation | In part |
@@ -244,7 +245,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A store that was cut off from its fellow replicas was in order](bug-a-cut-off-store-is-in-order.md) | Model-run test of recorded requests | Fixed |
 | [A damaged or half-copied upload was served as whole](bug-a-damaged-upload-is-served.md) | Model-run test of the operator's tools | Fixed |
 | [A deactivated account stayed in the rooms that came back afterwards](bug-a-deactivated-user-returns-with-the-room.md) | Model-run test of the operator's tools | Fixed |
-| [Passed-over messages never come if a dead server's event follows them](bug-a-dead-server-ends-a-retried-run.md) | Model-run test of the fixes to federation | Fixed |
+| [Passed-over messages never come if a dead server's event follows them](bug-a-dead-server-ends-a-retried-run.md) | Model-run test of the fixes to federation | Fixed, by [another rule](placing-late-events.md) |
 | [A decline and a later join gave a timeline out of order, with the decline twice](bug-a-decline-came-twice.md) | Model-run test of sync | Fixed |
 | [A user's own decline or ban opened the state of a hidden time](bug-a-decline-opened-hidden-state.md) | Model-run tests of sync and of accounts | Fixed |
 | [A newer disk that returned before its peers knew of the loss joined their history](bug-a-disk-returns-before-the-loss-is-known.md) | One run of `newer_disks_that_return_to_the_stores_one_at_a_time_are_kept` on a busy machine | Fixed |
@@ -275,7 +276,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A newer disk that lagged, and returned first, joined the old history](bug-a-lagging-disk-joins-the-old-history.md) | Model-run test of the fixes to recovery | Fixed |
 | [One large upload of keys made every later backup unrestorable](bug-a-large-upload-spoils-backups.md) | Model-run test of the operator's tools | Fixed |
 | [A server's last leave was refused, because it then gave no history](bug-a-last-leave-is-refused.md) | `interop/run honest --synapse` | Fixed |
-| [A message from the other side of a split was listed before the room's creation](bug-a-late-event-was-listed-before-the-start.md) | Model-run test of clients | Fixed |
+| [A message from the other side of a split was listed before the room's creation](bug-a-late-event-was-listed-before-the-start.md) | Model-run test of clients | Fixed, by [another rule](placing-late-events.md) |
 | [A device that was added while its user's invite was on its way was never announced](bug-a-late-invite-hid-a-new-device.md) | Model-run test of clients | Fixed |
 | [A leave that was owed to another server was dropped, or undid the user's next join](bug-a-late-leave-is-lost-or-crosses-a-join.md) | Model-run test of the fixes to federation | Fixed, now by [the inbox](an-inbox-without-clocks.md) |
 | [A late redaction lowered a count, and sync did not say so](bug-a-late-redaction-left-the-count.md) | Model-run test of sync | Fixed |
@@ -364,7 +365,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A store that was added after a change of key signed with the expired one](bug-an-added-store-signs-with-the-old-key.md) | Model-run test of the operator's tools | Fixed |
 | [Redacting an event that never counted lowered a count](bug-an-admitted-event-lowered-a-count.md) | Model-run reading of the fixes | Fixed |
 | [After a restart, broken links between the log's leader and the stores stopped all writes](bug-an-audit-takes-no-detour.md) | Model-run test of recorded requests | Fixed |
-| [A redaction that overtook its target was never listed](bug-an-early-redaction-was-not-listed.md) | Model-run test of sync | Fixed |
+| [A redaction that overtook its target was never listed](bug-an-early-redaction-was-not-listed.md) | Model-run test of sync | Fixed, by [another rule](placing-late-events.md) |
 | [The estimate of current state could hide an honest message](bug-an-estimate-hid-a-message.md) | Model's review of [judging a branch in one commit](judging-a-branch-in-one-commit.md) | Fixed |
 | [An event got 200 and was dropped while a paused worker was joining its room](bug-an-event-is-lost-during-a-stalled-join.md) | Model-run test of recorded requests | Fixed, now by [the inbox](an-inbox-without-clocks.md) |
 | [An event whose signer's key could not be fetched was dropped for good, with 200](bug-an-event-without-a-key-is-dropped.md) | Model-run test of recorded requests | Fixed |
@@ -374,7 +375,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A running device never got an invite from someone who was no longer ignored](bug-an-invite-was-missed-after-unignoring.md) | Model-run test of sync | Fixed |
 | [A group on old disks had a returning newer copy deleted](bug-an-old-history-deletes-a-newer-copy.md) | Model-run test of the fixes to recovery | Fixed |
 | [A `pos` of the last release went on counting ignored invites](bug-an-old-pos-counted-ignored-invites.md) | Model-run test of the fixes to sync | Fixed |
-| [A room that an earlier release had joined kept two bugs of history](bug-an-old-room-replayed-its-history.md) | Model-run test of the operator's tools | Fixed |
+| [A room that an earlier release had joined kept two bugs of history](bug-an-old-room-replayed-its-history.md) | Model-run test of the operator's tools | Fixed, by [another rule](placing-late-events.md) |
 | [A thread that began before our join could not be marked read](bug-an-old-thread-stays-unread.md) | Model-run test of clients | Fixed |
 | [A user's own state event left their unread count](bug-an-own-state-event-left-the-count.md) | Model-run test of accounts | Fixed |
 | [A visibility setting that could not be checked opened history](bug-an-unchecked-visibility-opened-history.md) | Model-run test of federation | Fixed |

@@ -19,7 +19,7 @@ rest.
 
 It does the same when such tips come later and change its state, which covers a side that only other software wrote.
 
-The joiner took a side that was less deep than its join for [the past](../docs/rooms.md#the-past). An event is now news if it, or
+The joiner took a side that was less deep than its join for [the past](../docs/history.md#the-past). An event is now news if it, or
 the state that is claimed for it, has a key that current state lacks, a later value, or a membership that the current one does not
 follow from. No ancestor of the join has, unless resolution has dropped a value. A member could already make an old state a tip
 with an event of its own, so no server gains a power.

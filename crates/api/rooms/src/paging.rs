@@ -3,7 +3,7 @@
 use std::collections::{HashMap, HashSet};
 
 use halyard_answer::{EventFilter, MOST_TIMELINE_BYTES, PageToken};
-use halyard_model::{Cursor, Event, Position, Result};
+use halyard_model::{Cursor, Event, Result};
 use halyard_protocol::{
     accounts::LoadAccounts,
     history::{Entry, Page, ReadRelations, ReadTimeline},
@@ -27,11 +27,14 @@ pub struct Walk<'a> {
     pub limit: u32,
     pub filter: &'a RoomEventFilter,
     pub relation: Option<Relation>,
+    /// Where to stop for now, because the history beyond is still being fetched.
+    pub pause: Option<PageToken>,
 }
 
 #[derive(Clone)]
 pub struct Relation {
     pub parent: OwnedEventId,
+    pub parent_cursor: Cursor,
     pub rel_type: Option<String>,
     pub event_type: Option<String>,
     pub recurses: bool,
@@ -42,8 +45,6 @@ pub struct Walked {
     /// Just past the last event looked at.
     pub end: PageToken,
     pub more: bool,
-    /// The commits before which a backward walk may have passed over missing history, newest first.
-    pub gaps: Vec<Position>,
     /// Other servers' events that are empty, or hidden from the reader.
     pub unreadable: Vec<Unreadable>,
 }
@@ -55,10 +56,9 @@ impl Walk<'_> {
         let filter = EventFilter::from(self.filter.clone());
         let mut sieve = filter.sieve();
         let limit = self.limit.min(LARGEST_PAGE) as usize;
-        let (entries, gaps, unreadable) = Default::default();
-        let mut walked = Walked { entries, end: self.from, more: true, gaps, unreadable };
-        let (mut scanned, mut gap) = (0, None);
-        let (mut bytes_kept, mut bytes_scanned) = (0, 0);
+        let (entries, unreadable) = Default::default();
+        let mut walked = Walked { entries, end: self.from, more: true, unreadable };
+        let (mut scanned, mut bytes_kept, mut bytes_scanned) = (0, 0, 0);
         let is_full =
             |walked: &Walked, bytes| walked.entries.len() == limit || bytes >= MOST_TIMELINE_BYTES;
         while walked.more
@@ -67,27 +67,14 @@ impl Walk<'_> {
             && bytes_scanned < MOST_BYTES_SCANNED
         {
             let size = limit.max(scanned).min(LARGEST_PAGE as usize) as u32;
-            // Going back, the event that we start from is read again, since it marks a gap.
-            let start = walked.end.upper_bound();
-            let (from, size) = if self.backwards {
-                (PageToken::after(start), size + 1)
-            } else {
-                (walked.end, size)
-            };
-            let page = self.page(reader, from, Cursor::end_of(reach), size).await?;
+            let page = self.page(reader, walked.end, Cursor::end_of(reach), size).await?;
             walked.more = page.more;
             for entry in page.entries {
-                if self.backwards && entry.cursor >= start {
-                    gap = gap_before(&entry);
-                    continue;
-                }
                 if is_full(&walked, bytes_kept) {
                     walked.more = true;
                     break;
                 }
                 scanned += 1;
-                walked.gaps.extend(gap.filter(|gap| *gap > entry.cursor.position));
-                gap = gap_before(&entry).filter(|_| self.backwards);
                 let past = if self.backwards { PageToken::before } else { PageToken::after };
                 walked.end = past(entry.cursor);
                 let event = &entry.event.event;
@@ -102,10 +89,18 @@ impl Walk<'_> {
                 }
             }
         }
-        let is_in_range =
-            |gap: &Position| self.to.is_none_or(|to| to.lower_bound().position < *gap);
-        walked.gaps.extend(gap.filter(|gap| !walked.more && is_in_range(gap)));
+        walked.more |= self.pause.is_some();
         Ok(walked)
+    }
+
+    /// The exclusive bounds of what is left to walk `from` a point, in a timeline with this `end`.
+    pub fn range(&self, from: PageToken, end: Cursor) -> (Cursor, Cursor) {
+        let limits = self.to.into_iter().chain(self.pause);
+        let (older, newer) = match self.backwards {
+            true => (limits.map(PageToken::lower_bound).max(), Some(from)),
+            false => (Some(from.lower_bound()), limits.min()),
+        };
+        (older.unwrap_or(Cursor::START), newer.map_or(end, |newer| newer.upper_bound().min(end)))
     }
 
     async fn page(
@@ -116,15 +111,13 @@ impl Walk<'_> {
         limit: u32,
     ) -> Result<Page> {
         let (room, backwards) = (reader.room.clone(), self.backwards);
-        let (older, newer) = if backwards { (self.to, Some(from)) } else { (Some(from), self.to) };
-        let after = older.map_or(Cursor::START, PageToken::lower_bound);
-        let before = newer.map_or(end, |newer| newer.upper_bound().min(end));
+        let (after, before) = self.range(from, end);
         if after >= before {
             return Ok(Page::default());
         }
         match self.relation.clone() {
             None => reader.read(ReadTimeline { room, after, before, backwards, limit }).await,
-            Some(Relation { parent, rel_type, event_type, recurses }) => {
+            Some(Relation { parent, rel_type, event_type, recurses, .. }) => {
                 let query = ReadRelations {
                     room,
                     parent,
@@ -140,11 +133,6 @@ impl Walk<'_> {
             }
         }
     }
-}
-
-/// The entry's commit, if history was missing before it. Some or all may have been fetched since.
-fn gap_before(entry: &Entry) -> Option<Position> {
-    (entry.gap || entry.cursor.index < 0).then_some(entry.cursor.position)
 }
 
 pub async fn ignored_users(reader: &Reader) -> Result<HashSet<OwnedUserId>> {

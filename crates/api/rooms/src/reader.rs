@@ -46,9 +46,11 @@ impl Reader {
     }
 
     /// Moves on to everything committed so far.
-    pub async fn refresh(self) -> Result<Self> {
+    pub async fn refresh(&mut self) -> Result<()> {
         self.ctx.feed.fresh().await?;
-        Ok(Self { device: self.device, ..Self::open(self.ctx, self.room, self.user).await? })
+        let fresh = Self::open(self.ctx.clone(), self.room.clone(), self.user.clone()).await?;
+        *self = Self { device: self.device.take(), ..fresh };
+        Ok(())
     }
 
     pub async fn read<Q: Query + Owned>(&self, query: Q) -> Result<Q::Reply> {

@@ -1,13 +1,11 @@
 //! Reading a room's timeline: `/messages`, `/event`, `/context` and relations.
 
-use std::collections::BTreeSet;
-
 use halyard_answer::{EventFilter, PageToken};
 use halyard_federation::ask_authors;
 use halyard_http::{
     ApiResult, Client, Ctx, Extract, Incoming, Repeatable, Routes, Services, SpeltOut,
 };
-use halyard_model::{Cursor, Position, Result, StateKey};
+use halyard_model::{Cursor, Result};
 use halyard_protocol::history::{Entry, RECURSION_DEPTH};
 use ruma::{
     UInt,
@@ -30,13 +28,13 @@ use ruma::{
 
 use crate::{
     as_written::AsWritten,
-    paging::{LARGEST_PAGE, Relation, Walk, Walked},
-    reader::{Reader, Select},
+    page_state::{self, Extent},
+    paging::{LARGEST_PAGE, Relation, Walk},
+    reader::Reader,
     threads::Bundles,
 };
 
 const DEFAULT_RELATIONS: u32 = 50;
-const GAPS_A_REQUEST: usize = 20;
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -56,21 +54,14 @@ async fn messages(
     let mut reader = Reader::open(ctx, body.room_id, user).await?.on_device(&device, life);
     let limit = page_size(body.filter.limit.map_or(body.limit, |limit| limit.min(body.limit)));
     let (from, to) = (body.from.as_deref(), body.to.as_deref());
-    let walk = walk(&reader, from, to, body.dir, limit, &body.filter).await?;
-    let mut walked = walk.run(&reader).await?;
-    let mut filled = None;
-    if reader.is_joined() && !walked.gaps.is_empty() {
-        filled = backfill(&reader, &walked.gaps).await;
-        // Another request may have filled a gap meanwhile, even if this one did not.
-        reader = reader.refresh().await?;
-        walked = walk_upto(&reader, &walk, filled).await?;
-    }
+    let mut walk = walk(&reader, from, to, body.dir, limit, &body.filter).await?;
+    let mut walked = walk.run_filling(&mut reader).await?;
     if reader.is_joined() && !walked.unreadable.is_empty() {
         let events = std::mem::take(&mut walked.unreadable);
         let asked = ask_authors(&reader.ctx, &reader.room, &reader.user, events).await;
         if asked.inspect_err(|error| tracing::debug!(%error, "no author was asked")) == Ok(true) {
-            reader = reader.refresh().await?;
-            walked = walk_upto(&reader, &walk, filled).await?;
+            reader.refresh().await?;
+            walked = walk.run(&reader).await?;
         }
     }
 
@@ -82,37 +73,11 @@ async fn messages(
         .unwrap_or_else(|| reader.print_token(walk.from));
     response.end = walked.more.then(|| reader.print_token(walked.end));
     response.chunk = render(&reader, &walked.entries).await?;
-    let newest = walked.entries.iter().map(|entry| entry.cursor).max();
-    if let Some(newest) = newest.filter(|_| !body.filter.lazy_load_options.is_disabled()) {
-        let senders = Select::Keys(senders(&walked.entries));
-        let members = reader.state(state_position(newest), senders).await?;
+    if !body.filter.lazy_load_options.is_disabled() {
+        let members = page_state::read(&reader, &walked.entries, Extent::Senders).await?;
         response.state = members.iter().map(|member| reader.render(member)).collect();
     }
     Ok(response)
-}
-
-/// Asks other servers for a page of history. Returns the first of `gaps` for which they gave one.
-async fn backfill(reader: &Reader, gaps: &[Position]) -> Option<Position> {
-    for &gap in gaps.iter().take(GAPS_A_REQUEST) {
-        let fetched = halyard_federation::backfill(&reader.ctx, &reader.room, gap).await;
-        match fetched.inspect_err(|error| tracing::debug!(%error, "no server gave history")) {
-            Ok(()) => return Some(gap),
-            Err(error) if error.is_refusal() => {}
-            // The same servers would keep the client waiting at each further gap.
-            Err(_) => break,
-        }
-    }
-    None
-}
-
-/// Stops at what was just fetched into the gap `filled`, so that the next request fetches more.
-async fn walk_upto(reader: &Reader, walk: &Walk<'_>, filled: Option<Position>) -> Result<Walked> {
-    if let Some(gap) = filled {
-        let to = Some(PageToken::after(Cursor::start_of(gap)));
-        let walked = Walk { to, relation: None, ..*walk }.run(reader).await?;
-        return Ok(Walked { more: true, ..walked });
-    }
-    walk.run(reader).await
 }
 
 async fn event(
@@ -120,8 +85,8 @@ async fn event(
     request: Repeatable<Client<event::Request>>,
 ) -> ApiResult<event::Response> {
     let Repeatable(life, Client { user, device, body }) = request;
-    let reader = Reader::open(ctx, body.room_id, user).await?.on_device(&device, life);
-    let entry = reader.event(&body.event_id).await?;
+    let mut reader = Reader::open(ctx, body.room_id, user).await?.on_device(&device, life);
+    let entry = reader.fetch_event(&body.event_id).await?;
     Ok(event::Response::new(render(&reader, &[entry]).await?.remove(0)))
 }
 
@@ -130,9 +95,9 @@ async fn context(
     request: Repeatable<Client<context::Request>>,
 ) -> ApiResult<SpeltOut<context::Response>> {
     let Repeatable(life, Client { user, device, body }) = request;
-    let reader = Reader::open(ctx, body.room_id, user).await?.on_device(&device, life);
+    let mut reader = Reader::open(ctx, body.room_id, user).await?.on_device(&device, life);
     reader.reach().await?;
-    let centre = reader.event(&body.event_id).await?;
+    let centre = reader.fetch_event(&body.event_id).await?;
     let limit = page_size(body.filter.limit.map_or(body.limit, |limit| limit.min(body.limit)));
     let side = |from, backwards, limit| Walk {
         from,
@@ -141,22 +106,18 @@ async fn context(
         limit,
         filter: &body.filter,
         relation: None,
+        pause: None,
     };
-    let earlier = side(PageToken::before(centre.cursor), true, limit / 2);
-    let later = side(PageToken::after(centre.cursor), false, limit - limit / 2);
-    let (earlier, later) = futures::try_join!(earlier.run(&reader), later.run(&reader))?;
-
-    let select = if body.filter.lazy_load_options.is_disabled() {
-        Select::All
-    } else {
-        Select::NonMembersAnd(senders(
-            earlier.entries.iter().chain([&centre]).chain(&later.entries),
-        ))
-    };
-    let last = later.entries.last().unwrap_or(&centre).cursor;
-    let state = reader.state(state_position(last), select).await?;
+    let mut earlier = side(PageToken::before(centre.cursor), true, limit / 2);
+    let mut later = side(PageToken::after(centre.cursor), false, limit - limit / 2);
+    // In this order, since what fills a later hole may go before the centre.
+    let later = later.run_filling(&mut reader).await?;
+    let earlier = earlier.run_filling(&mut reader).await?;
 
     let shown = [&earlier.entries[..], std::slice::from_ref(&centre), &later.entries].concat();
+    let is_lazy = !body.filter.lazy_load_options.is_disabled();
+    let extent = if is_lazy { Extent::NonMembersAndSenders } else { Extent::All };
+    let state = page_state::read(&reader, &shown, extent).await?;
     let bundles = Bundles::read(&reader, &shown).await?;
 
     let mut response = context::Response::new();
@@ -199,15 +160,16 @@ macro_rules! relations_endpoint {
             let AsWritten { path_args, request: Repeatable(life, request) } = request;
             let Client { user, device, body } = request;
             let [rel_type, event_type] = [2, 3].map(|at| path_args.get(at).cloned());
-            let reader = Reader::open(ctx, body.room_id, user).await?.on_device(&device, life);
-            reader.event(&body.event_id).await?;
+            let mut reader = Reader::open(ctx, body.room_id, user).await?.on_device(&device, life);
+            let parent_cursor = reader.fetch_event(&body.event_id).await?.cursor;
             let (from, to) = (body.from.as_deref(), body.to.as_deref());
             let limit = body.limit.map_or(DEFAULT_RELATIONS, page_size);
             let everything = RoomEventFilter::default();
             let mut walk = walk(&reader, from, to, body.dir, limit, &everything).await?;
             let (parent, recurses) = (body.event_id, body.recurse);
-            walk.relation = Some(Relation { parent, rel_type, event_type, recurses });
-            let mut walked = walk.run(&reader).await?;
+            walk.relation =
+                Some(Relation { parent, parent_cursor, rel_type, event_type, recurses });
+            let mut walked = walk.run_filling(&mut reader).await?;
             walked.entries.retain(|child| !reader.viewer().finds_erased(child));
 
             let mut response = $endpoint::Response::new(render(&reader, &walked.entries).await?);
@@ -234,21 +196,19 @@ async fn walk<'a>(
     let backwards = direction == Direction::Backward;
     let edge = if backwards { Cursor::end_of(reader.reach().await?) } else { Cursor::START };
     let from = reader.parse_token(from)?.unwrap_or(PageToken::after(edge));
-    Ok(Walk { from, to: reader.parse_token(to)?, backwards, limit, filter, relation: None })
+    Ok(Walk {
+        from,
+        to: reader.parse_token(to)?,
+        backwards,
+        limit,
+        filter,
+        relation: None,
+        pause: None,
+    })
 }
 
 fn page_size(asked: UInt) -> u32 {
     u32::try_from(asked).unwrap_or(LARGEST_PAGE).min(LARGEST_PAGE)
-}
-
-/// History fetched into a gap has no state of its own here, so the newest stands in for it.
-fn state_position(event: Cursor) -> Option<Position> {
-    (event.index >= 0).then_some(event.position)
-}
-
-fn senders<'a>(entries: impl IntoIterator<Item = &'a Entry>) -> Vec<StateKey> {
-    let senders: BTreeSet<_> = entries.into_iter().map(|entry| &entry.event.event.sender).collect();
-    senders.into_iter().map(StateKey::member).collect()
 }
 
 async fn render<T>(reader: &Reader, entries: &[Entry]) -> Result<Vec<Raw<T>>> {

@@ -74,16 +74,6 @@ impl From<Encoded> for Commit {
     }
 }
 
-/// Where an event that came too late for sync belongs in the timeline.
-#[derive(Clone, Debug)]
-pub struct Between {
-    /// Where one is hidden, its own parents too.
-    pub parents: Vec<OwnedEventId>,
-    pub before: OwnedEventId,
-    /// `before` descends from it. Otherwise that is our join, and it was only written earlier.
-    pub is_ancestor: bool,
-}
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct RoomCommit {
     pub room: OwnedRoomId,

@@ -93,13 +93,15 @@ impl Shard {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct Cursor {
     pub position: Position,
-    /// The event's place in its commit. History fetched into a gap before the commit counts down
-    /// from -1.
+    /// The event's place in its commit. History in the gap before the commit lies below
+    /// [`Self::END_OF_GAP`].
     pub index: i64,
 }
 
 impl Cursor {
     pub const START: Self = Self { position: Position(0), index: i64::MIN };
+    /// Up to disk format 4, a gap's events had the indexes between this and 0.
+    pub const END_OF_GAP: i64 = -1 << 62;
 
     /// Before every event at `position`, and before the history in a gap there.
     pub fn start_of(position: Position) -> Self {

@@ -32,6 +32,8 @@ pub enum Task {
     Follow,
     /// The items are events that the subject, a server, sent while we were joining the room.
     Enter,
+    /// The items stand for history that the room lacks.
+    Backfill,
 }
 
 impl Task {

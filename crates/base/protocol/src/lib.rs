@@ -8,6 +8,7 @@ pub mod erased_users;
 pub mod errands;
 pub mod finding;
 pub mod forks;
+pub mod gaps;
 pub mod handshakes;
 pub mod history;
 pub mod inbox;

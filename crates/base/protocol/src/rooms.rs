@@ -1,8 +1,6 @@
 //! Writes to a room's event graph, and what other homeservers may ask about it.
 
-use std::collections::HashMap;
-
-use halyard_model::{CommitNo, Json, Membership, Position, SignedEvent, Transaction};
+use halyard_model::{CommitNo, Json, Membership, SignedEvent, Transaction};
 use ruma::{
     OwnedEventId, OwnedRoomAliasId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomVersionId,
 };
@@ -157,8 +155,8 @@ pub enum Source {
     Handshake,
     /// A local user's join through another server. The given state replaces ours, if we had any.
     RemoteJoin(RoomVersionId),
-    /// History that is missing just before this event's commit.
-    Backfill(OwnedEventId),
+    /// History that we asked for.
+    Backfill,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -171,7 +169,7 @@ pub enum Received {
         parents: Vec<OwnedEventId>,
         outliers: Vec<OwnedEventId>,
         tips: Vec<OwnedEventId>,
-        /// Our way into the room. What precedes it is history, and is not to be walked.
+        /// What precedes this may be history from before our join, and is not to be walked.
         entry: Option<Moment>,
     },
 }
@@ -281,45 +279,6 @@ pub struct FindUnknown {
     pub as_parents: bool,
 }
 request!(Query FindUnknown by room -> Vec<OwnedEventId>);
-
-/// The parents that are missing from before the commit at `position`, each with an event of it.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReadGap {
-    pub room: OwnedRoomId,
-    pub position: Position,
-}
-request!(Query ReadGap by room -> HashMap<OwnedEventId, OwnedEventId>);
-
-/// The same for the gaps before that one whose commits are deeper than `depth`, oldest first.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReadEarlierGaps {
-    pub room: OwnedRoomId,
-    pub position: Position,
-    pub depth: u64,
-}
-request!(Query ReadEarlierGaps by room -> Vec<HashMap<OwnedEventId, OwnedEventId>>);
-
-/// The same for the events that backfill has passed over in the gap at `position`, for want of a key.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct ReadKeyless {
-    pub room: OwnedRoomId,
-    pub position: Position,
-}
-request!(Query ReadKeyless by room -> HashMap<OwnedEventId, OwnedEventId>);
-
-/// Lets the gap before the commit of `listed` go on past events that wait for a key.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PassKeyless {
-    pub room: OwnedRoomId,
-    pub listed: OwnedEventId,
-    /// The newest of each run of such events.
-    pub keyless: Vec<OwnedEventId>,
-    /// The parents of the oldest.
-    pub behind: Vec<OwnedEventId>,
-    /// The gap has gone on past these before, so what it lacks `behind` them was passed over too.
-    pub is_retry: bool,
-}
-request!(Command PassKeyless by room -> ());
 
 /// What other servers could settle of these events, which `user` cannot read.
 #[derive(Clone, Debug, Serialize, Deserialize)]

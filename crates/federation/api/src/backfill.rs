@@ -1,9 +1,14 @@
-//! Fetches the history in a gap of a room's timeline, one page when a client asks for it.
+//! Fetches one page of a room's missing history, from whichever of its servers gives one.
+//!
+//! The room decides where the events go. See [backfilling] in the spec.
+//!
+//! [backfilling]: https://spec.matrix.org/v1.16/server-server-api/#backfilling-and-retrieving-missing-events
 
+pub mod errand;
 pub mod visibility;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
+    collections::{BTreeMap, BTreeSet, HashSet},
     sync::LazyLock,
     time::Duration,
 };
@@ -11,14 +16,16 @@ use std::{
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
 use halyard_http::Services;
 use halyard_identity::rules_of;
-use halyard_model::{Error, Position, Result};
+use halyard_model::{Cursor, Error, Position, Result};
 use halyard_peers::Pdu;
-use halyard_protocol::rooms::{
-    FindUnknown, Moment, PassKeyless, ReadEarlierGaps, ReadGap, ReadKeyless, Source,
+use halyard_protocol::{
+    gaps::{PassKeyless, ReadHoles, ReadIfMissing},
+    rooms::{Moment, Source},
 };
 use quick_cache::sync::Cache;
-use rand::seq::IteratorRandom;
-use ruma::{OwnedEventId, OwnedServerName, RoomId, api::federation::backfill::get_backfill};
+use ruma::{
+    EventId, OwnedEventId, OwnedServerName, RoomId, api::federation::backfill::get_backfill,
+};
 use serde_json::value::RawValue;
 use tokio::time::{Instant, timeout};
 
@@ -29,7 +36,7 @@ use crate::{
     room::{admit, servers},
 };
 
-const PARENTS_A_REQUEST: usize = 20;
+pub const PARENTS_A_REQUEST: usize = 20;
 /// Of servers that give a page which is of no use.
 const MAX_PAGES_TRIED: usize = 8;
 /// Most servers of an old room may be gone.
@@ -39,89 +46,74 @@ const ASK_ANOTHER_AFTER: Duration = Duration::from_secs(2);
 /// Until then a page with pruned events waits for the servers that were asked before its own. What we
 /// store pruned may stay so. Clients commonly give up after 30 s.
 const TAKE_PRUNED_AFTER: Duration = Duration::from_secs(20);
-const MAX_EARLIER_TIME: Duration = Duration::from_secs(5);
+/// For an event that a client names, which need not exist.
+const MAX_SERVERS_AN_EVENT: usize = 5;
+const MAX_TIME_AN_EVENT: Duration = Duration::from_secs(25);
+const CLOCK_SKEW_MS: u64 = 600_000;
 
 /// The servers that have given no page since they were last asked for one, each with that time.
 static SILENT: LazyLock<Cache<OwnedServerName, Instant>> = LazyLock::new(|| Cache::new(10_000));
-
-/// Missing parents, each with an event of the commit that they go before.
-type Open = HashMap<OwnedEventId, OwnedEventId>;
-
-/// What a gap lacks.
-struct Lacking {
-    parents: Open,
-    /// What was passed over for want of a key.
-    keyless: Open,
-}
-
-impl Lacking {
-    async fn read(services: &Services, room: &RoomId, position: Position) -> Result<Self> {
-        let parents = services.read(ReadGap { room: room.into(), position }).await?;
-        let keyless = services.read(ReadKeyless { room: room.into(), position }).await?;
-        Ok(Self { parents, keyless })
-    }
-
-    fn ids(&self) -> [HashSet<&OwnedEventId>; 2] {
-        [&self.parents, &self.keyless].map(|open| open.keys().collect())
-    }
-}
-
-/// One try at a gap, from some of what it lacks.
-struct Attempt<'a> {
-    gap: Position,
-    lacking: &'a Lacking,
-    open: &'a Open,
-    /// These were passed over before.
-    is_retry: bool,
-}
 
 struct Page<'a> {
     fetch: Fetch<'a>,
     events: Vec<Box<RawValue>>,
 }
 
-/// Stores events from just before the commit at `gap`, or fails if no server gives any.
+/// Stores a page from behind the newest holes before the commit at `gap`.
 pub async fn backfill(services: &Services, room: &RoomId, gap: Position) -> Result<()> {
-    let mut servers = servers(services, room).await?;
-    servers.retain(|server| *server != services.server_name);
-    if servers.is_empty() {
-        return Err(nothing());
-    }
-    let lacking = &Lacking::read(services, room, gap).await?;
-    // The server that made the room is the likeliest to have all of it.
-    servers
-        .sort_by_cached_key(|server| (Some(&**server) != room.server_name(), SILENT.get(server)));
-    // A page begins with the newest that it is asked from, which may be a dead server's. So what was
-    // passed over comes last, and at the very last one run by itself.
-    let Lacking { parents, keyless } = lacking;
-    let one = keyless.clone().into_iter().choose(&mut rand::rng()).filter(|_| keyless.len() > 1);
-    let mut failure = None;
-    for (open, is_retry) in [(parents, false), (keyless, true), (&Open::from_iter(one), true)] {
-        if !open.is_empty() {
-            let attempt = Attempt { gap, lacking, open, is_retry };
-            match ask_in_turn(services, room, &attempt, &mut servers).await {
-                Ok(()) => return Ok(()),
-                Err(error) => failure = failure.or(Some(error)),
-            }
-        }
-    }
-    Err(failure.unwrap_or_else(nothing))
+    let (after, before, limit) =
+        (Cursor::start_of(gap), Cursor::end_of(gap), PARENTS_A_REQUEST as u32);
+    let holes =
+        services.read(ReadHoles { room: room.into(), after, before, backwards: true, limit });
+    let events = Vec::from_iter(holes.await?.into_iter().map(|hole| hole.event));
+    fetch_history(services, room, &events).await.map(drop)
 }
 
-/// Leaves in `willing` the servers that answered, so that the client waits for no other twice.
+/// Stores a page that begins with some of these missing `events`, and returns which. It fails if no
+/// server gives any.
+pub async fn fetch_history(
+    services: &Services,
+    room: &RoomId,
+    events: &[OwnedEventId],
+) -> Result<Vec<OwnedEventId>> {
+    let mut servers = likeliest_servers(services, room).await?;
+    servers.truncate(if events.is_empty() { 0 } else { MAX_SERVERS_ASKED });
+    ask_in_turn(services, room, servers, events, None).await
+}
+
+/// Stores an event from before our join, with a page of what precedes it. Nothing that we hold
+/// need lead to it. It must be old enough for that history, or news would be kept from sync.
+pub async fn fetch_event(services: &Services, room: &RoomId, event: &EventId) -> Result<()> {
+    let query = ReadIfMissing { room: room.into(), event: event.into() };
+    let (end, events) = (services.read(query).await?.ok_or_else(nothing)?, [event.to_owned()]);
+    let mut servers = likeliest_servers(services, room).await?;
+    servers.truncate(MAX_SERVERS_AN_EVENT);
+    let end = Moment { origin_server_ts: end.origin_server_ts + CLOCK_SKEW_MS, ..end };
+    let asking = ask_in_turn(services, room, servers, &events, Some(end));
+    timeout(MAX_TIME_AN_EVENT, asking).await.map_err(|_| nothing())?.map(drop)
+}
+
+/// The room's other servers. The one that made it is the likeliest to have all of it.
+async fn likeliest_servers(services: &Services, room: &RoomId) -> Result<Vec<OwnedServerName>> {
+    let mut servers = servers(services, room).await?;
+    servers.retain(|server| *server != services.server_name);
+    servers
+        .sort_by_cached_key(|server| (Some(&**server) != room.server_name(), SILENT.get(server)));
+    Ok(servers)
+}
+
+/// With an `end`, only events that precede it are taken.
 async fn ask_in_turn(
     services: &Services,
     room: &RoomId,
-    attempt: &Attempt<'_>,
-    willing: &mut Vec<OwnedServerName>,
-) -> Result<()> {
-    let began = Instant::now();
-    let candidates = std::mem::take(willing);
-    let servers = candidates.iter().take(MAX_SERVERS_ASKED).cloned().enumerate();
+    servers: Vec<OwnedServerName>,
+    events: &[OwnedEventId],
+    end: Option<Moment>,
+) -> Result<Vec<OwnedEventId>> {
+    let (began, servers) = (Instant::now(), servers.into_iter().enumerate());
     let mut servers = servers.take_while(|_| began.elapsed() < MAX_ASKING_TIME);
     let (mut asking, mut tried, mut failure) = (FuturesUnordered::new(), 0, nothing());
     let (mut awaited, mut pages) = (BTreeSet::new(), BTreeMap::<usize, Page>::new());
-    let mut answered = BTreeSet::new();
     while tried < MAX_PAGES_TRIED {
         let is_due = |turn: &usize, page: &mut Page| {
             awaited.first().is_none_or(|first| first > turn)
@@ -129,23 +121,21 @@ async fn ask_in_turn(
                 || !has_pruned(&page.events)
         };
         let due = pages.extract_if(.., is_due).next();
-        let filled = if let Some((_, page)) = due {
+        let filled = if let Some((_, mut page)) = due {
             tried += 1;
-            fill(page, attempt).await
+            page.events.retain(|event| end.is_none_or(|end| precedes(event, end)));
+            fill(page, events).await
         } else {
             if pages.is_empty()
                 && let Some((turn, server)) = servers.next()
             {
                 awaited.insert(turn);
-                let answer = ask(services, room, attempt.open, server);
+                let answer = ask(services, room, events, server);
                 asking.push(answer.map(move |answer| (turn, answer)));
             }
             let Ok(next) = timeout(ASK_ANOTHER_AFTER, asking.next()).await else { continue };
             let Some((turn, answer)) = next else { break };
             awaited.remove(&turn);
-            if answer.as_ref().err().is_none_or(Error::is_refusal) {
-                answered.insert(turn);
-            }
             match answer {
                 Ok(page) => {
                     pages.insert(turn, page);
@@ -155,20 +145,19 @@ async fn ask_in_turn(
             }
         };
         match filled {
-            Ok(()) => return Ok(()),
+            Ok(given) => return Ok(given),
             // A server's verdict says more than another's silence.
             Err(_) if matches!(failure, Error::Refused { status: 403, .. }) => {}
             Err(error) => failure = error,
         }
     }
-    willing.extend(answered.into_iter().map(|turn| candidates[turn].clone()));
     Err(failure)
 }
 
 async fn ask<'a>(
     services: &'a Services,
     room: &RoomId,
-    open: &Open,
+    from: &[OwnedEventId],
     server: OwnedServerName,
 ) -> Result<Page<'a>> {
     let rules = rules_of(&admit(services, room, &server).await?)?;
@@ -176,102 +165,65 @@ async fn ask<'a>(
     let _permit = services.peers.fetch_permit(&server).await;
     let fetch = Fetch { services, server, room: room.into(), rules, is_news: false };
     SILENT.insert(fetch.server.clone(), Instant::now());
-    let events = page_behind(&fetch, open).await?;
+    // A full page, however few the client wants, since each page costs a fetch of state.
+    let request =
+        get_backfill::v1::Request::new(room.into(), from.into(), MAX_BACKFILL_EVENTS.into());
+    let events = services.peers.send(&fetch.server, request).await?.pdus;
     SILENT.remove(&fetch.server);
     Ok(Page { fetch, events })
 }
 
-async fn page_behind(fetch: &Fetch<'_>, open: &Open) -> Result<Vec<Box<RawValue>>> {
-    let from = open.keys().take(PARENTS_A_REQUEST).cloned().collect();
-    // A full page, however few the client wants, since each page costs a fetch of state.
-    let request =
-        get_backfill::v1::Request::new(fetch.room.clone(), from, MAX_BACKFILL_EVENTS.into());
-    Ok(fetch.services.peers.send(&fetch.server, request).await?.pdus)
-}
-
-/// A side branch can lead round what we hold into an earlier gap, whose history would then be listed in
-/// this one. So the earlier gaps that the page reaches under get a page first, and its walk ends at that.
-async fn fill(Page { fetch, events }: Page<'_>, attempt: &Attempt<'_>) -> Result<()> {
-    let &Attempt { gap, lacking, open, is_retry } = attempt;
+/// Commits what `asked` leads to in a page. Returns those of them that need no more asking.
+async fn fill(
+    Page { fetch, events }: Page<'_>,
+    asked: &[OwnedEventId],
+) -> Result<Vec<OwnedEventId>> {
     let _permit = fetch.services.peers.fetch_permit(&fetch.server).await;
-    let mut branch = gather(&fetch, open, events.clone()).await?;
-    let moments = branch.events().filter_map(|event| event.signed.pdu.parse::<Moment>().ok());
-    let depth = moments.map(|it| it.depth).min().unwrap_or(u64::MAX);
-    let query = ReadEarlierGaps { room: fetch.room.clone(), position: gap, depth };
-    let earlier = fetch.services.read(query).await?;
-    if !earlier.is_empty() {
-        let may_be_pruned = has_pruned(&events);
-        let filling = async {
-            for open in &earlier {
-                if let Err(error) = fill_earlier(&fetch, open, may_be_pruned).await {
-                    tracing::debug!(%error, "an earlier gap got no page");
-                }
-            }
-        };
-        // Only the order is at stake.
-        let _ = timeout(MAX_EARLIER_TIME, filling).await;
-        branch = gather(&fetch, open, events).await?;
-    }
-    commit(&fetch, open, branch, is_retry).await?;
-    let left = Lacking::read(fetch.services, &fetch.room, gap).await?;
-    if left.ids() == lacking.ids() { Err(nothing()) } else { Ok(()) }
-}
-
-/// A page `may_be_pruned` once the servers ahead of this one have had their turn.
-async fn fill_earlier(fetch: &Fetch<'_>, open: &Open, may_be_pruned: bool) -> Result<()> {
-    let page = page_behind(fetch, open).await?;
-    if !may_be_pruned && has_pruned(&page) {
-        return Err(nothing());
-    }
-    commit(fetch, open, gather(fetch, open, page).await?, false).await
-}
-
-async fn gather(fetch: &Fetch<'_>, open: &Open, page: Vec<Box<RawValue>>) -> Result<Branch> {
-    let mut branch = Branch::behind(open.clone());
-    fetch.extend(&mut branch, page).await?;
-    Ok(branch)
-}
-
-async fn commit(fetch: &Fetch<'_>, open: &Open, mut branch: Branch, is_retry: bool) -> Result<()> {
-    let child = open.values().next().ok_or_else(nothing)?;
-    fetch.commit(&mut branch, Source::Backfill(child.clone())).await?;
+    let mut branch = Branch::behind(asked.iter().map(|id| (id.clone(), id.clone())).collect());
+    fetch.extend(&mut branch, events).await?;
+    fetch.commit(&mut branch, Source::Backfill).await?;
     if branch.is_empty() && branch.all().any(is_redaction) {
         // The whole page was held back, but for its redactions.
-        let command = branch.command(&fetch.room, Source::Backfill(child.clone()));
+        let command = branch.command(&fetch.room, Source::Backfill);
         unless_refused(fetch.services.cluster.write(command).await)?;
     }
-    pass_keyless(fetch, open, child, branch, is_retry).await
+    let lacking = fetch.unknown(asked.into(), true).await?;
+    let is_given = |id: &&OwnedEventId| !lacking.contains(id) || branch.unchecked.contains_key(*id);
+    let given = Vec::from_iter(asked.iter().filter(is_given).cloned());
+    pass_keyless(&fetch, asked, branch).await?;
+    if given.is_empty() { Err(nothing()) } else { Ok(given) }
 }
 
 /// An id is a hash, so even an event that cannot be checked proves its parents. The next page begins
-/// at those. If the gap has gone on from there before, any of them that can be checked by now was passed
-/// over with that run, and starts one of its own.
-async fn pass_keyless(
-    fetch: &Fetch<'_>,
-    open: &Open,
-    listed: &OwnedEventId,
-    mut branch: Branch,
-    is_retry: bool,
-) -> Result<()> {
-    let cited = branch.events().flat_map(|event| &event.prev_events).chain(open.keys());
-    let keyless = Vec::from_iter(cited.filter(|id| branch.unchecked.contains_key(*id)).cloned());
-    if keyless.is_empty() {
-        return Ok(());
-    }
-    let (room, events) = (fetch.room.clone(), branch.unchecked.keys().cloned().collect());
-    let lacking = fetch.services.read(FindUnknown { room, events, as_parents: true }).await?;
+/// at those.
+async fn pass_keyless(fetch: &Fetch<'_>, asked: &[OwnedEventId], mut branch: Branch) -> Result<()> {
+    let cited = branch.events().flat_map(|event| &event.prev_events).chain(asked);
+    let newest =
+        HashSet::<_>::from_iter(cited.filter(|id| branch.unchecked.contains_key(*id)).cloned());
+    let lacking = fetch.unknown(branch.unchecked.keys().cloned().collect(), true).await?;
     let lacking = HashSet::<_>::from_iter(lacking);
     // Without the branch's outliers, since a parent that came only as state is still missing.
     let mut waiting = Branch::default();
     waiting.unchecked.extend(branch.unchecked.drain().filter(|(id, _)| lacking.contains(id)));
-    let mut behind = Vec::from_iter(waiting.waiting_from(keyless.iter().cloned()).ends.into_keys());
-    behind.retain(|id| !is_retry || branch.is_unreached(id));
-    let (room, listed) = (fetch.room.clone(), listed.clone());
-    fetch.services.cluster.write(PassKeyless { room, listed, keyless, behind, is_retry }).await
+    for keyless in newest {
+        let ends = waiting.waiting_from([keyless.clone()].into_iter()).ends.into_iter();
+        let depth = |child| waiting.unchecked[&child].parse::<Moment>().map_or(0, |it| it.depth);
+        let behind = ends.map(|(parent, child)| (parent, depth(child))).collect();
+        fetch
+            .services
+            .cluster
+            .write(PassKeyless { room: fetch.room.clone(), keyless, behind })
+            .await?;
+    }
+    Ok(())
 }
 
 pub fn is_redaction(event: &Pdu) -> bool {
     event.kind == "m.room.redaction"
+}
+
+fn precedes(event: &RawValue, end: Moment) -> bool {
+    serde_json::from_str::<Moment>(event.get()).is_ok_and(|written| written.precedes(end))
 }
 
 fn has_pruned(page: &[Box<RawValue>]) -> bool {

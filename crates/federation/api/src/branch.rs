@@ -35,8 +35,6 @@ pub struct Branch {
     set_aside: HashMap<OwnedEventId, Pdu>,
     /// Events that have their place in the room, so that nothing is needed for them.
     placed: HashSet<OwnedEventId>,
-    /// The events of its pages that passed their checks, and that nothing led to.
-    unreached: HashSet<OwnedEventId>,
     /// The count and size of all that was ever added, which is what the limits are on.
     pub added: usize,
     pub bytes: usize,
@@ -220,12 +218,7 @@ impl Branch {
             }
             self.add(event);
         }
-        self.unreached.extend(page.into_keys());
         progress.then_some(known)
-    }
-
-    pub fn is_unreached(&self, id: &EventId) -> bool {
-        self.unreached.contains(id)
     }
 
     /// The events that need the state before them, because a parent of theirs is still open.

@@ -23,7 +23,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use crate::{following, handshake, inbox, omitted, pending, unsent};
+use crate::{backfill, following, handshake, inbox, omitted, pending, unsent};
 
 const OLD_AFTER: Duration = Duration::from_secs(7 * 24 * 3600);
 const PAUSE_WHEN_OLD: Duration = Duration::from_secs(3600);
@@ -85,7 +85,9 @@ fn share_of(Errand { room, task, subject }: &Errand) -> &str {
     match task {
         Task::Judge | Task::Refetch | Task::Enter => subject,
         Task::Invite => subject.split_once(':').map_or(subject, |(_, server)| server),
-        Task::CompleteState | Task::Leave | Task::Confirm | Task::Follow => room.as_str(),
+        Task::CompleteState | Task::Leave | Task::Confirm | Task::Follow | Task::Backfill => {
+            room.as_str()
+        }
     }
 }
 
@@ -207,6 +209,10 @@ async fn attempt(ctx: &Ctx, errand: &Errand, watch: &mut Watch, pace: &mut Pace)
             pace.pause = Some(following::pause(age));
             let user = user()?;
             open.run(|items| following::follow(ctx, room, user, items, age)).await?
+        }
+        Task::Backfill => {
+            pace.pause = Some(backfill::errand::pause(age));
+            open.run(|items| backfill::errand::fill_holes(ctx, room, items, age)).await?
         }
     }
     Ok(false)

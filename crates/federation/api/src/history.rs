@@ -1,8 +1,13 @@
 //! Serves a room's graph. The room refuses a server that is not entitled to it.
 
+use std::slice;
+
 use halyard_http::{ApiResult, Ctx, Routes, Services, Signed};
 use halyard_model::{Error, Result, SignedEvent};
-use halyard_protocol::rooms::{FindEvent, GraphEvents, ReadGraph, Walk};
+use halyard_protocol::{
+    gaps::IsOwed,
+    rooms::{FindEvent, GraphEvents, ReadGraph, Walk},
+};
 use ruma::{
     MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedServerName, UInt,
     api::federation::{
@@ -16,6 +21,7 @@ use ruma::{
 };
 
 use crate::{
+    backfill::fetch_history,
     erased_users::hide_erased,
     room::{admit, raw, raw_state},
 };
@@ -35,8 +41,20 @@ async fn walk(
     walk: Walk,
 ) -> Result<GraphEvents> {
     admit(services, &room, &server).await?;
-    let found = services.read(ReadGraph { room: room.clone(), server: server.clone(), walk });
-    hide_erased(services, &room, &server, found.await?).await
+    let query = ReadGraph { room: room.clone(), server: server.clone(), walk };
+    let mut found = services.read(query.clone()).await;
+    // A server that is out of the room can ask nobody else.
+    if let (Err(Error::Refused { status: 404, .. }), Walk::StateBefore(event)) =
+        (&found, &query.walk)
+    {
+        let is_owed = IsOwed { room: room.clone(), server: server.clone(), event: event.clone() };
+        if services.read(is_owed).await?
+            && fetch_history(services, &room, slice::from_ref(event)).await.is_ok()
+        {
+            found = services.read(query).await;
+        }
+    }
+    hide_erased(services, &room, &server, found?).await
 }
 
 fn at_most(limit: UInt, most: u32) -> u32 {

@@ -31,7 +31,7 @@ mod unsent;
 mod watched;
 
 pub use authors::ask_authors;
-pub use backfill::backfill;
+pub use backfill::{PARENTS_A_REQUEST, fetch_event, fetch_history};
 pub use errands::run_errands;
 pub use following::fetch_held_invite;
 pub use guest::{join, knock, leave};

@@ -1,6 +1,9 @@
 //! `/messages` fetches what we missed: before we joined, while we were away, and in other gaps.
 
+mod background;
 mod keyless;
+mod order;
+mod reading;
 
 use std::time::Duration;
 
@@ -498,27 +501,39 @@ async fn history_from_before_a_first_stay_is_not_fetched_into_the_gap_after_it()
         s.far.build(&room, Draft::message(FAY, "aside").after(fork)).await?;
         s.far.build(&room, Draft::message(FAY, "merged")).await?;
         s.alice.join_via(&room, s.far.name()).await?;
-        said.extend(["aside".into(), "merged".into()]);
-        assert_eq!(history(&s.alice, &room, 30).await?, said);
+        said.push("merged".into());
+        said.insert(2, "aside".into());
+        let mut all = history(&s.alice, &room, 30).await?;
+        // These two are equally deep.
+        all[2..4].sort();
+        assert_eq!(all, said);
     }
     Ok(())
 }
 
-/// `question <- {three messages <- join, answer <- thanks}`, where the short side comes last.
+/// `question <- {three messages <- join, answer <- thanks}`, where the short side comes last. Once
+/// history is whole, it is known to be no part of that.
 #[tokio::test]
-async fn the_other_side_of_a_split_is_listed_after_its_parent_in_fetched_history() -> Result<()> {
+async fn the_other_side_of_a_split_is_listed_where_no_client_has_passed() -> Result<()> {
     let s = Stage::start(Topology::Serve).await?;
-    let room = s.far.create_room(FAY, "12", "public")?;
-    let mut parent = s.far.build(&room, Draft::message(FAY, "question")).await?;
-    chat(&s, &room, "chat", 3).await?;
-    s.alice.join_via(&room, s.far.name()).await?;
-    history(&s.alice, &room, 10).await?;
-    for body in ["answer", "thanks"] {
-        let draft = Draft { timestamp: Some(1_000), ..Draft::message(FAY, body) };
-        parent = s.far.send(&room, draft.after([&parent])).await?;
+    for (has_paged, order) in [
+        (false, ["question", "answer", "chat0", "thanks", "chat1", "chat2"]),
+        (true, ["question", "chat0", "chat1", "chat2", "answer", "thanks"]),
+    ] {
+        let room = s.far.create_room(FAY, "12", "public")?;
+        let mut side = vec![s.far.build(&room, Draft::message(FAY, "question")).await?];
+        chat(&s, &room, "chat", 3).await?;
+        s.alice.join_via(&room, s.far.name()).await?;
+        if has_paged {
+            history(&s.alice, &room, 10).await?;
+        }
+        for body in ["answer", "thanks"] {
+            let draft = Draft { timestamp: Some(1_000), ..Draft::message(FAY, body) };
+            side.push(s.far.build(&room, draft.after(side.last())).await?);
+        }
+        s.far.deliver(&room, &side[1..]).await?;
+        assert_eq!(history(&s.alice, &room, 2).await?, order);
     }
-    let all = history(&s.alice, &room, 2).await?;
-    assert_eq!(all, ["question", "answer", "thanks", "chat0", "chat1", "chat2"]);
     Ok(())
 }
 

@@ -78,3 +78,14 @@ async fn eventually(what: &str, holds: impl Fn() -> bool) -> Result<()> {
     };
     tokio::time::timeout(Duration::from_secs(120), wait).await.context(what.to_owned())
 }
+
+/// The same for what must be asked.
+async fn until(holds: impl AsyncFn() -> Result<bool>) -> Result<()> {
+    let wait = async {
+        while !holds().await? {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        Ok(())
+    };
+    tokio::time::timeout(Duration::from_secs(60), wait).await?
+}

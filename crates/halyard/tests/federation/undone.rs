@@ -7,7 +7,7 @@ use halyard_sim::{Draft, Method, Topology, escape};
 use serde_json::json;
 use tokio::time::timeout;
 
-use crate::{FAY, NED, Stage, eventually, removals::section};
+use crate::{FAY, NED, Stage, eventually, removals::section, until};
 
 /// Synapse rejects an event that it is sent unless it can fetch its parents.
 #[tokio::test]
@@ -34,22 +34,47 @@ async fn a_server_whose_join_is_undone_may_fetch_what_lies_behind_the_cause() ->
     s.stranger.request(Method::GET, &path, None).await?.ok().map(drop)
 }
 
-/// A known issue. This fails once it is fixed.
+/// Ned's message is less deep than our join. It undoes that only if it is no ancestor of it.
 #[tokio::test]
-async fn a_side_of_shallow_messages_undoes_our_join_only_once_an_event_cites_it() -> Result<()> {
+async fn a_side_of_shallow_messages_undoes_our_join_although_nothing_cites_it() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    for length in [3, 250] {
+        let room = s.far.create_room(FAY, "11", "public")?;
+        let fork = s.near.build(&room, Draft::join(NED)).await?;
+        for _ in 0..length {
+            s.far.build(&room, Draft::message(FAY, "chat")).await?;
+        }
+        s.alice.join_via(&room, s.far.name()).await?;
+        s.stranger.join(&room, &s.stranger.user("sam")).await?;
+        s.far.send(&room, Draft::join_rule(FAY, "invite")).await?;
+        let said = s.near.send(&room, Draft::message(NED, "the other side").after([fork])).await?;
+        until(async || Ok(section(&s.alice, &room).await? != "join")).await?;
+        let is_sent = || s.stranger.received_pdus().iter().any(|it| it.id == *said);
+        eventually("Sam's server is told why he is out too", is_sent).await?;
+    }
+    Ok(())
+}
+
+/// `old <- Alice joins <- {Sam joins <- closing, said}`. Synapse takes `said` only with its parent,
+/// and the state after each event that the parent cites.
+#[tokio::test]
+async fn a_server_whose_join_is_undone_is_given_history_that_we_had_not_fetched() -> Result<()> {
     let s = Stage::start(Topology::Serve).await?;
     let room = s.far.create_room(FAY, "11", "public")?;
-    let fork = s.near.build(&room, Draft::join(NED)).await?;
-    for _ in 0..3 {
-        s.far.build(&room, Draft::message(FAY, "chat")).await?;
-    }
+    let old = s.far.build(&room, Draft::message(FAY, "old")).await?;
     s.alice.join_via(&room, s.far.name()).await?;
+    let fork = s.far.tips(&room)?;
+    s.stranger.join(&room, &s.stranger.user("sam")).await?;
     s.far.send(&room, Draft::join_rule(FAY, "invite")).await?;
-    s.near.send(&room, Draft::message(NED, "the other side").after([fork])).await?;
-    assert_eq!(section(&s.alice, &room).await?, "join");
+    let said = s.far.send(&room, Draft::message(FAY, "the other side").after(fork)).await?;
+    let is_sent = || s.stranger.received_pdus().iter().any(|it| it.id == *said);
+    eventually("it is sent", is_sent).await?;
 
-    s.far.send(&room, Draft::message(FAY, "the merge")).await?;
-    assert_ne!(section(&s.alice, &room).await?, "join");
+    let state = format!("/v1/state_ids/{}?event_id={}", escape(&room), escape(&old));
+    for path in [state, format!("/v1/event/{}", escape(&old))] {
+        s.stranger.request(Method::GET, &path, None).await?.ok()?;
+        assert_eq!(s.near.request(Method::GET, &path, None).await?.status, 403);
+    }
     Ok(())
 }
 

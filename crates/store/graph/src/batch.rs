@@ -90,7 +90,7 @@ impl<'r> Batch<'r> {
             outliers: outliers.into_iter().cloned().collect(),
             parents: parents.into_iter().cloned().collect(),
             tips: graph.tip_ids(MAX_PARENTS),
-            entry: graph.entry().map(|join| join.pdu.moment()),
+            entry: graph.end_of_missing_history(),
         })
     }
 

@@ -1,9 +1,9 @@
 //! Says what a turn did, in the terms that sync understands: timeline events and deltas.
 
-use std::{collections::HashMap, sync::Arc};
+use std::sync::Arc;
 
 use halyard_model::{
-    Between, Delta, Event, Json, MemberExtra, Membership, Replaced, Result, TimelineEvent,
+    Delta, Event, GapChanges, Json, MemberExtra, Membership, Replaced, Result, TimelineEvent,
     Transaction, Unsigned, Visibility,
 };
 use itertools::Itertools;
@@ -20,8 +20,10 @@ pub struct Change {
     /// No event that is not backfill comes before one that it references, here or in an earlier
     /// change.
     pub timeline: Vec<TimelineEvent>,
-    /// For backfill in `timeline`, where it should have come.
-    pub precedes: HashMap<OwnedEventId, Between>,
+    pub gaps: GapChanges,
+    /// Events that were sent to us and are taken for ancestors of our join, with their depths. Each
+    /// is for [`Graph::adopt_unless_cited`] once [`Graph::missing_depth`] has come down to it.
+    pub presumed: Vec<(OwnedEventId, u64)>,
     /// History is missing just before `timeline`.
     pub gap: bool,
     /// The difference from the state that earlier changes add up to.
@@ -30,8 +32,6 @@ pub struct Change {
     pub redacted: Vec<Arc<Event>>,
     /// Earlier events that followed a history visibility which had waited, each with the one that it now has.
     pub restated: Vec<(OwnedEventId, Visibility)>,
-    /// History that fills a gap, oldest first.
-    pub earlier: Vec<TimelineEvent>,
     /// The events that we must send to the room's other servers.
     pub outgoing: Vec<Json>,
     /// Servers that must get `outgoing` even if it takes their last member out of the room.
@@ -55,10 +55,8 @@ pub(crate) struct Placement {
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Shown {
     Live,
-    /// After an event that references it, so only `/messages` has it. Unless that event is known,
-    /// it goes before our join.
+    /// After this event that references it, or perhaps after our join, so only `/messages` has it.
     Late(Option<EventNo>),
-    InGap,
     Never,
 }
 
@@ -68,6 +66,8 @@ impl Graph<'_> {
         self.keep_true_joins();
         let mut change =
             Change { gap: self.passes_gap, contested: self.contested(), ..Change::default() };
+        change.gaps = self.describe_gaps();
+        change.presumed = std::mem::take(&mut self.presumed);
         let mut outgoing = Vec::new();
         let mut rendered = FxHashMap::default();
         let placed = std::mem::take(&mut self.placed);
@@ -80,16 +80,9 @@ impl Graph<'_> {
                 outgoing.push(node.clone());
                 change.departing.extend(self.departing_server(&node));
             }
-            if let Shown::Late(descendant) = shown
-                && let Some(place) = self.place_in_history(&node, descendant)
-            {
-                change.precedes.insert(node.id().clone(), place);
+            if shown == Shown::Never {
+                continue;
             }
-            let list = match shown {
-                Shown::Live | Shown::Late(_) => &mut change.timeline,
-                Shown::InGap => &mut change.earlier,
-                Shown::Never => continue,
-            };
             let mut event = self.render(&node);
             event.unsigned.transaction = transaction;
             let event = Arc::new(event);
@@ -98,7 +91,7 @@ impl Graph<'_> {
             if shown == Shown::Live {
                 audiences.add_spares(&node, &mut audience);
             }
-            list.push(TimelineEvent { event, audience, backfill: shown != Shown::Live });
+            change.timeline.push(TimelineEvent { event, audience, backfill: shown != Shown::Live });
         }
         change.gap &= change.timeline.iter().any(|entry| !entry.backfill);
         let redacted = self.redacted.iter().unique();
@@ -230,7 +223,7 @@ impl Graph<'_> {
         departs.then(|| user.server_name().to_owned())
     }
 
-    fn render(&self, node: &Node) -> Event {
+    pub(crate) fn render(&self, node: &Node) -> Event {
         let pdu = self.for_clients(node);
         // An out-of-band event has no state of its own, and replaces what clients were last shown.
         let out_of_band = (node.verdict == Verdict::OutOfBand).then_some(self.published_at_start);

@@ -85,6 +85,8 @@ impl Graph<'_> {
                     replaced.retain(|tip| !self.would_meddle_with(&orphan, tip));
                     self.advance_tips(&replaced, None);
                 }
+            } else if self.caveats(orphan.id()).is_on_claim {
+                self.adopt_parents(&orphan)?;
             }
         }
         Ok(())

@@ -42,7 +42,7 @@ impl Graph<'_> {
                 !is_ours && event.pdu.fields.prev_events.iter().any(|id| self.doubt(id).is_some())
             };
             if gap && self.caveats(event.id()).is_on_claim || inherits() {
-                let is_history = matches!(shown, Shown::InGap | Shown::Late(_));
+                let is_history = matches!(shown, Shown::Late(_));
                 self.note_doubt(&event, before, is_history);
             }
         }

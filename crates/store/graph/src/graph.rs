@@ -7,7 +7,7 @@ use std::{
 };
 
 use halyard_identity::{Identity, rules_of};
-use halyard_model::{Json, Membership, Result, StateKey, Visibility};
+use halyard_model::{GapChanges, Json, Membership, Result, StateKey, Visibility};
 use ruma::{
     EventId, OwnedEventId, OwnedServerName, RoomId, UserId, room_version_rules::RoomVersionRules,
 };
@@ -83,11 +83,13 @@ pub struct Graph<'a> {
     pub(crate) has_rejoined: bool,
     /// As in [`Writes`].
     pub(crate) entry: Option<EventNo>,
-    pub(crate) missing: HashMap<OwnedEventId, Option<OwnedEventId>>,
+    /// As in [`Change`], but for the late events, which `placed` has.
+    pub(crate) gaps: GapChanges,
+    pub(crate) presumed: Vec<(OwnedEventId, u64)>,
+    /// The events of the past that have become tips in this turn.
+    pub adopted: BTreeSet<EventNo>,
     /// A live event follows a gap that only hidden events had shown.
     pub(crate) passes_gap: bool,
-    /// This turn's backfill was passed over before, so it goes after its parents, not to its gap's front.
-    pub is_overdue: bool,
     /// How much the audiences of this turn's events may take.
     pub(crate) audience_bytes: usize,
     nodes: RefCell<FxHashMap<EventNo, Arc<Node>>>,
@@ -124,9 +126,10 @@ impl<'a> Graph<'a> {
             doubts: HashMap::new(),
             has_rejoined: false,
             entry: None,
-            missing: HashMap::new(),
+            gaps: GapChanges::default(),
+            presumed: Vec::new(),
+            adopted: BTreeSet::new(),
             passes_gap: false,
-            is_overdue: false,
             audience_bytes: MAX_AUDIENCE_BYTES,
             head,
             nodes: RefCell::default(),
@@ -157,12 +160,11 @@ impl<'a> Graph<'a> {
         let slots = self.written_slots.into_iter().collect();
         let caveats = self.written_caveats.into_iter().collect();
         let doubts = self.doubts.into_iter().collect();
-        let Self { head, departures, causes, entry, missing, .. } = self;
+        let Self { head, departures, causes, entry, .. } = self;
         Ok(Some((
             Writes {
                 head,
                 entry,
-                missing,
                 nodes,
                 pages,
                 marks,

@@ -31,6 +31,7 @@ mod resolver;
 mod rules;
 mod seal;
 mod serve;
+mod sides;
 mod storage;
 #[cfg(feature = "testing")]
 pub mod testing;

@@ -2,12 +2,13 @@
 //!
 //! A tip with an old state would undo newer changes when resolved against them, on our server
 //! alone. So an event of the past gets its place and may be shown, but is never a tip. Its state
-//! counts once news cites it.
+//! counts once news cites it, or history shows it to be [a side of its own](crate::sides).
 
 use std::{cell::OnceCell, sync::Arc};
 
-use halyard_model::{Membership, SignedEvent};
-use halyard_protocol::rooms::Moment;
+use halyard_model::{Event, Membership, SignedEvent, StateKey};
+use halyard_protocol::{gaps::ReadPastState, rooms::Moment};
+use itertools::Itertools;
 use ruma::OwnedEventId;
 
 use crate::{EventNo, Graph, Node, pdu::Pdu, storage::State};
@@ -31,7 +32,25 @@ impl Graph<'_> {
         let mut parents = event.pdu.fields.prev_events.iter().filter_map(|id| self.find(id));
         !parents.any(|parent| parent.states.is_some() && !self.is_past(&parent))
             && (is_outlier
-                || self.precedes_our_join(event, joined_at) && !self.is_ahead(event, claim))
+                || self.precedes_our_join(event, joined_at)
+                    && self.may_be_missing_history(event)
+                    && !self.is_ahead(event, claim))
+    }
+
+    /// Once history is whole down to an event's depth, an event that it does not cite is no part of it.
+    fn may_be_missing_history(&self, event: &Node) -> bool {
+        self.marks(event.id()).late || event.pdu.fields.depth < self.missing_depth()
+    }
+
+    /// The ancestors of our join that we lack are less deep than this.
+    pub fn missing_depth(&self) -> u64 {
+        self.storage.missing_depth(self.entry().as_ref().map(|join| &**join.id()))
+    }
+
+    /// The ancestors of our join that we lack precede this.
+    pub fn end_of_missing_history(&self) -> Option<Moment> {
+        let join = self.entry()?.pdu.moment();
+        Some(Moment { depth: join.depth.min(self.missing_depth()), ..join })
     }
 
     /// Whether an event, or the state that is claimed for it, has a value that current state has not
@@ -48,6 +67,21 @@ impl Graph<'_> {
         };
         let claimed = claim.into_iter().flat_map(|claim| self.forest.diff(current, claim));
         is_new(event) || claimed.filter_map(|slot| self.node_if(slot.new)).any(|it| is_new(&it))
+    }
+
+    /// The state of fetched history, as clients are shown it. What it replaced may be hidden from them.
+    pub fn past_state(&self, query: &ReadPastState) -> Vec<Arc<Event>> {
+        let senders = query.senders_of.iter().filter_map(|id| self.find(id)).filter_map(|event| {
+            self.at_key(event.states?.after, &StateKey::member(&event.pdu.fields.sender))
+        });
+        let state = query.after.iter().filter_map(|id| self.state_after(id));
+        let others = state.flat_map(|state| self.forest.values(state)).map(|no| self.node(no));
+        let others = others.filter(|event| query.members || event.pdu.membership.is_none());
+        let events = others.chain(senders).unique_by(|event| event.slot);
+        events
+            .filter(|event| !event.stands_in())
+            .map(|event| Arc::new(self.render(&event)).without_prev_content())
+            .collect()
     }
 
     /// Our rejoin, if one of these events continues what we had when we left and is older than it.

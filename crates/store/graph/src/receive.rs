@@ -15,7 +15,7 @@ use halyard_protocol::rooms::{ReceiveEvents, Received, Source};
 use ruma::{EventId, OwnedEventId};
 
 use crate::{
-    EventNo, Graph, Node,
+    Graph, Node,
     batch::{Arrival, Batch},
     change::{Placement, Shown},
     graph::MAX_BRANCH_AUDIENCE_BYTES,
@@ -184,7 +184,7 @@ impl Graph<'_> {
         if *is_outlier {
             let verdict = self.keep_as_outlier(node, intake);
             if verdict == Verdict::Accepted
-                && matches!(intake.source, Source::Backfill(_))
+                && matches!(intake.source, Source::Backfill)
                 && let Some(event) = self.find(pdu.id())
             {
                 self.apply_unplaced_redaction(&event);
@@ -198,7 +198,7 @@ impl Graph<'_> {
             (None, None) => return unjudged(),
         };
         let is_past = match intake.source {
-            Source::Backfill(_) => true,
+            Source::Backfill => true,
             Source::Transaction | Source::Handshake => {
                 let claim = (basis == Basis::Claim).then_some(before);
                 self.is_replay(&node, claim, &intake.joined_at)
@@ -260,7 +260,7 @@ impl Graph<'_> {
         let is_in_gap = matches!(source, Source::Transaction)
             && footing.is_past
             && self.marks(event.id()).precedes.is_some();
-        if (is_in_gap || matches!(source, Source::Backfill(_)))
+        if (is_in_gap || matches!(source, Source::Backfill))
             && footing.basis == Basis::Parents
             && let Some(before) = self.state_with_lacking_auth(event, footing.before)
         {
@@ -287,8 +287,8 @@ impl Graph<'_> {
             caveats.is_on_claim = footing.basis == Basis::Claim && !is_join;
             caveats.is_past = footing.is_past;
         });
-        if !orphans.is_empty() || matches!(intake.source, Source::Backfill(_)) {
-            self.missing.insert(event.id().clone(), None);
+        if !orphans.is_empty() {
+            self.gaps.found.push(event.id().clone());
         }
         if footing.basis == Basis::Claim {
             self.await_parents(event);
@@ -308,6 +308,13 @@ impl Graph<'_> {
         let mut shown = Shown::Never;
         if event.verdict == Verdict::Accepted {
             let Footing { before, is_past, .. } = footing;
+            if is_past
+                && !marks.late
+                && matches!(intake.source, Source::Transaction)
+                && self.precedes_our_join(event, &intake.joined_at)
+            {
+                self.presumed.push((event.id().clone(), event.pdu.fields.depth));
+            }
             // The past may tell the estimate of a sender, but replaces nothing in it.
             let slot =
                 event.slot.filter(|it| !is_past || self.forest.get(intake.present, *it) == 0);
@@ -316,14 +323,8 @@ impl Graph<'_> {
                 _ => self.forest.with(intake.present, slot.map(|slot| (slot, event.no))),
             };
             if self.apply_redaction(event, intake.present) {
-                shown = match (intake.source, marks.late) {
-                    (Source::Backfill(listed), _) if self.is_overdue => {
-                        Shown::Late(self.number(listed))
-                    }
-                    (Source::Backfill(_), _) => Shown::InGap,
-                    (_, true) => Shown::Late(marks.precedes),
-                    (_, false) => Shown::Live,
-                };
+                let is_late = marks.late || matches!(intake.source, Source::Backfill);
+                shown = if is_late { Shown::Late(marks.precedes) } else { Shown::Live };
             }
         } else if event.verdict == Verdict::SoftFailed {
             self.apply_soft_failed_redaction(event);
@@ -331,8 +332,7 @@ impl Graph<'_> {
         self.list(event, shown, footing.basis == Basis::Claim, intake);
     }
 
-    /// History is only ever filed at the front of a gap, so a redaction that is no news stays out
-    /// if that could be before a parent. Until the batch `is_over`, it waits for those that it lacks.
+    /// Until the batch `is_over`, a redaction waits for the parents that it lacks.
     fn list_released(&mut self, intake: &mut Intake, is_over: bool) {
         for redaction in std::mem::take(&mut intake.released) {
             let (marks, missing) =
@@ -342,16 +342,7 @@ impl Graph<'_> {
                 intake.released.push(redaction);
                 continue;
             }
-            let mut parents =
-                redaction.pdu.fields.prev_events.iter().filter_map(|id| self.find(id));
-            let has_older_parent =
-                parents.any(|it| it.states.is_some() && it.no <= self.last_event_at_start);
-            let shown = match intake.source {
-                _ if is_news => Shown::Live,
-                _ if has_older_parent => continue,
-                Source::Backfill(_) => Shown::InGap,
-                _ => Shown::Late(marks.precedes),
-            };
+            let shown = if is_news { Shown::Live } else { Shown::Late(marks.precedes) };
             self.list(&redaction, shown, !missing.is_empty(), intake);
         }
     }
@@ -359,41 +350,19 @@ impl Graph<'_> {
     /// Notes how an event is shown, and what that means for its ancestors.
     fn list(&mut self, event: &Node, shown: Shown, gap: bool, intake: &Intake) {
         let marks = self.marks(event.id());
-        if shown != Shown::Never || marks.late || matches!(intake.source, Source::Backfill(_)) {
+        if shown != Shown::Never || marks.late || matches!(intake.source, Source::Backfill) {
             let precedes = marks.precedes.or((shown != Shown::Never).then_some(event.no));
             let mut missing =
                 self.mark_late(self.ancestors_of(event), precedes, Some(intake.batch));
             self.passes_gap |= shown == Shown::Live && !missing.is_empty();
             missing.extend(if gap { self.missing_parents(event.id()) } else { Vec::new() });
-            if !missing.is_empty()
-                && let Some(listed) = self.gap_for(event, shown, precedes, intake.source)
-            {
-                self.note_missing(missing, &listed);
-            }
-        } else if gap
-            && event.verdict == Verdict::Accepted
-            && let Some(join) = self.entry_after(event)
-        {
-            self.note_missing(self.missing_parents(event.id()), join.id());
+            self.note_missing(missing, event);
+        }
+        if marks.late || matches!(intake.source, Source::Backfill) {
+            self.mark_past_parents(event);
         }
         let ours = matches!(intake.source, Source::Handshake) && event.is_state();
         self.placed.push(Placement { event: event.no, shown, gap, ours, transaction: None });
-    }
-
-    /// The event before whose commit `event`'s missing ancestors belong.
-    fn gap_for(
-        &self,
-        event: &Node,
-        shown: Shown,
-        precedes: Option<EventNo>,
-        source: &Source,
-    ) -> Option<OwnedEventId> {
-        match (source, shown, self.entry_after(event)) {
-            (Source::Backfill(listed), ..) => Some(listed.clone()),
-            (_, Shown::Never, _) => Some(self.shown_after(precedes)?.id().clone()),
-            (_, Shown::Live, Some(join)) => Some(join.id().clone()),
-            _ => Some(event.id().clone()),
-        }
     }
 
     /// Our way into the room, if `event` was written before it.

@@ -103,7 +103,8 @@ impl Graph<'_> {
             if self.server.identity.is_ours(server) { 0 } else { self.last_sealed(&members) };
         let events = events.iter().filter(|event| event.no <= last_readable);
         let events = events.filter(|event| event.no > last_sealed || event.is_state());
-        let own_side = is_only_placing.then(|| self.side_of(&members, last_readable));
+        let own_side =
+            is_only_placing.then(|| self.side_of(&members, self.storage.departure(server)));
         let is_foreign = |event: &Node| own_side.as_ref().is_some_and(|it| !it.contains(&event.no));
         let events = events.map(|event| match is_foreign(event) {
             true => self.as_placed_by(event, &members),
@@ -166,12 +167,29 @@ impl Graph<'_> {
             let is_behind_it = matches!(walk, Walk::StateBefore(_) | Walk::Missing { .. });
             self.find(id).is_some_and(|it| it.no < cause || it.no == cause && is_behind_it)
         };
+        // It may have been fetched since, for this very request.
+        if let Walk::Event(id) | Walk::StateBefore(id) | Walk::AuthChain(id) = walk
+            && self.is_history_before(id, cause)
+        {
+            return Ok(Reach { last_readable: EventNo::MAX, is_only_placing: true });
+        }
         let may_ask = |id| was_in_at(id) || leads_to_cause(id);
         let is_only_placing = !anchors.iter().all(was_in_at);
         match (1..=MAX_PARENTS).contains(&anchors.len()) && anchors.iter().all(may_ask) {
             true => Ok(Reach { last_readable: departure, is_only_placing }),
             false => Err(Error::forbidden(format!("{server} is not in the room"))),
         }
+    }
+
+    /// Whether we lack an event that a server must place, to see why a merge undid its join.
+    pub fn owes(&self, server: &ServerName, id: &EventId) -> bool {
+        self.state_after(id).is_none() && self.is_history_before(id, self.storage.cause(server))
+    }
+
+    /// Whether an event is missing or was fetched, and leads to one that was shown by the time of `last`.
+    fn is_history_before(&self, id: &EventId, last: EventNo) -> bool {
+        self.marks(id).precedes.is_some_and(|shown| shown <= last)
+            && self.find(id).is_none_or(|event| event.states.is_none() || self.is_past(&event))
     }
 
     /// The newest events at which a server had a member until its `departure`, and their ancestors.

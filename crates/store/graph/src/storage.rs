@@ -1,9 +1,6 @@
 //! What is kept of a room's graph, and how it is read.
 
-use std::{
-    collections::{BTreeMap, HashMap},
-    sync::Arc,
-};
+use std::{collections::BTreeMap, sync::Arc};
 
 use halyard_model::{StateKey, Visibility};
 use ruma::{
@@ -46,6 +43,8 @@ pub trait Storage {
     fn cause(&self, server: &ServerName) -> EventNo;
     /// The join through another server by which we last came into the room, if one is recorded.
     fn entry(&self) -> Option<EventNo>;
+    /// Every ancestor that we lack of this shown event, or of any, is less deep than this.
+    fn missing_depth(&self, event: Option<&EventId>) -> u64;
     fn slot(&self, key: &StateKey) -> Option<SlotNo>;
     /// The member slot of each of a server's users who ever had one.
     fn member_slots(&self, server: &ServerName) -> Vec<SlotNo>;
@@ -64,9 +63,6 @@ pub struct Writes {
     pub causes: BTreeMap<OwnedServerName, EventNo>,
     pub slots: Vec<(StateKey, SlotNo)>,
     pub entry: Option<EventNo>,
-    /// Parents that history lacks, each with an event of the timeline whose commit it goes before.
-    /// `None` ends such a row, and an earlier row for the same parent stands.
-    pub missing: HashMap<OwnedEventId, Option<OwnedEventId>>,
 }
 
 /// The root of a room's graph.

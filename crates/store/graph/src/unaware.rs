@@ -137,8 +137,10 @@ impl Graph<'_> {
     pub(crate) fn side_without(&self, join: &Node, server: &ServerName) -> Option<EventNo> {
         self.admit(server).ok()?;
         let members = self.storage.member_slots(server);
-        let known = self.last_event_at_start.max(self.last_sealed(&members));
-        let side = (known + 1..=self.head.last_event).map(|no| self.node(no)).filter(|event| {
+        let sealed = self.last_sealed(&members);
+        let new =
+            self.adopted.iter().copied().chain(self.last_event_at_start + 1..=self.head.last_event);
+        let side = new.filter(|no| *no > sealed).map(|no| self.node(no)).filter(|event| {
             self.was_tip(event) && self.is_unaware_of(event, &members) && !names(event, server)
         });
         let is_shallow = |event: &Node| event.pdu.fields.depth < join.pdu.fields.depth;

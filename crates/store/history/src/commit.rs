@@ -1,9 +1,9 @@
 //! Turns a change to a room into rows, and into the body that workers are given.
 
-use std::{collections::HashMap, sync::Arc};
+use std::sync::Arc;
 
 use halyard_model::{
-    Between, CommitNo, Delta, Error, Event, Hint, Membership, Result, RoomCommit, RoomTotals,
+    CommitNo, Delta, Error, Event, GapChanges, Hint, Membership, Result, RoomCommit, RoomTotals,
     StateKey, TimelineEvent, UnreadChanges, Visibility,
 };
 use halyard_partition::{Rows, THIS_COMMIT, Txn};
@@ -24,8 +24,7 @@ use crate::{
 pub struct RoomChange {
     /// Parents before children.
     pub timeline: Vec<TimelineEvent>,
-    /// For backfill in `timeline`, where it should have come.
-    pub precedes: HashMap<OwnedEventId, Between>,
+    pub gaps: GapChanges,
     /// History is missing just before `timeline`.
     pub gap: bool,
     pub deltas: Vec<Delta>,
@@ -34,8 +33,6 @@ pub struct RoomChange {
     pub redacted: Vec<Arc<Event>>,
     /// Earlier events, each with the history visibility that it turns out to have. Unlisted ones are skipped.
     pub restated: Vec<(OwnedEventId, Visibility)>,
-    /// An event of the timeline, and history that goes just before its commit, oldest first.
-    pub earlier: Option<(OwnedEventId, Vec<TimelineEvent>)>,
 }
 
 /// Indexes `change` and publishes it. Call it at most once in a command.
@@ -46,17 +43,14 @@ pub fn commit(
     change: RoomChange,
     memo: &mut HistoryMemo,
 ) {
-    let RoomChange { mut timeline, precedes, gap, deltas, redacted, restated, earlier } = change;
+    let RoomChange { mut timeline, gaps, gap, deltas, redacted, restated } = change;
     let before = memo.totals.unwrap_or_else(|| totals::at(txn, room, THIS_COMMIT));
     let mut body = RoomCommit { gap, ..body_with(room, before) };
     let is_local = |user: &UserId| user.server_name() == server_name;
 
     body.deltas = state::apply(txn, room, deltas);
     // Their audiences are differences from the state that the deltas lead to.
-    if let Some((before, events)) = earlier {
-        gaps::fill(txn, server_name, room, &before, events);
-    }
-    gaps::file_late(txn, server_name, room, &mut timeline, &precedes);
+    gaps::file(txn, server_name, room, &mut timeline, gaps);
     let encryption = totals::encryption();
     body.totals.encrypted |= body.deltas.iter().any(|delta| delta.key == encryption);
     let mut moves: Vec<_> = body.deltas.iter().filter_map(Move::of).collect();

@@ -1,158 +1,163 @@
-//! Puts fetched history into a gap of the timeline, such as the one before our join.
+//! Gives an event that comes too late for sync its place in the timeline.
+//!
+//! Live events are listed in the order of their commits, and never move. Before each commit lies a
+//! *gap*, which takes late events in the order of their [depth]. A parent that we lack leaves a
+//! [*hole*](holes) just before its earliest child. One rule places every late event, whether it was
+//! fetched, sent or hidden until now:
+//!
+//! > It goes before the earliest hole that is deeper than it and follows its parents, and before
+//! > its known descendants.
+//!
+//! An ancestor is less deep than its descendants, so a deeper hole may yet turn out to lead to the
+//! event. Here `x` is fetched for `m`, before anything is known of `c`:
+//!
+//! ```text
+//! depth    1    2    3    4       5        6    7
+//!          a <- b <- c <- join <- leave <- m <- rejoin
+//!               ^--- x <-------------------'
+//! listed   a b x (c) join leave m rejoin
+//! ```
+//!
+//! Two things follow. Parents precede children, in whatever order pages of history arrive. And
+//! history is only ever added before a hole, so a reader who has each hole filled before passing
+//! it misses nothing.
+//!
+//! Depth is only its author's word. Where it disagrees with an event's listed parents or children,
+//! they decide. An event that no hole or descendant claims stays with the commit that brought it.
+//!
+//! [depth]: https://spec.matrix.org/v1.16/server-server-api/#pdus
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+pub mod holes;
+pub mod migration;
+pub mod readers;
+mod slot;
 
-use halyard_model::{Audience, Between, CommitNo, Membership, Tally, TimelineEvent};
-use halyard_partition::{Rows, Txn};
-use itertools::Itertools;
-use ruma::{EventId, OwnedEventId, OwnedUserId, RoomId, ServerName};
+use std::collections::{HashMap, HashSet};
 
+use halyard_model::{CommitNo, GapChanges, LateEvent, MissingEvent, Tally, TimelineEvent};
+use halyard_partition::{Rows, THIS_COMMIT, Txn};
+use ruma::{EventId, OwnedEventId, RoomId, ServerName};
+
+use self::{readers::Rebase, slot::Slot};
 use crate::{
     events::{self, Place, Stored},
-    state, timeline,
+    timeline,
 };
 
-/// A local user whose member event has changed since the commit after the gap.
-struct Moved {
-    then: Option<Membership>,
-    now: Option<Membership>,
-    has_joined: bool,
-}
+type Slots<'a> = HashMap<&'a OwnedEventId, Slot>;
 
-/// The indexes from one event of a gap to the next. Those between them are for events that come later.
-const SPACING: i64 = 1 << 36;
-/// The same for those, so that a long branch fits.
-const LATE_SPACING: i64 = 1 << 18;
-const MOST_PASSED_OVER: usize = 64;
-
-/// The gap before one commit.
-struct Gap<'a> {
-    room: &'a RoomId,
-    commit: CommitNo,
-    moved: BTreeMap<OwnedUserId, Moved>,
-}
-
-/// Puts `earlier`, oldest first, before everything in the commit of the event `before`. The client
-/// that had it fetched may have paged past any other place.
-pub fn fill(
-    txn: &mut Txn,
-    server_name: &ServerName,
-    room: &RoomId,
-    before: &EventId,
-    earlier: Vec<TimelineEvent>,
-) {
-    if let Some(Place { commit, .. }) = listing(txn, room, before) {
-        Gap::before(txn, server_name, room, commit).put_first(txn, earlier);
-    }
-}
-
-/// Takes out of `timeline` each event that `precedes` one which is listed already, and puts it in the
-/// gap before that one, after its parents. A client that pages back from that one then meets it.
-pub fn file_late(
+/// Moves the late events of `timeline` into earlier gaps, and records what is still missing.
+pub fn file(
     txn: &mut Txn,
     server_name: &ServerName,
     room: &RoomId,
     timeline: &mut Vec<TimelineEvent>,
-    precedes: &HashMap<OwnedEventId, Between>,
+    GapChanges { late, missing, found }: GapChanges,
 ) {
-    if precedes.is_empty() {
-        return;
+    let slots = choose_slots(txn, room, timeline, &late);
+    for id in found.iter().chain(late.iter().map(|event| &event.id)) {
+        holes::close(txn, room, id);
     }
-    let (mut gaps, mut staying) = (BTreeMap::new(), HashSet::new());
-    for shown in std::mem::take(timeline) {
-        let between = precedes.get(&shown.event.id);
-        if let Some(Between { parents, before, is_ancestor }) = between
-            && let Some(Place { commit, .. }) = listing(txn, room, before)
-        {
-            let (gap, first) = gaps
-                .entry(commit)
-                .or_insert_with(|| (Gap::before(txn, server_name, room, commit), Vec::new()));
-            let places = Vec::from_iter(parents.iter().filter_map(|id| listing(txn, room, id)));
-            let in_gap = places.iter().filter(|place| place.commit == commit && place.index < 0);
-            let free = in_gap.max().map(|parent| gap.free_index_after(txn, parent.index));
-            let fits = free != Some(None)
-                && places.iter().all(|place| *place < Place { commit, index: 0 })
-                && !parents.iter().any(|id| staying.contains(id));
-            if fits || *is_ancestor {
-                match free.flatten() {
-                    Some(index) => gap.put(txn, [(index, shown)]),
-                    None => first.push(shown),
-                }
-                continue;
-            }
+    let mut rebases = HashMap::<CommitNo, Rebase>::new();
+    let has_slot =
+        |shown: &mut TimelineEvent| shown.backfill && slots.contains_key(&shown.event.id);
+    for mut shown in timeline.extract_if(.., has_slot) {
+        let slot = slots[&shown.event.id];
+        let rebase = rebases.entry(slot.commit);
+        let rebase = rebase.or_insert_with(|| Rebase::onto(txn, server_name, room, slot.commit));
+        shown.audience = rebase.apply(shown.audience);
+        if listing(txn, room, &shown.event.id).is_none() {
+            holes::forget_bound(txn, room, &shown.event.id);
+            list(txn, room, slot, shown);
         }
-        staying.insert(shown.event.id.clone());
-        timeline.push(shown);
     }
-    gaps.into_values().for_each(|(gap, first)| gap.put_first(txn, first));
+    for (event, slot) in late.iter().filter_map(|it| Some((it, *slots.get(&it.id)?))) {
+        holes::bound_unlisted(txn, room, &event.parents, slot);
+    }
+    let this_gap = (!timeline.is_empty()).then_some(Slot::end_of_gap(THIS_COMMIT));
+    for MissingEvent { id, cited_by, depth } in missing {
+        if let Some(slot) = slots.get(&cited_by).copied().or(this_gap) {
+            holes::open(txn, room, &id, slot, depth);
+        }
+    }
+}
+
+/// The rule. A hidden event gets a slot too, so that its parents and children are kept apart.
+fn choose_slots<'a>(
+    rows: &Rows,
+    room: &RoomId,
+    timeline: &[TimelineEvent],
+    late: &'a [LateEvent],
+) -> Slots<'a> {
+    if late.is_empty() {
+        return Slots::new();
+    }
+    let floors = floors(rows, room, timeline, late);
+    let open = holes::deepest_of_each_gap(rows, room);
+    let (mut slots, mut earliest_children) = (Slots::new(), Slots::new());
+    for event in late.iter().rev() {
+        let floor = floors.get(&event.id).copied();
+        let hole = open.iter().find(|(slot, depth)| *depth > event.depth && Some(*slot) > floor);
+        let descendant = event.descendant.as_ref().and_then(|id| listing(rows, room, id));
+        let ceilings = [
+            hole.map(|(slot, _)| *slot),
+            descendant.map(Slot::before),
+            holes::bound_of(rows, room, &event.id),
+            earliest_children.get(&event.id).copied(),
+        ];
+        let Some(ceiling) = ceilings.into_iter().flatten().min() else { continue };
+        let slot = Slot::between(floor, ceiling, event.depth);
+        slots.insert(&event.id, slot);
+        for parent in &event.parents {
+            let earliest = earliest_children.entry(parent).or_insert(slot);
+            *earliest = slot.min(*earliest);
+        }
+    }
+    slots
+}
+
+/// For each late event with a listed ancestor, the first slot that follows them all.
+fn floors<'a>(
+    rows: &Rows,
+    room: &RoomId,
+    timeline: &[TimelineEvent],
+    late: &'a [LateEvent],
+) -> Slots<'a> {
+    let live = timeline.iter().filter(|shown| !shown.backfill).map(|shown| &shown.event.id);
+    let live = HashSet::<_>::from_iter(live);
+    let mut floors = Slots::new();
+    for event in late {
+        let after = |parent: &OwnedEventId| match live.contains(parent) {
+            true => Some(Slot::end_of_gap(THIS_COMMIT)),
+            false => {
+                floors.get(parent).copied().or_else(|| listing(rows, room, parent).map(Slot::after))
+            }
+        };
+        if let Some(floor) = event.parents.iter().filter_map(after).max() {
+            floors.insert(&event.id, floor);
+        }
+    }
+    floors
 }
 
 fn listing(rows: &Rows, room: &RoomId, id: &EventId) -> Option<Place> {
     Some(events::find(rows, room, id).filter(|known| known.in_timeline)?.place)
 }
 
-impl<'a> Gap<'a> {
-    fn before(rows: &Rows, server_name: &ServerName, room: &'a RoomId, commit: CommitNo) -> Self {
-        Self { room, commit, moved: moved_since(rows, server_name, room, commit) }
-    }
-
-    fn put_first(&self, txn: &mut Txn, earlier: Vec<TimelineEvent>) {
-        let end =
-            timeline::indexes_after(txn, self.room, self.commit, i64::MIN).next().unwrap_or(0);
-        let count = earlier.len() as i64;
-        self.put(txn, (-count..).map(|step| end + step * SPACING).zip(earlier));
-    }
-
-    fn put(&self, txn: &mut Txn, events: impl IntoIterator<Item = (i64, TimelineEvent)>) {
-        for (index, shown) in events {
-            if listing(txn, self.room, &shown.event.id).is_none() {
-                let audience = rebase(shown.audience, &self.moved);
-                let shown = TimelineEvent { backfill: true, audience, ..shown };
-                let (place, tally) = (Place { commit: self.commit, index }, Tally::default());
-                let stored = Stored { shown, place, in_timeline: true, gap: false, tally };
-                timeline::extend(txn, self.room, vec![stored]);
-            }
+/// Lists an event after those that its slot holds already.
+fn list(txn: &mut Txn, room: &RoomId, mut slot: Slot, shown: TimelineEvent) {
+    let index = loop {
+        let last = timeline::last_run_in(txn, room, slot.commit, slot.indexes());
+        let next = last.map_or(slot.indexes().start, |last| last + 1);
+        if slot.indexes().contains(&next) {
+            break next;
         }
-    }
-
-    /// Disk formats 2 and 3 left none.
-    fn free_index_after(&self, rows: &Rows, index: i64) -> Option<i64> {
-        let taken = timeline::indexes_after(rows, self.room, self.commit, index);
-        let taken = [index].into_iter().chain(taken.take(MOST_PASSED_OVER));
-        let mut pairs = taken.tuple_windows().take_while(|(before, _)| *before < 0);
-        let (before, next) = pairs.find(|(before, next)| next - before > 1)?;
-        Some(before + LATE_SPACING.min((next - before) / 2))
-    }
-}
-
-fn moved_since(
-    rows: &Rows,
-    server_name: &ServerName,
-    room: &RoomId,
-    commit: CommitNo,
-) -> BTreeMap<OwnedUserId, Moved> {
-    let mut moved = BTreeMap::new();
-    let former = state::former_memberships(rows, room, commit);
-    for (user, was) in former.filter(|(user, _)| user.server_name() == server_name) {
-        let user = moved.entry(user).or_insert_with_key(|user| {
-            let now = state::membership(rows, room, user);
-            Moved { then: was, now, has_joined: now == Some(Membership::Join) }
-        });
-        user.has_joined |= was == Some(Membership::Join);
-    }
-    moved
-}
-
-/// An audience comes as a difference from today's state. Readers will lay it over the state of the
-/// commit that the event is filed under.
-fn rebase(audience: Audience, moved: &BTreeMap<OwnedUserId, Moved>) -> Audience {
-    let visibility = audience.visibility;
-    let mut exceptions = BTreeMap::from_iter(audience.exceptions);
-    for (user, &Moved { then, now, has_joined }) in moved {
-        let at_event = exceptions.remove(user).unwrap_or(now);
-        if visibility.admits(at_event, has_joined) != visibility.admits(then, has_joined) {
-            exceptions.insert(user.clone(), at_event);
-        }
-    }
-    Audience { visibility, exceptions: exceptions.into_iter().collect() }
+        slot = slot.next();
+    };
+    let (place, tally) = (Place { commit: slot.commit, index }, Tally::default());
+    timeline::extend(
+        txn,
+        room,
+        vec![Stored { shown, place, in_timeline: true, gap: false, tally }],
+    );
 }

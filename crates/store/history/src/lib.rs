@@ -31,6 +31,10 @@ mod watches;
 pub use commit::{RoomChange, commit};
 pub use erased_users::hide_erased;
 pub use finding::{have_changed, setting};
+pub use gaps::{
+    holes::{missing_depth, pass_keyless, read as read_holes},
+    migration::{Refiling, first_live_event, record_hole},
+};
 use halyard_partition::Builder;
 pub use members::{joined_from, servers};
 pub use memo::HistoryMemo;
@@ -68,6 +72,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
         .query(relations::read_threads)
         .quick_query(move |view, query| Ok(finding::describe(view, &describing, query)))
         .quick_query(relations::read_bundles)
+        .quick_query(read_holes)
         .quick_query(members::rooms_of)
         .quick_query(members::room_of)
         .quick_query(members::read_heroes)

@@ -2,7 +2,7 @@
 //!
 //! History that fills a gap is kept under the commit after the gap, at indexes below 0.
 
-use std::ops::Bound;
+use std::ops::{Bound, Range};
 
 use halyard_model::{CommitNo, Cursor, Event, Json, Position, Result, Tally, TimelineEvent};
 use halyard_partition::{Row, Rows, Table, TableNo, Txn, View};
@@ -18,12 +18,12 @@ use crate::{
 };
 
 /// Runs of ids, by the index of each run's first.
-const TIMELINE: Table<(OwnedRoomId, CommitNo, i64), Run> = Table::new(TableNo::Timeline);
+pub const TIMELINE: Table<(OwnedRoomId, CommitNo, i64), Run> = Table::new(TableNo::Timeline);
 /// By parent, then by `rel_type`. Each event is also listed under `ANY_RELATION`.
 const RELATIONS: Table<(OwnedRoomId, OwnedEventId, String, CommitNo, i64), Child> =
     Table::new(TableNo::Relations);
 /// Each reply in a thread, with its root.
-const REPLIES: Table<(OwnedRoomId, CommitNo, i64), OwnedEventId> =
+pub const REPLIES: Table<(OwnedRoomId, CommitNo, i64), OwnedEventId> =
     Table::new(TableNo::ThreadReplies);
 
 const IDS_PER_ROW: usize = 64;
@@ -34,8 +34,8 @@ pub const THREAD: &str = "m.thread";
 const RELATION_BYTES_MAX: usize = 255;
 
 #[derive(Serialize, Deserialize)]
-struct Run {
-    ids: Vec<OwnedEventId>,
+pub struct Run {
+    pub ids: Vec<OwnedEventId>,
     /// The room's tally after the last of them.
     tally: Tally,
 }
@@ -109,16 +109,14 @@ pub fn has_thread(rows: &Rows, room: &RoomId, root: &EventId) -> bool {
     RELATIONS.scan(rows, (room, root, THREAD)).next().is_some()
 }
 
-/// The indexes of a commit's events, from the first above `index`.
-pub fn indexes_after(
+/// The index at which the last run in a range of one commit begins. In a gap, a run is one event.
+pub fn last_run_in(
     rows: &Rows,
     room: &RoomId,
     commit: CommitNo,
-    index: i64,
-) -> impl Iterator<Item = i64> {
-    let first_run = (room, commit, index.saturating_sub(IDS_PER_ROW as i64));
-    let runs = TIMELINE.range(rows, first_run..=(room, commit, i64::MAX));
-    runs.flat_map(|run| (run.key.2..).take(run.value.ids.len())).filter(move |it| *it > index)
+    Range { start, end }: Range<i64>,
+) -> Option<i64> {
+    Some(TIMELINE.range(rows, (room, commit, start)..(room, commit, end)).next_back()?.key.2)
 }
 
 /// A redaction removes `m.relates_to`, so the event stops being anyone's child.

@@ -137,6 +137,10 @@ impl Storage for CachedRows<'_> {
         self.rows.cause(server)
     }
 
+    fn missing_depth(&self, event: Option<&EventId>) -> u64 {
+        self.rows.missing_depth(event)
+    }
+
     fn slot(&self, key: &StateKey) -> Option<SlotNo> {
         let mut entries = self.cache.entries.borrow_mut();
         entries.slots.get(key).copied().or_else(|| {

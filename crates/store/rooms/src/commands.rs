@@ -12,9 +12,7 @@ use ruma::{OwnedEventId, RoomVersionId};
 use serde_json::Value;
 
 use crate::{
-    creation,
-    gaps::survey,
-    hosted,
+    creation, hosted,
     inbox::invites,
     omitted::Returned,
     order,
@@ -146,15 +144,12 @@ pub fn receive_events(server: &Server, txn: &mut Txn, command: ReceiveEvents) ->
     if matches!(command.source, Source::RemoteJoin(_) | Source::Handshake) {
         command.events.iter().try_for_each(|event| order::of_handshake(txn, event))?;
     }
-    survey::record(server, txn, &command.room)?;
     let mut turn = Turn::new(server, txn, &command.room);
-    match &command.source {
-        Source::RemoteJoin(version) => turn = turn.with_version(version)?,
-        Source::Backfill(before) => turn.gap_before = Some(before),
-        Source::Transaction | Source::Handshake => {}
+    if let Source::RemoteJoin(version) = &command.source {
+        turn = turn.with_version(version)?;
     }
     let returned = Returned::among(&turn, &command);
-    if turn.gap_before.is_some()
+    if matches!(command.source, Source::Backfill)
         || !returned.is_empty()
         || !turn.run(|graph| Ok(graph.is_plain_continuation(&command)))?
     {

@@ -28,7 +28,7 @@ use std::sync::Arc;
 
 pub use halyard_graph::{Resolver, Server};
 use halyard_model::Result;
-use halyard_partition::{Builder, Txn, View};
+use halyard_partition::{Builder, Migration, Txn, View};
 
 /// `Server::new(identity)` resolves state as the spec says.
 pub fn register(builder: &mut Builder, server: Server) {
@@ -37,6 +37,11 @@ pub fn register(builder: &mut Builder, server: Server) {
     errands::register(builder);
     handshakes::register(builder, &server);
     inbox::register(builder, &server);
+    gaps::background::register(builder);
+    let migrating = server.clone();
+    builder.migration(Migration::of_rooms("gaps-by-depth", move |txn, room, step| {
+        gaps::migration::run(&migrating, txn, room, step)
+    }));
     unsent::register(builder);
     builder
         .command(command(&server, commands::create_room))
@@ -64,9 +69,11 @@ pub fn register(builder: &mut Builder, server: Server) {
         .quick_query(query(&server, queries::read_allowed_rooms))
         .query(query(&server, queries::read_graph))
         .query(query(&server, queries::read_outline))
-        .query(query(&server, gaps::read_gap))
-        .query(query(&server, gaps::read_keyless))
-        .query(query(&server, gaps::read_earlier_gaps))
+        .slow_command(command(&server, gaps::background::adopt_sides))
+        .query(query(&server, gaps::background::read_due))
+        .query(query(&server, gaps::read_if_missing))
+        .query(query(&server, gaps::is_owed))
+        .query(query(&server, gaps::read_past_state))
         .query(query(&server, gaps::find_stripped))
         .query(query(&server, gaps::read_questions))
         .query(query(&server, absence::read_absence))

@@ -13,9 +13,7 @@ use halyard_protocol::{
 use ruma::{EventId, OwnedEventId, OwnedRoomId, RoomId};
 
 use crate::{
-    errands,
-    gaps::{self, survey},
-    inbox, order, queries,
+    errands, inbox, order, queries,
     tables::HEADS,
     turn::{Turn, unknown_room},
 };
@@ -39,7 +37,6 @@ pub fn join_room(server: &Server, txn: &mut Txn, command: JoinRoom) -> Result<Re
     };
     receive.events.iter().try_for_each(|event| order::of_handshake(txn, event))?;
     txn.need_time()?;
-    survey::record(server, txn, &room)?;
     let received = {
         let mut turn = Turn::new(server, txn, &room).with_version(version)?;
         Returned { guards, ..Returned::among(&turn, &receive) }.receive(&mut turn, &receive)?
@@ -156,9 +153,7 @@ impl Returned {
     /// Takes these events first, since the request's others may rest on them.
     pub fn receive(&self, turn: &mut Turn, request: &ReceiveEvents) -> Result<Received> {
         let mut waiting = self.passed_over.clone();
-        let is_overdue = turn.gap_before.is_some() && gaps::was_passed_over(turn.txn, request);
         let (restored, received) = turn.run(|graph| {
-            graph.is_overdue = is_overdue;
             let restored = graph.restore_omitted(request, &self.omitted)?;
             if matches!(request.source, Source::Transaction | Source::RemoteJoin(_))
                 && !waiting.is_empty()

@@ -29,21 +29,15 @@ pub const TRANSACTIONS: Table<
     (OwnedRoomId, OwnedUserId, OwnedDeviceId, String, String),
     OwnedEventId,
 > = Table::new(TableNo::Transactions);
-pub const CAVEATS: Table<(OwnedRoomId, OwnedEventId), Caveats> = Table::new(TableNo::Caveats);
+const CAVEATS: Table<(OwnedRoomId, OwnedEventId), Caveats> = Table::new(TableNo::Caveats);
 const DEPARTURES: Table<(OwnedRoomId, OwnedServerName), EventNo> =
     Table::new(TableNo::Departures).undoable();
 const CAUSES: Table<(OwnedRoomId, OwnedServerName), EventNo> =
     Table::new(TableNo::Causes).undoable();
 const DOUBTS: Table<(OwnedRoomId, OwnedEventId), Doubt> = Table::new(TableNo::Doubts).undoable();
 const SEALS: Table<(OwnedRoomId,), Seal> = Table::new(TableNo::Seals).undoable();
-/// With 0 if there is none. Only a room of disk format 2 or 3 has no row: see `gaps::survey`.
+/// Disk format 4 wrote 0 for none.
 pub const ENTRIES: Table<(OwnedRoomId,), EventNo> = Table::new(TableNo::RoomEntries);
-/// As in [`Writes::missing`].
-pub const MISSING: Table<(OwnedRoomId, OwnedEventId), OwnedEventId> =
-    Table::new(TableNo::MissingEvents);
-/// Those of them that backfill has passed over for want of a key.
-pub const KEYLESS: Table<(OwnedRoomId, OwnedEventId), OwnedEventId> =
-    Table::new(TableNo::KeylessEvents);
 
 pub struct RoomRows<'a> {
     pub rows: &'a Rows,
@@ -91,6 +85,10 @@ impl Storage for RoomRows<'_> {
         CAUSES.get(self.rows, (self.room, server)).unwrap_or_default()
     }
 
+    fn missing_depth(&self, event: Option<&EventId>) -> u64 {
+        halyard_history::missing_depth(self.rows, self.room, event)
+    }
+
     fn slot(&self, key: &StateKey) -> Option<SlotNo> {
         SLOTS.get(self.rows, slot_key(self.room, key))
     }
@@ -112,6 +110,15 @@ pub fn head(rows: &Rows, room: &RoomId) -> Option<Head> {
     Some(head)
 }
 
+/// Whether a user of any other server ever had a membership.
+pub fn names_remote_user(rows: &Rows, room: &RoomId, ours: &ServerName) -> bool {
+    let mut members = SLOTS.scan(rows, (room, MEMBER));
+    [members.next(), members.next_back()]
+        .into_iter()
+        .flatten()
+        .any(|row| row.key.2 != ours.as_str())
+}
+
 /// `earlier` is the stored head.
 pub fn write(txn: &mut Txn, room: &RoomId, earlier: &Head, writes: &Writes) {
     let heads = if writes.head.only_extends(earlier) { HEADS.without_undo() } else { HEADS };
@@ -128,21 +135,7 @@ pub fn write(txn: &mut Txn, room: &RoomId, earlier: &Head, writes: &Writes) {
     writes.seal.iter().for_each(|seal| SEALS.put(txn, (room,), seal));
     writes.departures.iter().for_each(|(server, last)| DEPARTURES.put(txn, (room, server), last));
     writes.causes.iter().for_each(|(server, cause)| CAUSES.put(txn, (room, server), cause));
-    let entry = writes.entry.or((earlier.last_event() == 0).then_some(0));
-    entry.iter().for_each(|entry| ENTRIES.put(txn, (room,), entry));
-    for (parent, listed) in &writes.missing {
-        match listed {
-            Some(_) if MISSING.contains(txn, (room, parent)) => {}
-            Some(listed) => MISSING.put(txn, (room, parent), listed),
-            None => {
-                for table in [MISSING, KEYLESS] {
-                    if table.contains(txn, (room, parent)) {
-                        table.delete(txn, (room, parent));
-                    }
-                }
-            }
-        }
-    }
+    writes.entry.iter().for_each(|entry| ENTRIES.put(txn, (room,), entry));
     writes.slots.iter().for_each(|(key, slot)| SLOTS.put(txn, slot_key(room, key), slot));
 }
 

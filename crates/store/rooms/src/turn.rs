@@ -6,11 +6,13 @@ use halyard_history::{HistoryMemo, RoomChange};
 use halyard_model::{Delta, Error, Membership, Result, TimelineEvent};
 use halyard_partition::Txn;
 use halyard_protocol::push::SetWatches;
-use ruma::{EventId, RoomId, RoomVersionId, UserId};
+use ruma::{RoomId, RoomVersionId, UserId};
 
 use crate::{
     cache::{CachedRows, RoomCache},
-    contested, hosted,
+    contested,
+    gaps::background,
+    hosted,
     inbox::{self, invites, receipts},
     omitted, pending,
     tables::{self, HEADS, RoomRows},
@@ -29,15 +31,13 @@ pub struct Turn<'a> {
     cache: Option<Box<RoomCache>>,
     /// A head that no row holds yet, for a room whose state we have never held.
     new_head: Option<Head>,
-    /// The event that follows the gap which this turn fills.
-    pub gap_before: Option<&'a EventId>,
 }
 
 impl<'a> Turn<'a> {
     pub fn new(server: &'a Server, txn: &'a mut Txn, room: &'a RoomId) -> Self {
         let stored = |txn: &Txn| HEADS.get(txn, (room,)).map(RoomCache::new).map(Box::new);
         let cache = txn.take_memo().or_else(|| stored(txn));
-        Self { server, txn, room, cache, new_head: None, gap_before: None }
+        Self { server, txn, room, cache, new_head: None }
     }
 
     pub fn head(&self) -> Option<&Head> {
@@ -78,15 +78,19 @@ impl<'a> Turn<'a> {
         let head = self.head().cloned().ok_or_else(unknown_room)?;
         let had_remote_members = head.has_remote_members();
         let had_local_members = head.has_local_members();
-        let known = head.last_event();
+        let (known, had_state) = (head.last_event(), head.has_state());
         let unkept = RoomCache::new(Head::new(head.version.clone()));
         let cache = self.cache.as_deref().unwrap_or(&unkept);
         let storage = CachedRows { cache, rows: RoomRows { rows: self.txn, room: self.room } };
         let mut graph = Graph::open(self.server, self.room, head, &storage)?;
         let reply = work(&mut graph)?;
+        let known = graph.adopted.first().map_or(known, |first| known.min(first - 1));
         if let Some((writes, change)) = graph.finish()? {
             unsent::redact(self.txn, self.room, &writes.head.version, &change.redacted);
             tables::write(self.txn, self.room, &cache.head, &writes);
+            if had_state {
+                background::note(self.txn, self.room, &change);
+            }
             contested::note_fork(self.txn, self.room, &writes.head);
             if let tips @ 2.. = writes.head.tip_count() {
                 metrics::histogram!("halyard_room_tips").record(tips as f64);
@@ -197,12 +201,12 @@ impl<'a> Turn<'a> {
     fn publish(&mut self, change: Change, is_federated: bool, memo: &mut HistoryMemo) {
         let Change {
             timeline,
-            precedes,
+            gaps,
+            presumed: _,
             gap,
             deltas,
             redacted,
             restated,
-            earlier,
             outgoing,
             departing,
             addressed,
@@ -218,8 +222,7 @@ impl<'a> Turn<'a> {
         halyard_accounts::note_newcomers(self.txn, ours, self.room, &timeline, &deltas);
         upgrades::note_links(self.txn, ours, self.room, &deltas);
         metrics::counter!("halyard_room_events_total").increment(timeline.len() as u64);
-        let earlier = self.gap_before.map(|event| (event.to_owned(), earlier));
-        let change = RoomChange { timeline, precedes, gap, deltas, redacted, restated, earlier };
+        let change = RoomChange { timeline, gaps, gap, deltas, redacted, restated };
         halyard_history::commit(self.txn, ours, self.room, change, memo);
 
         let mut destinations = departing;

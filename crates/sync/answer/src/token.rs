@@ -57,9 +57,11 @@ impl PageToken {
         Self(Cursor { index: cursor.index.saturating_sub(1), ..cursor })
     }
 
-    /// The exclusive bound of a read of what follows this point.
+    /// The exclusive bound of a read of what follows this point. A point inside a gap as disk formats
+    /// 2 to 4 numbered it has the whole gap ahead, in either direction.
     pub fn lower_bound(self) -> Cursor {
-        self.0
+        let is_outdated = (Cursor::END_OF_GAP + 1..-1).contains(&self.0.index);
+        if is_outdated { Cursor::start_of(self.0.position) } else { self.0 }
     }
 
     /// The exclusive bound of a read of what precedes this point.

@@ -12,15 +12,15 @@ use crate::{FAY, eventually};
 const DAN: &str = "@dan:away.test";
 
 /// Fay's public room, which Alice has not joined. `away.test` and `gone.test` give no keys.
-struct Outage {
-    alice: Device,
-    remotes: Remotes,
-    room: String,
-    _server: Launched,
+pub struct Outage {
+    pub alice: Device,
+    pub remotes: Remotes,
+    pub room: String,
+    pub _server: Launched,
 }
 
 impl Outage {
-    async fn start() -> Result<Self> {
+    pub async fn start() -> Result<Self> {
         let remotes = Remotes::start(&["far.test", "away.test", "gone.test"]).await?;
         let server =
             Launch::new(env!("CARGO_BIN_EXE_halyard"), Topology::Serve).start(&remotes).await?;
@@ -32,7 +32,7 @@ impl Outage {
 }
 
 /// Pages back again and again, until `device` has `count` messages.
-async fn history_of(device: &Device, room: &str, count: usize) -> Result<Vec<String>> {
+pub async fn history_of(device: &Device, room: &str, count: usize) -> Result<Vec<String>> {
     let filled = async {
         while history(device, room, 10).await?.len() < count {
             tokio::time::sleep(Duration::from_millis(100)).await;

@@ -5,11 +5,12 @@
 
 use std::{cell::OnceCell, collections::HashSet, sync::Arc};
 
-use halyard_model::Between;
+use halyard_model::{GapChanges, LateEvent, MissingEvent};
+use itertools::Itertools;
 use ruma::{EventId, OwnedEventId, events::TimelineEventType};
 
 use crate::{
-    Caveats, EventNo, Graph, Marks, Node,
+    EventNo, Graph, Marks, Node,
     batch::{Arrival, Batch},
     change::{Placement, Shown},
     contested::is_empty_event,
@@ -19,6 +20,13 @@ use crate::{
 
 /// How many ancestors are looked at to find those that a late event is listed after.
 const MAX_HIDDEN_PASSED: usize = 64;
+
+pub struct Orphan {
+    pub depth: u64,
+    pub missing_parents: Vec<OwnedEventId>,
+    /// The event itself. If it may be hidden, a shown descendant and the next to come follow.
+    pub nearest: Vec<OwnedEventId>,
+}
 
 impl Graph<'_> {
     /// Finds the late arrivals. The outliers that came with our join have no marks, and are known by
@@ -115,7 +123,10 @@ impl Graph<'_> {
             if has_changed {
                 cleared.extend(held.clone().filter(|it| self.is_failed_history(it)));
                 match (held, batch.and_then(|batch| batch.get(&id))) {
-                    (Some(held), _) => pending.extend(self.ancestors_of(&held)),
+                    (Some(held), _) => {
+                        self.mark_past_parents(&held);
+                        pending.extend(self.ancestors_of(&held));
+                    }
                     (None, Some(arrival)) => pending.extend(arrival.pdu.references().cloned()),
                     (None, None) => {}
                 }
@@ -142,32 +153,65 @@ impl Graph<'_> {
         self.store(Node { verdict: Verdict::Accepted, ..message.clone() });
         self.add_caveat(message.id(), |caveats| caveats.is_past = true);
         let gap = !self.missing_parents(message.id()).is_empty();
-        let descendant = self.marks(message.id()).precedes;
-        let descendant = descendant.filter(|_| self.entry_after(message).is_none());
-        let (event, shown) = (message.no, Shown::Late(descendant));
+        let (event, shown) = (message.no, Shown::Late(self.marks(message.id()).precedes));
         self.placed.retain(|placement| placement.event != event);
         self.placed.push(Placement { event, shown, gap, ours: false, transaction: None });
     }
 
-    /// What a late event goes before: its earliest shown descendant if known, or else our join.
-    pub(crate) fn shown_after(&self, descendant: Option<EventNo>) -> Option<Arc<Node>> {
-        descendant.map(|it| self.node(it)).or_else(|| self.entry())
+    /// What the timeline needs to place this turn's late events, the hidden ones among them.
+    pub(crate) fn describe_gaps(&mut self) -> GapChanges {
+        let (mut gaps, mut described) = (std::mem::take(&mut self.gaps), HashSet::new());
+        for placement in self.placed.iter().filter(|it| it.shown != Shown::Live) {
+            let event = self.node(placement.event);
+            if placement.shown != Shown::Never
+                || self.marks(event.id()).late
+                || self.is_past(&event)
+            {
+                gaps.late.push(self.describe_late(&event, &described));
+                described.insert(event.no);
+            }
+        }
+        gaps.missing.retain(|missing| self.state_after(&missing.id).is_none());
+        gaps
     }
 
-    /// Where a late event goes, given its earliest shown `descendant` if that is known.
-    pub(crate) fn place_in_history(
-        &self,
-        event: &Node,
-        descendant: Option<EventNo>,
-    ) -> Option<Between> {
-        let before = self.shown_after(descendant)?.id().clone();
+    /// Hidden parents that are `described` too stand for their own ancestors.
+    fn describe_late(&self, event: &Node, described: &HashSet<EventNo>) -> LateEvent {
         let mut parents = event.pdu.fields.prev_events.clone();
         for next in 0..MAX_HIDDEN_PASSED {
             let Some(id) = parents.get(next) else { break };
-            let hidden = self.find(id).filter(|parent| may_be_hidden(parent));
+            let hidden =
+                self.find(id).filter(|it| may_be_hidden(it) && !described.contains(&it.no));
             parents.extend(hidden.iter().flat_map(|it| it.pdu.fields.prev_events.clone()));
         }
-        Some(Between { parents, before, is_ancestor: descendant.is_some() })
+        LateEvent {
+            id: event.id().clone(),
+            depth: event.pdu.fields.depth,
+            parents: parents.into_iter().filter(|id| may_exist(id)).unique().collect(),
+            descendant: self.marks(event.id()).precedes.map(|shown| self.node(shown).id().clone()),
+        }
+    }
+
+    pub fn as_late(&self, id: &EventId) -> Option<LateEvent> {
+        Some(self.describe_late(&*self.find(id)?, &HashSet::new()))
+    }
+
+    /// An event, if it has a place and lacks a parent.
+    pub fn orphan(&self, no: EventNo) -> Option<Orphan> {
+        let event = Some(self.node(no)).filter(|event| event.states.is_some())?;
+        let mut missing_parents = self.missing_parents(event.id());
+        missing_parents.retain(|id| may_exist(id));
+        missing_parents.first()?;
+        let later = (no + 1..=self.head.last_event).take(MAX_HIDDEN_PASSED);
+        let stand_ins = self.marks(event.id()).precedes.into_iter().chain(later);
+        let nearest = [no].into_iter().chain(stand_ins.filter(|_| may_be_hidden(&event)));
+        let nearest = nearest.map(|no| self.node(no).id().clone()).collect();
+        Some(Orphan { depth: event.pdu.fields.depth, missing_parents, nearest })
+    }
+
+    /// Whether an event has no place, and no placed one is known to lack it.
+    pub fn is_unheard_of(&self, id: &EventId) -> bool {
+        self.state_after(id).is_none() && self.caveats(id).orphans.is_empty()
     }
 
     /// Does for a local event what `show` does for another server's.
@@ -176,29 +220,18 @@ impl Graph<'_> {
         let hidden = hidden.map(|parent| parent.id().clone()).collect();
         let missing = self.mark_late(hidden, Some(event.no), None);
         self.passes_gap |= !missing.is_empty();
-        self.note_missing(missing, event.id());
+        self.note_missing(missing, event);
     }
 
-    /// Records that these parents belong before the commit of the event `listed`.
-    pub(super) fn note_missing(&mut self, parents: Vec<OwnedEventId>, listed: &OwnedEventId) {
-        for parent in parents.into_iter().filter(|id| id.as_str().len() <= ruma::ID_MAX_BYTES) {
-            self.missing.entry(parent).or_insert_with(|| Some(listed.clone()));
-        }
-    }
-
-    /// The event before whose commit a missing parent with these caveats belongs.
-    pub fn gap_for_parent(&self, parent: &Caveats) -> Option<OwnedEventId> {
-        // A query's rows may be newer than its head.
-        let held = |no: EventNo| (no <= self.head.last_event).then(|| self.node(no));
-        let listed = |orphan: Arc<Node>| match may_be_hidden(&orphan) {
-            true => held(self.marks(orphan.id()).precedes?),
-            false => Some(orphan),
-        };
-        parent.orphans.iter().find_map(|orphan| Some(listed(held(*orphan)?)?.id().clone()))
-    }
-
-    pub fn depth(&self, id: &EventId) -> Option<u64> {
-        Some(self.find(id)?.pdu.fields.depth)
+    /// Records that these ancestors of an event which this turn has placed are missing.
+    pub(super) fn note_missing(&mut self, ancestors: Vec<OwnedEventId>, event: &Node) {
+        let depth = event.pdu.fields.depth;
+        let ancestors = ancestors.into_iter().filter(|id| may_exist(id));
+        self.gaps.missing.extend(ancestors.map(|id| MissingEvent {
+            id,
+            cited_by: event.id().clone(),
+            depth,
+        }));
     }
 
     /// The parents of an event that have no place in the graph.
@@ -208,6 +241,11 @@ impl Graph<'_> {
         parents.retain(|parent| self.state_after(parent).is_none());
         parents
     }
+}
+
+/// No event has a longer id, and a row under one would fail the whole commit.
+fn may_exist(id: &EventId) -> bool {
+    id.as_str().len() <= ruma::ID_MAX_BYTES
 }
 
 /// A redaction is withheld although it is accepted, unless it is known to be authorised.

@@ -1,16 +1,16 @@
 //! Gives an event that was passed on without its content that content back, when a whole copy comes.
 //!
 //! The hash proves the copy, whoever brings it. But a pruned event may have been rightly redacted, and
-//! only of those since our join can we be sure that the redaction reaches us. So older redactions and
-//! state in force stay. What is only read does not: its author could as well have sent it whole before anyone else.
+//! only of those since our join can we be sure that the redaction reaches us. So older state in
+//! force stays, as does a redaction that has acted. What is only read does not: its author could as well have sent it whole before anyone else.
 
 use std::sync::Arc;
 
 use halyard_model::SignedEvent;
-use ruma::{EventId, events::TimelineEventType};
+use ruma::{EventId, OwnedEventId, events::TimelineEventType};
 
 use super::Intake;
-use crate::{Graph, Node, pdu::Pdu, serve::authorises};
+use crate::{EventNo, Graph, Node, pdu::Pdu, serve::authorises};
 
 impl Graph<'_> {
     pub(super) fn restore_original(&mut self, copy: &SignedEvent, intake: &mut Intake) {
@@ -43,8 +43,23 @@ impl Graph<'_> {
     fn may_be_restored(&self, held: &Node) -> bool {
         let is_since_our_join = || held.no > self.entry.or(self.storage.entry()).unwrap_or(0);
         !held.is_rejected()
-            && (self.is_inert(held) || is_since_our_join() && !self.is_past(held))
+            && (self.is_inert(held)
+                || self.lacks_target(held)
+                || is_since_our_join() && !self.is_past(held))
             && held.is_stripped()
+    }
+
+    /// A redaction that is deeper than `depth`, if it came pruned and so has not acted.
+    pub fn redaction_without_target(&self, no: EventNo, depth: u64) -> Option<OwnedEventId> {
+        let event = self.node(no);
+        (event.pdu.fields.depth > depth && self.lacks_target(&event) && event.is_stripped())
+            .then(|| event.id().clone())
+    }
+
+    fn lacks_target(&self, event: &Node) -> bool {
+        event.is_established()
+            && event.pdu.fields.kind == TimelineEventType::RoomRedaction
+            && event.pdu.redacts(&self.rules).is_none()
     }
 
     /// Whether it is only read: a message, or replaced state that authorises nothing.

@@ -24,7 +24,7 @@ impl Graph<'_> {
         place: &mut Footing,
         intake: &mut Intake,
     ) -> Result<bool> {
-        if matches!(intake.source, Source::Backfill(_) | Source::RemoteJoin(_)) {
+        if matches!(intake.source, Source::Backfill | Source::RemoteJoin(_)) {
             return Ok(false);
         }
         let (footing, work) = (*place, self.resolutions.work);

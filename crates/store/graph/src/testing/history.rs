@@ -127,6 +127,14 @@ impl History {
         self.add(&[&self.last()], draft)
     }
 
+    /// The same, with a depth that need not be the true one.
+    pub fn append_at_depth(&mut self, draft: Draft, depth: u64) -> OwnedEventId {
+        let (parents, ts) = (&[self.last()], self.events.len() as u64);
+        let before = self.resolve(parents);
+        let place = Place { parents, auth: &self.auth_events(&draft, &before), depth, ts };
+        self.record(unsigned_event(&self.rules, Some(&self.room), &draft, place), before)
+    }
+
     pub fn add(&mut self, parents: &[&OwnedEventId], draft: Draft) -> OwnedEventId {
         self.add_claiming(parents, draft, self.resolve(parents.iter().copied()))
     }

@@ -162,6 +162,11 @@ impl Storage for MemoryRoom {
         self.causes.get(server).copied().unwrap_or_default()
     }
 
+    /// It keeps no timeline, so anything may be missing.
+    fn missing_depth(&self, _: Option<&EventId>) -> u64 {
+        u64::MAX
+    }
+
     fn slot(&self, key: &StateKey) -> Option<SlotNo> {
         self.slots.get(key).copied()
     }

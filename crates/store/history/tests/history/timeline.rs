@@ -1,5 +1,5 @@
 use halyard_history::RoomChange;
-use halyard_model::{Cursor, Event, Position};
+use halyard_model::{Cursor, Event, GapChanges, LateEvent, Position, TimelineEvent};
 use halyard_protocol::history::{ReadChanges, ReadEvent, ReadRelations, ReadTimeline};
 use serde_json::json;
 
@@ -16,9 +16,16 @@ fn paging_either_way_meets_each_event_once_through_backfill_and_gaps() {
     let timeline = ["f", "g"].map(say).map(shown).into();
     room.commit(RoomChange { timeline, gap: true, ..RoomChange::default() });
     for (before, earlier) in [("d", "bcd"), ("f", "exy"), ("b", "0ab"), ("x", "w")] {
-        let earlier = earlier.chars().map(|name| shown(say(&name.to_string()))).collect();
-        let earlier = Some((id(before), earlier));
-        room.commit(RoomChange { earlier, ..RoomChange::default() });
+        let names = earlier.chars().map(String::from);
+        let timeline = names.clone().map(|it| TimelineEvent { backfill: true, ..shown(say(&it)) });
+        let late = names.map(|name| LateEvent {
+            id: id(&name),
+            depth: name.as_bytes()[0].into(),
+            parents: Vec::new(),
+            descendant: Some(id(before)),
+        });
+        let gaps = GapChanges { late: late.collect(), ..GapChanges::default() };
+        room.commit(RoomChange { timeline: timeline.collect(), gaps, ..RoomChange::default() });
     }
 
     for (backwards, expected) in [(false, "0abcdewxy|fg"), (true, "g|fyxwedcba0")] {

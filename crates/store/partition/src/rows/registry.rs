@@ -56,6 +56,8 @@ pub enum TableNo {
     UntalliedAlerts = 55,
     HiddenAlerts = 58,
     AlertWithdrawals = 59,
+    Holes = 300,
+    ParentBounds = 301,
     RekeyedByUser = 342,
     RekeyedByCommit = 343,
     ErasedUsers = 420,
@@ -100,6 +102,7 @@ pub enum TableNo {
     OfferedInvites = 195,
     Causes = 197,
     KeylessEvents = 213,
+    PresumedAncestors = 302,
     Handshakes = 340,
     EarlyReceipts = 341,
 

@@ -79,8 +79,8 @@ impl Scene {
         rejected.into_iter().map(|(id, _)| id).collect()
     }
 
-    fn backfill(&mut self, mut request: ReceiveEvents, before: &OwnedEventId) {
-        request.source = Source::Backfill(before.clone());
+    pub fn backfill(&mut self, mut request: ReceiveEvents) {
+        request.source = Source::Backfill;
         self.receive(request);
     }
 

@@ -2,23 +2,118 @@
 
 use halyard_graph::testing::member;
 use halyard_model::Cursor;
-use halyard_protocol::{history::ReadTimeline, rooms::Source};
+use halyard_protocol::{
+    gaps::{AdoptSides, ReadHoles},
+    history::ReadTimeline,
+    rooms::Source,
+};
 use ruma::RoomVersionId::V11;
 
 use crate::*;
 
 impl Scene {
-    /// What `/messages` has from `first` on.
+    /// Ann joins after the last event.
+    pub fn enter(&mut self) -> OwnedEventId {
+        let join = self.history.append(member(ANN, ANN, "join"));
+        self.receive(self.history.join(&join));
+        join
+    }
+
+    /// What `/messages` has.
+    pub fn all_listed(&self) -> Vec<OwnedEventId> {
+        let (room, before) = (self.history.room.clone(), Cursor::end_of(self.partition.position()));
+        let query =
+            ReadTimeline { room, after: Cursor::START, before, backwards: false, limit: 1000 };
+        let entries = self.partition.read(query).unwrap().entries.into_iter();
+        entries.map(|entry| entry.event.event.id.clone()).collect()
+    }
+
     fn listed_from(&self, first: &OwnedEventId) -> Vec<OwnedEventId> {
-        let query = ReadTimeline {
-            room: self.history.room.clone(),
-            after: Cursor::START,
-            before: Cursor::end_of(self.partition.position()),
-            backwards: false,
-            limit: 100,
+        self.all_listed().into_iter().skip_while(|id| id != first).collect()
+    }
+
+    pub fn holes(&self) -> Vec<OwnedEventId> {
+        let (room, before) = (self.history.room.clone(), Cursor::end_of(self.partition.position()));
+        let query = ReadHoles { room, after: Cursor::START, before, backwards: false, limit: 100 };
+        self.partition.read(query).unwrap().into_iter().map(|hole| hole.event).collect()
+    }
+}
+
+/// `fork <- {shallow, chat <- chat <- join}`, where the first chat may cite `shallow` too.
+#[test]
+fn a_shallow_event_becomes_a_tip_only_once_history_has_passed_it_by() {
+    for is_ancestor in [false, true] {
+        let mut scene = Scene::outside(V11);
+        let fork = scene.history.append(message(BOB, "fork"));
+        let shallow = scene.history.append(message(BOB, "shallow"));
+        let first =
+            scene.history.add(&[if is_ancestor { &shallow } else { &fork }], message(BOB, "1"));
+        let second = scene.history.append(message(BOB, "2"));
+        let join = scene.enter();
+        let tips_when_decided = |scene: &mut Scene| {
+            scene.partition.write(AdoptSides { room: scene.history.room.clone() }).unwrap();
+            scene.commit();
+            scene.tips().as_array().unwrap().len()
         };
-        let ids = self.partition.read(query).unwrap().entries.into_iter();
-        ids.map(|entry| entry.event.event.id.clone()).skip_while(|id| id != first).collect()
+        scene.receive(scene.claiming(&shallow, &shallow));
+        scene.backfill(scene.claiming(&second, &second));
+        assert_eq!((tips_when_decided(&mut scene), scene.tips()), (1, json!([join])));
+        scene.backfill(scene.claiming(&first, &first));
+        assert_eq!(tips_when_decided(&mut scene), if is_ancestor { 1 } else { 2 });
+    }
+}
+
+/// `join <- ban <- cover <- lie`, where the lie's claim lacks the ban, and we fetch that before it is sent.
+#[test]
+fn a_ban_that_a_claim_left_out_counts_although_it_was_fetched() {
+    const CARA: &str = "@cara:b.test";
+    for coverer in [BOB, CARA] {
+        let (mut scene, _) = Scene::joined(V11);
+        scene.remote(member(CARA, CARA, "join"));
+        let ban = scene.history.append(member(ADMIN, CARA, "ban"));
+        let cover = scene.history.append(message(coverer, "cover"));
+        let lie = scene.history.append(message(BOB, "lie"));
+        scene.receive(scene.claiming(&lie, &ban));
+        let page =
+            ReceiveEvents { source: Source::Backfill, ..scene.history.push(&[&ban, &cover]) };
+        assert_eq!(deltas(&scene.receive(page).unwrap()), [(CARA, Some(&ban))]);
+    }
+}
+
+/// `target <- between <- redaction <- join`, where the target is in the older page.
+#[test]
+fn a_redaction_that_was_fetched_before_its_target_is_listed_in_its_place() {
+    let mut scene = Scene::outside(V11);
+    let [target, between] = ["oops", "between"].map(|it| scene.history.append(message(BOB, it)));
+    let redaction = scene.history.append(redaction(BOB, &target));
+    let next = scene.history.append(message(BOB, "next"));
+    let join = scene.enter();
+    for page in [&[&between, &redaction, &next][..], &[&target]] {
+        let mut request = scene.history.push(page);
+        scene.history.bridge_gap(&mut request, page[0]);
+        scene.backfill(request);
+    }
+    assert_eq!(scene.all_listed(), [target, between, redaction, next, join]);
+}
+
+/// Anyone can raise a room's depth to the maximum, where it stays, or claim less than a parent has.
+#[test]
+fn history_keeps_its_order_whatever_depths_it_claims() {
+    const MAX: u64 = (1 << 53) - 1;
+    for depths in [[MAX; 7], [6, 7, 1, 2, 3, 4, 5], [900, 80, 70, 60, 500, 4, 0]] {
+        let mut scene = Scene::outside(V11);
+        for depth in depths {
+            scene.history.append_at_depth(message(BOB, "hello"), depth);
+        }
+        let earlier = scene.history.events.clone();
+        let join = scene.history.append_at_depth(member(ANN, ANN, "join"), depths[6]);
+        scene.receive(scene.history.join(&join));
+        for page in earlier.rchunks(2) {
+            let mut request = scene.history.push(&Vec::from_iter(page));
+            scene.history.bridge_gap(&mut request, &page[0]);
+            scene.backfill(request);
+        }
+        assert_eq!(scene.all_listed(), scene.history.events, "{depths:?}");
     }
 }
 
@@ -128,7 +223,7 @@ fn a_redaction_in_a_gap_acts_although_its_sender_has_been_demoted_or_banned() {
         let rejoin = scene.history.append(member(ANN, ANN, "join"));
         scene.receive(scene.history.join(&rejoin));
         let gap = Vec::from_iter([&redaction, &between, &merge].into_iter().chain(&changes));
-        let source = if is_sent { Source::Transaction } else { Source::Backfill(rejoin) };
+        let source = if is_sent { Source::Transaction } else { Source::Backfill };
         scene.receive(ReceiveEvents { source, ..scene.history.push(&gap) });
         assert!(scene.is_redacted(&said), "case {case}");
     }

@@ -7,6 +7,7 @@ mod inbox;
 mod local;
 mod old_rooms;
 mod originals;
+mod random_gaps;
 mod readers;
 mod remote;
 mod serving;

@@ -1,32 +1,63 @@
-//! Rooms that were joined before our way in and the missing parents were recorded.
+//! Gaps as disk formats 2 to 4 left them.
 
 use halyard_graph::Caveats;
-use halyard_model::Cursor;
+use halyard_model::{CommitNo, Tally, TimelineEvent};
 use halyard_partition::{Table, TableNo};
 use halyard_protocol::{
-    history::ReadTimeline,
-    rooms::{ReadGap, Source},
+    errands::{Errand, ReadErrand, Task},
+    gaps::ReadDueHoles,
 };
-use ruma::{OwnedRoomId, RoomVersionId::V11};
+use ruma::{
+    OwnedRoomId,
+    RoomVersionId::{V10, V11},
+};
 
 use crate::*;
 
-const CAVEATS: Table<(OwnedRoomId, OwnedEventId), Caveats> = Table::new(TableNo::Caveats);
+type ByEvent<V> = Table<(OwnedRoomId, OwnedEventId), V>;
+type Stored = (TimelineEvent, (CommitNo, i64), bool, bool, Tally);
+type Run = (Vec<OwnedEventId>, Tally);
+
+const EVENTS: ByEvent<Stored> = Table::new(TableNo::Events);
+const TIMELINE: Table<(OwnedRoomId, CommitNo, i64), Run> = Table::new(TableNo::Timeline);
+const HOLES: Table<(OwnedRoomId, CommitNo, i64, OwnedEventId), u64> = Table::new(TableNo::Holes);
+const BOUNDS: ByEvent<(CommitNo, i64)> = Table::new(TableNo::ParentBounds);
+const CAVEATS: ByEvent<Caveats> = Table::new(TableNo::Caveats);
+const KEYLESS: ByEvent<OwnedEventId> = Table::new(TableNo::KeylessEvents);
 const ENTRIES: Table<(OwnedRoomId,), u32> = Table::new(TableNo::RoomEntries);
-const MISSING: Table<(OwnedRoomId, OwnedEventId), OwnedEventId> =
-    Table::new(TableNo::MissingEvents);
 
 impl Scene {
-    /// Leaves the room as disk format 3 had it.
-    fn drop_newer_rows(&mut self) {
+    /// Leaves the room as disk format 2 had it, with no word of what is missing. All its history is
+    /// in the last gap, in the order `listed`.
+    fn downgrade(&mut self, listed: &[&OwnedEventId]) {
         let room = self.history.room.clone();
-        let dropped = self.partition.transact(room.as_str(), |txn| {
+        let written = self.partition.transact(room.as_str(), |txn| {
+            let in_gaps = Vec::from_iter(TIMELINE.scan(txn, (&room,)).filter(|row| row.key.2 < 0));
+            in_gaps.iter().for_each(|row| TIMELINE.delete(txn, (&room, row.key.1, row.key.2)));
+            if let Some((_, commit, _)) = in_gaps.last().map(|row| row.key.clone()) {
+                for (ids, first) in listed.chunks(64).zip((-(listed.len() as i64)..).step_by(64)) {
+                    for (id, index) in ids.iter().zip(first..) {
+                        let mut stored = EVENTS.get(txn, (&room, *id)).unwrap();
+                        stored.1 = (commit, index);
+                        EVENTS.put(txn, (&room, *id), &stored);
+                    }
+                    let run = (ids.iter().copied().cloned().collect(), Tally::default());
+                    TIMELINE.put(txn, (&room, commit, first), &run);
+                }
+            }
             ENTRIES.delete(txn, (&room,));
-            MISSING.clear(txn, (&room,));
+            HOLES.clear(txn, (&room,));
+            BOUNDS.clear(txn, (&room,));
+            CAVEATS.clear(txn, (&room,));
             Ok(())
         });
-        dropped.unwrap();
-        self.commit();
+        written.unwrap();
+        self.seen = self.partition.position();
+    }
+
+    fn upgrade(&mut self) {
+        self.partition.migrate("gaps-by-depth").unwrap();
+        self.seen = self.partition.position();
     }
 }
 
@@ -36,8 +67,7 @@ fn a_walk_stops_at_a_join_that_an_earlier_release_made() {
     let mut scene = Scene::outside(V11);
     let old = scene.history.append(message(BOB, "old"));
     scene.history.append(message(BOB, "just before"));
-    let join = scene.history.append(member(ANN, ANN, "join"));
-    scene.receive(scene.history.join(&join));
+    scene.enter();
     for draft in [member(BEN, BEN, "join"), member(ANN, ANN, "leave")] {
         scene.remote(draft);
     }
@@ -47,69 +77,106 @@ fn a_walk_stops_at_a_join_that_an_earlier_release_made() {
         other => panic!("{other:?}"),
     };
     let recorded = entry(&mut scene).unwrap();
-    scene.drop_newer_rows();
+    scene.downgrade(&[]);
+    scene.upgrade();
     assert_eq!(entry(&mut scene), Some(recorded));
 }
 
-/// `fork <- {aside, 30 messages} <- merge <- join`, where a page of history had all but `aside`.
-/// Returns the join's position and `aside`.
-fn without_side_branch() -> (Scene, Position, OwnedEventId) {
+/// `fork <- {aside, 300 messages} <- merge <- join`, where all but `aside` is fetched. Returns that.
+fn without_side_branch() -> (Scene, OwnedEventId) {
     let mut scene = Scene::outside(V11);
     let fork = scene.history.last();
+    scene.history.append(message(BOB, "long"));
+    let (long, aside) = (scene.history.last(), scene.history.add(&[&fork], message(BOB, "aside")));
+    let last = (1..300).fold(long, |last, _| scene.history.add(&[&last], message(BOB, "long")));
+    let merge = scene.history.add(&[&aside, &last], message(BOB, "merge"));
+    let mut request = scene.history.push(&Vec::from_iter(&scene.history.events));
+    request.events.retain(|event| event.id != aside);
+    scene.history.bridge_gap(&mut request, &merge);
+    scene.enter();
+    scene.backfill(request);
+    (scene, aside)
+}
+
+#[test]
+fn a_side_branch_that_the_first_release_did_not_fetch_is_asked_for_and_follows_its_parent() {
+    let (mut scene, aside) = without_side_branch();
+    let listed = scene.all_listed();
+    scene.downgrade(&Vec::from_iter(&listed[..listed.len() - 1]));
+    scene.upgrade();
+    assert_eq!((scene.all_listed(), scene.holes()), (listed, vec![aside.clone()]));
+    scene.backfill(scene.history.push(&[&aside]));
+    assert_eq!((scene.all_listed(), scene.holes()), (scene.history.events.clone(), vec![]));
+}
+
+#[test]
+fn a_side_branch_that_was_listed_before_the_create_event_moves_after_its_parent() {
+    let (mut scene, aside) = without_side_branch();
+    let mut listed = scene.all_listed();
+    scene.backfill(scene.history.push(&[&aside]));
+    scene.downgrade(&Vec::from_iter([&aside].into_iter().chain(&listed[..listed.len() - 1])));
+    assert_eq!(scene.all_listed()[0], aside);
+    scene.upgrade();
+    listed.insert(5, aside);
+    assert_eq!(scene.all_listed(), listed);
+}
+
+/// `early <- {aside, before <- join <- leave} <- merge <- rejoin`, all fetched for the rejoin.
+#[test]
+fn history_that_was_listed_after_a_first_stay_moves_before_it() {
+    let mut scene = Scene::outside(V11);
+    let early = scene.history.append(message(BOB, "early"));
     let aside = scene.history.append(message(BOB, "aside"));
-    let mut page = vec![scene.history.add(&[&fork], message(BOB, "long"))];
-    page.extend((1..30).map(|_| scene.history.append(message(BOB, "long"))));
-    let merge = scene.history.add(&[&aside, &page[29]], message(BOB, "merge"));
-    page.push(merge.clone());
-    let join = scene.history.append(member(ANN, ANN, "join"));
-    scene.receive(scene.history.join(&join));
-    let position = scene.seen;
-    let mut request = scene.history.push(&Vec::from_iter(&page));
-    [&page[0], &merge].into_iter().for_each(|id| scene.history.bridge_gap(&mut request, id));
-    scene.receive(ReceiveEvents { source: Source::Backfill(join), ..request });
-    scene.drop_newer_rows();
-    (scene, position, aside)
+    scene.history.add(&[&early], message(BOB, "before"));
+    let stay = [scene.enter(), scene.remote(member(ANN, ANN, "leave"))];
+    scene.history.add(&[&stay[1], &aside], message(BOB, "merge"));
+    let mut fetched = scene.history.events.clone();
+    fetched.retain(|id| !stay.contains(id));
+    scene.enter();
+    scene.backfill(scene.history.push(&Vec::from_iter(&fetched)));
+    scene.downgrade(&Vec::from_iter(&fetched));
+    assert_eq!(scene.all_listed()[..2], stay);
+    scene.upgrade();
+    assert_eq!(scene.all_listed(), scene.history.events);
 }
 
+/// `behind <- keyless <- join`, where no stored event cites `behind`.
 #[test]
-fn a_side_branch_that_an_earlier_release_did_not_fetch_is_asked_for() {
-    let (mut scene, position, aside) = without_side_branch();
-    for _ in ["before any new event", "after one"] {
-        let open = scene.partition.read(ReadGap { room: scene.history.room.clone(), position });
-        assert!(open.unwrap().contains_key(&aside));
-        scene.remote(message(BOB, "news"));
-    }
-}
-
-/// This is a known issue, so the test must fail once the branch follows its parent.
-#[test]
-fn a_side_branch_that_an_earlier_release_passed_over_is_listed_before_the_create_event() {
-    let (mut scene, _, aside) = without_side_branch();
-    let events = scene.history.events.clone();
-    let earlier = Vec::from_iter(events.iter().take_while(|id| **id != aside));
-    for page in [earlier, vec![&aside]] {
-        let source = Source::Backfill(events.last().unwrap().clone());
-        scene.receive(ReceiveEvents { source, ..scene.history.push(&page) });
-    }
-    let (room, before) = (scene.history.room.clone(), Cursor::end_of(scene.seen));
-    let read = ReadTimeline { room, after: Cursor::START, before, backwards: false, limit: 2 };
-    let entries = scene.partition.read(read).unwrap().entries;
-    let ids = Vec::from_iter(entries.iter().map(|entry| &entry.event.event.id));
-    assert_eq!(ids, [&aside, &events[0]]);
-}
-
-/// Disk format 2 left no word with missing parents. This is a known issue, so the test must fail
-/// once they are found.
-#[test]
-fn a_side_branch_that_the_first_release_did_not_fetch_is_never_asked_for() {
-    let (mut scene, position, aside) = without_side_branch();
-    let room = scene.history.room.clone();
-    let dropped = scene.partition.transact(room.as_str(), |txn| {
-        CAVEATS.clear(txn, (&room,));
+fn what_backfill_had_left_for_a_key_is_still_asked_for() {
+    let mut scene = Scene::outside(V11);
+    let mut missing = ["behind", "keyless"].map(|body| scene.history.append(message(BOB, body)));
+    let (join, room) = (scene.enter(), scene.history.room.clone());
+    scene.downgrade(&[]);
+    let written = scene.partition.transact(room.as_str(), |txn| {
+        KEYLESS.put(txn, (&room, &missing[0]), &join);
         Ok(())
     });
-    dropped.unwrap();
-    scene.commit();
-    scene.remote(message(BOB, "news"));
-    assert!(!scene.partition.read(ReadGap { room, position }).unwrap().contains_key(&aside));
+    written.unwrap();
+    scene.upgrade();
+    missing.sort();
+    assert_eq!(scene.holes(), missing);
+}
+
+/// `said <- Ann leaves <- missed <- redaction <- Ann rejoins`, where the redaction came pruned.
+#[test]
+fn a_redaction_that_came_without_its_target_is_fetched_again_with_the_rest_of_its_gap() {
+    let (mut scene, _) = Scene::joined(V10);
+    let said = scene.remote(message(BOB, "oops"));
+    scene.remote(member(ANN, ANN, "leave"));
+    let missed = scene.history.append(message(BOB, "missed"));
+    let redaction = scene.history.append(redaction(BOB, &said));
+    scene.enter();
+    scene.backfill(scene.stripped(scene.claiming(&redaction, &redaction), &redaction));
+    scene.downgrade(&[]);
+    scene.upgrade();
+    assert!(!scene.is_redacted(&said));
+
+    let room = scene.history.room.clone();
+    let errand = Errand::new(&room, Task::Backfill, "");
+    let items = scene.partition.read(ReadErrand { errand }).unwrap().unwrap().items;
+    assert!(items.contains(&halyard_model::Json::of(&redaction)));
+    assert_eq!(scene.partition.read(ReadDueHoles { room }).unwrap()[0].event, missed);
+    let outliers = vec![scene.history.signed(&redaction)];
+    scene.receive(ReceiveEvents { outliers, ..scene.history.push(&[]) });
+    assert!(scene.is_redacted(&said));
 }

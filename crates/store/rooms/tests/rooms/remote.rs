@@ -206,7 +206,7 @@ fn history_from_before_our_join_goes_before_the_timeline_and_changes_nothing_els
     scene.receive(scene.history.join(&join));
 
     let earlier = Vec::from_iter(scene.history.events.iter().filter(|event| **event != join));
-    let source = Source::Backfill(join.clone());
+    let source = Source::Backfill;
     let request = ReceiveEvents { source, ..scene.history.push(&earlier) };
     assert_eq!(scene.receive(request), None);
     assert_eq!(scene.tips(), json!([join]));
@@ -292,7 +292,7 @@ fn a_redaction_at_the_start_of_a_page_is_listed_after_its_parent() {
     for page in [&[&redaction][..], &[&target, &between]] {
         let mut request = scene.history.push(page);
         scene.history.bridge_gap(&mut request, page[0]);
-        scene.receive(ReceiveEvents { source: Source::Backfill(join.clone()), ..request });
+        scene.receive(ReceiveEvents { source: Source::Backfill, ..request });
     }
     assert_eq!(scene.listed(), [target, between, redaction, join]);
 }

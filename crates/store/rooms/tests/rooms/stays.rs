@@ -92,7 +92,7 @@ fn a_join_that_returns_from_an_earlier_stay_changes_nothing_else() {
     let away = scene.history.last();
     let name = scene.history.append(setting(ADMIN, "name", json!({"name": "new"})));
     scene.join_lacking(&dan);
-    let source = Source::Backfill(scene.history.last());
+    let source = Source::Backfill;
     scene.receive(ReceiveEvents { source, ..scene.history.push(&[&away, &name]) });
     let tips = scene.tips();
     assert_eq!(deltas(&scene.push(&[&dan]).unwrap()), [("@dan:d.test", Some(&dan))]);

@@ -32,9 +32,8 @@ fn passed_over() -> (Scene, OwnedEventId, OwnedEventId) {
 
 #[test]
 fn a_join_that_was_passed_over_counts_if_backfill_brings_it() {
-    let (mut scene, join, closing) = passed_over();
-    let request =
-        ReceiveEvents { source: Source::Backfill(closing), ..scene.history.push(&[&join]) };
+    let (mut scene, join, _) = passed_over();
+    let request = ReceiveEvents { source: Source::Backfill, ..scene.history.push(&[&join]) };
     assert_eq!(deltas(&scene.receive(request).unwrap()), [(CARA, Some(&join))]);
 }
 
@@ -260,10 +259,7 @@ fn a_member_whom_a_whole_stay_lacked_is_heard_in_the_history_after_it() {
     let said = scene.history.append(message(CARA, "while they were away"));
     let rejoin = scene.history.append(member(ANN, ANN, "join"));
     scene.receive(scene.history.join(&rejoin));
-    scene.receive(ReceiveEvents {
-        source: Source::Backfill(rejoin),
-        ..scene.history.push(&[&said])
-    });
+    scene.receive(ReceiveEvents { source: Source::Backfill, ..scene.history.push(&[&said]) });
     let read = ReadEvent { room: scene.history.room.clone(), event: said };
     assert!(scene.partition.read(read).unwrap().is_some());
 }

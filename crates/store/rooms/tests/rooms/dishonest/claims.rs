@@ -25,7 +25,7 @@ fn a_late_parent_hands_no_tip_over_to_a_false_claim() {
         let lie = scene.history.append(message(BOB, "lie"));
         scene.receive(scene.claiming(&lie, &join));
         match by_backfill {
-            true => scene.backfill(scene.history.push(&[&withheld]), &lie),
+            true => scene.backfill(scene.history.push(&[&withheld])),
             false => drop(scene.push(&[&withheld])),
         }
         scene.remote(message(BOB, "after the lie"));
@@ -73,8 +73,8 @@ fn a_true_claim_behind_a_false_one_displaces_no_tip() {
     let [first, second, lie] =
         ["first", "second", "lie"].map(|body| scene.history.append(message(BOB, body)));
     scene.receive(scene.claiming(&lie, &join));
-    scene.backfill(scene.claiming(&second, &second), &lie);
-    scene.backfill(scene.history.push(&[&first]), &lie);
+    scene.backfill(scene.claiming(&second, &second));
+    scene.backfill(scene.history.push(&[&first]));
     assert_eq!(scene.state(), state);
 }
 
@@ -87,10 +87,10 @@ fn a_tip_ends_when_its_gap_is_filled() {
         let [second, last] = ["2", "3"].map(|body| scene.history.append(message(BOB, body)));
         scene.receive(scene.claiming(&last, &last));
         if in_pages {
-            scene.backfill(scene.claiming(&second, &second), &last);
+            scene.backfill(scene.claiming(&second, &second));
         }
         assert_eq!(scene.tips(), json!([tip, last]));
-        scene.backfill(scene.history.push(&[&topic, &second]), &last);
+        scene.backfill(scene.history.push(&[&topic, &second]));
         assert_eq!(scene.tips(), json!([last]));
     }
 }

@@ -1,0 +1,33 @@
+//! What a room's graph tells its timeline about events that are missing, or have come late.
+
+use ruma::OwnedEventId;
+
+/// What one commit does to the gaps of a timeline.
+#[derive(Clone, Debug, Default)]
+pub struct GapChanges {
+    /// The events that came too late for sync, parents first. Those that clients may see are in
+    /// the commit's timeline too.
+    pub late: Vec<LateEvent>,
+    pub missing: Vec<MissingEvent>,
+    /// Events that may have been missing until now.
+    pub found: Vec<OwnedEventId>,
+}
+
+#[derive(Clone, Debug)]
+pub struct LateEvent {
+    pub id: OwnedEventId,
+    pub depth: u64,
+    /// Where one is hidden, its own parents too.
+    pub parents: Vec<OwnedEventId>,
+    /// A shown event that is known to descend from it.
+    pub descendant: Option<OwnedEventId>,
+}
+
+#[derive(Clone, Debug)]
+pub struct MissingEvent {
+    pub id: OwnedEventId,
+    /// An event of this commit that cites it, directly or through hidden events.
+    pub cited_by: OwnedEventId,
+    /// That event's.
+    pub depth: u64,
+}

@@ -1,0 +1,94 @@
+//! The history that a room's timeline lacks.
+
+use std::sync::Arc;
+
+use halyard_model::{Cursor, Event};
+use halyard_wire::Lane;
+use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName};
+use serde::{Deserialize, Serialize};
+
+use crate::{request, rooms::Moment};
+
+/// A parent that we lack, at the point of the timeline which it must precede.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Hole {
+    pub event: OwnedEventId,
+    /// Just before its earliest child. No event has this cursor.
+    pub cursor: Cursor,
+    /// Its deepest child's.
+    pub depth: u64,
+}
+
+/// Up to `limit` holes strictly between two cursors, from the newest if `backwards`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadHoles {
+    pub room: OwnedRoomId,
+    pub after: Cursor,
+    pub before: Cursor,
+    pub backwards: bool,
+    pub limit: u32,
+}
+request!(Query ReadHoles by room -> Vec<Hole>);
+
+/// Lets backfill go on past events that wait for a key.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PassKeyless {
+    pub room: OwnedRoomId,
+    /// The newest of those events, which stays missing.
+    pub keyless: OwnedEventId,
+    /// The parents of the oldest, each with its child's depth.
+    pub behind: Vec<(OwnedEventId, u64)>,
+}
+request!(Command PassKeyless by room -> ());
+
+/// The most history that is fetched for one gap while no client asks for it.
+pub const EVENTS_AN_ERRAND: u64 = 5_000;
+
+/// The holes that [`Task::Backfill`](crate::errands::Task::Backfill) is to fill, newest first.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadDueHoles {
+    pub room: OwnedRoomId,
+}
+request!(Query ReadDueHoles by room -> Vec<Hole>);
+
+/// Makes tips of the events that were taken for ancestors of our join, and that history has passed by.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AdoptSides {
+    pub room: OwnedRoomId,
+}
+request!(Command AdoptSides by room -> ());
+
+/// What `event` must precede to be missing history from before our join. The reply is `None` if
+/// we hold it, or all of that history.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadIfMissing {
+    pub room: OwnedRoomId,
+    pub event: OwnedEventId,
+}
+request!(Query ReadIfMissing by room -> Option<Moment>);
+
+/// Whether we lack `event`, and `server` needs it to see why a merge undid its join.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IsOwed {
+    pub room: OwnedRoomId,
+    pub server: OwnedServerName,
+    pub event: OwnedEventId,
+}
+request!(Query IsOwed by room -> bool);
+
+/// State from a time that current state never had, since its events were fetched as history.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadPastState {
+    pub room: OwnedRoomId,
+    /// For each of these, its sender's member event just after it.
+    pub senders_of: Vec<OwnedEventId>,
+    /// And the other state just after this one.
+    pub after: Option<OwnedEventId>,
+    /// Whether that includes the other members.
+    pub members: bool,
+}
+request!(Query ReadPastState by room -> Vec<Arc<Event>> {
+    fn lane(&self) -> Lane {
+        if self.members { Lane::Bulk } else { Lane::Quick }
+    }
+});

@@ -1,0 +1,112 @@
+//! Parents are listed before their children, in whatever order they come.
+
+use anyhow::Result;
+use halyard_sim::{Draft, Topology};
+
+use super::{
+    chat, history,
+    keyless::{Outage, history_of},
+    leave,
+};
+use crate::{FAY, Stage};
+
+/// `a <- b <- c`, where `c` also cites `a`. They come in the order `c`, `a`, `b`.
+#[tokio::test]
+async fn fetched_history_follows_a_parent_that_was_sent_before_it() -> Result<()> {
+    for limit in [1, 100] {
+        let s = Stage::start(Topology::Serve).await?;
+        let a = s.withheld(Draft::message(FAY, "a"), &s.base).await?;
+        let b = s.withheld(Draft::message(FAY, "b"), &a).await?;
+        [&a, &b].into_iter().try_for_each(|id| s.far.set_hidden(&s.room, id, true))?;
+        s.far.send(&s.room, Draft::message(FAY, "c").after([&a, &b])).await?;
+        s.far.deliver(&s.room, &[&a]).await?;
+        s.far.set_hidden(&s.room, &b, false)?;
+        assert_eq!(history(&s.alice, &s.room, limit).await?, ["a", "b", "c"]);
+    }
+    Ok(())
+}
+
+/// `early <- {aside, 250 messages <- join <- stay <- leave} <- merged <- rejoin`
+#[tokio::test]
+async fn a_first_stay_follows_the_history_that_a_long_split_leads_round_it_to() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "12", "public")?;
+    let mut said = chat(&s, &room, "early", 1).await?;
+    let fork = s.far.tips(&room)?;
+    said.push("aside".into());
+    said.extend(chat(&s, &room, "long", 250).await?);
+    s.alice.join_via(&room, s.far.name()).await?;
+    s.far.send(&room, Draft::message(FAY, "stay")).await?;
+    leave(&s, &s.alice, &room).await?;
+    s.far.build(&room, Draft::message(FAY, "aside").after(fork)).await?;
+    s.far.build(&room, Draft::message(FAY, "merged")).await?;
+    s.alice.join_via(&room, s.far.name()).await?;
+    said.extend(["stay".into(), "merged".into()]);
+    assert_eq!(history(&s.alice, &room, 30).await?, said, "while fetching");
+    assert_eq!(history(&s.alice, &room, 30).await?, said, "once fetched");
+    Ok(())
+}
+
+const DAN: &str = "@dan:stranger.test";
+
+/// Dan says more in a row than a page holds, and his key is missing when Alice first pages back.
+#[tokio::test]
+async fn a_long_run_that_waited_for_its_key_is_listed_in_its_place() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "11", "public")?;
+    s.stranger.build(&room, Draft::join(DAN)).await?;
+    let mut said = chat(&s, &room, "first", 1).await?;
+    for number in 0..150 {
+        said.push(number.to_string());
+        s.stranger.build(&room, Draft::message(DAN, &number.to_string())).await?;
+    }
+    said.extend(chat(&s, &room, "last", 1).await?);
+    s.stranger.withhold_keys(true);
+    s.alice.join_via(&room, s.far.name()).await?;
+    assert_eq!(history(&s.alice, &room, 100).await?, ["first0", "last0"]);
+
+    s.stranger.withhold_keys(false);
+    assert_eq!(history_of(&s.alice, &room, said.len()).await?, said);
+    Ok(())
+}
+
+/// The key of `away.test` is missing when Alice first pages back, and that of `gone.test` for good.
+#[tokio::test]
+async fn turns_with_a_server_that_is_gone_are_listed_in_their_place() -> Result<()> {
+    let Outage { alice, remotes, room, _server } = Outage::start().await?;
+    let [far, away, gone] = remotes.servers() else { unreachable!() };
+    far.build(&room, Draft::message(FAY, "first")).await?;
+    for remote in [away, gone] {
+        remote.build(&room, Draft::join(&remote.user("u"))).await?;
+    }
+    for body in ["0", "1", "2"] {
+        away.build(&room, Draft::message(&away.user("u"), body)).await?;
+        gone.build(&room, Draft::message(&gone.user("u"), "reply")).await?;
+    }
+    far.build(&room, Draft::message(FAY, "last")).await?;
+    alice.join_via(&room, far.name()).await?;
+    assert_eq!(history(&alice, &room, 100).await?, ["first", "last"]);
+
+    away.withhold_keys(false);
+    assert_eq!(history_of(&alice, &room, 5).await?, ["first", "0", "1", "2", "last"]);
+    Ok(())
+}
+
+/// `early <- {aside, question <- answer} <- merged`, where the answer's server is gone.
+#[tokio::test]
+async fn what_precedes_a_dead_servers_event_on_one_side_of_a_fork_follows_the_fork() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "11", "public")?;
+    s.stranger.build(&room, Draft::join(DAN)).await?;
+    let early = s.far.build(&room, Draft::message(FAY, "early")).await?;
+    s.far.build(&room, Draft::message(FAY, "question")).await?;
+    s.stranger.build(&room, Draft::message(DAN, "answer")).await?;
+    s.far.build(&room, Draft::message(FAY, "aside").after([early])).await?;
+    s.far.build(&room, Draft::message(FAY, "merged")).await?;
+    s.stranger.withhold_keys(true);
+    s.alice.join_via(&room, s.far.name()).await?;
+    let mut all = history(&s.alice, &room, 100).await?;
+    all[1..3].sort();
+    assert_eq!(all, ["early", "aside", "question", "merged"]);
+    Ok(())
+}

@@ -1,0 +1,127 @@
+//! Every way to read a timeline finds missing history, and shows it with the state of its time.
+
+use anyhow::Result;
+use halyard_sim::{Device, Draft, Topology, escape};
+use serde_json::{Value, json};
+
+use super::{chat, history};
+use crate::{FAY, NED, Stage};
+
+fn bodies(events: &Value) -> Vec<String> {
+    let events = events.as_array().into_iter().flatten();
+    events.filter_map(|event| event["content"]["body"].as_str().map(Into::into)).collect()
+}
+
+/// The bodies on all pages of `path`, whose answers name the next page in `field`.
+async fn all_pages(device: &Device, path: &str, field: &str) -> Result<Vec<String>> {
+    let (mut all, mut from) = (Vec::new(), String::new());
+    loop {
+        let page = device.get(&format!("{path}&from={from}")).await?;
+        all.extend(bodies(&page["chunk"]));
+        match page[field].as_str() {
+            Some(next) => from = escape(next),
+            None => return Ok(all),
+        }
+    }
+}
+
+/// More is missing than one request fetches.
+#[tokio::test]
+async fn paging_forwards_begins_at_the_rooms_start() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "12", "public")?;
+    let said = chat(&s, &room, "", 1_050).await?;
+    s.alice.join_via(&room, s.far.name()).await?;
+    let path = format!("/rooms/{}/messages?dir=f&limit=400", escape(&room));
+    assert_eq!(all_pages(&s.alice, &path, "end").await?, said);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_pinned_message_comes_with_its_context_and_replies_before_anyone_pages() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    for endpoint in ["event", "context", "relations"] {
+        let room = s.far.create_room(FAY, "12", "public")?;
+        let mut said = chat(&s, &room, "before", 120).await?;
+        let pin = s.far.build(&room, Draft::message(FAY, "rules")).await?;
+        said.push("rules".into());
+        said.extend(chat(&s, &room, "after", 150).await?);
+        let reply =
+            json!({ "body": "reply", "m.relates_to": { "rel_type": "m.thread", "event_id": pin } });
+        s.far.build(&room, Draft::new(FAY, "m.room.message", reply)).await?;
+        said.push("reply".into());
+        s.alice.join_via(&room, s.far.name()).await?;
+
+        let path = format!("/rooms/{}/{endpoint}/{}?limit=2", escape(&room), escape(&pin));
+        match endpoint {
+            "event" => assert_eq!(s.alice.get(&path).await?["content"]["body"], "rules"),
+            "context" => {
+                let context = s.alice.get(&path).await?;
+                let around = ["events_before", "events_after"].map(|side| bodies(&context[side]));
+                assert_eq!(around, [["before119"], ["after0"]]);
+            }
+            _ => {
+                let path = format!("/_matrix/client/v1{path}");
+                assert_eq!(all_pages(&s.alice, &path, "next_batch").await?, ["reply"]);
+            }
+        }
+        assert_eq!(history(&s.alice, &room, 100).await?, said, "{endpoint}");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn asking_for_an_event_opens_no_hidden_history_and_keeps_no_news_from_sync() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "12", "public")?;
+    let closed = json!({ "history_visibility": "joined" });
+    s.far.build(&room, Draft::state(FAY, "m.room.history_visibility", "", closed)).await?;
+    let secret = s.far.build(&room, Draft::message(FAY, "secret")).await?;
+    chat(&s, &room, "later", 3).await?;
+    s.alice.join_via(&room, s.far.name()).await?;
+    let since = s.alice.get("/sync").await?["next_batch"].as_str().map(escape).expect("a token");
+    let news = s.far.build(&room, Draft::message(FAY, "news")).await?;
+    for event in [&secret, &news] {
+        let path = format!("/rooms/{}/event/{}", escape(&room), escape(event));
+        assert!(s.alice.get(&path).await.is_err());
+    }
+    s.far.deliver(&room, &[news]).await?;
+    let synced = s.alice.get(&format!("/sync?since={since}")).await?;
+    assert_eq!(bodies(&synced["rooms"]["join"][&room]["timeline"]["events"]), ["news"]);
+    Ok(())
+}
+
+/// Ned has left and the topic has changed by the time that Alice joins.
+#[tokio::test]
+async fn fetched_history_comes_with_the_state_of_its_own_time() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "12", "public")?;
+    let topic = |topic| Draft::state(FAY, "m.room.topic", "", json!({ "topic": topic }));
+    let then = s.far.build(&room, topic("then")).await?;
+    let join = s.near.build(&room, Draft::join(NED)).await?;
+    let said = s.near.build(&room, Draft::message(NED, "before I go")).await?;
+    chat(&s, &room, "", 3).await?;
+    s.near.build(&room, Draft::member(NED, NED, "leave")).await?;
+    s.far.build(&room, topic("now")).await?;
+    s.alice.join_via(&room, s.far.name()).await?;
+
+    let ids_of = |answer: &Value, field: &str, value: &str| {
+        let state = answer["state"].as_array().into_iter().flatten();
+        Vec::from_iter(state.filter(|it| it[field] == value).map(|it| it["event_id"].clone()))
+    };
+    let lazy = escape(r#"{"lazy_load_members":true}"#);
+    for filter in [&lazy, &escape("{}")] {
+        let (room, said) = (escape(&room), escape(&said));
+        let context =
+            s.alice.get(&format!("/rooms/{room}/context/{said}?limit=0&filter={filter}")).await?;
+        assert_eq!(ids_of(&context, "state_key", NED), [&*join]);
+        assert_eq!(ids_of(&context, "type", "m.room.topic"), [&*then]);
+        let from = context["end"].as_str().map(escape).expect("a token");
+        let page = s
+            .alice
+            .get(&format!("/rooms/{room}/messages?dir=b&limit=1&filter={lazy}&from={from}"))
+            .await?;
+        assert_eq!(ids_of(&page, "state_key", NED), [&*join]);
+    }
+    Ok(())
+}

@@ -1,0 +1,66 @@
+//! Divides a gap's indexes into one slot for each depth.
+//!
+//! ```text
+//! i64::MIN      depth 0      depth 2^40      Cursor::END_OF_GAP      0
+//! | below any depth | by depth      | spare         | unused         | live events
+//! ```
+//!
+//! Anyone in a room can raise its depth to the maximum, where all later events stay. Those count
+//! down from their children, as do the ancestors of an event that claims too small a depth.
+
+use std::ops::Range;
+
+use halyard_model::{CommitNo, Cursor};
+use serde::{Deserialize, Serialize};
+
+use crate::events::Place;
+
+const INDEXES_A_SLOT: i64 = 1 << 20;
+const DEPTH_0: i64 = i64::MIN + (1 << 61);
+const MAX_DEPTH: u64 = 1 << 40;
+
+/// A run of indexes in the gap before one commit. Part of the disk format.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Slot {
+    pub commit: CommitNo,
+    /// Its holes have this index, and its events the next ones.
+    pub start: i64,
+}
+
+impl Slot {
+    /// It holds no events, but the holes that the commit's own events leave.
+    pub fn end_of_gap(commit: CommitNo) -> Self {
+        Self { commit, start: Cursor::END_OF_GAP }
+    }
+
+    /// The ceiling for the ancestors of the event at `place`.
+    pub fn before(Place { commit, index }: Place) -> Self {
+        Self { commit, start: index.min(Cursor::END_OF_GAP) & -INDEXES_A_SLOT }
+    }
+
+    /// The floor for the descendants of the event at `place`.
+    pub fn after(place: Place) -> Self {
+        match place.index < Cursor::END_OF_GAP {
+            true => Self::before(place),
+            false => Self::end_of_gap(place.commit).next(),
+        }
+    }
+
+    /// The slot of `depth` in the ceiling's gap, or the nearest that is below the ceiling and not
+    /// below the floor. An event may share its parent's slot, since it is listed last there.
+    pub fn between(floor: Option<Self>, ceiling: Self, depth: u64) -> Self {
+        let by_depth = DEPTH_0 + depth.min(MAX_DEPTH) as i64 * INDEXES_A_SLOT;
+        let start = by_depth.min(ceiling.start.saturating_sub(INDEXES_A_SLOT));
+        let floor = floor.filter(|floor| *floor <= ceiling);
+        floor.into_iter().fold(Self { start, ..ceiling }, Self::max)
+    }
+
+    pub fn next(self) -> Self {
+        Self { start: self.start + INDEXES_A_SLOT, ..self }
+    }
+
+    /// Those for its events.
+    pub fn indexes(self) -> Range<i64> {
+        self.start + 1..self.next().start
+    }
+}

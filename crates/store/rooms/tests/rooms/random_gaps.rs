@@ -1,0 +1,222 @@
+//! Random graphs, of which we miss several stretches. Their pages are fetched or sent in random order
+//! and sizes while clients page in both directions.
+
+use std::collections::{BinaryHeap, HashMap, HashSet};
+
+use halyard_model::{Cursor, Event};
+use halyard_protocol::{
+    gaps::{Hole, ReadHoles},
+    history::{Entry, ReadTimeline},
+    rooms::{FindUnknown, Moment, Source},
+};
+use rand::{RngExt, SeedableRng, rngs::StdRng, seq::IndexedRandom};
+use ruma::RoomVersionId::V11;
+
+use crate::*;
+
+const CARA: &str = "@cara:c.test";
+
+struct Play {
+    scene: Scene,
+    rng: StdRng,
+    tips: Vec<OwnedEventId>,
+    /// Those that clients must never see.
+    hidden: HashSet<OwnedEventId>,
+}
+
+/// A client, which has each hole filled before it passes where that hole's events may go.
+struct Pager {
+    backwards: bool,
+    at: Cursor,
+    seen: Vec<Arc<Event>>,
+}
+
+impl Play {
+    fn new(seed: u64) -> Self {
+        let mut scene = Scene::outside(V11);
+        let tips = vec![scene.history.append(member(CARA, CARA, "join"))];
+        Self { scene, rng: StdRng::seed_from_u64(seed), tips, hidden: HashSet::new() }
+    }
+
+    /// Adds an event that continues a tip, merges two, or forks off any of `since` and later.
+    fn grow(&mut self, since: usize) -> OwnedEventId {
+        let Self { scene: Scene { history, .. }, rng, tips, hidden } = self;
+        let parents = match rng.random_range(0..8) {
+            0 => Vec::from_iter(history.events[since..].choose(rng).cloned()),
+            kind => tips.sample(rng, if kind == 1 { 2 } else { 1 }).cloned().collect(),
+        };
+        let is_by_bob = |id: &OwnedEventId| {
+            let event: Value = history.signed(id).pdu.parse().unwrap();
+            event["sender"] == BOB && event["type"] == "m.room.message"
+        };
+        let (draft, is_hidden) = match rng.random_range(0..10) {
+            0 | 1 if is_by_bob(&parents[0]) => (redaction(BOB, &parents[0]), false),
+            2 if is_by_bob(&parents[0]) => (redaction(CARA, &parents[0]), true),
+            3 => (setting(ADMIN, "topic", json!({ "topic": history.events.len() })), false),
+            _ => (message(BOB, "hello"), false),
+        };
+        let event = history.add(&Vec::from_iter(&parents), draft);
+        hidden.extend(is_hidden.then(|| event.clone()));
+        tips.retain(|tip| !parents.contains(tip));
+        tips.push(event.clone());
+        event
+    }
+
+    /// Ann joins on one of the tips, or on all if she `stays`. Otherwise she soon leaves.
+    fn visit(&mut self, stays: bool) {
+        let others = self.tips.split_off(if stays { self.tips.len() } else { 1 });
+        let since = self.scene.history.events.len();
+        let join = self.scene.history.add(&Vec::from_iter(&self.tips), member(ANN, ANN, "join"));
+        self.scene.receive(self.scene.history.join(&join));
+        self.tips = vec![join];
+        for _ in 0..self.rng.random_range(0..6) {
+            let event = self.grow(since);
+            self.scene.push(&[&event]);
+        }
+        let last = if stays { message(BOB, "last") } else { member(ANN, ANN, "leave") };
+        let last = self.scene.history.add(&Vec::from_iter(&self.tips), last);
+        self.scene.push(&[&last]);
+        self.tips = [vec![last], others].concat();
+    }
+
+    /// Puts first the tip that descends from `event`.
+    fn prefer_tip_after(&mut self, event: &OwnedEventId) {
+        let (history, mut after) = (&self.scene.history, HashSet::from([event]));
+        for id in &history.events {
+            if history.parents(id).iter().any(|parent| after.contains(parent)) {
+                after.insert(id);
+            }
+        }
+        self.tips.sort_by_key(|tip| !after.contains(tip));
+    }
+
+    fn lacks(&self, event: &OwnedEventId) -> bool {
+        let (room, events) = (self.scene.history.room.clone(), vec![event.clone()]);
+        !self
+            .scene
+            .partition
+            .read(FindUnknown { room, events, as_parents: true })
+            .unwrap()
+            .is_empty()
+    }
+
+    /// Gives the room a few events from `first` back, deepest first as other servers do.
+    fn page_from(&mut self, first: &OwnedEventId, source: Source) {
+        let history = &self.scene.history;
+        let ranked = |id| (history.signed(id).pdu.parse::<Moment>().unwrap().depth, id);
+        let (mut frontier, mut page) = (BinaryHeap::from([ranked(first)]), Vec::new());
+        let size = self.rng.random_range(1..10);
+        while let Some((_, id)) = frontier.pop().filter(|_| page.len() < size) {
+            let id = id.to_owned();
+            if !page.contains(&id) && self.lacks(&id) {
+                frontier.extend(history.parents(&id).iter().map(|parent| ranked(parent)));
+                page.push(id);
+            }
+        }
+        let mut request = ReceiveEvents { source, ..history.push(&Vec::from_iter(&page)) };
+        for id in &page {
+            if history.parents(id).iter().any(|it| !page.contains(it) && self.lacks(it)) {
+                history.bridge_gap(&mut request, id);
+            }
+        }
+        self.scene.receive(request);
+    }
+
+    fn end(&self) -> Cursor {
+        Cursor::end_of(self.scene.partition.position())
+    }
+
+    fn holes(&self, after: Cursor, before: Cursor) -> Vec<Hole> {
+        let (room, backwards, limit) = (self.scene.history.room.clone(), false, u32::MAX);
+        self.scene.partition.read(ReadHoles { room, after, before, backwards, limit }).unwrap()
+    }
+
+    fn read(&self, after: Cursor, before: Cursor, backwards: bool, limit: u32) -> Vec<Entry> {
+        let room = self.scene.history.room.clone();
+        let page =
+            self.scene.partition.read(ReadTimeline { room, after, before, backwards, limit });
+        page.unwrap().entries
+    }
+
+    /// Reads one event, or fills one hole in its way. Returns whether there is more to do.
+    fn step(&mut self, pager: &mut Pager) -> bool {
+        let Pager { backwards, at, .. } = *pager;
+        let (after, before) = if backwards { (Cursor::START, at) } else { (at, self.end()) };
+        let next = self.read(after, before, backwards, 1).pop();
+        let in_the_way = match &next {
+            Some(next) if backwards => self.holes(next.cursor, before),
+            Some(next) => self.holes(after, Cursor::end_of(next.cursor.position)),
+            None => self.holes(after, before),
+        };
+        match (in_the_way.choose(&mut self.rng), next) {
+            (Some(hole), _) => {
+                assert!(self.lacks(&hole.event), "a hole outlasts its event's coming");
+                self.page_from(&hole.event, Source::Backfill);
+            }
+            (None, Some(next)) => {
+                pager.at = next.cursor;
+                pager.seen.push(next.event.event);
+            }
+            (None, None) => return false,
+        }
+        true
+    }
+}
+
+#[test]
+fn parents_precede_children_and_no_client_skips_anything_in_whatever_order_history_comes() {
+    let seeds = std::env::var("HALYARD_SEEDS").map_or(60, |seeds| seeds.parse().unwrap());
+    for seed in 0..seeds {
+        let mut play = Play::new(seed);
+        let first_fork = play.scene.history.events.len() - 1;
+        for stays in [false, false, true] {
+            let left = play.scene.history.last();
+            for _ in 0..play.rng.random_range(0..35) {
+                play.grow(first_fork);
+            }
+            play.prefer_tip_after(&left);
+            play.visit(stays);
+        }
+
+        let pager = |backwards, at| Pager { backwards, at, seen: Vec::new() };
+        let mut paging = vec![pager(true, play.end()), pager(true, play.end())];
+        paging.extend((seed % 3 == 0).then(|| pager(false, Cursor::START)));
+        let mut done = Vec::new();
+        while !paging.is_empty() {
+            let any = play.scene.history.events.choose(&mut play.rng).unwrap().clone();
+            let hole = play.holes(Cursor::START, play.end()).choose(&mut play.rng).cloned();
+            match (play.rng.random_range(0..24), hole) {
+                (0, _) => play.page_from(&any, Source::Backfill),
+                (1, Some(hole)) => play.page_from(&hole.event, Source::Backfill),
+                (2, Some(hole)) => play.page_from(&hole.event, Source::Transaction),
+                (turn, _) => {
+                    let turn = turn % paging.len();
+                    if !play.step(&mut paging[turn]) {
+                        done.push(paging.swap_remove(turn));
+                    }
+                }
+            }
+        }
+
+        let history = &play.scene.history;
+        let listed = play.read(Cursor::START, play.end(), false, u32::MAX);
+        let listed = Vec::from_iter(listed.into_iter().map(|entry| entry.event.event));
+        let places = HashMap::<_, _>::from_iter(listed.iter().map(|event| &event.id).zip(1..));
+        let mut latest_ancestors = HashMap::new();
+        for id in &history.events {
+            let latest = history.references(id).map(|it| latest_ancestors[it]).max().unwrap_or(0);
+            assert_eq!(places.contains_key(id), !play.hidden.contains(id), "seed {seed}: {id}");
+            assert!(places.get(id).is_none_or(|place| *place > latest), "seed {seed}: {id}");
+            latest_ancestors.insert(id, places.get(id).copied().unwrap_or(latest));
+        }
+        for Pager { backwards, mut seen, .. } in done {
+            if backwards {
+                seen.reverse();
+            }
+            // A redaction is withheld until its target comes, which is then shown redacted.
+            let [seen, listed] = [&seen, &listed]
+                .map(|all| all.iter().filter(|it| it.redacts.is_none()).map(|it| &it.id));
+            assert!(seen.eq(listed), "seed {seed}, backwards: {backwards}");
+        }
+    }
+}
