@@ -116,7 +116,7 @@ fn count(txn: &mut Txn, user: &UserId, old_kib: u64, new_kib: u64) -> Result<()>
     if old_kib == new_kib {
         return Ok(());
     }
-    let held = DATA_KIB.get(txn, user).map_or_else(|| count_all(txn, user), Ok)?;
+    let held = DATA_KIB.get(txn, user).unwrap_or(0);
     let total = (held + new_kib).saturating_sub(old_kib);
     if new_kib > old_kib && total > MAX_TOTAL_MIB << 10 {
         return Err(Error::too_large(format!(
@@ -127,14 +127,11 @@ fn count(txn: &mut Txn, user: &UserId, old_kib: u64, new_kib: u64) -> Result<()>
     Ok(())
 }
 
-fn count_all(txn: &mut Txn, user: &UserId) -> Result<u64> {
-    if DATA_BY_COMMIT.scan(txn, (user,)).next().is_some() {
-        txn.need_time()?;
-    }
-    let pieces = DATA_BY_COMMIT.scan(txn, (user,)).map(|row| row.key);
+pub fn count_all(rows: &Rows, user: &UserId) -> u64 {
+    let pieces = DATA_BY_COMMIT.scan(rows, (user,)).map(|row| row.key);
     let contents =
-        pieces.filter_map(|(_, _, room, kind)| get(txn, user, &room.try_into().ok(), &kind));
-    Ok(contents.map(|(_, content)| kib(&content)).sum())
+        pieces.filter_map(|(_, _, room, kind)| get(rows, user, &room.try_into().ok(), &kind));
+    contents.map(|(_, content)| kib(&content)).sum()
 }
 
 /// The index is scanned past the horizon, because a later write moves a piece's entry there.

@@ -16,7 +16,7 @@ use crate::{
     device_keys::announce,
     devices,
     signed::SignedKey,
-    tables::{DEVICES, DeviceRow, SIGNED_MASTER_KEYS, SIGNED_USERS, SIGNING_KEYS},
+    tables::{DEVICES, DeviceRow, SIGNED_MASTER_KEYS, SIGNING_KEYS},
 };
 
 const MAX_SIGNED_KEYS: usize = 1000;
@@ -171,8 +171,7 @@ fn merge(
 fn add_own_signatures(view: &View, query: AddOwnSignatures) -> Result<Vec<(OwnedUserId, Json)>> {
     let signed = query.master_keys.into_iter().filter_map(|(owner, current)| {
         let mut current = SignedKey::parse(&current).ok()?;
-        let signed = (SIGNED_MASTER_KEYS.get(view, (&query.user, &owner, current.digest())))
-            .or_else(|| SIGNED_USERS.get(view, (&query.user, &owner)))?;
+        let signed = SIGNED_MASTER_KEYS.get(view, (&query.user, &owner, current.digest()))?;
         let signed = Some(SignedKey::stored(&signed)).filter(|key| key.same_key(&current))?;
         current.add_signatures_of(&signed).ok()?;
         Some((owner, current.to_json()))

@@ -3,9 +3,8 @@
 //! A message is deleted only when its device shows a cursor at or past it, or when the device
 //! itself is deleted. Nothing here looks at positions to decide that, or at a clock.
 
-use std::{borrow::Cow, collections::BTreeMap};
+use std::collections::BTreeMap;
 
-use halyard_identity::defused;
 use halyard_model::{AccountChange, Json, Result, ToDeviceMessage};
 use halyard_partition::{Builder, Job, Rows, Txn, View};
 use halyard_protocol::accounts::{
@@ -13,7 +12,6 @@ use halyard_protocol::accounts::{
 };
 use ruma::{DeviceId, OwnedDeviceId, OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
-use serde_json::value::RawValue;
 
 use crate::{
     devices,
@@ -71,17 +69,7 @@ fn stored<'a>(
     INBOXES
         .range(rows, (user, device, after.saturating_add(1))..=(user, device, upto))
         .filter(|row| row.commit <= rows.upto())
-        .map(|row| ToDeviceMessage { number: row.key.2, event: readable(row.value) })
-}
-
-/// Earlier releases took numbers that a client cannot parse, and so never acknowledges.
-fn readable(event: Json) -> Json {
-    match defused(event.as_str().as_bytes()) {
-        Cow::Borrowed(_) => event,
-        Cow::Owned(mended) => {
-            serde_json::from_slice::<&RawValue>(&mended).map_or(event, Json::from)
-        }
-    }
+        .map(|row| ToDeviceMessage { number: row.key.2, event: row.value })
 }
 
 pub fn newest(view: &View, user: &UserId, device: &DeviceId) -> u64 {

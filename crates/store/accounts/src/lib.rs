@@ -19,6 +19,7 @@ mod devices;
 mod erasing;
 mod inbox;
 mod introductions;
+mod migrations;
 mod newcomers;
 mod oversight;
 mod pre_keys;
@@ -56,6 +57,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     inbox::register(builder);
     introductions::register(builder, server_name);
     profile_sync::register(builder);
+    migrations::register(builder);
     oversight::register(builder);
     pre_keys::register(builder);
     pushers::register(builder);

@@ -1,4 +1,4 @@
-//! Every table of this crate, in one place so that no id is used twice.
+//! Every table of this crate.
 //!
 //! Each that a query reads is `Recent` or undoable, or its reader looks at the rows' commits.
 
@@ -49,8 +49,6 @@ pub const ONE_TIME_KEYS_SEEN: Table<(User, Device, Algorithm, KeyName), SeenKey>
 pub const FALLBACK_KEYS: Table<(User, Device, Algorithm), PreKey> =
     Table::new(TableNo::FallbackKeys);
 pub const SIGNING_KEYS: Table<User, SigningKeys> = Table::new(TableNo::SigningKeys).undoable();
-/// The second user's master key, as the first one last signed it before disk format 4. Only read.
-pub const SIGNED_USERS: Table<(User, User), Json> = Table::new(TableNo::SignedUsers).undoable();
 /// Each master key of the second user that the first one signed, by its digest. Only their own
 /// server knows which is current.
 pub const SIGNED_MASTER_KEYS: Table<(User, User, u128), Json> =
@@ -66,7 +64,6 @@ pub const MAIL_COUNTS: Table<User, MailCounts> = Table::new(TableNo::MailCounts)
 /// Every delivery by its id, since a retry may come at any time. One that is spread over several
 /// commits has, until its end, the device at which it resumes.
 pub const DELIVERIES: Table<(User, u128), Option<Device>> = Table::new(TableNo::Deliveries);
-// Up to disk format 3, table 134 had the order in which deliveries were forgotten.
 
 /// Counts each piece of account data's rewrites.
 pub const DATA_REVISIONS: Recent<(User, DataRoom, DataKind), u64> =
@@ -80,7 +77,7 @@ pub const DATA_BY_COMMIT: Table<(User, CommitNo, DataRoom, DataKind), ()> =
 pub const FILTERS: Table<(User, String), Json> = Table::new(TableNo::Filters).undoable();
 /// The rooms that have got the user's settings for the room that they replace.
 pub const FOLLOWED_UPGRADES: Table<(User, Room), ()> = Table::new(TableNo::FollowedUpgrades);
-/// The size of all of a user's account data. No row means that it has not been counted.
+/// The size of all of a user's account data. No row means none.
 pub const DATA_KIB: Table<User, u64> = Table::new(TableNo::DataKib);
 
 /// `None` once deleted, so that a version is never used again.
@@ -143,7 +140,7 @@ pub struct SeenKey {
 #[derive(Default, Serialize, Deserialize)]
 pub struct MailCounts {
     pub messages: u64,
-    /// Counted deliveries up to disk format 3.
+    /// Counted deliveries up to disk format 3. It keeps its place, for any field that is added.
     unused: (u64, u64),
 }
 

@@ -16,6 +16,7 @@ mod labels;
 mod marks;
 mod members;
 mod memo;
+mod migrations;
 mod old_alerts;
 mod people;
 mod receipts;
@@ -50,6 +51,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     let rosters = roster::Rosters::default();
     let (describing, listing, rekeying) = (ours.clone(), ours.clone(), ours.clone());
     let catching_up = ours.clone();
+    migrations::register(builder);
     annotations::register(builder);
     people::register(builder, &ours);
     old_alerts::register(builder, &ours);

@@ -4,12 +4,12 @@ use halyard_model::{CommitNo, RoomTotals, StateKey};
 use halyard_partition::{Rows, THIS_COMMIT, Table, TableNo, Txn};
 use ruma::{OwnedRoomId, RoomId};
 
-use crate::{state, timeline};
+use crate::timeline;
 
 /// Rewritten by every commit of the room.
-const NEWEST: Table<OwnedRoomId, RoomTotals> = Table::new(TableNo::NewestTotals);
+pub const NEWEST: Table<OwnedRoomId, RoomTotals> = Table::new(TableNo::NewestTotals);
 /// Written only by commits that change more than the tally, whose past the timeline keeps.
-const CHANGED: Table<(OwnedRoomId, CommitNo), RoomTotals> = Table::new(TableNo::ChangedTotals);
+pub const CHANGED: Table<(OwnedRoomId, CommitNo), RoomTotals> = Table::new(TableNo::ChangedTotals);
 
 pub fn at(rows: &Rows, room: &RoomId, at: CommitNo) -> RoomTotals {
     stamped_at(rows, room, at).1
@@ -17,10 +17,13 @@ pub fn at(rows: &Rows, room: &RoomId, at: CommitNo) -> RoomTotals {
 
 /// The totals just after `at`, and a commit up to `at` since which the room has not changed.
 pub fn stamped_at(rows: &Rows, room: &RoomId, at: CommitNo) -> (CommitNo, RoomTotals) {
-    let (commit, mut totals) = stored_at(rows, room, at);
-    // Disk formats 2 and 3 cleared the flag when the key was deleted.
-    totals.encrypted = totals.encrypted || state::was_ever_set(rows, room, &encryption(), at);
-    (commit, totals)
+    match NEWEST.stamped(rows, room).unwrap_or_default() {
+        (commit, totals) if commit <= at => (commit, totals),
+        _ => {
+            let tally = timeline::tally_at(rows, room, at);
+            (at, RoomTotals { tally, ..changed_at(rows, room, at) })
+        }
+    }
 }
 
 /// The number of joined members just after `at`.
@@ -35,16 +38,6 @@ fn changed_at(rows: &Rows, room: &RoomId, at: CommitNo) -> RoomTotals {
 
 pub fn encryption() -> StateKey {
     StateKey::new("m.room.encryption", "")
-}
-
-fn stored_at(rows: &Rows, room: &RoomId, at: CommitNo) -> (CommitNo, RoomTotals) {
-    match NEWEST.stamped(rows, room).unwrap_or_default() {
-        (commit, totals) if commit <= at => (commit, totals),
-        _ => {
-            let tally = timeline::tally_at(rows, room, at);
-            (at, RoomTotals { tally, ..changed_at(rows, room, at) })
-        }
-    }
 }
 
 pub fn put(txn: &mut Txn, room: &RoomId, before: RoomTotals, after: RoomTotals) {

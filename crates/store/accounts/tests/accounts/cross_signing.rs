@@ -1,4 +1,5 @@
 use halyard_model::{Json, Result};
+use halyard_partition::{Table, TableNo};
 use halyard_protocol::accounts::*;
 use ruma::{
     CanonicalJsonObject,
@@ -143,6 +144,25 @@ fn a_signature_on_another_user_is_shown_only_to_its_maker_and_only_on_that_key()
     assert_eq!(shown(ann(), &bobs), Some(signed));
     assert_eq!(shown(ann(), &Signer::new(None)), None);
     assert_eq!(shown(owned_user_id!("@cara:hs.test"), &bobs), None);
+}
+
+#[test]
+fn signatures_that_an_earlier_release_filed_by_user_are_migrated() {
+    const SIGNED_USERS: Table<(OwnedUserId, OwnedUserId), Json> = Table::new(TableNo::SignedUsers);
+    let (mut store, own, theirs) = (with_devices(&[]), Signer::new(None), Signer::new(None));
+    let users = (0..300).map(|nth| OwnedUserId::try_from(format!("@{nth}:far.test")).unwrap());
+    let keys = Vec::from_iter(users.map(|user| (theirs.key(&user, "master"), user)));
+    let signed =
+        Vec::from_iter(keys.iter().map(|(key, user)| (user.clone(), own.sign(key.clone()))));
+    let written = store.transact(ann().as_str(), |txn| {
+        signed.iter().for_each(|(user, key)| SIGNED_USERS.put(txn, (ann(), user), &Json::of(key)));
+        Ok(())
+    });
+    written.and_then(|()| store.migrate("signed-master-keys")).unwrap();
+
+    let master_keys = keys.into_iter().map(|(key, user)| (user, Json::of(&key))).collect();
+    let shown = store.read(AddOwnSignatures { user: ann(), master_keys }).unwrap();
+    assert!(shown.into_iter().map(|(user, key)| (user, key.parse::<Value>().unwrap())).eq(signed));
 }
 
 /// Otherwise each signature would be checked against every device that lists its id.

@@ -4,6 +4,7 @@ mod backup;
 mod cross_signing;
 mod data;
 mod keys;
+mod old_rows;
 mod sessions;
 mod to_device;
 

@@ -146,12 +146,15 @@ fn a_logout_hides_a_long_inbox_at_once_and_deletes_it_in_small_commits() {
 }
 
 #[test]
-fn a_stored_number_that_no_client_can_parse_is_read_as_null() {
-    let mut store = with_devices(&["PHONE"]);
+fn a_stored_number_that_no_client_can_parse_is_migrated_to_null() {
+    let mut store = with_devices(&["LAPTOP", "PHONE"]);
     let event =
-        serde_json::value::RawValue::from_string(format!("[{}]", "1".repeat(5000))).unwrap();
-    let deliveries = vec![Delivery { id: 1, messages: vec![(None, Json::from(&*event))] }];
+        serde_json::value::RawValue::from_string(format!("[{}]", "1".repeat(1000))).unwrap();
+    let deliveries = vec![Delivery { id: 1, messages: vec![(None, Json::from(&*event)); 400] }];
     store.write(DeliverToDevice { user: ann(), deliveries }).unwrap();
-    let query = ReadToDevice { user: ann(), device: "PHONE".into(), after: 0, limit: 1 };
-    assert!(store.read(query).unwrap()[0].event.as_str() == "[null]");
+    store.migrate("to-device-numbers").unwrap();
+    for device in ["LAPTOP", "PHONE"] {
+        let query = ReadToDevice { user: ann(), device: device.into(), after: 0, limit: 500 };
+        assert!(store.read(query).unwrap().iter().map(|it| it.event.as_str()).eq(["[null]"; 400]));
+    }
 }

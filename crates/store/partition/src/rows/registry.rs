@@ -120,7 +120,6 @@ pub enum TableNo {
     OneTimeKeysSeen = 123,
     FallbackKeys = 124,
     SigningKeys = 125,
-    SignedUsers = 126,
     SignedMasterKeys = 127,
     OneTimeKeysReplaced = 128,
     Lives = 129,
@@ -160,11 +159,10 @@ pub enum TableNo {
     KeyDocuments = 320,
 
     // No longer used
-    DeliveriesInOrder = 134,
-    Retired168 = 168,
-    Retired174 = 174,
     JoinLeases = 180,
     Rekeyed = 185,
+    SignedUsers = 126,
+    DeliveryOrder = 134,
 
     // For tests
     Test1 = 240,

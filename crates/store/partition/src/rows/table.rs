@@ -113,6 +113,22 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
         self.between(rows, prefix.bytes.clone(), prefix.successor())
     }
 
+    /// The rest of a [scan](Self::scan) that has come as far as `last`.
+    pub fn scan_after<'a, P: AsKey>(
+        &self,
+        rows: &'a Rows,
+        prefix: P,
+        last: Option<K>,
+    ) -> impl Iterator<Item = Row<K, V>> + use<'a, K, V, P>
+    where
+        K: StartsWith<P::Key>,
+    {
+        let prefix = self.encode(&prefix);
+        let start =
+            last.map_or_else(|| prefix.bytes.clone(), |last| self.encode(&last).successor());
+        self.between(rows, start, prefix.successor())
+    }
+
     /// The rows whose keys' first parts lie in `range`, such as `(room, from)..=(room, to)`.
     /// An open end runs to the end of the whole table, which a table of rooms or users lacks.
     pub fn range<'a, P: AsKey, R: RangeBounds<P>>(
