@@ -37,7 +37,7 @@ pub use http::Method;
 pub use launch::{
     Launch, Launched, Machine, Node, Plan, PlannedNode, Topology, free_address, own_loopback,
 };
-pub use remote::{Draft, Pdu, RemoteServer, Remotes};
+pub use remote::{Draft, Pdu, RemoteServer, Remotes, SavedRemotes};
 
 /// A state event's type and state key.
 pub type StateKey = (String, String);

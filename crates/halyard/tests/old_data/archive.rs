@@ -8,17 +8,20 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use halyard::config::plan::Plan;
-use halyard_sim::{Launch, Launched, Remotes, Topology, free_address};
+use halyard_sim::{Launch, Launched, Remotes, SavedRemotes, Topology, free_address};
+use serde::{Serialize, de::DeserializeOwned};
 
-use crate::{Kept, gateway::Gateway, story, writers::Writers};
+use crate::{crashes::Failpoints, gateway::Gateway, story, unfinished, writers::Writers};
 
 pub const THIS_RELEASE: &str = env!("CARGO_BIN_EXE_halyard");
 const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/old_data");
 const KEPT: &str = "kept.json";
+const REMOTES: &str = "remotes.json";
 
 /// What a server talks to.
 pub struct Outside {
-    remotes: Remotes,
+    pub remotes: Remotes,
+    pub failpoints: Failpoints,
     pub gateway: Gateway,
 }
 
@@ -28,6 +31,8 @@ pub enum Kind {
     Cluster,
     /// A cluster's folder, with a backup instead of its data.
     Backup,
+    /// A folder of `serve` with [`unfinished`] business, and a backup of that.
+    Unfinished,
 }
 
 impl Kind {
@@ -36,24 +41,39 @@ impl Kind {
             Self::Serve => ".tgz",
             Self::Cluster => "-cluster.tgz",
             Self::Backup => "-backup.tgz",
+            Self::Unfinished => "-unfinished.tgz",
         }
     }
 
-    pub fn archives(self) -> Vec<PathBuf> {
-        let files = fs::read_dir(FOLDER).expect("this file is in it").flatten();
-        let is_ours =
-            |name: &str| name.strip_suffix(self.ending()).is_some_and(|it| !it.contains('-'));
-        let ours = files.filter(|file| is_ours(&file.file_name().to_string_lossy()));
-        ours.map(|file| file.path()).collect()
+    pub fn archive(self, release: &str) -> PathBuf {
+        Path::new(FOLDER).join(format!("{release}{}", self.ending()))
     }
 
-    async fn launch(self, binary: &Path) -> Result<(Launched, Outside)> {
-        let remotes = Remotes::start(&["far.test"]).await?;
-        let topology = if self == Self::Serve { Topology::Serve } else { Topology::CLUSTER };
+    async fn new_remotes(self) -> Result<Remotes> {
+        Remotes::start(if self == Self::Unfinished {
+            &unfinished::SERVERS[..]
+        } else {
+            &["far.test"]
+        })
+        .await
+    }
+
+    async fn launch(self, binary: &Path, remotes: Remotes) -> Result<(Launched, Outside)> {
+        let topology = match self {
+            Self::Serve | Self::Unfinished => Topology::Serve,
+            Self::Cluster | Self::Backup => Topology::CLUSTER,
+        };
         let (mut launch, gateway) = (Launch::new(binary, topology), Gateway::start().await?);
         launch.flags.push(gateway.flag());
-        Ok((launch.start(&remotes).await?, Outside { remotes, gateway }))
+        let failpoints = Failpoints::none()?;
+        launch.wrapper = failpoints.wrapper();
+        Ok((launch.start(&remotes).await?, Outside { remotes, failpoints, gateway }))
     }
+}
+
+pub fn count() -> Result<usize> {
+    let files = fs::read_dir(FOLDER)?.flatten();
+    Ok(files.filter(|file| file.path().extension().is_some_and(|it| it == "tgz")).count())
 }
 
 fn run(command: &mut Command) -> Result<String> {
@@ -80,30 +100,64 @@ pub fn admin(binary: &Path, server: &Launched, action: &str) -> Result<()> {
 pub async fn keep(binary: &Path) -> Result<()> {
     let version = run(Command::new(binary).arg("--version"))?;
     let version = version.split_whitespace().last().context("no version")?;
-    for kind in [Kind::Serve, Kind::Cluster, Kind::Backup] {
-        let archive = Path::new(FOLDER).join(format!("{version}{}", kind.ending()));
+    for kind in [Kind::Serve, Kind::Cluster, Kind::Backup, Kind::Unfinished] {
+        let archive = kind.archive(version);
         if archive.exists() {
             continue;
         }
-        let (mut server, outside) = kind.launch(binary).await?;
-        let (homeserver, folder) = (server.homeserver.clone(), server.data_dir());
-        let mut kept = story::tell(&homeserver, outside.remotes.get("far.test")?).await?;
-        if kind == Kind::Backup {
-            admin(binary, &server, "backup")?;
-            server.kill_all();
-            fs::remove_dir_all(folder.join("data"))?;
-        } else {
-            kept.writers = Some(Writers::cut_short(&homeserver, || server.kill_all()).await?);
-        }
-        fs::write(folder.join(KEPT), serde_json::to_vec_pretty(&kept)?)?;
+        let (mut server, outside) = kind.launch(binary, kind.new_remotes().await?).await?;
+        let folder = server.data_dir();
+        tell_story(kind, binary, &mut server, &outside.remotes).await?;
         run(tar("--create", &archive, &folder).args(["--sparse", "--exclude=cluster.json", "."]))?;
     }
     Ok(())
 }
 
+async fn tell_story(
+    kind: Kind,
+    binary: &Path,
+    server: &mut Launched,
+    remotes: &Remotes,
+) -> Result<()> {
+    let (homeserver, folder) = (server.homeserver.clone(), server.data_dir());
+    let back_up =
+        |server: &mut Launched| admin(binary, server, "backup").map(|()| server.kill_all());
+    if kind == Kind::Unfinished {
+        write(&folder.join(KEPT), &unfinished::tell(server, remotes, back_up).await?)?;
+        return write(&folder.join(REMOTES), &remotes.save());
+    }
+    let mut kept = story::tell(&homeserver, remotes.get("far.test")?).await?;
+    if kind == Kind::Backup {
+        back_up(server)?;
+        fs::remove_dir_all(folder.join("data"))?;
+    } else {
+        kept.writers = Some(Writers::cut_short(&homeserver, || server.kill_all()).await?);
+    }
+    write(&folder.join(KEPT), &kept)
+}
+
+fn write(path: &Path, value: &impl Serialize) -> Result<()> {
+    Ok(fs::write(path, serde_json::to_vec_pretty(value)?)?)
+}
+
+fn read<T: DeserializeOwned>(archive: &Path, name: &str) -> Result<T> {
+    let text = run(
+        tar("--extract", archive, FOLDER.as_ref()).args(["--to-stdout", &format!("./{name}")])
+    )?;
+    Ok(serde_json::from_str(&text)?)
+}
+
 /// A stopped server of this release, whose folder is the archive's.
-pub async fn unpack(kind: Kind, archive: &Path) -> Result<(Launched, Outside, Kept)> {
-    let (mut server, outside) = kind.launch(THIS_RELEASE.as_ref()).await?;
+pub async fn unpack<K: DeserializeOwned>(
+    kind: Kind,
+    release: &str,
+) -> Result<(Launched, Outside, K)> {
+    let archive = &kind.archive(release);
+    let remotes = match kind {
+        Kind::Unfinished => Remotes::resume(read::<SavedRemotes>(archive, REMOTES)?).await?,
+        _ => kind.new_remotes().await?,
+    };
+    let (mut server, outside) = kind.launch(THIS_RELEASE.as_ref(), remotes).await?;
     server.kill_all();
     let folder = server.data_dir();
     fs::remove_dir_all(&folder)?;
@@ -117,9 +171,5 @@ pub async fn unpack(kind: Kind, archive: &Path) -> Result<(Launched, Outside, Ke
         node.admin_listen = None;
     }
     fs::write(folder.join("plan.toml"), toml::to_string(&plan)?)?;
-    let mut kept = serde_json::from_slice(&fs::read(folder.join(KEPT))?)?;
-    if archive.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(b"0.1.0")) {
-        story::uncount_redacted(&mut kept);
-    }
-    Ok((server, outside, kept))
+    Ok((server, outside, read(archive, KEPT)?))
 }

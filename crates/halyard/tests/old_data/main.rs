@@ -8,12 +8,14 @@
 //! ```
 
 mod archive;
+mod crashes;
 mod encodings;
 mod gateway;
 mod story;
+mod unfinished;
 mod writers;
 
-use std::{env, fs, path::Path, time::Duration};
+use std::{env, fs, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use halyard_replica::FORMAT_VERSION;
@@ -22,7 +24,8 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::{
-    archive::{Kind, admin},
+    archive::{Kind, Outside, admin},
+    unfinished::Unfinished,
     writers::Writers,
 };
 
@@ -42,52 +45,77 @@ struct Kept {
     writers: Option<Writers>,
 }
 
-#[tokio::test]
-async fn a_folder_of_serve_survives_a_crash_in_its_upgrade_and_gives_the_same_answers() -> Result<()>
-{
-    open_all(Kind::Serve).await
+macro_rules! archives {
+    ($($test:ident: $kind:ident $release:literal,)*) => {
+        const OPENED: &[&str] = &[$($release),*];
+        $(#[tokio::test]
+        async fn $test() -> Result<()> {
+            open(Kind::$kind, $release).await.context("if a format has changed, migrate the old one")
+        })*
+    };
+}
+
+// Each survives crashes in its upgrade, and then gives the same answers.
+archives! {
+    serve_of_0_1_0: Serve "0.1.0",
+    serve_of_0_2_0: Serve "0.2.0",
+    serve_of_0_3_0: Serve "0.3.0",
+    killed_cluster_of_0_1_0: Cluster "0.1.0",
+    killed_cluster_of_0_2_0: Cluster "0.2.0",
+    killed_cluster_of_0_3_0: Cluster "0.3.0",
+    backup_of_0_1_0: Backup "0.1.0",
+    backup_of_0_2_0: Backup "0.2.0",
+    backup_of_0_3_0: Backup "0.3.0",
+    unfinished_business_of_0_3_0: Unfinished "0.3.0",
 }
 
 #[tokio::test]
-async fn a_cluster_that_was_killed_under_writes_does_so_too_at_new_addresses() -> Result<()> {
-    open_all(Kind::Cluster).await
+async fn unfinished_business_in_a_backup_of_0_3_0() -> Result<()> {
+    finish_business("0.3.0", true).await
 }
 
 #[tokio::test]
-async fn a_backup_restores_whole_and_resets_its_tokens() -> Result<()> {
-    open_all(Kind::Backup).await
-}
-
-#[tokio::test]
-async fn a_release_keeps_an_archive_of_each_kind() -> Result<()> {
+async fn a_release_keeps_no_archive_that_is_not_opened() -> Result<()> {
     if let Some(binary) = env::var_os("HALYARD_KEEP_DATA") {
         archive::keep(Path::new(&binary)).await?;
     }
-    let counts = [Kind::Serve, Kind::Cluster, Kind::Backup].map(|kind| kind.archives().len());
-    assert!(counts[0] > 0 && counts == [counts[0]; 3], "{counts:?}");
+    assert_eq!(archive::count()?, OPENED.len(), "list each archive in `archives!`");
     Ok(())
 }
 
-async fn open_all(kind: Kind) -> Result<()> {
-    for archive in kind.archives() {
-        let advice = "if a format has changed, read the old one too";
-        open(kind, &archive).await.with_context(|| format!("{}: {advice}", archive.display()))?;
+async fn upgrade(server: &mut Launched, outside: &Outside, from_backup: bool) -> Result<()> {
+    match from_backup {
+        true => admin(archive::THIS_RELEASE.as_ref(), server, "restore")?,
+        false => crashes::while_marking(server, &outside.failpoints).await?,
     }
-    Ok(())
-}
-
-async fn open(kind: Kind, archive: &Path) -> Result<()> {
-    let (mut server, mut outside, kept) = archive::unpack(kind, archive).await?;
-    let is_first_release =
-        archive.file_name().is_some_and(|it| it.as_encoded_bytes().starts_with(b"0.1.0"));
-    match kind {
-        Kind::Backup => admin(archive::THIS_RELEASE.as_ref(), &server, "restore")?,
-        _ => crash_while_upgrading(&mut server).await?,
-    }
+    crashes::while_migrating(server, &outside.failpoints).await?;
     server.restart().await?;
     server.settle().await?;
-    let formats = formats(&server.data_dir());
+    let formats = crashes::formats(&server.data_dir());
     ensure!(formats.iter().all(|format| *format == FORMAT_VERSION), "the formats are {formats:?}");
+    Ok(())
+}
+
+async fn finish_business(release: &str, from_backup: bool) -> Result<()> {
+    let (mut server, outside, kept) =
+        archive::unpack::<Unfinished>(Kind::Unfinished, release).await?;
+    if from_backup {
+        fs::remove_dir_all(server.data_dir().join("data"))?;
+    }
+    upgrade(&mut server, &outside, from_backup).await?;
+    kept.finish(&server.homeserver.login("ann").await?, &outside.remotes, from_backup).await
+}
+
+async fn open(kind: Kind, release: &str) -> Result<()> {
+    if kind == Kind::Unfinished {
+        return finish_business(release, false).await;
+    }
+    let (mut server, mut outside, mut kept) = archive::unpack::<Kept>(kind, release).await?;
+    let is_first_release = release == "0.1.0";
+    if is_first_release {
+        story::uncount_redacted(&mut kept);
+    }
+    upgrade(&mut server, &outside, kind == Kind::Backup).await?;
 
     let mut ann = server.homeserver.login("ann").await.context("the old password")?;
     ann.access_token = kept.access_token;
@@ -175,36 +203,6 @@ async fn ensure_cut_off(ann: &Device, path: &str) -> Result<()> {
         false => reply.status == 400,
     };
     ensure!(is_told, "GET {path} gives {}", reply.body);
-    Ok(())
-}
-
-/// The format version of each data directory, which follows the checksum in its `identity`.
-fn formats(folder: &Path) -> Vec<u32> {
-    let nodes = fs::read_dir(folder.join("data")).into_iter().flatten().flatten();
-    nodes.filter_map(|node| Some(fs::read(node.path().join("identity")).ok()?[4].into())).collect()
-}
-
-/// Kills every node as soon as one has marked its directory.
-async fn crash_while_upgrading(server: &mut Launched) -> Result<()> {
-    let folder = server.data_dir();
-    let marked = async {
-        while !formats(&folder).contains(&FORMAT_VERSION) {
-            tokio::time::sleep(Duration::from_millis(1)).await;
-        }
-    };
-    tokio::select! {
-        started = server.restart() => started?,
-        () = marked => {}
-    }
-    server.kill_all();
-    // What a crash a moment earlier leaves. Every second node also checks its old files whole.
-    for (nth, node) in fs::read_dir(folder.join("data"))?.enumerate() {
-        let node = node?.path();
-        fs::write(node.join("identity.new"), "half")?;
-        if nth % 2 == 1 {
-            fs::write(node.join("suspect"), "")?;
-        }
-    }
     Ok(())
 }
 

@@ -9,6 +9,7 @@ pub(crate) mod graph;
 mod listening;
 mod pdu;
 mod resolve;
+mod saved;
 mod server;
 
 use std::{
@@ -24,6 +25,7 @@ pub(crate) use graph::SavedGraph;
 use parking_lot::Mutex;
 pub use pdu::Pdu;
 use ruma::signatures::PublicKeyMap;
+pub use saved::SavedRemotes;
 pub use server::RemoteServer;
 pub(crate) use server::SigningKey;
 use tokio::{
@@ -50,6 +52,7 @@ struct Shared {
 #[derive(Default)]
 pub struct Remotes {
     servers: Vec<RemoteServer>,
+    keys: Vec<(String, SigningKey)>,
     shared: Arc<Shared>,
     listeners: JoinSet<std::io::Result<()>>,
 }
@@ -79,6 +82,7 @@ impl Remotes {
         let server = RemoteServer::new(name, listener.local_addr()?, key, self.shared.clone())?;
         let serving = axum::serve(listener, endpoints::router(server.clone()));
         self.listeners.spawn(serving.into_future());
+        self.keys.push((name.to_owned(), key.clone()));
         self.servers.push(server.clone());
         Ok(server)
     }

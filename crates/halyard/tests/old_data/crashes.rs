@@ -1,0 +1,93 @@
+//! Kills a server in the middle of its upgrade.
+
+use std::{fs, path::Path, time::Duration};
+
+use anyhow::{Result, bail};
+use halyard_replica::FORMAT_VERSION;
+use halyard_sim::Launched;
+use tempfile::NamedTempFile;
+use tokio::{process::Command, time::sleep};
+
+use crate::archive::THIS_RELEASE;
+
+/// Enough for each partition to begin, and too few for all to finish.
+const STEPS_BEFORE_CRASH: u32 = 6;
+
+/// Those that a server will have when it next starts.
+pub struct Failpoints(NamedTempFile);
+
+impl Failpoints {
+    pub fn none() -> Result<Self> {
+        Ok(Self(NamedTempFile::new()?))
+    }
+
+    pub fn wrapper(&self) -> Vec<String> {
+        let file = self.0.path().to_string_lossy();
+        ["sh", "-c", r#"exec env "FAILPOINTS=$(cat "$0")" "$@""#, &file].map(Into::into).into()
+    }
+
+    /// Each process hangs after so many steps of its migrations, each just before its commit.
+    fn hang_after(&self, steps: u32) -> Result<()> {
+        Ok(fs::write(&self.0, format!("partition.migration_step={steps}*off->sleep(600000)"))?)
+    }
+}
+
+/// The format version of each data directory, which follows the checksum in its `identity`.
+pub fn formats(folder: &Path) -> Vec<u32> {
+    let nodes = fs::read_dir(folder.join("data")).into_iter().flatten().flatten();
+    nodes.filter_map(|node| Some(fs::read(node.path().join("identity")).ok()?[4].into())).collect()
+}
+
+/// Starts the server, and kills every node at `moment`, which must come before it serves.
+async fn crash_at(server: &mut Launched, moment: impl Future<Output = Result<()>>) -> Result<()> {
+    tokio::select! {
+        started = server.restart() => bail!("its start ended before its migrations: {started:?}"),
+        reached = moment => reached?,
+    }
+    server.kill_all();
+    Ok(())
+}
+
+/// As soon as one node has marked its directory.
+pub async fn while_marking(server: &mut Launched, failpoints: &Failpoints) -> Result<()> {
+    let folder = server.data_dir();
+    failpoints.hang_after(0)?;
+    let marked = async {
+        while !formats(&folder).contains(&FORMAT_VERSION) {
+            sleep(Duration::from_millis(1)).await;
+        }
+        Ok(())
+    };
+    crash_at(server, marked).await?;
+    // What a crash a moment earlier leaves. Every second node also checks its old files whole.
+    for (nth, node) in fs::read_dir(folder.join("data"))?.enumerate() {
+        let node = node?.path();
+        fs::write(node.join("identity.new"), "half")?;
+        if nth % 2 == 1 {
+            fs::write(node.join("suspect"), "")?;
+        }
+    }
+    Ok(())
+}
+
+/// Once the status shows a migration under way, and no longer changes.
+pub async fn while_migrating(server: &mut Launched, failpoints: &Failpoints) -> Result<()> {
+    let mut status = Command::new(THIS_RELEASE);
+    status.args(["admin", "--dir"]).arg(server.data_dir()).arg("status").kill_on_drop(true);
+    failpoints.hang_after(STEPS_BEFORE_CRASH)?;
+    let stuck = async {
+        let mut before = Vec::new();
+        loop {
+            let report = String::from_utf8(status.output().await?.stdout)?;
+            let now = report.lines().filter(|it| it.contains("is migrating before it serves"));
+            let now = Vec::from_iter(now.map(str::to_owned));
+            if now == before && now.iter().any(|it| it.contains(" done")) {
+                return Ok(());
+            }
+            before = now;
+            sleep(Duration::from_millis(200)).await;
+        }
+    };
+    crash_at(server, stuck).await?;
+    Ok(fs::write(&failpoints.0, "")?)
+}
