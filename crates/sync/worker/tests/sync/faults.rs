@@ -59,7 +59,7 @@ async fn a_worker_is_not_healthy_while_a_restarted_log_makes_reads_wait() {
     let (world, worker, _) = ann_and_bob().await;
     world.lock().order(Record::Reign(ReignKind::Provisional.number(1)));
     assert!(worker.hindrance().is_some());
-    world.lock().order(Record::Reign(ReignKind::Ordinary.number(1)));
+    world.lock().order(Record::Reign(ReignKind::Ordinary.number(2)));
     assert_eq!(worker.hindrance(), None);
 }
 
