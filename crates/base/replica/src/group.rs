@@ -187,6 +187,11 @@ impl<M: Machine> Group<M> {
         raft.as_ref().map_or(0, |raft| raft.metrics().borrow_watched().purged.next_index())
     }
 
+    /// Of the newest entry that a leader has told this replica is committed.
+    pub fn committed_index(&self) -> Option<u64> {
+        self.0.replica.raft.load().as_ref()?.metrics().borrow_watched().cluster_committed.index()
+    }
+
     pub fn status(&self) -> Status {
         self.0.replica.status()
     }

@@ -153,6 +153,11 @@ fn forced_replicas_do_not_believe_a_rival_that_still_takes_itself_for_their_lead
 
     cluster.force(1..2);
     std::thread::sleep(A_WHILE);
+    // As leader it would apply entries that it lacks.
+    assert_eq!(
+        cluster.node(1).group.committed_index().filter(|it| *it > cluster.status(1).last_index),
+        None
+    );
     cluster.force(2..3);
     cluster.write_through(&[1, 2], 1, 1);
     until_led(&cluster, 1..3);
