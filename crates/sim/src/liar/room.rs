@@ -298,7 +298,8 @@ impl Room {
         let entry = |event: &Value| {
             Ok(((text(event, "type")?, text(event, "state_key")?), text(event, "event_id")?))
         };
-        self.compare("current state", &state.iter().map(entry).collect::<Result<_>>()?)?;
+        let ids = |state: &[Value]| state.iter().map(entry).collect::<Result<Ids>>();
+        self.compare("current state", &ids(&state)?)?;
         for event in &state {
             let made = self.graph()?.lock().known(&text(event, "event_id")?)?.content();
             ensure!(event["content"] == made, "Wary: {made} now reads {}", event["content"]);
@@ -313,7 +314,12 @@ impl Room {
             ensure!(is_there, "Durable: `{body}` is in no sync");
         }
         self.messages_synced = self.messages.len();
-        self.syncer.check_state(&self.id).await.context("Exact")
+        let exact = self.syncer.check_state(&self.id).await;
+        // The server fetches withheld events by itself, so its state may have moved on since that sync.
+        if exact.is_err() && ids(&self.olive.state(&self.id).await?)? != ids(&state)? {
+            return Box::pin(self.check()).await;
+        }
+        exact.context("Exact")
     }
 
     /// The state that the server passes on to an honest one, and the messages that it shows.
