@@ -36,6 +36,8 @@ serve the events that they rejected. The guess gives a dishonest member nothing 
 - **That every reader sees every listed event.** The random test found the exception at its ninth seed. A redaction without power is withheld until its target comes, in an older page.
   No client can hold that target unredacted, so nothing is lost.
 - **That an old gap shows by its events.** One that release 0.3.0 had filled under a later commit is empty, so the migration goes by the commit's mark.
+- **That an old hole belongs where its child is listed.** An upgrade from the real 0.2.0 put history after a message, since that release had synced the earlier of two overlapping joins last.
+  A hole that is less deep than our first join now goes before that. The join itself stays where devices were shown it.
 
 ## What no server could do better
 

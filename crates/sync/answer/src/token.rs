@@ -277,6 +277,18 @@ mod tests {
     }
 
     #[test]
+    fn a_point_inside_a_gap_of_an_earlier_format_has_the_whole_gap_ahead() {
+        let at = |index| Cursor { position: Position(9), index };
+        for outdated in [-2, -500, -500 << 36].map(|index| PageToken::after(at(index))) {
+            assert_eq!(outdated.lower_bound(), at(i64::MIN));
+            assert!(outdated.upper_bound() > at(Cursor::END_OF_GAP));
+        }
+        for index in [-1, Cursor::END_OF_GAP - 1] {
+            assert_eq!(PageToken::after(at(index)).lower_bound(), at(index));
+        }
+    }
+
+    #[test]
     fn each_refusal_names_its_cause() {
         let tokens = Tokens::new(&[1; 32]);
         let ours = tokens.print_sync(&token());

@@ -74,14 +74,18 @@ impl Room<'_> {
     fn find_holes(&self, txn: &mut Txn, from: EventNo) -> Step {
         let last = self.head.last_event().min(from.saturating_add(EVENTS_A_STEP));
         let first = first_live_event(txn, self.id);
-        let first = first.and_then(|id| self.read(txn, |graph| graph.as_late(&id)));
-        let since = first.map_or(u64::MAX, |first| first.depth);
+        let since = first.as_ref().and_then(|id| self.read(txn, |graph| graph.as_late(id)));
+        let since = since.map_or(u64::MAX, |first| first.depth);
         let mut has_missed = false;
         for no in from..=last {
             if let Some(id) = self.read(txn, |graph| graph.redaction_without_target(no, since)) {
                 background::start(txn, self.id, Some(&id));
             }
-            let Some(orphan) = self.read(txn, |graph| graph.orphan(no)) else { continue };
+            let Some(mut orphan) = self.read(txn, |graph| graph.orphan(no)) else { continue };
+            if orphan.depth < since {
+                // Of two overlapping joins, release 0.2.0 could list the earlier one last.
+                orphan.nearest = Vec::from_iter(first.clone());
+            }
             for parent in &orphan.missing_parents {
                 record_hole(txn, self.id, parent, orphan.depth, &orphan.nearest);
             }

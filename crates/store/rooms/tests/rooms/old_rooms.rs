@@ -140,6 +140,32 @@ fn history_that_was_listed_after_a_first_stay_moves_before_it() {
     assert_eq!(scene.all_listed(), scene.history.events);
 }
 
+/// `old <- Ben joins <- Ann joins`, where Ben's join was answered last and is listed last.
+#[test]
+fn history_behind_two_overlapping_joins_goes_before_both() {
+    let mut scene = Scene::outside(V11);
+    let mut expected = scene.history.events.clone();
+    let ben = scene.history.append(member(BEN, BEN, "join"));
+    let ann = scene.enter();
+    scene.receive(scene.history.join(&ben));
+    let (last, room) = (scene.remote(message(BOB, "welcome")), scene.history.room.clone());
+    scene.downgrade(&[]);
+    let written = scene.partition.transact(room.as_str(), |txn| {
+        let mut run = TIMELINE.scan(txn, (&room,)).next_back().unwrap();
+        let mut stored = EVENTS.get(txn, (&room, &ben)).unwrap();
+        stored.1 = (run.key.1, 1);
+        run.value.0.push(ben.clone());
+        EVENTS.put(txn, (&room, &ben), &stored);
+        TIMELINE.put(txn, run.key, &run.value);
+        Ok(())
+    });
+    written.unwrap();
+    scene.upgrade();
+    scene.backfill(scene.history.push(&Vec::from_iter(&expected)));
+    expected.extend([ann, last, ben]);
+    assert_eq!(scene.all_listed(), expected);
+}
+
 /// `behind <- keyless <- join`, where no stored event cites `behind`.
 #[test]
 fn what_backfill_had_left_for_a_key_is_still_asked_for() {
