@@ -1,5 +1,6 @@
 //! What users keep for themselves: account data, room tags and sync filters.
 
+use halyard_answer::{pack_filter, unpack_filter};
 use halyard_http::{ApiResult, Client, Ctx, Extract, Incoming, JsonReply, Routes, Services};
 use halyard_identity::RESERVED_KEY;
 use halyard_model::{AccountData, Error, Json, Result};
@@ -181,7 +182,11 @@ async fn create_filter(
     Client { user, body, .. }: Client<create_filter::v3::Request>,
 ) -> ApiResult<create_filter::v3::Response> {
     check_own(&user, &body.user_id)?;
-    let id = ctx.cluster.write(StoreFilter { user, filter: Json::of(&body.filter) }).await?;
+    let filter = Json::of(&body.filter);
+    let id = match pack_filter(&filter) {
+        Some(id) => id,
+        None => ctx.cluster.write(StoreFilter { user, filter }).await?,
+    };
     Ok(create_filter::v3::Response::new(id))
 }
 
@@ -190,6 +195,9 @@ async fn get_filter(
     Client { user, body, .. }: Client<get_filter::v3::Request>,
 ) -> ApiResult<RawReply> {
     check_own(&user, &body.user_id)?;
-    let filter = ctx.read(ReadFilter { user, id: body.filter_id }).await?;
+    let filter = match unpack_filter(&body.filter_id) {
+        None => ctx.read(ReadFilter { user, id: body.filter_id }).await?,
+        packed => packed,
+    };
     Ok(JsonReply(filter.ok_or_else(|| Error::not_found("There is no such filter"))?.to_raw()))
 }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use halyard_answer::PageToken;
+use halyard_answer::{PageToken, render_bundled};
 use halyard_http::{ApiResult, Client, Ctx, Repeatable};
 use halyard_model::{Cursor, Error, Ignored, Result};
 use halyard_protocol::{
@@ -14,7 +14,7 @@ use ruma::{
     api::client::threads::get_threads::v1::{IncludeThreads, Request, Response},
     serde::Raw,
 };
-use serde_json::{Map, Value, json};
+use serde_json::{Value, json};
 
 use crate::{paging::ignored_users, reader::Reader};
 
@@ -95,34 +95,12 @@ impl<'a> Bundles<'a> {
     }
 
     fn value(&self, entry: &Entry) -> Value {
-        self.with(entry, self.by_event.get(&entry.event.event.id).unwrap_or(&Bundle::default()))
-    }
-
-    fn with(&self, entry: &Entry, bundle: &Bundle) -> Value {
-        let mut relations = Map::new();
-        if let Some(thread) = &bundle.thread {
-            let edited = Bundle { edit: thread.latest_edit.clone(), ..Bundle::default() };
-            let summary = json!({
-                "latest_event": self.with(&thread.latest, &edited),
-                "count": thread.count,
-                "current_user_participated": thread.participated,
-            });
-            relations.insert("m.thread".into(), summary);
-        }
-        if let Some(edit) = &bundle.edit {
-            relations.insert("m.replace".into(), self.with(edit, &Bundle::default()));
-        }
-        let references = bundle.references.iter();
-        let chunk: Vec<_> = references.map(|it| json!({ "event_id": it.event.event.id })).collect();
-        if !chunk.is_empty() {
-            relations.insert("m.reference".into(), json!({ "chunk": chunk }));
-        }
-        let rendered = self.reader.render::<Value>(&self.reader.viewer().copy_of(entry));
-        let mut event = rendered.deserialize().unwrap_or_default();
-        if !relations.is_empty() {
-            event["unsigned"]["m.relations"] = relations.into();
-        }
-        event
+        let render = |entry: &Entry| {
+            let rendered = self.reader.render::<Value>(&self.reader.viewer().copy_of(entry));
+            rendered.deserialize().unwrap_or_default()
+        };
+        let bundle = self.by_event.get(&entry.event.event.id);
+        render_bundled(entry, bundle.unwrap_or(&Bundle::default()), &render)
     }
 }
 

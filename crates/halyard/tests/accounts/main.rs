@@ -16,6 +16,7 @@ mod push;
 mod room_settings;
 mod sessions;
 mod stock_clients;
+mod sync_parameters;
 mod threads;
 mod unread;
 mod upgrades;

@@ -129,10 +129,14 @@ impl Response<'_> {
     }
 
     fn state(&self, out: &mut Writer, room: &RoomId, state: &Merged<Arc<Shown>>) {
+        let filter = self.question.filter;
         let shared =
-            |out: &mut Vec<u8>, shown: &Arc<Shown>| self.as_filtered(out, room, shown, None);
+            |out: &mut Vec<u8>, shown: &Arc<Shown>, style| match style == filter.styles().whole {
+                true => Shown::write(shown, out, filter.wants_room_ids().then_some(room), None),
+                false => self.as_filtered(out, room, shown, None),
+            };
         let alone = |out: &mut Writer, shown: &Arc<Shown>| self.event(out, room, shown);
-        state.write_in(out, self.question.filter.style(), shared, alone);
+        state.write_in(out, filter.styles(), shared, alone);
     }
 
     fn event(&self, out: &mut Writer, room: &RoomId, shown: &Shown) {

@@ -21,6 +21,8 @@ pub struct Shown {
     pub event: Arc<Event>,
     /// The event is a tombstone.
     deleted: bool,
+    /// Its `m.relations`, for the one reader whose copy this is.
+    bundle: Option<Json>,
     json: OnceLock<Rendered>,
 }
 
@@ -36,7 +38,11 @@ impl Shown {
     }
 
     pub(crate) fn of(event: Arc<Event>) -> Self {
-        Self { event, deleted: false, json: OnceLock::new() }
+        Self { event, deleted: false, bundle: None, json: OnceLock::new() }
+    }
+
+    pub(crate) fn bundling(event: Arc<Event>, bundle: Json) -> Self {
+        Self { bundle: Some(bundle), ..Self::of(event) }
     }
 
     /// A complete event, because stock clients cannot delete a key and break on a partial one. Its
@@ -61,7 +67,7 @@ impl Shown {
             redacts: None,
             unsigned: Unsigned::default(),
         };
-        Arc::new(Self { event: Arc::new(event), deleted: true, json: OnceLock::new() })
+        Arc::new(Self { deleted: true, ..Self::of(Arc::new(event)) })
     }
 
     pub fn is_tombstone(&self) -> bool {
@@ -122,7 +128,7 @@ impl Shown {
         room: Option<&RoomId>,
         transaction: Option<&str>,
     ) {
-        write_event(out, &self.event, room, transaction, self.deleted);
+        write_event(out, &self.event, room, transaction, self.bundle.as_ref(), self.deleted);
     }
 }
 
@@ -134,7 +140,7 @@ pub fn render_event(
 ) -> Box<RawValue> {
     let transaction = reader.and_then(|(user, device)| own_transaction(event, user, device));
     let mut out = Vec::new();
-    write_event(&mut out, event, room, transaction, false);
+    write_event(&mut out, event, room, transaction, None, false);
     into_raw(&out)
 }
 
@@ -171,6 +177,7 @@ fn write_event(
     event: &Event,
     room: Option<&RoomId>,
     transaction: Option<&str>,
+    bundle: Option<&Json>,
     deleted: bool,
 ) {
     out.object(|out| {
@@ -196,6 +203,9 @@ fn write_event(
             }
             if let Some(redaction) = &unsigned.redacted_because {
                 out.field("redacted_because").raw(redaction.as_str());
+            }
+            if let Some(bundle) = bundle {
+                out.field("m.relations").raw(bundle.as_str());
             }
             if let Some(id) = transaction {
                 out.field("transaction_id").value(id);

@@ -1,6 +1,6 @@
 //! What a client's filter lets through.
 
-use halyard_model::{Error, Result};
+use halyard_model::{Error, Json, Result};
 use halyard_rules::split_path;
 use ruma::{
     OwnedRoomId, RoomId,
@@ -8,7 +8,11 @@ use ruma::{
 };
 use serde_json::{Map, Value};
 
-use crate::{EventFilter, Selection, list::Style, sieve::Lists};
+use crate::{
+    EventFilter, Selection,
+    list::{Style, Styles},
+    sieve::Lists,
+};
 
 const DEFAULT_TIMELINE_LIMIT: usize = 10;
 const MAX_TIMELINE_LIMIT: usize = 1000;
@@ -31,7 +35,7 @@ pub struct Filter {
     wants_room_ids: bool,
     /// `event_fields`, each split into its path, and sorted.
     fields: Option<Vec<Vec<String>>>,
-    style: Style,
+    styles: Styles,
 }
 
 impl Filter {
@@ -44,11 +48,14 @@ impl Filter {
         fields.sort_unstable();
         let ephemeral = EventFilter::from(room.ephemeral);
         let wants_room_ids = event_format == EventFormat::Federation;
-        let is_plain = fields.is_empty() && !wants_room_ids;
+        let whole = if wants_room_ids { Style::of("with room ids") } else { Style::PLAIN };
+        let asked = if fields.is_empty() { whole } else { Style::of((&fields, whole)) };
+        let wants =
+            |kind| ephemeral.allows_type(kind) && ephemeral.allows_content(&Json::empty_object());
         Ok(Self {
-            style: if is_plain { Style::PLAIN } else { Style::of((&fields, wants_room_ids)) },
-            wants_typing: ephemeral.allows_type("m.typing"),
-            wants_receipts: ephemeral.allows_type("m.receipt"),
+            styles: Styles { asked, whole },
+            wants_typing: wants("m.typing"),
+            wants_receipts: wants("m.receipt"),
             wants_left_rooms: room.include_leave,
             counts_by_thread: room.timeline.unread_thread_notifications,
             is_lazy: !room.state.lazy_load_options.is_disabled(),
@@ -104,12 +111,12 @@ impl Filter {
 
     /// Whether events can be sent just as they were rendered for everyone.
     pub(crate) fn keeps_events_whole(&self) -> bool {
-        self.style == Style::PLAIN
+        self.styles.asked == Style::PLAIN
     }
 
     /// Names how it renders events.
-    pub(crate) fn style(&self) -> Style {
-        self.style
+    pub(crate) fn styles(&self) -> Styles {
+        self.styles
     }
 
     pub(crate) fn wants_room_ids(&self) -> bool {

@@ -6,10 +6,12 @@
 
 mod ahead;
 mod body;
+mod bundles;
 mod classic;
 mod device_lists;
 mod event;
 mod filter;
+mod filter_id;
 mod joined;
 mod json;
 mod list;
@@ -28,10 +30,12 @@ mod update;
 mod weight;
 
 pub use body::Body;
+pub use bundles::render_bundled;
 pub use classic::{Dialect, Response};
 pub use device_lists::DeviceLists;
 pub use event::{Shown, render_event};
 pub use filter::Filter;
+pub use filter_id::{pack_filter, unpack_filter};
 pub use halyard_protocol::Viewer;
 pub use joined::{Joined, Summary};
 pub use list::{ITEMS_PER_BLOCK, LONG_LIST, List, StateList, UserList};

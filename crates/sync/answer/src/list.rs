@@ -24,8 +24,10 @@ pub(crate) type Mask = u128;
 pub const ITEMS_PER_BLOCK: usize = Mask::BITS as usize;
 /// Making a list of this many items takes long enough to belong off the async threads.
 pub const LONG_LIST: usize = 4 * ITEMS_PER_BLOCK;
-/// Of each block's forms, and of each list's siftings.
+/// Of each list's siftings, and of the sets of fields that it is rendered with.
 const MOST_KEPT: usize = 4;
+/// With whole events too, in either format.
+const MOST_FORMS: usize = MOST_KEPT + 2;
 
 pub type StateList = List<Arc<Shown>>;
 pub type UserList = List<OwnedUserId>;
@@ -79,6 +81,13 @@ impl Style {
     }
 }
 
+/// How a reader asks for items to be rendered, and the same with all their fields.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Styles {
+    pub asked: Style,
+    pub whole: Style,
+}
+
 /// How a block is rendered.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(crate) struct Form {
@@ -90,9 +99,9 @@ pub(crate) struct Form {
 
 /// The few values that were last asked for, oldest first.
 #[derive(Debug)]
-struct Kept<K, V>(Mutex<Vec<(K, V)>>);
+struct Kept<K, V, const MOST: usize>(Mutex<Vec<(K, V)>>);
 
-impl<K: PartialEq, V: Clone> Kept<K, V> {
+impl<K: PartialEq, V: Clone, const MOST: usize> Kept<K, V, MOST> {
     fn new() -> Self {
         Self(Mutex::default())
     }
@@ -107,7 +116,7 @@ impl<K: PartialEq, V: Clone> Kept<K, V> {
             Some(place) => kept.remove(place).1,
             None => make(),
         };
-        if kept.len() == MOST_KEPT {
+        if kept.len() == MOST {
             kept.remove(0);
         }
         kept.push((wanted, value.clone()));
@@ -125,9 +134,11 @@ pub struct List<T> {
     /// Each item's place, after a hash of its key, sorted. A search then looks at no other item.
     index: Few<(u32, u32)>,
     /// Empty unless the list is shared.
-    blocks: Box<[Kept<Form, Arc<Block>>]>,
+    blocks: Box<[Kept<Form, Arc<Block>, MOST_FORMS>]>,
+    /// The sets of fields that long responses have rendered it with.
+    projections: Mutex<Vec<Style>>,
     /// What each filter leaves out.
-    sifted: Kept<Style, Arc<[Mask]>>,
+    sifted: Kept<Style, Arc<[Mask]>, MOST_KEPT>,
 }
 
 impl<T: Item> List<T> {
@@ -156,7 +167,8 @@ impl<T: Item> List<T> {
         index.sort_unstable();
         let (identity, bytes) =
             (MADE.fetch_add(1, Ordering::Relaxed), items.iter().map(Item::bytes).sum());
-        let list = Self { identity, items, bytes, index, blocks, sifted: Kept::new() };
+        let (projections, sifted) = (Mutex::default(), Kept::new());
+        let list = Self { identity, items, bytes, index, blocks, projections, sifted };
         for number in (0..count).filter(|_| kept >= LONG_LIST) {
             // Now, while this is off the async threads.
             let form = Form { left_out: 0, style: Style::PLAIN, is_first: number == 0 };
@@ -210,6 +222,22 @@ impl<T: Item> List<T> {
     pub(crate) fn part(&self, block: usize, left_out: Mask) -> Part<'_, T> {
         let all = self.items.chunks(ITEMS_PER_BLOCK).nth(block).unwrap_or_default();
         Part { all, left_out }
+    }
+
+    /// The first few sets of fields are obeyed. Readers who ask for any other share one rendering with
+    /// all fields, as the spec allows, so that no mix of filters has each render the list anew.
+    pub(crate) fn grant(&self, Styles { asked, whole }: Styles) -> Style {
+        if asked == whole || !self.is_shared() {
+            return asked;
+        }
+        let mut granted = self.projections.lock();
+        if !granted.contains(&asked) {
+            if granted.len() == MOST_KEPT {
+                return whole;
+            }
+            granted.push(asked);
+        }
+        asked
     }
 
     pub(crate) fn has_rendered(&self, block: usize, left_out: Mask, style: Style) -> bool {

@@ -13,7 +13,7 @@ use crate::{
     List,
     body::Writer,
     json::JsonText,
-    list::{Form, ITEMS_PER_BLOCK, Item, Mask, Part, Style, hash},
+    list::{Form, ITEMS_PER_BLOCK, Item, LONG_LIST, Mask, Part, Style, Styles, hash},
 };
 
 /// Fewer items deflate better with the rest of the response.
@@ -115,9 +115,10 @@ impl<T: Item> Merged<T> {
     }
 
     /// Roughly how much a response must render that no other has.
-    pub(crate) fn unshared_bytes(&self, style: Style) -> usize {
-        let splices = self.len() >= FEWEST_SPLICED;
+    pub(crate) fn unshared_bytes(&self, styles: Styles) -> usize {
+        let len = self.len();
         let of_layer = |layer: &Layer<T>| {
+            let (splices, style) = (len >= FEWEST_SPLICED, layer.style_among(len, styles));
             let lacking = layer.blocks().filter(|(number, block)| {
                 !(splices && layer.list.has_rendered(*number, block.left_out, style))
             });
@@ -129,26 +130,28 @@ impl<T: Item> Merged<T> {
 
     /// Writes the array. Items outside shared blocks are given to `alone`.
     pub(crate) fn write(&self, out: &mut Writer, alone: impl Fn(&mut Writer, &T)) {
-        self.write_in(out, Style::PLAIN, |out, item| item.write(out), alone);
+        self.write_in(out, Styles::default(), |out, item, _| item.write(out), alone);
     }
 
-    /// The same, where `shared` writes an item as all who ask for `style` are shown it.
+    /// The same, where `shared` writes an item as all who are granted a style are shown it.
     pub(crate) fn write_in(
         &self,
         out: &mut Writer,
-        style: Style,
-        shared: impl Fn(&mut Vec<u8>, &T),
+        styles: Styles,
+        shared: impl Fn(&mut Vec<u8>, &T, Style),
         alone: impl Fn(&mut Writer, &T),
     ) {
-        let splices = self.len() >= FEWEST_SPLICED;
+        let len = self.len();
         out.array(|out| {
             for layer in &self.0 {
+                let (splices, style) = (len >= FEWEST_SPLICED, layer.style_among(len, styles));
+                let shared = |out: &mut Vec<u8>, item: &T| shared(out, item, style);
                 for (number, block) in layer.blocks() {
                     out.break_if_long();
                     if splices && layer.list.is_shared() && block.len() >= FEWEST_IN_BLOCK {
                         let is_first = out.is_at_start();
                         let form = Form { left_out: block.left_out, style, is_first };
-                        out.splice(&layer.list.rendered(number, form, &shared));
+                        out.splice(&layer.list.rendered(number, form, shared));
                     } else {
                         block.items().for_each(|item| alone(out.element(), item));
                     }
@@ -202,6 +205,11 @@ fn keep_last<T: Item>(layers: &mut [Layer<T>]) {
 }
 
 impl<T: Item> Layer<T> {
+    /// Where all layers together have `items`. A few cost little to render in any style.
+    fn style_among(&self, items: usize, styles: Styles) -> Style {
+        if items < LONG_LIST { styles.asked } else { self.list.grant(styles) }
+    }
+
     pub fn list(&self) -> &Arc<List<T>> {
         &self.list
     }

@@ -14,7 +14,7 @@ use ruma::RoomId;
 
 use crate::{
     Few, Filter, Joined, Merged, Question, RoomSource, Selection, SettingsChange, Shown, Since,
-    Step, Summary, Timeline, ahead::reading_ahead, list::Item, start::state_at_start,
+    Step, Summary, Timeline, ahead::reading_ahead, bundles, list::Item, start::state_at_start,
 };
 
 #[derive(Debug)]
@@ -273,6 +273,9 @@ impl Stay {
             self.add_members(heroes);
             let members = room.members(at, &self.members_needed(question)).await?;
             self.add_members(members);
+        }
+        if self.timeline.limited {
+            Box::pin(bundles::attach(question, room, &mut self.timeline)).await?;
         }
         let superseded = self.superseded();
         let mut state_at_start = self.state_at_start(question, room, &superseded).await?;

@@ -11,7 +11,7 @@ const IGNORED_USERS: &str = "m.ignored_user_list";
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Settings {
-    ignored: Arc<Ignored>,
+    pub(crate) ignored: Arc<Ignored>,
     counting: Counting,
 }
 

@@ -116,6 +116,10 @@ impl EventFilter {
         self.senders.allow(sender.as_str())
     }
 
+    pub(crate) fn allows_content(&self, content: &Json) -> bool {
+        self.url.is_none_or(|url| has_url(content) == (url == UrlFilter::EventsWithUrl))
+    }
+
     /// Leaves in `state` what it lets through.
     pub(crate) async fn sift_state(&self, room: &RoomId, state: &mut Merged<Arc<Shown>>) {
         if self.allows_all(room) {
@@ -150,7 +154,10 @@ impl EventFilter {
     pub(crate) async fn sift(&self, data: Vec<AccountData>) -> Vec<AccountData> {
         let (mut sieve, mut kept) = (self.sieve(), Vec::new());
         for data in data {
-            if kept.len() < self.limit && sieve.allows_type(&data.kind).await {
+            if kept.len() < self.limit
+                && self.allows_content(&data.content)
+                && sieve.allows_type(&data.kind).await
+            {
                 kept.push(data);
             }
         }
@@ -186,7 +193,7 @@ impl Sieve<'_> {
         filter.allows_room(room)
             && filter.allows_sender(&event.sender)
             && self.allows_type(&event.kind).await
-            && filter.url.is_none_or(|url| has_url(event) == (url == UrlFilter::EventsWithUrl))
+            && filter.allows_content(&event.content)
     }
 
     async fn allows_type(&mut self, kind: &str) -> bool {
@@ -213,12 +220,12 @@ impl Sieve<'_> {
     }
 }
 
-fn has_url(event: &Event) -> bool {
+fn has_url(content: &Json) -> bool {
     #[derive(serde::Deserialize)]
     struct Content {
         url: Option<IgnoredAny>,
     }
-    event.content.parse::<Content>().is_ok_and(|content| content.url.is_some())
+    content.parse::<Content>().is_ok_and(|content| content.url.is_some())
 }
 
 #[cfg(test)]

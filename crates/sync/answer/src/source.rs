@@ -10,8 +10,11 @@ use futures::{StreamExt, poll, stream::FuturesOrdered};
 use halyard_model::{
     AccountData, CountingRules, Cursor, Membership, Position, Receipt, Result, RoomTotals, Unread,
 };
-use halyard_protocol::At;
-use ruma::{EventId, OwnedUserId, RoomId};
+use halyard_protocol::{
+    At,
+    relations::{Bundle, ReadBundles},
+};
+use ruma::{EventId, OwnedEventId, OwnedUserId, RoomId};
 use smallvec::SmallVec;
 
 use crate::{Placed, Shown, StateList, Step, UserList};
@@ -90,6 +93,11 @@ pub trait RoomSource: Sync {
         at: Position,
         id: &EventId,
     ) -> impl Future<Output = Result<Option<Arc<Placed>>>> + Send;
+
+    fn bundles(
+        &self,
+        query: ReadBundles,
+    ) -> impl Future<Output = Result<Vec<(OwnedEventId, Bundle)>>> + Send;
 
     /// Oldest first.
     fn receipts(

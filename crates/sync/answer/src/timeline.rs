@@ -3,8 +3,9 @@
 use std::sync::Arc;
 
 use halyard_model::{Cursor, Position, Result};
+use ruma::OwnedEventId;
 
-use crate::{Few, PageToken, Placed, Question, RoomSource};
+use crate::{Few, PageToken, Placed, Question, RoomSource, bundles::parent_of};
 
 /// A filter that matches next to nothing must not make one answer read a room's whole history.
 const MOST_EVENTS_SCANNED: usize = 10_000;
@@ -27,6 +28,10 @@ pub struct Timeline {
     /// Where paging backwards starts if there are no events.
     pub end: PageToken,
     pub(crate) hidden: Hidden,
+    /// The events to which those that were left out relate.
+    pub(crate) parents_of_hidden: Vec<OwnedEventId>,
+    /// The position that it ends at.
+    pub(crate) upto: Position,
     /// Roughly, as JSON.
     pub(crate) bytes: usize,
 }
@@ -59,7 +64,7 @@ impl Timeline {
         let (mut bytes_kept, mut bytes_scanned) = (0, 0);
         let arrived = viewer.memberships.first().map(|first| first.position);
         let arrived = arrived.filter(|_| after == Cursor::START);
-        let mut hidden = Hidden::default();
+        let (mut hidden, mut parents_of_hidden) = (Hidden::default(), Vec::new());
         let mut before = Cursor::end_of(upto);
         let limited = 'scan: loop {
             // One more than the limit shows whether the limit cuts anything off.
@@ -72,7 +77,11 @@ impl Timeline {
                 bytes_scanned += event.bytes();
                 let is_early = Some(placed.entry.cursor.position) < arrived;
                 unseen += usize::from(is_early && !viewer.can_see(&placed.entry));
-                if wanted(&placed) && sieve.allows(room.id(), event).await {
+                let is_shown = wanted(&placed) && sieve.allows(room.id(), event).await;
+                if !is_shown {
+                    parents_of_hidden.extend(parent_of(event));
+                }
+                if is_shown {
                     if events.len() == limit || bytes_kept >= share.min(MOST_TIMELINE_BYTES) {
                         break 'scan true;
                     }
@@ -96,6 +105,6 @@ impl Timeline {
         };
         events.reverse();
         let end = PageToken::after(Cursor::end_of(upto));
-        Ok(Self { events, limited, end, hidden, bytes: bytes_kept })
+        Ok(Self { events, limited, end, hidden, parents_of_hidden, upto, bytes: bytes_kept })
     }
 }

@@ -4,7 +4,7 @@ use halyard_model::AccountData;
 
 use crate::{
     Contents, Filter, Section, Update,
-    list::{Item, Style},
+    list::{Item, Styles},
 };
 
 const ROOM_BYTES: usize = 4000;
@@ -17,7 +17,7 @@ const TAKING_APART_FACTOR: usize = 16;
 impl Update<'_> {
     /// Roughly. Blocks that responses share are not counted.
     pub fn weight(&self, filter: &Filter, accepts_gzip: bool) -> usize {
-        let (is_whole, style) = (filter.keeps_events_whole(), filter.style());
+        let (is_whole, style) = (filter.keeps_events_whole(), filter.styles());
         let of_contents =
             |Contents { timeline, state, state_at_start, account_data, .. }: &Contents| {
                 let state = state.unshared_bytes(style) + state_at_start.unshared_bytes(style);
@@ -33,8 +33,8 @@ impl Update<'_> {
             }
         });
         let (rooms, lists) = (rooms.sum::<usize>(), &self.device_lists);
-        let users =
-            lists.changed.unshared_bytes(Style::PLAIN) + lists.left.unshared_bytes(Style::PLAIN);
+        let users = lists.changed.unshared_bytes(Styles::default())
+            + lists.left.unshared_bytes(Styles::default());
         let to_device: usize = self.to_device.iter().map(|event| event.as_str().len()).sum();
         let besides = of_data(&self.account_data) + to_device + users;
         let taking_apart =

@@ -18,8 +18,9 @@ use halyard_protocol::{
         CountUnread, HEROES_KEPT, ReadActivity, ReadChanges, ReadEvent, ReadHeroes, ReadPresent,
         ReadReceipts, ReadState, ReadTimeline, RoomOf,
     },
+    relations::{Bundle, ReadBundles},
 };
-use ruma::{EventId, OwnedRoomId, OwnedUserId, RoomId};
+use ruma::{EventId, OwnedEventId, OwnedRoomId, OwnedUserId, RoomId};
 
 use super::{elsewhere::Elsewhere, gather::Gathering};
 use crate::{
@@ -341,6 +342,10 @@ impl<B: Backend> RoomSource for View<'_, B> {
             Ok((Arc::new(placed), weight))
         };
         Ok((*self.remembered(Fact::Event(at, id.to_owned()), read).await?).clone())
+    }
+
+    async fn bundles(&self, query: ReadBundles) -> Result<Vec<(OwnedEventId, Bundle)>> {
+        self.read(query).await
     }
 
     async fn receipts(&self, after: Position, upto: Position) -> Result<Vec<Receipt>> {

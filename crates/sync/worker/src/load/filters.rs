@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use halyard_answer::Filter;
+use halyard_answer::{Filter, unpack_filter};
 use halyard_model::{Error, Frontier, Result};
 use halyard_protocol::accounts::ReadFilter;
 
@@ -31,6 +31,9 @@ impl NamedFilter {
         };
         let read = || async {
             let Some(id) = id else { return parse(name.unwrap_or("{}")) };
+            if let Some(filter) = unpack_filter(id) {
+                return parse(filter.as_str());
+            }
             let query = ReadFilter { user: user.id.clone(), id: id.to_owned() };
             let stored = shared.read(frontier, query).await?;
             parse(stored.ok_or_else(|| Error::invalid_param("There is no such filter"))?.as_str())

@@ -196,20 +196,33 @@ async fn the_readers_of_a_merge_let_other_tasks_pass() {
     }
 }
 
-/// A known issue: this asserts the fault.
 #[tokio::test(start_paused = true)]
-async fn a_merge_is_rendered_for_each_reader_if_they_ask_for_five_sets_of_fields() {
+async fn a_merge_is_rendered_once_for_four_sets_of_fields_and_once_for_all_others() {
     let world = World::new();
     let worker = world.worker();
     let client = reader(&world, &worker, "ann").await;
     world.send("r", (0..COMMITS).flat_map(names).map(|name| member(&name, "join")));
     let mut bodies = Vec::new();
-    for field in ["a", "b", "c", "d", "e", "a"] {
-        let filter = json!({"event_fields": ["type", "state_key", field]});
-        bodies.push(client.clone().filtered(filter).ask(&worker).await.unwrap());
+    let asked = ["a", "b", "c", "d", "e", "f", "g", "h", "a", "b", "c", "d"];
+    for (nth, field) in asked.into_iter().enumerate() {
+        let format = if ["g", "h"].contains(&field) { "federation" } else { "client" };
+        let filter = json!({"event_fields": ["type", "state_key", field], "event_format": format});
+        let body = client.clone().filtered(filter).ask(&worker).await.unwrap();
+        let response = parse(&body);
+        let events = &joined(&response, "r")["state_after"]["events"];
+        let having = |name| items(events).filter(|event| event.get(name).is_some()).count();
+        let all = (0..COMMITS).flat_map(names).count();
+        let wanted = [true, (4..8).contains(&nth), format == "federation"];
+        assert_eq!(
+            ["state_key", "content", "room_id"].map(having),
+            wanted.map(|is| usize::from(is) * all)
+        );
+        bodies.push(body);
     }
-    let (own, all) = unshared(&bodies[5], &bodies[0]);
-    assert!(own > all / 2, "only {own} of {all} bytes were rendered again");
+    for (later, earlier) in [(5, 4), (7, 6), (8, 0), (9, 1), (10, 2), (11, 3)] {
+        let (own, all) = unshared(&bodies[later], &bodies[earlier]);
+        assert!(own < all / 10, "{own} of {all} bytes were rendered again for reader {later}");
+    }
 }
 
 /// They all come at once, and catch up only a few at a time.

@@ -7,7 +7,7 @@ use std::{
 };
 
 use halyard_model::*;
-use halyard_protocol::{At, Query, accounts::*, history::*, writers::*};
+use halyard_protocol::{At, Query, accounts::*, history::*, relations::ReadBundles, writers::*};
 use ruma::{OwnedDeviceId, OwnedUserId, RoomId, UserId};
 
 use crate::counter::Counter;
@@ -147,6 +147,7 @@ impl History {
                 });
                 messages.filter(|one| one.number > after).take(query.limit as usize).cloned().collect()
             },
+            ReadBundles: |_| Vec::new(),
             ReadFilter: |query| self.filters.get(&query.id).cloned(),
         }
         panic!("a worker has no business with {}", Q::NAME);

@@ -161,3 +161,16 @@ async fn a_message_in_a_room_that_was_long_quiet_costs_no_read() {
         assert_eq!(ann.reads(), [""; 0], "{kind:?}");
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_limited_timeline_costs_no_read_unless_one_of_its_events_has_a_bundle() {
+    for kind in KINDS {
+        let mut ann = Poller::new(kind).await;
+        let reply = json!({"m.relates_to": {"rel_type": "m.thread", "event_id": "$older"}});
+        for _ in 0..20 {
+            ann.world.send("0", [event("bob", "m.room.message", None, reply.clone())]);
+        }
+        assert!(ann.sync().await.to_string().contains(r#""limited":true"#));
+        assert_eq!(ann.reads(), [""; 0], "{kind:?}");
+    }
+}

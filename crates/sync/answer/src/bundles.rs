@@ -1,0 +1,104 @@
+//! The [aggregations] that are bundled with an event, in `unsigned["m.relations"]`.
+//!
+//! Of a sync's timelines only a `limited` one has them. An event's children follow it, so the search
+//! for a timeline has met them all, and the store is asked only about the events that they name.
+//!
+//! [aggregations]: https://spec.matrix.org/v1.16/client-server-api/#aggregations-of-child-events
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use halyard_model::{Event, Json, Result};
+use halyard_protocol::{
+    history::Entry,
+    relations::{Bundle, ReadBundles},
+};
+use ruma::OwnedEventId;
+use serde::Deserialize;
+use serde_json::{Map, Value, json};
+
+use crate::{Placed, Question, RoomSource, Shown, Timeline, render_event};
+
+const BUNDLED: [&str; 3] = ["m.thread", "m.replace", "m.reference"];
+
+/// The event whose bundle this one may be part of.
+pub(crate) fn parent_of(event: &Event) -> Option<OwnedEventId> {
+    #[derive(Deserialize)]
+    struct Content {
+        #[serde(rename = "m.relates_to")]
+        relation: Relation,
+    }
+    #[derive(Deserialize)]
+    struct Relation {
+        rel_type: String,
+        event_id: OwnedEventId,
+    }
+    let content = Some(&event.content).filter(|content| content.as_str().contains("rel_type"))?;
+    let Relation { rel_type, event_id } = content.parse::<Content>().ok()?.relation;
+    BUNDLED.contains(&&*rel_type).then_some(event_id)
+}
+
+/// Gives the events of `timeline` their bundles, as of its end.
+pub(crate) async fn attach(
+    question: &Question<'_>,
+    room: &impl RoomSource,
+    timeline: &mut Timeline,
+) -> Result<()> {
+    let shown = timeline.events.iter().map(|placed| &*placed.shown.event);
+    let mut parents = BTreeSet::from_iter(shown.clone().filter_map(parent_of));
+    parents.extend(std::mem::take(&mut timeline.parents_of_hidden));
+    let parents = shown.filter(|event| event.state_key.is_none() && parents.contains(&event.id));
+    let events = Vec::from_iter(parents.map(|event| event.id.clone()));
+    if events.is_empty() {
+        return Ok(());
+    }
+    let ignored = (*question.settings.ignored).clone();
+    let viewer = question.viewer(room);
+    let (reader, at) = (viewer.into(), timeline.upto);
+    let bundles = room.bundles(ReadBundles { room: room.id().into(), events, at, reader, ignored });
+    let render = |entry: &Entry| {
+        let reader = Some((question.user, question.device));
+        serde_json::from_str(render_event(&viewer.copy_of(entry), Some(room.id()), reader).get())
+            .unwrap_or_default()
+    };
+    for (id, bundle) in bundles.await? {
+        if let Some(placed) = timeline.events.iter_mut().find(|placed| placed.shown.event.id == id)
+        {
+            let relations = Json::of(&render_bundle(&bundle, &render));
+            timeline.bytes += relations.as_str().len();
+            let shown = Shown::bundling(placed.shown.event.clone(), relations);
+            *placed = Arc::new(Placed { entry: placed.entry.clone(), shown });
+        }
+    }
+    Ok(())
+}
+
+/// `entry` as `render` gives it, with its bundle.
+pub fn render_bundled(entry: &Entry, bundle: &Bundle, render: &impl Fn(&Entry) -> Value) -> Value {
+    let (mut event, relations) = (render(entry), render_bundle(bundle, render));
+    if !relations.is_empty() {
+        event["unsigned"]["m.relations"] = relations.into();
+    }
+    event
+}
+
+fn render_bundle(bundle: &Bundle, render: &impl Fn(&Entry) -> Value) -> Map<String, Value> {
+    let mut relations = Map::new();
+    if let Some(thread) = &bundle.thread {
+        let edited = Bundle { edit: thread.latest_edit.clone(), ..Bundle::default() };
+        let summary = json!({
+            "latest_event": render_bundled(&thread.latest, &edited, render),
+            "count": thread.count,
+            "current_user_participated": thread.participated,
+        });
+        relations.insert("m.thread".into(), summary);
+    }
+    if let Some(edit) = &bundle.edit {
+        relations.insert("m.replace".into(), render(edit));
+    }
+    let references = bundle.references.iter();
+    let chunk: Vec<_> = references.map(|it| json!({ "event_id": it.event.event.id })).collect();
+    if !chunk.is_empty() {
+        relations.insert("m.reference".into(), json!({ "chunk": chunk }));
+    }
+    relations
+}
