@@ -10,9 +10,6 @@ use tokio::{process::Command, time::sleep};
 
 use crate::archive::THIS_RELEASE;
 
-/// Enough for each partition to begin, and too few for all to finish.
-const STEPS_BEFORE_CRASH: u32 = 6;
-
 /// Those that a server will have when it next starts.
 pub struct Failpoints(NamedTempFile);
 
@@ -26,7 +23,7 @@ impl Failpoints {
         ["sh", "-c", r#"exec env "FAILPOINTS=$(cat "$0")" "$@""#, &file].map(Into::into).into()
     }
 
-    /// Each process hangs after so many steps of its migrations, each just before its commit.
+    /// Each process commits so many steps of its migrations, and hangs in those that follow.
     fn hang_after(&self, steps: u32) -> Result<()> {
         Ok(fs::write(&self.0, format!("partition.migration_step={steps}*off->sleep(600000)"))?)
     }
@@ -74,14 +71,15 @@ pub async fn while_marking(server: &mut Launched, failpoints: &Failpoints) -> Re
 pub async fn while_migrating(server: &mut Launched, failpoints: &Failpoints) -> Result<()> {
     let mut status = Command::new(THIS_RELEASE);
     status.args(["admin", "--dir"]).arg(server.data_dir()).arg("status").kill_on_drop(true);
-    failpoints.hang_after(STEPS_BEFORE_CRASH)?;
+    failpoints.hang_after(1)?;
     let stuck = async {
         let mut before = Vec::new();
         loop {
             let report = String::from_utf8(status.output().await?.stdout)?;
-            let now = report.lines().filter(|it| it.contains("is migrating before it serves"));
+            let now = report.lines().filter(|it| it.contains("is migrating"));
             let now = Vec::from_iter(now.map(str::to_owned));
-            if now == before && now.iter().any(|it| it.contains(" done")) {
+            let shows = |words| now.iter().any(|line: &String| line.contains(words));
+            if now == before && shows("before it serves") && shows(" done") {
                 return Ok(());
             }
             before = now;

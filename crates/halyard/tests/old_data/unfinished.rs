@@ -198,13 +198,13 @@ impl Unfinished {
         until("an orphan", json!(["Child", "Parent"]), || messages(&self.awaiting_parent)).await?;
 
         let (room, token, seen) = self.half_fetched;
-        let all = match is_restored {
-            true => history(ann, &room, None).await?,
-            false => {
-                [vec!["Unsent".into()], seen, history(ann, &room, Some(token)).await?].concat()
-            }
-        };
-        assert_eq!(all, Vec::from_iter(long_history().chain(["Unsent".into()]).rev()));
+        let all = Vec::from_iter(long_history().chain(["Unsent".into()]).rev());
+        if !is_restored {
+            // The upgrade reorders a gap, so a token from within one starts again at its end.
+            assert!(all[1..].starts_with(&seen));
+            assert_eq!(history(ann, &room, Some(token)).await?, all[1..]);
+        }
+        assert_eq!(history(ann, &room, None).await?, all);
         let is_sent =
             async || Ok(host.received_pdus().iter().any(|it| it.id == self.unsent).into());
         until("the unsent event", json!(true), is_sent).await?;

@@ -181,6 +181,7 @@ impl Migration {
             CURSORS.put(txn, (self.name, &*owner), &next);
             // Whatever its type, it may stand for rows that have changed.
             txn.take_memo::<()>();
+            fail::fail_point!("partition.migration_step");
         }
         Ok(next.is_some())
     }

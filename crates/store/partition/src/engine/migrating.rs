@@ -153,11 +153,7 @@ impl<'a> Run<'a> {
                 request: new_request_id(),
                 tells_repeats: true,
                 settles: false,
-                decide: Box::new(move |txn| {
-                    let reply = work(&migration, txn)?;
-                    fail::fail_point!("partition.migration_step");
-                    Ok(encode(&reply))
-                }),
+                decide: Box::new(move |txn| Ok(encode(&work(&migration, txn)?))),
                 caller,
             };
             drop(self.hosted.inbox.read().as_ref().map(|inbox| inbox.send(task)));
