@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use halyard_model::{Event, Result, StateKey};
+use halyard_model::{Event, Membership, Result, StateKey};
 use halyard_protocol::{gaps::ReadPastState, history::Entry};
 
 use crate::reader::{Reader, Select};
@@ -19,7 +19,12 @@ pub async fn read(reader: &Reader, page: &[Entry], extent: Extent) -> Result<Vec
     let mut page = Vec::from_iter(page);
     page.sort_unstable_by_key(|entry| entry.cursor);
     let Some(&newest) = page.last() else { return Ok(Vec::new()) };
-    let is_live = |entry: &&Entry| entry.cursor.index >= 0;
+    // A user sees their own removal even where its time is hidden from them, so the commit's rules hold for it.
+    let removes_reader = |event: &Event| {
+        matches!(event.membership, Some(Membership::Leave | Membership::Ban))
+            && event.state_key.as_deref() == Some(reader.user.as_str())
+    };
+    let is_live = |entry: &&Entry| entry.cursor.index >= 0 || removes_reader(&entry.event.event);
     let last_of_each = BTreeMap::from_iter(page.iter().map(|it| (&it.event.event.sender, *it)));
     let (live, past): (Vec<_>, Vec<_>) = last_of_each.into_values().partition(is_live);
 
