@@ -8,11 +8,12 @@ from servers import User
 
 
 def test_an_encrypted_chat_starts_from_a_search(world: SimpleNamespace, log_in: Callable) -> None:
-    ann, bob = (log_in("matrix-js-sdk", world.home.register(name)) for name in ("ann", "bob"))
-    world.home.register("bobby")
+    # A name that no other test uses, since a search also finds the members of public rooms.
+    ann, bob = (log_in("matrix-js-sdk", world.home.register(name)) for name in ("ann", "robert"))
+    world.home.register("roberta")
     bob.join(ann.user.create_room(encrypted=False))
 
-    room = ann.ask("chat_with", name="Bob")
+    room = ann.ask("chat_with", name="Robert")
     bob.join(room)
     ann.sees(room, bob.user.id)
     members = ann.user.call("GET", f"/rooms/{room}/members")["chunk"]
