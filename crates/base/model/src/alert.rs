@@ -157,6 +157,11 @@ impl CountingRules {
         own.unwrap_or(&DEFAULT)
     }
 
+    pub fn watches(&self) -> impl Iterator<Item = WatchId> {
+        self.rules.iter().filter_map(|rule| rule.watch)
+    }
+
+    /// For an alert from after the reader set these watches.
     pub fn urgency(&self, alert: &Alert, reader: &UserId) -> Urgency {
         if alert.traits.has(Traits::REDACTED)
             || alert.hidden_from.contains(reader)

@@ -13,7 +13,7 @@ use crate::{Alert, CountingRules, RoomCommit, Tally, Thread};
 /// How many of a member's unread threads a device is told of one by one.
 pub const THREADS_LISTED: usize = 100;
 /// How many are counted apart until a device asks for them.
-pub const THREADS_LISTED_UNASKED: usize = 8;
+pub const THREADS_LISTED_UNASKED: usize = 4;
 /// The store counts more alerts than this sooner than a worker tries them.
 const MOST_ALERTS_TRIED: u64 = 1024;
 
@@ -69,11 +69,16 @@ pub struct UnreadChanges {
     pub thread_marks: Vec<ThreadMark>,
     /// Any count may have changed, in a way that only the store can tell.
     pub recounts_all: bool,
+    /// A member who has given up a watch. If they set it again, it starts anew.
+    pub unwatched_by: Option<OwnedUserId>,
 }
 
 impl UnreadChanges {
     pub fn is_empty(&self) -> bool {
-        self.raised.is_empty() && self.thread_marks.is_empty() && !self.amends()
+        self.raised.is_empty()
+            && self.thread_marks.is_empty()
+            && self.unwatched_by.is_none()
+            && !self.amends()
     }
 
     /// Whether earlier events may now count otherwise.
@@ -190,12 +195,19 @@ pub struct Unread {
     /// No unread alert that the rules silence has a higher number. It is 0 if there is none.
     pub silenced_in_main: u64,
     pub silenced_in_threads: u64,
+    /// All the rules' watches apply to the alerts after this number, if that is known.
+    pub watched_after: Option<u64>,
 }
 
 impl Unread {
     pub fn total(&self) -> Count {
         let threads = self.threads.values().map(|thread| thread.count);
         threads.fold(self.main.count + self.unlisted.count, |sum, count| sum + count)
+    }
+
+    /// The same under other rules, if it takes no store to tell.
+    pub fn under_other_rules(&self) -> Option<Self> {
+        self.is_all_read().then(|| Self { watched_after: None, ..self.clone() })
     }
 
     /// Then the counts are zero under any rules.
@@ -220,13 +232,20 @@ impl Unread {
         user: &UserId,
         own_rules: Option<&CountingRules>,
     ) -> Option<Self> {
-        let UnreadChanges { raised, amended, thread_marks, recounts_all } = &commit.unread;
-        (!recounts_all).then_some(())?;
+        let UnreadChanges { raised, amended, thread_marks, recounts_all, unwatched_by } =
+            &commit.unread;
+        (!recounts_all && unwatched_by.as_deref() != Some(user)).then_some(())?;
         let rules = CountingRules::or_default(own_rules);
+        let watched_after = self.watched_after.unwrap_or(u64::MAX);
+        let urgency = |alert: &Alert| {
+            let is_sure = alert.number > watched_after
+                || !rules.watches().any(|it| alert.watches.contains(&it));
+            is_sure.then(|| rules.urgency(alert, user))
+        };
         let before = std::mem::replace(&mut self.tally, commit.totals.tally).notifying;
         let gained = self.tally.notifying.checked_sub(before)?;
         for (was, is) in amended {
-            match (rules.urgency(was, user), rules.urgency(is, user)) {
+            match (urgency(was)?, urgency(is)?) {
                 (old, new) if old == new => {}
                 (old, Urgency::Silent) => self.withdraw(is, old.count())?,
                 _ => return None,
@@ -240,7 +259,9 @@ impl Unread {
                 false => Cow::Borrowed(&raised[..]),
             });
             let alerts = alerts.filter(|alerts| alerts.len() as u64 == gained)?;
-            alerts.iter().for_each(|alert| self.add(alert, rules.urgency(alert, user)));
+            for alert in alerts.iter() {
+                self.add(alert, urgency(alert)?);
+            }
         }
         if let Ok(own) = commit.read_marks.binary_search_by_key(&user, |(reader, _)| reader) {
             let upto = commit.read_marks[own].1.tally.notifying;

@@ -69,11 +69,12 @@ impl<'a> Label<'a> {
     }
 
     pub fn read(self, rows: &Rows, room: &RoomId, range: &RangeInclusive<u64>) -> Numbers {
+        if range.is_empty() {
+            return Numbers::new();
+        }
         let ((table, name), mut numbers) = (self.stored(), Numbers::new());
         let (first, last) = (range.start() / NUMBERS_A_CHUNK, range.end() / NUMBERS_A_CHUNK);
-        if range.is_empty() {
-            return numbers;
-        } else if last - first < MOST_POINT_READS {
+        if last - first < MOST_POINT_READS {
             let chunk = |nth| Some(table.get(rows, (room, &name, nth))?.numbers(nth));
             (first..=last).filter_map(chunk).for_each(|more| numbers |= more);
         } else {

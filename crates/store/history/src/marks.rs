@@ -27,7 +27,7 @@ pub fn thread(rows: &Rows, room: &RoomId, user: &UserId, root: Option<&EventId>)
 }
 
 /// A mark for one thread reads the replies up to it, which counting finds under one label.
-fn label_read(
+pub fn label_read(
     txn: &mut Txn,
     room: &RoomId,
     user: &UserId,
@@ -36,24 +36,6 @@ fn label_read(
 ) {
     let replies = Label::InThread(root).read(txn, room, &range);
     Label::ReadBy(user).set(txn, room, replies, true);
-}
-
-/// Does so for at most `limit` of the marks that earlier formats stored. Returns the last one's user
-/// and root, to go on from, unless that was the end.
-pub fn label_old_marks(
-    txn: &mut Txn,
-    room: &RoomId,
-    done: Option<(OwnedUserId, String)>,
-    limit: usize,
-) -> Option<(OwnedUserId, String)> {
-    let marks = THREAD_MARKS.scan(txn, (room,)).map(|row| ((row.key.1, row.key.2), row.value));
-    let marks = Vec::from_iter(marks.filter(|(key, _)| Some(key) > done.as_ref()).take(limit));
-    for ((user, root), upto) in &marks {
-        if let Ok(root) = <&EventId>::try_from(root.as_str()) {
-            label_read(txn, room, user, root, 1..=*upto);
-        }
-    }
-    marks.into_iter().nth(limit - 1).map(|(key, _)| key)
 }
 
 /// The marks that one commit moves.

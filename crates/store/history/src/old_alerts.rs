@@ -3,8 +3,10 @@
 //! Those formats had a row only for a thread's reply, a redacted event and a few others. All else is
 //! read from the events, which keep their numbers, so every mark stays right.
 
+use std::ops::Bound::Excluded;
+
 use halyard_model::{Alert, Alert4, CommitNo, Result, Tally, Traits, Urgency};
-use halyard_partition::{Builder, Migration, Table, TableNo, Txn};
+use halyard_partition::{Builder, Migration, Recent, Table, TableNo, Txn};
 use ruma::{OwnedRoomId, OwnedUserId, RoomId, ServerName};
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +21,8 @@ const EXCEPTIONS: Table<(OwnedRoomId, u64), (Alert4, bool)> = Table::new(TableNo
 const HIDDEN: Table<(OwnedRoomId, OwnedUserId, u64), ()> = Table::new(TableNo::HiddenAlerts);
 const UNTALLIED: Table<(OwnedRoomId, u64), ()> = Table::new(TableNo::UntalliedAlerts);
 const MENTIONS: Table<(OwnedUserId, OwnedRoomId, u64), ()> = Table::new(TableNo::Mentions);
+/// It stays in use. Here its users are plain text, so that a range can end after them all.
+const THREAD_MARKS: Recent<(OwnedRoomId, String, String), u64> = Recent::new(TableNo::ThreadMarks);
 
 const ROWS_A_STEP: usize = 2048;
 
@@ -27,7 +31,7 @@ enum Progress {
     /// The last event that is done, and the room's tally after it.
     Events(Place, Tally),
     /// The user and the root of the last mark that is done.
-    ThreadMarks(Option<(OwnedUserId, String)>),
+    ThreadMarks((String, String)),
 }
 
 pub fn register(builder: &mut Builder, server_name: &ServerName) {
@@ -54,13 +58,21 @@ fn step(
             }
             match events.get(ROWS_A_STEP - 1) {
                 Some(last) => return Ok(Some(Progress::Events(last.place, tally))),
-                None => None,
+                None => Default::default(),
             }
         }
     };
-    Ok(marks::label_old_marks(txn, room, marks_done, ROWS_A_STEP)
-        .map(Some)
-        .map(Progress::ThreadMarks))
+    let (user, root) = (marks_done.0.as_str(), marks_done.1.as_str());
+    // Every user's id begins with `@`, which `A` follows.
+    let left = THREAD_MARKS.range(txn, (Excluded((room, user, root)), Excluded((room, "A", ""))));
+    let marks =
+        Vec::from_iter(left.take(ROWS_A_STEP).map(|row| ((row.key.1, row.key.2), row.value)));
+    for ((user, root), upto) in &marks {
+        if let (Ok(user), Ok(root)) = (user.as_str().try_into(), root.as_str().try_into()) {
+            marks::label_read(txn, room, user, root, 1..=*upto);
+        }
+    }
+    Ok(marks.into_iter().nth(ROWS_A_STEP - 1).map(|(last, _)| Progress::ThreadMarks(last)))
 }
 
 fn raise(txn: &mut Txn, ours: &ServerName, room: &RoomId, stored: &Stored, before: Tally) {

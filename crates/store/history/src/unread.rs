@@ -3,10 +3,10 @@
 //! It starts from the numbers after the member's marks. Each rule in turn takes those that have all
 //! its [labels](Label), as it would take one event. No event is read, and no text is matched.
 
-use std::ops::RangeInclusive;
+use std::{collections::BTreeMap, ops::RangeInclusive};
 
 use halyard_model::{
-    Backlog, Count, CountingRule, CountingRules, Result, Tally, Traits, Unread, Urgency,
+    Backlog, Count, CountingRule, CountingRules, Result, Tally, Traits, Unread, Urgency, WatchId,
 };
 use halyard_partition::View;
 use halyard_protocol::{
@@ -18,7 +18,7 @@ use ruma::{RoomId, UserId};
 use crate::{
     alerts::{self, Index},
     labels::{Label, Numbers},
-    marks, totals,
+    marks, totals, watches,
 };
 
 pub fn read(view: &View, query: CountUnread) -> Result<Unread> {
@@ -53,7 +53,12 @@ impl Member<'_> {
         tally: Tally,
     ) -> Unread {
         let (Self { view, room, user }, last) = (self, tally.notifying);
-        let mut unread = Unread { tally, ..Unread::default() };
+        let own_watches = || rules.into_iter().flat_map(CountingRules::watches);
+        let watched =
+            own_watches().next().map(|_| watches::set_after(view, room, user)).unwrap_or_default();
+        let watched_after =
+            own_watches().try_fold(0, |last, id| Some(*watched.get(&id)?.max(&last)));
+        let mut unread = Unread { tally, watched_after, ..Unread::default() };
         let Some(mark) = (last > 0).then(|| marks::main(view, room, user)).flatten() else {
             return unread;
         };
@@ -75,7 +80,8 @@ impl Member<'_> {
             unread.read_in_threads = read_in_threads.max().unwrap_or(0);
             replies -= read_in_threads;
 
-            let verdicts = self.judge(index, CountingRules::or_default(rules), &main | &replies);
+            let verdicts =
+                self.judge(index, CountingRules::or_default(rules), &watched, &main | &replies);
             let newest_silenced = |all: &Numbers| (all - &verdicts.notifying).max().unwrap_or(0);
             unread.silenced_in_main = newest_silenced(&main);
             unread.silenced_in_threads = newest_silenced(&replies);
@@ -97,7 +103,13 @@ impl Member<'_> {
     }
 
     /// Does to each of `open` what [`CountingRules::urgency`] does to one alert.
-    fn judge(self, index: &Index, rules: &CountingRules, mut open: Numbers) -> Verdicts {
+    fn judge(
+        self,
+        index: &Index,
+        rules: &CountingRules,
+        watched: &BTreeMap<WatchId, u64>,
+        mut open: Numbers,
+    ) -> Verdicts {
         let with = |among: &Numbers, label| index.numbers(label, &span(among)) & among;
         let ignored = rules.ignored.iter().map(|user| Label::SentBy(user));
         let never = [Label::Trait(Traits::REDACTED), Label::HiddenFrom(self.user)];
@@ -112,7 +124,10 @@ impl Member<'_> {
                 .chain(names_reader.then_some(Label::Names(self.user)))
                 .chain(traits.each().rev().map(Label::Trait));
             let first = labels.next().map_or_else(|| open.clone(), |label| with(&open, label));
-            let met = labels.fold(first, |met, label| with(&met, label));
+            let mut met = labels.fold(first, |met, label| with(&met, label));
+            if let Some(watch) = watch {
+                met.remove_range(..=watched.get(watch).copied().unwrap_or(u64::MAX));
+            }
             open -= &met;
             if *urgency == Urgency::Highlight {
                 verdicts.highlighting |= &met;

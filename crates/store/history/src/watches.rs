@@ -2,11 +2,14 @@
 //!
 //! A job brings them from the member's account, after a join or a change of rules. They end with
 //! the membership. The leader keeps them in memory as one [`Watchlist`].
+//!
+//! Members with the same keyword share its label. Each is counted by it only from when they set it,
+//! or their counts would tell them what the others watch for.
 
-use std::sync::Arc;
+use std::{collections::BTreeMap, sync::Arc};
 
 use halyard_model::{
-    Alert, Condition, Event, Membership, Reach, Result, RoomCommit, StateKey, Traits, Watch,
+    Condition, Event, Membership, Reach, Result, RoomCommit, StateKey, Traits, Watch, WatchId,
 };
 use halyard_partition::{Rows, THIS_COMMIT, Table, TableNo, Txn};
 use halyard_protocol::push::SetWatches;
@@ -15,7 +18,10 @@ use ruma::{OwnedRoomId, OwnedUserId, RoomId, UserId};
 
 use crate::{HistoryMemo, alerts, commit, counter, state, timeline};
 
-const WATCHES: Table<(OwnedRoomId, OwnedUserId), Vec<Watch>> = Table::new(TableNo::RoomWatches);
+/// Each with the number of the last alert that it does not apply to.
+type Watches = Vec<(Watch, u64)>;
+
+const WATCHES: Table<(OwnedRoomId, OwnedUserId), Watches> = Table::new(TableNo::RoomWatches);
 
 /// More are read off the async threads.
 const MOST_LOADED_AT_ONCE: usize = 512;
@@ -32,7 +38,7 @@ fn load<'a>(txn: &mut Txn, room: &RoomId, memo: &'a mut HistoryMemo) -> Option<&
             txn.need_time().ok()?;
         }
         let list = memo.watchlist.insert(Watchlist::default());
-        WATCHES.scan(txn, (room,)).flat_map(|row| row.value).for_each(|watch| list.add(watch));
+        WATCHES.scan(txn, (room,)).flat_map(|row| row.value).for_each(|(watch, _)| list.add(watch));
     }
     memo.watchlist.as_mut()
 }
@@ -41,12 +47,34 @@ fn load<'a>(txn: &mut Txn, room: &RoomId, memo: &'a mut HistoryMemo) -> Option<&
 pub fn set(txn: &mut Txn, command: SetWatches, memo: &mut HistoryMemo) -> Result<()> {
     let SetWatches { room, user, watches, since_join } = command;
     txn.in_order(&[user.as_str(), "watches"])?;
-    if since_join && is_joined(txn, &room, &user) {
-        catch_up(txn, &room, &user, &watches)?;
+    if !is_joined(txn, &room, &user) {
+        return Ok(());
     }
+    let (mut body, known) = (commit::empty_body(txn, &room), set_after(txn, &room, &user));
+    let now = match since_join {
+        true => catch_up(txn, &mut body, &user, &watches)?,
+        false => body.totals.tally.notifying,
+    };
+    if known.keys().any(|id| watches.iter().all(|watch| watch.id != Some(*id))) {
+        body.unread.unwatched_by = Some(user.clone());
+    }
+    let dated = watches.into_iter().map(|watch| {
+        let after = watch.id.and_then(|id| known.get(&id)).map_or(now, |known| now.min(*known));
+        (watch, after)
+    });
     let old = WATCHES.get(txn, (&room, &user)).unwrap_or_default();
-    replace(txn, (&room, &user), old, watches, memo.watchlist.as_mut());
+    replace(txn, (&room, &user), old, dated.collect(), memo.watchlist.as_mut());
+    if !body.unread.is_empty() {
+        commit::publish(txn, body.totals, body, Vec::new());
+    }
     Ok(())
+}
+
+/// For each of a member's watches, the number of the last alert that it does not apply to. It may be
+/// from after the horizon.
+pub fn set_after(rows: &Rows, room: &RoomId, user: &UserId) -> BTreeMap<WatchId, u64> {
+    let watches = WATCHES.get(rows, (room, user)).into_iter().flatten();
+    watches.filter_map(|(watch, after)| Some((watch.id?, after))).collect()
 }
 
 /// For each of a room's commits. `changed` are the local users whose member events it replaces.
@@ -70,19 +98,22 @@ pub fn follow<'a>(
 fn replace(
     txn: &mut Txn,
     (room, user): (&RoomId, &UserId),
-    old: Vec<Watch>,
-    new: Vec<Watch>,
+    old: Watches,
+    mut new: Watches,
     list: Option<&mut Watchlist>,
 ) {
-    let new = if is_joined(txn, room, user) { with_name(txn, room, user, new) } else { Vec::new() };
+    match is_joined(txn, room, user) {
+        true => new.iter_mut().for_each(|(watch, _)| fill_in_name(txn, room, user, watch)),
+        false => new.clear(),
+    }
     match &new[..] {
         same if *same == old => return,
         [] => WATCHES.delete(txn, (room, user)),
         _ => WATCHES.put(txn, (room, user), &new),
     }
     if let Some(list) = list {
-        old.iter().for_each(|watch| list.remove(watch));
-        new.into_iter().for_each(|watch| list.add(watch));
+        old.iter().for_each(|(watch, _)| list.remove(watch));
+        new.into_iter().for_each(|(watch, _)| list.add(watch));
     }
 }
 
@@ -90,8 +121,8 @@ fn is_joined(rows: &Rows, room: &RoomId, user: &UserId) -> bool {
     state::membership(rows, room, user) == Some(Membership::Join)
 }
 
-fn with_name(rows: &Rows, room: &RoomId, user: &UserId, mut watches: Vec<Watch>) -> Vec<Watch> {
-    for condition in watches.iter_mut().flat_map(|watch| &mut watch.conditions) {
+fn fill_in_name(rows: &Rows, room: &RoomId, user: &UserId, watch: &mut Watch) {
+    for condition in &mut watch.conditions {
         if let Condition::HasDisplayName(name) = condition {
             let member = state::event_at(rows, room, &StateKey::member(user), THIS_COMMIT);
             *name = display_name(user, member.as_deref());
@@ -100,39 +131,42 @@ fn with_name(rows: &Rows, room: &RoomId, user: &UserId, mut watches: Vec<Watch>)
             }
         }
     }
-    watches
 }
 
-/// Tries a newcomer's watches on the events that came before they did.
-fn catch_up(txn: &mut Txn, room: &RoomId, user: &UserId, watches: &[Watch]) -> Result<()> {
+/// Tries a newcomer's watches on the events that came before they did. Returns the number of the last
+/// alert before those.
+fn catch_up(txn: &mut Txn, body: &mut RoomCommit, user: &UserId, watches: &[Watch]) -> Result<u64> {
+    let RoomCommit { room, totals, unread, .. } = body;
     let is_join = |event: &Event| {
         event.membership == Some(Membership::Join)
             && event.state_key.as_deref() == Some(user.as_str())
     };
+    let mut after = totals.tally.notifying;
     if timeline::newest_first(txn, room).next().is_none_or(|last| is_join(&last.shown.event)) {
-        return Ok(());
+        return Ok(after);
     }
     txn.need_time_for(user)?;
-    let since = timeline::newest_first(txn, room).take_while(|it| !is_join(&it.shown.event));
-    let since = Vec::from_iter(since.take(MOST_CAUGHT_UP));
     let mut list = Watchlist::default();
-    with_name(txn, room, user, watches.to_vec()).into_iter().for_each(|watch| list.add(watch));
-    let (search, mut body) = (Search::new(Some(&list)), commit::empty_body(txn, room));
-    let RoomCommit { totals, unread, .. } = &mut body;
-    for stored in since {
+    for mut watch in watches.iter().cloned() {
+        fill_in_name(txn, room, user, &mut watch);
+        list.add(watch);
+    }
+    let search = Search::new(Some(&list));
+    let since = timeline::newest_first(txn, room).take_while(|it| !is_join(&it.shown.event));
+    for stored in Vec::from_iter(since.take(MOST_CAUGHT_UP)) {
         let Some(was) = counter::alert_of(txn, room, &stored) else { continue };
         let met = search.run(txn, room, totals.joined, &stored.shown.event, Reach::Alerts);
-        let watches = met.iter().filter_map(|watch| watch.id).chain(was.watches.clone()).collect();
-        let is = Alert { watches, ..was.clone() };
-        if is != was && !was.traits.has(Traits::REDACTED) {
+        let met = Vec::from_iter(met.iter().filter_map(|watch| watch.id));
+        after = was.number - 1;
+        // Also if it has the label from another member's watch: only now does it count for this one.
+        if !met.is_empty() && !was.traits.has(Traits::REDACTED) {
+            let mut is = was.clone();
+            is.watches.extend(met);
             alerts::amend(txn, room, &was, &is, totals.tally.notifying);
             unread.amended.push((was, is));
         }
     }
-    if body.unread.amends() {
-        commit::publish(txn, body.totals, body, Vec::new());
-    }
-    Ok(())
+    Ok(after)
 }
 
 /// The room's current event of a type, with an empty state key.

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use halyard_model::{CountingRules, Event, Json};
+use halyard_model::{Commit, CountingRules, Event, Json};
 use halyard_rules::{Counting, PushRules};
 use ruma::push::Ruleset;
 use serde_json::{Value, json};
@@ -93,4 +93,33 @@ fn two_thousand_members_keywords_add_nothing_to_a_plain_message_or_a_redaction()
             before.after(&room.body(redacted), &user(name), rules.as_deref()).unwrap().total();
         assert_eq!((carried.notifications, carried.highlights), (1, 0));
     }
+}
+
+#[test]
+fn a_keyword_counts_from_when_this_member_set_it_so_that_it_tells_nothing_of_others() {
+    let (mut room, rules) = (Room::with(&["ann", "bob", "cara"]), keyword("bob", "cake"));
+    room.watch("cara", &keyword("cara", "cake"), false);
+    let early = say(&mut room, "cake");
+    // His worker has the rule before the room has the watch.
+    let (own, mut at) = (counting("bob", &rules), room.0.position());
+    let mut carried = room.count(at, "bob", own.clone(), 0);
+    let mut expect = |room: &Room, expected| {
+        for (next, _, commit) in room.0.commits(at) {
+            let Commit::Room(body) = commit else { continue };
+            let followed = carried.clone().after(&body, &user("bob"), own.as_deref());
+            (carried, at) =
+                (followed.unwrap_or_else(|| room.count(next, "bob", own.clone(), 0)), next);
+        }
+        assert_eq!([carried.total().highlights, highlights(room, "bob", &rules)], [expected; 2]);
+    };
+    say(&mut room, "cake");
+    expect(&room, 0);
+    room.watch("bob", &rules, false);
+    say(&mut room, "cake");
+    expect(&room, 1);
+    room.redact(early);
+    expect(&room, 1);
+    room.watch("bob", &ruleset("bob", Vec::new()), false);
+    room.watch("bob", &rules, false);
+    expect(&room, 0);
 }

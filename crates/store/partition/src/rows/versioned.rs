@@ -3,6 +3,8 @@
 //! Both keep the newest value in a row of its own, so the usual read is one point lookup and a
 //! scan costs the number of keys, however often they changed.
 
+use std::ops::RangeBounds;
+
 use halyard_model::CommitNo;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
@@ -138,11 +140,24 @@ impl<K: Key, V: Serialize + DeserializeOwned> Recent<K, V> {
     where
         K: StartsWith<P::Key>,
     {
-        self.0.scan(rows, prefix).filter_map(|row| {
-            let (commit, value) =
-                rows.within_horizon(row.value.nearest(row.commit, rows.upto())?)?;
-            Some(Row { key: row.key, value, commit })
-        })
+        self.0.scan(rows, prefix).filter_map(|row| Self::as_of_horizon(rows, row))
+    }
+
+    /// As [`Table::range`].
+    pub fn range<P: AsKey>(
+        &self,
+        rows: &Rows,
+        range: impl RangeBounds<P>,
+    ) -> impl Iterator<Item = Row<K, V>>
+    where
+        K: StartsWith<P::Key>,
+    {
+        self.0.range(rows, range).filter_map(|row| Self::as_of_horizon(rows, row))
+    }
+
+    fn as_of_horizon(rows: &Rows, row: Row<K, Versions<V>>) -> Option<Row<K, V>> {
+        let (commit, value) = rows.within_horizon(row.value.nearest(row.commit, rows.upto())?)?;
+        Some(Row { key: row.key, value, commit })
     }
 
     pub fn put(&self, txn: &mut Txn, key: impl AsKey<Key = K>, value: V) {

@@ -472,7 +472,7 @@ impl<B: Backend> RoomSource for View<'_, B> {
             {
                 return Ok(known.unread.clone());
             }
-            Some(known) if known.unread.is_all_read() => known.unread.clone(),
+            Some(known) if let Some(unread) = known.unread.under_other_rules() => unread,
             _ => {
                 let (room, user, rules) = (self.room(), self.user.id.clone(), rules.clone());
                 let threads_listed =
