@@ -1,5 +1,7 @@
 # A keyword rule gives no highlight in the unread count
 
+**Replaced** by [Push rules on sets of events](push-rules-on-sets-of-events.md).
+
 Found by the model-run test of sync. Open.
 
 ## How it showed

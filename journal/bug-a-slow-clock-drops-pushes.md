@@ -1,5 +1,7 @@
 # An event that is dated a day back is never pushed
 
+**Replaced** by [Badges, and giving up without a clock](badges-and-giving-up.md).
+
 Found by the model-run test of recorded requests.
 
 ## How it showed
@@ -17,4 +19,4 @@ missed. Storing a time with each commit is a change of format, and has not been 
 
 ## Test
 
-`known_issues/operator/clock_jump_drops_pushes.py`.
+`known_issues/fixed/clock_jump_drops_pushes.py`.

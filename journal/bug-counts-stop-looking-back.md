@@ -1,5 +1,7 @@
 # Counts stop looking back after 5,000 rows
 
+**Replaced** by [Push rules on sets of events](push-rules-on-sets-of-events.md).
+
 Found by the model-run test of sync. Fixed for mentions, and open for the rest.
 
 ## How it showed

@@ -1,5 +1,7 @@
 # Counting unread events without a row for each member
 
+**Replaced** by [Push rules on sets of events](push-rules-on-sets-of-events.md).
+
 ## The problem
 
 A member's counts were the room's tally less the tally at their mark. That costs one subtraction, and is right only if

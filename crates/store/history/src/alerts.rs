@@ -25,7 +25,8 @@ const AMENDED: Table<(OwnedRoomId, CommitNo, u64), Alert> = Table::new(TableNo::
 /// The commits that amended any.
 const WITHDRAWALS: Table<(OwnedRoomId, CommitNo), ()> = Table::new(TableNo::AlertWithdrawals);
 
-const ALERTS_A_BATCH: u64 = 64;
+/// Part of the disk format.
+const ALERTS_A_BATCH: u64 = 32;
 /// A batch with more is labelled off the async threads.
 const MOST_LABELS_AT_ONCE: usize = 256;
 
@@ -104,7 +105,7 @@ fn labelled_upto(newest: u64) -> u64 {
 }
 
 /// `alerts` are in order.
-fn by_label<'a>(alerts: impl IntoIterator<Item = &'a Alert>) -> BTreeMap<Label<'a>, Vec<u64>> {
+fn by_label(alerts: &[Alert]) -> BTreeMap<Label<'_>, Vec<u64>> {
     let mut labels = BTreeMap::<_, Vec<_>>::new();
     for alert in alerts {
         Label::all_of(alert).for_each(|label| labels.entry(label).or_default().push(alert.number));
@@ -118,18 +119,13 @@ pub struct Index<'a> {
     room: &'a RoomId,
     labelled_upto: u64,
     /// The alerts that the stored sets lack, or have as they became after the horizon.
-    apart: Numbers,
-    labels_apart: BTreeMap<Label<'a>, Vec<u64>>,
+    apart: Vec<Alert>,
+    numbers_apart: Numbers,
 }
 
-impl Index<'_> {
-    /// Gives `read` the index of `range`, which ends at the horizon's tally.
-    pub fn with<T>(
-        rows: &Rows,
-        room: &RoomId,
-        range: &RangeInclusive<u64>,
-        read: impl FnOnce(&Index) -> T,
-    ) -> T {
+impl<'a> Index<'a> {
+    /// For the numbers in `range`, which ends at the horizon's tally.
+    pub fn new(rows: &'a Rows, room: &'a RoomId, range: &RangeInclusive<u64>) -> Self {
         let labelled_upto = labelled_upto(*range.end());
         let last = (room, (labelled_upto + 1).max(*range.start()))..=(room, *range.end());
         let mut alerts =
@@ -139,17 +135,16 @@ impl Index<'_> {
             let since = AMENDED.range(rows, (room, rows.upto().next())..=(room, THIS_COMMIT));
             alerts.extend(since.rev().map(|row| (row.key.2, row.value)));
         }
-        let (apart, labels_apart) = (alerts.keys().copied().collect(), by_label(alerts.values()));
-        read(&Index { rows, room, labelled_upto, apart, labels_apart })
+        let (numbers_apart, apart) = alerts.into_iter().unzip();
+        Self { rows, room, labelled_upto, apart, numbers_apart }
     }
 
     /// Those in `range` that have a label of [`Label::all_of`].
     pub fn numbers(&self, label: Label, range: &RangeInclusive<u64>) -> Numbers {
         let labelled = *range.start()..=self.labelled_upto.min(*range.end());
-        let mut numbers = label.read(self.rows, self.room, &labelled) - &self.apart;
-        let labels_apart: &BTreeMap<Label, _> = &self.labels_apart;
-        numbers
-            .extend(labels_apart.get(&label).into_iter().flatten().filter(|it| range.contains(it)));
+        let mut numbers = label.read(self.rows, self.room, &labelled) - &self.numbers_apart;
+        let apart = self.apart.iter().filter(|alert| label.is_of(alert)).map(|alert| alert.number);
+        numbers.extend(apart.filter(|number| range.contains(number)));
         numbers
     }
 }

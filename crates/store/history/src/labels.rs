@@ -53,6 +53,19 @@ impl<'a> Label<'a> {
             .chain(alert.thread.as_ref().map(|_| Self::Reply))
     }
 
+    /// Whether it is among [`Self::all_of`].
+    pub fn is_of(self, alert: &Alert) -> bool {
+        match self {
+            Self::Trait(one) => alert.traits.has(one),
+            Self::SentBy(user) => alert.sender == user,
+            Self::Names(user) => alert.named.contains(user),
+            Self::HiddenFrom(user) => alert.hidden_from.contains(user),
+            Self::Meets(watch) => alert.watches.contains(&watch),
+            Self::Reply => alert.thread.is_some(),
+            Self::InThread(_) | Self::ReadBy(_) => false,
+        }
+    }
+
     /// Its table, and its name there.
     fn stored(self) -> (Chunks, String) {
         let name = match self {

@@ -71,34 +71,33 @@ impl Member<'_> {
             return unread;
         }
         let range = all_read + 1..=last;
-        Index::with(view, room, &range, |index| {
-            let (mut main, mut replies) = (Numbers::new(), index.numbers(Label::Reply, &range));
-            main.insert_range(main_read + 1..=last);
-            main -= &replies;
-            replies.remove_range(..=threads_read);
-            let read_in_threads = Label::ReadBy(user).read(view, room, &span(&replies));
-            unread.read_in_threads = read_in_threads.max().unwrap_or(0);
-            replies -= read_in_threads;
+        let index = &Index::new(view, room, &range);
+        let (mut main, mut replies) = (Numbers::new(), index.numbers(Label::Reply, &range));
+        main.insert_range(main_read + 1..=last);
+        main -= &replies;
+        replies.remove_range(..=threads_read);
+        let read_in_threads = Label::ReadBy(user).read(view, room, &span(&replies));
+        unread.read_in_threads = read_in_threads.max().unwrap_or(0);
+        replies -= read_in_threads;
 
-            let verdicts =
-                self.judge(index, CountingRules::or_default(rules), &watched, &main | &replies);
-            let newest_silenced = |all: &Numbers| (all - &verdicts.notifying).max().unwrap_or(0);
-            unread.silenced_in_main = newest_silenced(&main);
-            unread.silenced_in_threads = newest_silenced(&replies);
-            unread.main = verdicts.backlog(&main);
-            replies &= &verdicts.notifying;
-            while unread.threads.len() < threads_listed
-                && view.has_time()
-                && let Some(newest) = replies.max()
-                && let Some(thread) = alerts::get(view, room, newest).and_then(|alert| alert.thread)
-            {
-                let range = thread.first.max(threads_read + 1)..=newest;
-                let own = Label::InThread(&thread.root).read(view, room, &range) & &replies;
-                unread.threads.insert(thread.root, verdicts.backlog(&own));
-                replies -= own;
-            }
-            unread.unlisted = verdicts.backlog(&replies);
-        });
+        let verdicts =
+            self.judge(index, CountingRules::or_default(rules), &watched, &main | &replies);
+        let newest_silenced = |all: &Numbers| (all - &verdicts.notifying).max().unwrap_or(0);
+        unread.silenced_in_main = newest_silenced(&main);
+        unread.silenced_in_threads = newest_silenced(&replies);
+        unread.main = verdicts.backlog(&main);
+        replies &= &verdicts.notifying;
+        while unread.threads.len() < threads_listed
+            && view.has_time()
+            && let Some(newest) = replies.max()
+            && let Some(thread) = alerts::get(view, room, newest).and_then(|alert| alert.thread)
+        {
+            let range = thread.first.max(threads_read + 1)..=newest;
+            let own = Label::InThread(&thread.root).read(view, room, &range) & &replies;
+            unread.threads.insert(thread.root, verdicts.backlog(&own));
+            replies -= own;
+        }
+        unread.unlisted = verdicts.backlog(&replies);
         unread
     }
 
