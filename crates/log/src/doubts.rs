@@ -68,16 +68,17 @@ pub async fn settle(host: Host, cluster: Cluster, log: Option<Log>) {
             cluster.network().spawn(catch_up(leader, cluster.clone(), may_order));
         }
         if standing == Some(Standing::Cleared) && leader.as_deref().is_none_or(has_proven_all) {
+            leader.iter().for_each(|leader| leader.proofs.lock().close());
             return;
         }
         sleep((since.elapsed() / 16).clamp(PAUSES.0, PAUSES.1)).await;
     }
 }
 
+/// A replica that takes no part in the log leaves that to those which do.
 fn has_proven_all(leader: &Leader) -> bool {
     let log = leader.frontier();
-    log.map.partition_ids().filter(|id| !leader.proofs.lock().is_proven(*id, &log)).count() == 0
-        && leader.is_founded()
+    !leader.group.is_ready() || !leader.proofs.lock().awaits_any(&log)
 }
 
 /// Ends a provisional reign, once the log has ordered the commits that the partitions' leaders hold.

@@ -9,7 +9,7 @@ use std::collections::BTreeMap;
 use halyard_cluster::admin::{Audited, Testimony};
 use halyard_model::{CommitNo, CommitRecord, Frontier, PartitionId};
 
-/// For each partition that has been heard, the commit that proves it. That is zero once it has.
+/// For each partition that has been heard, the commit that proves it.
 #[derive(Default)]
 pub struct Proofs(BTreeMap<PartitionId, CommitNo>);
 
@@ -24,12 +24,13 @@ impl Proofs {
         }
     }
 
-    pub fn is_proven(&mut self, partition: PartitionId, log: &Frontier) -> bool {
-        let Some(awaited) = self.0.get_mut(&partition) else { return false };
-        if *awaited <= ordered(partition, log) {
-            *awaited = CommitNo(0);
-        }
-        *awaited == CommitNo(0)
+    /// Once no more is heard, no later loss of commits may undo a proof.
+    pub fn close(&mut self) {
+        self.0.values_mut().for_each(|awaited| *awaited = CommitNo(0));
+    }
+
+    pub fn is_proven(&self, partition: PartitionId, log: &Frontier) -> bool {
+        self.0.get(&partition).is_some_and(|awaited| *awaited <= ordered(partition, log))
     }
 
     /// Whether the log lacks a commit of some partition that has been heard.

@@ -24,6 +24,7 @@
 //!    ahead of the peers that were heard.
 //! 4. **What it has forgotten completes no quorum later.** A silent leader or candidate may still
 //!    be counting. So if a voter is silent, the peers first use up the next term (`Fencing`).
+//!    Likewise, the floor is lowered only once its leader can no longer commit it.
 //! 5. **It follows no [rival](rivals)**, and takes no rival's word, unless a majority that lacks
 //!    nothing acknowledged has dismissed that rival.
 //! 6. **A copy gives way only to a history that [replaced](crate::generation) it, or that holds all
@@ -100,6 +101,10 @@ pub enum Action {
     WaitForLeave,
     /// Tell these rivals to stop.
     Dismiss(Vec<Member>),
+    /// Have the peers enter `term`.
+    Fence {
+        term: u64,
+    },
     /// Write the group's first entry.
     Found(Membership),
     /// Enter `term` without voting in it.
@@ -115,11 +120,9 @@ impl State {
         let state = match (self, input) {
             (_, Input::Dismissal { by }) => Self::Dismissed { by },
             (_, Input::Heard(hearing)) if !self.runs_raft() => return self.after(&hearing),
-            // The floor may be an entry that its only holder has since lost in a crash, unsynced.
-            (Self::CatchingUp { floor }, Input::Heard(hearing)) => match hearing.verdict() {
-                Verdict::Join { floor: fresh, .. } => Self::CatchingUp { floor: floor.min(fresh) },
-                _ => self,
-            },
+            (Self::CatchingUp { floor: Some(floor) }, Input::Heard(hearing)) => {
+                return self.lowered(floor, &hearing);
+            }
             (Self::CatchingUp { floor }, Input::Progress { last, .. }) if last >= floor => {
                 Self::Applying { floor }
             }
@@ -159,6 +162,21 @@ impl State {
             }
             (Self::Levelling { term }, _) => (Self::Fencing { term: term + 1 }, Action::Nothing),
             (_, Verdict::Join { term, .. }) => (Self::Levelling { term }, Action::Nothing),
+        }
+    }
+
+    /// The floor may be an entry whose only holder has since died, or lost it in a crash.
+    fn lowered(self, floor: LogId, hearing: &Hearing) -> (Self, Action) {
+        let term = floor.leader_id.term + 1;
+        match hearing.verdict() {
+            Verdict::Join { floor: fresh, .. } if fresh < Some(floor) => {
+                // A silent holder may instead be its leader, and about to commit it.
+                match hearing.may_be_counted_on() && !hearing.have_peers_entered(term) {
+                    true => (self, Action::Fence { term }),
+                    false => (Self::CatchingUp { floor: fresh }, Action::Nothing),
+                }
+            }
+            _ => (self, Action::Nothing),
         }
     }
 

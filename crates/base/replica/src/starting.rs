@@ -30,7 +30,7 @@ use crate::{
     pace::TICK,
     proposals::Proposals,
     rebuilds::Rebuilds,
-    recovery::{Input, State},
+    recovery::{Action, Input, State},
     replica::{Phase, Replica, StopGuard},
     storage::{MachineSlot, StateMachine},
     types::Raft,
@@ -192,7 +192,12 @@ async fn catch_up(replica: &Replica, raft: &Raft, admission: Admission) -> io::R
                 continue;
             }
             State::CatchingUp { .. } if !is_led && tries % WIDER_TRY == 0 => {
-                enter(replica, hear(replica, false).await?.0);
+                match hear(replica, false, None).await? {
+                    (_, Action::Fence { term }, _) => {
+                        enter(replica, hear(replica, false, Some(term)).await?.0)
+                    }
+                    (state, ..) => enter(replica, state),
+                }
             }
             _ => {}
         }

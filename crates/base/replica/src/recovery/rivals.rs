@@ -22,7 +22,10 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::{Office, Report};
-use crate::types::{Entry, LogId, ReplicaId, encode};
+use crate::{
+    generation::Generation,
+    types::{Entry, LogId, ReplicaId, encode},
+};
 
 /// Names one of a machine's commits and all before it, whichever entries carried them.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -38,6 +41,8 @@ pub struct Witness {
     pub ordered: Mark,
     /// It has agreed with a leader of the group since it last restarted whole.
     pub is_sure: bool,
+    /// It takes no replica of an earlier one.
+    pub generation: Generation,
 }
 
 /// What the asker has found out about a rival.
@@ -191,7 +196,11 @@ mod tests {
     fn unapplied_entries_are_defended_unless_they_cannot_have_been_acknowledged() {
         let defends = |is_loss_known, is_sure, asker, peer| {
             let doubt = Some(Doubted { is_loss_known, ..Doubted::default() });
-            let witness = Witness { ordered: Mark { number: 1, hash: 1 }, is_sure };
+            let witness = Witness {
+                ordered: Mark { number: 1, hash: 1 },
+                is_sure,
+                generation: Generation::default(),
+            };
             let report = Report { doubt, ..follower(2, 90) };
             defends_unapplied(&report, Some(witness), Holders { asker, peer })
         };

@@ -57,6 +57,14 @@ impl Hearing<'_> {
             })
     }
 
+    /// The other voters that were heard.
+    pub(super) fn have_peers_entered(&self, term: u64) -> bool {
+        Voters::newest(self.reports).is_some_and(|voters| {
+            let peers = voters.ids().filter(|id| Some(*id) != self.reports[self.me].id);
+            peers.filter_map(|id| voters.ally(id)).all(|peer| peer.term() >= term)
+        })
+    }
+
     pub(super) fn node_with(&self, test: impl Fn(&Report) -> bool) -> Option<Member> {
         let voters = Voters::newest(self.reports)?;
         voters.ids().find(|id| voters.report(*id).is_some_and(&test)).map(|id| voters.node(id))

@@ -40,13 +40,14 @@ pub async fn wait_for_peers(
     let (mut tries, mut next_complaint) = (0, Instant::now() + FIRST_COMPLAINT);
     loop {
         tries += 1;
-        let (state, action, reports) = hear(replica, tries % WIDER_TRY == 0).await?;
+        let (state, action, reports) =
+            hear(replica, tries % WIDER_TRY == 0, replica.state().term_for_peers()).await?;
         if !state.runs_raft() {
             enter(replica, state);
         }
         let own = &reports[replica.name()];
         match action {
-            Action::Nothing => continue,
+            Action::Nothing | Action::Fence { .. } => continue,
             Action::Found(membership) => {
                 return found(replica, membership, &reports)
                     .await
@@ -98,7 +99,13 @@ async fn found(replica: &Replica, members: Membership, reports: &Reports) -> io:
         let _starting = replica.starting.lock().await;
         replica.storage.adopt_term(term).await?;
     }
-    replica.storage.found(members).await?;
+    // Release 0.3.0 numbered a restored log by the clock, and this may be the first start since.
+    let is_forced = replica.allegiance.lock().invited_to.is_some();
+    let witness = match replica.outside.witness.get().filter(|_| from_seed && !is_forced) {
+        Some(ask) => ask(replica.group).await,
+        None => None,
+    };
+    replica.storage.found(members, witness.map(|it| it.generation).unwrap_or_default()).await?;
     Ok(if from_seed { Admission::FoundedFromSeed } else { Admission::FoundedEmpty })
 }
 
@@ -129,8 +136,13 @@ fn complain(replica: &Replica, awaited: &[String], rivals: &[String]) {
     }
 }
 
-/// Asks the wanted members, then whichever nodes their answers show to matter.
-pub async fn hear(replica: &Replica, widely: bool) -> io::Result<(State, Action, Reports)> {
+/// Asks the wanted members, then whichever nodes their answers show to matter. With a `term`, only
+/// those that have entered it are heard.
+pub async fn hear(
+    replica: &Replica,
+    widely: bool,
+    term: Option<u64>,
+) -> io::Result<(State, Action, Reports)> {
     let (me, members) = (replica.name(), &replica.members.borrow().clone());
     let own = replica.report()?;
     let mut reports = Reports::from([(me.to_owned(), own.clone())]);
@@ -141,7 +153,7 @@ pub async fn hear(replica: &Replica, widely: bool) -> io::Result<(State, Action,
     }
     while !next.is_empty() {
         asked.extend(next.iter().map(|node| (node.name.clone(), members.locate(node).clone())));
-        reports.extend(replica.compare_with(&own, &next, own.state.term_for_peers()).await);
+        reports.extend(replica.compare_with(&own, &next, term).await);
         next = match (Hearing { me, members, reports: &reports, forced: None }).verdict() {
             Verdict::Wait(nodes) => nodes,
             _ => Vec::new(),

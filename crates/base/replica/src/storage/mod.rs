@@ -135,15 +135,16 @@ impl Storage {
         Ok(self.disk.raft_view().get(&Kind::Seed.key(self.group))?.is_some())
     }
 
-    /// Starts the group's history, from the imported rows if there are any.
-    pub async fn found(&self, membership: Membership) -> io::Result<()> {
+    /// Starts the group's history, from the imported rows if there are any. Those begin in the
+    /// generation after their backup's, or in `least`.
+    pub async fn found(&self, membership: Membership, least: Generation) -> io::Result<()> {
         let Some(seed) = self.disk.tree(Kind::Seed, self.group)? else {
             let log_id = LogId::new_term_index(0, 0);
             let entry = Entry { log_id, payload: EntryPayload::Membership(membership) };
             return self.log.append_synced(entry).await;
         };
         let superseded = self.disk.raft_view().decoded(&[Kind::Superseded as u8])?;
-        let term = Generation::next(superseded.unwrap_or_default()).first_term();
+        let term = Generation::next(superseded.unwrap_or_default()).max(least).first_term();
         let first = LogId::new_term_index(term, 0);
         // With the first entry applied but not in the log, the others are sent a snapshot.
         let membership = StoredMembership::new(Some(first), membership);

@@ -1,6 +1,6 @@
 //! Exporting a group's rows, and founding a group from them.
 
-use halyard_replica::{Disk, Generation};
+use halyard_replica::{Disk, Generation, Mark, Witness};
 use tokio::task::coop;
 
 use crate::{
@@ -45,6 +45,18 @@ fn a_restored_group_is_of_the_generation_after_the_one_that_was_backed_up() {
     cluster.start(0);
     cluster.settle();
     assert_eq!(Generation::of(cluster.status(0).term), backed_up.next());
+}
+
+#[test]
+fn or_of_the_one_that_a_log_names_which_an_earlier_release_restored() {
+    let generation = Generation::of(1_800_000_000 << u32::BITS);
+    let mut cluster = Cluster::stopped(1, &[0]);
+    Disk::open(cluster.disk_config(0)).unwrap().import(GROUP, &backup_of(1)[..]).unwrap();
+    cluster.witness =
+        Some(Witness { ordered: Mark { number: 1, hash: 0 }, is_sure: false, generation });
+    cluster.start(0);
+    cluster.settle();
+    assert_eq!(Generation::of(cluster.status(0).term), generation);
 }
 
 #[test]

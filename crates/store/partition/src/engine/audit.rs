@@ -27,7 +27,7 @@ use halyard_model::{
     Result,
 };
 use halyard_protocol::{Declined, Stamp};
-use halyard_replica::{Mark, Phase, Witness};
+use halyard_replica::{Generation, Mark, Phase, Witness};
 use parking_lot::RwLock;
 use tokio::{
     sync::mpsc,
@@ -305,7 +305,8 @@ async fn witness(cluster: Cluster, partition: PartitionId) -> Option<Witness> {
     let log = cluster.frontier().await.ok()?;
     let Ordered { commit, hash, .. } = **log.partitions.get(usize::from(partition.0))?;
     let ordered = Mark { number: commit.0, hash: hash.0 };
-    Some(Witness { ordered, is_sure: log.is_sure_of(partition) })
+    let generation = Generation::of(log.least_term(partition));
+    Some(Witness { ordered, is_sure: log.is_sure_of(partition), generation })
 }
 
 pub(super) fn serve(store: &Store) {

@@ -1,0 +1,48 @@
+# Checking recovery with a model
+
+## Problem
+
+A starting replica's rules had grown one fix at a time. Its state lay in a phase, a floor, a flag and a local variable, and its report had 13 booleans.
+One fault was known only on paper: in a group of five, [a forgotten vote could still count](bug-a-forgotten-acknowledgement-counts.md). Seeded schedules
+of real nodes had never met it.
+
+## The forgotten vote
+
+A replica that goes on without hearing a peer has the others use up the next term. A silent candidate two terms ahead escaped that.
+
+| Option | Outcome |
+|---|---|
+| Use up a term far ahead | Rejected. It only makes the fault rarer |
+| Grant a real vote only from the term below | Rejected. Using up the next term puts the voter exactly there |
+| Always hear every peer | Rejected. Five would then survive no more than three |
+| **Enter the term below before granting a pre-vote** | Chosen. No candidate is then more than one term ahead of a majority. It costs a sync only to a voter that is behind |
+
+The same rule made two more changes. A leader that is made to enter a term no longer campaigns without a pre-vote. And the peers first enter the highest
+known term, and only then the next.
+
+## The shape
+
+The states are now one enum, and one function without IO leads from each to the next. A test gives that function to `stateright`, inside a sketch of Raft.
+A separate model of the rules was rejected, because it could be right while the code is wrong.
+
+| Replicas | Which campaign | Restarts | Last term of a campaign | States | In CI |
+|---|---|---|---|---|---|
+| 3 | All | 3, of any | 3 | 339,955 | Yes |
+| 5 | Three | 1, of one of those | 2 | 218,753 | Yes |
+| 5 | Two | 1, of another | 3 | 1,525,697 | No |
+| 5 | Two | 2, of any of three | 2 | 2,549,846 | No |
+
+With the floor, the using up of a term or the rule for pre-votes left out, it finds a lost commit or two leaders within 13 steps.
+
+The first version built every report for every step, and needed minutes in a debug build. Remembering the answer to each distinct round made it seconds.
+
+## What it found
+
+A replica that had no leader asked again and lowered its floor, in case the only holder of that entry had lost it. Among five it also did so when the holder
+was merely silent. That holder could be the leader, which then committed the entry with the forgotten acknowledgement, while the replica voted for a log
+without it. The floor is now lowered only when every voter answers, or those that do have left the floor's term.
+
+## What it leaves out
+
+Members do not change, a round of asking or of pre-votes is one step, and only one disk at a time is old. So rivals, forcing and founding are covered only by
+tests of real nodes. It checks safety, and not that a group comes back.
