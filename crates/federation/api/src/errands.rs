@@ -124,7 +124,7 @@ async fn keep_sweeping(ctx: Ctx, found: mpsc::UnboundedSender<(Errand, bool)>) {
     }
 }
 
-/// Returns the errand once it is done, or falls to another node.
+/// Returns the errand once it is done, or another node has taken it.
 async fn pursue(
     ctx: Ctx,
     errand: Errand,
@@ -136,7 +136,14 @@ async fn pursue(
     loop {
         let map = ctx.cluster.map();
         if !is_ours(&ctx, &map, map.partition_of(errand.room.as_str())) {
-            return errand;
+            // Its runner may have swept before the errand began. Two nodes whose maps differ pass it to and fro.
+            sleep(SHORTEST_PAUSE).await;
+            if let Some((_, node)) = runner(&map, map.partition_of(errand.room.as_str()))
+                && ctx.cluster.call_node(&node.address, errand.clone()).await.is_ok()
+            {
+                return errand;
+            }
+            continue;
         }
         let permit = (permits[0].acquire().await, permits[1].acquire().await);
         let mut pace = Pace { rest: SHORTEST_PAUSE, pause: None };

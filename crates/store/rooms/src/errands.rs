@@ -29,8 +29,8 @@ pub fn register(builder: &mut Builder) {
         |cluster, AnnounceErrand(errand)| async move {
             let map = cluster.map();
             if let Some((_, node)) = runner(&map, map.partition_of(errand.room.as_str())) {
-                // A runner that misses this finds the errand by itself.
-                let _ = cluster.network().call(&node.address, errand).await;
+                // The job is repeated until that node has heard, or the map names another.
+                cluster.call_node(&node.address, errand).await?;
             }
             Ok(())
         },
