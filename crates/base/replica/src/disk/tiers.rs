@@ -6,6 +6,10 @@
 //! The library lets us merge two whole levels into one run, or move a run to the front of another
 //! level. So levels 0, 2 and 4 gather runs, levels 1 and 3 take a merge on its way there, and
 //! levels 5 and 6 hold one run each. Deletions are forgotten only in level 6.
+//!
+//! The manifest counts a level's runs in one byte, and a tree with more could never be opened again.
+//! So a full level takes no run. What is on its way there is merged with what follows it, and if
+//! the disk has no room for that either, writes wait.
 
 use std::sync::Arc;
 
@@ -17,6 +21,8 @@ use lsm_tree::{
 const LAST: usize = 6;
 /// How many runs levels 0, 2 and 4 gather.
 const RUNS_A_MERGE: [usize; 3] = [6, 4, 3];
+/// A level is full at this many runs.
+const LEVEL_RUNS_MAX: usize = 64;
 /// Gathered runs go straight into a last level that is at most this many times their size.
 const STRAIGHT_IN_RATIO: u64 = 3;
 /// About what level 4 gathers.
@@ -64,22 +70,22 @@ impl Levels {
     }
 
     /// A merge writes its files before it deletes the old ones. One that `has_room` denies is put
-    /// off, which slows reads, unless writes would have to wait for it.
+    /// off, which slows reads. The newest files alone are always merged, since the reserve holds them.
     pub fn next(&self, depth: Depth, has_room: impl Fn(u64) -> bool) -> Option<Step> {
         let steps = match depth {
             Depth::Shallow => [self.passed(1), self.passed(3), self.gathered(0), self.gathered(2)],
             Depth::Deep => [self.outgrown(), self.gathered(4), None, None],
         };
         steps.into_iter().flatten().find(|step| match *step {
-            Step::Merge { from: from @ 1.., into } => {
-                has_room(self.0[from].bytes + self.0[into].bytes)
-            }
-            _ => true,
+            Step::Merge { from: 0, into } if into == LAST || self.0[into].runs == 0 => true,
+            Step::Merge { from, into } => has_room(self.0[from].bytes + self.0[into].bytes),
+            Step::Move { .. } => true,
         })
     }
 
     fn passed(&self, from: usize) -> Option<Step> {
-        (self.0[from].runs > 0).then_some(Step::Move { from, to: from + 1 })
+        let can_pass = self.0[from].runs > 0 && self.0[from + 1].runs < LEVEL_RUNS_MAX;
+        can_pass.then_some(Step::Move { from, to: from + 1 })
     }
 
     fn gathered(&self, from: usize) -> Option<Step> {
@@ -120,8 +126,9 @@ mod tests {
 
     const FLUSH_BYTES: u64 = 5 << 20;
 
-    /// Returns the most runs that there were, and how often each byte was merged.
-    fn grow(flushes: u64, has_room: bool) -> (usize, u64) {
+    /// Returns the most runs that there were, and how often each byte was merged. No merge has room for
+    /// more than `room` bytes. It ends early if writes have to wait.
+    fn grow(flushes: u64, room: u64) -> (usize, u64) {
         let (mut levels, mut most_runs, mut merged) = (Levels::default(), 0, 0);
         for _ in 0..flushes {
             levels.0[0] =
@@ -129,7 +136,7 @@ mod tests {
             let next = |levels: &Levels| {
                 [Depth::Shallow, Depth::Deep]
                     .into_iter()
-                    .find_map(|it| levels.next(it, |_| has_room))
+                    .find_map(|it| levels.next(it, |bytes| bytes <= room))
             };
             while let Some(step) = next(&levels) {
                 let (Step::Merge { from, into: to } | Step::Move { from, to }) = step;
@@ -144,7 +151,12 @@ mod tests {
                     (*runs, merged) = (1, merged + *bytes);
                 }
             }
-            assert!(levels.0[0].runs < RUNS_A_MERGE[0]);
+            assert!(levels.0.iter().all(|level| u8::try_from(level.runs).is_ok()), "{levels:?}");
+            if levels.0[0].runs >= RUNS_A_MERGE[0] {
+                assert_eq!(levels.0[2].runs, LEVEL_RUNS_MAX, "writes wait too soon");
+                assert!(levels.next(Depth::Shallow, |_| true).is_some(), "room does not help");
+                break;
+            }
             most_runs = most_runs.max(levels.0.iter().map(|level| level.runs).sum());
         }
         (most_runs, merged.div_ceil(flushes * FLUSH_BYTES))
@@ -153,13 +165,20 @@ mod tests {
     #[test]
     fn runs_and_rewrites_stay_few_as_a_tree_grows() {
         for (flushes, rewrites_max) in [(100, 4), (400, 6), (2000, 10)] {
-            let (runs, rewrites) = grow(flushes, true);
+            let (runs, rewrites) = grow(flushes, u64::MAX);
             assert!(runs <= 12 && rewrites <= rewrites_max, "{flushes}: {runs}, {rewrites}");
         }
     }
 
     #[test]
     fn without_room_only_the_newest_files_are_merged() {
-        assert!(grow(400, false).1 <= 2);
+        assert!(grow(400, 0).1 <= 2);
+    }
+
+    #[test]
+    fn however_little_room_there_is_no_level_has_more_runs_than_the_manifest_can_count() {
+        for room in [0, 100 << 20, 200 << 20, 1 << 30, 10 << 30] {
+            assert!(grow(100_000, room).0 < 3 * LEVEL_RUNS_MAX);
+        }
     }
 }

@@ -11,6 +11,8 @@ use std::{
         Arc, Weak,
         atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
     },
+    thread,
+    time::Duration,
 };
 
 use lsm_tree::{AbstractTree, AnyTree, SeqNo, SequenceNumberCounter, Slice};
@@ -33,6 +35,7 @@ const UNSEALED_ENTRIES_MAX: u64 = 10_000;
 /// Writes wait at either of these.
 const SEALED_MAX: usize = 2;
 const RUNS_MAX: usize = 24;
+const ROOM_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Its files are deleted with the last clone, unless it is [kept](Self::set_kept).
 #[derive(Clone)]
@@ -218,7 +221,11 @@ impl Tree {
     fn compact(&self, depth: Depth) -> Option<()> {
         let Shared { lsm, compacting, health, chores, .. } = &*self.0;
         let _compacting = compacting[depth as usize].try_lock()?;
-        let step = Levels::of(lsm).next(depth, |bytes| health.has_room_for(bytes))?;
+        let Some(step) = Levels::of(lsm).next(depth, |bytes| health.has_room_for(bytes)) else {
+            // While writes wait, no flush would ask again.
+            let is_awaited = depth == Depth::Shallow && lsm.l0_run_count() >= RUNS_MAX;
+            return is_awaited.then(|| thread::sleep(ROOM_CHECK_INTERVAL));
+        };
         let compacted = self.chore(|lsm, oldest| match lsm.compact(step.strategy(), oldest) {
             Err(lsm_tree::Error::Io(error))
                 if error.kind() == io::ErrorKind::Interrupted && chores.are_finishing() =>

@@ -3,18 +3,22 @@ use std::{collections::BTreeMap, ops::Bound, time::Duration};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::*;
-use crate::{Disk, DiskConfig, GroupId};
+use crate::{Disk, DiskConfig, GroupId, disk::manifest};
 
 type Model = BTreeMap<Vec<u8>, Vec<u8>>;
 
 fn empty_tree() -> (Tree, (Disk, tempfile::TempDir)) {
+    tree_on_disk_of(None)
+}
+
+fn tree_on_disk_of(quota_bytes: Option<u64>) -> (Tree, (Disk, tempfile::TempDir)) {
     let dir = tempfile::tempdir().unwrap();
     let disk = Disk::open(DiskConfig {
         dir: dir.path().into(),
         cluster: [0; 32],
         node: "node".into(),
         replicated: false,
-        quota_bytes: None,
+        quota_bytes,
     });
     let disk = disk.unwrap();
     (disk.forest().draft(GroupId(0)).unwrap(), (disk, dir))
@@ -163,4 +167,27 @@ async fn a_flush_syncs_the_directory_of_large_values_before_the_tree_names_the_n
         before_switch.extend(event.file_name().map(ToOwned::to_owned));
     }
     assert!(before_switch.contains(&c"blobs".into()), "{before_switch:?}");
+}
+
+#[tokio::test]
+async fn without_room_to_merge_writes_wait_while_the_manifest_is_whole_and_go_on_with_room() {
+    let (tree, (_disk, dir)) = tree_on_disk_of(Some(16 << 20));
+    let ballast = dir.path().join("ballast");
+    std::fs::write(&ballast, vec![1; 13 << 20]).unwrap();
+    let write = || tree.write([("key".into(), Some("value".into()))], 0);
+    let is_stuck = || {
+        let has_step = Levels::of(&tree.0.lsm).next(Depth::Shallow, |_| false).is_some();
+        !has_step && tree.0.lsm.l0_run_count() >= RUNS_MAX
+    };
+    while !is_stuck() {
+        write().await.unwrap();
+        tree.flush().unwrap();
+        while Levels::of(&tree.0.lsm).next(Depth::Shallow, |_| false).is_some() {
+            thread::yield_now();
+        }
+        let _files_stay = tree.0.compacting[Depth::Shallow as usize].lock();
+        manifest::check(&tree.0.path, manifest::Scrutiny::Manifest).unwrap();
+    }
+    std::fs::remove_file(ballast).unwrap();
+    write().await.unwrap();
 }
