@@ -30,4 +30,4 @@ replica's files, with one redaction. Sealing each event with a key of its own on
 
 ## Test
 
-`known_issues/operator/redacted_text_stays_on_disk.py` still shows it.
+It is fixed by [replacing every file in turn](erasure-by-replacing-files.md), and `crates/halyard/tests/scenarios/erasure.rs` shows that.

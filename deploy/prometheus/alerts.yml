@@ -73,6 +73,13 @@ groups:
         annotations:
           summary: "At this rate the disk of {{ $labels.instance }} is full within a day."
 
+      - alert: HalyardErasureOverdue
+        expr: halyard_erasure_overdue_hours > 24
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: "Redacted text may outlast seven days on {{ $labels.instance }}. Its disk probably lacks room for a rewrite."
+
       - alert: HalyardDiskSetAside
         expr: halyard_disk_set_aside_total > 0
         labels: { severity: warning }

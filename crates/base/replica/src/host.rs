@@ -18,6 +18,7 @@ use tokio::time::{sleep, timeout};
 use crate::{
     disk::{Disk, View},
     doubt::Doubt,
+    erasure,
     generation::{Generation, Lineage},
     group::Group,
     machine::Machine,
@@ -84,6 +85,7 @@ impl Host {
         };
         let replicas = Arc::new(replicas);
         network.spawn(replicas.pulse.clone().run());
+        network.spawn(erasure::run(Arc::downgrade(&replicas)));
         net::register(&network, &Arc::downgrade(&replicas));
         Self(replicas)
     }
@@ -109,7 +111,8 @@ impl Host {
             assert!(earlier.stop.is_cancelled(), "{group} is already open");
             earlier.reach(Phase::Stopped).await;
         }
-        let storage = Storage::load_or_create(disk, group).await?;
+        let mut storage = Storage::load_or_create(disk, group).await?;
+        storage.rows.eraser = machine.eraser();
         let proposals = Arc::new(Proposals::new());
         let slot = MachineSlot::new(Applier::new(machine, proposals.clone()));
         let mut machine = StateMachine::new(storage.rows.clone(), slot.clone()).await?;
@@ -236,7 +239,7 @@ impl Replicas {
         self.open.read().get(&group)?.upgrade()
     }
 
-    fn all(&self) -> Vec<Arc<Replica>> {
+    pub fn all(&self) -> Vec<Arc<Replica>> {
         self.open.read().values().filter_map(Weak::upgrade).collect()
     }
 

@@ -10,6 +10,7 @@ mod ballot;
 mod campaign;
 mod disk;
 mod doubt;
+mod erasure;
 mod generation;
 mod group;
 mod host;
@@ -33,6 +34,7 @@ pub use disk::{
     lower_priority,
 };
 pub use doubt::{Doubt, Doubts};
+pub use erasure::{DAY, Eraser, WallTime, erasure_wait};
 pub use fjall::Slice;
 pub use generation::{Generation, Lineage};
 pub use group::{Group, NotLeader};

@@ -8,6 +8,7 @@ use serde::{Serialize, de::DeserializeOwned};
 
 use crate::{
     disk::{Expired, RESERVED, View},
+    erasure::Eraser,
     recovery::rivals::Mark,
 };
 
@@ -28,6 +29,11 @@ pub trait Machine: Send + 'static {
     /// Of the commit with this number, or else the newest, once the `unapplied` entries are in `rows`.
     /// `None` if it is not held, or cannot be told from another history's.
     fn mark(_rows: View, _unapplied: &[Self::Entry], _number: Option<u64>) -> Option<Mark> {
+        None
+    }
+
+    /// With one, whatever the machine deletes or overwrites leaves the node's files within seven days.
+    fn eraser(&self) -> Option<Eraser> {
         None
     }
 

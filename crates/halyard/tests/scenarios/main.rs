@@ -8,6 +8,7 @@ mod between_tokens;
 mod crashes;
 mod deltas;
 mod device_lists;
+mod erasure;
 mod own_membership;
 mod privacy;
 mod side_branches;

@@ -3,9 +3,9 @@
 //! A message is deleted only when its device shows a cursor at or past it, or when the device
 //! itself is deleted. Nothing here looks at positions to decide that, or at a clock.
 
-use std::collections::BTreeMap;
+use std::{collections::BTreeMap, sync::Arc};
 
-use halyard_model::{AccountChange, Json, Result, ToDeviceMessage};
+use halyard_model::{AccountChange, Commit, Json, Result, ToDeviceMessage};
 use halyard_partition::{Builder, Job, Rows, Txn, View};
 use halyard_protocol::accounts::{
     AcknowledgeToDevice, DeliverToDevice, Delivery, DiscardToDevice, ReadToDevice,
@@ -48,12 +48,25 @@ pub fn register(builder: &mut Builder) {
         }
         Ok(())
     });
+    builder.erase_in_bodies(erase_deleted);
     builder.slow_command(discard).command(deliver).command(acknowledge).quick_query(
         |view, ReadToDevice { user, device, after, limit }| {
             let visible = stored(view, &user, &device, after, u64::MAX);
             Ok(visible.take(limit as usize).collect())
         },
     );
+}
+
+fn erase_deleted(rows: &Rows, body: &mut Commit) -> bool {
+    let Commit::Account(account) = body else { return false };
+    let (before, account) = (account.changes.len(), Arc::make_mut(account));
+    account.changes.retain(|change| match change {
+        AccountChange::ToDevice(device, message) => {
+            INBOXES.contains(rows, (&account.user, device, message.number))
+        }
+        _ => true,
+    });
+    account.changes.len() < before
 }
 
 /// The messages in `(after, upto]` that the reader may see.

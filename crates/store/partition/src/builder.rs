@@ -10,6 +10,7 @@ use halyard_protocol::{Command, Import, Portable, Query, Stamp};
 use crate::{
     Rows, Txn, View,
     engine::{Store, serve_command, serve_imports, serve_query},
+    erasure::EraseInBody,
     ledger::Summary,
     migration::Migrations,
     rows::decode,
@@ -42,6 +43,7 @@ pub struct Builder {
     handlers: HashMap<&'static str, Box<dyn Any + Send + Sync>>,
     pub(crate) jobs: HashMap<&'static str, RunJob>,
     fill_room: Option<FillRoom>,
+    pub(crate) erase_in_bodies: Vec<EraseInBody>,
     pub(crate) migrations: Migrations,
     pub(crate) listed_tables: ListedTables,
     /// Each puts one command or query on the network.
@@ -134,6 +136,13 @@ impl Builder {
     /// them, so that each event is kept once and a redaction has one place to change.
     pub fn room_events(&mut self, fill: FillRoom) -> &mut Self {
         self.fill_room = Some(fill);
+        self
+    }
+
+    /// `erase` takes out of a stored body what has since been redacted or deleted, and says whether
+    /// there was any. Each replica calls it at its own time, so a worker may get either body.
+    pub fn erase_in_bodies(&mut self, erase: EraseInBody) -> &mut Self {
+        self.erase_in_bodies.push(erase);
         self
     }
 

@@ -9,6 +9,7 @@
 
 mod builder;
 mod engine;
+mod erasure;
 mod expiry;
 mod hashes;
 mod ledger;

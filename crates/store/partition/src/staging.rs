@@ -73,6 +73,16 @@ pub(crate) fn resolve(row: Stamped, get: impl FnOnce(&[u8]) -> Option<Stamped>) 
     }
 }
 
+/// A provisional row as a plain one, without what it replaced, if its commit has happened.
+pub(crate) fn adopted(
+    (CommitNo(stamp), stored): &Stamped,
+    get: impl FnOnce(&[u8]) -> Option<Stamped>,
+) -> Option<Stamped> {
+    let ticket = Some(stamp).filter(|stamp| *stamp & TICKET_BIT != 0)?;
+    let (commit, ()) = ADOPTED.stamped_with(ticket, get)?;
+    Some((commit, decode::<Provisional>(stored).value))
+}
+
 /// A stored row's bytes, with `change` made to every value that it may read as.
 pub(crate) fn revise((stamp, stored): Stamped, mut change: impl FnMut(&[u8]) -> Bytes) -> Bytes {
     if stamp.0 & TICKET_BIT == 0 {

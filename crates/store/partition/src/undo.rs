@@ -2,11 +2,16 @@
 //!
 //! A write to such a table also stores the row as it was, under the commit's number. A replica is
 //! seldom far ahead of a reader, so these copies are few, and later commits sweep them away.
+//!
+//! A copy may hold redacted text, and on a quiet partition no later commit comes. So once a day the
+//! leader also sweeps all that were ordered some seconds before. A reader behind those must ask again.
 
 use std::{collections::BTreeMap, ops::Bound};
 
 use bytes::Bytes;
 use halyard_model::CommitNo;
+use halyard_replica::{DAY, WallTime};
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Rows, THIS_COMMIT, Table, TableNo, Txn,
@@ -16,21 +21,43 @@ use crate::{
 
 /// What each row was before the commit, with `None` for one that did not exist.
 const UNDO: Table<(CommitNo, Bytes), Option<Stamped>> = Table::new(TableNo::Undo);
+const DAILY_SWEEP: Table<(), DailySweep> = Table::part(TableNo::Undo, 1);
+
+#[derive(Default, Serialize, Deserialize)]
+struct DailySweep {
+    /// The newest commit whose copies it may have deleted.
+    upto: CommitNo,
+    finished: WallTime,
+}
 
 /// How many commits can still be taken back once they have positions. A reader further behind
 /// reads as of the position of the last one that cannot.
 const UNDOABLE_COMMITS: u64 = 1024;
 const SWEPT_A_COMMIT: usize = 1024;
 
-/// The newest commit whose copies may be gone.
+/// The newest commit whose copies may be gone, but for the daily sweep.
 pub(crate) fn settled(rows: &Rows) -> CommitNo {
     CommitNo(HEAD.get(rows, ()).unwrap_or_default().recorded.0.saturating_sub(UNDOABLE_COMMITS))
+}
+
+/// As [`settled`], for a query. It fails the query if the daily sweep has passed its horizon.
+fn settled_for_reader(rows: &Rows) -> CommitNo {
+    let swept = DAILY_SWEEP.get(rows, ()).unwrap_or_default().upto;
+    if swept > rows.upto() {
+        rows.overtaken.set(true);
+    }
+    swept.max(settled(rows))
+}
+
+/// For a partition's first commit to carry.
+pub(crate) fn founding_row() -> Change {
+    DAILY_SWEEP.change((), Some(&DailySweep { upto: CommitNo(0), finished: WallTime::now() }))
 }
 
 impl Rows {
     /// Whether undoable tables are read as they were before `commit`.
     pub fn takes_back(&self, commit: CommitNo) -> bool {
-        commit > self.upto() && commit > settled(self)
+        commit > self.upto() && commit > settled_for_reader(self)
     }
 }
 
@@ -46,7 +73,7 @@ fn ahead(rows: &Rows) -> &[CommitNo] {
             return Vec::new();
         }
         let after = |commit: &CommitNo| Some(UNDO.range(rows, (commit.next(),)..).next()?.key.0);
-        std::iter::successors(after(&rows.upto().max(settled(rows))), after).collect()
+        std::iter::successors(after(&rows.upto().max(settled_for_reader(rows))), after).collect()
     })
 }
 
@@ -72,12 +99,40 @@ pub(crate) fn range(rows: &Rows, start: &[u8], end: &[u8]) -> BTreeMap<Bytes, Op
 pub(crate) struct Sweeper {
     /// The last key deleted. Starting after it spares each scan the engine's tombstones.
     last: (CommitNo, Bytes),
+    /// Where the daily sweep will end, while one is under way.
+    daily_upto: Option<CommitNo>,
 }
 
 impl Sweeper {
     /// Deletions for some commit to carry.
     pub fn sweep(&mut self, rows: &Rows) -> Vec<Change> {
-        let end = (settled(rows).next(), Bytes::new());
+        self.sweep_upto(rows, settled(rows))
+    }
+
+    /// The rows of a commit of its own, if one is due. Between two calls, readers must have had time
+    /// to learn what is `ordered`.
+    pub fn sweep_daily(&mut self, rows: &Rows, ordered: CommitNo) -> Vec<Change> {
+        let DailySweep { mut finished, upto: swept } =
+            DAILY_SWEEP.get(rows, ()).unwrap_or_default();
+        let Some(upto) = self.daily_upto else {
+            let is_due = finished.is_older_than(DAY)
+                && UNDO.range(rows, (self.last.0.min(ordered),)..=(ordered,)).next().is_some();
+            self.daily_upto = is_due.then_some(ordered.max(swept));
+            return Vec::new();
+        };
+        let mut changes = self.sweep_upto(rows, upto);
+        if changes.len() < SWEPT_A_COMMIT {
+            (finished, self.daily_upto) = (WallTime::now(), None);
+        }
+        changes.push(DAILY_SWEEP.change((), Some(&DailySweep { upto, finished })));
+        changes
+    }
+
+    fn sweep_upto(&mut self, rows: &Rows, upto: CommitNo) -> Vec<Change> {
+        if upto < self.last.0 {
+            return Vec::new();
+        }
+        let end = (upto.next(), Bytes::new());
         let due = UNDO.range(rows, (Bound::Excluded(self.last.clone()), Bound::Excluded(end)));
         let deletions = due.take(SWEPT_A_COMMIT).map(|copy| {
             self.last = copy.key;
@@ -136,5 +191,27 @@ mod tests {
         assert_eq!(ahead(&rows), [CommitNo(3), CommitNo(4)]);
         let mut sweeper = Sweeper::default();
         assert_eq!([(); 2].map(|()| sweeper.sweep(&rows).len()), [2, 0]);
+    }
+
+    #[test]
+    fn the_daily_sweep_takes_what_was_ordered_a_call_before_and_fails_readers_behind_that() {
+        let mut applied = Overlay::new();
+        for commit in (1..=4).map(CommitNo) {
+            applied.write(UNDO.change((commit, Bytes::from("key")), Some(&None)), commit);
+        }
+        let rows = |applied: &Overlay, upto| {
+            Rows::new(std::sync::Arc::new(applied.clone()), Overlay::new(), upto)
+        };
+        let mut sweeper = Sweeper::default();
+        for ordered in [2, 4, 4, 4].map(CommitNo) {
+            for change in sweeper.sweep_daily(&rows(&applied, THIS_COMMIT), ordered) {
+                applied.write(change, CommitNo(5));
+            }
+        }
+        for (upto, is_overtaken) in [(1, true), (2, false)] {
+            let rows = rows(&applied, CommitNo(upto));
+            assert_eq!(ahead(&rows), [CommitNo(3), CommitNo(4)]);
+            assert_eq!(rows.overtaken.get(), is_overtaken);
+        }
     }
 }

@@ -8,6 +8,8 @@ use tokio_util::task::TaskTracker;
 use super::tiers::Depth;
 
 const CORES_PER_THREAD: usize = 4;
+/// Erasure rests so much longer than it works, so it takes a quarter of one thread and of its disk time.
+pub const REST_PER_WORK: u32 = 3;
 
 /// The queues are bounded by the trees, whose writes wait when their chores are behind.
 #[derive(Clone)]
@@ -15,23 +17,27 @@ pub struct Chores {
     flushes: Arc<ThreadPool>,
     /// By [`Depth`]. Apart from flushes, which must not wait behind a long one.
     compactions: [Arc<ThreadPool>; 2],
+    /// One thread, so that the disk needs room for a copy of only one tree.
+    rewrites: Arc<ThreadPool>,
     unfinished: TaskTracker,
 }
 
 impl Chores {
     pub fn start() -> io::Result<Self> {
         let cores = thread::available_parallelism().map_or(1, NonZero::get);
-        let pool = |name: &'static str| {
+        let threads = cores.div_ceil(CORES_PER_THREAD);
+        let pool = |name: &'static str, threads| {
             let builder = ThreadPoolBuilder::new()
-                .num_threads(cores.div_ceil(CORES_PER_THREAD))
+                .num_threads(threads)
                 .thread_name(move |_| name.into())
                 .start_handler(|_| lower_priority());
             builder.build().map(Arc::new).map_err(io::Error::other)
         };
         let unfinished = TaskTracker::new();
         Ok(Self {
-            flushes: pool("flush")?,
-            compactions: [pool("compact")?, pool("compact-deep")?],
+            flushes: pool("flush", threads)?,
+            compactions: [pool("compact", threads)?, pool("compact-deep", threads)?],
+            rewrites: pool("rewrite", 1)?,
             unfinished,
         })
     }
@@ -42,6 +48,10 @@ impl Chores {
 
     pub fn compact(&self, depth: Depth, chore: impl FnOnce() + Send + 'static) {
         self.add(&self.compactions[depth as usize], chore);
+    }
+
+    pub fn rewrite(&self, chore: impl FnOnce() + Send + 'static) {
+        self.add(&self.rewrites, chore);
     }
 
     /// If the node stops first, its next start does it.

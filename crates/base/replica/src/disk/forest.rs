@@ -27,7 +27,7 @@ const CACHE_BYTES: u64 = 256 << 20;
 const OPEN_FILES: usize = 900;
 /// A byte each, and they spare a point read the search of its block.
 const HASH_BUCKETS_PER_ROW: f32 = 1.33;
-const LARGE_VALUE_BYTES: u32 = 512;
+pub const LARGE_VALUE_BYTES: u32 = 512;
 
 /// Larger values, which are mostly events, are written once and never moved by a compaction.
 pub fn large_values() -> KvSeparationOptions {

@@ -32,7 +32,7 @@ pub enum Space {
 
 pub struct Health {
     pub config: DiskConfig,
-    directory: Directory,
+    pub directory: Directory,
     failure: watch::Sender<Option<String>>,
     space: AtomicU8,
     pub stalls: Mutex<Stalls>,

@@ -15,6 +15,7 @@ mod health;
 mod journal;
 mod manifest;
 mod mirror;
+mod renewal;
 mod runway;
 mod stalls;
 mod tiers;
@@ -37,6 +38,7 @@ use fjall::{
     CompressionType, Database, Keyspace, KeyspaceCreateOptions, OwnedWriteBatch, PersistMode,
 };
 use lsm_tree::{AbstractTree, SeqNo};
+use serde::{Serialize, de::DeserializeOwned};
 
 pub use self::{
     chores::lower_priority,
@@ -54,7 +56,7 @@ use self::{
     runway::Runway,
     writer::Writer,
 };
-use crate::types::{GroupId, decode};
+use crate::types::{GroupId, decode, encode};
 
 const RAFT_KEYSPACE: &str = "raft";
 /// Only followers that are catching up read the log from its files.
@@ -96,6 +98,12 @@ pub enum Kind {
     Superseded,
     /// The history in which the replica last agreed with the log.
     Lineage,
+    /// These three say when each step of [erasure](crate::erasure) was last taken.
+    EntryAges,
+    RowsRewritten,
+    LogsRenewed,
+    /// Means nothing, and fills a journal that is to be replaced.
+    Filler,
 }
 
 impl Kind {
@@ -328,6 +336,23 @@ impl Disk {
     /// For a write that a crash may undo. It costs no wake-up, and goes with the next of any other.
     pub(crate) fn submit_unhurried(&self, batch: OwnedWriteBatch) {
         self.0.writer.submit_unhurried(batch);
+    }
+
+    pub(crate) async fn put(&self, key: &[u8], value: &impl Serialize) -> io::Result<()> {
+        let mut batch = self.batch();
+        batch.insert(self.raft(), key, encode(value));
+        self.write(batch).await
+    }
+
+    pub(crate) async fn get_or_put<T>(&self, key: &[u8], first: T) -> io::Result<T>
+    where
+        T: Serialize + DeserializeOwned,
+    {
+        let stored = self.raft_view().decoded(key)?;
+        if stored.is_none() {
+            self.put(key, &first).await?;
+        }
+        Ok(stored.unwrap_or(first))
     }
 
     /// Submits at once, whether or not the future is awaited.

@@ -18,7 +18,7 @@ use lsm_tree::{
     compaction::{CompactionStrategy, MoveDown, PullDown},
 };
 
-const LAST: usize = 6;
+pub const LAST: usize = 6;
 /// How many runs levels 0, 2 and 4 gather.
 const RUNS_A_MERGE: [usize; 3] = [6, 4, 3];
 /// A level is full at this many runs.
@@ -81,6 +81,18 @@ impl Levels {
             Step::Merge { from, into } => has_room(self.0[from].bytes + self.0[into].bytes),
             Step::Move { .. } => true,
         })
+    }
+
+    /// Empties a level into the next, whether or not that is due.
+    pub fn sunk(&self, from: usize) -> Option<Step> {
+        let moved = self.passed(from).filter(|_| from % 2 == 1 && self.0[from].runs == 1);
+        moved.or((self.0[from].runs > 0).then_some(Step::Merge { from, into: from + 1 }))
+    }
+
+    /// While the last level is being rewritten, nothing else may go straight into it.
+    pub fn with_last_taken(mut self, is_taken: bool) -> Self {
+        self.0[LAST - 1].runs += usize::from(is_taken);
+        self
     }
 
     fn passed(&self, from: usize) -> Option<Step> {

@@ -3,6 +3,8 @@
 //! A write goes into memory on the caller's thread, so groups apply side by side and never wait
 //! for a sync. Memory is sealed only between writes, so a crash keeps a prefix of them.
 
+mod rewriting;
+
 use std::{
     collections::VecDeque,
     io, mem,
@@ -26,7 +28,7 @@ use super::{
     expiry::Expiry,
     health::Health,
     mirror::Mirror,
-    tiers::{self, Depth, Levels},
+    tiers::{self, Depth, Levels, Step},
     view::Moment,
 };
 
@@ -219,22 +221,30 @@ impl Tree {
 
     /// Takes one step, if one is due and no other thread is at it.
     fn compact(&self, depth: Depth) -> Option<()> {
-        let Shared { lsm, compacting, health, chores, .. } = &*self.0;
+        let Shared { lsm, compacting, health, expiry, .. } = &*self.0;
         let _compacting = compacting[depth as usize].try_lock()?;
-        let Some(step) = Levels::of(lsm).next(depth, |bytes| health.has_room_for(bytes)) else {
+        let levels = Levels::of(lsm).with_last_taken(expiry.is_rewriting());
+        let Some(step) = levels.next(depth, |bytes| health.has_room_for(bytes)) else {
             // While writes wait, no flush would ask again.
             let is_awaited = depth == Depth::Shallow && lsm.l0_run_count() >= RUNS_MAX;
             return is_awaited.then(|| thread::sleep(ROOM_CHECK_INTERVAL));
         };
-        let compacted = self.chore(|lsm, oldest| match lsm.compact(step.strategy(), oldest) {
+        self.take(step).ok()
+    }
+
+    /// Fails with `Interrupted`, and leaves the disk well, if the node stops meanwhile.
+    fn take(&self, step: Step) -> io::Result<()> {
+        let mut outcome = Ok(());
+        self.chore(|lsm, oldest| match lsm.compact(step.strategy(), oldest) {
             Err(lsm_tree::Error::Io(error))
-                if error.kind() == io::ErrorKind::Interrupted && chores.are_finishing() =>
+                if error.kind() == io::ErrorKind::Interrupted && self.0.chores.are_finishing() =>
             {
+                outcome = Err(error);
                 Ok(())
             }
             compacted => compacted,
-        });
-        compacted.ok()
+        })?;
+        outcome
     }
 
     /// Runs `work`, which changes the tree's files, and lets go of those that no view needs.

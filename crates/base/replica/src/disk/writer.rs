@@ -12,7 +12,7 @@ use std::{
     time::{Duration, Instant},
 };
 
-use fjall::{Database, Keyspace, OwnedWriteBatch, PersistMode, Snapshot};
+use fjall::{Database, Keyspace, OwnedWriteBatch, PersistMode, Slice, Snapshot};
 use parking_lot::{Mutex, RwLock};
 
 use super::{Kind, company::Company, directory::SyncCount, health::Health, runway::Runway};
@@ -26,6 +26,8 @@ type Done = Box<dyn FnOnce(io::Result<()>) + Send>;
 enum Job {
     /// With `Done`, it and every earlier write are synced.
     Write(OwnedWriteBatch, Option<Done>),
+    /// Gives each key that still exists the value that it has. No other write can come between.
+    WriteAgain(Vec<Slice>),
     Stop,
 }
 
@@ -83,6 +85,10 @@ impl Writer {
 
     pub fn submit_unhurried(&self, batch: OwnedWriteBatch) {
         self.send(Job::Write(batch, None));
+    }
+
+    pub fn submit_again(&self, keys: Vec<Slice>) {
+        self.send(Job::WriteAgain(keys));
     }
 
     pub fn snapshot(&self) -> Arc<Snapshot> {
@@ -144,6 +150,7 @@ impl Rounds {
                         }
                         synced.extend(done);
                     }
+                    Job::WriteAgain(keys) => self.write_again(keys),
                     Job::Stop => stopping = true,
                 }
             }
@@ -169,6 +176,16 @@ impl Rounds {
     fn commit(&mut self, mut batch: OwnedWriteBatch) {
         batch.insert(&self.raft, [Kind::SyncCount as u8], encode(&self.syncs.advance()));
         self.attempt(|| batch.commit());
+    }
+
+    fn write_again(&mut self, keys: Vec<Slice>) {
+        let mut batch = self.db.batch();
+        for key in keys {
+            if let Ok(Some(value)) = self.health.check(self.raft.get(&key)) {
+                batch.insert(&self.raft, key, value);
+            }
+        }
+        self.commit(batch);
     }
 
     fn sync(&mut self) {

@@ -1,4 +1,4 @@
-//! Keeps a group's log short.
+//! Keeps a group's log short, and for the sake of [erasure](crate::erasure) young.
 //!
 //! An entry may go only once the rows have been flushed past it, which can take seconds on a busy
 //! node. Raft does nothing else while it purges, not even send heartbeats, so the flush comes first.
@@ -8,6 +8,7 @@ use std::{convert::Infallible, io};
 use openraft::{LogIdOptionExt, async_runtime::WatchReceiver};
 
 use crate::{
+    erasure::EntryAges,
     rebuilds::Rebuilds,
     replica::Replica,
     types::{LogId, Raft},
@@ -24,23 +25,42 @@ pub async fn purge_old_entries(
     raft: &Raft,
     rebuilds: &Rebuilds,
 ) -> io::Result<Infallible> {
+    let Replica { disk, group, storage, .. } = replica;
+    let mut ages = match storage.rows.eraser {
+        Some(_) => Some(EntryAges::load(disk, *group).await?),
+        None => None,
+    };
     loop {
         replica.pulse.ticks(TICKS_BETWEEN_PURGES).await;
-        let (snapshot, purged, matched) = {
+        let (applied, snapshot, purged, matched) = {
             let metrics = raft.metrics();
             let now = metrics.borrow_watched();
-            (now.snapshot, now.purged, now.replication.clone().unwrap_or_default())
+            (
+                now.last_applied,
+                now.snapshot,
+                now.purged,
+                now.replication.clone().unwrap_or_default(),
+            )
         };
+        let old = match &mut ages {
+            Some(ages) => ages.old(disk, *group, applied.next_index()).await?,
+            None => 0,
+        };
+        if old > snapshot.next_index() {
+            raft.trigger().snapshot().await.map_err(io::Error::other)?;
+        }
         let Some(snapshot) = snapshot else { continue };
-        let unwanted = snapshot.index.checked_sub(KEPT_ENTRIES).max(replica.storage.log.excess());
+        let unwanted = snapshot.index.checked_sub(KEPT_ENTRIES).max(storage.log.excess());
+        let unwanted = unwanted.max(old.checked_sub(1));
         let Some(unwanted) = unwanted.min(Some(snapshot.index)) else { continue };
         let held_by = |follower| matched.get(&follower).copied().flatten().next_index();
         let mut end = (unwanted + 1).min(purged.next_index() + MOST_AT_ONCE);
-        if !replica.disk.is_full() {
+        if !disk.is_full() {
             end = end.min(rebuilds.first_needed(unwanted + 1, held_by));
         }
         if end > purged.next_index() {
-            replica.storage.rows.persist(LogId { index: end - 1, ..snapshot }).await?;
+            storage.rows.persist(LogId { index: end - 1, ..snapshot }).await?;
+            fail::fail_point!("erasure.before_purge");
             raft.trigger().purge_log(end - 1).await.map_err(io::Error::other)?;
         }
     }

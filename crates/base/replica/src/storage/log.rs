@@ -229,6 +229,7 @@ impl RaftLogStorage<Types> for Log {
         batch.insert(self.disk.raft(), Kind::Vote.key(self.group), encode(vote));
         // The term and whom we voted for in it are synced already. Who won it may be forgotten
         // until that leader's first entry is synced, which takes this write with it.
+        // `tests/votes.rs` holds openraft to what makes that safe.
         if vote.committed && last.is_some_and(|last| last.leader_id.term == vote.leader_id.term) {
             self.disk.submit_unhurried(batch);
             return Ok(());

@@ -179,6 +179,8 @@ impl Storage {
             Kind::Purged,
             Kind::Applied,
             Kind::Lineage,
+            Kind::EntryAges,
+            Kind::RowsRewritten,
         ];
         for kind in kinds {
             batch.remove(self.disk.raft(), kind.key(self.group));

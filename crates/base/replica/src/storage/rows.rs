@@ -14,6 +14,7 @@ use tokio::sync::{Mutex, OwnedMutexGuard};
 
 use crate::{
     disk::{Disk, Kind, RESERVED, Scan, Tree, View, blocking},
+    erasure::Eraser,
     machine::Batch,
     types::{GroupId, LogId, Serial, StoredMembership, encode},
 };
@@ -40,6 +41,8 @@ pub struct Rows {
     group: GroupId,
     tree: Arc<ArcSwap<Tree>>,
     writing: Arc<Mutex<()>>,
+    /// The machine's, if the replica is open.
+    pub eraser: Option<Eraser>,
 }
 
 /// While this is kept, the replica applies nothing.
@@ -49,7 +52,8 @@ pub struct Pause {
 
 impl Rows {
     pub fn new(disk: Disk, group: GroupId, tree: Tree) -> Self {
-        Self { disk, group, tree: Arc::new(ArcSwap::from_pointee(tree)), writing: Arc::default() }
+        let tree = Arc::new(ArcSwap::from_pointee(tree));
+        Self { disk, group, tree, writing: Arc::default(), eraser: None }
     }
 
     pub async fn pause(&self) -> Pause {

@@ -1,5 +1,7 @@
 //! openraft's own test suite for storage, and what we add to its rules.
 
+mod votes;
+
 use std::{
     io,
     sync::atomic::{AtomicU32, Ordering},

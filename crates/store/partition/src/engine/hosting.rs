@@ -133,7 +133,7 @@ fn members(map: &ClusterMap, partition: PartitionId) -> Members {
 /// Serves the partition until the map takes it away or it is outvoted, then deletes this node's copy.
 async fn hold(store: &Store, id: PartitionId, first: Members) -> io::Result<()> {
     let (publish, applied) = watch::channel(Readable::default());
-    let ledger = Ledger::new(store.0.builder.migrations.clone(), publish);
+    let ledger = Ledger::new(&store.0.builder, publish);
     let group = store.0.host.open(GroupId(id.0.into()), ledger, first).await?;
     let unanswered = Semaphore::new(UNANSWERED_MAX);
     let ((inbox, findings), gate) = (Default::default(), Gate::for_writes());

@@ -12,11 +12,11 @@ use futures::{
 };
 use halyard_budget::contain;
 use halyard_model::{CommitNo, Error, Parcel, ParcelId, Result};
-use halyard_replica::{Leadership, ProposeError};
+use halyard_replica::{Leadership, ProposeError, erasure_wait};
 use itertools::Itertools;
 use tokio::{
     sync::mpsc,
-    time::{Instant, sleep_until},
+    time::{Instant, Interval, MissedTickBehavior, interval, sleep_until},
 };
 
 use super::{
@@ -33,10 +33,11 @@ use crate::{
     Rows, THIS_COMMIT, Txn, hashes,
     ledger::{COMMITS, HEAD, JOBS, REPLIES, Reply},
     memo::{Memo, Memos},
+    migration::PARTITION_ITSELF,
     rows::Change,
     staging::DEFERRED,
     txn::{Draft, Pace, Verdict},
-    undo::Sweeper,
+    undo::{self, Sweeper},
 };
 
 /// With one, a commit would wait for the rest of the previous round before starting its own.
@@ -45,6 +46,8 @@ const ENTRIES_IN_FLIGHT: usize = 2;
 const MANY_WRITERS: usize = 3;
 /// How long commands may run before the thread is offered to other tasks.
 const SLICE: Duration = Duration::from_micros(500);
+/// Also the least time for which an ordered commit can be taken back.
+const SWEEP_INTERVAL: Duration = Duration::from_secs(5);
 
 /// Why leading stopped.
 type Stumble = &'static str;
@@ -84,6 +87,7 @@ pub(super) struct Leader<'a> {
     awaiting_position: VecDeque<(CommitNo, Owed)>,
     jobs: Jobs,
     sweeper: Sweeper,
+    sweeps: Interval,
 }
 
 impl<'a> Leader<'a> {
@@ -117,6 +121,9 @@ impl<'a> Leader<'a> {
         let mut pipeline = Pipeline::new(hosted.id, head, hash, abandoned);
         pipeline.founding_rows =
             store.0.builder.migrations.founding_rows(store.0.cluster.map().format());
+        pipeline.founding_rows.push(undo::founding_row());
+        let mut sweeps = interval(erasure_wait(SWEEP_INTERVAL));
+        sweeps.set_missed_tick_behavior(MissedTickBehavior::Delay);
         Self {
             store,
             hosted,
@@ -131,6 +138,7 @@ impl<'a> Leader<'a> {
             awaiting_position: owed.map(|owed| (head.commit, owed)).collect(),
             jobs: Jobs::default(),
             sweeper: Sweeper::default(),
+            sweeps,
         }
     }
 
@@ -164,7 +172,8 @@ impl<'a> Leader<'a> {
                 let _watched = self.store.0.host.disk().watch_reads();
                 self.conclude(decided);
             }
-            Some((owner, deletions)) = self.jobs.finished() => self.forget_jobs(owner, deletions),
+            Some((owner, deletions)) = self.jobs.finished() => self.commit_silently(owner, deletions),
+            _ = self.sweeps.tick() => self.sweep_daily(),
             Some(task) = tasks.recv() => self.turns.push(task),
             () = until(self.beat), if !self.pipeline.is_empty() => self.beat = None,
             () = std::future::ready(()), if has_work => {}
@@ -280,7 +289,15 @@ impl<'a> Leader<'a> {
         }
     }
 
-    fn forget_jobs(&mut self, owner: Arc<str>, changes: Vec<Change>) {
+    fn sweep_daily(&mut self) {
+        if self.hosted.group.has_room() {
+            let rows = self.rows(PARTITION_ITSELF);
+            let changes = self.sweeper.sweep_daily(&rows, self.outbox.ordered);
+            self.commit_silently(PARTITION_ITSELF.into(), changes);
+        }
+    }
+
+    fn commit_silently(&mut self, owner: Arc<str>, changes: Vec<Change>) {
         if !changes.is_empty() {
             let owed = Owed { owner, queues: Vec::new(), reply: None };
             self.pipeline.seal(Prepared::whole(Draft::silent(changes), None), owed);

@@ -5,11 +5,11 @@ use std::{io, sync::Arc};
 use bytes::Bytes;
 use halyard_budget::uncontained;
 use halyard_model::{CommitHash, CommitNo, Ordered};
-use halyard_replica::{Batch, Machine, Mark, Slice, View};
+use halyard_replica::{Batch, Eraser, Machine, Mark, Slice, View};
 use tokio::sync::watch;
 
 use crate::{
-    Rows, THIS_COMMIT, expiry, hashes,
+    Builder, Rows, THIS_COMMIT, erasure, expiry, hashes,
     ledger::{COMMITS, Entry, HEAD, Head, Target},
     migration::Migrations,
     positions,
@@ -19,6 +19,7 @@ use crate::{
 pub(super) struct Ledger {
     head: Head,
     migrations: Migrations,
+    eraser: Eraser,
     applied: watch::Sender<Readable>,
 }
 
@@ -31,8 +32,9 @@ pub(super) struct Readable {
 }
 
 impl Ledger {
-    pub fn new(migrations: Migrations, applied: watch::Sender<Readable>) -> Self {
-        Self { head: Head::default(), migrations, applied }
+    pub fn new(builder: &Builder, applied: watch::Sender<Readable>) -> Self {
+        let eraser = erasure::eraser(builder.erase_in_bodies.clone());
+        Self { head: Head::default(), migrations: builder.migrations.clone(), eraser, applied }
     }
 
     fn publish(&self, view: &View, oldest: Option<CommitNo>) {
@@ -70,6 +72,10 @@ impl Machine for Ledger {
         // Commits from before there were hashes all look alike.
         let (commit, hash) = found.filter(|it| it.0 == CommitNo(0) || it.1 != CommitHash::NONE)?;
         Some(Mark { number: commit.0, hash: hash.0 })
+    }
+
+    fn eraser(&self) -> Option<Eraser> {
+        Some(self.eraser.clone())
     }
 
     fn load(&mut self, view: &View) -> io::Result<()> {

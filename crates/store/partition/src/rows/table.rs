@@ -49,7 +49,7 @@ impl<K, V> Table<K, V> {
         Self::part(no, 0)
     }
 
-    pub(super) const fn part(no: TableNo, part: u8) -> Self {
+    pub(crate) const fn part(no: TableNo, part: u8) -> Self {
         Self { name: no.name(part), is_undoable: false, types: PhantomData }
     }
 

@@ -51,8 +51,12 @@ fn compare(view: &View, model: &Model, random: &mut StdRng) {
     }
 }
 
-#[tokio::test]
-async fn every_view_keeps_its_rows_through_writes_flushes_and_merges() {
+fn keep_all() -> crate::Eraser {
+    Arc::new(|_, _, _| None)
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+async fn every_view_keeps_its_rows_through_writes_flushes_merges_and_rewrites() {
     let ((tree, _disk), random) = (empty_tree(), &mut StdRng::seed_from_u64(1));
     // Too large to be merged into, so that runs gather above it.
     let mut model =
@@ -63,7 +67,13 @@ async fn every_view_keeps_its_rows_through_writes_flushes_and_merges() {
     tree.write(rows, 0).await.unwrap();
     tree.flush().unwrap();
     let (_, mut views) = (mem::take(&mut model), VecDeque::new());
+    let mut rewrite = tokio::spawn(async { Ok(()) });
     for round in 0..400 {
+        if round >= 200 && rewrite.is_finished() {
+            let tree = tree.clone();
+            rewrite.await.unwrap().unwrap();
+            rewrite = tokio::spawn(async move { tree.rewrite(keep_all()).await });
+        }
         let writes = BTreeMap::from_iter((0..20).map(|_| {
             let value = vec![random.random(); [0, 9, 600][random.random_range(0..3)]];
             (key(random), random.random_bool(0.7).then_some(value))
@@ -87,6 +97,35 @@ async fn every_view_keeps_its_rows_through_writes_flushes_and_merges() {
         }
         views.iter().for_each(|(view, model)| compare(view, model, random));
     }
+    drop(views);
+    rewrite.await.unwrap().unwrap();
+    (0..100).for_each(|_| compare(&tree.view(), &model, random));
+}
+
+#[tokio::test]
+async fn a_rewrite_keeps_no_old_file_and_frees_the_space_of_what_was_deleted() {
+    let (tree, _disk) = empty_tree();
+    let random = || Slice::from(Vec::from_iter((0..1000).map(|_| rand::random::<u8>())));
+    let files = || {
+        let folders =
+            ["tables", "blobs"].map(|it| std::fs::read_dir(tree.0.path.join(it)).unwrap());
+        let files = folders.into_iter().flatten().flatten();
+        BTreeMap::from_iter(files.map(|it| (it.path(), it.metadata().unwrap().len())))
+    };
+    tree.write((0..200_u8).map(|key| ([key].into(), Some(random()))), 0).await.unwrap();
+    tree.flush().unwrap();
+    // The last rewrite finds all rows in the last level.
+    for deleted in [0..20_u8, 20..40, 0..0] {
+        let (before, freed) = (files(), 900 * deleted.len() as u64);
+        tree.write(deleted.map(|key| ([key].into(), None)), 0).await.unwrap();
+        tree.rewrite(keep_all()).await.unwrap();
+        assert!(files().keys().all(|file| !before.contains_key(file)));
+        assert!(files().values().sum::<u64>() + freed <= before.values().sum::<u64>() + 100);
+    }
+    assert_eq!(
+        tree.view().prefix(b"").filter(|row| row.as_ref().unwrap().1.len() == 1000).count(),
+        160
+    );
 }
 
 #[tokio::test]
@@ -172,6 +211,10 @@ async fn a_flush_syncs_the_directory_of_large_values_before_the_tree_names_the_n
 #[tokio::test]
 async fn without_room_to_merge_writes_wait_while_the_manifest_is_whole_and_go_on_with_room() {
     let (tree, (_disk, dir)) = tree_on_disk_of(Some(16 << 20));
+    // Too large to be merged into, so that runs gather above it.
+    let row = |n: u32| (n.to_be_bytes().into(), Some(rand::random::<[u8; 32]>().into()));
+    tree.write((0..20_000).map(row), 0).await.unwrap();
+    tree.flush().unwrap();
     let ballast = dir.path().join("ballast");
     std::fs::write(&ballast, vec![1; 13 << 20]).unwrap();
     let write = || tree.write([("key".into(), Some("value".into()))], 0);

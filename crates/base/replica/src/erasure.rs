@@ -1,0 +1,218 @@
+//! Has whatever was deleted or overwritten leave the node's files within seven days.
+//!
+//! Both engines only append, so a redacted event lives on in old Raft entries, in journals and in
+//! old versions of its rows. Nothing tracks those copies. Instead, every file is replaced in turn:
+//!
+//! | Step | Every | Done by day |
+//! |---|---|---|
+//! | The machine deletes the copies that it keeps in live rows | day | 1 |
+//! | Each replica [purges](crate::starting) the entries that it had applied a day before | day | 2 |
+//! | The node [replaces the files](Disk::renew_logs) of its Raft logs | day | 3 |
+//! | Each replica [rewrites its rows](crate::disk::Tree::rewrite), one at a time | 4 days | 5 |
+//! | Rows that came as a snapshot are first rewritten | within a day | 6 |
+//!
+//! Each step is right at any time and may be repeated, so a crash or a wrong clock costs only work.
+//! When it was last finished is on the disk, so a restart does not put it off. No request brings
+//! it forward, so no user can cause the work.
+
+use std::{
+    io,
+    sync::{Arc, Weak},
+    time::{Duration, SystemTime},
+};
+
+use bytes::Bytes;
+use openraft::LogIdOptionExt;
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    disk::{Disk, Kind, View},
+    host::Replicas,
+    storage::{Applied, Storage},
+    types::GroupId,
+};
+
+pub const DAY: Duration = Duration::from_secs(24 * 3600);
+const ROWS_PERIOD: Duration = DAY.saturating_mul(4);
+/// A clock that is set back by more than this makes every step due.
+const CLOCK_SLACK: Duration = Duration::from_secs(3600);
+const CHECK_INTERVAL: Duration = Duration::from_secs(2);
+const RETRY_PAUSE: Duration = Duration::from_secs(600);
+/// After a long stop all steps are due at once. These waits put them in the order of the table, and
+/// let followers catch up before the entries go.
+const WAIT_BEFORE_PURGE: Duration = Duration::from_secs(10);
+const WAIT_BEFORE_FILES: Duration = Duration::from_secs(20);
+
+/// Given the rows, a key and its value, returns a value to store instead, without what has been
+/// erased elsewhere. Each replica asks at another time, so readers must be right with either
+/// value. The row may be newer than the view.
+pub type Eraser = Arc<dyn Fn(&View, &[u8], &Bytes) -> Option<Bytes> + Send + Sync>;
+
+/// A time by the node's clock, in seconds since 1970.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct WallTime(u64);
+
+impl WallTime {
+    pub fn now() -> Self {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() + DAY * days_ahead();
+        Self(now.as_secs())
+    }
+
+    /// Whether a step that was last taken at this time is due again.
+    pub fn is_older_than(self, period: Duration) -> bool {
+        !(self.before(CLOCK_SLACK).0..self.0 + period.as_secs()).contains(&Self::now().0)
+    }
+
+    fn before(self, time: Duration) -> Self {
+        Self(self.0.saturating_sub(time.as_secs()))
+    }
+
+    fn hours_overdue(self, period: Duration) -> f64 {
+        Self::now().before(period).0.saturating_sub(self.0) as f64 / 3600.0
+    }
+}
+
+fn days_ahead() -> u32 {
+    fail::fail_point!("erasure.days_ahead", |days| days.map_or(0, |it| it.parse().unwrap()));
+    0
+}
+
+/// `usual`, or less in a test that has to get through a week.
+pub fn erasure_wait(usual: Duration) -> Duration {
+    fail::fail_point!("erasure.days_ahead", |_| usual / 10);
+    usual
+}
+
+/// Tells which of a replica's entries are over a day old.
+pub struct EntryAges {
+    mark: EntriesMark,
+    due_since: Option<Instant>,
+}
+
+/// Stored under [`Kind::EntryAges`].
+#[derive(Clone, Copy, Serialize, Deserialize)]
+struct EntriesMark {
+    at: WallTime,
+    /// How many entries had been applied by then, and how many were old.
+    applied: u64,
+    old: u64,
+}
+
+impl EntryAges {
+    pub async fn load(disk: &Disk, group: GroupId) -> io::Result<Self> {
+        let applied = disk.raft_view().decoded(&Kind::Applied.key(group))?.unwrap_or(0);
+        let first = EntriesMark { at: WallTime::now(), applied, old: 0 };
+        let mark = disk.get_or_put(&Kind::EntryAges.key(group), first).await?;
+        Ok(Self { mark, due_since: None })
+    }
+
+    /// How many entries are old, now that so many are `applied`.
+    pub async fn old(&mut self, disk: &Disk, group: GroupId, applied: u64) -> io::Result<u64> {
+        let EntriesMark { at, applied: earlier, .. } = self.mark;
+        self.due_since = at.is_older_than(DAY).then(|| self.due_since.unwrap_or_else(Instant::now));
+        if self.due_since.is_some_and(|since| since.elapsed() >= erasure_wait(WAIT_BEFORE_PURGE)) {
+            // After a stop of days, even the newest entries are old.
+            let old = if at.is_older_than(3 * DAY) { applied } else { earlier };
+            self.mark = EntriesMark { at: WallTime::now(), applied, old };
+            disk.put(&Kind::EntryAges.key(group), &self.mark).await?;
+        }
+        Ok(self.mark.old.min(applied))
+    }
+}
+
+/// Stored under [`Kind::RowsRewritten`].
+#[derive(Serialize, Deserialize)]
+struct RowsMark {
+    at: WallTime,
+    tree: String,
+    /// How many entries the rewritten rows reflected.
+    applied: u64,
+}
+
+/// Runs for as long as the node has replicas. Between steps it holds nothing that keeps the disk open.
+pub async fn run(host: Weak<Replicas>) {
+    let logs = async {
+        while let Some(disk) = host.upgrade().map(|host| host.disk.clone()) {
+            report(renew_logs_if_due(disk).await).await;
+        }
+    };
+    let rows = async {
+        while host.strong_count() > 0 {
+            report(rewrite_rows_if_due(&host).await).await;
+        }
+    };
+    tokio::join!(logs, rows);
+}
+
+/// A failure of the disk has stopped the node already, so this is a lack of room or a stop.
+async fn report(outcome: io::Result<()>) {
+    if let Err(error) = outcome {
+        tracing::warn!(%error, "deleted data stays in the files for now");
+        sleep(erasure_wait(RETRY_PAUSE)).await;
+    }
+    sleep(erasure_wait(CHECK_INTERVAL)).await;
+}
+
+async fn renew_logs_if_due(disk: Disk) -> io::Result<()> {
+    const KEY: &[u8] = &[Kind::LogsRenewed as u8];
+    let last = disk.get_or_put(KEY, WallTime::now()).await?;
+    metrics::gauge!("halyard_erasure_overdue_hours", "files" => "logs")
+        .set(last.hours_overdue(DAY));
+    if last.is_older_than(DAY) {
+        sleep(erasure_wait(WAIT_BEFORE_FILES)).await;
+        let began = WallTime::now();
+        disk.renew_logs().await?;
+        disk.put(KEY, &began).await?;
+    }
+    Ok(())
+}
+
+async fn rewrite_rows_if_due(host: &Weak<Replicas>) -> io::Result<()> {
+    let (mut due, mut overdue) = (Vec::new(), 0.0);
+    for replica in host.upgrade().map_or(Vec::new(), |host| host.all()) {
+        if replica.storage.rows.eraser.is_some() {
+            let RowsMark { at, .. } =
+                rows_mark(&replica.disk, replica.group, &replica.storage).await?;
+            overdue = at.hours_overdue(ROWS_PERIOD).max(overdue);
+            due.extend(at.is_older_than(ROWS_PERIOD).then_some((at.0, replica.group)));
+        }
+    }
+    metrics::gauge!("halyard_erasure_overdue_hours", "files" => "rows").set(overdue);
+    if !due.is_empty() {
+        sleep(erasure_wait(WAIT_BEFORE_FILES)).await;
+    }
+    due.sort_unstable();
+    let mut outcome = Ok(());
+    for (_, group) in due {
+        let replica = host.upgrade().and_then(|host| host.get(group));
+        if let Some((disk, storage)) = replica.map(|it| (it.disk.clone(), it.storage.clone())) {
+            // There may be room for a smaller one.
+            outcome = outcome.and(rewrite_rows(&disk, group, &storage).await);
+        }
+    }
+    outcome
+}
+
+async fn rows_mark(disk: &Disk, group: GroupId, storage: &Storage) -> io::Result<RowsMark> {
+    let (key, tree) = (Kind::RowsRewritten.key(group), storage.rows.tree().name().to_owned());
+    let stored = disk.raft_view().decoded::<RowsMark>(&key)?;
+    if let Some(mark) = stored.filter(|mark| mark.tree == tree) {
+        return Ok(mark);
+    }
+    // At random, so that a group's replicas seldom do the work together.
+    let first_in = DAY.mul_f32(rand::random_range(0.25..1.0));
+    let mark = RowsMark { at: WallTime::now().before(ROWS_PERIOD - first_in), tree, applied: 0 };
+    disk.put(&key, &mark).await?;
+    Ok(mark)
+}
+
+async fn rewrite_rows(disk: &Disk, group: GroupId, storage: &Storage) -> io::Result<()> {
+    let (last, tree) = (rows_mark(disk, group, storage).await?, storage.rows.tree());
+    let (at, applied) = (WallTime::now(), Applied::of(&tree.view())?.last.next_index());
+    if let Some(eraser) = storage.rows.eraser.clone().filter(|_| applied != last.applied) {
+        tree.rewrite(eraser).await?;
+        tracing::debug!(%group, "the rows were rewritten");
+    }
+    disk.put(&Kind::RowsRewritten.key(group), &RowsMark { at, applied, ..last }).await
+}

@@ -1,0 +1,232 @@
+//! What was redacted or acknowledged is in no file a week later, although the server crashes each day,
+//! at another step of its erasure.
+//!
+//! The files' only compression is LZ4, which writes out the first copy in each block of any bytes that
+//! resemble nothing before them. So a search for pieces of a random text also finds it compressed.
+
+use std::{collections::BTreeSet, fs, path::Path, process::Command, time::Duration};
+
+use anyhow::{Result, ensure};
+use halyard_sim::{Device, Dialect, Draft, Launch, Launched, RemoteServer, Remotes, Topology};
+use rand::distr::{Alphabetic, SampleString};
+use serde_json::{Value, json};
+use tokio::time::{sleep, timeout};
+
+use crate::story::{BOB, list};
+
+/// One for each day.
+const CRASHES: [(&str, &str); 5] = [
+    ("erasure.rewriting_row", "5*off->panic"),
+    ("erasure.rows_merged", "panic"),
+    ("erasure.before_purge", "panic"),
+    ("erasure.filling_journal", "panic"),
+    ("erasure.logs_merged", "panic"),
+];
+/// In a table, in a file of large values, and as large as an event may be.
+const SIZES: [usize; 3] = [0, 2_000, 60_000];
+const PIECE: usize = 12;
+const PATIENCE: Duration = Duration::from_secs(120);
+const POLL_INTERVAL: Duration = Duration::from_millis(100);
+
+/// Each with what it was sent as.
+#[derive(Default)]
+struct Secrets(Vec<(String, String)>);
+
+impl Secrets {
+    fn text(&mut self, what: &str, padding: usize) -> String {
+        let secret = Alphabetic.sample_string(&mut rand::rng(), 4 * PIECE);
+        self.0.push((format!("{what} of {padding} bytes"), secret.clone()));
+        secret + &String::from_iter((0..padding).map(|_| rand::random_range('0'..='9')))
+    }
+
+    fn content(&mut self, what: &str, padding: usize) -> Value {
+        json!({ "msgtype": "m.text", "body": self.text(what, padding) })
+    }
+
+    /// What is found, and in which file.
+    fn found_in(&self, folder: &Path) -> Result<BTreeSet<(String, String)>> {
+        let pieces = self.0.iter().flat_map(|(_, it)| (0..4).map(|n| &it[n * PIECE..][..PIECE]));
+        let mut grep = Command::new("grep");
+        grep.env("LC_ALL", "C").arg("-raoF").args(pieces.flat_map(|piece| ["-e", piece]));
+        let lines = String::from_utf8(grep.arg(folder).output()?.stdout)?;
+        let found = lines.lines().filter_map(|line| {
+            let (file, piece) = line.rsplit_once(':')?;
+            Some((self.0.iter().find(|it| it.1.contains(piece))?.0.clone(), file.to_owned()))
+        });
+        Ok(found.collect())
+    }
+
+    fn are_all_in(&self, folder: &Path) -> Result<bool> {
+        let found = self.found_in(folder)?;
+        Ok(self.0.iter().all(|(what, _)| found.iter().any(|it| it.0 == *what)))
+    }
+}
+
+struct Story {
+    ann: Device,
+    room: String,
+    erased: Secrets,
+    kept: Secrets,
+    acknowledged: Vec<String>,
+}
+
+impl Story {
+    async fn tell(server: &Launched, far: &RemoteServer) -> Result<Self> {
+        let ann = server.homeserver.register("ann").await?;
+        let room = ann.create_room(json!({ "preset": "public_chat" })).await?;
+        far.join(&room, BOB).await?;
+        let (erased, kept, acknowledged) = Default::default();
+        let mut story = Self { ann, room, erased, kept, acknowledged };
+        for size in SIZES {
+            story.redact_own(size).await?;
+        }
+        story.redact_in_one_large_commit(far).await?;
+        story.acknowledge_to_device(far).await?;
+        Ok(story)
+    }
+
+    async fn redact(&self, event: &str, content: Value) -> Result<String> {
+        let path = format!("/rooms/{}/redact/{event}/{}", self.room, rand::random::<u64>());
+        Ok(self.ann.put(&path, content).await?["event_id"].as_str().unwrap().into())
+    }
+
+    async fn redact_own(&mut self, size: usize) -> Result<()> {
+        let event = self.ann.say(&self.room, &self.erased.text("a message", size)).await?;
+        let kept = self.ann.say(&self.room, &self.kept.text("a message", size)).await?;
+        let key = self.erased.text("a reaction", 0);
+        let relation = json!({ "rel_type": "m.annotation", "event_id": kept, "key": key });
+        let reaction =
+            self.ann.send(&self.room, "m.reaction", json!({ "m.relates_to": relation })).await?;
+        self.redact(&reaction, json!({})).await?;
+        let reason = json!({ "reason": "none" });
+        let redaction = self.redact(&event, reason).await?;
+        self.redact(&redaction, json!({})).await.map(drop)
+    }
+
+    async fn redact_in_one_large_commit(&mut self, far: &RemoteServer) -> Result<()> {
+        let message = |text: String| Draft::message(BOB, &text);
+        let content = self.erased.text("a remote message", 0);
+        let event = far.send(&self.room, message(content)).await?;
+        let redaction = Draft::new(BOB, "m.room.redaction", json!({ "redacts": event }));
+        let mut batch = vec![far.build(&self.room, redaction).await?];
+        for size in 60_000..60_005 {
+            let draft = message(self.kept.text("a remote message", size));
+            batch.push(far.build(&self.room, draft.after([batch.last().unwrap()])).await?);
+        }
+        far.deliver(&self.room, &batch).await.map(drop)
+    }
+
+    async fn acknowledge_to_device(&mut self, far: &RemoteServer) -> Result<()> {
+        let Self { ann, erased, kept, .. } = self;
+        let send = async |user: &str, content| {
+            let path = format!("/sendToDevice/x.secret/{}", rand::random::<u64>());
+            ann.put(&path, json!({ "messages": { user: { "*": content } } })).await
+        };
+        for size in SIZES {
+            send(&ann.user_id, erased.content("a to-device message", size)).await?;
+            send(BOB, erased.content("a to-device message for another server", size)).await?;
+        }
+        let content = erased.content("a to-device message from another server", 0);
+        let edu = json!({ "edu_type": "m.direct_to_device", "content": {
+            "sender": BOB, "type": "x.secret", "message_id": "1",
+            "messages": { &ann.user_id: { "*": content } },
+        }});
+        far.transaction(Vec::new(), vec![edu]).await?;
+        let mut syncer = ann.syncer(Dialect::Classic, false);
+        ensure!(list(&syncer.sync().await?["to_device"]["events"]).len() == SIZES.len() + 1);
+        syncer.sync().await?;
+        send(&ann.user_id, kept.content("a to-device message", 0)).await.map(drop)
+    }
+
+    async fn keep_writing(&mut self) {
+        while let Ok(event) = self.ann.say(&self.room, "meanwhile").await {
+            self.acknowledged.push(event);
+            sleep(POLL_INTERVAL).await;
+        }
+    }
+
+    /// The room's events, and the to-device messages that wait.
+    async fn read(&self) -> Result<(Vec<[Value; 2]>, Value)> {
+        let page = self.ann.get(&format!("/rooms/{}/messages?dir=f&limit=100", self.room)).await?;
+        let events = list(&page["chunk"]).iter();
+        let events = events.map(|event| ["event_id", "content"].map(|it| event[it].clone()));
+        let sync = self.ann.syncer(Dialect::Classic, false).sync().await?;
+        Ok((events.collect(), sync["to_device"]["events"].clone()))
+    }
+}
+
+async fn until_logged(server: &Launched, words: &str) -> Result<()> {
+    let logged = async {
+        while !server.log().contains(words) {
+            sleep(POLL_INTERVAL).await;
+        }
+    };
+    ensure!(timeout(PATIENCE, logged).await.is_ok(), "no \"{words}\": {}", server.log_tail());
+    Ok(())
+}
+
+async fn a_week_of_crashes(topology: Topology, is_idle: bool) -> Result<()> {
+    let (remotes, failpoints) =
+        (Remotes::start(&["far.test"]).await?, tempfile::NamedTempFile::new()?);
+    let mut launch = Launch::new(env!("CARGO_BIN_EXE_halyard"), topology);
+    let file = failpoints.path().to_string_lossy();
+    let wrapper = ["sh", "-c", r#"exec env "FAILPOINTS=$(cat "$0")" "$@""#, &file];
+    launch.wrapper = wrapper.map(Into::into).into();
+    let set_day = |day: usize, more: &str| {
+        fs::write(&failpoints, format!("erasure.days_ahead=return({day});{more}"))
+    };
+    set_day(0, "")?;
+    let mut server = launch.start(&remotes).await?;
+    let mut story = Story::tell(&server, remotes.get("far.test")?).await?;
+    let folder = server.data_dir();
+    // An acknowledgement is stored after its sync has been answered.
+    while list(&story.read().await?.1).len() > 1 {
+        sleep(POLL_INTERVAL).await;
+    }
+    let (events, mail) = story.read().await?;
+    ensure!(story.erased.are_all_in(&folder)?, "the search is blind");
+
+    for (day, (step, action)) in (1..).zip(CRASHES) {
+        server.kill_all();
+        set_day(day, &format!("{step}={action}"))?;
+        // It may crash before it serves.
+        let writes = server.restart().await.is_ok() && !is_idle;
+        let panic = format!("failpoint {step} panic");
+        tokio::select! {
+            crashed = until_logged(&server, &panic) => crashed?,
+            () = story.keep_writing(), if writes => until_logged(&server, &panic).await?,
+        }
+    }
+    server.kill_all();
+    set_day(7, "")?;
+    server.restart().await?;
+    let erased = async {
+        while story.erased.found_in(&folder).is_ok_and(|found| !found.is_empty()) {
+            sleep(10 * POLL_INTERVAL).await;
+        }
+    };
+    drop(timeout(PATIENCE, erased).await);
+    server.kill_all();
+    assert_eq!(story.erased.found_in(&folder)?, BTreeSet::new(), "{}", server.log_tail());
+    ensure!(story.kept.are_all_in(&folder)?, "the search is blind in the new files");
+
+    server.restart().await?;
+    server.settle().await?;
+    let (events_now, mail_now) = story.read().await?;
+    ensure!(events_now.starts_with(&events) && mail_now == mail);
+    for event in &story.acknowledged {
+        story.ann.get(&format!("/rooms/{}/event/{event}", story.room)).await?;
+    }
+    ensure!(!server.log().contains("damaged"), "{}", server.log());
+    Ok(())
+}
+
+#[tokio::test]
+async fn on_one_idle_node() -> Result<()> {
+    a_week_of_crashes(Topology::Serve, true).await
+}
+
+#[tokio::test]
+async fn on_a_cluster_under_writes() -> Result<()> {
+    a_week_of_crashes(Topology::Cluster { log: 1, store: 3, relay: 0, sync: 1 }, false).await
+}

@@ -1,0 +1,49 @@
+# Erasure by replacing files
+
+Redacted text and acknowledged to-device messages stayed in the data folder for good on a quiet server.
+[A first attempt](bug-redacted-text-stays-on-disk.md) erased after every write, left the journal and the files of large
+values as they were, and let any member cause a rewrite of every replica.
+
+## The rule
+
+Nothing tracks where a text went. Every file is replaced on a schedule that is stored on the disk, and that no request can
+bring forward. [The manual](../docs/erasure.md) has the steps. Apart from the chosen ones, the options below were judged on paper.
+
+| For the rows | Verdict |
+|---|---|
+| Copy each replica into a new tree, as a snapshot does | Writes made meanwhile must reach both trees, and the switch is a new moment at which to crash |
+| Have `lsm-tree` move any file of values that has one stale byte | The setting holds for every merge, so ordinary ones would copy events again and again |
+| **Merge all levels, with a filter that replaces each large value by itself** | It is an ordinary merge, and the filter is also the place to rest |
+
+| For the Raft logs | Verdict |
+|---|---|
+| Copy the live entries and votes to a new database | It stops the one writer or needs two, and a mistake loses a vote |
+| Patch `fjall` to start a journal on request | A fork to keep |
+| **Write the large values again, and fill the journal until `fjall` replaces it** | Up to 64 MB a day, through the paths that the damage tests already cover |
+
+The first attempt's full merge left a file of values for two reasons. It still held live values, and even a dead file is
+dropped only at the end of the *next* merge. A merge of an empty level is enough.
+
+## Copies in live rows
+
+Replacing files is half of it. Reading every table's type found these:
+
+| Copy | Why it stayed | Now |
+|---|---|---|
+| Undo rows | Only later commits swept them | The leader also sweeps daily. A reader behind that sweep is refused and asks again, so no clock can cause a wrong answer |
+| A to-device message, or a changed event, in its commit's summary | Kept for 524,288 commits | Revised as the rewrite passes |
+| A row written by a commit of over 256 KiB | It holds the row that it replaced, for good | The same |
+
+Summaries are revised by what the tables now hold, and not dropped by age. On an idle server a worker may still want a
+week-old body, and the audit reads its hash.
+
+## What it costs
+
+Every changed replica is rewritten every four days, whether or not anything was redacted. On a large server something always
+was. A rewrite cannot resume, because `lsm-tree` lets us merge only whole levels. So the unit of work and of free space is one
+replica, and partitions should stay small enough for that.
+
+## Wrong guess
+
+We meant to have the test decompress every file. LZ4 writes out the first copy of a random text in each block, so a plain
+search finds it. The test shows that by finding every text before the week, and every kept one after it.
