@@ -26,7 +26,7 @@ use crate::{
     backfill::visibility::{hold_back, lacks_visibility},
     branch::{Branch, Waiting},
     history::MAX_MISSING_EVENTS,
-    originals::{restore_originals, restore_state},
+    originals::{restore_originals, restore_parents, restore_state},
     parking::park_ahead,
     room::{current_state, servers},
 };
@@ -98,6 +98,7 @@ impl Fetch<'_> {
         let open = parents.iter().map(|id| (id.clone(), event.signed.id.clone()));
         let mut branch = Branch::behind(open.collect());
         self.extend(&mut branch, self.fetch_each(parents).await?).await?;
+        restore_parents(self, &mut branch, &event.signed.id).await?;
         self.commit(&mut branch, Source::Transaction).await.map(drop)
     }
 

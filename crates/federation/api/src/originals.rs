@@ -113,14 +113,7 @@ pub async fn restore_state(fetch: &Fetch<'_>, branch: &mut Branch) -> Result<()>
         return Ok(());
     }
     for head in branch.heads().into_iter().take(STATES_A_BRANCH) {
-        let key =
-            |event: &Pdu| Key { kind: event.kind.clone(), state_key: event.state_key.clone() };
-        let wanted: HashSet<_> = branch.stripped_state().map(key).collect();
-        if wanted.is_empty() {
-            break;
-        }
-        let copies = copies_in_state(fetch, &head, &wanted).await?;
-        copies.into_iter().for_each(|whole| branch.restore(whole));
+        restore_from_state_before(fetch, branch, &head).await?;
     }
     let is_empty = |event: &Pdu| {
         event.signed.pdu.parse::<Value>().is_ok_and(|event| event["content"] == json!({}))
@@ -128,6 +121,32 @@ pub async fn restore_state(fetch: &Fetch<'_>, branch: &mut Branch) -> Result<()>
     let emptied = branch.stripped_state().filter(|event| is_empty(event));
     let emptied: HashSet<_> = emptied.map(|event| event.signed.id.clone()).collect();
     branch.heads().iter().filter(|id| emptied.contains(*id)).for_each(|id| branch.set_aside(id));
+    Ok(())
+}
+
+/// The same for a branch that `child` follows, whose state has the newest events too.
+pub async fn restore_parents(
+    fetch: &Fetch<'_>,
+    branch: &mut Branch,
+    child: &EventId,
+) -> Result<()> {
+    if branch.stripped_state().next().is_some() && may_hide_history(fetch, branch).await? {
+        restore_from_state_before(fetch, branch, child).await?;
+    }
+    Ok(())
+}
+
+async fn restore_from_state_before(
+    fetch: &Fetch<'_>,
+    branch: &mut Branch,
+    event: &EventId,
+) -> Result<()> {
+    let key = |event: &Pdu| Key { kind: event.kind.clone(), state_key: event.state_key.clone() };
+    let wanted: HashSet<_> = branch.stripped_state().map(key).collect();
+    if !wanted.is_empty() {
+        let copies = copies_in_state(fetch, event, &wanted).await?;
+        copies.into_iter().for_each(|whole| branch.restore(whole));
+    }
     Ok(())
 }
 

@@ -18,7 +18,7 @@ use halyard_sim::{Draft, Launch, Remotes, Topology, escape};
 use serde_json::json;
 use tokio::net::TcpListener;
 
-use crate::{FAY, Stage};
+use crate::{FAY, NED, Stage};
 
 /// A server may strip the content of all that history visibility hides from us, except in `/state`.
 #[tokio::test]
@@ -43,6 +43,42 @@ async fn state_that_is_fetched_without_its_content_is_fetched_again_as_state() -
         let path = format!("/rooms/{}/state/m.room.encryption/", escape(&room));
         assert_eq!(s.alice.get(&path).await?, content, "walked to: {is_walked_to}");
     }
+    Ok(())
+}
+
+/// `old <- {Ned joins <- Bob joins, Alice joins}`, where Bob's join is answered last. He joins again
+/// meanwhile, so the state that came with that answer is never committed.
+#[tokio::test]
+async fn a_joins_parent_that_is_fetched_without_its_content_is_taken_from_that_joins_state()
+-> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let bob = s.server.homeserver.register("bob").await?;
+    let room = s.far.create_room(FAY, "11", "public")?;
+    let invited = json!({ "history_visibility": "invited" });
+    s.far.build(&room, Draft::state(FAY, "m.room.history_visibility", "", invited)).await?;
+    let content = json!({ "membership": "join", "displayname": "Ned" });
+
+    let [template, answer, parent] =
+        ["/make_join/", "/send_join/", "/event/"].map(|it| s.far.hold_answer(it));
+    let (alice, via, in_room) = (s.alice.clone(), s.far.name().to_owned(), room.clone());
+    let first = tokio::spawn(async move { alice.join_via(&in_room, &via).await });
+    let template = template.await?;
+    let id = s.near.build(&room, Draft::state(NED, "m.room.member", NED, content.clone())).await?;
+    let mut stripped = json!(s.far.pdu(&room, &id).await?.json);
+    stripped["content"] = json!({ "membership": "join" });
+    let single = json!({ "origin": s.far.name(), "origin_server_ts": 1, "pdus": [stripped] });
+    [&s.far, &s.near].iter().for_each(|it| it.answer(&format!("/v1/event/{id}"), single.clone()));
+    let overtaking = async {
+        let answer = answer.await?;
+        drop(template);
+        first.await??;
+        drop(answer);
+        let _parent = parent.await?;
+        bob.join(&room).await
+    };
+    tokio::try_join!(bob.join_via(&room, s.far.name()), overtaking)?;
+    let path = format!("/rooms/{}/state/m.room.member/{}", escape(&room), escape(NED));
+    assert_eq!(s.alice.get(&path).await?, content);
     Ok(())
 }
 
