@@ -30,6 +30,12 @@ seeds 5 and 37 passed, and seed 6 failed in two plays of three. Only its steps w
 of the join rule to `knock`. Synapse then has no membership for those users, and our servers still refuse knocks by the old rule, so they never got the change.
 That fits [the open bug of a join that a merge undoes](bug-a-user-removed-by-a-merge-is-not-told.md#what-is-left).
 
+Once [late events had one rule](placing-late-events.md), seeds 0 to 999 all passed, in three runs of debug builds. With `--synapse`, 106 of 108 did:
+
+- Seed 38 left a member without their name. Synapse had pruned their join, which we fetched as the parent of a second join of ours. Only that join's commit would have
+  restored it, and none was made. Such a parent is now taken from the state before the join.
+- In seed 52 Synapse lost a connection while it fetched a message's parent. It dropped the message, and asked for it again only when someone spoke.
+
 `--gentle` plays only rooms in which each server keeps a member. CI runs four, which shows that the test works and little else: release 0.2.0 passed 24 of 24.
 
 ## What fails
