@@ -7,7 +7,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use halyard_model::PartitionId;
-use halyard_sim::{Launch, Method, Remotes, Topology, free_address};
+use halyard_sim::{Device, Launch, Method, Remotes, Topology, free_address};
 use serde_json::{Value, json};
 
 use crate::{
@@ -188,17 +188,28 @@ async fn the_status_names_a_sync_node_that_runs_and_cannot_serve() -> Result<()>
     site.homeserver.register("ann").await.map(drop)
 }
 
-#[tokio::test]
-async fn a_new_room_avoids_the_partitions_that_are_down() -> Result<()> {
+/// Two of four stores are dead. Ann's account has its majority, and one of her rooms has not.
+async fn ann_with_a_room_that_is_down() -> Result<(Site, Device)> {
     let stores = ["store-1", "store-2", "store-3", "store-4"];
     let mut site = Site::of(&[&["log-1", "sync-1"][..], &stores].concat()).await?;
     let ann = site.homeserver.register("ann").await?;
     let status = site.settle().await?;
     let partitions = &status["groups"].as_array().expect("it lists the groups")[1..];
-    let own = &partitions[usize::from(PartitionId::of(&ann.user_id, partitions.len() as u16).0)];
+    let holds = |store: &str, owner: &str| {
+        let partition = PartitionId::of(owner, partitions.len() as u16);
+        partitions[usize::from(partition.0)]["replicas"].get(store).is_some()
+    };
     let (holders, others): (Vec<_>, Vec<_>) =
-        stores.into_iter().partition(|store| own["replicas"].get(store).is_some());
-    site.kill(&[holders[0], others[0]]).await?;
+        stores.into_iter().partition(|store| holds(store, &ann.user_id));
+    let victims = [holders[0], others[0]];
+    loop {
+        let room = ann.create_room(json!({})).await?;
+        if victims.iter().all(|store| holds(store, &room)) {
+            break;
+        }
+    }
+    site.settle().await?;
+    site.kill(&victims).await?;
     eventually("the worker knows", async || {
         let metrics = site.metrics("sync-1").await?;
         let mut counts = metrics
@@ -207,6 +218,28 @@ async fn a_new_room_avoids_the_partitions_that_are_down() -> Result<()> {
         Ok(counts.any(|count| count != "0"))
     })
     .await?;
+    Ok((site, ann))
+}
+
+#[tokio::test]
+async fn a_keyword_that_waits_for_a_room_is_not_confirmed_and_holds_up_no_logout() -> Result<()> {
+    let (_site, ann) = ann_with_a_room_that_is_down().await?;
+    let rule = json!({ "pattern": "cake", "actions": ["notify"] });
+    let mut statuses = Vec::new();
+    for (method, path) in [
+        (Method::PUT, "/pushrules/global/content/cake"),
+        (Method::PUT, "/pushrules/global/content/cake"),
+        (Method::POST, "/logout"),
+    ] {
+        statuses.push(ann.request_once(method, path, Some(&rule)).await?.status);
+    }
+    assert_eq!(statuses, [503, 503, 200]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_new_room_avoids_the_partitions_that_are_down() -> Result<()> {
+    let (_site, ann) = ann_with_a_room_that_is_down().await?;
     for _ in 0..20 {
         let reply = ann.request(Method::POST, "/createRoom", Some(&json!({}))).await?;
         assert_eq!(reply.status, 200, "{}", reply.body);

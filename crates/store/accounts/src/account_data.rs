@@ -76,10 +76,14 @@ pub fn set(txn: &mut Txn, user: &UserId, data: AccountData) -> Result<()> {
     check_size("A type", &data.kind, MAX_KIND_BYTES)?;
     let (room, kind) = (room_key(&data.room), &data.kind);
     let held = get(txn, user, &data.room, kind);
+    let are_rules = data.room.is_none() && kind == PUSH_RULES;
     if held.as_ref().is_some_and(|(_, content)| *content == data.content) {
+        if are_rules {
+            watches::await_rooms(txn);
+        }
         return Ok(());
     }
-    if data.room.is_none() && kind == PUSH_RULES {
+    if are_rules {
         watches::follow_rules(txn, user, &data.content)?;
     }
     count(txn, user, held.as_ref().map_or(0, |(_, content)| kib(content)), kib(&data.content))?;

@@ -39,6 +39,8 @@ struct AnnounceWatches {
 
 impl Job for AnnounceWatches {
     const NAME: &'static str = "AnnounceWatches";
+    /// It writes to every room, and a logout or new keys must not wait for one that is down.
+    const RUNS_APART: bool = true;
 }
 
 pub fn register(builder: &mut Builder, server_name: &ServerName) {
@@ -59,9 +61,14 @@ pub fn follow_rules(txn: &mut Txn, user: &UserId, rules: &Json) -> Result<()> {
         txn.need_time()?;
     }
     if replace(txn, user, rules) {
-        txn.await_jobs();
+        await_rooms(txn);
     }
     Ok(())
+}
+
+/// Also for a write that changes no rule, since it may be the retry of one that is still being carried.
+pub fn await_rooms(txn: &mut Txn) {
+    txn.await_queue_of::<AnnounceWatches>();
 }
 
 /// Returns whether the watches change.

@@ -26,7 +26,7 @@ pub trait Job: Portable {
     /// lands over them.
     const IS_STAMPED: bool = false;
     /// Has a queue of its own for each owner, so that it holds up none of the owner's other jobs.
-    /// No reply waits for it.
+    /// A reply waits for it only if it [asks to](crate::Txn::await_queue_of).
     const RUNS_APART: bool = false;
     /// How long each attempt waits first, and with it the rest of its queue.
     const DELAY: Duration = Duration::ZERO;

@@ -115,7 +115,25 @@ impl Summary {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Reply {
     pub encoded: Bytes,
-    pub awaits_jobs: bool,
+    pub awaits: Awaited,
+}
+
+/// The queue of jobs for which a reply waits. Up to format 4 this was a `bool`, which is encoded as the first two are.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) enum Awaited {
+    Nothing,
+    OwnQueue,
+    Queue(Arc<str>),
+}
+
+impl Awaited {
+    pub fn queue(&self, owner: &Arc<str>) -> Option<Arc<str>> {
+        match self {
+            Self::Nothing => None,
+            Self::OwnQueue => Some(owner.clone()),
+            Self::Queue(queue) => Some(queue.clone()),
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]

@@ -12,7 +12,7 @@ use ruma::UserId;
 
 use crate::{
     Job, Rows, THIS_COMMIT,
-    ledger::{JOBS, Notice, QueuedJob, REPLIES, Reply},
+    ledger::{Awaited, JOBS, Notice, QueuedJob, REPLIES, Reply},
     memo::Memo,
     order::Stamping,
     rows::{Change, KEY_BYTES_MAX, encode},
@@ -35,7 +35,7 @@ pub struct Txn {
     payer: Option<Arc<str>>,
     jobs: u32,
     queues: Vec<Arc<str>>,
-    awaits_jobs: bool,
+    awaits: Awaited,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -102,7 +102,7 @@ impl Txn {
             payer: None,
             jobs: 0,
             queues: Vec::new(),
-            awaits_jobs: false,
+            awaits: Awaited::Nothing,
         };
         let mut reply = decide(&mut txn);
         let wrote = txn.wrote();
@@ -128,7 +128,7 @@ impl Txn {
         request: Option<u128>,
         decide: impl FnOnce(&mut Self) -> Result<Bytes>,
     ) -> Result<Reply> {
-        let reply = Ok(Reply { encoded: decide(self)?, awaits_jobs: self.awaits_jobs });
+        let reply = Ok(Reply { encoded: decide(self)?, awaits: self.awaits.clone() });
         if let Some(request) = request.filter(|_| self.wrote()) {
             REPLIES.put(self, request, &reply);
         }
@@ -202,10 +202,7 @@ impl Txn {
     /// its queue have succeeded. An owner's own queue bears its name.
     pub fn enqueue<J: Job>(&mut self, job: &J) {
         let queued = QueuedJob { name: J::NAME.to_owned(), job: encode(job) };
-        let queue = match J::RUNS_APART {
-            true => format!("{} of {}", J::NAME, self.owner).into(),
-            false => self.owner.clone(),
-        };
+        let queue = self.queue_of::<J>();
         JOBS.put(self, (&*queue, THIS_COMMIT, self.jobs), &queued);
         if !self.queues.contains(&queue) {
             self.queues.push(queue);
@@ -224,6 +221,18 @@ impl Txn {
     /// nothing left to change, but must not be answered before the first attempt's jobs have run.
     /// If they need other partitions, the command sets [`halyard_protocol::Command::AWAITS_JOBS`].
     pub fn await_jobs(&mut self) {
-        self.awaits_jobs = true;
+        self.awaits = Awaited::OwnQueue;
+    }
+
+    /// The same, but for the queue of a job that [runs apart](Job::RUNS_APART), and no other.
+    pub fn await_queue_of<J: Job>(&mut self) {
+        self.awaits = Awaited::Queue(self.queue_of::<J>());
+    }
+
+    fn queue_of<J: Job>(&self) -> Arc<str> {
+        match J::RUNS_APART {
+            true => format!("{} of {}", J::NAME, self.owner).into(),
+            false => self.owner.clone(),
+        }
     }
 }

@@ -276,15 +276,15 @@ impl<'a> Leader<'a> {
         while let Some((commit, owed)) = self.awaiting_position.pop_front_if(is_due) {
             let mut held = None;
             match owed.reply {
-                Some((caller, Ok(reply))) if reply.awaits_jobs => {
-                    held = Some((commit, caller, reply.encoded));
+                Some((caller, Ok(reply))) if let Some(queue) = reply.awaits.queue(&owed.owner) => {
+                    held = Some((queue, (commit, caller, reply.encoded)));
                 }
                 Some((caller, reply)) => drop(caller.send(reply.map(|reply| reply.encoded))),
                 None => {}
             }
             owed.queues.into_iter().for_each(|queue| self.jobs.wake(queue, None));
-            if held.is_some() {
-                self.jobs.wake(owed.owner, held);
+            if let Some((queue, held)) = held {
+                self.jobs.wake(queue, Some(held));
             }
         }
     }
