@@ -25,7 +25,9 @@ use halyard_check::{
     play,
     schedule::{Ordeal, Schedule},
 };
-use halyard_sim::{Device, Draft, Homeserver, Launch, Method, Remotes, Topology, free_address};
+use halyard_sim::{
+    Device, Draft, Homeserver, Launch, Method, RemoteServer, Remotes, Topology, free_address,
+};
 use serde_json::{Value, json};
 use tokio::{
     net::TcpListener,
@@ -123,6 +125,8 @@ async fn the_server_goes_on_giving_right_answers() -> Result<()> {
         timeout(PATIENCE, story).await??;
         timeout(PATIENCE * 2, upgrades_that_fail(server.register("cara").await?)).await??;
         timeout(PATIENCE, a_new_profile_that_stalls(server.register("eve").await?)).await??;
+        let (gus, far) = (server.register("gus").await?, remotes.get("far.test")?);
+        timeout(PATIENCE, a_typist_who_is_banned_meanwhile(gus, far)).await??;
         timeout(PATIENCE, an_upgrade_during_bans(server.register("dan").await?)).await?
     };
     // The first word, `serve`, passes for the program's name.
@@ -271,5 +275,42 @@ async fn a_contained_panic_fails_the_fault_check() -> Result<()> {
     let mut wrong = judge(&play(&schedule, &setup).await?).violations;
     wrong.retain(|violation| !violation.promise.is_time_bound());
     assert!(wrong.iter().any(|it| it.evidence.contains("a panic was contained")), "{wrong:?}");
+    Ok(())
+}
+
+/// The log refuses the stalled notice, since a later one came first. By its next offer she is banned.
+async fn a_typist_who_is_banned_meanwhile(gus: Device, far: &RemoteServer) -> Result<()> {
+    let (room, fay) =
+        (&gus.create_room(json!({ "preset": "public_chat" })).await?, &far.user("fay"));
+    far.join(room, fay).await?;
+    let notice = |typing: bool| {
+        let content = json!({ "room_id": room, "user_id": fay, "typing": typing });
+        far.transaction(Vec::new(), vec![json!({ "edu_type": "m.typing", "content": content })])
+    };
+    let (has_begun, is_stalled) = (AtomicBool::new(false), Arc::new(AtomicBool::new(false)));
+    let stalls = is_stalled.clone();
+    let stall = move || {
+        if !has_begun.swap(true, SeqCst) {
+            stalls.store(true, SeqCst);
+            while stalls.load(SeqCst) {
+                block_in_place(|| std::thread::sleep(LOOK_EVERY));
+            }
+        }
+    };
+    fail::cfg_callback("Query.AdmitServer", stall).unwrap();
+    let overtaking = async {
+        while !is_stalled.load(SeqCst) {
+            sleep(LOOK_EVERY).await;
+        }
+        notice(false).await?;
+        gus.moderate(room, "ban", fay).await?;
+        // The worker follows the room from here on, and so has not seen the ban.
+        gus.get("/sync").await?;
+        is_stalled.store(false, SeqCst);
+        Ok(())
+    };
+    tokio::try_join!(notice(true), overtaking)?;
+    let shown = gus.get("/sync").await?["rooms"]["join"][room]["ephemeral"].to_string();
+    assert!(!shown.contains(fay), "{shown}");
     Ok(())
 }

@@ -95,20 +95,7 @@ pub async fn into_room(
     room: &RoomId,
     RoomEdus { typing, receipts }: RoomEdus,
 ) -> Result<()> {
-    let typing = async {
-        if typing.is_empty() {
-            return Ok(());
-        }
-        let keys = typing.keys().map(StateKey::member).collect();
-        let members = state_at(services, frontier, room, Some(keys)).await?;
-        let joined = members.iter().filter(|member| member.membership == Some(Membership::Join));
-        let notices = joined.filter_map(|member| {
-            let user = UserId::parse(member.state_key.as_deref()?).ok()?;
-            let timeout_ms = if *typing.get(&user)? { TYPING_MS } else { 0 };
-            Some(TypingRecord::new(room.to_owned(), user, timeout_ms).having_seen(frontier))
-        });
-        order_typing(services, notices.collect()).await
-    };
+    let typing = order_typing(services, frontier, room, typing);
     let was_joined = async |user: &UserId| {
         let Some(before) = before else { return Ok(false) };
         let member = state_at(services, before, room, Some(vec![StateKey::member(user)])).await;
@@ -151,15 +138,34 @@ pub async fn park_receipts(
         .await
 }
 
-/// A notice is refused if it races with the end of the last one, or with a new leader of the log.
-async fn order_typing(services: &Services, mut notices: Vec<TypingRecord>) -> Result<()> {
+/// A notice is refused if it races with the end of the last one, or with a new leader of the log. Workers
+/// trust that its typist was joined at the position that it names, so each offer checks that again.
+async fn order_typing(
+    services: &Services,
+    first: &Frontier,
+    room: &RoomId,
+    mut typing: HashMap<OwnedUserId, bool>,
+) -> Result<()> {
+    if typing.is_empty() {
+        return Ok(());
+    }
+    let mut later = None;
     for _ in 0..TYPING_OFFERS {
-        let refused = services.cluster.offer_typing(notices).await?;
-        if refused.is_empty() {
+        let frontier = later.as_deref().unwrap_or(first);
+        let keys = typing.keys().map(StateKey::member).collect();
+        let members = state_at(services, frontier, room, Some(keys)).await?;
+        let joined = members.iter().filter(|member| member.membership == Some(Membership::Join));
+        let notices = joined.filter_map(|member| {
+            let user = UserId::parse(member.state_key.as_deref()?).ok()?;
+            let timeout_ms = if *typing.get(&user)? { TYPING_MS } else { 0 };
+            Some(TypingRecord::new(room.to_owned(), user, timeout_ms).having_seen(frontier))
+        });
+        let refused = services.cluster.offer_typing(notices.collect()).await?;
+        typing.retain(|user, _| refused.iter().any(|notice| notice.user == *user));
+        if typing.is_empty() {
             return Ok(());
         }
-        let log = services.feed.fresh().await?;
-        notices = refused.into_iter().map(|notice| notice.having_seen(&log)).collect();
+        later = Some(services.feed.fresh().await?);
     }
     Err(Error::unavailable("other notices of these users keep coming first"))
 }
