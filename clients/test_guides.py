@@ -23,6 +23,8 @@ def test_every_name_from_synapse_is_taken_and_only_active_accounts_log_in(
     )
     for name in ["active", *flags]:
         synapse.execute("INSERT INTO users (name, password_hash) VALUES (?, ?)", (name, HASH))
+    synapse.execute("CREATE TABLE erased_users AS SELECT 'erased' AS user_id")
+    synapse.execute("INSERT INTO users (name, deactivated) VALUES ('erased', 1)")
     for flag in flags:
         synapse.execute(f"UPDATE users SET {flag} = {flag != 'approved'} WHERE name = '{flag}'")
     guide = (HERE.parent / "docs/from-synapse.md").read_text()
@@ -43,3 +45,6 @@ def test_every_name_from_synapse_is_taken_and_only_active_accounts_log_in(
         assert status == (200 if name == "active" else 401 if is_locked else 403), name
     revival = [*admin, "accounts", "reset-password", "deactivated"]
     assert subprocess.run(revival, input=PASSWORD.encode(), check=False).returncode == 1
+    listed = subprocess.check_output([*admin, "accounts", "list"], text=True)
+    for status in ("erased", "deactivated"):
+        assert f"@{status}:{world.home.name}\t{status}\t" in listed

@@ -16,7 +16,7 @@ None was measured. They differ in which work grows with what.
 | Redact for everyone | Simple, but takes from members what they had been sent |
 | **One row in each of the user's rooms** | Chosen. One look-up for each event that a query reads, and none on the path of a live message |
 
-The row's position is the moment of erasure, so "could see it before" is the existing check of visibility, on the reader's
+The row holds the moment of erasure, so "could see it before" is the existing check of visibility, on the reader's
 memberships up to there. Workers drop what they hold of the room as they do for a redaction.
 
 ## What is not erased for a newcomer
@@ -36,3 +36,8 @@ earlier ones, which it has had the chance to fetch.
 `erase` was also lost when a client answered the password challenge with `auth` alone, as were a new account's name and password.
 Storing challenged requests would let anyone write to a partition without an account. The session's id is now the request itself,
 encrypted, which any node can read.
+
+## Rooms that learn late
+
+At first the moment of erasure was the room's own commit. That fails for an account which is imported as erased: its rooms arrive with a
+later join, and the joiner is then always there before the room learns of it. So the row holds the account's position instead.

@@ -48,7 +48,7 @@ impl Entry {
     }
 
     pub fn unknown_status() -> Error {
-        Error::invalid_param("The status is not active, locked or deactivated")
+        Error::invalid_param("The status is not active, locked, deactivated or erased")
     }
 }
 
@@ -116,7 +116,9 @@ impl Importer {
                            none of this one's rooms";
             return Err(Error::refused(400, "M_INVALID_USERNAME", message));
         }
-        if status == AccountStatus::Deactivated && !devices.is_empty() {
+        if matches!(status, AccountStatus::Deactivated | AccountStatus::Erased)
+            && !devices.is_empty()
+        {
             return Err(Error::invalid_param("A deactivated account has no devices"));
         }
         password_hash.as_deref().map(passwords::check_foreign).transpose()?;

@@ -83,7 +83,8 @@ impl Walk<'_> {
                 if (is_hidden || event.is_blank()) && !reader.ctx.is_local(&event.sender) {
                     walked.unreadable.push(Unreadable { event: event.id.clone(), is_hidden });
                 }
-                if !is_hidden && wanted(event) && sieve.allows(&reader.room, event).await {
+                let copy = reader.viewer().copy_of(&entry);
+                if !is_hidden && wanted(event) && sieve.allows(&reader.room, &copy).await {
                     bytes_kept += event.bytes();
                     walked.entries.push(entry);
                 }

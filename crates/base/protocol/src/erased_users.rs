@@ -1,6 +1,6 @@
 //! Users who [deactivated their account][spec] with `erase`.
 //!
-//! Each of their rooms records that in a commit. Whoever could see an event of theirs before that commit still
+//! Each of their rooms records when, also one that we join later. Whoever could see an event of theirs by then still
 //! can, and everyone else gets a redacted copy. No event is changed where it is stored.
 //!
 //! That covers their messages, and the member events that carry their profile. Other state that they set
@@ -10,19 +10,20 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use halyard_model::{Event, Json, MEMBER, Membership};
+use halyard_model::{Event, Json, MEMBER, Membership, Position};
 use ruma::{OwnedRoomId, OwnedServerName, OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
 
 use crate::request;
 
-/// Does nothing if the user never had a membership. A repeat, as after a join that crossed the first, keeps
-/// the position of the first.
+/// Does nothing if the user never had a membership.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EraseUser {
     pub room: OwnedRoomId,
     pub user: OwnedUserId,
+    /// Of the account's erasure.
+    pub position: Position,
 }
 request!(Command EraseUser by room -> ());
 

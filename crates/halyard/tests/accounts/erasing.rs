@@ -153,3 +153,18 @@ async fn without_erase_a_newcomer_reads_everything() -> Result<()> {
     assert_whole(&story.read_by(&story.stage.bob).await?);
     Ok(())
 }
+
+#[tokio::test]
+async fn a_filter_does_not_tell_which_erased_messages_were_files() -> Result<()> {
+    let story = Story::begin("shared").await?;
+    let (Stage { ann, bob, .. }, room) = (&story.stage, &story.room);
+    story.eve.send(room, "m.room.message", json!({ "url": "mxc://halyard.test/a" })).await?;
+    story.deactivate(true).await?;
+    bob.join(room).await?;
+    let path =
+        format!("/rooms/{room}/messages?dir=b&filter={}", escape(r#"{"contains_url":true}"#));
+    for (reader, files) in [(ann, 1), (bob, 0)] {
+        assert_eq!(column(&reader.get(&path).await?["chunk"], "event_id").len(), files);
+    }
+    Ok(())
+}

@@ -1,6 +1,9 @@
 //! Halyard takes over the name of another homeserver, whose users are in federated rooms.
 
-use std::process::{Command, Output};
+use std::{
+    process::{Command, Output},
+    time::Duration,
+};
 
 use anyhow::{Context, Result};
 use halyard_sim::{Dialect, Draft, Launch, Launched, Method, Remotes, Topology, escape};
@@ -9,6 +12,7 @@ use ruma::{
     signatures::{Ed25519KeyPair, sign_json},
 };
 use serde_json::{Value, json};
+use tokio::time::timeout;
 
 use crate::{FAY, eventually};
 
@@ -110,4 +114,38 @@ async fn users_rejoin_their_rooms_once_the_former_servers_keys_are_adopted() -> 
     let late = former.build(&rooms[1], Draft::message(ALICE, "with the retired key")).await?;
     assert!(far.deliver(&rooms[1], &[late]).await.is_err());
     Ok(())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_user_whom_the_former_server_erased_stays_erased_in_rooms_that_come_back() -> Result<()> {
+    let remotes = Remotes::start(&["far.test", "halyard.test"]).await?;
+    let [far, former] = [0, 1].map(|index| remotes.servers()[index].clone());
+    let keys = published(&former.url()).await?;
+    let room = &far.create_room(FAY, "11", "public")?;
+    for (user, text) in [(ALICE, "to regret"), (BOB, "to keep")] {
+        former.build(room, Draft::join(user)).await?;
+        former.build(room, Draft::message(user, text)).await?;
+        former.build(room, Draft::member(user, user, "leave")).await?;
+    }
+    former.set_offline(true);
+
+    let server = Launch::new(HALYARD, Topology::Serve).start(&remotes).await?;
+    assert!(adopt(&server, &keys)?.status.success());
+    for _ in 0..2 {
+        let table = "name,status\nalice,erased\nbob,deactivated";
+        assert!(admin_with_file(&server, &["accounts", "import"], table)?.status.success());
+    }
+    let cara = server.homeserver.register("cara").await?;
+    cara.join_via(room, far.name()).await?;
+    let path = format!("/rooms/{}/messages?dir=b&limit=50", escape(room));
+    let is_erased = async {
+        loop {
+            let page = cara.get(&path).await?.to_string();
+            assert!(page.contains("to keep"), "{page}");
+            if !page.contains("to regret") {
+                return Ok(());
+            }
+        }
+    };
+    timeout(Duration::from_secs(30), is_erased).await.context("Alice's message is shown")?
 }

@@ -115,6 +115,7 @@ fn import(txn: &mut Txn, command: ImportAccount) -> Result<()> {
     };
     let is_as_asked = |AccountRow { credentials, .. }| match status {
         AccountStatus::Deactivated => credentials.deactivated,
+        AccountStatus::Erased => ERASED.contains(txn, &user),
         AccountStatus::Locked if !LOCKED.contains(txn, &user) => false,
         _ => !credentials.deactivated && credentials.password_hash == password_hash,
     };
@@ -130,6 +131,10 @@ fn import(txn: &mut Txn, command: ImportAccount) -> Result<()> {
         AccountStatus::Active => Ok(()),
         AccountStatus::Locked => oversight::set_locked(txn, SetLocked { user, is_locked: true }),
         AccountStatus::Deactivated => deactivate(txn, user),
+        AccountStatus::Erased => {
+            erasing::begin(txn, &user);
+            deactivate(txn, user)
+        }
     }
 }
 
@@ -182,7 +187,8 @@ fn deactivate(txn: &mut Txn, user: OwnedUserId) -> Result<()> {
 fn likeness(view: &View, user: &UserId) -> Option<Likeness> {
     let (written, account) = ACCOUNTS.stamped(view, user)?;
     if account.credentials.deactivated {
-        return Some(Likeness::Deactivated { is_erased: ERASED.contains(view, user) });
+        let erased = ERASED.stamped(view, user).and_then(|(commit, ())| view.position_of(commit));
+        return Some(Likeness::Deactivated { erased });
     }
     let changed = PROFILE_CHANGES.stamped(view, user).map_or(written, |(commit, ())| commit);
     // A change after the horizon has a job of its own still to come, which finds every room.

@@ -9,7 +9,7 @@ use ruma::{OwnedUserId, UserId};
 
 use crate::{
     accounts::active,
-    tables::{ACCOUNTS, LOCKED, SESSIONS, UPLOADED_BYTES},
+    tables::{ACCOUNTS, ERASED, LOCKED, SESSIONS, UPLOADED_BYTES},
 };
 
 const LISTED_AT_ONCE: usize = 1000;
@@ -34,6 +34,7 @@ pub fn register(builder: &mut Builder) {
 
 fn listed(view: &View, user: OwnedUserId) -> Option<ListedAccount> {
     let status = match ACCOUNTS.get(view, &user)?.credentials.deactivated {
+        true if ERASED.contains(view, &user) => AccountStatus::Erased,
         true => AccountStatus::Deactivated,
         false if LOCKED.contains(view, &user) => AccountStatus::Locked,
         false => AccountStatus::Active,

@@ -11,7 +11,7 @@ use std::{
 
 use halyard_cluster::{Cluster, stamped};
 use halyard_model::{
-    Delta, Frontier, Json, MEMBER, MemberExtra, Membership, Result, TimelineEvent,
+    Delta, Frontier, Json, MEMBER, MemberExtra, Membership, Position, Result, TimelineEvent,
 };
 use halyard_partition::{Builder, Job, Txn};
 use halyard_protocol::{
@@ -29,7 +29,6 @@ use crate::{announcements::write_each, newcomers::Rounds, watches};
 
 const ENDED_BY_DEACTIVATION: &[Membership] =
     &[Membership::Join, Membership::Invite, Membership::Knock];
-const ERASED: Likeness = Likeness::Deactivated { is_erased: true };
 
 /// Local users have joined or knocked, showing these profiles.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -61,7 +60,7 @@ pub fn register(builder: &mut Builder) {
 }
 
 /// For each of a room's commits. An old event that a join or resolution brings back is left as it is,
-/// unless its user has been deactivated.
+/// unless its user has been deactivated. One who has left may have been erased.
 pub fn note_newcomers(
     txn: &mut Txn,
     us: &ServerName,
@@ -82,9 +81,7 @@ pub fn note_newcomers(
         txn.enqueue(&CheckNewcomers { room: room.to_owned(), shown });
     }
     let returned = deltas.iter().filter_map(|delta| {
-        let event = delta.new.as_ref().filter(|event| {
-            event.membership.is_some_and(|it| ENDED_BY_DEACTIVATION.contains(&it))
-        })?;
+        let event = delta.new.as_ref().filter(|event| event.membership.is_some())?;
         let user = UserId::parse(&delta.key.key).ok().filter(|user| user.server_name() == us)?;
         // An invite from outside is in no timeline, and was checked when it came.
         let is_shown = matches!(event.unsigned.member, MemberExtra::StrippedState(_));
@@ -151,9 +148,16 @@ fn replaces(likeness: &Likeness) -> &'static [Membership] {
     }
 }
 
+fn erasure(likeness: &Likeness) -> Option<Position> {
+    match likeness {
+        Likeness::Profile(_) => None,
+        Likeness::Deactivated { erased } => *erased,
+    }
+}
+
 /// Whether a room in which the user has this membership must be told.
 pub fn concerns(likeness: &Likeness, membership: Option<Membership>) -> bool {
-    *likeness == ERASED || membership.is_some_and(|it| replaces(likeness).contains(&it))
+    erasure(likeness).is_some() || membership.is_some_and(|it| replaces(likeness).contains(&it))
 }
 
 /// A profile is stamped with the position of its change. So however late or often this runs, it
@@ -181,12 +185,16 @@ pub async fn show(
         content: Json::of(&content),
     };
     let target_is = replaces(likeness).to_vec();
-    let erase = EraseUser { room: room.clone(), user: user.to_owned() };
+    let erase = erasure(likeness).map(|position| EraseUser {
+        room: room.clone(),
+        user: user.to_owned(),
+        position,
+    });
     let send = SendEvent { room, draft, transaction: None, target_is, member_of: Vec::new() };
-    match stamped(stamp, cluster.write(send)).await {
-        Err(error) if !error.is_refusal() => Err(error),
+    match (stamped(stamp, cluster.write(send)).await, erase) {
+        (Err(error), _) if !error.is_refusal() => Err(error),
         // After the leave, which tells workers the profile once more as its `prev_content`.
-        _ if *likeness == ERASED => cluster.write(erase).await,
-        sent => sent.map(drop),
+        (_, Some(erase)) => cluster.write(erase).await,
+        (sent, None) => sent.map(drop),
     }
 }

@@ -9,8 +9,8 @@ use ruma::{OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, UserId};
 
 use crate::{commit, members, state, timeline};
 
-/// The row's commit is that of the erasure.
-const ERASED: Table<(OwnedRoomId, OwnedUserId), ()> = Table::new(TableNo::ErasedUsers);
+/// Where the account was erased. The row's commit is that in which the room learnt of it.
+const ERASED: Table<(OwnedRoomId, OwnedUserId), Position> = Table::new(TableNo::ErasedUsers);
 /// The server was in the room at every erasure from the row's commit on.
 const PRESENT_AT: Table<(OwnedRoomId, OwnedServerName), ()> =
     Table::new(TableNo::ServersAtErasures);
@@ -18,12 +18,12 @@ const PRESENT_AT: Table<(OwnedRoomId, OwnedServerName), ()> =
 /// For more events than this, a scan of the room's erased users costs less than a look-up for each.
 const MOST_LOOKED_UP: usize = 256;
 
-pub fn erase(txn: &mut Txn, EraseUser { room, user }: EraseUser) -> Result<()> {
+pub fn erase(txn: &mut Txn, EraseUser { room, user, position }: EraseUser) -> Result<()> {
     if !members::has_standing(txn, &room, &user) {
         return Ok(());
     }
     if !ERASED.contains(txn, (&room, &user)) {
-        ERASED.put(txn, (&room, &user), &());
+        ERASED.put(txn, (&room, &user), &position);
         let before = BTreeSet::from_iter(PRESENT_AT.scan(txn, (&room,)).map(|row| row.key.1));
         let now = BTreeSet::from_iter(members::servers(txn, &room));
         before.difference(&now).for_each(|gone| PRESENT_AT.delete(txn, (&room, gone)));
@@ -48,8 +48,9 @@ pub fn read(view: &View, query: ReadErasedUsers) -> Result<BTreeSet<OwnedUserId>
 
 /// Where the event's subject was erased. As with a redaction, one after the horizon counts already.
 pub fn position(view: &View, room: &RoomId, event: &Event) -> Option<Position> {
-    let (commit, ()) = ERASED.stamped(view, (room, subject_of(event)?))?;
-    Some(view.position_of(commit).unwrap_or(view.horizon.position))
+    let (commit, erased) = ERASED.stamped(view, (room, subject_of(event)?))?;
+    // A forced recovery may have given the commit an earlier position.
+    Some(view.position_of(commit).unwrap_or(view.horizon.position).min(erased))
 }
 
 /// For state. All readers share that, so only the timeline still tells some what an erased user was called.

@@ -1,6 +1,6 @@
 //! Accounts, their passwords, profiles and devices, and the tokens that allow registration.
 
-use halyard_model::{Error, Life, Session};
+use halyard_model::{Error, Life, Position, Session};
 use ruma::{OwnedDeviceId, OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
 
@@ -20,7 +20,7 @@ pub fn name_in_use(user: &UserId) -> Error {
 }
 
 /// As [`CreateAccount`], but succeeds without a change if the account already has this password
-/// hash and these sessions, and is locked or deactivated if it is to be.
+/// hash and these sessions, and is locked, deactivated or erased if it is to be.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ImportAccount {
     pub user: OwnedUserId,
@@ -164,7 +164,7 @@ request!(Query ReadLikenesses -> Vec<Option<Likeness>>);
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Likeness {
     Profile(At<Profile>),
-    Deactivated { is_erased: bool },
+    Deactivated { erased: Option<Position> },
 }
 
 /// The change reaches each joined room afterwards, as a new member event.

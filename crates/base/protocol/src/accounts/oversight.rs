@@ -31,6 +31,8 @@ pub enum AccountStatus {
     Active,
     Locked,
     Deactivated,
+    /// Deactivated, and [erased](crate::erased_users).
+    Erased,
 }
 
 /// A locked account keeps its sessions and rooms, and can only log out.
