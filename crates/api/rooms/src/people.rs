@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, time::Duration};
 use futures::future::{join, join_all, try_join_all};
 use halyard_http::{ApiResult, Client, Ctx};
 use halyard_model::{Error, Event, Membership};
-use halyard_protocol::finding::{SearchMembers, SearchPublicMembers};
+use halyard_protocol::finding::{SearchMembers, SearchPublicMembers, folded};
 use ruma::api::client::user_directory::search_users::v3::{Request, Response, User};
 use serde_json::Value;
 use tokio::time::timeout;
@@ -16,6 +16,8 @@ const MOST_MEMBERS_SEARCHED: u32 = 20_000;
 const LONGEST_TERM: usize = 255;
 /// Every partition has public rooms, and one that is down must not stop every search.
 const PATIENCE: Duration = Duration::from_secs(3);
+/// For one that is known to have lost its majority, and so may have no copy to answer from.
+const SHORT_PATIENCE: Duration = Duration::from_millis(500);
 
 pub async fn search(ctx: Ctx, Client { user, body, .. }: Client<Request>) -> ApiResult<Response> {
     let term = search_term(&body.search_term)?;
@@ -42,7 +44,9 @@ pub async fn search(ctx: Ctx, Client { user, body, .. }: Client<Request>) -> Api
     });
     let public = frontier.map.partition_ids().map(|partition| {
         let query = SearchPublicMembers { term: term.clone(), limit: limit + 1 };
-        timeout(PATIENCE, ctx.cluster.read_partition(&frontier, partition, query))
+        let patience =
+            if frontier.map.has_live_majority(partition) { PATIENCE } else { SHORT_PATIENCE };
+        timeout(patience, ctx.cluster.read_partition(&frontier, partition, query))
     });
     let (known, public) = join(try_join_all(searches), join_all(public)).await;
     let mut found = BTreeMap::new();
@@ -56,7 +60,7 @@ pub async fn search(ctx: Ctx, Client { user, body, .. }: Client<Request>) -> Api
     let mut results: Vec<_> = found.into_values().collect();
     results.sort_by_cached_key(|(is_stranger, person)| {
         let names = [person.user_id.localpart(), person.display_name.as_deref().unwrap_or("")];
-        let begins = |name: &&str| name.to_lowercase().starts_with(term.trim_start_matches('@'));
+        let begins = |name: &&str| folded(name).starts_with(term.trim_start_matches('@'));
         (*is_stranger, !names.iter().any(begins))
     });
     limited |= results.len() > limit as usize;
@@ -69,7 +73,7 @@ pub fn search_term(typed: &str) -> halyard_model::Result<String> {
     if typed.len() > LONGEST_TERM {
         return Err(Error::invalid_param(format!("A search has at most {LONGEST_TERM} bytes")));
     }
-    Ok(typed.trim().to_lowercase())
+    Ok(folded(typed.trim()))
 }
 
 fn person(join: &Event) -> User {

@@ -11,6 +11,12 @@ use serde::{Deserialize, Serialize};
 
 use crate::request;
 
+/// A term, or a text that is searched, as they are compared. A term may end where the word goes on, so a
+/// final sigma is like any other.
+pub fn folded(text: &str) -> String {
+    text.to_lowercase().replace('ς', "σ")
+}
+
 /// Puts a room in the directory, or takes it out.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SetListed {
@@ -72,7 +78,7 @@ impl ReadDirectory {
         let alias = summary.canonical_alias.as_ref().map(|alias| alias.as_str());
         let texts = [Some(""), summary.name.as_deref(), summary.topic.as_deref(), alias];
         let kind = summary.room_type.as_ref().map(ToString::to_string);
-        texts.into_iter().flatten().any(|text| text.to_lowercase().contains(&self.term))
+        texts.into_iter().flatten().any(|text| folded(text).contains(&self.term))
             && (self.room_types.is_empty() || self.room_types.contains(&kind))
     }
 }

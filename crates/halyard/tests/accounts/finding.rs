@@ -60,6 +60,8 @@ async fn anyone_finds_the_members_of_public_and_world_readable_rooms() -> Result
     for term in ["bo", "@BOB:halyard.test", "ÉMILE", "van z", "zed"] {
         assert_eq!(count(term).await?, 1, "{term}");
     }
+    rename("Οδυσσέας").await?;
+    assert_eq!((count("ΟΔΥΣ").await?, count("ΟΔΥΣΣΈΑΣ").await?), (1, 1));
     rename("Robert").await?;
     assert_eq!((count("zed").await?, count("rob").await?), (0, 1));
     show("shared").await?;

@@ -7,7 +7,7 @@ use halyard_model::{CommitNo, Event, Json, Membership, Result, StateKey};
 use halyard_partition::{Rows, Table, TableNo, Txn, View};
 use halyard_protocol::finding::{
     DescribeRoom, Description, Directory, Rank, ReadBans, ReadDirectory, SearchMembers, SetListed,
-    shown_join_rule,
+    folded, shown_join_rule,
 };
 use halyard_protocol::rooms::Settings;
 use ruma::{
@@ -68,7 +68,7 @@ pub fn read_directory(view: &View, ours: &ServerName, query: ReadDirectory) -> D
 }
 
 pub fn search_members(view: &View, query: SearchMembers) -> Result<Vec<Arc<Event>>> {
-    let has_term = |text: &str| text.to_lowercase().contains(&query.term);
+    let has_term = |text: &str| folded(text).contains(&query.term);
     let mut found = BTreeMap::new();
     for (room, most) in &query.rooms {
         let members = state::members_at(view, room, view.upto());

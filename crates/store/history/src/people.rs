@@ -18,7 +18,10 @@ use std::{
 
 use halyard_model::{Delta, Event, Format, HISTORY_VISIBILITY, Membership, StateKey};
 use halyard_partition::{Builder, Job, Migration, Rows, Table, TableNo, Txn, View};
-use halyard_protocol::{finding::SearchPublicMembers, request};
+use halyard_protocol::{
+    finding::{SearchPublicMembers, folded},
+    request,
+};
 use ruma::{OwnedRoomId, OwnedUserId, RoomId, ServerName, UserId};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -164,8 +167,8 @@ fn phrases(join: &Event) -> Vec<String> {
         [0].into_iter().chain(starts.map(|(_, (start, _))| start)).take(MOST_WORDS)
     }
     let content: Value = join.content.parse().unwrap_or_default();
-    let name = content["displayname"].as_str().unwrap_or_default().to_lowercase();
-    let id = join.sender.as_str()[1..].to_lowercase();
+    let name = folded(content["displayname"].as_str().unwrap_or_default());
+    let id = folded(&join.sender.as_str()[1..]);
     let of_id = word_starts(id.split(':').next().unwrap_or_default()).map(|start| &id[start..]);
     of_id.chain(word_starts(&name).map(|start| &name[start..])).map(str::to_owned).collect()
 }
