@@ -1,7 +1,9 @@
 //! What users keep for themselves: account data, room tags and sync filters.
 
 use halyard_answer::{pack_filter, unpack_filter};
-use halyard_http::{ApiResult, Client, Ctx, Extract, Incoming, JsonReply, Routes, Services};
+use halyard_http::{
+    ApiResult, Client, Ctx, Extract, Incoming, JsonReply, Routes, Services, check_choice,
+};
 use halyard_identity::RESERVED_KEY;
 use halyard_model::{AccountData, Error, Json, Result};
 use halyard_protocol::accounts::{
@@ -182,6 +184,7 @@ async fn create_filter(
     Client { user, body, .. }: Client<create_filter::v3::Request>,
 ) -> ApiResult<create_filter::v3::Response> {
     check_own(&user, &body.user_id)?;
+    check_choice("event_format", Some(&body.filter.event_format), &["client", "federation"])?;
     let filter = Json::of(&body.filter);
     let id = match pack_filter(&filter) {
         Some(id) => id,

@@ -66,8 +66,11 @@ impl AuthSession {
         let auth = fields.remove("auth").unwrap_or_default();
         let id = auth["session"].as_str();
         let earlier = id.and_then(|id| session.open(id));
-        if earlier == Some(None) && fields.is_empty() {
-            let message = "The first request was too long to remember. Repeat it with `auth`";
+        if id.is_some() && !matches!(earlier, Some(Some(_))) && fields.is_empty() {
+            let message = match earlier {
+                Some(_) => "The first request was too long to remember. Repeat it with `auth`",
+                None => "The session is not one of this request's. Begin again without `auth`",
+            };
             return Err(Error::refused(400, "M_MISSING_PARAM", message));
         }
         for (name, value) in earlier.iter().flatten().flatten() {

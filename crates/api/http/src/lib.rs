@@ -6,6 +6,7 @@
 mod admin;
 mod admission;
 mod body;
+mod choice;
 mod error;
 mod extract;
 mod interactive_auth;
@@ -19,6 +20,7 @@ mod tally;
 
 pub use admin::admin_post;
 pub use body::read as read_body;
+pub use choice::check_choice;
 pub use error::{ApiError, ApiResult, Refusal};
 pub use extract::{
     Client, Extract, Incoming, Open, Repeatable, Sender, access_token, check_client_json,

@@ -1,5 +1,7 @@
 //! Gives files and thumbnails to our clients and to other homeservers.
 
+use std::time::Duration;
+
 use halyard_budget::{charge, leave_gate, memory_for};
 use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes, Signed};
 use halyard_model::{Error, Result};
@@ -23,6 +25,9 @@ use crate::{
     multipart,
 };
 
+/// A file's id, and how long to wait for its upload. Only another server's has an id before that ends.
+type Wanted = (String, Duration);
+
 pub fn routes(media: &'static Media) -> Routes {
     let config = move |_, _: Client<config::Request>| async move {
         Ok(JsonReply(json!({ "m.upload.size": media.limits.file_bytes })))
@@ -32,26 +37,48 @@ pub fn routes(media: &'static Media) -> Routes {
         .ruma_at("/_matrix/media/v3/config", config)
         .ruma_at("/_matrix/media/r0/config", config)
         .ruma(move |ctx, Client { user, body, .. }: Client<content::Request>| async move {
-            media.find(&ctx, user.as_str(), &body.server_name, body.media_id, None).await
+            media
+                .find(
+                    &ctx,
+                    user.as_str(),
+                    &body.server_name,
+                    (body.media_id, body.timeout_ms),
+                    None,
+                )
+                .await
         })
         .ruma(move |ctx, Client { user, body, .. }: Client<named::Request>| async move {
-            let file =
-                media.find(&ctx, user.as_str(), &body.server_name, body.media_id, None).await?;
+            let file = media
+                .find(
+                    &ctx,
+                    user.as_str(),
+                    &body.server_name,
+                    (body.media_id, body.timeout_ms),
+                    None,
+                )
+                .await?;
             Ok(File { label: file.label.renamed(&body.filename), ..file })
         })
         .ruma(move |ctx, Client { user, body, .. }: Client<thumbnail::Request>| async move {
             let size = Size::covering(body.method, body.width.into(), body.height.into())?;
-            let (server, id) = (&body.server_name, body.media_id);
-            media.find_thumbnail(&ctx, user.as_str(), server, id, size, body.animated).await
+            let (server, wanted) = (&body.server_name, (body.media_id, body.timeout_ms));
+            media.find_thumbnail(&ctx, user.as_str(), server, wanted, size, body.animated).await
         })
         .ruma(move |ctx: Ctx, Signed { origin, body }: Signed<our_content::Request>| async move {
-            let file = media.find(&ctx, origin.as_str(), &ctx.server_name, body.media_id, None);
+            let file = media.find(
+                &ctx,
+                origin.as_str(),
+                &ctx.server_name,
+                (body.media_id, body.timeout_ms),
+                None,
+            );
             file.await.map(multipart::wrap)
         })
         .ruma(move |ctx: Ctx, Signed { origin, body }: Signed<our_thumbnail::Request>| async move {
             let size = Size::covering(body.method, body.width.into(), body.height.into())?;
-            let (server, id) = (&ctx.server_name, body.media_id);
-            let file = media.find_thumbnail(&ctx, origin.as_str(), server, id, size, body.animated);
+            let (server, wanted) = (&ctx.server_name, (body.media_id, body.timeout_ms));
+            let file =
+                media.find_thumbnail(&ctx, origin.as_str(), server, wanted, size, body.animated);
             file.await.map(multipart::wrap)
         })
 }
@@ -63,15 +90,15 @@ impl Media {
         ctx: &Ctx,
         asker: &str,
         server: &ServerName,
-        id: String,
+        wanted: Wanted,
         size: Option<Size>,
         animated: Option<bool>,
     ) -> ApiResult<File> {
-        let file = self.find(ctx, asker, server, id.clone(), size).await?;
+        let file = self.find(ctx, asker, server, wanted.clone(), size).await?;
         let may_move =
             ["image/gif", "image/webp", "image/apng"].contains(&file.label.content_type());
         if size.is_none() && animated == Some(false) && may_move {
-            return self.find(ctx, asker, server, id, Some(Size::LARGEST)).await;
+            return self.find(ctx, asker, server, wanted, Some(Size::LARGEST)).await;
         }
         Ok(file)
     }
@@ -81,7 +108,7 @@ impl Media {
         ctx: &Ctx,
         asker: &str,
         server: &ServerName,
-        id: String,
+        (id, wait): Wanted,
         size: Option<Size>,
     ) -> ApiResult<File> {
         // What follows waits on other machines, and has permits of its own.
@@ -89,7 +116,7 @@ impl Media {
         let id = MediaId::parse(id)?;
         let file = match server == ctx.server_name {
             true => self.own(asker, &id, size).await?,
-            false => self.remote.get(&ctx.peers, server, id, size).await?,
+            false => self.remote.get(&ctx.peers, server, id, size, wait).await?,
         };
         charge(memory_for(file.held_bytes)).await?;
         Ok(file)

@@ -25,6 +25,8 @@ const KEPT_BYTES: u64 = 128 << 20;
 const OVERHEAD_BYTES: u64 = 4 << 10;
 const FETCHES_AT_ONCE_A_SERVER: usize = 4;
 const LONGEST_WAIT: Duration = Duration::from_secs(150);
+/// The spec's default.
+const LONGEST_WAIT_FOR_UPLOAD: Duration = Duration::from_secs(20);
 
 static FETCHES: Budget = Budget::new(256 << 20, PATIENCE);
 
@@ -55,33 +57,42 @@ impl Remote {
         Self { most_bytes, kept, servers: Permits::new(FETCHES_AT_ONCE_A_SERVER) }
     }
 
-    /// All who ask at once share one fetch.
+    /// All who ask at once share one fetch. `wait` is how long that server is to wait for a file that is
+    /// still being uploaded.
     pub async fn get(
         &self,
         peers: &Peers,
         server: &ServerName,
         id: MediaId,
         size: Option<Size>,
+        wait: Duration,
     ) -> Result<File> {
         let key = (server.to_owned(), id, size);
-        let fetching = self.kept.get_or_insert_async(&key, self.fetch(peers, &key));
+        let fetching = self.kept.get_or_insert_async(&key, self.fetch(peers, &key, wait));
         // If one fetch fails, the next who waits tries again, and so on down the line.
         let fetched = tokio::time::timeout(LONGEST_WAIT, fetching).await;
         let (label, bytes) = fetched.map_err(|_| bad_answer(format!("{server} is too slow")))??;
         Ok(File::whole(label, bytes))
     }
 
-    async fn fetch(&self, peers: &Peers, (server, id, size): &Key) -> Result<(Label, Bytes)> {
+    async fn fetch(
+        &self,
+        peers: &Peers,
+        (server, id, size): &Key,
+        wait: Duration,
+    ) -> Result<(Label, Bytes)> {
         let _permit = self.servers.take(server.as_str()).await?;
-        let (kind, query) =
-            size.map_or(("download", String::new()), |it| ("thumbnail", it.query()));
+        let wait = format!("timeout_ms={}", wait.min(LONGEST_WAIT_FOR_UPLOAD).as_millis());
+        let (kind, query) = match size {
+            None => ("download", format!("?{wait}")),
+            Some(size) => ("thumbnail", format!("{}&animated=false&{wait}", size.query())),
+        };
         let uri = format!("/_matrix/federation/v1/media/{kind}/{id}{query}");
         let answer = match peers.download(server, &uri).await {
             Err(Error::Refused { code, .. }) if code == "M_UNRECOGNIZED" => {
                 // A server from before version 1.11 of the spec.
-                let and = if size.is_some() { '&' } else { '?' };
                 let uri =
-                    format!("/_matrix/media/v3/{kind}/{server}/{id}{query}{and}allow_remote=false");
+                    format!("/_matrix/media/v3/{kind}/{server}/{id}{query}&allow_remote=false");
                 return self.read(server, peers.download(server, &uri).await).await;
             }
             answer => answer,

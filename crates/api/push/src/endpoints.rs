@@ -1,6 +1,6 @@
 //! Setting and listing pushers.
 
-use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes, Services};
+use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes, Services, check_choice};
 use halyard_model::{Error, Json, Result};
 use halyard_protocol::push::{FindPushers, ListPushers, Pusher, PusherId, SetPusher};
 use ruma::{
@@ -40,6 +40,7 @@ async fn set(ctx: Ctx, request: Client<set::Request>) -> ApiResult<set::Response
     let PusherKind::Http(data) = &post.pusher.kind else {
         return Err(Error::invalid_param("Only pushers of the kind `http` are served").into());
     };
+    check_choice("format", data.format.as_ref(), &["event_id_only"])?;
     ctx.peers.check_gateway(&data.url)?;
     let (settings, id) = (Json::of(&post.pusher), id_of(user, post.pusher.ids)?);
     if settings.as_str().len() > SETTINGS_BYTES {

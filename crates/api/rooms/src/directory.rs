@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use futures::future::join_all;
 use halyard_account_api::{ask_server, moderates};
-use halyard_http::{ApiResult, Client, Ctx, Open, Routes, Services};
+use halyard_http::{ApiResult, Client, Ctx, Open, Routes, Services, check_choice};
 use halyard_model::{Error, Result};
 use halyard_protocol::finding::{DescribeRoom, Rank, ReadDirectory, SetListed};
 use ruma::{
@@ -46,11 +46,8 @@ async fn get_visibility(ctx: Ctx, request: Open<get::Request>) -> ApiResult<get:
 async fn set_visibility(ctx: Ctx, request: Client<set::Request>) -> ApiResult<set::Response> {
     let Client { user, body: set::Request { room_id: room, visibility, .. }, .. } = request;
     is_listed(&ctx, &room).await?;
-    let is_listed = match visibility {
-        Visibility::Public => true,
-        Visibility::Private => false,
-        _ => return Err(Error::invalid_param("`visibility` is public or private").into()),
-    };
+    check_choice("visibility", Some(&visibility), &["public", "private"])?;
+    let is_listed = visibility == Visibility::Public;
     if !moderates(&ctx, &user, &room).await? {
         return Err(Error::forbidden("Only who may set a room's address may list it").into());
     }

@@ -2,6 +2,7 @@
 //!
 //! No IO happens here.
 
+use halyard_http::check_choice;
 use halyard_model::{Error, Json, MEMBER, Result};
 use halyard_protocol::rooms::Draft;
 use ruma::{
@@ -44,6 +45,9 @@ impl<'a> NewRoom<'a> {
     pub fn new(request: &'a Request, creator: &'a UserId) -> Result<Self> {
         let version = request.room_version.clone().unwrap_or(DEFAULT_VERSION);
         let rules = halyard_identity::rules_of(&version)?;
+        let presets = ["private_chat", "public_chat", "trusted_private_chat"];
+        check_choice("preset", request.preset.as_ref(), &presets)?;
+        check_choice("visibility", Some(&request.visibility), &["public", "private"])?;
         if !request.invite_3pid.is_empty() {
             return Err(no_third_parties());
         }

@@ -1,7 +1,7 @@
 //! Reading a room's state and members, and a user's list of rooms.
 
 use halyard_answer::Shown;
-use halyard_http::{ApiResult, Client, Ctx, Routes, not_in};
+use halyard_http::{ApiResult, Client, Ctx, Routes, check_choice, not_in};
 use halyard_model::{Error, Event, Membership, StateKey};
 use ruma::{
     api::client::{
@@ -48,6 +48,7 @@ async fn all_state(ctx: Ctx, request: Client<all::Request>) -> ApiResult<all::Re
 
 async fn one_state(ctx: Ctx, request: Client<one::Request>) -> ApiResult<one::Response> {
     let Client { user, body, .. } = request;
+    check_choice("format", Some(&body.format), &["content", "event"])?;
     let reader = Reader::open(ctx, body.room_id, user).await?;
     let key = StateKey::new(body.event_type.to_string(), body.state_key);
     let events = reader.state(None, Select::Keys(vec![key])).await?;
@@ -60,10 +61,14 @@ async fn one_state(ctx: Ctx, request: Client<one::Request>) -> ApiResult<one::Re
 
 async fn members(ctx: Ctx, request: Client<members::Request>) -> ApiResult<members::Response> {
     let Client { user, body, .. } = request;
+    let memberships = ["join", "invite", "knock", "leave", "ban"];
+    check_choice("membership", body.membership.as_ref(), &memberships)?;
+    check_choice("not_membership", body.not_membership.as_ref(), &memberships)?;
     let reader = Reader::open(ctx, body.room_id, user).await?;
     let at = reader.parse_token(body.at.as_deref())?.map(|token| token.position());
     let parse = |name: MembershipState| serde_json::from_value(name.as_str().into()).ok();
-    let (is, is_not) = (body.membership.map(parse), body.not_membership.map(parse));
+    let [is, is_not] = [body.membership, body.not_membership]
+        .map(|name| name.filter(|name| !name.as_str().is_empty()).map(parse));
     // Given both, the spec wants the members who meet either.
     let wanted = |event: &Event| {
         (is.is_none() && is_not.is_none())

@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use halyard_answer::{PageToken, render_bundled};
-use halyard_http::{ApiResult, Client, Ctx, Repeatable};
+use halyard_http::{ApiResult, Client, Ctx, Repeatable, check_choice};
 use halyard_model::{Cursor, Error, Ignored, Result};
 use halyard_protocol::{
     history::Entry,
@@ -24,6 +24,7 @@ const MOST_THREADS: u32 = 100;
 pub async fn list(ctx: Ctx, request: Repeatable<Client<Request>>) -> ApiResult<Response> {
     let Repeatable(life, Client { user, device, body }) = request;
     let limit = body.limit.map_or(DEFAULT_THREADS, |it| it.try_into().unwrap_or(MOST_THREADS));
+    check_choice("include", Some(&body.include), &["all", "participated"])?;
     if limit == 0 {
         return Err(Error::invalid_param("`limit` must be at least 1").into());
     }

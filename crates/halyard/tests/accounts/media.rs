@@ -283,3 +283,28 @@ async fn a_huge_thumbnail_is_the_file_itself_unless_that_may_move_and_must_not()
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn another_server_is_told_how_long_to_wait_and_not_to_animate() -> Result<()> {
+    let listener = TcpListener::bind("127.0.0.1:0").await?;
+    let mut launch = configured(Topology::Serve, &[]);
+    launch.flags.push(format!("--peer=echo.test=http://{}", listener.local_addr()?));
+    let echo = async |uri: axum::http::Uri| {
+        let query = uri.query().unwrap_or_default();
+        let body = format!("--b\r\n\r\n{{}}\r\n--b\r\n\r\n{query}\r\n--b--");
+        ([("content-type", "multipart/mixed; boundary=b")], body)
+    };
+    tokio::spawn(axum::serve(listener, axum::Router::new().fallback(echo)).into_future());
+    let stage = Stage::launch(launch).await?;
+    for (path, told) in [
+        ("download/echo.test/a?timeout_ms=5", "timeout_ms=5"),
+        (
+            "thumbnail/echo.test/a?width=9&height=9&timeout_ms=99000",
+            "animated=false&timeout_ms=20000",
+        ),
+    ] {
+        let query = stage.fetch(path).await?.text().await?;
+        assert!(query.ends_with(told), "{path}: {query}");
+    }
+    Ok(())
+}

@@ -39,7 +39,7 @@ async fn a_challenge_may_be_answered_with_auth_alone() -> Result<()> {
     let auth = answer(change(&made, long).await?);
     assert_eq!(outcome(&change(&made, auth).await?), "400 M_MISSING_PARAM");
     let auth = answer(change(&made, json!({ "new_password": "new" })).await?);
-    assert_eq!(outcome(&change(&login, auth.clone()).await?), "400 M_BAD_JSON");
+    assert_eq!(outcome(&change(&login, auth.clone()).await?), "400 M_MISSING_PARAM");
     assert_eq!(outcome(&change(&made, auth).await?), "200");
     ann.post("/login", password_of("cara", "new")).await.map(drop)
 }
@@ -134,5 +134,45 @@ async fn the_summary_of_an_alias_is_asked_of_the_named_servers() -> Result<()> {
     stage.far.answer(&format!("/v1/hierarchy/{room}"), answer);
     let path = "/_matrix/client/v1/room_summary/%23deck:halyard.test?via=far.test";
     assert_eq!(stage.bob.get(path).await?["num_joined_members"], 7);
+    Ok(())
+}
+
+/// Going on would make an account without its name, or close one without erasing it.
+#[tokio::test]
+async fn auth_alone_is_refused_if_its_session_is_unknown() -> Result<()> {
+    let stage = Stage::new().await?;
+    let (dummy, password) =
+        (json!({ "type": "m.login.dummy" }), password_of("ann", Device::PASSWORD));
+    for (path, mut auth) in [("/register", dummy), ("/account/deactivate", password)] {
+        auth["session"] = "from before the key changed".into();
+        let refusal = attempt(&stage.ann, Method::POST, path, json!({ "auth": auth })).await?;
+        assert_eq!(refusal, "400 M_MISSING_PARAM");
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_misspelt_word_does_not_pass_for_the_default() -> Result<()> {
+    let stage = Stage::new().await?;
+    let (ann, user, room) = (&stage.ann, &stage.ann.user_id, stage.room().await?);
+    let pusher = json!({
+        "kind": "http", "app_id": "a", "pushkey": "k", "lang": "en",
+        "app_display_name": "A", "device_display_name": "D",
+        "data": { "url": "https://far.test/_matrix/push/v1/notify", "format": "id_only" },
+    });
+    for (method, path, body) in [
+        (Method::POST, "/createRoom".into(), json!({ "preset": "public" })),
+        (Method::POST, "/createRoom".into(), json!({ "visibility": "Public" })),
+        (Method::POST, "/pushers/set".into(), pusher),
+        (Method::POST, format!("/user/{user}/filter"), json!({ "event_format": "raw" })),
+        (Method::GET, format!("/rooms/{room}/state/m.room.create?format=full"), Value::Null),
+        (Method::GET, format!("/rooms/{room}/members?membership=joined"), Value::Null),
+        (Method::GET, format!("/rooms/{room}/members?not_membership=left"), Value::Null),
+        (Method::GET, format!("/_matrix/client/v1/rooms/{room}/threads?include=mine"), Value::Null),
+    ] {
+        assert_eq!(attempt(ann, method, &path, body).await?, "400 M_INVALID_PARAM", "{path}");
+    }
+    let all = ann.get(&format!("/rooms/{room}/members?membership=")).await?;
+    assert_eq!(column(&all["chunk"], "state_key").len(), 2);
     Ok(())
 }
