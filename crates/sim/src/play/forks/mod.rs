@@ -264,6 +264,7 @@ impl Actor {
         let mut next = Some(id.to_owned()).filter(|id| !is_current && !self.oracle.has_seen(id));
         while let Some(id) = next {
             let pdu = self.servers[0].pdu(self.room().id(), &id).await?;
+            self.oracle.check_parents(&pdu)?;
             next = pdu
                 .prev_events
                 .iter()

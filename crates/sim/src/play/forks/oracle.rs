@@ -7,7 +7,7 @@ use std::{
     sync::Arc,
 };
 
-use anyhow::{Result, ensure};
+use anyhow::{Result, bail, ensure};
 use imbl::ordmap::DiffItem;
 use ruma_state_res::Event;
 
@@ -66,12 +66,25 @@ impl Oracle {
         let mut cited: Vec<_> = pdu.prev_events.iter().collect();
         while let Some(id) = cited.pop() {
             self.tips.remove(id.as_str());
-            if self.fates.get(id.as_str()).is_some_and(|fate| *fate != Fate::Accepted) {
+            if self.was_refused(id.as_str()) {
                 cited.extend(&graph.known(id.as_str())?.prev_events);
             }
         }
         self.tips.insert(pdu.id.to_string());
         Ok(())
+    }
+
+    /// Of an event that the server made. By citing a refused event it would bring that into the
+    /// state, and an oracle that went along would take the wrong state for right.
+    pub fn check_parents(&self, pdu: &Pdu) -> Result<()> {
+        let refused = pdu.prev_events.iter().find(|id| self.was_refused(id.as_str()));
+        refused.map_or(Ok(()), |id| {
+            bail!("the server's {} cites {id}, which it had to refuse", pdu.id)
+        })
+    }
+
+    fn was_refused(&self, id: &str) -> bool {
+        self.fates.get(id).is_some_and(|fate| *fate != Fate::Accepted)
     }
 
     /// Admits the server's dummy events, each once and after its parents. Returns how many it did.
@@ -89,6 +102,7 @@ impl Oracle {
             } else if !self.has_seen(pdu.id.as_str()) {
                 graph.place(&pdu)?;
                 ensure!(!pdu.rejected(), "the auth rules reject the dummy event {}", pdu.id);
+                self.check_parents(&pdu)?;
                 self.admit(graph, &pdu, Fate::Accepted)?;
                 admitted += 1;
             }
@@ -190,6 +204,22 @@ mod tests {
         assert_eq!(oracle.admit_dummies(graph, [dummy.clone()])?, 0);
         assert_eq!(oracle.tips, [dummy.id.to_string()].into());
         assert_eq!(oracle.resolve(graph)?, []);
+        Ok(())
+    }
+
+    #[tokio::test]
+    async fn a_dummy_event_cannot_bring_a_soft_failed_one_into_the_state() -> Result<()> {
+        let remotes = Remotes::start(&["a.test"]).await?;
+        let server = &remotes.servers()[0];
+        let graph = server.graph(&server.create_room(BOSS, "11", "public")?)?;
+        let graph = &mut *graph.lock();
+        let mut oracle = Oracle::new(graph, &graph.tips()[0])?;
+        let join = server.build_in(graph, &Draft::join(CARA))?;
+        oracle.admit(graph, &join, Fate::SoftFailed)?;
+        let dummy = Draft::new(BOSS, crate::DUMMY_EVENT, json!({})).after([&join.id]);
+        let dummy = server.build_in(graph, &dummy)?;
+        let error = oracle.admit_dummies(graph, [dummy]).unwrap_err().to_string();
+        assert!(error.contains(join.id.as_str()), "{error}");
         Ok(())
     }
 
