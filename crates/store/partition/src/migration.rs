@@ -8,6 +8,8 @@
 //!               └► step(!b) ──────────────────────┘
 //! ```
 //!
+//! A page begins at the next owner who has something to do, which trial runs of the step show.
+//!
 //! All progress is in rows, and is committed with the writes that it stands for. So a step that wrote
 //! something never runs again, whatever crashes, and a backup says what it still needs. A partition
 //! that this build founds gets [`Progress::NotNeeded`] with its first commit.
@@ -18,6 +20,7 @@
 use std::{fmt::Debug, sync::Arc};
 
 use bytes::Bytes;
+use halyard_budget::contain;
 use halyard_model::{CommitNo, Format, Result};
 use ruma::{OwnedRoomId, OwnedUserId, RoomId, UserId};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -25,7 +28,9 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use crate::{
     Builder, Rows, Table, TableNo, Txn,
     ledger::HEAD,
+    memo::Memo,
     rows::{Change, decode, encode},
+    txn::{Pace, Verdict},
 };
 
 /// By the migration's name. One that has not begun has no row.
@@ -34,6 +39,8 @@ const PROGRESS: Table<String, Progress> = Table::new(TableNo::Migrations);
 const CURSORS: Table<(String, String), Option<Bytes>> = Table::new(TableNo::MigrationCursors);
 
 const OWNERS_PER_PAGE: usize = 256;
+/// Before one page, so that progress is still saved and shown.
+const IDLE_OWNERS_MAX: usize = 16 * OWNERS_PER_PAGE;
 /// In whose turn pages are turned, and [`Migration::of_partition`] runs.
 pub(crate) const PARTITION_ITSELF: &str = "the partition";
 
@@ -42,7 +49,8 @@ type Step = dyn Fn(&mut Txn, &str, Option<Bytes>) -> Result<Option<Bytes>> + Sen
 
 /// Each step is one commit, off the async threads, and should write a few thousand rows at most. It
 /// is given the cursor that its owner's last step returned, and returns `None` when the owner is
-/// done. One that fails is tried again, and the migration waits for it.
+/// done. One that fails is tried again, and the migration waits for it. It may also be run on trial,
+/// so it must have no effect outside its [`Txn`].
 #[derive(Clone)]
 pub struct Migration {
     pub(crate) name: &'static str,
@@ -151,12 +159,19 @@ impl Migration {
             let count = Count { done, owners: before.owners.max(done) };
             PROGRESS.put(txn, self.name, &Progress::Running { last, count });
         }
-        let (last, before) = match PROGRESS.get(txn, self.name) {
+        let (last, mut before) = match PROGRESS.get(txn, self.name) {
             None => (None, Count { done: 0, owners: self.owners(txn, None).count() as u64 }),
             Some(Progress::Running { last, count }) => (Some(last), count),
             Some(_) => return Ok(Page { owners: Vec::new(), before: Count::default() }),
         };
-        let owners = Vec::from_iter(self.owners(txn, last.as_deref()).take(OWNERS_PER_PAGE));
+        let mut passed_over = 0;
+        let left = self.owners(txn, last.as_deref()).skip_while(|owner| {
+            let passes = passed_over < IDLE_OWNERS_MAX && self.is_idle(txn, owner);
+            passed_over += usize::from(passes);
+            passes
+        });
+        let owners = Vec::from_iter(left.take(OWNERS_PER_PAGE));
+        before.done += passed_over as u64;
         if owners.is_empty() {
             PROGRESS.put(txn, self.name, &Progress::Done);
         }
@@ -166,6 +181,15 @@ impl Migration {
     fn owners(&self, rows: &Rows, after: Option<&str>) -> impl Iterator<Item = String> {
         let first = (self.next_owner)(rows, after);
         std::iter::successors(first, move |last| (self.next_owner)(rows, Some(last)))
+    }
+
+    /// Whether the first step would also be the last, and write nothing. Finding that out costs
+    /// far less than a turn, a thread and a place in an entry.
+    fn is_idle(&self, rows: &Rows, owner: &str) -> bool {
+        let step = |txn: &mut Txn| (self.step)(txn, owner, None);
+        let trial = || Txn::run(rows.afresh(), owner.into(), Pace::Slow, Memo::default(), step).0;
+        !CURSORS.contains(rows, (self.name, owner))
+            && matches!(contain(self.name, trial), Ok(Verdict::Reply(Ok(None))))
     }
 
     /// Runs the next step of the owner whose turn it is. Returns whether another must follow.
@@ -271,6 +295,37 @@ mod tests {
             let view = partition.view_at(partition.position());
             assert!(VISITS.scan(&view, ()).map(|row| (row.key, row.value)).eq(expected.clone()));
         }
+    }
+
+    #[test]
+    fn a_page_passes_over_idle_owners_but_none_whose_steps_have_begun() {
+        let user = |nth: usize| format!("@{nth:04}:b");
+        let busy = user(300);
+        // Its first step finds nothing to do once it has run.
+        let migration = Migration::of_users("sparse", move |txn, id, cursor| {
+            if id != user(300).as_str() || cursor.is_none() && VISITS.contains(txn, id.as_str()) {
+                return Ok(None);
+            }
+            visit(txn, id.as_str()).map(|_| cursor.xor(Some(())))
+        });
+        let mut partition = MemoryPartition::new(|_| {});
+        let fill = |txn: &mut Txn| {
+            (0..1000).for_each(|nth| OF_USERS.put(txn, id::<OwnedUserId>(&user(nth)), &()));
+            Ok(())
+        };
+        partition.transact("anyone", fill).unwrap();
+        let turn = |partition: &mut MemoryPartition, finished: Option<&Page>| {
+            partition.transact(PARTITION_ITSELF, |txn| migration.turn_page(txn, finished)).unwrap()
+        };
+        // Each step has a new leader, which lists the page again.
+        let [_, page] = [true, false].map(|has_more| {
+            let page = turn(&mut partition, None);
+            assert_eq!((&page.owners[0], page.before.done), (&busy, 300));
+            assert_eq!(partition.transact(&busy, |txn| migration.step(txn)).unwrap(), has_more);
+            page
+        });
+        let last = turn(&mut partition, Some(&page));
+        assert_eq!((last.owners.len(), last.before), (0, Count { done: 1000, owners: 1000 }));
     }
 
     #[test]

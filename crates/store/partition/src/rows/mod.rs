@@ -114,6 +114,11 @@ impl Rows {
         }
     }
 
+    /// As they were before this command wrote any.
+    pub(crate) fn afresh(&self) -> Self {
+        Self::new(self.applied.clone(), self.pending.clone(), self.upto)
+    }
+
     /// The newest commit that the reader is meant to see: its horizon's in a query, and
     /// [`THIS_COMMIT`] in a command.
     pub fn upto(&self) -> CommitNo {
