@@ -50,10 +50,13 @@ pub struct LeaveRooms {
 impl Job for AnnounceKeys {
     const NAME: &'static str = "AnnounceKeys";
     const IS_STAMPED: bool = true;
+    /// Another server's update leaves one each time that its transaction is repeated.
+    const MERGES: bool = true;
 }
 
 impl Job for AnnounceSignature {
     const NAME: &'static str = "AnnounceSignature";
+    const MERGES: bool = true;
 }
 
 impl Job for AnnounceProfile {

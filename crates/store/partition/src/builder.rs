@@ -28,6 +28,9 @@ pub trait Job: Portable {
     /// Has a queue of its own for each owner, so that it holds up none of the owner's other jobs.
     /// A reply waits for it only if it [asks to](crate::Txn::await_queue_of).
     const RUNS_APART: bool = false;
+    /// Of equal ones that wait in a row, only the last runs. For a job that each repeat of a request
+    /// leaves again, since after a stall the repeats could otherwise outrun the queue for good.
+    const MERGES: bool = false;
     /// How long each attempt waits first, and with it the rest of its queue.
     const DELAY: Duration = Duration::ZERO;
 }
@@ -42,6 +45,7 @@ type FillRoom = fn(&Rows, CommitNo, &mut RoomCommit);
 pub struct Builder {
     handlers: HashMap<&'static str, Box<dyn Any + Send + Sync>>,
     pub(crate) jobs: HashMap<&'static str, RunJob>,
+    pub(crate) merging_jobs: Vec<&'static str>,
     fill_room: Option<FillRoom>,
     pub(crate) erase_in_bodies: Vec<EraseInBody>,
     pub(crate) migrations: Migrations,
@@ -129,6 +133,7 @@ impl Builder {
             }
         };
         self.jobs.insert(J::NAME, Box::new(run));
+        self.merging_jobs.extend(J::MERGES.then_some(J::NAME));
         self
     }
 

@@ -118,10 +118,15 @@ async fn run(
     log: Result<Arc<Frontier>>,
 ) -> Vec<Change> {
     let mut deletions = Vec::new();
-    for Row { key, value: QueuedJob { name, job }, .. } in jobs {
+    let merge = |one: &QueuedJob, next: &QueuedJob| {
+        (&one.name, &one.job) == (&next.name, &next.job)
+            && store.0.builder.merging_jobs.contains(&one.name.as_str())
+    };
+    for equals in jobs.chunk_by(|one, next| merge(&one.value, &next.value)) {
+        let Row { key, value: QueuedJob { name, job }, .. } = &equals[equals.len() - 1];
         let attempt = async {
             let stamp = Stamp::of_commit(key.1, &*log.clone()?);
-            store.0.builder.jobs[name.as_str()](store.0.cluster.clone(), stamp, &job).await
+            store.0.builder.jobs[name.as_str()](store.0.cluster.clone(), stamp, job).await
         };
         match attempt.await {
             Ok(()) => {}
@@ -133,7 +138,7 @@ async fn run(
                 break;
             }
         }
-        deletions.push(JOBS.change(key, None));
+        deletions.extend(equals.iter().map(|row| JOBS.change(&row.key, None)));
     }
     deletions
 }

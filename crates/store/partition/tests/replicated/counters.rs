@@ -12,6 +12,7 @@ use halyard_protocol::request;
 use parking_lot::RwLock;
 use ruma::{OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
+use tokio::sync::Semaphore;
 
 pub const COUNTS: Versioned<OwnedUserId, u64> = Versioned::new(TableNo::Test4);
 const BALLAST: Table<(OwnedUserId, halyard_model::CommitNo, u64), String> =
@@ -68,6 +69,22 @@ request!(Command AwaitForEver by counter -> () { const AWAITS_JOBS: bool = true;
 impl Job for AwaitForEver {
     const NAME: &'static str = "AwaitForEver";
 }
+
+/// Its reply waits for a job, each run of which takes a permit of [`ANNOUNCING`].
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Announce {
+    pub counter: OwnedUserId,
+}
+request!(Command Announce by counter -> () { const AWAITS_JOBS: bool = true; });
+
+impl Job for Announce {
+    const NAME: &'static str = "Announce";
+    const MERGES: bool = true;
+}
+
+pub static ANNOUNCING: Semaphore = Semaphore::const_new(0);
+/// The count that the last such job saw when it began.
+pub static ANNOUNCED: AtomicUsize = AtomicUsize::new(0);
 
 pub fn counter(name: &str) -> OwnedUserId {
     UserId::parse(format!("@{name}:test")).unwrap()
@@ -134,6 +151,16 @@ pub fn register(builder: &mut Builder) {
     builder.job(|_, AwaitForEver { .. }| std::future::pending());
     builder.command(|txn, job: AwaitForEver| {
         txn.enqueue_awaited(&job);
+        Ok(())
+    });
+    builder.command(|txn, job: Announce| {
+        txn.enqueue_awaited(&job);
+        decide(txn, add(job.counter.localpart())).map(drop)
+    });
+    builder.job(|cluster: Cluster, Announce { counter }| async move {
+        let (count, _) = cluster.read(&*cluster.frontier().await?, Count { counter }).await?;
+        ANNOUNCING.acquire().await.unwrap().forget();
+        ANNOUNCED.store(count as usize, SeqCst);
         Ok(())
     });
     builder.job(|_, Stuck| {

@@ -18,8 +18,8 @@ use tokio::{sync::RwLock, time::timeout};
 
 use crate::{
     counters::{
-        Add, AwaitForEver, BAD_SECTOR, Count, GATE, OTHER_BAD_SECTOR, ReadBadSector,
-        ReadBadSectorSlowly, add, counter,
+        ANNOUNCED, ANNOUNCING, Add, Announce, AwaitForEver, BAD_SECTOR, Count, GATE,
+        OTHER_BAD_SECTOR, ReadBadSector, ReadBadSectorSlowly, add, counter,
     },
     rig::{PARTITION, Rig, STORES, soon},
 };
@@ -189,6 +189,22 @@ async fn jobs_run_after_their_commit_and_an_awaited_one_before_its_reply() {
     .await;
     rig.insist(101, Add { then, awaited: true, ..add("ann") }).await;
     assert!(rig.count("bob").await.0 >= 101);
+}
+
+/// Otherwise callers that give up and ask again could fill the queue faster than it empties.
+#[tokio::test]
+async fn a_backlog_of_jobs_that_merge_takes_one_run_which_begins_after_the_last() {
+    let (_shared, rig) = (PROCESS.read().await, Rig::start().await);
+    let ask = async |_| {
+        while rig.client.write(Announce { counter: counter("ann") }).await.is_err() {}
+    };
+    let release = async {
+        while rig.count("ann").await.0 < 50 {}
+        // With some to spare, for changes of leader.
+        ANNOUNCING.add_permits(20);
+    };
+    soon(futures::future::join(join_all((0..50).map(ask)), release)).await;
+    assert!(ANNOUNCED.load(std::sync::atomic::Ordering::SeqCst) >= 50);
 }
 
 #[tokio::test]
