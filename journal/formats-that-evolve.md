@@ -41,8 +41,11 @@ commit as proof that every partition was founded.
 A debug build of `serve` on four busy cores opened 0.3.0's data of 10,000 accounts, 5,000 rooms and 40,000 messages. It served after
 39 s and eleven migrations, and had finished three more after 53 s. The initial syncs of 1,000 accounts were the same as before. That was
 one run. A second was killed 14 times on its way, and ended with the same syncs. Over half of the wait went to four passes over the users,
-since each owner costs a thread and a place in an entry even if it has nothing to migrate. Trying the step while listing the page
-would spare that, and has not been built.
+since each owner cost a turn, a thread and a place in an entry even if it had nothing to migrate.
+
+So a page now begins at the next owner whose step, run on trial, does something. Trying every owner would run most steps twice in a
+migration that changes every room. Reusing threads could have saved at most the kernel's sixth of the time. With 4,000 accounts, 2,000 rooms and
+4,000 messages, a debug build used 38, 59 and 38 s of CPU before it served, and now 13, 11 and 11 s. The runs alternated, under uneven load.
 
 **What went wrong.** Every upgrade hung at first. A worker asked for rosters as of the position at which it had started, for ever, and a
 migrated partition refuses that position. The partition's own tests had passed, since they have no worker. And the test that kills an
