@@ -38,5 +38,4 @@ once its device syncs, and a claim may come first. The runbook says to back such
 ## Test
 
 `a_restore_gives_out_no_key_twice_and_has_the_device_upload_new_ones` in `crates/halyard/tests/operations/backups.rs`, and
-`forcing_gives_out_no_one_time_key_whose_claim_it_gave_up` and the three tests after it in `lost_history/one_time_keys.rs` beside it.
-`known_issues/operator/rollback_gives_one_time_key_again.py` and `forcing_gives_key_again.py` beside it show what is left.
+`lost_history/keys.rs` beside it. [One record of lost history](one-record-of-lost-history.md) has replaced this fix, and mended what was left.

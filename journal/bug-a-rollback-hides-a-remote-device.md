@@ -11,11 +11,11 @@ the loss, so it got no reset and went on encrypting for Bob's old devices.
 
 Bob's server had its 200 and sends the change no more. Unlike an event, nothing later cites it.
 
-## Why it is open
+## Why it stayed open
 
 The server learns of such a loss only if some other device shows it a token from the lost time, and then retells only its own users' keys. It could also note a change for
 every remote member of every encrypted room, which has not been tried and would still miss a loss that no token shows. A restore resets every token.
 
-## Test
+## Fix
 
-`known_issues/operator/rollback_hides_remote_device.py`.
+[One record of lost history](one-record-of-lost-history.md).

@@ -29,5 +29,4 @@ that server call us before it encrypts: it keeps its copy of the devices until i
 
 ## Test
 
-`after_a_restore_other_servers_are_told_to_fetch_our_users_keys` and `a_token_that_shows_a_rollback_has_other_servers_fetch_everyones_keys` in
-`crates/halyard/tests/operations/federating.rs`.
+`crates/halyard/tests/operations/lost_history/keys.rs`. The pass is now started by [one record](one-record-of-lost-history.md).

@@ -223,7 +223,7 @@ pub struct OneTimeKeys {
     /// The run ends by claiming until none is left.
     pub claimed: Vec<(String, Span)>,
     /// Claims with no definite answer, each of which may have used up a key.
-    pub doubtful_claims: usize,
+    pub doubtful_claims: Vec<Span>,
 }
 
 /// Something that a user did, of which a room's members learn only who did it.

@@ -7,7 +7,7 @@ use halyard_account_api::import::Importer;
 use halyard_cluster::{Cluster, Feed};
 use halyard_http::{GuessLimiter, Limiter, Services, Settings};
 use halyard_identity::Identity;
-use halyard_log::doubts;
+use halyard_log::{Origin, copies::Folder, doubts};
 use halyard_model::{ClusterMap, Format, Placement, Role};
 use halyard_peers::{PeerSettings, Peers};
 use halyard_replica::{Disk, DiskConfig, GroupId, Host, Member};
@@ -86,6 +86,7 @@ pub struct Node {
     pub identity: Identity,
     network: Network,
     storage: Option<(Disk, Host)>,
+    folder: Option<Folder>,
     vitals: Vitals,
     monitor: Monitor,
     draining: CancellationToken,
@@ -102,6 +103,8 @@ impl Node {
         let network = config.network(config.node.address.to_string())?;
         admin::ensure_not_half_restored(&config.node.data_dir)?;
         let disk = config.node.keeps_data().then(|| open_disk(&config)).transpose()?;
+        let origin = Origin::of(&config.node.data_dir);
+        let folder = disk.is_some().then(|| Folder::serve(origin, &network));
         let storage = disk.map(|disk| (disk.clone(), Host::new(disk, network.clone())));
         let host = storage.as_ref().map(|(_, host)| host.clone());
         let monitor =
@@ -122,6 +125,7 @@ impl Node {
             identity,
             network,
             storage,
+            folder,
             vitals,
             monitor,
             draining,
@@ -152,10 +156,11 @@ impl Node {
             Cluster::join(network.clone(), config.seeds(), node.name.clone(), entry).await;
         require_known_format(&cluster.map())?;
         self.monitor.watch_cluster(cluster.clone());
-        if let Some(host) = &self.vitals.host {
+        if let (Some(host), Some(folder)) = (&self.vitals.host, self.folder.clone()) {
             let maps = cluster.watch_map();
             host.locate_groups(move |group| holders(&maps.borrow(), group));
             network.spawn(doubts::settle(host.clone(), cluster.clone(), log));
+            network.spawn(folder.adopt(host.clone(), cluster.clone()));
         }
         if node.has(Role::Store) || node.has(Role::Sync) {
             signing_key::require_shared(&cluster, &self.identity).await?;

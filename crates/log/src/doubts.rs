@@ -21,7 +21,7 @@ use halyard_cluster::{
 use halyard_replica::{Doubt, Host};
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::{Log, audits::ANSWER_WAIT, leader::Leader, lineage};
+use crate::{Log, audits::ANSWER_WAIT, copies, leader::Leader, lineage};
 
 /// How long after the last partition came up one that has no leader may still elect one.
 const WAIT_FOR_SILENT: Duration = Duration::from_secs(10);
@@ -53,6 +53,14 @@ pub async fn settle(host: Host, cluster: Cluster, log: Option<Log>) {
             Ok(Err(_)) => None,
             Err(_elapsed) => Some(inquiry.hear(Audited::new(), Instant::now())),
         };
+        let may_order = matches!(standing, Some(Standing::Cleared | Standing::Presumed));
+        // Either may begin an ordinary reign.
+        if let Some(leader) = &leader
+            && ((may_order && host.doubt().is_some())
+                || (inquiry.has_given_up && provisional.is_some()))
+        {
+            copies::judge_start(leader, &cluster).await;
+        }
         let doubt = |is_loss_known| host.set_doubt(Some(Doubt { since, is_loss_known }));
         match standing {
             Some(Standing::Cleared | Standing::Presumed) => host.set_doubt(None),
@@ -60,7 +68,6 @@ pub async fn settle(host: Host, cluster: Cluster, log: Option<Log>) {
             Some(Standing::Lost) => doubt(true),
             None => {}
         }
-        let may_order = matches!(standing, Some(Standing::Cleared | Standing::Presumed));
         // A partition that stays away keeps the log from ordering, but must not stop the others' reads.
         if (may_order || inquiry.has_given_up)
             && let Some(leader) = provisional.take()

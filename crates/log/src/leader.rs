@@ -15,9 +15,9 @@ use futures::{
     FutureExt,
     future::{BoxFuture, ready},
 };
-use halyard_cluster::SharedTail;
+use halyard_cluster::{SharedTail, calls::ReportLoss};
 use halyard_exchange::{Partitions, Refused};
-use halyard_model::{Epoch, Error, Frontier, PartitionId, Record, Reign, ReignKind};
+use halyard_model::{Epoch, Error, Frontier, PartitionId, Position, Record, Reign, ReignKind};
 use halyard_protocol::Declined;
 use halyard_replica::{Doubts, Group, Leadership, ProposeError};
 use parking_lot::Mutex;
@@ -41,6 +41,8 @@ pub struct Leader {
     reign: Mutex<Option<(Leadership, Reign)>>,
     /// Since this node started, the log has ordered what the partitions then held, or cannot.
     has_caught_up: AtomicBool,
+    /// The log is to record a loss of history after this position.
+    loss: Mutex<Option<Position>>,
     pub proofs: Mutex<Proofs>,
     notices: Mutex<Notices>,
     is_sealed: Arc<AtomicBool>,
@@ -51,13 +53,44 @@ pub struct Leader {
 
 impl Leader {
     pub fn new(group: Group<LogMachine>, tail: SharedTail, is_sealed: Arc<AtomicBool>) -> Self {
-        let (reign, has_caught_up, proofs, notices, suspended) = Default::default();
+        let (reign, has_caught_up, loss, proofs, notices, suspended) = Default::default();
         let doubts = group.doubts();
-        Self { group, tail, reign, has_caught_up, proofs, notices, is_sealed, suspended, doubts }
+        Self {
+            group,
+            tail,
+            reign,
+            has_caught_up,
+            loss,
+            proofs,
+            notices,
+            is_sealed,
+            suspended,
+            doubts,
+        }
     }
 
     pub fn note_caught_up(&self) {
         self.has_caught_up.store(true, Ordering::SeqCst);
+    }
+
+    /// This node's next ordinary reign says that history may be lost, unless one after `log` has.
+    pub fn note_loss(&self, log: &Frontier, sign: &str) {
+        if self.loss.lock().replace(log.position).is_none_or(|it| log.may_have_lost_after(it)) {
+            tracing::warn!("{sign}, so history may be lost: one-time keys are dropped");
+        }
+    }
+
+    /// Returns once the log has a record of the loss.
+    pub async fn hear(self: &Arc<Self>, report: ReportLoss) -> Result<(), Declined> {
+        let is_new = |log: &Frontier| log.shows_new_loss(report.era, report.position);
+        let log = self.fence().await?;
+        if is_new(&log) {
+            self.note_loss(&log, "a token names a position that the log lacks");
+            if is_new(&*self.fence().await?) {
+                return Err(Declined::Failed(Error::unavailable("the log takes no record yet")));
+            }
+        }
+        Ok(())
     }
 
     fn due_reign(&self) -> ReignKind {
@@ -183,9 +216,14 @@ impl Leader {
             (due, _) => due,
         };
         let unproven = if kind == ReignKind::Ordinary { self.unproven() } else { Vec::new() };
+        let may_have_lost = kind == ReignKind::Ordinary
+            && self.loss.lock().is_some_and(|noted| !self.frontier().may_have_lost_after(noted));
         drawn.take_if(|(_, reign)| reign.kind != kind || *reign.unproven != unproven);
-        let draw =
-            || (leadership, Reign { unproven: unproven.into(), ..kind.number(rand::random()) });
+        drawn.take_if(|(_, reign)| may_have_lost && !reign.may_have_lost);
+        let draw = || {
+            let unproven = unproven.into();
+            (leadership, Reign { unproven, may_have_lost, ..kind.number(rand::random()) })
+        };
         let record = Record::Reign(drawn.get_or_insert_with(draw).1.clone());
         self.frontier().accepts(&record).then_some(record)
     }

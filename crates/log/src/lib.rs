@@ -6,6 +6,7 @@
 //! [`Frontier`]: halyard_model::Frontier
 
 mod audits;
+pub mod copies;
 pub mod doubts;
 mod founding;
 mod leader;
@@ -14,6 +15,7 @@ mod machine;
 mod map;
 mod members;
 mod notices;
+mod origin;
 mod proofs;
 pub mod recovery;
 mod rounds;
@@ -29,8 +31,8 @@ use halyard_model::{ClusterMap, Node};
 use halyard_replica::{GroupId, Host};
 use halyard_wire::Network;
 
-pub use crate::map::COPIES;
 use crate::{leader::Leader, machine::LogMachine, map::Keeper};
+pub use crate::{map::COPIES, origin::Origin};
 
 /// What a new cluster starts from. Once the log has a map of its own, that map counts instead.
 #[derive(Clone, Debug)]

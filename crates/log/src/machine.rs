@@ -22,7 +22,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::sync::watch;
 
-use crate::recovery::{Renew, renewed};
+use crate::recovery::{Renew, renewed, renewed_in_format_4};
 
 /// The epoch and the position.
 const HEAD_KEY: &[u8] = b"h";
@@ -30,6 +30,7 @@ const MAP_KEY: &[u8] = b"m";
 const REIGNS_KEY: &[u8] = b"r";
 const REIGN_KIND_KEY: &[u8] = b"k";
 const WHOLE_SINCE_KEY: &[u8] = b"w";
+const RESTARTED_AT_KEY: &[u8] = b"a";
 const INHERITED_KEY: &[u8] = b"i";
 const LEAST_TERMS_KEY: &[u8] = b"t";
 const UNPROVEN_KEY: &[u8] = b"u";
@@ -103,9 +104,8 @@ impl LogMachine {
         Ok(())
     }
 
-    fn renew(&mut self, epoch: Epoch, renew: Renew, batch: &mut Batch) -> io::Result<()> {
-        let Some(sealed) = &self.frontier else { return Ok(()) };
-        self.replace(renewed(sealed, epoch, renew), batch)?;
+    fn reopen(&mut self, renewed: Frontier, batch: &mut Batch) -> io::Result<()> {
+        self.replace(renewed, batch)?;
         batch.delete(SEAL_KEY);
         self.is_sealed.store(false, Ordering::SeqCst);
         Ok(())
@@ -162,6 +162,7 @@ impl Machine for LogMachine {
             reigns,
             reign_kind,
             whole_since,
+            restarted_at: read(view, RESTARTED_AT_KEY)?.unwrap_or_default(),
             inherited,
             least_terms,
             unproven: read(view, UNPROVEN_KEY)?.unwrap_or_default(),
@@ -191,14 +192,16 @@ impl Machine for LogMachine {
                 self.replace(frontier, batch)?;
             }
             (Entry::Seal(epoch), Some(frontier)) if epoch == frontier.epoch => self.seal(batch),
-            (Entry::Renew(epoch, renew), _) if is_sealed => self.renew(epoch, renew, batch)?,
+            (Entry::Renew(epoch, renew), Some(frontier)) if is_sealed => {
+                let frontier = renewed(frontier, epoch, renew);
+                self.reopen(frontier, batch)?;
+            }
             (Entry::Renew4(epoch, held) | Entry::RenewAfterLoss4(epoch, held), Some(frontier))
                 if is_sealed =>
             {
-                let partitions = held.into_iter().map_into().collect();
-                let least_terms = frontier.least_terms.to_vec();
-                let renew = Renew { partitions, least_terms, is_loss_known, ..Renew::default() };
-                self.renew(epoch, renew, batch)?;
+                let held = held.into_iter().map_into().collect();
+                let frontier = renewed_in_format_4(frontier, epoch, held, is_loss_known);
+                self.reopen(frontier, batch)?;
             }
             (Entry::Remap(change), Some(frontier))
                 if is_sealed && change.follows(&frontier.map) =>
@@ -264,6 +267,7 @@ pub fn rows(
         rows.push((REIGNS_KEY.into(), encode(&frontier.reigns)?));
         rows.push((REIGN_KIND_KEY.into(), encode(&frontier.reign_kind)?));
         rows.push((WHOLE_SINCE_KEY.into(), encode(&frontier.whole_since)?));
+        rows.push((RESTARTED_AT_KEY.into(), encode(&frontier.restarted_at)?));
         rows.push((INHERITED_KEY.into(), encode(&frontier.inherited)?));
         rows.push((LEAST_TERMS_KEY.into(), encode(&frontier.least_terms)?));
         rows.push((UNPROVEN_KEY.into(), encode(&frontier.unproven)?));

@@ -47,8 +47,6 @@ pub struct Renew {
     pub partitions: Vec<Ordered>,
     /// See [`Frontier::least_terms`].
     pub least_terms: Vec<u64>,
-    /// Some node has shown that disks went back, which those of the log and the partitions may not.
-    pub is_loss_known: bool,
     /// The epochs that the nodes know of, which a log on old or empty disks does not.
     pub replaced: Vec<Epoch>,
     /// Likewise, the highest version of any node's map.
@@ -76,6 +74,8 @@ pub fn restore(
         reigns: Arc::default(),
         reign_kind: ReignKind::Ordinary,
         replaced: backup.lineage().collect(),
+        whole_since: backup.position.next(),
+        restarted_at: None,
         inherited: backup.position,
         least_terms: vec![replaced.next().first_term(); backup.partitions.len()].into(),
         ..backup.clone()
@@ -98,14 +98,7 @@ pub(crate) fn replacement(map: &ClusterMap) -> Frontier {
 /// Orders exactly the commits that the partitions hold. Each keeps its position if either side
 /// knows it, and otherwise comes after every position that either side knows.
 pub(crate) fn renewed(old: &Frontier, epoch: Epoch, renew: Renew) -> Frontier {
-    let Renew { partitions, least_terms, is_loss_known, replaced, map_version } = renew;
-    // A log that went back cannot say that the partitions did not.
-    let differs = |(held, logged): (&Ordered, &Arc<Ordered>)| {
-        let recorded = held.unrecorded.last().copied().unwrap_or_default().0;
-        !(recorded..=held.commit).contains(&logged.commit)
-            || (held.commit == logged.commit && held.hash != logged.hash)
-    };
-    let may_be_short = is_loss_known || partitions.iter().zip(&old.partitions).any(differs);
+    let Renew { partitions, least_terms, replaced, map_version } = renew;
     let recorded = partitions.iter().flat_map(|it| &it.unrecorded).map(|(_, position)| *position);
     let inherited = recorded.fold(old.position, Position::max);
     let mut newest = inherited;
@@ -126,7 +119,6 @@ pub(crate) fn renewed(old: &Frontier, epoch: Epoch, renew: Renew) -> Frontier {
     let partitions = partitions.into_iter().zip(&old.partitions).map(order).collect();
     let version = old.map.version.max(map_version) + MAP_VERSION_LEAP;
     let map = ClusterMap { version, ..(*old.map).clone() };
-    let whole_since = if may_be_short { newest.next() } else { old.whole_since };
     let (map, reigns) = (Arc::new(map), Arc::default());
     Frontier {
         epoch,
@@ -135,12 +127,31 @@ pub(crate) fn renewed(old: &Frontier, epoch: Epoch, renew: Renew) -> Frontier {
         map,
         reigns,
         reign_kind: ReignKind::Ordinary,
-        whole_since,
+        // Disks that agree may all be old, and the one that knew better gone.
+        whole_since: newest.next(),
+        restarted_at: None,
         inherited,
         unproven: Arc::default(),
         least_terms: least_terms.into(),
         replaced: old.lineage().chain(replaced).unique().collect(),
     }
+}
+
+/// Applies an entry of an earlier release as that did: with a loss only if some disk showed one.
+pub(crate) fn renewed_in_format_4(
+    old: &Frontier,
+    epoch: Epoch,
+    partitions: Vec<Ordered>,
+    is_loss_known: bool,
+) -> Frontier {
+    let agrees = |(held, logged): (&Ordered, &Arc<Ordered>)| {
+        let recorded = held.unrecorded.last().copied().unwrap_or_default().0;
+        (recorded..=held.commit).contains(&logged.commit)
+    };
+    let is_whole = !is_loss_known && partitions.iter().zip(&old.partitions).all(agrees);
+    let least_terms = old.least_terms.to_vec();
+    let new = renewed(old, epoch, Renew { partitions, least_terms, ..Renew::default() });
+    Frontier { whole_since: if is_whole { old.whole_since } else { new.whole_since }, ..new }
 }
 
 #[cfg(test)]
@@ -157,7 +168,7 @@ mod tests {
         Arc::new(Ordered { commit: CommitNo(commit), unrecorded, ..Ordered::default() })
     }
 
-    /// Returns whether anything may have been lost.
+    /// Returns whether the disks show a loss.
     fn assert_renews(
         at: u64,
         log: [Side; 2],
@@ -168,7 +179,7 @@ mod tests {
         let (position, partitions) = (Position(at), log.map(ordered).into());
         let old = Frontier { position, partitions, ..Frontier::new(Epoch(1), Arc::default()) };
         let partitions = held.map(ordered).map(Arc::unwrap_or_clone).into();
-        let new = renewed(&old, Epoch(2), Renew { partitions, ..Renew::default() });
+        let new = renewed_in_format_4(&old, Epoch(2), partitions, false);
         assert_eq!(
             (new.position, new.partitions.clone()),
             (Position(newest), expected.map(ordered).into())

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use halyard_cluster::{
     admin::{self, AuditAll},
-    calls::{GetFrontier, Heartbeat},
+    calls::{GetFrontier, Heartbeat, ReportLoss},
     shards::GetShards,
 };
 use halyard_wire::{Message, Network};
@@ -24,6 +24,7 @@ pub fn register(network: &Network, leader: &Arc<Leader>, keeper: &Arc<Keeper>) {
     });
     serve(network, leader, async |leader, Suspend| leader.suspend());
     serve(network, leader, async |leader, renew: Renew| leader.renew(renew).await);
+    serve(network, leader, async |leader, report: ReportLoss| leader.hear(report).await);
     let audits = Arc::new(Audits::new(network, leader.clone()));
     serve(network, &audits, async |audits, AuditAll| audits.of_all().await);
     serve(network, keeper, async |keeper, heartbeat: Heartbeat| keeper.hear(heartbeat));

@@ -5,7 +5,9 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use bytes::Bytes;
 use halyard_exchange::{Mark, Tail};
-use halyard_model::{ClusterMap, CommitNo, Era, Format, Frontier, MapChange, Node, PartitionId};
+use halyard_model::{
+    ClusterMap, CommitNo, Era, Format, Frontier, MapChange, Node, PartitionId, Position,
+};
 use halyard_protocol::Declined;
 use halyard_wire::{Lane, Message};
 use serde::{Deserialize, Serialize};
@@ -18,6 +20,18 @@ impl Message for GetFrontier {
     const NAME: &'static str = "log.GetFrontier";
     const LANE: Lane = Lane::Urgent;
     type Reply = Result<Arc<Frontier>, Declined>;
+}
+
+/// A token named this position, which the log does not admit.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct ReportLoss {
+    pub era: Era,
+    pub position: Position,
+}
+
+impl Message for ReportLoss {
+    const NAME: &'static str = "log.ReportLoss";
+    type Reply = Result<(), Declined>;
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

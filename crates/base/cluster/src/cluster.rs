@@ -18,7 +18,7 @@ use crate::{
     Batcher,
     admin::{AuditAll, Audited},
     bodies::{Bodies, Source},
-    calls::{FetchPackedBody, GetFrontier, Report},
+    calls::{FetchPackedBody, GetFrontier, Report, ReportLoss},
     heartbeats::Heartbeats,
     links::{Links, Seeds},
     reads,
@@ -235,6 +235,11 @@ impl Cluster {
     /// Compares the partitions with the log, as both are after this call.
     pub async fn audit(&self) -> Result<Audited> {
         self.0.links.ask_log_leader(AuditAll).await
+    }
+
+    /// Returns once the log has a record of that loss.
+    pub async fn report_loss(&self, report: ReportLoss) -> Result<()> {
+        self.0.links.ask_log_leader(report).await
     }
 
     /// Says who a partition's voters are while this node leads it, and `None` when it does not.

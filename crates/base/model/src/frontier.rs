@@ -12,7 +12,7 @@ use std::{num::NonZeroU32, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterMap, CommitHash, CommitNo, Epoch, Era, PartitionId, Position, Record, ReignKind,
+    ClusterMap, CommitHash, CommitNo, Epoch, Era, PartitionId, Position, Record, Reign, ReignKind,
 };
 
 /// Release 0.2.0 kept only this many, so a list that is as long may lack its first.
@@ -35,8 +35,15 @@ pub struct Frontier {
     /// In an ordinary reign, the partitions that have not shown, since the log last restarted whole,
     /// that it has all their acknowledged commits. Ascending.
     pub unproven: Arc<[PartitionId]>,
-    /// The first position after the last forced recovery that found disks gone back, or zero.
+    /// Where the log last recorded that history may be lost, or zero. What came before may have been
+    /// followed by writes that are gone, and that clients and other servers have seen. So no earlier
+    /// one-time key is given out, a sync across it lists everyone's devices as changed, and other
+    /// servers are told to fetch ours.
+    ///
+    /// It is always the start of a reign, so a partition has heard of it before it takes a later stamp.
     pub whole_since: Position,
+    /// Where the log first restarted whole after that. Only there or later can it have gone back.
+    pub restarted_at: Option<Position>,
     /// The positions after this one may have meant something else in an earlier epoch.
     pub inherited: Position,
     /// For each partition, a Raft term that only the disks which this epoch began with have reached.
@@ -61,6 +68,8 @@ pub struct WithoutReigns {
     reign_kind: ReignKind,
     #[serde(skip)]
     whole_since: Position,
+    #[serde(skip)]
+    restarted_at: Option<Position>,
     #[serde(skip)]
     inherited: Position,
     #[serde(skip)]
@@ -104,6 +113,7 @@ impl Frontier {
             reigns,
             reign_kind,
             whole_since,
+            restarted_at: None,
             inherited,
             least_terms,
             unproven,
@@ -136,15 +146,29 @@ impl Frontier {
         self.era_at(self.position)
     }
 
-    /// Whether a forced recovery may have given up commits that came after `position`.
+    /// Whether commits that came after `position` may have been lost.
     pub fn may_have_lost_after(&self, position: Position) -> bool {
         position < self.whole_since
     }
 
-    /// Whether a restore or a forced recovery came after `position`.
-    pub fn was_renewed_after(&self, position: Position) -> bool {
-        self.map.version >= MAP_VERSION_LEAP
-            && self.reigns.first().is_none_or(|(first, _)| position < *first)
+    /// Likewise, but not until a new epoch's first reign has begun.
+    pub fn has_recorded_loss_after(&self, position: Position) -> bool {
+        self.may_have_lost_after(position) && self.whole_since <= self.position
+    }
+
+    /// Names the last loss, once its position is final.
+    pub fn last_loss(&self) -> Option<Era> {
+        (self.has_recorded_loss_after(Position(0)) && !self.is_provisional())
+            .then(|| self.era_at(self.whole_since))
+    }
+
+    /// Whether that position was lost, and no record need have said so. Only a restart parts two
+    /// histories, so however often lost tokens are shown, they add one record for each restart at most.
+    pub fn shows_new_loss(&self, era: Era, position: Position) -> bool {
+        let is_of = |epoch: &Epoch| (era.0 ^ epoch.0) >> u32::BITS == 0;
+        let is_recorded = self.whole_since > Position(0)
+            && self.restarted_at.is_none_or(|restart| position < restart);
+        !self.admits(era, position) && !self.replaced.iter().any(is_of) && !is_recorded
     }
 
     pub fn is_provisional(&self) -> bool {
@@ -205,9 +229,21 @@ impl Frontier {
             Record::MapChange(change) => change.apply_to(Arc::make_mut(&mut self.map)),
             Record::Typing(_) => {}
             Record::Reign(reign) => {
+                self.note_loss_or_restart(reign);
                 self.reigns = [&self.reigns[..], &[(self.position, reign.number)]].concat().into();
                 (self.reign_kind, self.unproven) = (reign.kind, reign.unproven.clone());
             }
+        }
+    }
+
+    fn note_loss_or_restart(&mut self, next: &Reign) {
+        // A provisional reign orders commits from before the loss, which therefore moves to its end.
+        let goes_on = self.is_provisional()
+            && self.reigns.last().is_some_and(|(start, _)| *start == self.whole_since);
+        if next.may_have_lost || goes_on || self.position == self.whole_since {
+            (self.whole_since, self.restarted_at) = (self.position, None);
+        } else if next.kind != ReignKind::Ordinary {
+            self.restarted_at.get_or_insert(self.position);
         }
     }
 
@@ -244,6 +280,38 @@ mod tests {
         for log in [after(&copy, [2]), after(&copy, 2..9)] {
             assert_eq!([&first, &copy, &lost].map(|seen| admits(&log, seen)), [true, true, false]);
         }
+    }
+
+    #[test]
+    fn lost_tokens_show_each_loss_once() {
+        let restart = |log: &Frontier, number| {
+            let mut log = log.clone();
+            log.advance(&Record::Reign(ReignKind::Provisional.number(number)));
+            after(&log, [number + 1])
+        };
+        let shows = |log: &Frontier, seen: &Frontier| log.shows_new_loss(seen.era(), seen.position);
+        let mut log = restart(&Frontier::new(Epoch(7 << 32), Arc::default()), 1);
+        for round in [100, 200] {
+            let (kept, lost) = (log.clone(), [1, 9].map(|n| after(&log, round..round + n)));
+            log = restart(&log, round + 10);
+            assert!(lost.iter().all(|seen| shows(&log, seen)) && !shows(&log, &kept));
+            let reign = Reign { may_have_lost: true, ..ReignKind::Ordinary.number(round + 20) };
+            log.advance(&Record::Reign(reign));
+            assert!(
+                log.may_have_lost_after(kept.position) && !log.may_have_lost_after(log.position)
+            );
+            log = after(&log, round + 30..round + 40);
+            assert!(!lost.iter().any(|seen| shows(&log, seen) || shows(&restart(&log, 5), seen)));
+        }
+    }
+
+    #[test]
+    fn a_loss_comes_after_the_commits_that_a_restored_log_orders_first() {
+        let new = Frontier::new(Epoch(7 << 32), Arc::default());
+        let mut log = Frontier { whole_since: Position(1), ..new };
+        log.advance(&Record::Reign(ReignKind::Provisional.number(1)));
+        log.position = Position(5);
+        assert_eq!(after(&log, [2, 3]).whole_since, Position(6));
     }
 
     /// A known issue: this fails once it is mended.

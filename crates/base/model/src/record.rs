@@ -25,6 +25,8 @@ pub struct Reign {
     pub kind: ReignKind,
     /// See [`Frontier::unproven`].
     pub unproven: Arc<[PartitionId]>,
+    /// See [`Frontier::whole_since`].
+    pub may_have_lost: bool,
 }
 
 /// What a reign says of a log that has restarted whole.
@@ -43,7 +45,7 @@ impl ReignKind {
     /// Such a reign, with a random number.
     pub fn number(self, random: u32) -> Reign {
         let number = NonZeroU32::new(random).unwrap_or(NonZeroU32::MIN);
-        Reign { number, kind: self, unproven: Arc::default() }
+        Reign { number, kind: self, unproven: Arc::default(), may_have_lost: false }
     }
 }
 

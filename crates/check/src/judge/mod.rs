@@ -130,7 +130,7 @@ fn judge_answers(record: &Record, verdict: &mut Verdict) {
         history::judge(record, verdict);
         federation::judge(record, verdict);
     }
-    one_time_keys::judge(&record.one_time_keys, verdict);
+    one_time_keys::judge(record, verdict);
     record.logins.iter().for_each(|login| logins::judge(login, verdict));
     polls::judge(record, verdict);
 }

@@ -28,15 +28,13 @@ pub fn survivors(record: &Record, restore: &Restore) -> Record {
     let key_changes = record.key_changes.iter_mut().map(|change| &mut change.span);
     let logins = record.logins.iter_mut().flat_map(|l| once(&mut l.import).chain(&mut l.logout));
     let keys = &mut record.one_time_keys;
-    // No claim is undone. A restore takes every earlier key for claimed, and forcing may.
+    // No claim is undone. A restore takes every earlier key for claimed, acknowledged or not.
     let earlier = &restore.before.one_time_keys;
-    keys.doubtful_claims -= earlier.doubtful_claims;
+    keys.doubtful_claims.drain(..earlier.doubtful_claims.len());
     if restore.is_one_position {
         let claimed: HashSet<_> = earlier.claimed.iter().map(|(key, _)| key).collect();
         let dropped = earlier.uploaded.iter().filter(|(key, _)| !claimed.contains(key));
         keys.claimed.extend(dropped.cloned());
-    } else {
-        keys.uploaded.retain(|(_, span)| span.start >= restore.at);
     }
     let spans = messages.chain(versions).chain(notes).chain(key_changes).chain(logins);
     for span in spans.filter(|span| span.start < restore.at && span.end >= earliest) {

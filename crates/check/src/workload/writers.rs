@@ -247,7 +247,7 @@ pub async fn claim(caller: &mut Caller, owner: &Device) -> bool {
     let given: Vec<_> =
         given.flat_map(|keys| keys.keys()).map(|id| (id.clone(), written.span)).collect();
     let keys = &mut caller.run.record().one_time_keys;
-    keys.doubtful_claims += written.doubtful;
+    keys.doubtful_claims.extend(std::iter::repeat_n(written.span, written.doubtful));
     keys.claimed.extend_from_slice(&given);
     !given.is_empty()
 }

@@ -9,6 +9,7 @@
 mod aside;
 mod backlog;
 mod destination;
+mod losses;
 mod nudges;
 mod queue;
 mod shift;

@@ -9,10 +9,9 @@ use std::{
 };
 
 use halyard_cluster::stamped;
-use halyard_model::{CommitNo, Era, Frontier, PartitionId, Position, Result};
+use halyard_model::{CommitNo, Frontier, PartitionId, Result};
 use halyard_protocol::{
     Stamp,
-    accounts::RetellKeys,
     outgoing::{
         Addressees, ListMissing, Progress, ReadProgress, ReadQueue, SaveProgress, queue_name,
     },
@@ -76,21 +75,7 @@ impl<'a> Queue<'a> {
             self.shift.update(&server, |backlog| backlog.resume(self.partition, cursor));
         }
         self.scanned.store(stored.scanned.0, Ordering::Release);
-        tokio::join!(
-            self.keep_reading(),
-            self.keep_saving(stored.scanned),
-            self.keep_reminding(),
-            self.retell_keys()
-        );
-    }
-
-    /// Other servers may know of changes of keys that were lost with the last epoch.
-    async fn retell_keys(&self) {
-        if self.frontier().is_ok_and(|frontier| frontier.was_renewed_after(Position(0))) {
-            let queue = queue_name(&self.sender.cluster.map(), self.partition);
-            let retell = RetellKeys { queue, loss: Era(self.shift.epoch.0), after: None };
-            persist(|| self.sender.cluster.write(retell.clone())).await;
-        }
+        tokio::join!(self.keep_reading(), self.keep_saving(stored.scanned), self.keep_reminding());
     }
 
     /// Goes round the servers that have something set aside here, and may never call us.

@@ -4,15 +4,19 @@
 
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
-use futures::future::{join_all, join4};
+use futures::future::{join_all, join5};
 use halyard_cluster::Update;
 use halyard_model::{Epoch, Record};
 use halyard_protocol::outgoing::Slots;
 use parking_lot::Mutex;
 use ruma::{OwnedServerName, ServerName};
-use tokio::{sync::mpsc, task::JoinSet, time::sleep};
+use tokio::{
+    sync::{mpsc, watch},
+    task::JoinSet,
+    time::sleep,
+};
 
-use crate::{Sender, backlog::Backlog, destination::Destination, nudges, queue::Queue};
+use crate::{Sender, backlog::Backlog, destination::Destination, losses, nudges, queue::Queue};
 
 /// The wait after the cluster itself failed to answer.
 pub const RETRY_PAUSE: Duration = Duration::from_millis(100);
@@ -39,9 +43,12 @@ impl Shift {
         let queues = sender.cluster.map().partition_ids();
         let queues: Vec<_> = queues.map(|id| Queue::new(sender, &shift, id)).collect();
         let (typing, typed) = mpsc::channel(TYPING_WAITING);
+        let (last_loss, losses) = watch::channel(None);
 
         let watch_feed = async {
             while records.frontier().epoch == epoch {
+                let loss = records.frontier().last_loss();
+                last_loss.send_if_modified(|last| std::mem::replace(last, loss) != loss);
                 let Update::Batch(batch) = records.next().await else {
                     queues.iter().for_each(Queue::wake);
                     continue;
@@ -75,9 +82,10 @@ impl Shift {
         };
         let read_queues = join_all(queues.iter().map(Queue::follow));
         let send_typing = nudges::send_typing(sender, typed);
+        let repair = losses::start_jobs(sender, losses);
         tokio::select! {
             () = watch_feed => {}
-            _ = join4(serve_destinations, forget_the_idle, read_queues, send_typing) => {}
+            _ = join5(serve_destinations, forget_the_idle, read_queues, send_typing, repair) => {}
         }
     }
 

@@ -64,8 +64,8 @@ pub async fn run(remote: &Remote, is_accepted: bool) -> Result<()> {
         is_accepted || lost.is_empty(),
         "history is lost: {}.\n\
          If the newer disks still exist, start the nodes with those instead: it loses nothing.\n\
-         Forcing keeps what the stores hold now, and gives up the rest. A new epoch starts, and \
-         every client is reset.\n\
+         Forcing keeps what the stores hold now, and gives up the rest. A new epoch starts, \
+         every client is reset, and one-time keys are dropped.\n\
          To go ahead, add --accept-lost-writes.",
         lost.join("; ")
     );
@@ -75,7 +75,8 @@ pub async fn run(remote: &Remote, is_accepted: bool) -> Result<()> {
             "these groups wait for {}: {}.\n\
              If that can be started with its data, do so instead: it loses nothing.\n\
              Forcing trusts the disks that remain. If one of them is an old copy, writes that were \
-             acknowledged are lost. Either way a new epoch starts, and every client is reset.\n\
+             acknowledged are lost. Either way a new epoch starts, every client is reset, and \
+             one-time keys are dropped.\n\
              To go ahead, add --accept-lost-writes.",
             awaited.format(" and "),
             stuck.iter().format(", ")
@@ -87,7 +88,7 @@ pub async fn run(remote: &Remote, is_accepted: bool) -> Result<()> {
     let forcing =
         Forcing { remote, left_out: &left_out, may_have_lost, generations: Mutex::default() };
     let ended = persist(async || forcing.seal().await).await.context("cannot seal the log")?;
-    persist(async || forcing.renew(ended, !lost.is_empty()).await)
+    persist(async || forcing.renew(ended).await)
         .await
         .context("the log stays sealed until this is run again, or a backup is restored")?;
     ensure!(
@@ -304,7 +305,7 @@ impl Forcing<'_> {
         bail!("the log has no leader")
     }
 
-    async fn renew(&self, ended: Epoch, is_loss_known: bool) -> Result<()> {
+    async fn renew(&self, ended: Epoch) -> Result<()> {
         let remote = self.remote;
         let survey = &remote.survey().await?;
         let leader = |group| {
@@ -350,7 +351,7 @@ impl Forcing<'_> {
         let replaced =
             survey.answering().flat_map(|(_, node)| node.epochs.clone()).unique().collect();
         let map_version = survey.answering().map(|(_, node)| node.map_version).fold(0, u64::max);
-        let renew = Renew { partitions, least_terms, is_loss_known, replaced, map_version };
+        let renew = Renew { partitions, least_terms, replaced, map_version };
         let renewed = remote.call(log, renew).await?;
         renewed.ok().context("the log changed its leader")
     }

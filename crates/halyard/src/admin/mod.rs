@@ -11,6 +11,7 @@ mod force;
 mod former_keys;
 mod lost;
 mod remote;
+mod rolled_back;
 mod status;
 
 pub use calls::Force;
@@ -72,6 +73,8 @@ enum Command {
     Verify { folder: PathBuf },
     /// Fill the empty data directories of a stopped cluster from a backup
     Restore { folder: PathBuf },
+    /// Say that the data directories of stopped nodes have returned to a snapshot
+    RolledBack,
     /// Go on without nodes or history that are gone for good. Says what that risks
     ForceRecovery {
         /// Go ahead, although acknowledged writes may be lost and every client is reset
@@ -136,6 +139,7 @@ pub async fn run(Args { config, dir, command }: Args) -> Result<()> {
             }
             backup::restore(&configs()?, &backup)?;
         }
+        Command::RolledBack => rolled_back::mark(&configs()?)?,
         Command::ForceRecovery { accept_lost_writes } => {
             force::run(&remote()?, accept_lost_writes).await?;
         }

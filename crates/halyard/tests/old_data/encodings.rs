@@ -99,7 +99,7 @@ fn the_first_record_of_a_reign() {
     assert_reads_as(b"\x03\x09", Record::Reign(ReignKind::Ordinary.number(9)));
     assert_reads_as(b"\x03\x80\x02", Record::Reign(ReignKind::Provisional.number(0x100)));
     assert_reads_as(b"\x03\x80\x03", Record::Reign(ReignKind::AfterLoss.number(0x180)));
-    assert_reads_as(b"\x06\x80\x02\x00\x00", Record::Reign(ReignKind::Ordinary.number(0x100)));
+    assert_reads_as(b"\x06\x80\x02\x00\x00\x00", Record::Reign(ReignKind::Ordinary.number(0x100)));
 }
 
 #[test]

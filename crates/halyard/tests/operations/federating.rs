@@ -65,32 +65,6 @@ async fn until_rekeyed(server: &RemoteServer) -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_token_that_shows_a_rollback_has_other_servers_fetch_everyones_keys() -> Result<()> {
-    let remotes = Remotes::start(&["far.test"]).await?;
-    let far = &remotes.servers()[0];
-    let mut site = Site::among(&["node-1"], &remotes).await?;
-    let ann = site.homeserver.register("ann").await?;
-    let loner = site.homeserver.register("loner").await?;
-    far.join(&ann.create_room(json!({ "preset": "public_chat" })).await?, &far.user("bob")).await?;
-    site.stop("node-1").await?;
-    copy_dir(&site.data("node-1"), &site.path("copy")).await?;
-    site.start(&["node-1"])?;
-    site.settle().await?;
-    let lost = loner.get("/sync").await?["next_batch"].take();
-
-    site.kill(&["node-1"]).await?;
-    fs::remove_dir_all(site.data("node-1"))?;
-    fs::rename(site.path("copy"), site.data("node-1"))?;
-    site.start(&["node-1"])?;
-    site.settle().await?;
-    assert!(rekeyed(far).is_empty());
-    loner.get(&format!("/sync?since={}", lost.as_str().context("no token")?)).await?;
-    until_rekeyed(far).await?;
-    assert_eq!(rekeyed(far)[0], ann.user_id);
-    Ok(())
-}
-
-#[tokio::test]
 async fn after_a_restore_other_servers_are_told_to_fetch_our_users_keys() -> Result<()> {
     let remotes = Remotes::start(&["far.test"]).await?;
     let far = &remotes.servers()[0];

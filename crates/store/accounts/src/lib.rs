@@ -38,7 +38,6 @@ pub use announcements::{AnnounceKeys, AnnounceProfile, LeaveRooms};
 use halyard_model::{Error, Result};
 use halyard_partition::Builder;
 pub use introductions::{IntroduceDevices, ResendDevices};
-pub use pre_keys::retire_one_time_keys;
 pub use profile_sync::note_newcomers;
 pub use room_settings::FollowUpgrade;
 use ruma::ServerName;

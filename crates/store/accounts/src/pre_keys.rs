@@ -3,9 +3,11 @@
 //! A one-time key goes out at most once. Its claim deletes it in the same commit, and a fingerprint
 //! stays behind: a client that never heard the answer to an upload sends the same keys again, and
 //! by then some may have been claimed.
+//!
+//! A loss of history may undo a claim, so every key from before one counts as claimed.
 
 use halyard_model::{AccountChange, CommitNo, Error, KeyCounts, Result};
-use halyard_partition::{Builder, Restored, THIS_COMMIT, Txn};
+use halyard_partition::{Builder, THIS_COMMIT, Txn};
 use halyard_protocol::accounts::{ClaimKeys, PreKey};
 use ruma::{CanonicalJsonValue, DeviceId, OwnedDeviceId, OwnedUserId, UserId};
 
@@ -103,14 +105,6 @@ pub fn clear(txn: &mut Txn, user: &UserId, device: &DeviceId) {
     FALLBACK_KEYS.clear(txn, (user, device));
 }
 
-/// Any key in a backup may have been claimed since, so a restore takes them all for claimed. Their
-/// devices see that none is left, and upload more.
-pub fn retire_one_time_keys(row: &mut Restored) {
-    row.leave_out(ONE_TIME_KEYS.id());
-    ONE_TIME_KEYS_SEEN.revise(row, |seen| seen.claimed = true);
-    KEY_COUNTS.revise(row, |counts| counts.one_time.values_mut().for_each(|left| *left = 0));
-}
-
 fn claim(txn: &mut Txn, command: ClaimKeys) -> Result<Vec<(OwnedDeviceId, PreKey)>> {
     if command.algorithms.len() > 20 {
         txn.need_time()?;
@@ -127,8 +121,8 @@ fn claim(txn: &mut Txn, command: ClaimKeys) -> Result<Vec<(OwnedDeviceId, PreKey
     Ok(claimed)
 }
 
-/// Uses up the keys whose claims a forced recovery may have given up. Workers show counts from before
-/// it as zero, so this comes before any other change of them, and writes them even if that undoes it.
+/// Uses up the keys whose claims may have been lost with history. Workers show counts from before a
+/// loss as zero, so this comes before any other change of them, and writes them even if that undoes it.
 fn drop_doubtful(txn: &mut Txn, (user, device): Owner, counts: &mut KeyCounts) -> Result<()> {
     let mut doubtful = Vec::new();
     for (algorithm, _) in counts.one_time.iter().filter(|(_, left)| **left > 0) {

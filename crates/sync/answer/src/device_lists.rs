@@ -15,14 +15,29 @@ pub struct DeviceLists {
     pub left: Merged<OwnedUserId>,
 }
 
+/// What happened to keys in a range, and no room has noted.
+#[derive(Clone, Copy, Default)]
+pub struct KeyNews {
+    pub own_changed: bool,
+    /// History was lost, and with it perhaps anyone's change.
+    pub may_be_lost: bool,
+}
+
+impl KeyNews {
+    /// The rooms that changed after this position bear on a range that begins after `start`.
+    pub fn rooms_after(self, start: Position) -> Position {
+        if self.may_be_lost { Position(0) } else { start }
+    }
+}
+
 impl DeviceLists {
-    /// `rooms` must include every room in which anything changed in the range.
+    /// `rooms` must include those that [`KeyNews::rooms_after`] names.
     pub async fn work_out(
         user: &UserId,
         since: Since,
         upto: Position,
         rooms: &[impl RoomSource],
-        own_keys_changed: bool,
+        news: KeyNews,
     ) -> Result<Self> {
         let after = match since {
             Since::Nothing => return Ok(Self::default()),
@@ -30,14 +45,14 @@ impl DeviceLists {
             Since::LostEpoch => Position(0),
         };
         let (mut changed, mut left) = (Few::new(), Few::new());
-        let read = |room| Self::of_room(room, user, after, upto);
+        let read = |room| Self::of_room(room, user, after, upto, news);
         let take = |lists: Self| {
             changed.push(lists.changed);
             left.push(lists.left);
         };
         read_each(rooms, read, take).await?;
         let mut all = Self { changed: Merged::fold(changed), left: Merged::fold(left) };
-        if own_keys_changed || since == Since::LostEpoch {
+        if news.own_changed || news.may_be_lost || since == Since::LostEpoch {
             all.changed.extend([user.to_owned()]);
         }
         all.left.subtract(&all.changed);
@@ -51,6 +66,7 @@ impl DeviceLists {
         user: &UserId,
         after: Position,
         upto: Position,
+        news: KeyNews,
     ) -> Result<Self> {
         let viewer = Viewer { user, memberships: room.memberships() }.upto(upto);
         let (mut lists, tokens) = (Self::default(), [after, upto]);
@@ -83,7 +99,7 @@ impl DeviceLists {
             }
         }
         lists.left = Merged::fold(left);
-        if !was_joined || stay_end.is_some() || encryption_changed {
+        if !was_joined || stay_end.is_some() || encryption_changed || news.may_be_lost {
             // A room may note no change of keys while the user is out, or before it is encrypted.
             lists.changed.overlay(room.present(upto).await?);
         }

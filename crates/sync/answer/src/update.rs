@@ -6,8 +6,8 @@ use halyard_model::{AccountData, Json, Position, Result};
 use ruma::{DeviceId, OwnedRoomId, UserId};
 
 use crate::{
-    DeviceLists, Filter, RoomSource, RoomUpdate, Settings, SettingsChange, TypingRooms, Viewer,
-    room::room_update, source::read_each,
+    DeviceLists, Filter, KeyNews, RoomSource, RoomUpdate, Settings, SettingsChange, TypingRooms,
+    Viewer, room::room_update, source::read_each,
 };
 
 /// What the device holds already.
@@ -61,7 +61,7 @@ pub struct AccountNews {
     /// At most one for each room and type.
     pub data: Vec<AccountData>,
     pub to_device: Vec<Json>,
-    pub own_keys_changed: bool,
+    pub keys: KeyNews,
 }
 
 pub struct Update<'a> {
@@ -74,8 +74,8 @@ pub struct Update<'a> {
 impl<'a> Update<'a> {
     /// `rooms` must include every room in which anything changed in the range, account data too,
     /// and every one in which the device shows typing that has ended.
-    /// For an initial sync, a reset, `full_state` or a change of settings, that is every room the
-    /// user was ever in.
+    /// For an initial sync, a reset, a loss, `full_state` or a change of settings, that is every room
+    /// the user was ever in.
     pub async fn work_out(
         question: &Question<'_>,
         rooms: &'a [impl RoomSource],
@@ -102,8 +102,7 @@ impl<'a> Update<'a> {
         };
         read_each(rooms, update, |update| updates.extend(update)).await?;
         let (user, since, upto) = (question.user, question.since, question.upto);
-        let device_lists =
-            DeviceLists::work_out(user, since, upto, rooms, account.own_keys_changed).await?;
+        let device_lists = DeviceLists::work_out(user, since, upto, rooms, account.keys).await?;
         Ok(Self { rooms: updates, account_data, to_device: account.to_device, device_lists })
     }
 

@@ -1,50 +1,35 @@
-//! Has other servers fetch our users' keys again once a token shows that history was lost.
+//! Tells the log of a token that shows a loss of history which it has not recorded.
 //!
-//! When the log's and the stores' disks go back together, no new epoch begins and nothing else tells.
+//! When every disk returns to a snapshot of its filesystem, nothing else tells.
 
-use std::{collections::HashSet, time::Duration};
+use std::time::Duration;
 
 use halyard_answer::SyncToken;
-use halyard_cluster::Cluster;
-use halyard_model::{Era, Frontier};
-use halyard_protocol::{accounts::RetellKeys, outgoing::queue_name};
+use halyard_cluster::{Cluster, calls::ReportLoss};
+use halyard_model::Frontier;
 use tokio::{sync::watch, time::sleep};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
-/// The era of the last token that showed one.
 #[derive(Default)]
-pub struct Rollbacks(watch::Sender<Option<Era>>);
+pub struct Rollbacks(watch::Sender<Option<ReportLoss>>);
 
 impl Rollbacks {
-    /// A token of another epoch shows nothing new.
-    pub fn note(&self, token: &SyncToken, fenced: &Frontier) {
-        let is_of_this_epoch = token.era.0 >> u32::BITS == fenced.epoch.0 >> u32::BITS;
-        if is_of_this_epoch && !fenced.admits(token.era, token.position) {
-            self.0.send_replace(Some(token.era));
+    pub fn note(&self, &SyncToken { era, position, .. }: &SyncToken, fenced: &Frontier) {
+        if fenced.shows_new_loss(era, position) {
+            self.0.send_replace(Some(ReportLoss { era, position }));
         }
     }
 
     pub fn report_to(&self, cluster: Cluster) {
-        let (mut lost, mut reported) = (self.0.subscribe(), HashSet::new());
+        let mut reports = self.0.subscribe();
         cluster.clone().network().spawn(async move {
-            while lost.changed().await.is_ok() {
-                let Some(loss) = lost.borrow().filter(|era| reported.insert(era.0)) else {
-                    continue;
-                };
-                let map = cluster.map();
-                for partition in map.partition_ids() {
-                    let retell =
-                        RetellKeys { queue: queue_name(&map, partition), loss, after: None };
-                    cluster.network().spawn(insist(cluster.clone(), retell));
+            while reports.changed().await.is_ok() {
+                let Some(report) = *reports.borrow() else { continue };
+                while cluster.report_loss(report).await.is_err() {
+                    sleep(RETRY_PAUSE).await;
                 }
             }
         });
-    }
-}
-
-async fn insist(cluster: Cluster, retell: RetellKeys) {
-    while cluster.write(retell.clone()).await.is_err() {
-        sleep(RETRY_PAUSE).await;
     }
 }

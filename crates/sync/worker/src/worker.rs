@@ -192,10 +192,12 @@ impl<B: Backend> Worker<B> {
             if since != Since::LostEpoch && upto <= after {
                 return Ok(DeviceLists::default());
             }
-            let own = user.with_account(upto, |account| account.keys_changed > after).await?;
-            let rooms = user.with_rooms(upto, |rooms| rooms.changed_since(after, [].into_iter()));
+            let own = user.with_account(upto, |account| account.keys_changed).await?;
+            let keys = attempt::key_news(own, &frontier, after);
+            let from = keys.rooms_after(after);
+            let rooms = user.with_rooms(upto, |rooms| rooms.changed_since(from, [].into_iter()));
             let views = View::open_all(shared, &user, &frontier, rooms.await?).await;
-            Ok(DeviceLists::work_out(&user.id, since, upto, &views, own).await?)
+            Ok(DeviceLists::work_out(&user.id, since, upto, &views, keys).await?)
         });
         let lists = lists.await?;
         Ok((lists.changed.iter().cloned().collect(), lists.left.iter().cloned().collect()))

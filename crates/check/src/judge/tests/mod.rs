@@ -115,7 +115,7 @@ fn true_record() -> Record {
         one_time_keys: OneTimeKeys {
             uploaded: ["k1", "k2", "k3"].map(|key| (key.into(), span(10, 20))).into(),
             claimed: vec![("k1".into(), span(30, 40)), ("k3".into(), span(230, 240))],
-            doubtful_claims: 1,
+            doubtful_claims: vec![span(50, 60)],
         },
         readers: vec![
             Reader {

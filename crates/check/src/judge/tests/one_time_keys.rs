@@ -2,7 +2,7 @@ use super::*;
 
 #[test]
 fn lost_writes_break_durable() {
-    assert_breaks(Durable, |r| r.one_time_keys.doubtful_claims = 0);
+    assert_breaks(Durable, |r| r.one_time_keys.doubtful_claims.clear());
 }
 
 #[test]

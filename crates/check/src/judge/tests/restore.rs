@@ -28,6 +28,7 @@ fn a_restore_must_give_a_reset_and_exactly_what_the_backup_held() {
     assert_eq!(broken_after_restore(|r| answer(r, 0, 5).reset = false)[0], Exact);
     assert_eq!(broken_after_restore(|r| answer(r, 0, 5).rooms[0].limited = false), [Exact]);
     assert_eq!(broken_after_restore(|r| drop(history(r).pop())), [Durable]);
+    assert_eq!(broken_after_restore(|r| drop(r.one_time_keys.claimed.pop())), [Durable]);
     let new_keys = Notice { room: ROOM.into(), user: VIC.into(), span: span(10, 20) };
     assert_eq!(broken_after_restore(|r| r.key_changes.push(new_keys)), [Fresh]);
     assert_eq!(broken_after_restore(|r| history(r).push("c".into())), [Exact]);
@@ -83,7 +84,8 @@ fn forcing_with_an_old_disk_may_lose_only_what_came_after_the_copy() {
             timeline(r, 5).push("d".into());
         })
     };
-    assert_eq!(forced(170, "k2"), []);
-    assert!(forced(250, "k2").contains(&Durable));
+    assert_eq!(forced(170, "k5"), []);
+    assert!(forced(250, "k5").contains(&Durable));
+    assert_eq!(forced(170, "k2"), [Once], "it was uploaded before the forcing");
     assert_eq!(forced(170, "k3"), [Once], "its claim came after the copy");
 }

@@ -12,7 +12,6 @@ use std::{
 use anyhow::{Context, Result, ensure};
 use halyard_log::Bootstrap;
 use halyard_model::Frontier;
-use halyard_partition::Restored;
 use halyard_replica::GroupId;
 
 use super::{Backup, Contents, rows_file};
@@ -83,9 +82,7 @@ fn fill(config: &Config, Backup { folder, contents, .. }: &Backup) -> Result<usi
     for (partition, placement) in map.partition_ids().zip(&map.partitions) {
         if placement.replicas.contains(name) {
             let rows = BufReader::new(File::open(rows_file(folder, partition))?);
-            disk.import_revised(GroupId(partition.0.into()), rows, |key, value| {
-                Restored::revise(key, value, halyard_accounts::retire_one_time_keys)
-            })?;
+            disk.import(GroupId(partition.0.into()), rows)?;
             groups += 1;
         }
     }

@@ -3,9 +3,9 @@
 mod clocks;
 mod doubt;
 mod forcing;
+mod keys;
 pub mod last_commits;
 mod noticing;
-mod one_time_keys;
 mod returning;
 
 use std::fs;

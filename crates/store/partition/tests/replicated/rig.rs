@@ -9,7 +9,7 @@ use std::{
 };
 
 use halyard_cluster::{Cluster, Seeds};
-use halyard_log::{Bootstrap, doubts};
+use halyard_log::{Bootstrap, Origin, copies::Folder, doubts};
 use halyard_model::{Error, Node, PartitionId, Role};
 use halyard_partition::{Migration, Store};
 use halyard_protocol::{Declined, Write};
@@ -226,6 +226,7 @@ fn launch(
     let slot = opened.clone();
     runtime.spawn(async move {
         tokio::spawn(network.serve(bind(&node.address).listen(1024).unwrap()));
+        let origin = Origin::of(&dir);
         let (node_name, replicated) = (name.clone(), name != "log");
         let disk =
             DiskConfig { dir, cluster: SECRET, node: node_name, replicated, quota_bytes: None };
@@ -238,6 +239,7 @@ fn launch(
         };
         let host = slot.get_or_init(|| Host::new(disk, network.clone())).clone();
         if is_doubting {
+            Folder::serve(origin, &network);
             doubts::raise(&host);
         }
         let seeds = Seeds { log: vec![bootstrap.nodes["log"].address.clone()], ..Seeds::default() };

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use halyard_answer::{
-    AccountNews, Body, DeviceTag, Question, Response, Settings, SettingsChange, ShownTyping, Since,
-    SyncToken, Update,
+    AccountNews, Body, DeviceTag, KeyNews, Question, Response, Settings, SettingsChange,
+    ShownTyping, Since, SyncToken, Update,
 };
 use halyard_budget as budget;
 use halyard_model::{AccountData, Error, Frontier, KeyCounts, Position, Result, ToDeviceMessage};
@@ -68,6 +68,11 @@ pub fn since(token: &SyncToken, frontier: &Frontier) -> Result<Since> {
     }
 }
 
+pub fn key_news(own_changed: Position, frontier: &Frontier, after: Position) -> KeyNews {
+    let may_be_lost = frontier.has_recorded_loss_after(after);
+    KeyNews { own_changed: own_changed > after, may_be_lost }
+}
+
 impl<B: Backend> Poll<'_, B> {
     pub async fn attempt(&self, user: &Arc<User>, quiet_upto: Position) -> Result<Outcome, Halt> {
         self.shared.published.pass(&self.shared.backend, self.ticket).await?;
@@ -98,7 +103,8 @@ impl<B: Backend> Poll<'_, B> {
             None => Box::pin(shared.account_data(&frontier, user, after, None)).await?,
         };
         let reads_every_room = self.params.full_state || SettingsChange::among(&data).is_any();
-        let changed_after = if reads_every_room { Position(0) } else { after };
+        let keys = key_news(own.keys_changed, &frontier, after);
+        let changed_after = if reads_every_room { Position(0) } else { keys.rooms_after(after) };
         let rooms = user.with_rooms(upto, |rooms| {
             let with_data = data.iter().filter_map(|data| data.room.as_deref());
             let (typing, ended) = TypingReview::new(rooms, &own.typing, after, upto);
@@ -112,7 +118,7 @@ impl<B: Backend> Poll<'_, B> {
         let news = AccountNews {
             data,
             to_device: messages.into_iter().map(|message| message.event).collect(),
-            own_keys_changed: own.keys_changed > after,
+            keys,
         };
         let question = &Question {
             user: &user.id,

@@ -140,6 +140,7 @@ impl<'a, B: Backend> Poll<'a, B> {
         let (filter, cursor) = (self.params.filter(), self.receipt().map_or(0, |it| it.to_device));
         now.vouches_for(token.era, token.position)
             && token.position <= now.position
+            && !now.has_recorded_loss_after(token.position.max(quiet_upto))
             && !self.shared.is_stalled.load(Relaxed)
             && !user.may_typing_have_ended(&token.typing)
             && user.is_unchanged_since(token.position.max(quiet_upto), |account| {

@@ -54,11 +54,19 @@ impl<B: Backend> Following<B> {
         let mut updates = std::pin::pin!(updates);
         while let Some(update) = updates.next().await {
             match update {
+                // A loss is news to every device, and that wakes them all.
+                Update::Batch(batch) if self.records_loss(&batch) => {
+                    restart(&self.shared, batch.frontier_after.clone());
+                }
                 Update::Batch(batch) => self.take_in(&batch),
                 Update::Restart(frontier) => restart(&self.shared, frontier),
             }
             tokio::task::consume_budget().await;
         }
+    }
+
+    fn records_loss(&self, batch: &Batch) -> bool {
+        batch.frontier_after.whole_since != self.shared.published.now().whole_since
     }
 
     fn take_in(self: &Arc<Self>, batch: &Batch) {

@@ -15,7 +15,7 @@ use halyard_model::{Position, Result};
 
 use self::{data::Data, survey::Survey};
 use super::{
-    attempt::{Outcome, Own},
+    attempt::{Outcome, Own, key_news},
     poll::Poll,
     view::View,
 };
@@ -139,10 +139,11 @@ impl<B: Backend> Poll<'_, B> {
         let mut device_lists = DeviceLists::default();
         if request.e2ee && since != Since::Nothing {
             let last = last.unwrap_or_default();
-            let changed = user.with_rooms(upto, |rooms| rooms.changed_since(last, [].into_iter()));
+            let keys = key_news(own.keys_changed, frontier, last);
+            let from = keys.rooms_after(last);
+            let changed = user.with_rooms(upto, |rooms| rooms.changed_since(from, [].into_iter()));
             let views = View::open_all(shared, user, frontier, changed.await?).await;
-            let own_keys = own.keys_changed > last;
-            device_lists = DeviceLists::work_out(&user.id, since, upto, &views, own_keys).await?;
+            device_lists = DeviceLists::work_out(&user.id, since, upto, &views, keys).await?;
         }
 
         let cursor = messages.last().map_or(own.cursor, |last| last.number);

@@ -1,0 +1,170 @@
+//! Finds out whether a log that has restarted whole runs on [copies](crate::Origin) that may be old.
+//!
+//! An acknowledged write was on a majority of the log, and of its partition. A folder that is no copy
+//! still has whatever it had. So such folders *vouch* for a group if every majority includes one.
+//! If they vouch for the log, or for every partition, a loss would show as a disagreement. Otherwise
+//! nothing can show it, and the log records that [history may be lost](halyard_model::Frontier::whole_since).
+
+use std::{collections::BTreeSet, time::Duration};
+
+use futures::{StreamExt, stream::FuturesUnordered};
+use halyard_cluster::Cluster;
+use halyard_model::{ClusterMap, Placement, ReignKind};
+use halyard_replica::{Host, Phase};
+use halyard_wire::{Message, Network};
+use itertools::Itertools;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    sync::watch,
+    task::spawn_blocking,
+    time::{sleep, timeout},
+};
+
+use crate::{Origin, audits::ANSWER_WAIT, leader::Leader};
+
+const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+
+#[derive(Serialize, Deserialize)]
+struct IsCopy;
+
+impl Message for IsCopy {
+    const NAME: &'static str = "node.IsCopy";
+    type Reply = bool;
+}
+
+/// What a node tells the log of its folder.
+#[derive(Clone)]
+pub struct Folder {
+    origin: Origin,
+    is_copy: watch::Sender<bool>,
+}
+
+impl Folder {
+    /// To be called once the folder's database is open, and before any of its replicas is.
+    pub fn serve(origin: Origin, network: &Network) -> Self {
+        let (is_copy, asked) = watch::channel(origin.is_copy());
+        if *is_copy.borrow() {
+            tracing::info!("the data folder is a copy");
+        } else {
+            renew(&origin);
+        }
+        network.on(move |IsCopy| std::future::ready(*asked.borrow()));
+        Self { origin, is_copy }
+    }
+
+    /// Takes a copy for the original, once the log has judged the start and the folder has caught up.
+    pub async fn adopt(self, host: Host, cluster: Cluster) {
+        let is_judged =
+            async || cluster.frontier().await.is_ok_and(|it| it.reign_kind == ReignKind::Ordinary);
+        if !*self.is_copy.borrow() {
+            return;
+        }
+        while !(has_caught_up(&host) && is_judged().await) {
+            sleep(RETRY_INTERVAL).await;
+        }
+        self.is_copy.send_replace(false);
+        spawn_blocking(move || renew(&self.origin));
+    }
+}
+
+/// A node with a full disk must still start.
+fn renew(origin: &Origin) {
+    if let Err(error) = origin.renew() {
+        tracing::warn!(%error, "cannot write the file `origin`");
+    }
+}
+
+fn has_caught_up(host: &Host) -> bool {
+    let replicas = host.statuses();
+    let is_ready = |group| replicas.iter().any(|it| it.group == group && it.phase == Phase::Ready);
+    host.doubt().is_none() && host.disk().groups().is_ok_and(|all| all.into_iter().all(is_ready))
+}
+
+/// Each node of the log does this before it would begin an ordinary reign, once the stores are up.
+pub(crate) async fn judge_start(leader: &Leader, cluster: &Cluster) {
+    loop {
+        if let Ok(log) = cluster.frontier().await {
+            if log.reign_kind == ReignKind::Ordinary {
+                return;
+            }
+            match survey(cluster.network(), &log.map).await.may_have_lost() {
+                Some(true) => return leader.note_loss(&log, "the cluster has started on copies"),
+                Some(false) => return,
+                None => {}
+            }
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+}
+
+async fn survey<'a>(network: &Network, map: &'a ClusterMap) -> Survey<'a> {
+    let holders = map.partitions.iter().chain([&map.log]).flat_map(Placement::holders).unique();
+    let nodes = holders.filter_map(|name| map.nodes.get_key_value(name));
+    let mut answers = FuturesUnordered::new();
+    for (name, node) in nodes {
+        let call = timeout(ANSWER_WAIT, network.call(&node.address, IsCopy));
+        answers.push(async move { (name.as_str(), call.await) });
+    }
+    let mut survey = Survey { map, originals: BTreeSet::new(), copies: BTreeSet::new() };
+    while !survey.is_vouched_for()
+        && let Some((name, answer)) = answers.next().await
+    {
+        match answer {
+            Ok(Ok(true)) => survey.copies.insert(name),
+            Ok(Ok(false)) => survey.originals.insert(name),
+            _ => continue,
+        };
+    }
+    survey
+}
+
+/// The nodes that have answered. Any other may be on a copy.
+struct Survey<'a> {
+    map: &'a ClusterMap,
+    originals: BTreeSet<&'a str>,
+    copies: BTreeSet<&'a str>,
+}
+
+impl Survey<'_> {
+    fn is_vouched_for(&self) -> bool {
+        let vouch = |group: &Placement| !group.has_majority(|node| !self.originals.contains(node));
+        vouch(&self.map.log) || self.map.partitions.iter().all(vouch)
+    }
+
+    /// `None` if too few have answered.
+    fn may_have_lost(&self) -> Option<bool> {
+        let has_answered = |node: &str| self.originals.contains(node) || self.copies.contains(node);
+        match self.is_vouched_for() {
+            true => Some(false),
+            false => self.map.log.has_majority(has_answered).then_some(true),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The log is on a, b and c. One partition is on x, y and z, and the other on w, x and y.
+    fn may_have_lost(originals: &str, copies: &str) -> Option<bool> {
+        let on = |nodes: &str| Placement::on(nodes.split(' ').map_into().collect());
+        let partitions = vec![on("x y z"), on("w x y")];
+        let map = &ClusterMap { log: on("a b c"), partitions, ..ClusterMap::default() };
+        let [originals, copies] = [originals, copies].map(|nodes| nodes.split(' ').collect());
+        Survey { map, originals, copies }.may_have_lost()
+    }
+
+    #[test]
+    fn originals_vouch_if_one_is_in_each_majority_of_the_log_or_of_every_partition() {
+        assert_eq!(may_have_lost("a b", "c w x y z"), Some(false));
+        assert_eq!(may_have_lost("x y", "a b c w z"), Some(false));
+        assert_eq!(may_have_lost("c", "a b w x y z"), Some(true), "c may have been down");
+        assert_eq!(may_have_lost("y z", "a b c w x"), Some(true));
+    }
+
+    #[test]
+    fn a_silent_node_vouches_for_nothing_but_silence_alone_is_no_loss() {
+        assert_eq!(may_have_lost("a", "b"), Some(true));
+        assert_eq!(may_have_lost("a x", ""), None);
+    }
+}
