@@ -33,6 +33,7 @@ Replacing files is half of it. Reading every table's type found these:
 | Undo rows | Only later commits swept them | The leader also sweeps daily. A reader behind that sweep is refused and asks again, so no clock can cause a wrong answer |
 | A to-device message, or a changed event, in its commit's summary | Kept for 524,288 commits | Revised as the rewrite passes |
 | A row written by a commit of over 256 KiB | It holds the row that it replaced, for good | The same |
+| A room's newest event, set aside for a dead server | It is on that server's partition, and was redacted only as it was sent | The sender checks each one daily |
 
 Summaries are revised by what the tables now hold, and not dropped by age. On an idle server a worker may still want a
 week-old body, and the audit reads its hash.
@@ -43,7 +44,14 @@ Every changed replica is rewritten every four days, whether or not anything was 
 was. A rewrite cannot resume, because `lsm-tree` lets us merge only whole levels. So the unit of work and of free space is one
 replica, and partitions should stay small enough for that.
 
-## Wrong guess
+With one of three stores killed, a partition of 40 MB and a clock that jumped a day every 14 s, a redacted text was gone
+from both others after two jumps. One client's median write took 14 to 16 ms on every day, and its slowest 145 ms, against 29 ms
+before the first jump. That was one run of a debug build on a shared machine, and says nothing of a large replica.
+
+## Wrong guesses
+
+We took the purge to be free while a follower is down. In that run the leaders began 10,827 snapshots for the dead node, each
+with a read of its rows and a line in the log. A snapshot now starts with an empty piece.
 
 We meant to have the test decompress every file. LZ4 writes out the first copy of a random text in each block, so a plain
 search finds it. The test shows that by finding every text before the week, and every kept one after it.

@@ -226,6 +226,15 @@ pub struct ForgetMissed {
 }
 request!(Command ForgetMissed in Bulk by server -> ());
 
+/// Replaces an event that is set aside by its redacted form. A newer one under the same name stays.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RedactMissed {
+    pub server: OwnedServerName,
+    pub whole: Missed,
+    pub redacted: Payload,
+}
+request!(Command RedactMissed in Bulk by server -> ());
+
 /// The next few servers for which a partition has something set aside.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListMissing {

@@ -175,16 +175,20 @@ async fn rewrite_rows_if_due(host: &Weak<Replicas>) -> io::Result<()> {
             let RowsMark { at, .. } =
                 rows_mark(&replica.disk, replica.group, &replica.storage).await?;
             overdue = at.hours_overdue(ROWS_PERIOD).max(overdue);
-            due.extend(at.is_older_than(ROWS_PERIOD).then_some((at.0, replica.group)));
+            due.extend(at.is_older_than(ROWS_PERIOD).then_some((at, replica.group)));
         }
     }
-    metrics::gauge!("halyard_erasure_overdue_hours", "files" => "rows").set(overdue);
+    let gauge = metrics::gauge!("halyard_erasure_overdue_hours", "files" => "rows");
+    gauge.set(overdue);
     if !due.is_empty() {
         sleep(erasure_wait(WAIT_BEFORE_FILES)).await;
     }
-    due.sort_unstable();
+    due.sort_unstable_by_key(|(at, _)| at.0);
     let mut outcome = Ok(());
-    for (_, group) in due {
+    for (at, group) in due {
+        if outcome.is_ok() {
+            gauge.set(at.hours_overdue(ROWS_PERIOD));
+        }
         let replica = host.upgrade().and_then(|host| host.get(group));
         if let Some((disk, storage)) = replica.map(|it| (it.disk.clone(), it.storage.clone())) {
             // There may be room for a smaller one.

@@ -341,7 +341,7 @@ fn is_expired(age_ms: u64, failing_for: Duration) -> bool {
 
 /// A redaction does not reach what is set aside, which is on another partition. An event is there
 /// under its room's id.
-async fn as_it_reads(sender: &Sender, (name, payload): &Missed) -> Result<Payload> {
+pub async fn as_it_reads(sender: &Sender, (name, payload): &Missed) -> Result<Payload> {
     let (Payload::Pdu(pdu), Ok(room)) = (payload, name.as_str().try_into()) else {
         return Ok(payload.clone());
     };

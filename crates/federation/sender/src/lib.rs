@@ -9,6 +9,7 @@
 mod aside;
 mod backlog;
 mod destination;
+mod erasure;
 mod losses;
 mod nudges;
 mod queue;

@@ -75,7 +75,12 @@ impl<'a> Queue<'a> {
             self.shift.update(&server, |backlog| backlog.resume(self.partition, cursor));
         }
         self.scanned.store(stored.scanned.0, Ordering::Release);
-        tokio::join!(self.keep_reading(), self.keep_saving(stored.scanned), self.keep_reminding());
+        tokio::join!(
+            crate::erasure::keep_erasing(self.sender, self.partition, self.shift.slots),
+            self.keep_reading(),
+            self.keep_saving(stored.scanned),
+            self.keep_reminding()
+        );
     }
 
     /// Goes round the servers that have something set aside here, and may never call us.

@@ -71,7 +71,8 @@ struct Story {
 }
 
 impl Story {
-    async fn tell(server: &Launched, far: &RemoteServer) -> Result<Self> {
+    async fn tell(server: &Launched, remotes: &Remotes) -> Result<Self> {
+        let far = remotes.get("far.test")?;
         let ann = server.homeserver.register("ann").await?;
         let room = ann.create_room(json!({ "preset": "public_chat" })).await?;
         far.join(&room, BOB).await?;
@@ -81,6 +82,7 @@ impl Story {
             story.redact_own(size).await?;
         }
         story.redact_in_one_large_commit(far).await?;
+        story.redact_what_is_owed(server, remotes.get("gone.test")?).await?;
         story.acknowledge_to_device(far).await?;
         Ok(story)
     }
@@ -98,7 +100,7 @@ impl Story {
         let reaction =
             self.ann.send(&self.room, "m.reaction", json!({ "m.relates_to": relation })).await?;
         self.redact(&reaction, json!({})).await?;
-        let reason = json!({ "reason": "none" });
+        let reason = json!({ "reason": self.erased.text("a reason", size) });
         let redaction = self.redact(&event, reason).await?;
         self.redact(&redaction, json!({})).await.map(drop)
     }
@@ -114,6 +116,20 @@ impl Story {
             batch.push(far.build(&self.room, draft.after([batch.last().unwrap()])).await?);
         }
         far.deliver(&self.room, &batch).await.map(drop)
+    }
+
+    async fn redact_what_is_owed(&mut self, server: &Launched, gone: &RemoteServer) -> Result<()> {
+        let room = self.ann.create_room(json!({ "preset": "public_chat" })).await?;
+        gone.join(&room, &gone.user("gus")).await?;
+        gone.limit_requests(10_000);
+        let aside = self.ann.say(&room, &self.erased.text("a message set aside", 20_000)).await?;
+        until_logged(server, "what a server would not take").await?;
+        gone.set_offline(true);
+        let queued = self.ann.say(&room, &self.erased.text("a queued message", 0)).await?;
+        for (number, event) in [aside, queued].iter().enumerate() {
+            self.ann.put(&format!("/rooms/{room}/redact/{event}/{number}"), json!({})).await?;
+        }
+        Ok(())
     }
 
     async fn acknowledge_to_device(&mut self, far: &RemoteServer) -> Result<()> {
@@ -167,7 +183,7 @@ async fn until_logged(server: &Launched, words: &str) -> Result<()> {
 
 async fn a_week_of_crashes(topology: Topology, is_idle: bool) -> Result<()> {
     let (remotes, failpoints) =
-        (Remotes::start(&["far.test"]).await?, tempfile::NamedTempFile::new()?);
+        (Remotes::start(&["far.test", "gone.test"]).await?, tempfile::NamedTempFile::new()?);
     let mut launch = Launch::new(env!("CARGO_BIN_EXE_halyard"), topology);
     let file = failpoints.path().to_string_lossy();
     let wrapper = ["sh", "-c", r#"exec env "FAILPOINTS=$(cat "$0")" "$@""#, &file];
@@ -177,7 +193,7 @@ async fn a_week_of_crashes(topology: Topology, is_idle: bool) -> Result<()> {
     };
     set_day(0, "")?;
     let mut server = launch.start(&remotes).await?;
-    let mut story = Story::tell(&server, remotes.get("far.test")?).await?;
+    let mut story = Story::tell(&server, &remotes).await?;
     let folder = server.data_dir();
     // An acknowledgement is stored after its sync has been answered.
     while list(&story.read().await?.1).len() > 1 {

@@ -9,6 +9,7 @@ mod annotations;
 mod commit;
 mod counter;
 mod erased_users;
+mod erasure;
 mod events;
 mod finding;
 mod gaps;
@@ -58,6 +59,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     members::serve_seats(builder, ours.clone());
     builder
         .room_events(commit::fill_body)
+        .erase_in_bodies(erasure::erase_redacted)
         .command(move |txn, command| receipts::set(txn, &server_name, command))
         .command(move |txn, command| receipts::set_late(txn, &catching_up, command))
         .command(move |txn, note| commit::note_key_change(txn, &rekeying, note))

@@ -22,6 +22,7 @@ pub fn register(builder: &mut Builder) {
         .query(missed::read)
         .quick_query(missed::holds)
         .slow_command(missed::forget)
+        .command(missed::redact)
         .query(missed::list)
         .command(servers::save_keys)
         .query(servers::read_keys);

@@ -6,7 +6,7 @@ use std::ops::Bound;
 use halyard_model::Result;
 use halyard_partition::{Table, TableNo, Txn, View};
 use halyard_protocol::outgoing::{
-    ForgetMissed, IsSetAside, ListMissing, Missed, NoteMissed, Payload, ReadMissed,
+    ForgetMissed, IsSetAside, ListMissing, Missed, NoteMissed, Payload, ReadMissed, RedactMissed,
     fetch_keys_again,
 };
 use ruma::{OwnedServerName, exports::serde_json::Value};
@@ -77,6 +77,14 @@ pub fn forget(txn: &mut Txn, ForgetMissed { server, taken }: ForgetMissed) -> Re
         if MISSED.get(txn, (&server, &name)) == Some(payload) {
             MISSED.delete(txn, (&server, &name));
         }
+    }
+    Ok(())
+}
+
+pub fn redact(txn: &mut Txn, command: RedactMissed) -> Result<()> {
+    let RedactMissed { server, whole: (name, whole), redacted } = command;
+    if MISSED.get(txn, (&server, &name)) == Some(whole) {
+        MISSED.put(txn, (&server, &name), &redacted);
     }
     Ok(())
 }

@@ -126,8 +126,13 @@ impl Peer {
         view: View,
     ) -> Result<SnapshotResponse<Types>, Unreachable<Types>> {
         let (to, transfer) = (self.to, rand::random());
+        let send = |is_first, piece| {
+            self.call(SnapshotPiece { to, transfer, is_first, piece }, DATA_CALL_TIMEOUT)
+        };
+        // Raft keeps trying a follower that is down, so nothing is read until it has answered.
+        send(true, Default::default()).await?;
         tracing::info!(group = %to.group, to = self.node.name, "sending a snapshot");
-        let (mut pieces, mut is_first) = (Pieces::of_snapshot(&view), true);
+        let mut pieces = Pieces::of_snapshot(&view);
         loop {
             let read = blocking(move || Ok((pieces.read()?, pieces)));
             let (piece, rest) = read.await.map_err(unreachable)?;
@@ -136,9 +141,9 @@ impl Peer {
                 let response = self.call(install, DATA_CALL_TIMEOUT).await?;
                 return self.heed(&response.vote).map(|()| response);
             }
-            self.call(SnapshotPiece { to, transfer, is_first, piece }, DATA_CALL_TIMEOUT).await?;
+            send(false, piece).await?;
             self.peers.rebuilds.note_piece(to.replica);
-            (pieces, is_first) = (rest, false);
+            pieces = rest;
         }
     }
 }

@@ -7,7 +7,10 @@
 use std::{io, sync::Arc, time::Duration};
 
 use lsm_tree::{AbstractTree, SeqNo};
-use tokio::{sync::oneshot, time::sleep};
+use tokio::{
+    sync::oneshot,
+    time::{sleep, timeout},
+};
 
 use super::Tree;
 use crate::{
@@ -19,26 +22,31 @@ use crate::{
 };
 
 const VIEW_CHECK_INTERVAL: Duration = Duration::from_millis(100);
+/// A backup or a snapshot that takes longer must not hold up the node's other trees.
+const VIEW_PATIENCE: Duration = Duration::from_secs(3600);
 
 impl Tree {
     /// On success, no file holds a value that was replaced before the call, and its space is free.
     pub async fn rewrite(&self, eraser: Eraser) -> io::Result<()> {
-        self.outlast_views().await;
+        self.outlast_views().await?;
         let ((done, outcome), tree) = (oneshot::channel(), self.clone());
         self.0.chores.rewrite(move || drop(done.send(tree.merge_all(eraser))));
         outcome.await.map_err(io::Error::other)??;
-        self.outlast_views().await;
+        self.outlast_views().await?;
         let tree = self.clone();
         blocking(move || tree.chore(|_, _| Ok(()))).await
     }
 
     /// A view keeps the versions and the files that it reads.
-    async fn outlast_views(&self) {
+    async fn outlast_views(&self) -> io::Result<()> {
         let now: SeqNo = self.0.seqno.get();
         let oldest_view = || self.publish(&mut self.0.writing.lock());
-        while oldest_view() < now {
-            sleep(VIEW_CHECK_INTERVAL).await;
-        }
+        let ended = async {
+            while oldest_view() < now {
+                sleep(VIEW_CHECK_INTERVAL).await;
+            }
+        };
+        timeout(VIEW_PATIENCE, ended).await.map_err(|_| io::Error::other("old rows are being read"))
     }
 
     fn merge_all(&self, eraser: Eraser) -> io::Result<()> {
