@@ -26,6 +26,8 @@ const MOST_KEYWORDS: usize = 256;
 /// for each [`BYTES_A_PASS`] of that.
 const MOST_PASSES: usize = 64;
 const BYTES_A_PASS: usize = 64;
+/// What the quota takes a display name to be. A longer one is not watched for.
+pub const MOST_NAME_BYTES: usize = 256;
 
 /// One account's rules for unread counts.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -143,7 +145,10 @@ impl Split {
     }
 
     fn take_from_quota(&mut self, watch: &Watch) -> bool {
-        let passes = |condition| 1 + encoded(condition).len() / BYTES_A_PASS;
+        let passes = |condition: &Condition| match condition {
+            Condition::HasDisplayName(_) => 1 + MOST_NAME_BYTES / BYTES_A_PASS,
+            _ => 1 + encoded(condition).len() / BYTES_A_PASS,
+        };
         let (used, needed, most) = match keyword(watch).is_some()
             || matches!(watch.conditions[..], [Condition::Sender(_)])
         {
@@ -173,6 +178,7 @@ mod tests {
     use serde_json::{Value, json};
 
     use super::*;
+    use crate::{Effort, Subject};
 
     fn defaults_with(kind: &str, own: impl Iterator<Item = (String, Value)>) -> PushRules {
         let ann = user_id!("@ann:a");
@@ -196,5 +202,24 @@ mod tests {
         let patterns = (0..1000).flat_map(|nth| [format!("*word{nth}"), format!("word{nth}")]);
         let rules = defaults_with("content", patterns.map(|it| (it, json!(["notify"]))));
         assert_eq!(Counting::watches(&rules).len(), MOST_KEYWORDS + MOST_PASSES);
+    }
+
+    #[test]
+    fn one_accounts_rules_leave_most_of_an_events_effort_to_others() {
+        let (mut rules, name) =
+            (defaults_with("content", [].into_iter()), "a".repeat(MOST_NAME_BYTES));
+        let rule = |nth| PushRule {
+            id: format!("{nth}"),
+            conditions: vec![Condition::HasDisplayName(String::new()); nth],
+            actions: Vec::new(),
+        };
+        rules.rules.extend((1..MOST_PASSES).map(rule));
+        let event = json!({ "content": { "body": format!("{} {name}", "a".repeat(60_000)) } });
+        let effort = Effort::quick();
+        let (whole, mut subject) = (effort.left(), Subject::of_json(event, 2, &|_| None, &effort));
+        for _ in Counting::watches(&rules).iter().flat_map(|it| &it.watch.conditions) {
+            subject.meets(&Condition::HasDisplayName(name.clone()));
+        }
+        assert!((whole / 2..whole).contains(&effort.left()), "{} of {whole}", effort.left());
     }
 }

@@ -14,7 +14,7 @@ mod subject;
 mod traits;
 mod watchlist;
 
-pub use counting::{Counting, is_about};
+pub use counting::{Counting, MOST_NAME_BYTES, is_about};
 pub use effort::Effort;
 pub use power::{Levels, Powers};
 pub use push_rules::{PUSH_RULES, PushRules, split_path};

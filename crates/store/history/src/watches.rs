@@ -13,7 +13,7 @@ use halyard_model::{
 };
 use halyard_partition::{Rows, THIS_COMMIT, Table, TableNo, Txn};
 use halyard_protocol::push::SetWatches;
-use halyard_rules::{Effort, Subject, Watchlist, display_name};
+use halyard_rules::{Effort, MOST_NAME_BYTES, Subject, Watchlist, display_name};
 use ruma::{OwnedRoomId, OwnedUserId, RoomId, UserId};
 
 use crate::{HistoryMemo, alerts, commit, counter, state, timeline};
@@ -27,8 +27,6 @@ const WATCHES: Table<(OwnedRoomId, OwnedUserId), Watches> = Table::new(TableNo::
 const MOST_LOADED_AT_ONCE: usize = 512;
 /// How far back a newcomer's watches are tried on what has come since the join.
 const MOST_CAUGHT_UP: usize = 1000;
-/// A longer display name is not watched for, since the account's quota did not reckon with it.
-const MOST_NAME_BYTES: usize = 256;
 
 /// Reads the room's watches, unless the memo has them. If that needs time and is refused it, the
 /// command is run again.
