@@ -132,8 +132,12 @@ impl Leader {
         self.is_sealed.load(Ordering::SeqCst)
     }
 
-    pub fn suspend(&self) {
-        *self.suspended.lock() = Some(self.frontier().epoch);
+    /// Does nothing if the epoch that has `ended` is already replaced.
+    pub fn suspend(&self, ended: Option<Epoch>) {
+        let log = self.frontier();
+        if ended.is_none_or(|ended| !log.replaced.contains(&ended)) {
+            *self.suspended.lock() = Some(log.epoch);
+        }
     }
 
     pub fn is_suspended(&self) -> bool {

@@ -39,6 +39,16 @@ impl Message for Suspend {
     type Reply = ();
 }
 
+/// The same, unless the node's log has replaced this epoch. A renewal that was under way when the log
+/// lost its leader takes effect with the next, and must not be undone.
+#[derive(Serialize, Deserialize)]
+pub struct SuspendAgain(pub Epoch);
+
+impl Message for SuspendAgain {
+    const NAME: &'static str = "log.SuspendAgain";
+    type Reply = ();
+}
+
 /// Reopens a sealed log in a new epoch.
 #[derive(Default, Serialize, Deserialize)]
 pub struct Renew {

@@ -13,7 +13,7 @@ use crate::{
     audits::Audits,
     leader::Leader,
     map::Keeper,
-    recovery::{Peek, Peeked, Renew, Suspend},
+    recovery::{Peek, Peeked, Renew, Suspend, SuspendAgain},
 };
 
 pub fn register(network: &Network, leader: &Arc<Leader>, keeper: &Arc<Keeper>) {
@@ -22,7 +22,8 @@ pub fn register(network: &Network, leader: &Arc<Leader>, keeper: &Arc<Keeper>) {
         is_sealed: leader.is_sealed(),
         frontier: leader.frontier(),
     });
-    serve(network, leader, async |leader, Suspend| leader.suspend());
+    serve(network, leader, async |leader, Suspend| leader.suspend(None));
+    serve(network, leader, async |leader, SuspendAgain(ended)| leader.suspend(Some(ended)));
     serve(network, leader, async |leader, renew: Renew| leader.renew(renew).await);
     serve(network, leader, async |leader, report: ReportLoss| leader.hear(report).await);
     let audits = Arc::new(Audits::new(network, leader.clone()));

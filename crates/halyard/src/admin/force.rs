@@ -16,7 +16,7 @@ use futures::{
     future::{join_all, try_join_all},
     stream,
 };
-use halyard_log::recovery::{Renew, Suspend};
+use halyard_log::recovery::{Renew, Suspend, SuspendAgain};
 use halyard_model::{Epoch, Ordered, Role};
 use halyard_replica::{Generation, GroupId, Majority, Member, Phase};
 use itertools::Itertools;
@@ -87,7 +87,7 @@ pub async fn run(remote: &Remote, is_accepted: bool) -> Result<()> {
     let may_have_lost = !lost.is_empty() || survey.is_sealed;
     let forcing =
         Forcing { remote, left_out: &left_out, may_have_lost, generations: Mutex::default() };
-    let ended = persist(async || forcing.seal().await).await.context("cannot seal the log")?;
+    let ended = persist(async || forcing.seal(None).await).await.context("cannot seal the log")?;
     persist(async || forcing.renew(ended).await)
         .await
         .context("the log stays sealed until this is run again, or a backup is restored")?;
@@ -289,8 +289,8 @@ impl Forcing<'_> {
         bail!("{group} has not begun a new generation")
     }
 
-    /// Returns the epoch that has ended.
-    async fn seal(&self) -> Result<Epoch> {
+    /// Returns the epoch that has ended, which a later call is given.
+    async fn seal(&self, ended: Option<Epoch>) -> Result<Epoch> {
         let remote = self.remote;
         let survey = remote.survey().await?;
         if survey.is_sealed {
@@ -298,7 +298,11 @@ impl Forcing<'_> {
         }
         // Before the log is forced, so that no leader serves from what may be a shortened log.
         let log_nodes = survey.replicas(GroupId::LOG).map(|(node, _)| survey.address(node));
-        try_join_all(log_nodes.map(|address| remote.call(address, Suspend))).await?;
+        let suspend = async |address| match ended {
+            None => remote.call(address, Suspend).await,
+            Some(ended) => remote.call(address, SuspendAgain(ended)).await,
+        };
+        try_join_all(log_nodes.map(suspend)).await?;
         if stuck_groups(&survey).contains(&GroupId::LOG) {
             self.force(&survey, GroupId::LOG).await?;
         }
@@ -314,7 +318,7 @@ impl Forcing<'_> {
         };
         // A log node that has restarted meanwhile waits, as it did before it was forced.
         if survey.leader(GroupId::LOG).is_none() {
-            self.seal().await?;
+            self.seal(Some(ended)).await?;
         }
         let log = leader(GroupId::LOG)?;
         // The reply to an earlier attempt may have been lost.

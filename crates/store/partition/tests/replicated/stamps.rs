@@ -3,7 +3,7 @@
 use std::{process::Command, sync::Arc, time::Duration};
 
 use halyard_cluster::stamped;
-use halyard_log::recovery::{Peek, Renew, Suspend};
+use halyard_log::recovery::{Peek, Renew, Suspend, SuspendAgain};
 use halyard_model::{Epoch, Frontier, Result};
 use halyard_partition::{Builder, Table, TableNo, Txn};
 use halyard_protocol::{
@@ -89,6 +89,9 @@ async fn a_stray_of_the_last_epoch_lands_over_no_write_of_this_one() {
     let sealed = until(async || network.call(log, Peek).await.ok().filter(|it| it.is_sealed)).await;
     let held = (*sealed.frontier.partitions[0]).clone();
     network.call(log, Renew { partitions: vec![held], ..Renew::default() }).await.unwrap().unwrap();
+
+    // As from a forcing that has not heard that its renewal took effect.
+    network.call(log, SuspendAgain(old.epoch)).await.unwrap();
 
     let new = frontier(&rig).await;
     assert_ne!(new.epoch, old.epoch);
