@@ -160,7 +160,7 @@ These hold measurements and findings, for the builds that they name. [Performanc
 
 ## Bugs
 
-Each entry says how the bug showed, its cause, the fix, and any case that the fix leaves. The README lists [what is open](../README.md#known-issues).
+Each entry says how the bug showed, its cause, the fix, and any case that the fix leaves. The README lists [what is open](../known_issues/README.md).
 
 | Bug | Found by | Today |
 |---|---|---|

@@ -1,0 +1,21 @@
+# What no server can avoid
+
+The README listed 80 bugs in one table, so a reader could not tell what would be fixed from what never can be. Each row that was said
+to be unavoidable got one question: are there two stories, one of which needs the other answer, in which this server sees the same bytes?
+This is reasoning by a model, with the specification open for the rows that cite it. No other design was built for these rows.
+
+| Rows | The two stories | Holds |
+|---|---|---|
+| A gap hides a joiner; an older value wins; an ancestor comes late; an author picks his readers | The missing event did, or did not, hold the change | Yes. Waiting for it instead would let any server stop a room |
+| A synced message stays empty | Stripped by a relay, or redacted | Yes. The signature covers only the redacted form |
+| A rejoin's host adds a member; a member cites an old branch | A lie, or a long split | Yes |
+| A clock seven days ahead | Our clock is wrong, or theirs | Yes: "Signing key validity" caps trust at seven days. A cluster could outvote one wrong clock, which would make it rarer |
+| Redacted power levels | The original allowed the invite, or did not | Yes: version 10 keeps no `invite` |
+| A soft-failed event wins elsewhere | Early by chance, or evading a ban | Yes: soft failure reads the state at arrival |
+| An invite ends late, or appears late; the other side comes late; our undone join stays | Nothing happened, or nobody told us | Yes. Asking more often only shortens it |
+| An invitee's keys reach one server | Any set of servers in the room | Yes: an invite names none, and updates are owed only to servers that share a room |
+| A retried `createRoom` | A retry, or a second room | Yes: the endpoint has no transaction id |
+| A snapshot of memory; a node from before growth | Went back, or never went on | Yes |
+| Seven rows of restores | Anything may have followed the backup | Yes. A continuous archive would shrink them to seconds |
+
+Four rows repeated the table of Wary, and now stand only there, with their tests.
