@@ -1,13 +1,13 @@
 //! What waits in a room's inbox, and the handshakes that it may wait for.
 
-use halyard_model::{Hint, Json};
+use halyard_model::{Hint, Json, Receipt};
 use halyard_protocol::{
     errands::{AddErrand, JoinRoom, ListErrands},
     handshakes::{
         BeginHandshake, Begun, Cause, EndHandshake, Fence, Fenced, HandshakeId, HandshakeState,
         OwedLeave, ReadHandshakes, TakeOverHandshake,
     },
-    inbox::{Awaits, Park, ReadTray, Tray, Unpark},
+    inbox::{Awaits, Park, ParkReceipts, ReadTray, Tray, Unpark},
 };
 use ruma::RoomVersionId::V11;
 
@@ -151,4 +151,29 @@ fn a_late_leave_that_is_taken_over_leaves_nothing_to_finish() {
     assert!(scene.begins(&id, Cause::Errand));
     scene.partition.write(TakeOverHandshake { id }).unwrap();
     assert_eq!(scene.handshakes(), []);
+}
+
+#[test]
+fn of_a_servers_receipts_that_await_a_join_the_newest_5000_are_kept() {
+    #[derive(Clone, serde::Serialize, serde::Deserialize)]
+    struct SetEarlyReceipts(String, String, Vec<Receipt>);
+    impl halyard_partition::Job for SetEarlyReceipts {
+        const NAME: &'static str = "SetEarlyReceipts";
+    }
+
+    let ((mut scene, event), cara) = (Scene::joined(V11), ruma::user_id!("@cara:c.test"));
+    let receipts = Vec::from_iter((1000..6001).map(|thread| {
+        let thread = Some(format!("${thread}"));
+        Receipt { user: cara.into(), private: false, thread, event: event.clone(), ts: 1 }
+    }));
+    for part in [&receipts[5000..], &receipts[..5000]] {
+        let (room, origin) = (scene.history.room.clone(), cara.server_name().into());
+        scene.partition.write(ParkReceipts { room, origin, receipts: part.into() }).unwrap();
+        scene.commit();
+    }
+    assert!(scene.partition.jobs::<SetEarlyReceipts>().is_empty());
+    let join = scene.history.append(member(cara.as_str(), cara.as_str(), "join"));
+    scene.push(&[&join]);
+    let woken = scene.partition.jobs::<SetEarlyReceipts>().remove(0).2;
+    assert!(woken.iter().map(|it| &it.thread).eq(receipts[..5000].iter().map(|it| &it.thread)));
 }
