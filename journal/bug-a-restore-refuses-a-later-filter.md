@@ -15,8 +15,11 @@ The id is a key into a row that the restore took away.
 A filter's id is now the filter itself, deflated against a dictionary of what filters usually say. One for lazy loading and thread counts takes 22
 characters, against about 125 in plain base64, which matters since every poll carries it. Uploading one writes nothing.
 
-Ids that were given out earlier still name rows. So do those of filters that do not fit in 255 characters, the most that the spec allows an opaque
-identifier. If a restore takes such a row away, no server can know what it said, and an answer without it would hold what the filter excludes.
+Ids were first kept to 255 characters, or about five room ids, in the belief that the spec's grammar for opaque identifiers applies. It does not: the only
+rule is that an id does not start with `{`. The real bound is the URL, of which proxies usually pass 8 KiB, so an id may now take half of that.
+
+Larger filters still name rows, as do ids that were given out earlier. If a restore takes such a row away, no server can know what it said. Answering
+without a filter would end the 400s, but a bot would then act on the rooms that it had excluded.
 
 ## Test
 

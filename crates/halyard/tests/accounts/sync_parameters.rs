@@ -66,7 +66,7 @@ async fn contains_url_also_sifts_account_data_and_ephemeral_events() -> Result<(
 #[tokio::test]
 async fn only_a_large_filter_is_unknown_to_a_server_that_has_not_stored_it() -> Result<()> {
     let (first, second) = tokio::try_join!(Stage::new(), Stage::new())?;
-    for (count, elsewhere) in [(3, 200), (300, 400)] {
+    for (count, elsewhere) in [(3, 200), (300, 200), (560, 400)] {
         let types = Vec::from_iter((0..count).map(|n: u64| format!("org.test.{}", n.pow(7))));
         let filter = json!({ "room": { "timeline": { "not_types": types } } });
         let path = format!("/user/{}/filter", escape(&first.ann.user_id));

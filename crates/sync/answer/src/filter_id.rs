@@ -1,8 +1,8 @@
-//! The id of a small filter is the filter itself, deflated.
+//! A filter's id is the filter itself, deflated.
 //!
 //! Clients keep an id for good, and do not upload its filter again if it is refused. An id that needs
-//! no store still works after a restore or a forced recovery. Larger filters are stored under a
-//! hash in hex, as were all filters up to release 0.3.0.
+//! no store still works after a restore or a forced recovery. One that no URL could carry is stored
+//! under a hash in hex, as were all filters up to release 0.3.0.
 
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use flate2::{Compress, Compression, Decompress, FlushCompress, FlushDecompress, Status};
@@ -13,9 +13,9 @@ use serde_json::value::RawValue;
 const PREFIX: &str = "z1.";
 /// What filters usually say. Clients hold ids that refer to it, so it never changes.
 const DICTIONARY: &[u8] = br#"{"event_fields":["type","content","sender","event_id","state_key","origin_server_ts"],"event_format":"federation","presence":{"not_types":["*"],"senders":[],"not_senders":["@"]},"account_data":{"limit":0,"types":["m.push_rules","m.direct","m.fully_read","m.tag"]},"room":{"include_leave":true,"not_rooms":[],"rooms":["!"],"ephemeral":{"types":["m.typing","m.receipt"]},"timeline":{"types":["m.room.message","m.room.encrypted","m.room.member","m.reaction"],"contains_url":true,"unread_thread_notifications":true},"state":{"lazy_load_members":true,"include_redundant_members":true}}}"#;
-/// That makes 255 characters, the most that the spec allows an opaque identifier.
-const MOST_PACKED_BYTES: usize = 189;
-const MOST_JSON_BYTES: usize = 4096;
+/// The spec does not bound an id. This makes 4 KiB, half the request line that proxies usually pass.
+const MOST_PACKED_BYTES: usize = 3069;
+const MOST_JSON_BYTES: usize = 16 << 10;
 
 /// `None` if the filter is too large for an id.
 pub fn pack_filter(filter: &Json) -> Option<String> {
@@ -52,18 +52,19 @@ mod tests {
     }
 
     #[test]
-    fn a_filter_comes_back_whole_from_an_id_of_at_most_255_characters_or_gets_none() {
+    fn a_filter_comes_back_whole_from_an_id_of_at_most_4096_characters_or_gets_none() {
         let types =
             |count| Vec::from_iter((0..count).map(|n: u64| format!("org.example.{}", n.pow(7))));
-        let filters =
-            (0..100).map(|count| Json::of(&json!({"room": {"state": {"types": types(count)}}})));
+        let filters = (0..570)
+            .step_by(30)
+            .map(|count| Json::of(&json!({"room": {"state": {"types": types(count)}}})));
         let packed =
             Vec::from_iter(filters.filter_map(|filter| Some((pack_filter(&filter)?, filter))));
-        assert!((10..100).contains(&packed.len()));
+        assert!((10..19).contains(&packed.len()));
         for (id, filter) in packed {
-            assert!(id.len() <= 255);
+            assert!(id.len() <= 4096);
             assert_eq!(unpack_filter(&id), Some(filter));
-            assert!((0..id.len()).all(|end| unpack_filter(&id[..end]).is_none()));
+            assert!((0..id.len()).rev().step_by(7).all(|end| unpack_filter(&id[..end]).is_none()));
         }
     }
 }

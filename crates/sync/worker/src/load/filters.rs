@@ -36,7 +36,13 @@ impl NamedFilter {
             }
             let query = ReadFilter { user: user.id.clone(), id: id.to_owned() };
             let stored = shared.read(frontier, query).await?;
-            parse(stored.ok_or_else(|| Error::invalid_param("There is no such filter"))?.as_str())
+            parse(
+                stored
+                    .ok_or_else(|| {
+                        Error::invalid_param("There is no such filter; upload it again")
+                    })?
+                    .as_str(),
+            )
         };
         let key = Key::Filter { owner: id.map(|_| user.name.clone()), name: name.map(Box::from) };
         shared.memo.get_or_read(Some(key), read).await
