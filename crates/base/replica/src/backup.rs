@@ -7,7 +7,6 @@ use std::io::{self, Read};
 
 use tokio::task::coop::unconstrained;
 
-use bytes::Bytes;
 use crc32fast::Hasher;
 
 use crate::{
@@ -50,30 +49,12 @@ impl Iterator for Export {
 impl Disk {
     /// Stores exported rows, from which the group will be founded once it is opened. One of its
     /// wanted members needs them; the others get a snapshot. Blocks.
-    pub fn import(&self, group: GroupId, input: impl Read) -> io::Result<()> {
-        self.import_revised(group, input, |_, value| Some(value))
-    }
-
-    /// Like [`Self::import`]. `revise` is given each key and value, and says what to store.
-    pub fn import_revised(
-        &self,
-        group: GroupId,
-        mut input: impl Read,
-        revise: impl Fn(&[u8], Bytes) -> Option<Bytes>,
-    ) -> io::Result<()> {
+    pub fn import(&self, group: GroupId, mut input: impl Read) -> io::Result<()> {
         if read_array(&mut input)? != *HEADER {
             return Err(invalid("this is not a backup, or its format version is unknown"));
         }
         let mut so_far = Hasher::new();
-        self.seed(group, || {
-            loop {
-                let piece = read_piece(&mut input, &mut so_far)?;
-                let (is_last, piece) = (piece.is_empty(), piece.revised(&revise));
-                if is_last || !piece.is_empty() {
-                    return Ok(piece);
-                }
-            }
-        })
+        self.seed(group, || read_piece(&mut input, &mut so_far))
     }
 
     /// Like [`Self::import`], for a few rows that the caller has made.

@@ -30,8 +30,7 @@ pub use engine::{Migrating, ReadMigrations, Store, progress};
 pub use migration::Migration;
 pub use order::Stamping;
 pub use rows::{
-    AsKey, Key, Recent, Restored, Row, Rows, StartsWith, THIS_COMMIT, Table, TableId, TableNo,
-    Versioned,
+    AsKey, Key, Recent, Row, Rows, StartsWith, THIS_COMMIT, Table, TableId, TableNo, Versioned,
 };
 pub use shard_index::KeysByShard;
 pub use txn::Txn;

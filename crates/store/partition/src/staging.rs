@@ -83,16 +83,6 @@ pub(crate) fn adopted(
     Some((commit, decode::<Provisional>(stored).value))
 }
 
-/// A stored row's bytes, with `change` made to every value that it may read as.
-pub(crate) fn revise((stamp, stored): Stamped, mut change: impl FnMut(&[u8]) -> Bytes) -> Bytes {
-    if stamp.0 & TICKET_BIT == 0 {
-        return change(&stored);
-    }
-    let Provisional { value, replaces } = decode(&stored);
-    let replaces = replaces.map(|(commit, value)| (commit, change(&value)));
-    encode(&Provisional { value: change(&value), replaces })
-}
-
 impl Piece {
     pub fn apply(self, target: &mut impl Target) {
         let mut deferred = Vec::new();

@@ -131,11 +131,6 @@ impl Piece {
         self.0.is_empty()
     }
 
-    pub fn revised(self, revise: impl Fn(&[u8], Bytes) -> Option<Bytes>) -> Self {
-        let rows = self.0.into_iter().map(|(key, value)| revise(&key, value).map(|it| (key, it)));
-        Self(rows.flatten().collect())
-    }
-
     pub async fn write_to(self, tree: &Tree) -> io::Result<()> {
         tree.write(self.0.into_iter().map(|(key, value)| (key.into(), Some(value.into()))), 0).await
     }

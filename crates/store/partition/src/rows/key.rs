@@ -89,14 +89,6 @@ pub(super) fn owner_prefix(stored: &[u8]) -> &[u8] {
     &stored[..text_bytes(stored).expect("the key names its owner")]
 }
 
-pub(super) fn table_of(stored: &[u8]) -> Option<TableName> {
-    let owner = match stored.split_first()? {
-        (&OWNER_FIRST, rest) => text_bytes(rest)?,
-        _ => 0,
-    };
-    stored[1 + owner..].first_chunk().copied()
-}
-
 /// Of a key in [`OF_USERS`].
 pub(crate) fn user_and_table(stored: &[u8]) -> (ruma::OwnedUserId, TableName) {
     let table = stored[owner_prefix(stored).len()..].first_chunk();

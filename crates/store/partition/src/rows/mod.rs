@@ -7,7 +7,6 @@ mod change;
 mod key;
 mod merge;
 mod registry;
-mod restored;
 mod table;
 mod versioned;
 
@@ -25,7 +24,6 @@ use halyard_model::CommitNo;
 pub use key::{AsKey, Key, StartsWith, THIS_COMMIT};
 pub(crate) use key::{KEY_BYTES_MAX, TableName, decode_key, user_and_table};
 pub use registry::TableNo;
-pub use restored::Restored;
 use serde::{Serialize, de::DeserializeOwned};
 pub use table::{Row, Table, TableId};
 pub use versioned::{Recent, Versioned};

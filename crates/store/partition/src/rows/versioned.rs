@@ -8,7 +8,7 @@ use std::ops::RangeBounds;
 use halyard_model::CommitNo;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use super::{AsKey, Key, Restored, Row, Rows, StartsWith, THIS_COMMIT, Table, TableId, TableNo};
+use super::{AsKey, Key, Row, Rows, StartsWith, THIS_COMMIT, Table, TableId, TableNo};
 use crate::{Txn, undo};
 
 /// Keeps every value that each key ever had.
@@ -180,13 +180,6 @@ impl<K: Key, V: Serialize + DeserializeOwned> Recent<K, V> {
             }
         };
         table.put(txn, &key, &Versions { newest: value, superseded });
-    }
-
-    /// Like [`Table::revise`], for each value that the key has had.
-    pub fn revise(&self, row: &mut Restored, change: impl Fn(&mut V)) {
-        self.0.revise(row, |Versions { newest, superseded }| {
-            superseded.iter_mut().flat_map(|(_, value)| value).chain([newest]).for_each(&change);
-        });
     }
 
     /// Removes the key with its past.
