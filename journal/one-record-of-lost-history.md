@@ -21,6 +21,7 @@ All four set one position, `Frontier::whole_since`, and every repair follows fro
 
 **The record is a flag on a reign.** A new kind of record would not reach the partitions, which do not follow the log. A new reign is a new era,
 and a partition already asks the log about any era that a stamp names. Reigns may also use the reserve of a full disk.
+A copy may hold commits that have no position yet, so the record moves on until every partition has had those ordered.
 
 **Keys and device lists are repaired when they are read, and not by a job.** The plan was a job that retires keys and notes a change for each member
 of each encrypted room. But a claim could overtake it, and it writes once for each membership. Comparing a position is immediate and writes nothing.

@@ -156,7 +156,7 @@ impl Frontier {
         self.may_have_lost_after(position) && self.whole_since <= self.position
     }
 
-    /// Names the last loss, once its position is final.
+    /// Names the last loss, once requests are answered after it.
     pub fn last_loss(&self) -> Option<Era> {
         (self.has_recorded_loss_after(Position(0)) && !self.is_provisional())
             .then(|| self.era_at(self.whole_since))
@@ -237,8 +237,8 @@ impl Frontier {
     }
 
     fn note_loss_or_restart(&mut self, next: &Reign) {
-        // A provisional reign orders commits from before the loss, which therefore moves to its end.
-        let goes_on = self.is_provisional()
+        // Commits from before the loss are ordered until each partition is proven, so it moves past them.
+        let goes_on = (self.is_provisional() || !self.unproven.is_empty())
             && self.reigns.last().is_some_and(|(start, _)| *start == self.whole_since);
         if next.may_have_lost || goes_on || self.position == self.whole_since {
             (self.whole_since, self.restarted_at) = (self.position, None);
@@ -312,6 +312,10 @@ mod tests {
         log.advance(&Record::Reign(ReignKind::Provisional.number(1)));
         log.position = Position(5);
         assert_eq!(after(&log, [2, 3]).whole_since, Position(6));
+        let unproven = [PartitionId(0)].into();
+        log.advance(&Record::Reign(Reign { unproven, ..ReignKind::Ordinary.number(2) }));
+        log.position = Position(9);
+        assert_eq!(after(&log, [3, 4]).whole_since, Position(10));
     }
 
     /// A known issue: this fails once it is mended.

@@ -1,17 +1,22 @@
-//! After a loss of history, has other servers fetch the keys of all our users again.
+//! After a loss of history, has other servers fetch the keys of all our users again, and asks
+//! them for the events of our users' rooms.
 //!
-//! They may have cached changes that we have lost, and nothing here says whose. Each partition goes
+//! They may hold changes that we have lost, and nothing here says which. Each partition goes
 //! through its accounts once for each loss, a page at a time.
 
 use halyard_cluster::Cluster;
 use halyard_model::{Membership, Result};
 use halyard_partition::{Builder, Job, Txn};
-use halyard_protocol::{accounts::RetellKeys, outgoing::fetch_keys_again};
+use halyard_protocol::{
+    accounts::{FollowRoom, RetellKeys},
+    history::{MemberRoom, ReadServers},
+    outgoing::fetch_keys_again,
+};
 use ruma::{OwnedUserId, ServerName};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    announcements::{job, tell_servers},
+    announcements::{job, tell_servers, write_each},
     tables::{ACCOUNTS, RETOLD},
     whereabouts::Whereabouts,
 };
@@ -56,6 +61,15 @@ fn begin_page(txn: &mut Txn, command: RetellKeys) -> Result<()> {
 async fn retell(finder: Whereabouts, RetellUser(user): RetellUser) -> Result<()> {
     let frontier = finder.cluster.frontier().await?;
     let rooms = finder.rooms_of(&frontier, &user, &[Membership::Join, Membership::Invite]).await?;
+    let follow = async |MemberRoom { room, .. }: &MemberRoom| {
+        let servers = finder.cluster.read(&frontier, ReadServers { room: room.clone() }).await?;
+        if servers.iter().all(|it| *it == finder.us) {
+            return Ok(());
+        }
+        finder.cluster.write(FollowRoom { room: room.clone(), user: user.clone() }).await
+    };
+    let joined = rooms.iter().filter(|room| room.membership() == Some(Membership::Join));
+    write_each(joined.map(follow).collect()).await?;
     tell_servers(&finder, &frontier, &user, rooms, vec![fetch_keys_again(user.as_str(), 0)]).await
 }
 

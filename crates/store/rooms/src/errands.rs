@@ -2,8 +2,9 @@
 
 use halyard_model::{Error, Hint, Json, Result, now_ms};
 use halyard_partition::{Builder, Job, Rows, Table, TableNo, Txn, View};
-use halyard_protocol::errands::{
-    AddErrand, Errand, Held, ListErrands, Load, ReadErrand, SettleErrand, Task, runner,
+use halyard_protocol::{
+    accounts::FollowRoom,
+    errands::{AddErrand, Errand, Held, ListErrands, Load, ReadErrand, SettleErrand, Task, runner},
 };
 use ruma::RoomId;
 use serde::{Deserialize, Serialize};
@@ -25,16 +26,20 @@ impl Job for AnnounceErrand {
 }
 
 pub fn register(builder: &mut Builder) {
-    builder.command(add_within_limits).slow_command(settle).query(list).query(read).job(
-        |cluster, AnnounceErrand(errand)| async move {
+    builder
+        .command(add_within_limits)
+        .command(follow)
+        .slow_command(settle)
+        .query(list)
+        .query(read)
+        .job(|cluster, AnnounceErrand(errand)| async move {
             let map = cluster.map();
             if let Some((_, node)) = runner(&map, map.partition_of(errand.room.as_str())) {
                 // The job is repeated until that node has heard, or the map names another.
                 cluster.call_node(&node.address, errand).await?;
             }
             Ok(())
-        },
-    );
+        });
 }
 
 fn key(errand: &Errand) -> (&str, u8, &str) {
@@ -49,6 +54,21 @@ pub fn add_within_limits(txn: &mut Txn, AddErrand { errand, items }: AddErrand) 
         true => Ok(()),
         false => Err(Error::too_large("too much is waiting already")),
     }
+}
+
+/// One member asks for all. The errand's item is our own server, since no host is to be preferred.
+fn follow(txn: &mut Txn, FollowRoom { room, user }: FollowRoom) -> Result<()> {
+    /// An older errand may be from an earlier loss, and asks too seldom.
+    const YOUNG_MS: u64 = 600_000;
+    let no_host = Json::of(&user.server_name());
+    let is_asking = |errand: Errand| {
+        load(txn, &errand).is_some_and(|it| now_ms().abs_diff(it.last_added_ms) < YOUNG_MS)
+            && items(txn, &errand).contains(&no_host)
+    };
+    if !of_room(txn, &room, Task::Follow).any(is_asking) {
+        add(txn, Errand::new(&room, Task::Follow, user), &[no_host]);
+    }
+    Ok(())
 }
 
 /// Has the errand tried at once.

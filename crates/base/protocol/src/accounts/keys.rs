@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use halyard_model::{Era, Json, KeyCounts};
-use ruma::{OwnedDeviceId, OwnedServerName, OwnedUserId};
+use ruma::{OwnedDeviceId, OwnedRoomId, OwnedServerName, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
 use super::CheckedPassword;
@@ -59,11 +59,20 @@ request!(Command CheckCopies by user -> ());
 pub struct RetellKeys {
     /// Any name that hashes to the partition.
     pub queue: String,
-    /// Names a loss of history: an era that was lost, or the first of a new epoch.
+    /// Names a loss of history: the era that began with its record.
     pub loss: Era,
     pub after: Option<OwnedUserId>,
 }
 request!(Command RetellKeys by queue -> ());
+
+/// Has a room ask its servers for the events that it may have lost, unless it is asking already.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FollowRoom {
+    pub room: OwnedRoomId,
+    /// A member of ours, in whose name to ask.
+    pub user: OwnedUserId,
+}
+request!(Command FollowRoom by room -> ());
 
 /// Each user's keys, in the order asked for. All must be on one partition.
 #[derive(Clone, Debug, Serialize, Deserialize)]

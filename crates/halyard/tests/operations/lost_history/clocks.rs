@@ -25,7 +25,7 @@ int clock_gettime(clockid_t which, struct timespec *time) {
     return failed;
 }";
 
-async fn set_clock_ahead(site: &mut Site, seconds: u32) -> Result<()> {
+pub async fn set_clock_ahead(site: &mut Site, seconds: u32) -> Result<()> {
     let library = site.path(&format!("clock-{seconds}.so"));
     let mut cc = Command::new("cc");
     cc.args(["-shared", "-fPIC", &format!("-DAHEAD={seconds}"), "-xc", "-", "-o"]).arg(&library);

@@ -75,7 +75,7 @@ fn changed(lists: &Value) -> Vec<&str> {
 }
 
 /// How often `server` has been told to fetch the user's keys.
-fn times_told(server: &RemoteServer, user: &Device) -> usize {
+pub fn times_told(server: &RemoteServer, user: &Device) -> usize {
     let is_update = |edu: &&Value| {
         edu["edu_type"] == "m.device_list_update" && edu["content"]["user_id"] == user.user_id
     };
@@ -305,5 +305,18 @@ async fn a_device_is_told_that_it_has_no_keys_left_before_any_is_claimed() -> Re
     let after = sync(&ann, &before["next_batch"]).await?;
     assert_eq!(after["device_one_time_keys_count"]["curve25519"], 0);
     assert!(after["org.halyard.reset"].is_null());
+    Ok(())
+}
+
+/// A known issue. Nothing on the disks tells this start from an ordinary one.
+#[tokio::test]
+async fn a_key_is_given_again_if_nobody_tells_of_a_return_to_a_snapshot() -> Result<()> {
+    let mut site = Site::of(&ONE).await?;
+    let ann = owner_of_keys(&site).await?;
+    copy_disks(&mut site, &ONE).await?;
+    assert_eq!(claim(&ann).await?, "a");
+    go_back(&mut site, &ONE, Way::Snapshot).await?;
+    site.settle().await?;
+    assert_eq!(claim(&ann).await?, "a");
     Ok(())
 }

@@ -6,6 +6,7 @@ mod forcing;
 mod keys;
 pub mod last_commits;
 mod noticing;
+mod quiet_rooms;
 mod returning;
 
 use std::fs;
