@@ -7,7 +7,8 @@ use halyard::node::DISK_FAILED;
 use nix::sys::signal::Signal;
 
 use super::{
-    SYNC, copy_disks, count, exchange_disks, swap_disks, until_all_are_ready, until_listening,
+    SYNC, copy_disks, count, exchange_disks, restart_with_swapped_disks, swap_disks,
+    until_all_are_ready, until_listening,
 };
 use crate::{
     load::Load,
@@ -152,6 +153,24 @@ async fn a_worker_that_started_under_the_logs_old_disk_restarts_for_the_newer() 
 
     swap_disks(&mut site, &LOGS[..1]).await?;
     assert_eq!(site.ended(SYNC[0]).await?.code(), Some(DISK_FAILED));
+    site.start(&SYNC)?;
+    site.settle().await?;
+    load.step().await
+}
+
+#[tokio::test]
+async fn a_worker_that_started_under_a_log_with_commits_of_its_own_is_named() -> Result<()> {
+    let keepers = [LOGS[0], STORES[0]];
+    let mut site = Site::of(&[&keepers[..], &SYNC].concat()).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    copy_disks(&mut site, &keepers).await?;
+    site.homeserver.register("stranger").await?;
+    restart_with_swapped_disks(&mut site, &STORES[..1]).await?;
+    site.until("status", "a partition has not yet listed its members").await?;
+
+    swap_disks(&mut site, &LOGS[..1]).await?;
+    site.until("status", "the log lacks what was served by sync-1").await?;
+    site.kill(&SYNC).await?;
     site.start(&SYNC)?;
     site.settle().await?;
     load.step().await
