@@ -3,7 +3,7 @@
 //! A room's partition stores it, and one sync node tries it again until it is done. Unlike a job,
 //! an errand may wait for days, and needs a node that talks to other servers.
 
-use halyard_model::{ClusterMap, Json, Node, PartitionId, Role, SignedEvent};
+use halyard_model::{ClusterMap, Json, Node, PartitionId, Role};
 use halyard_wire::Message;
 use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, UserId};
 use serde::{Deserialize, Serialize};
@@ -18,8 +18,8 @@ use crate::{
 pub enum Task {
     /// The items are events that the subject, a server, sent and that we could not judge yet.
     Judge,
-    /// The items are events that a join's state had to do without, for want of a key.
-    CompleteState,
+    /// The room holds [events that wait for a key](crate::unchecked). It ends this errand itself.
+    AwaitKeys,
     /// The items are invites of the subject, a user.
     Invite,
     /// The items are servers that may hold the subject, our user, for joined, knocking or invited.
@@ -154,17 +154,11 @@ pub struct SettleErrand {
 }
 request!(Command SettleErrand in Bulk by errand -> ());
 
-/// Takes a local user's join through another server, and remembers what its state lacks.
+/// Takes a local user's join through another server.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct JoinRoom {
     pub user: OwnedUserId,
     pub receive: ReceiveEvents,
-    /// The events that wait for a key, and those that they authorise.
-    pub omitted: Vec<Json>,
-    /// Those of them that are in the state before the join.
-    pub omitted_state: Vec<OwnedEventId>,
-    /// Those of these that hold for us meanwhile, since they only keep messages from readers.
-    pub guards: Vec<SignedEvent>,
 }
 request!(Command JoinRoom in Bulk -> Received);
 
@@ -172,24 +166,6 @@ impl Owned for JoinRoom {
     fn owner(&self) -> &str {
         self.receive.room.as_str()
     }
-}
-
-/// Tells a room of the events in a gap that wait for a key, their own or an auth event's.
-/// Their ids have been checked.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PassOver {
-    pub room: OwnedRoomId,
-    pub events: Vec<SignedEvent>,
-}
-request!(Command PassOver in Bulk by room -> ());
-
-/// What a room keeps of such an event until it has a place. Part of the disk format.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PassedOver {
-    pub parents: Vec<OwnedEventId>,
-    pub depth: u64,
-    /// No event with a lower number in the room descends from it.
-    pub since: u32,
 }
 
 /// Tells an invitee's server that an invite which it has signed is not in the room. That waits while

@@ -60,4 +60,6 @@ pub enum Standing {
     Rejected(String),
     /// Held for its state or for authorisation, with no place in the graph.
     Outlier,
+    /// It waits for a key, its own or an auth event's.
+    Unchecked,
 }

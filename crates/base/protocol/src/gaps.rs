@@ -30,17 +30,6 @@ pub struct ReadHoles {
 }
 request!(Query ReadHoles by room -> Vec<Hole>);
 
-/// Lets backfill go on past events that wait for a key.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PassKeyless {
-    pub room: OwnedRoomId,
-    /// The newest of those events, which stays missing.
-    pub keyless: OwnedEventId,
-    /// The parents of the oldest, each with its child's depth.
-    pub behind: Vec<(OwnedEventId, u64)>,
-}
-request!(Command PassKeyless by room -> ());
-
 /// The most history that is fetched for one gap while no client asks for it.
 pub const EVENTS_AN_ERRAND: u64 = 5_000;
 

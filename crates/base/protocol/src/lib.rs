@@ -19,6 +19,7 @@ pub mod relations;
 mod request;
 pub mod rooms;
 mod stamp;
+pub mod unchecked;
 pub mod upgrades;
 mod viewer;
 pub mod writers;

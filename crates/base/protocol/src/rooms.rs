@@ -6,7 +6,7 @@ use ruma::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::request;
+use crate::{request, unchecked::Unchecked};
 
 /// An event before it has a place in the graph.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -118,6 +118,7 @@ pub struct ReadAllowedRooms {
 request!(Query ReadAllowedRooms by room -> Vec<OwnedRoomId>);
 
 /// Adds events whose signatures and hashes the caller has checked, in any order, as one commit.
+/// Refused with 413 if they must come in several.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReceiveEvents {
     pub room: OwnedRoomId,
@@ -126,6 +127,8 @@ pub struct ReceiveEvents {
     pub outliers: Vec<SignedEvent>,
     /// The state before each event whose parents could not be fetched.
     pub state_before: Vec<(OwnedEventId, Vec<OwnedEventId>)>,
+    /// Those of the events and outliers whose signatures lack a key.
+    pub unchecked: Vec<Unchecked>,
     pub source: Source,
 }
 request!(Command ReceiveEvents in Bulk by room -> Received);
@@ -270,7 +273,7 @@ pub struct FindEvent {
 }
 request!(Query FindEvent -> Option<OwnedRoomId>);
 
-/// Those of `events` that the room does not hold. A rejected event counts as held.
+/// Those of `events` that the room does not hold. One that is rejected or waits for a key counts as held.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindUnknown {
     pub room: OwnedRoomId,

@@ -5,10 +5,9 @@
 //! [backfilling]: https://spec.matrix.org/v1.16/server-server-api/#backfilling-and-retrieving-missing-events
 
 pub mod errand;
-pub mod visibility;
 
 use std::{
-    collections::{BTreeMap, BTreeSet, HashSet},
+    collections::{BTreeMap, BTreeSet},
     sync::LazyLock,
     time::Duration,
 };
@@ -19,7 +18,7 @@ use halyard_identity::rules_of;
 use halyard_model::{Cursor, Error, Position, Result};
 use halyard_peers::Pdu;
 use halyard_protocol::{
-    gaps::{PassKeyless, ReadHoles, ReadIfMissing},
+    gaps::{ReadHoles, ReadIfMissing},
     rooms::{Moment, Source},
 };
 use quick_cache::sync::Cache;
@@ -31,7 +30,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::{
     branch::Branch,
-    fetch::{Fetch, unless_refused},
+    fetch::Fetch,
     history::MAX_BACKFILL_EVENTS,
     room::{admit, servers},
 };
@@ -182,44 +181,9 @@ async fn fill(
     let mut branch = Branch::behind(asked.iter().map(|id| (id.clone(), id.clone())).collect());
     fetch.extend(&mut branch, events).await?;
     fetch.commit(&mut branch, Source::Backfill).await?;
-    if branch.is_empty() && branch.all().any(is_redaction) {
-        // The whole page was held back, but for its redactions.
-        let command = branch.command(&fetch.room, Source::Backfill);
-        unless_refused(fetch.services.cluster.write(command).await)?;
-    }
     let lacking = fetch.unknown(asked.into(), true).await?;
-    let is_given = |id: &&OwnedEventId| !lacking.contains(id) || branch.unchecked.contains_key(*id);
-    let given = Vec::from_iter(asked.iter().filter(is_given).cloned());
-    pass_keyless(&fetch, asked, branch).await?;
+    let given = Vec::from_iter(asked.iter().filter(|id| !lacking.contains(id)).cloned());
     if given.is_empty() { Err(nothing()) } else { Ok(given) }
-}
-
-/// An id is a hash, so even an event that cannot be checked proves its parents. The next page begins
-/// at those.
-async fn pass_keyless(fetch: &Fetch<'_>, asked: &[OwnedEventId], mut branch: Branch) -> Result<()> {
-    let cited = branch.events().flat_map(|event| &event.prev_events).chain(asked);
-    let newest =
-        HashSet::<_>::from_iter(cited.filter(|id| branch.unchecked.contains_key(*id)).cloned());
-    let lacking = fetch.unknown(branch.unchecked.keys().cloned().collect(), true).await?;
-    let lacking = HashSet::<_>::from_iter(lacking);
-    // Without the branch's outliers, since a parent that came only as state is still missing.
-    let mut waiting = Branch::default();
-    waiting.unchecked.extend(branch.unchecked.drain().filter(|(id, _)| lacking.contains(id)));
-    for keyless in newest {
-        let ends = waiting.waiting_from([keyless.clone()].into_iter()).ends.into_iter();
-        let depth = |child| waiting.unchecked[&child].parse::<Moment>().map_or(0, |it| it.depth);
-        let behind = ends.map(|(parent, child)| (parent, depth(child))).collect();
-        fetch
-            .services
-            .cluster
-            .write(PassKeyless { room: fetch.room.clone(), keyless, behind })
-            .await?;
-    }
-    Ok(())
-}
-
-pub fn is_redaction(event: &Pdu) -> bool {
-    event.kind == "m.room.redaction"
 }
 
 fn precedes(event: &RawValue, end: Moment) -> bool {

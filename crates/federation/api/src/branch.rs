@@ -3,18 +3,16 @@
 //! Only what the first events lead to is kept, so a server cannot slip in others. Whatever depends
 //! on an event that cannot be had is given up. No IO happens here.
 
-use std::collections::{HashMap, HashSet, VecDeque};
+use std::collections::{HashMap, HashSet};
 
-use halyard_model::{Json, SignedEvent};
+use halyard_model::Json;
 use halyard_peers::Pdu;
-use halyard_protocol::rooms::{Moment, ReceiveEvents, Source};
+use halyard_protocol::{
+    rooms::{Moment, ReceiveEvents, Source},
+    unchecked::{Credit, Unchecked},
+};
 use itertools::Itertools;
 use ruma::{EventId, OwnedEventId, RoomId};
-use serde::Deserialize;
-
-/// Well within what an errand holds.
-const MAX_WAITING: usize = 2000;
-const MAX_WAITING_BYTES: usize = 8 << 20;
 
 type Needs = fn(&Pdu) -> Vec<&OwnedEventId>;
 
@@ -38,17 +36,8 @@ pub struct Branch {
     /// The count and size of all that was ever added, which is what the limits are on.
     pub added: usize,
     pub bytes: usize,
-    /// What waits for a key: its own, an auth event's, or that of an event which it precedes.
-    pub unchecked: HashMap<OwnedEventId, Json>,
-}
-
-/// The unchecked events that lie just behind a branch.
-#[derive(Default)]
-pub struct Waiting {
-    /// Newest first.
-    pub events: Vec<SignedEvent>,
-    /// Their other parents, each with a child. There are none once a limit is reached, nor before our join.
-    pub ends: HashMap<OwnedEventId, OwnedEventId>,
+    /// Its unchecked events that hold meanwhile, if they are restrictions.
+    pub vouched: HashSet<OwnedEventId>,
 }
 
 impl Branch {
@@ -67,8 +56,11 @@ impl Branch {
     pub fn of_join(join: Pdu, state: Vec<Pdu>, auth_chain: Vec<Pdu>) -> Self {
         let id = join.signed.id.clone();
         let state_ids = state.iter().map(|event| &event.signed.id).filter(|each| **each != id);
-        let state_ids = state_ids.cloned().collect();
+        let state_ids = state_ids.cloned().collect_vec();
         let mut branch = Self::new(vec![join]);
+        branch
+            .vouched
+            .extend(state.iter().filter(|it| it.awaits.is_some()).map(|it| it.signed.id.clone()));
         branch.bridge(id, state_ids);
         branch.add_outliers(state.into_iter().chain(auth_chain));
         branch.lose(branch.cited_auth_events());
@@ -179,11 +171,6 @@ impl Branch {
         self.open.contains_key(id) && !self.is_given_up(id) && !self.history.contains(id)
     }
 
-    /// An event that is left out of every claim for want of a key, even if that has come since.
-    pub fn lost_unchecked(&self, id: &EventId) -> Option<&Json> {
-        self.unchecked.get(id).filter(|_| self.lost.contains(id))
-    }
-
     fn is_given_up(&self, id: &EventId) -> bool {
         self.lost.contains(id) || self.set_aside.contains_key(id)
     }
@@ -242,42 +229,6 @@ impl Branch {
     /// they can still be placed by their state.
     pub fn lose(&mut self, ids: Vec<OwnedEventId>) {
         self.remove(ids, |event| event.auth_events.iter().collect());
-    }
-
-    pub fn waiting(&self) -> Waiting {
-        self.waiting_from(self.events().flat_map(|it| it.prev_events.clone()))
-    }
-
-    /// The same, behind any `parents`.
-    pub fn waiting_from(&self, parents: impl Iterator<Item = OwnedEventId>) -> Waiting {
-        #[derive(Deserialize)]
-        struct Parents {
-            prev_events: Vec<OwnedEventId>,
-        }
-
-        let mut pending = VecDeque::from_iter(parents.filter(|id| self.unchecked.contains_key(id)));
-        let (mut waiting, mut seen, mut bytes) = (Waiting::default(), HashSet::new(), 0);
-        while let Some(id) = pending.pop_front() {
-            if waiting.events.len() == MAX_WAITING || bytes > MAX_WAITING_BYTES {
-                waiting.ends.clear();
-                break;
-            }
-            if !seen.insert(id.clone()) {
-                continue;
-            }
-            let pdu = self.unchecked[&id].clone();
-            let parents = pdu.parse().ok().filter(|_| !self.precedes_entry(&pdu));
-            for parent in parents.map_or(Vec::new(), |Parents { prev_events }| prev_events) {
-                if self.unchecked.contains_key(&parent) {
-                    pending.push_back(parent);
-                } else if !self.holds(&parent) {
-                    waiting.ends.insert(parent, id.clone());
-                }
-            }
-            bytes += pdu.as_str().len();
-            waiting.events.push(SignedEvent { id, pdu });
-        }
-        waiting
     }
 
     /// Gives up on a place for this event. Its children stay, and now need their state.
@@ -361,7 +312,12 @@ impl Branch {
         if order.is_empty() {
             return None;
         }
-        let mut older = Self { lost: self.lost.clone(), entry: self.entry, ..Self::default() };
+        let mut older = Self {
+            lost: self.lost.clone(),
+            entry: self.entry,
+            vouched: self.vouched.clone(),
+            ..Self::default()
+        };
         older.add_outliers(std::mem::take(&mut self.outliers).into_values());
         for id in order {
             older.state_before.extend(self.state_before.remove_entry(&id));
@@ -404,14 +360,7 @@ impl Branch {
         }
         let mut dependants = self.dependants(needs);
         while let Some(id) = ids.pop() {
-            let dependants = dependants.remove(&id).unwrap_or_default();
-            if self.unchecked.contains_key(&id) {
-                let held = |id| self.event(id).or(self.outliers.get(id));
-                let waiting = dependants.iter().filter_map(|id| Some(held(id)?.signed.clone()));
-                let waiting = waiting.collect_vec();
-                self.unchecked.extend(waiting.into_iter().map(|event| (event.id, event.pdu)));
-            }
-            ids.extend(dependants);
+            ids.extend(dependants.remove(&id).unwrap_or_default());
             self.events.remove(&id);
             self.outliers.remove(&id);
             self.set_aside.remove(&id);
@@ -423,6 +372,24 @@ impl Branch {
         }
     }
 
+    /// Its events and outliers whose signatures lack a key.
+    pub fn unchecked(&self) -> impl Iterator<Item = &Pdu> {
+        self.events().chain(self.outliers.values()).filter(|event| event.awaits.is_some())
+    }
+
+    /// Whether an event's auth chain has an unchecked event, as far as the branch holds it.
+    pub fn rests_on_unchecked(&self, id: &OwnedEventId) -> bool {
+        let (mut pending, mut seen) = (vec![id], HashSet::new());
+        while let Some(id) = pending.pop() {
+            match self.event(id).or(self.outliers.get(id)).filter(|_| seen.insert(id)) {
+                Some(event) if event.awaits.is_some() => return true,
+                Some(event) => pending.extend(&event.auth_events),
+                None => {}
+            }
+        }
+        false
+    }
+
     pub fn command(&self, room: &RoomId, source: Source) -> ReceiveEvents {
         let events = self.events.values().sorted_unstable_by_key(|(place, _)| *place);
         ReceiveEvents {
@@ -430,6 +397,18 @@ impl Branch {
             events: events.map(|(_, event)| event.signed.clone()).collect(),
             outliers: self.outliers.values().map(|event| event.signed.clone()).collect(),
             state_before: self.state_before.clone().into_iter().collect(),
+            unchecked: self
+                .unchecked()
+                .filter_map(|event| {
+                    let (event, key) = (event.signed.id.clone(), event.awaits.clone()?);
+                    let credit = if self.vouched.contains(&event) {
+                        Credit::Vouched
+                    } else {
+                        Credit::Unknown
+                    };
+                    Some(Unchecked { event, key, credit })
+                })
+                .collect(),
             source,
         }
     }

@@ -23,7 +23,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use crate::{backfill, following, handshake, inbox, omitted, pending, unsent};
+use crate::{backfill, following, handshake, inbox, pending, unchecked, unsent};
 
 const OLD_AFTER: Duration = Duration::from_secs(7 * 24 * 3600);
 const PAUSE_WHEN_OLD: Duration = Duration::from_secs(3600);
@@ -85,7 +85,7 @@ fn share_of(Errand { room, task, subject }: &Errand) -> &str {
     match task {
         Task::Judge | Task::Refetch | Task::Enter => subject,
         Task::Invite => subject.split_once(':').map_or(subject, |(_, server)| server),
-        Task::CompleteState | Task::Leave | Task::Confirm | Task::Follow | Task::Backfill => {
+        Task::AwaitKeys | Task::Leave | Task::Confirm | Task::Follow | Task::Backfill => {
             room.as_str()
         }
     }
@@ -199,9 +199,7 @@ async fn attempt(ctx: &Ctx, errand: &Errand, watch: &mut Watch, pace: &mut Pace)
         Task::Judge => open.judge_again(Awaits::Answer).await?,
         Task::Refetch => open.judge_again(Awaits::History).await?,
         Task::Enter => open.judge_again(Awaits::Entry).await?,
-        Task::CompleteState => {
-            open.settle(omitted::complete_state(ctx, room, held.items.clone()).await).await?
-        }
+        Task::AwaitKeys => unchecked::check_again(ctx, room).await?,
         Task::Invite => open.run(|items| unsent::invite_again(ctx, room, items)).await?,
         Task::Leave => {
             let (user, age) = (user()?, watch.unchanged_for(held.load));

@@ -11,7 +11,7 @@ use std::{collections::HashSet, time::Duration};
 use futures::{StreamExt, TryStreamExt, stream};
 use halyard_http::Services;
 use halyard_model::{Error, Membership, Result};
-use halyard_peers::{Limits, Pdu};
+use halyard_peers::{Checked, Limits, Pdu};
 use halyard_protocol::rooms::{FindUnknown, Received, Source};
 use itertools::Itertools;
 use ruma::{
@@ -23,12 +23,11 @@ use serde_json::value::RawValue;
 use tokio::time::{Instant, timeout};
 
 use crate::{
-    backfill::visibility::{hold_back, lacks_visibility},
-    branch::{Branch, Waiting},
+    branch::Branch,
     history::MAX_MISSING_EVENTS,
     originals::{restore_originals, restore_parents, restore_state},
-    parking::park_ahead,
     room::{current_state, servers},
+    vouching::seek_vouchers,
 };
 
 const MAX_WALK_EVENTS: usize = 50_000;
@@ -138,8 +137,7 @@ impl Fetch<'_> {
             self.fetch_auth_events(branch, outliers).await?;
             if self.is_news {
                 restore_state(self, branch).await?;
-                self.trace_waiting(branch, walk_ends).await?;
-                park_ahead(self, branch).await?;
+                seek_vouchers(self.services, &self.room, &self.server, branch).await?;
             }
         }
         Err(Error::invalid_param("The events' history cannot be completed"))
@@ -149,7 +147,6 @@ impl Fetch<'_> {
     async fn in_turn(&self, mut older: Branch, newer: &mut Branch) -> Result<Rejected> {
         let ids = older.ids();
         let mut rejected = self.rounds(&mut older, Source::Transaction).await?;
-        newer.unchecked.extend(std::mem::take(&mut older.unchecked));
         newer.note_placed(ids.into_iter().filter(|id| older.holds(id)));
         rejected.extend(self.rounds(newer, Source::Transaction).await?);
         newer.take_back(older);
@@ -213,31 +210,6 @@ impl Fetch<'_> {
         (!found.is_empty() && found.len() == wanted.len()).then_some(found)
     }
 
-    /// Walks on behind the events that wait for a key, since they can be passed over only if they
-    /// lead back to what the room has. All that it finds waits with them.
-    async fn trace_waiting(&self, branch: &mut Branch, ends: Instant) -> Result<()> {
-        let (mut limit, mut traced) = (FIRST_PAGE, 0);
-        while Instant::now() < ends {
-            let Waiting { events, ends } = branch.waiting();
-            let open = self.unknown(ends.keys().cloned().collect(), true).await?;
-            if open.is_empty() || events.len() == std::mem::replace(&mut traced, events.len()) {
-                break;
-            }
-            let latest = open.iter().filter_map(|id| ends.get(id)).unique().take(LATEST_A_REQUEST);
-            let Some(page) = self.page(Vec::new(), latest.cloned().collect(), limit).await? else {
-                break;
-            };
-            let page = self.check(branch, page).await?;
-            let ids = page.iter().map(|event| event.signed.id.clone()).collect();
-            let unplaced = self.unknown(ids, true).await?;
-            let page = page.into_iter().map(|event| (event.signed.id, event.signed.pdu));
-            let page = page.filter(|(id, _)| unplaced.contains(id) && branch.event(id).is_none());
-            branch.unchecked.extend(page.collect_vec());
-            limit = (4 * limit).min(MAX_MISSING_EVENTS);
-        }
-        Ok(())
-    }
-
     /// `None` for a refusal.
     async fn page(
         &self,
@@ -258,21 +230,22 @@ impl Fetch<'_> {
         branch: &mut Branch,
         page: Vec<Box<RawValue>>,
     ) -> Result<Option<Vec<OwnedEventId>>> {
-        let page = self.check(branch, page).await?;
+        let page = self.check(page).await?;
         let parents = page.iter().flat_map(|event| event.prev_events.clone()).collect();
         let unknown = self.unknown(parents, true).await?;
         Ok(branch.extend(page, &unknown.into_iter().collect()))
     }
 
-    async fn check(&self, branch: &mut Branch, events: Vec<Box<RawValue>>) -> Result<Vec<Pdu>> {
+    /// Those that lack only a key are kept too.
+    async fn check(&self, events: Vec<Box<RawValue>>) -> Result<Vec<Pdu>> {
         metrics::counter!("halyard_federation_events_fetched_total").increment(events.len() as u64);
         let checked = self.services.peers.check_events(&self.room, &self.rules, events).await;
-        branch.unchecked.extend(checked.unchecked.iter().map(|it| (it.id.clone(), it.pdu.clone())));
-        let mut passed = checked.settled()?.passed;
+        let Checked { mut passed, unchecked, .. } = checked.settled()?;
         if self.is_news {
             restore_originals(self.services, &self.room, &self.rules, &self.server, &mut passed)
                 .await?;
         }
+        passed.extend(unchecked);
         Ok(passed)
     }
 
@@ -329,11 +302,6 @@ impl Fetch<'_> {
                     None => self.state_for_removal(branch, &event).await?,
                 };
                 match state.filter(|_| branch.event(&event).is_some()) {
-                    Some(state)
-                        if !self.is_news && lacks_visibility(self, branch, &state).await? =>
-                    {
-                        hold_back(branch, &event);
-                    }
                     Some(state) => branch.bridge(event, state),
                     None => branch.set_aside(&event),
                 }
@@ -434,7 +402,7 @@ impl Fetch<'_> {
         found: Vec<Box<RawValue>>,
     ) -> Result<()> {
         let mut wanted: HashSet<_> = wanted.into_iter().collect();
-        let mut found = self.check(branch, found).await?;
+        let mut found = self.check(found).await?;
         found.retain(|event| wanted.remove(&event.signed.id));
         let bytes: usize = found.iter().map(|event| event.signed.pdu.as_str().len()).sum();
         if branch.bytes + bytes > MAX_BRANCH_BYTES {

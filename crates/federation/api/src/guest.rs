@@ -33,7 +33,7 @@ use tokio::time::sleep;
 use crate::{
     fetch::{Fetch, unless_refused},
     handshake::Handshake,
-    omitted::join_command,
+    join_state::join_command,
     preview,
     room::{check_order, is_resident, member_event, own_graph, servers},
     watched,

@@ -18,7 +18,6 @@ use tokio::time::Instant;
 use crate::{
     fetch::unless_refused,
     judge::{Unplaced, Verdicts, judge},
-    parking::park,
     room::admit,
 };
 
@@ -75,7 +74,8 @@ async fn keep(ctx: &Ctx, command: Park) -> Result<()> {
     if events.is_empty() || *awaits == Awaits::Answer && !is_admitted(ctx, room, origin).await? {
         return Ok(());
     }
-    park(ctx, command).await
+    // A server that is over its quota is put off, and so keeps the events itself.
+    ctx.cluster.write(command).await.map_err(Error::unavailable)
 }
 
 /// Goes once through the first `count` events of a tray, as if their server had sent them again.

@@ -10,6 +10,7 @@ use halyard_peers::Pdu;
 use halyard_protocol::{
     forks::ReadAbsence,
     rooms::{ReadRoomVersion, ReceiveFrom, Received, Source},
+    unchecked::FindUnplaced,
 };
 use quick_cache::sync::Cache;
 use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, RoomId, RoomVersionId, ServerName};
@@ -23,7 +24,6 @@ use crate::{
     handshake::{Awaited, await_handshakes},
     invites::receive_withdrawal,
     originals::{mend_state, restore_originals},
-    parking::pass_over,
     room::{admit, is_resident, not_resident, servers},
 };
 
@@ -84,7 +84,7 @@ pub async fn judge(
     restore_originals(ctx, &room, &rules, origin, &mut checked.passed).await?;
     let mut verdicts: Verdicts =
         checked.passed.iter().map(|event| (event.signed.id.clone(), Ok(()))).collect();
-    let unjudged = Vec::from_iter(checked.unchecked.into_iter().map(|event| event.pdu));
+    let unjudged = Vec::from_iter(checked.unchecked.into_iter().map(|event| event.signed.pdu));
     let mut unplaced = Unplaced { unjudged, ..Unplaced::default() };
     let newest = checked.passed.last().map(|event| event.signed.id.clone());
     let rejected =
@@ -171,22 +171,21 @@ async fn fetch_and_commit(
         fetch.commit(&mut branch, Source::Transaction).await.map(|rejected| (rejected, branch))
     });
     let (mut rejected, branch) = fetching.await.map_err(Error::unavailable)??;
+    let ids = events.iter().map(|event| event.signed.id.clone()).collect();
+    let waiting = ctx.read(FindUnplaced { room: room.clone(), events: ids }).await?;
+    let waiting = events.iter().filter(|event| waiting.contains(&event.signed.id));
+    unplaced.unjudged.extend(waiting.map(|event| event.signed.pdu.clone()));
     events.retain(|event| !branch.holds(&event.signed.id));
     // What was committed may have taken us out of the room.
     if !events.is_empty() && !is_resident(ctx, &room).await? {
         events = withdraw(ctx, origin, &room, &version, events).await?;
     }
-    if !branch.unchecked.is_empty() {
-        unplaced.unjudged.extend(pass_over(ctx, &room, &branch).await?);
-        unplaced.unjudged.extend(events.iter().map(|event| event.signed.pdu.clone()));
-    } else {
-        // Outside the room we are refused what a rejoin may bring.
-        let kept = events.iter().filter(|it| is_outside || it.sender.server_name() == origin);
-        // A copy without its content would come to stand for the event.
-        unplaced
-            .unfetched
-            .extend(kept.filter(|it| !it.fails_hash).map(|event| event.signed.pdu.clone()));
-    }
+    // Outside the room we are refused what a rejoin may bring.
+    let kept = events.iter().filter(|it| is_outside || it.sender.server_name() == origin);
+    // A copy without its content would come to stand for the event.
+    unplaced
+        .unfetched
+        .extend(kept.filter(|it| !it.fails_hash).map(|event| event.signed.pdu.clone()));
     rejected.extend(refuse(events, "its history could not be fetched"));
     Ok(rejected)
 }

@@ -214,7 +214,14 @@ pub async fn offer_copies(
 ) -> Result<()> {
     if !outliers.is_empty() {
         let (events, state_before, source) = (Vec::new(), Vec::new(), Source::Transaction);
-        let copies = ReceiveEvents { room: room.into(), events, outliers, state_before, source };
+        let copies = ReceiveEvents {
+            room: room.into(),
+            events,
+            outliers,
+            state_before,
+            unchecked: Vec::new(),
+            source,
+        };
         services.cluster.write(copies).await?;
     }
     Ok(())

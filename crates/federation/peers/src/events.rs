@@ -34,8 +34,10 @@ const CHECKED_IN_PLACE: usize = 2;
 /// Few enough that one transaction of 50 is spread over several cores.
 const EVENTS_A_TASK: usize = 10;
 const KEY_FETCHES_AT_ONCE: usize = 64;
+/// More than a server's name and a few keys' ids.
+const MAX_AWAITED_CHARS: usize = 400;
 
-/// An event that passed, with the fields that federation needs.
+/// An event that passed, or yet may, with the fields that federation needs.
 #[derive(Clone, Debug)]
 pub struct Pdu {
     pub signed: SignedEvent,
@@ -46,6 +48,8 @@ pub struct Pdu {
     pub auth_events: Vec<OwnedEventId>,
     /// Its content is not what was signed, so it is redacted.
     pub fails_hash: bool,
+    /// A signer and its keys, if none of those could be had. The event is then [unchecked](Checked::unchecked).
+    pub awaits: Option<String>,
 }
 
 impl Pdu {
@@ -74,7 +78,7 @@ pub struct Checked {
     /// With the id, if the event is sound enough to have one.
     pub dropped: Vec<(Option<OwnedEventId>, Error)>,
     /// Those of the dropped that lack only a key, which may yet be had some day.
-    pub unchecked: Vec<SignedEvent>,
+    pub unchecked: Vec<Pdu>,
     /// Set if such a key may soon be had.
     pub postponed: Option<Error>,
     /// Set if our own archive of keys failed.
@@ -113,6 +117,16 @@ struct Unverified {
     needs: Vec<(OwnedServerName, Need)>,
 }
 
+impl Unverified {
+    fn awaited_key(&self, keys: &Keys) -> Option<String> {
+        let mut needs = self.needs.iter();
+        let (server, need) =
+            needs.find(|(server, it)| !all_met(slice::from_ref(it), &keys[server]))?;
+        let Need::Event { keys, .. } = need else { return None };
+        Some(format!("{server} {keys:?}").chars().take(MAX_AWAITED_CHARS).collect())
+    }
+}
+
 type Dropped = (Option<OwnedEventId>, Error);
 type Keys = HashMap<OwnedServerName, Arc<[ServerKey]>>;
 
@@ -133,11 +147,12 @@ impl Peers {
             }
         }
         let keys = self.keys_for(&sound, &mut checked).await;
-        let lacks_key = |event: &&Unverified| {
-            !event.needs.iter().all(|(server, need)| all_met(slice::from_ref(need), &keys[server]))
-        };
-        checked.unchecked =
-            sound.iter().filter(lacks_key).map(|it| it.pdu.signed.clone()).collect();
+        let unchecked = sound.iter().filter_map(|event| {
+            Some(Pdu { awaits: Some(event.awaited_key(&keys)?), ..event.pdu.clone() })
+        });
+        let its_rules = rules.clone();
+        let unchecked = self.on_cores(unchecked.collect(), move |it| check_hash(it, &its_rules));
+        checked.unchecked = unchecked.await.into_iter().flatten().collect();
         let rules = rules.clone();
         for outcome in self.on_cores(sound, move |event| verify(event, &keys, &rules)).await {
             match outcome {
@@ -247,7 +262,16 @@ fn parse(raw: &RawValue, room: &RoomId, rules: &RoomVersionRules) -> Result<Unve
     });
     let needs = needs.collect::<Result<_, _>>()?;
     let Fields { sender, kind, state_key, prev_events, auth_events, .. } = fields;
-    let pdu = Pdu { signed, sender, kind, state_key, prev_events, auth_events, fails_hash: false };
+    let pdu = Pdu {
+        signed,
+        sender,
+        kind,
+        state_key,
+        prev_events,
+        auth_events,
+        fails_hash: false,
+        awaits: None,
+    };
     Ok(Unverified { pdu, needs })
 }
 
@@ -269,11 +293,7 @@ fn verify(event: Unverified, keys: &Keys, rules: &RoomVersionRules) -> Result<Pd
     let dropped = |why: String| (Some(pdu.signed.id.clone()), Error::forbidden(why));
     let verified = signatures::verify_event(&valid_keys, &object, rules)
         .map_err(|error| dropped(format!("the event's signature does not hold: {error}")))?;
-    // One such event would stop every client in the room from parsing its sync.
-    let too_deep = |pdu: &Json| {
-        let Content { content } = pdu.parse().map_err(|error| dropped(error.to_string()))?;
-        Ok(nests_too_deeply(content.get().as_bytes()))
-    };
+    let too_deep = |pdu: &Json| is_too_deep(pdu).map_err(dropped);
     pdu.fails_hash = verified == Verified::Signatures;
     if pdu.fails_hash || too_deep(&pdu.signed.pdu)? {
         redact_in_place(&mut object, &rules.redaction, None)
@@ -288,4 +308,26 @@ fn verify(event: Unverified, keys: &Keys, rules: &RoomVersionRules) -> Result<Pd
         pdu.signed.pdu = redacted;
     }
     Ok(pdu)
+}
+
+/// One such event would stop every client in the room from parsing its sync.
+fn is_too_deep(pdu: &Json) -> Result<bool, String> {
+    let Content { content } = pdu.parse().map_err(|error| error.to_string())?;
+    Ok(nests_too_deeply(content.get().as_bytes()))
+}
+
+/// As much of [`verify`] as needs no key.
+fn check_hash(mut pdu: Pdu, rules: &RoomVersionRules) -> Result<Pdu, Dropped> {
+    let dropped = |why: String| (None, Error::forbidden(why));
+    let mut object: CanonicalJsonObject = pdu.signed.pdu.parse().expect("we wrote it");
+    pdu.fails_hash = !has_its_hash(&object);
+    if pdu.fails_hash || is_too_deep(&pdu.signed.pdu).map_err(dropped)? {
+        let redaction = rules_for(&object, rules).redaction;
+        redact_in_place(&mut object, &redaction, None).map_err(|it| dropped(it.to_string()))?;
+        pdu.signed.pdu = Json::of(&object);
+    }
+    match is_too_deep(&pdu.signed.pdu).map_err(dropped)? {
+        true => Err(dropped("the event nests too deeply, even when redacted".into())),
+        false => Ok(pdu),
+    }
 }

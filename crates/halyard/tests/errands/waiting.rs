@@ -21,7 +21,8 @@ async fn the_ban_of_a_user_whose_server_gives_no_key_costs_no_later_event() -> R
     s.third.build(&s.room, Draft::join(CAROL)).await?;
     s.third.build(&s.room, Draft::message(CAROL, "buy this")).await?;
     let ban = s.host.build(&s.room, Draft::member(MOD, CAROL, "ban")).await?;
-    ensure!(s.host.deliver(&s.room, &[ban]).await.is_err(), "it cannot be checked");
+    s.host.deliver(&s.room, &[ban]).await?;
+    assert_eq!(s.membership(&s.room, CAROL).await?, "ban");
     s.host.send(&s.room, Draft::join("@dan:host.test")).await?;
     s.host.send(&s.room, Draft::message(MOD, "that is better")).await?;
     s.until_joined("@dan:host.test").await?;
@@ -202,4 +203,41 @@ async fn a_message_whose_key_comes_while_we_are_away_is_kept_for_a_rejoin() -> R
     }
     s.join().await?;
     until_shown().await
+}
+
+/// Carol bans Bea or hides the history, and the moderator then speaks. If his level is below hers, his
+/// server could not have done that, and may have made it up.
+#[tokio::test]
+async fn a_restriction_that_waits_for_its_key_holds_if_a_server_with_that_power_lists_it()
+-> Result<()> {
+    for (bans, level) in [(true, 100), (false, 100), (true, 0), (false, 0)] {
+        let s = Stage::start(Topology::Serve).await?;
+        let bea = s.server.homeserver.register("bea").await?;
+        let levels = json!({ "users": { MOD: level, CAROL: 100 } });
+        s.host.build(&s.room, Draft::state(MOD, "m.room.power_levels", "", levels)).await?;
+        s.join().await?;
+        if bans {
+            bea.join(&s.room).await?;
+            let join = s.ann.state_id(&s.room, "m.room.member", &bea.user_id).await?;
+            until("her join", async || Ok(s.host.tips(&s.room)? == [join.as_str()])).await?;
+        }
+        s.third.withhold_keys(true);
+        s.third.build(&s.room, Draft::join(CAROL)).await?;
+        let joined = json!({ "history_visibility": "joined" });
+        let restriction = match bans {
+            true => Draft::member(CAROL, &bea.user_id, "ban"),
+            false => Draft::state(CAROL, "m.room.history_visibility", "", joined),
+        };
+        s.third.build(&s.room, restriction).await?;
+        s.third.build(&s.room, Draft::message(CAROL, "done")).await?;
+        let secret = s.host.send(&s.room, Draft::message(MOD, "secret")).await?;
+        if !bans {
+            bea.join(&s.room).await?;
+        }
+        let path = format!("/rooms/{}/event/{}", escape(&s.room), escape(&secret));
+        s.ann.get(&path).await?;
+        let status = bea.request_once(Method::GET, &path, None).await?.status;
+        assert_eq!(status, if level == 100 { 404 } else { 200 }, "bans: {bans}");
+    }
+    Ok(())
 }

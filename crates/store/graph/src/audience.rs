@@ -22,9 +22,6 @@ use crate::{
 const EXCEPTION_BYTES: usize = 40;
 /// What looking at a standing is charged, so that the allowance bounds time too.
 const LOOK_BYTES: usize = 2;
-/// How many standings a commit looks at for spare exceptions, which are outside its allowance.
-const MAX_SPARES: usize = 20_000;
-
 struct Standing {
     user: OwnedUserId,
     slot: SlotNo,
@@ -54,7 +51,6 @@ pub(crate) struct Audiences<'g> {
     last: (Trie, Visibility, Vec<Exception>),
     /// N changes of our users' memberships can need N² exceptions, so a commit has only so many.
     bytes_left: usize,
-    spares_left: usize,
 }
 
 impl<'g> Audiences<'g> {
@@ -68,7 +64,6 @@ impl<'g> Audiences<'g> {
             latest,
             last: Default::default(),
             bytes_left: graph.audience_bytes,
-            spares_left: MAX_SPARES,
         }
     }
 
@@ -113,32 +108,6 @@ impl<'g> Audiences<'g> {
         }
         self.spend(exceptions.iter().map(|(user, _)| EXCEPTION_BYTES + user.as_str().len()).sum())?;
         Ok(Audience { visibility, exceptions })
-    }
-
-    /// Adds the exceptions that only a stricter visibility calls for, since one may be waiting for
-    /// its key. They change nothing until it returns.
-    pub fn add_spares(&mut self, event: &Node, audience: &mut Audience) {
-        let (graph, before) = (self.graph, states(event).before);
-        let is_federated =
-            graph.head.has_remote_members() || !graph.is_local(&event.pdu.fields.sender);
-        if !is_federated || self.spares_left == 0 {
-            return;
-        }
-        let doubt = graph.doubts.get(event.id()).copied();
-        let Audience { visibility, exceptions } = audience;
-        for place in self.lists.values(self.known[&before]).take(self.spares_left) {
-            self.spares_left -= 1;
-            let standing = &self.standings[place as usize - 1];
-            if event.slot != Some(standing.slot)
-                && let Err(at) = exceptions.binary_search_by(|(user, _)| user.cmp(&standing.user))
-            {
-                let at_event = graph.membership_for(event, doubt, before, standing.slot);
-                let under = |setting| standing.exception(at_event, setting);
-                let closed = [Visibility::Invited, Visibility::Joined].into_iter();
-                let spare = closed.filter(|it| it > visibility).find_map(under);
-                exceptions.splice(at..at, spare.filter(|_| under(*visibility).is_none()));
-            }
-        }
     }
 
     /// Those that the state before `event` calls for, sorted by user.
@@ -218,17 +187,14 @@ impl Graph<'_> {
     pub(crate) fn visibility_of(&self, event: &Node) -> Visibility {
         let (States { before, after }, doubt) = (states(event), self.doubts.get(event.id()));
         let visibility = doubt.map_or_else(|| self.visibility(before), |it| it.visibility);
-        match after != before && event.slot == Some(HISTORY_VISIBILITY) {
+        let visibility = match after != before && event.slot == Some(HISTORY_VISIBILITY) {
             true => visibility.min(self.visibility(after)),
             false => visibility,
-        }
-    }
-
-    /// Gives a placed event other states. Returns whether they have another history visibility.
-    pub(crate) fn restate(&mut self, event: &Node, new: States) -> bool {
-        self.store(Node { states: Some(new), ..event.clone() });
-        let setting = |it: States| self.forest.get(it.before, HISTORY_VISIBILITY);
-        setting(states(event)) != setting(new)
+        };
+        let closed = self.grounds.get(&event.no).and_then(|ground| ground.closed);
+        // Nobody who comes later gets an event that has been revoked.
+        let revoked = event.is_rejected().then_some(Visibility::Joined);
+        closed.into_iter().chain(revoked).fold(visibility, Visibility::max)
     }
 }
 

@@ -6,10 +6,14 @@ use std::{
     sync::Arc,
 };
 
-use halyard_protocol::rooms::{ReceiveEvents, Received};
+use halyard_model::SignedEvent;
+use halyard_protocol::{
+    rooms::{ReceiveEvents, Received},
+    unchecked::Unchecked,
+};
 use ruma::{EventId, OwnedEventId};
 
-use crate::{Graph, local::MAX_PARENTS, pdu::Pdu, rules::require, storage::Verdict};
+use crate::{Graph, local::MAX_PARENTS, pdu::Pdu, rules::require, status::Verdict};
 
 pub(crate) struct Arrival<'r> {
     pub pdu: Arc<Pdu>,
@@ -19,9 +23,13 @@ pub(crate) struct Arrival<'r> {
 }
 
 /// The well-formed events of a request that the graph does not have in that role yet.
+#[derive(Default)]
 pub(crate) struct Batch<'r> {
     pub arrivals: Vec<Arrival<'r>>,
     index: HashMap<&'r EventId, usize>,
+    /// The request's copies of events that wait for a key.
+    pub copies: Vec<&'r SignedEvent>,
+    unchecked: HashMap<&'r EventId, &'r Unchecked>,
     /// Events that are malformed or were rejected before, each with the reason.
     pub refused: HashMap<OwnedEventId, String>,
 }
@@ -30,17 +38,19 @@ impl<'r> Batch<'r> {
     pub fn new(graph: &Graph, request: &'r ReceiveEvents) -> Self {
         let given: HashMap<_, _> =
             request.state_before.iter().map(|(event, state)| (event, state.as_slice())).collect();
-        let mut batch =
-            Self { arrivals: Vec::new(), index: HashMap::new(), refused: HashMap::new() };
+        let unchecked = request.unchecked.iter().map(|it| (&*it.event, it)).collect();
+        let mut batch = Self { unchecked, ..Self::default() };
         let events = request.events.iter().map(|event| (event, false));
         for (event, is_outlier) in events.chain(request.outliers.iter().map(|event| (event, true)))
         {
             let held = graph.find(&event.id);
+            batch.copies.extend(held.as_ref().filter(|it| it.is_waiting()).map(|_| event));
             if batch.get(&event.id).is_some()
                 || held.as_ref().is_some_and(|held| is_outlier || held.states.is_some())
             {
                 if !is_outlier
-                    && let Some(Verdict::Rejected(why)) = held.as_ref().map(|it| &it.verdict)
+                    && let Some(Verdict::Rejected(why) | Verdict::Revoked(why)) =
+                        held.as_ref().map(|it| &it.verdict)
                 {
                     batch.refused.insert(event.id.clone(), why.clone());
                 }
@@ -68,6 +78,10 @@ impl<'r> Batch<'r> {
 
     pub fn get(&self, id: &EventId) -> Option<&Arrival<'r>> {
         self.index.get(id).map(|index| &self.arrivals[*index])
+    }
+
+    pub fn unchecked(&self, id: &EventId) -> Option<&'r Unchecked> {
+        self.unchecked.get(id).copied()
     }
 
     /// What must be fetched before the batch can be judged, if anything. An event that is

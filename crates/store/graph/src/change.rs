@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use halyard_model::{
-    Delta, Event, GapChanges, Json, MemberExtra, Membership, Replaced, Result, TimelineEvent,
-    Transaction, Unsigned, Visibility,
+    Audience, Delta, Event, GapChanges, Json, MemberExtra, Membership, Replaced, Result,
+    TimelineEvent, Transaction, Unsigned,
 };
 use itertools::Itertools;
 use ruma::{OwnedEventId, OwnedServerName};
@@ -12,7 +12,7 @@ use rustc_hash::FxHashMap;
 use serde_json::json;
 
 use crate::{
-    Contested, EventNo, Graph, Node, SlotNo, audience::Audiences, pdu::Pdu, storage::Verdict,
+    Contested, EventNo, Graph, Node, SlotNo, audience::Audiences, pdu::Pdu, status::Verdict,
 };
 
 #[derive(Debug, Default)]
@@ -30,8 +30,8 @@ pub struct Change {
     pub deltas: Vec<Delta>,
     /// Events that were redacted or got their content back, as they now read.
     pub redacted: Vec<Arc<Event>>,
-    /// Earlier events that followed a history visibility which had waited, each with the one that it now has.
-    pub restated: Vec<(OwnedEventId, Visibility)>,
+    /// Earlier events that followed one which had waited for its key, each with the readers that it now has.
+    pub restated: Vec<(OwnedEventId, Audience)>,
     /// The events that we must send to the room's other servers.
     pub outgoing: Vec<Json>,
     /// Servers that must get `outgoing` even if it takes their last member out of the room.
@@ -87,10 +87,7 @@ impl Graph<'_> {
             event.unsigned.transaction = transaction;
             let event = Arc::new(event);
             rendered.insert(node.no, event.clone());
-            let mut audience = audiences.of(&node)?;
-            if shown == Shown::Live {
-                audiences.add_spares(&node, &mut audience);
-            }
+            let audience = audiences.of(&node)?;
             change.timeline.push(TimelineEvent { event, audience, backfill: shown != Shown::Live });
         }
         change.gap &= change.timeline.iter().any(|entry| !entry.backfill);
@@ -101,9 +98,10 @@ impl Graph<'_> {
             redacted.filter(|event| is_known(event) || !rendered.contains_key(event));
         change.redacted =
             redacted_earlier.map(|event| Arc::new(self.render(&self.node(*event)))).collect();
-        let restated = self.restated.range(..=self.last_event_at_start).map(|no| self.node(*no));
-        let restated = restated.filter(|event| event.states.is_some());
-        change.restated = restated.map(|it| (it.id().clone(), self.visibility_of(&it))).collect();
+        for event in self.restated.iter().map(|no| self.node(*no)) {
+            audiences.follow(&event);
+            change.restated.push((event.id().clone(), audiences.of(&event)?));
+        }
 
         for slot in self.forest.diff(self.published_at_start, self.head.published) {
             let (old, new) = (self.node_if(slot.old), self.node_if(slot.new));
@@ -171,7 +169,7 @@ impl Graph<'_> {
     fn for_clients(&self, event: &Node) -> Arc<Pdu> {
         let is_soft_failed_redaction =
             event.verdict == Verdict::SoftFailed && event.pdu.redacts(&self.rules).is_some();
-        match event.pdu.is_forged_join() {
+        match event.pdu.is_forged_join() || event.is_waiting() && event.pdu.membership.is_some() {
             true => Arc::new(event.pdu.pruned(&self.rules)),
             false if is_soft_failed_redaction => Arc::new(event.pdu.without_reason(&self.rules)),
             false => self.readable(event),

@@ -5,7 +5,7 @@
 //! tip until the missing parents bear it out, and it is no ground for rejecting an event.
 
 use std::{
-    collections::{BTreeSet, HashSet, VecDeque},
+    collections::{BTreeMap, BTreeSet, HashSet, VecDeque},
     sync::Arc,
 };
 
@@ -18,7 +18,7 @@ use crate::{
     doubt::MAX_CHANGES_SEARCHED,
     graph::{CREATE, HISTORY_VISIBILITY},
     pdu::Pdu,
-    storage::State,
+    storage::{Claim, State},
 };
 
 /// The claims of any further children are never confirmed, which only leaves a tip standing.
@@ -34,27 +34,49 @@ impl Graph<'_> {
         states.map(|states| self.resolve(states)).transpose()
     }
 
-    /// A claim stands in for the missing parents only, and is resolved against the others.
-    pub(crate) fn state_from_claim(
+    /// Takes down the state that is `given` for an event. Where a key's value waits, news keeps the one
+    /// that we have, or an event that nobody can check would delete it.
+    pub(crate) fn claim_of(
         &mut self,
         event: &Pdu,
-        claim: &[OwnedEventId],
-    ) -> Result<State> {
-        let events = claim.iter().filter(|id| *id != event.id()).filter_map(|id| self.find(id));
-        let entries = Vec::from_iter(events.filter_map(|event| entry(&event)));
-        // Built over current state, to share its branches.
+        given: &[OwnedEventId],
+        is_news: bool,
+    ) -> Result<Claim> {
         let current = self.head.current;
+        let events = given.iter().filter(|id| *id != event.id()).filter_map(|id| self.find(id));
+        let entries = Vec::from_iter(events.filter_map(|event| match event.is_waiting() {
+            true => event.slot.filter(|_| is_news).map(|it| (it, self.forest.get(current, it))),
+            false => entry(&event),
+        }));
+        // Built over current state, to share its branches.
         let cleared = self.forest.diff(State::EMPTY, current).into_iter().map(|slot| (slot.key, 0));
-        let claimed = self.forest.with(current, cleared.chain(entries));
-        // No claim can hold what still waits for a key.
-        let lacking = self.forest.diff(current, claimed).into_iter().filter(|slot| slot.new == 0);
-        let guards = lacking.filter(|slot| self.node(slot.old).stands_in());
-        let guards = Vec::from_iter(guards.map(|slot| (slot.key, slot.old)));
-        let claimed = self.forest.with(claimed, guards);
-        if self.at_slot(claimed, CREATE).is_none() {
+        let state = self.forest.with(current, cleared.chain(entries));
+        if self.at_slot(state, CREATE).is_none() {
             return Err(Error::invalid_param("the state given for an event has no create event"));
         }
-        let known = event.fields.prev_events.iter().filter_map(|id| self.state_after(id));
+        let parents = event.fields.prev_events.iter().filter_map(|id| self.find(id));
+        let parents = parents.filter(|it| it.states.is_some()).map(|it| it.no).collect();
+        Ok(Claim { state, parents })
+    }
+
+    /// As in [`crate::Ground`].
+    pub(crate) fn lacked_of(&self, event: &Pdu, given: &[OwnedEventId]) -> Vec<EventNo> {
+        let events = given.iter().filter(|id| *id != event.id()).filter_map(|id| self.find(id));
+        let waiting = events.filter(|it| it.is_waiting()).filter_map(|it| Some((it.slot?, it.no)));
+        BTreeMap::from_iter(waiting).into_values().collect()
+    }
+
+    /// A claim stands in for the missing parents only, and is resolved against the others. It gets those
+    /// of the events that it `lacked` which count by now.
+    pub(crate) fn state_on_claim(&mut self, claim: &Claim, lacked: &[EventNo]) -> Result<State> {
+        let counts = |event: &Arc<Node>| match event.is_waiting() {
+            true => self.restricts(event, claim.state),
+            false => !event.is_rejected(),
+        };
+        let counting = lacked.iter().map(|no| self.node(*no)).filter(counts);
+        let entries = Vec::from_iter(counting.filter_map(|it| Some((it.slot?, it.no))));
+        let claimed = self.forest.with(claim.state, entries);
+        let known = claim.parents.iter().filter_map(|no| Some(self.node(*no).states?.after));
         self.resolve(Vec::from_iter(known.chain([claimed])))
     }
 
@@ -155,7 +177,7 @@ impl Graph<'_> {
     }
 
     /// The search ends at our own events, which were resolved against our tips.
-    fn descends_from_claim(&self, event: &Node) -> bool {
+    pub(crate) fn descends_from_claim(&self, event: &Node) -> bool {
         let mut seen = HashSet::new();
         let mut pending = VecDeque::from(event.pdu.fields.prev_events.clone());
         while seen.len() < MAX_ANCESTORS_SEARCHED
@@ -225,5 +247,5 @@ impl Graph<'_> {
 
 /// What an event puts into a state.
 fn entry(event: &Node) -> Option<(u32, EventNo)> {
-    Some((event.slot.filter(|_| !event.is_rejected())?, event.no))
+    Some((event.slot.filter(|_| !event.is_rejected() && !event.is_waiting())?, event.no))
 }

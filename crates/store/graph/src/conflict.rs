@@ -61,7 +61,9 @@ impl Graph<'_> {
             true => None,
             false => self.at_slot(base, slot),
         };
-        let candidates = Vec::from_iter(candidates.into_iter().map(|no| self.node(no)));
+        let candidates = candidates.into_iter().map(|no| self.node(no));
+        // The auth chain of a restriction may be as unchecked as itself.
+        let candidates = Vec::from_iter(candidates.filter(|it| !it.is_waiting() || it.stands_in()));
         let consulted =
             Vec::from_iter(self.slots_consulted(&candidates).into_iter().filter_map(agreed));
         let conflict = digest(&candidates, &consulted);

@@ -46,26 +46,20 @@ impl Graph<'_> {
                 self.note_doubt(&event, before, is_history);
             }
         }
-        for no in Vec::from_iter(self.restated.range(..=self.last_event_at_start).copied()) {
-            self.keep_as_closed(&self.node(no));
-        }
     }
 
-    /// A restated event gets no looser a visibility than it had, since a server chooses when its key
-    /// comes. A doubt holds the one that the event's state no longer gives.
-    fn keep_as_closed(&mut self, event: &Node) {
-        let Some((old, new)) = self.storage.node(event.no).states.zip(event.states) else { return };
-        let doubt = self.storage.doubt(event.id());
-        // As history, it is open to no join that is deeper than it, whatever its timestamp.
-        let had =
-            doubt.unwrap_or(Doubt { visibility: self.visibility(old.before), is_history: true });
-        if doubt.is_some() {
-            self.note_doubt(event, new.before, had.is_history);
+    /// Brings what a claim or an unchecked visibility says of an event's readers into this turn, for a
+    /// review that may have given it another state `before`.
+    pub(crate) fn renew_doubt(&mut self, event: &Node, before: State) {
+        match self.doubt(event.id()) {
+            Some(doubt) if self.is_local(event.sender()) => {
+                self.doubts.insert(event.id().clone(), doubt);
+            }
+            Some(doubt) => self.note_doubt(event, before, doubt.is_history),
+            None => {}
         }
-        let has = self.doubts.get(event.id());
-        if has.map_or_else(|| self.visibility(new.before), |it| it.visibility) < had.visibility {
-            self.doubts.insert(event.id().clone(), had);
-        }
+        let ground = self.ground(event.no);
+        self.grounds.extend(ground.closed.is_some().then_some((event.no, ground)));
     }
 
     fn note_doubt(&mut self, event: &Node, before: State, is_history: bool) {

@@ -14,12 +14,11 @@ use ruma::{
 use rustc_hash::FxHashMap;
 
 use crate::{
-    Change, Resolver, StandardResolver,
+    AwaitedKey, Change, Ground, Resolver, Review, Revisit, StandardResolver,
     change::Placement,
     pdu::Pdu,
-    storage::{
-        Caveats, Doubt, EventNo, Head, Marks, Node, SlotNo, State, Storage, Verdict, Writes,
-    },
+    status::Verdict,
+    storage::{Caveats, Doubt, EventNo, Head, Marks, Node, SlotNo, State, Storage, Writes},
     tips::Resolutions,
     trie::Forest,
 };
@@ -68,7 +67,7 @@ pub struct Graph<'a> {
     pub(crate) placed: Vec<Placement>,
     /// The events that were redacted in this turn, or got their content back.
     pub(crate) redacted: Vec<EventNo>,
-    /// The events whose state got another history visibility in this turn, from an event that had waited.
+    /// The listed events whose readers a review has changed.
     pub(crate) restated: BTreeSet<EventNo>,
     /// What came with this turn's out-of-band membership.
     pub(crate) stripped_state: Option<Json>,
@@ -83,6 +82,11 @@ pub struct Graph<'a> {
     pub(crate) has_rejoined: bool,
     /// As in [`Writes`].
     pub(crate) entry: Option<EventNo>,
+    pub(crate) grounds: BTreeMap<EventNo, Ground>,
+    pub(crate) revisits: Vec<(EventNo, Revisit)>,
+    pub(crate) review: Option<Option<Review>>,
+    pub(crate) keys_no_longer_awaited: Vec<AwaitedKey>,
+    pub(crate) may_have_key: bool,
     /// As in [`Change`], but for the late events, which `placed` has.
     pub(crate) gaps: GapChanges,
     pub(crate) presumed: Vec<(OwnedEventId, u64)>,
@@ -126,6 +130,11 @@ impl<'a> Graph<'a> {
             doubts: HashMap::new(),
             has_rejoined: false,
             entry: None,
+            grounds: BTreeMap::new(),
+            revisits: Vec::new(),
+            review: None,
+            keys_no_longer_awaited: Vec::new(),
+            may_have_key: false,
             gaps: GapChanges::default(),
             presumed: Vec::new(),
             adopted: BTreeSet::new(),
@@ -143,7 +152,7 @@ impl<'a> Graph<'a> {
 
     /// Ends the turn. `None` means that it changed nothing.
     pub fn finish(mut self) -> Result<Option<(Writes, Change)>> {
-        if self.written_nodes.is_empty() {
+        if self.written_nodes.is_empty() && self.review.is_none() {
             return Ok(None);
         }
         self.unplace_failed_claims();
@@ -165,6 +174,11 @@ impl<'a> Graph<'a> {
             Writes {
                 head,
                 entry,
+                grounds: self.grounds,
+                revisits: self.revisits,
+                review: self.review,
+                keys_no_longer_awaited: self.keys_no_longer_awaited,
+                may_have_key: self.may_have_key,
                 nodes,
                 pages,
                 marks,
@@ -220,7 +234,11 @@ impl<'a> Graph<'a> {
         self.head.last_event += 1;
         node.no = self.head.last_event;
         self.numbers.get_mut().insert(node.id().clone(), node.no);
-        if !matches!(node.verdict, Verdict::Rejected(_)) {
+        self.assign_slot(node);
+    }
+
+    pub(crate) fn assign_slot(&mut self, node: &mut Node) {
+        if node.slot.is_none() && !node.is_rejected() {
             node.slot =
                 node.pdu.key().map(|key| self.slot(&key).unwrap_or_else(|| self.add_slot(key)));
         }
@@ -248,6 +266,14 @@ impl<'a> Graph<'a> {
 
     pub(crate) fn add_caveat(&mut self, id: &EventId, change: impl FnOnce(&mut Caveats)) {
         amend(id, self.caveats(id), change, &mut self.written_caveats);
+    }
+
+    pub(crate) fn ground(&self, no: EventNo) -> Ground {
+        self.grounds.get(&no).cloned().unwrap_or_else(|| self.storage.ground(no))
+    }
+
+    pub(crate) fn review(&self) -> Option<Review> {
+        self.review.unwrap_or_else(|| self.storage.review())
     }
 
     pub(crate) fn slot(&self, key: &StateKey) -> Option<SlotNo> {

@@ -21,29 +21,33 @@ mod hosted;
 mod knockers;
 mod levels;
 mod local;
-mod omitted;
 mod outline;
 mod past;
 mod pdu;
 mod receive;
 mod redaction;
 mod resolver;
+mod restrictions;
 mod rules;
 mod seal;
 mod serve;
 mod sides;
+mod status;
 mod storage;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod tips;
 mod trie;
 mod unaware;
-mod unchecked;
 mod unplace;
 
 pub use change::Change;
 pub use contested::Contested;
 pub use graph::{Graph, Server};
+pub use receive::Review;
 pub use resolver::{Conflict, Resolver, StandardResolver};
-pub use storage::{Caveats, Doubt, EventNo, Head, Marks, Node, Seal, SlotNo, Storage, Writes};
+pub use storage::{
+    AwaitedKey, Caveats, Doubt, EventNo, Ground, Head, Marks, Node, Revisit, Seal, SlotNo, Storage,
+    Writes,
+};
 pub use trie::Page;

@@ -4,7 +4,7 @@ use halyard_model::{Error, Result};
 use halyard_protocol::forks::{Outline, OutlineEvent, Standing};
 use ruma::EventId;
 
-use crate::{EventNo, Graph, storage::Verdict};
+use crate::{EventNo, Graph, status::Verdict};
 
 const EVENTS: usize = 40;
 const EVENTS_AFTER_CHOSEN: EventNo = 10;
@@ -26,7 +26,10 @@ impl Graph<'_> {
     fn describe(&self, no: EventNo) -> OutlineEvent {
         let node = self.node(no);
         let standing = match &node.verdict {
-            Verdict::Rejected(reason) => Standing::Rejected(reason.clone()),
+            Verdict::Waiting(_) | Verdict::Cleared { .. } => Standing::Unchecked,
+            Verdict::Rejected(reason) | Verdict::Revoked(reason) => {
+                Standing::Rejected(reason.clone())
+            }
             Verdict::SoftFailed => Standing::SoftFailed,
             _ if self.head.tips.contains_key(&no) => Standing::Tip,
             _ if node.is_established() => Standing::Accepted,

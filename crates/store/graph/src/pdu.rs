@@ -216,6 +216,14 @@ impl Pdu {
         ruma::signatures::content_hash(&object).is_ok_and(|hash| claimed() == Some(&hash.encode()))
     }
 
+    /// For two copies of one event. Its id covers no signature.
+    pub(crate) fn with_signatures_of(&self, copy: &Self) -> Self {
+        let mut object = self.object();
+        object.extend(copy.object().remove_entry("signatures"));
+        Self::parse(SignedEvent { id: self.id().clone(), pdu: Json::of(&object) })
+            .expect("no field that the graph needs has changed")
+    }
+
     /// A redaction with nothing but its target, which pruning drops before room version 11.
     pub(crate) fn without_reason(&self, rules: &RoomVersionRules) -> Self {
         let mut object = self.pruned(rules).object();

@@ -1,27 +1,33 @@
 //! Judges other servers' events: by their auth events, by the state before them, and by current
 //! state. Failing one of the first two rejects an event, and failing the last soft-fails it.
-//! What a server claims or replays is held back further: see `claims` and `past`.
+//! What a server claims or replays is held back further: see `claims` and `past`. What cannot be
+//! checked yet is kept without effect: see `waiting`.
 
 mod estimate;
+mod format_4;
 mod late;
 mod originals;
 mod pending;
+pub(crate) mod review;
 mod soft_failure;
+mod waiting;
 
 use std::{cell::OnceCell, sync::Arc};
 
 use halyard_model::{Error, Json, Membership, Result, SignedEvent};
 use halyard_protocol::rooms::{ReceiveEvents, Received, Source};
+pub use review::Review;
 use ruma::{EventId, OwnedEventId};
 
 use crate::{
-    Graph, Node,
+    Graph, Ground, Node, Revisit,
     batch::{Arrival, Batch},
     change::{Placement, Shown},
     graph::MAX_BRANCH_AUDIENCE_BYTES,
     past::JoinedAt,
     pdu::Pdu,
-    storage::{State, States, Verdict},
+    status::Verdict,
+    storage::{State, States},
 };
 
 /// The progress of one request.
@@ -37,6 +43,37 @@ struct Intake<'b, 'r> {
     estimate: estimate::Estimate,
     /// The resolution work that has gone into checking the estimate.
     checking_work: usize,
+    /// An event has been shown live, and then one has been left waiting.
+    has_news: bool,
+    has_waiting_after_news: bool,
+}
+
+impl<'b, 'r> Intake<'b, 'r> {
+    fn new(batch: &'b Batch<'r>, source: &'r Source, present: State) -> Self {
+        Self {
+            batch,
+            source,
+            present,
+            joined_at: OnceCell::new(),
+            has_replays: false,
+            released: Vec::new(),
+            estimate: estimate::Estimate::unknown(),
+            checking_work: 0,
+            has_news: false,
+            has_waiting_after_news: false,
+        }
+    }
+
+    /// A late event can be listed before a commit, but not inside one. So no commit has news on both
+    /// sides of an event that waits.
+    fn note_listing(&mut self, event: &Node, shown: Option<Shown>) -> Result<()> {
+        self.has_waiting_after_news |= self.has_news && event.is_waiting();
+        self.has_news |= shown == Some(Shown::Live);
+        match shown == Some(Shown::Live) && self.has_waiting_after_news {
+            true => Err(Error::too_large("the events must be committed in several parts")),
+            false => Ok(()),
+        }
+    }
 }
 
 /// Where an event goes, and how far that is known.
@@ -70,6 +107,7 @@ impl Graph<'_> {
         let forks_state = fields.state_key.is_some() && fields.prev_events != self.tip_ids(2);
         follows_current
             && !forks_state
+            && self.find(&event.id).is_none_or(|held| !held.is_waiting())
             && !self.head.is_forked()
             && (self.head.tips.len() == 1 || !closes_gap())
     }
@@ -82,7 +120,7 @@ impl Graph<'_> {
             return Err(Error::not_found("this server is not in the room"));
         }
         let batch = Batch::new(self, request);
-        // A join brings all that there is to have. What cannot be checked is left out of its state.
+        // A join brings all that there is to have. What is unsound is left out of its state.
         if !is_join && let Some(missing) = batch.missing(self) {
             return Ok(missing);
         }
@@ -92,20 +130,16 @@ impl Graph<'_> {
         if matches!(source, Source::Transaction) && request.events.len() > 1 {
             self.audience_bytes = MAX_BRANCH_AUDIENCE_BYTES;
         }
-        let joined_at = OnceCell::new();
-        self.mark_late_arrivals(&batch, &joined_at);
+        // First, since the batch's other events may rest on these.
+        let due = self.take_copies(&batch);
+        if !due.is_empty() {
+            self.start_review(&due);
+            self.continue_review()?;
+        }
+        let mut intake = Intake::new(&batch, source, self.head.current);
+        self.mark_late_arrivals(&batch, &intake.joined_at);
 
         let mut rejected = Vec::from_iter(batch.refused.clone());
-        let mut intake = Intake {
-            batch: &batch,
-            source,
-            present: self.head.current,
-            joined_at,
-            has_replays: false,
-            released: Vec::new(),
-            estimate: estimate::Estimate::unknown(),
-            checking_work: 0,
-        };
         for arrival in order {
             if let Verdict::Rejected(reason) = self.take(arrival, &mut intake)? {
                 rejected.push((arrival.pdu.id().clone(), reason));
@@ -113,14 +147,11 @@ impl Graph<'_> {
             self.list_released(&mut intake, false);
         }
         // Last, since the batch may have redacted an event, and has placed outliers as they were held.
-        for copy in request.events.iter().chain(&request.outliers) {
+        let copies = request.events.iter().chain(&request.outliers);
+        for copy in copies.filter(|copy| batch.unchecked(&copy.id).is_none()) {
             self.restore_original(copy, &mut intake);
         }
-        self.list_released(&mut intake, true);
-        if intake.has_replays {
-            self.keep_replays_from_sync(&intake.joined_at);
-        }
-        self.sync_soft_failed_redactions();
+        self.end_intake(&mut intake);
         if is_join || matches!(source, Source::Handshake) {
             request.events.iter().try_for_each(|event| self.require_accepted(event, &rejected))?;
         }
@@ -130,6 +161,14 @@ impl Graph<'_> {
             old.try_for_each(|id| self.require_standing(id))?;
         }
         Ok(Received::Done { rejected })
+    }
+
+    fn end_intake(&mut self, intake: &mut Intake) {
+        self.list_released(intake, true);
+        if intake.has_replays {
+            self.keep_replays_from_sync(&intake.joined_at);
+        }
+        self.sync_soft_failed_redactions();
     }
 
     /// Records a local user's invite, knock or leave in a room whose events do not reach us.
@@ -176,25 +215,22 @@ impl Graph<'_> {
         let held = self.find(pdu.id());
         let mut node =
             held.as_deref().cloned().unwrap_or_else(|| Self::unstored(pdu.clone(), &auth));
-        if held.is_none()
-            && let Err(reason) = self.check_own_auth(&node, &auth)
-        {
-            node.verdict = rejection(&reason);
+        if held.is_none() {
+            node.verdict = self.first_verdict(&node, &auth, intake.batch.unchecked(pdu.id()));
         }
         if *is_outlier {
-            let verdict = self.keep_as_outlier(node, intake);
-            if verdict == Verdict::Accepted
-                && matches!(intake.source, Source::Backfill)
-                && let Some(event) = self.find(pdu.id())
-            {
-                self.apply_unplaced_redaction(&event);
-            }
-            return Ok(verdict);
+            return Ok(self.keep_as_outlier(node, intake));
         }
 
+        let lacked = self.lacked_of(pdu, given_state.unwrap_or_default());
+        let mut ground = Ground { lacked, was_outlier: held.is_some(), ..Ground::default() };
         let (before, basis) = match (self.state_from_parents(pdu)?, given_state) {
             (Some(state), _) => (state, Basis::Parents),
-            (None, Some(claim)) => (self.state_from_claim(pdu, claim)?, Basis::Claim),
+            (None, Some(given)) => {
+                let claim =
+                    self.claim_of(pdu, given, !matches!(intake.source, Source::Backfill))?;
+                (self.state_on_claim(ground.claim.insert(claim), &ground.lacked)?, Basis::Claim)
+            }
             (None, None) => return unjudged(),
         };
         let is_past = match intake.source {
@@ -214,6 +250,18 @@ impl Graph<'_> {
                 node.verdict = Verdict::SoftFailed;
             }
         }
+        let is_sent = matches!(intake.source, Source::Transaction | Source::Backfill);
+        if (failure.is_some() || node.verdict == Verdict::SoftFailed)
+            && is_sent
+            && held.is_none()
+            && self.review().is_some()
+        {
+            // The states that fail it may yet get what a review has to put in.
+            (node.verdict, failure) = (Verdict::Waiting(Box::default()), None);
+        }
+        if let (Verdict::Waiting(wait), Source::Transaction) = (&mut node.verdict, intake.source) {
+            wait.beside = self.tips_beside(pdu);
+        }
         let node = match failure {
             None => self.place(node, Some(footing.before)),
             // It gets no place, so it is judged afresh when an honest server brings it.
@@ -229,9 +277,28 @@ impl Graph<'_> {
             Some(reason) => self.place(Node { verdict: rejection(&reason), ..node }, Some(before)),
         };
         intake.released.extend(self.apply_earlier_redactions(&node));
+        self.note_ground(&node, ground, footing.is_past);
+        if node.is_waiting() && !self.still_waits(&node) {
+            self.start_review(std::slice::from_ref(&node));
+        }
         self.link(&node, footing, intake)?;
         self.show(&node, footing, intake);
+        if !footing.is_past {
+            intake.note_listing(&node, self.placed.last().map(|it| it.shown))?;
+        }
         Ok(node.verdict.clone())
+    }
+
+    fn note_ground(&mut self, event: &Node, mut ground: Ground, is_past: bool) {
+        if is_past {
+            ground.closed = self.unchecked_visibility(&event.pdu, &ground.lacked);
+        }
+        if ground.was_outlier {
+            self.revisits.push((self.head.last_event, Revisit::Placed(event.no)));
+        }
+        if ground != Ground::default() {
+            self.grounds.insert(event.no, ground);
+        }
     }
 
     fn keep_as_outlier(&mut self, event: Node, intake: &mut Intake) -> Verdict {
@@ -298,6 +365,12 @@ impl Graph<'_> {
             self.advance_tips(&replaced, Some(event));
         } else {
             self.mark(event.id(), |marks| marks.superseded = false);
+        }
+        for orphan in &orphans {
+            let id = self.node(*orphan).id().clone();
+            if self.caveats(&id).is_on_claim && self.missing_parents(&id).is_empty() {
+                self.revisits.push((self.head.last_event, Revisit::GapClosed(*orphan)));
+            }
         }
         self.confirm_claims(&orphans)
     }
@@ -396,7 +469,11 @@ impl Graph<'_> {
     }
 }
 
-/// Drops the detail after the colon, which may quote content: reasons are logged and shown.
 fn rejection(reason: &str) -> Verdict {
-    Verdict::Rejected(reason.split_once(": ").map_or(reason, |(gist, _)| gist).to_owned())
+    Verdict::Rejected(gist(reason))
+}
+
+/// Drops the detail after the colon, which may quote content: reasons are logged and shown.
+fn gist(reason: &str) -> String {
+    reason.split_once(": ").map_or(reason, |(gist, _)| gist).to_owned()
 }

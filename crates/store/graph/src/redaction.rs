@@ -25,7 +25,8 @@ use crate::{
     change::{Placement, Shown},
     graph::{CREATE, POWER_LEVELS},
     pdu::Pdu,
-    storage::{State, Verdict},
+    status::Verdict,
+    storage::State,
 };
 
 /// How many redactions may wait for one absent event.
@@ -106,22 +107,6 @@ impl Graph<'_> {
         }
     }
 
-    /// For a redaction whose history is held back. It has no place to be judged at, so it erases only
-    /// what a soft-failed one would, or what its sender could erase now.
-    pub(crate) fn apply_unplaced_redaction(&mut self, event: &Node) {
-        let target = event.pdu.redacts(&self.rules).and_then(|id| self.find(&id));
-        let Some(target) = target.filter(|it| it.slot != Some(CREATE)) else { return };
-        let current = self.head.current;
-        let has_power =
-            || self.cites_power(event, Redact) && self.has_power(current, event.sender(), Redact);
-        if is_own_message(&target.pdu, event)
-            || self.check_as_news(event, current).is_ok()
-                && (self.may_redact(&target.pdu, event) || has_power())
-        {
-            self.erase(&target, event);
-        }
-    }
-
     /// Returns the redactions that were withheld, and that clients may now see.
     pub(crate) fn apply_earlier_redactions(&mut self, target: &Node) -> Vec<Arc<Node>> {
         let mut waiting = Vec::new();
@@ -169,12 +154,6 @@ impl Graph<'_> {
         let earlier = cited.into_iter().flat_map(|it| self.memberships_up_to(it));
         !self.has_power_among(&auth, redaction.sender(), Redact)
             && earlier.take_while(|it| it.no >= levels.no).all(|it| it.no != levels.no)
-    }
-
-    /// Whether an event that we do not hold yet will be redacted when it comes.
-    pub(crate) fn awaits_redaction(&self, target: &Pdu) -> bool {
-        let waiting = self.marks(target.id()).redactions;
-        waiting.into_iter().any(|redaction| self.may_redact(target, &self.node(redaction)))
     }
 
     fn may_redact(&self, target: &Pdu, redaction: &Node) -> bool {

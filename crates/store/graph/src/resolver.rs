@@ -118,7 +118,7 @@ impl<'a> Conflict<'a> {
                 state.get(&(kind, key)).copied().cloned().or_else(|| self.cited(event, kind, key))
             };
             let is_allowed = || rules::check(&self.rules.authorization, event, &lookup).is_ok();
-            // A stand-in lacks auth events, which wait for the same key.
+            // The state may lack a stand-in's auth events, which wait for the same key.
             if event.stands_in() || !event.rejected() && is_allowed() {
                 state.insert(key_of(event), event);
             }

@@ -12,7 +12,8 @@ use rustc_hash::FxHashSet;
 use crate::{
     EventNo, Graph, Node,
     graph::{JOIN_RULES, POWER_LEVELS},
-    storage::{Seal, State, Verdict},
+    status::Verdict,
+    storage::{Seal, State},
 };
 
 impl Graph<'_> {

@@ -23,7 +23,7 @@ use crate::{
     graph::{CREATE, JOIN_RULES, POWER_LEVELS, SERVER_ACL},
     local::MAX_PARENTS,
     pdu::{Fields, Pdu},
-    storage::{Seal, State},
+    storage::{Doubt, Seal, State},
 };
 
 const MAX_WALK_EVENTS: u32 = 1_000;
@@ -207,7 +207,7 @@ impl Graph<'_> {
     }
 
     fn served(&self, id: &EventId) -> Result<Arc<Node>> {
-        let event = self.find(id).filter(|event| !event.rejected());
+        let event = self.find(id).filter(|event| !event.rejected() && !event.is_waiting());
         event.ok_or_else(|| Error::not_found("the room has no such event"))
     }
 
@@ -233,13 +233,13 @@ impl Graph<'_> {
             };
             let event = self.node(event);
             next = event.pdu.fields.prev_events.clone();
-            found.extend(Some(event).filter(|event| !event.rejected()));
+            found.extend(Some(event).filter(|event| !event.rejected() && !event.is_waiting()));
         }
         found
     }
 
     /// All that these events cite as auth events, directly or not, oldest first.
-    fn auth_chain(&self, events: &[EventNo]) -> Vec<EventNo> {
+    pub(crate) fn auth_chain(&self, events: &[EventNo]) -> Vec<EventNo> {
         // From version 12 no event cites the create event, but every check needs it.
         let mut chain = FxHashSet::from_iter(self.head.create);
         let mut pending = events.to_vec();
@@ -274,9 +274,9 @@ impl Graph<'_> {
     pub(crate) fn as_placed_by(&self, event: &Node, members: &[SlotNo]) -> SignedEvent {
         let pruned = event.pdu.pruned(&self.rules);
         let was_open = |state| {
-            let doubted = self.doubt(event.id()).map(|it| it.visibility);
             self.has_member(state, members, Visibility::Joined)
-                || doubted.unwrap_or_else(|| self.visibility(state)) == Visibility::WorldReadable
+                || self.visibility_for_peers(event, self.doubt(event.id()), state)
+                    == Visibility::WorldReadable
         };
         match event.states.is_some_and(|it| was_open(it.before))
             || event.is_state()
@@ -311,7 +311,7 @@ impl Graph<'_> {
     /// An outlier's visibility is unknown, but outliers are state that any server in the room may fetch.
     fn is_visible(&self, event: &Node, members: &[SlotNo]) -> bool {
         let doubt = self.doubt(event.id());
-        let sees = |state| match doubt.map_or_else(|| self.visibility(state), |it| it.visibility) {
+        let sees = |state| match self.visibility_for_peers(event, doubt, state) {
             Visibility::WorldReadable | Visibility::Shared => true,
             closed => members
                 .iter()
@@ -322,6 +322,11 @@ impl Graph<'_> {
             // A redaction may have been held back because nobody can tell who may read it.
             None => event.pdu.redacts(&self.rules).is_none(),
         }
+    }
+
+    fn visibility_for_peers(&self, event: &Node, doubt: Option<Doubt>, state: State) -> Visibility {
+        let visibility = doubt.map_or_else(|| self.visibility(state), |it| it.visibility);
+        self.ground(event.no).closed.map_or(visibility, |closed| closed.max(visibility))
     }
 
     /// Every event leaves the graph this way. Signing is the dearest step of a message, so one in a

@@ -12,9 +12,11 @@ use serde_json::value::RawValue;
 use smallvec::SmallVec;
 
 use crate::{
+    Review,
     chain::Chain,
     conflict::Resolved,
     pdu::Pdu,
+    status::Verdict,
     trie::{Page, Trie},
 };
 
@@ -35,6 +37,10 @@ pub trait Storage {
     fn marks(&self, id: &EventId) -> Marks;
     fn caveats(&self, id: &EventId) -> Caveats;
     fn doubt(&self, id: &EventId) -> Option<Doubt>;
+    fn ground(&self, no: EventNo) -> Ground;
+    /// The `nth` that was recorded while `after` was the room's last event, from 0.
+    fn revisit(&self, after: EventNo, nth: u32) -> Option<Revisit>;
+    fn review(&self) -> Option<Review>;
     fn seal(&self) -> Option<Seal>;
     /// The last event that a server could read when a user of its last ceased to be joined in
     /// current state, or 0 if none ever has.
@@ -58,6 +64,15 @@ pub struct Writes {
     pub marks: Vec<(OwnedEventId, Marks)>,
     pub caveats: Vec<(OwnedEventId, Caveats)>,
     pub doubts: Vec<(OwnedEventId, Doubt)>,
+    pub grounds: BTreeMap<EventNo, Ground>,
+    /// In order, each with the room's last event at the time.
+    pub revisits: Vec<(EventNo, Revisit)>,
+    /// `Some(None)` ends the room's review.
+    pub review: Option<Option<Review>>,
+    /// What some of `nodes` awaited before this commit.
+    pub keys_no_longer_awaited: Vec<AwaitedKey>,
+    /// A server whose key is awaited has been seen to sign with one that we have.
+    pub may_have_key: bool,
     pub seal: Option<Seal>,
     pub departures: BTreeMap<OwnedServerName, EventNo>,
     pub causes: BTreeMap<OwnedServerName, EventNo>,
@@ -158,17 +173,7 @@ pub struct Node {
     pub(crate) redacted_by: Option<EventNo>,
 }
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub(crate) enum Verdict {
-    Accepted,
-    /// Allowed by its own state but not by current state: it counts once something cites it.
-    SoftFailed,
-    Rejected(String),
-    /// An invite, knock or leave that we could not check, and that is no part of the graph.
-    OutOfBand,
-}
-
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) struct States {
     pub before: State,
     pub after: State,
@@ -186,15 +191,6 @@ impl Node {
     /// Roughly the memory that it holds.
     pub fn bytes(&self) -> usize {
         256 + 2 * self.pdu.signed.pdu.as_str().len()
-    }
-
-    pub(crate) fn is_rejected(&self) -> bool {
-        matches!(self.verdict, Verdict::Rejected(_))
-    }
-
-    /// Accepted at its own place in the graph, as opposed to an outlier or a failed event.
-    pub(crate) fn is_established(&self) -> bool {
-        self.verdict == Verdict::Accepted && self.states.is_some()
     }
 }
 
@@ -231,6 +227,52 @@ pub struct Doubt {
     pub(crate) visibility: Visibility,
     /// It came after a descendant, so it may precede whatever is deeper than it.
     pub(crate) is_history: bool,
+}
+
+/// What a review needs to work out an event's state again, where its parents do not tell. Most have none.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Ground {
+    pub(crate) claim: Option<Claim>,
+    /// The events of the state that was given for it which waited for a key, in the order of their slots.
+    pub(crate) lacked: Vec<EventNo>,
+    /// It got its place after its number.
+    pub(crate) was_outlier: bool,
+    /// It is history that follows an unchecked visibility, and is read by that if it is the stricter.
+    pub(crate) closed: Option<Visibility>,
+}
+
+/// Another server's word for the state after an event's missing parents.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    /// Without what it [lacked](Ground::lacked).
+    pub state: State,
+    /// The parents that were not missing.
+    pub parents: Vec<EventNo>,
+}
+
+/// Where the order of the events' numbers is not the order in which their states depend on each other.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Revisit {
+    /// An outlier got its place.
+    Placed(EventNo),
+    /// The last missing parent of an event on a claim got its place.
+    GapClosed(EventNo),
+}
+
+impl Revisit {
+    pub(crate) fn event(self) -> EventNo {
+        let (Self::Placed(event) | Self::GapClosed(event)) = self;
+        event
+    }
+}
+
+/// An event whose own signature lacks a key.
+#[derive(Clone, Debug, PartialEq)]
+pub struct AwaitedKey {
+    /// As in [`halyard_protocol::unchecked::Unchecked`].
+    pub key: String,
+    pub written_ms: u64,
+    pub event: EventNo,
 }
 
 /// Closes the messages up to `last` to all servers but those in `readers`.

@@ -1,7 +1,7 @@
 //! Gives events their place, keeps the tips, and keeps current state the resolution of them all.
 //!
-//! A tip is an accepted event whose state no accepted descendant has taken in. A rejected or
-//! soft-failed event is never one, nor is one of the `past`, and their parents stay tips until an
+//! A tip is an accepted event whose state no accepted descendant has taken in. A rejected, waiting
+//! or soft-failed event is never one, nor is one of the `past`, and their parents stay tips until an
 //! accepted event cites them. A descendant whose state is only claimed has taken in nothing: see
 //! `claims`. No tip is dropped for any other reason, except by a rejoin.
 
@@ -15,7 +15,7 @@ use crate::{
     EventNo, Graph, Node,
     conflict::Resolved,
     graph::CREATE,
-    storage::{State, States, Verdict},
+    storage::{State, States},
 };
 
 /// The resolutions of one turn.
@@ -67,6 +67,12 @@ impl Graph<'_> {
         Ok((result, resolved))
     }
 
+    /// For when an event's verdict changes, so that the same states may have another resolution.
+    pub(crate) fn forget_resolutions(&mut self) {
+        self.resolutions.results.clear();
+        (self.resolutions.unsettled, self.head.last_resolved) = (true, None);
+    }
+
     /// The head holds the result of an earlier turn's resolution, which need not be repeated.
     fn note_stored_resolution(&mut self) {
         let Resolutions { results, unsettled, .. } = &mut self.resolutions;
@@ -81,15 +87,18 @@ impl Graph<'_> {
         if node.no == 0 {
             self.assign_number(&mut node);
         }
-        let slot = node.slot.filter(|_| !matches!(node.verdict, Verdict::Rejected(_)));
-        if slot == Some(CREATE) {
+        if node.slot == Some(CREATE) && !node.is_rejected() && !node.is_waiting() {
             self.head.create = Some(node.no);
         }
-        node.states = before.map(|before| {
-            let after = self.forest.with(before, slot.map(|slot| (slot, node.no)));
-            States { before, after }
-        });
+        node.states = before.map(|before| States { before, after: self.state_with(&node, before) });
         self.store(node)
+    }
+
+    /// The state after an event.
+    pub(crate) fn state_with(&mut self, event: &Node, before: State) -> State {
+        let counts =
+            if event.is_waiting() { self.restricts(event, before) } else { !event.is_rejected() };
+        self.forest.with(before, event.slot.filter(|_| counts).map(|slot| (slot, event.no)))
     }
 
     /// Ends the tips among `replaced`, whose states `tip` has taken in, or an existing tip if none.
@@ -123,7 +132,7 @@ impl Graph<'_> {
     }
 
     pub(crate) fn was_tip(&self, event: &Node) -> bool {
-        event.is_established() && !self.is_past(event)
+        self.head.tips.contains_key(&event.no) || event.is_established() && !self.is_past(event)
     }
 
     pub(crate) fn tip_ids(&self, newest: usize) -> Vec<OwnedEventId> {

@@ -6,7 +6,7 @@
 
 use std::collections::HashSet;
 
-use crate::{Graph, Node, storage::Verdict};
+use crate::{Graph, Node, status::Verdict};
 
 impl Graph<'_> {
     /// Takes back the places that this turn gave on a claim, where nothing accepted stands on them.
@@ -27,7 +27,11 @@ impl Graph<'_> {
         let (mut built_on, mut unplaced) = (HashSet::new(), HashSet::new());
         for (event, _) in events.iter().rev() {
             let id = event.id();
-            if !on_claim.contains(id) || built_on.contains(id) || self.marks(id).late {
+            if !on_claim.contains(id)
+                || built_on.contains(id)
+                || self.marks(id).late
+                || self.marks(id).superseded
+            {
                 built_on.extend(&event.pdu.fields.prev_events);
                 continue;
             }

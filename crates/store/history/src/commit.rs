@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use halyard_model::{
-    CommitNo, Delta, Error, Event, GapChanges, Hint, Membership, Result, RoomCommit, RoomTotals,
-    StateKey, TimelineEvent, UnreadChanges, Visibility,
+    Audience, CommitNo, Delta, Error, Event, GapChanges, Hint, Membership, Result, RoomCommit,
+    RoomTotals, StateKey, TimelineEvent, UnreadChanges,
 };
 use halyard_partition::{Rows, THIS_COMMIT, Txn};
 use halyard_protocol::history::{AdmitReader, Forget, NoteKeyChange};
@@ -31,8 +31,8 @@ pub struct RoomChange {
     /// Earlier events that are now redacted, already pruned. One without `redacted_because` had come
     /// pruned, and is now whole. Unknown ones are skipped.
     pub redacted: Vec<Arc<Event>>,
-    /// Earlier events, each with the history visibility that it turns out to have. Unlisted ones are skipped.
-    pub restated: Vec<(OwnedEventId, Visibility)>,
+    /// Earlier events, each with the audience that it turns out to have. Unlisted ones are skipped.
+    pub restated: Vec<(OwnedEventId, Audience)>,
 }
 
 /// Indexes `change` and publishes it. Call it at most once in a command.
@@ -78,7 +78,7 @@ pub fn commit(
         rewritten.push(changed[0].clone());
         body.redacted.extend(changed);
     }
-    body.redacted.extend(events::set_visibilities(txn, room, restated));
+    body.redacted.extend(gaps::readers::replace(txn, server_name, room, restated));
     let first_in_sync = timeline.iter().position(|shown| !shown.backfill);
     let placed = timeline.into_iter().enumerate().map(|(index, shown)| {
         if !shown.backfill {

@@ -112,23 +112,6 @@ pub fn admit(
     Some(stored.shown.event)
 }
 
-/// Gives events of the timeline a history visibility, where that is stricter. Of those that change, it
-/// returns the last that a commit brought: a cache that drops that commit drops all earlier ones too.
-pub fn set_visibilities(
-    txn: &mut Txn,
-    room: &RoomId,
-    events: Vec<(OwnedEventId, Visibility)>,
-) -> Option<Arc<Event>> {
-    let changed = events.into_iter().filter_map(|(id, visibility)| {
-        let mut stored = find(txn, room, &id)
-            .filter(|it| it.in_timeline && it.shown.audience.visibility < visibility)?;
-        stored.shown.audience.visibility = visibility;
-        put(txn, room, &stored);
-        Some(stored)
-    });
-    Some(changed.max_by_key(|it| (it.place.index >= 0, it.place))?.shown.event)
-}
-
 fn rewrite(
     txn: &mut Txn,
     room: &RoomId,

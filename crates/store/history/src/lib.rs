@@ -34,7 +34,7 @@ pub use commit::{RoomChange, commit};
 pub use erased_users::hide_erased;
 pub use finding::{have_changed, setting};
 pub use gaps::{
-    holes::{missing_depth, pass_keyless, read as read_holes},
+    holes::{missing_depth, read as read_holes},
     migration::{Refiling, first_live_event, record_hole},
 };
 use halyard_partition::Builder;

@@ -206,14 +206,15 @@ pub fn read_deltas(view: &View, query: ReadDeltas) -> Result<Vec<At<Delta>>> {
     Ok(deltas.filter_map(|(commit, it)| view.at((commit, it.with_event(view, &room)))).collect())
 }
 
-/// Each member delta after commit `after`, oldest first, as its user and the membership that it
+/// Each member delta in these commits, oldest first, as its user and the membership that it
 /// replaced.
 pub fn former_memberships<'a>(
     rows: &'a Rows,
     room: &'a RoomId,
     after: CommitNo,
+    upto: CommitNo,
 ) -> impl Iterator<Item = (OwnedUserId, Option<Membership>)> {
-    let deltas = DELTAS.range(rows, between(room, after, THIS_COMMIT)).flat_map(|row| row.value);
+    let deltas = DELTAS.range(rows, between(room, after, upto)).flat_map(|row| row.value);
     deltas.filter(|delta| delta.key.is_member()).filter_map(|StoredDelta { key, old, .. }| {
         Some((UserId::parse(key.key).ok()?, old.and_then(|old| old.membership)))
     })

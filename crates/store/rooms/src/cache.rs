@@ -5,7 +5,8 @@
 use std::{cell::RefCell, collections::HashMap, sync::Arc};
 
 use halyard_graph::{
-    Caveats, Doubt, EventNo, Head, Marks, Node, Page, Seal, SlotNo, Storage, Writes,
+    Caveats, Doubt, EventNo, Ground, Head, Marks, Node, Page, Review, Revisit, Seal, SlotNo,
+    Storage, Writes,
 };
 use halyard_history::HistoryMemo;
 use halyard_model::StateKey;
@@ -119,6 +120,18 @@ impl Storage for CachedRows<'_> {
 
     fn doubt(&self, id: &EventId) -> Option<Doubt> {
         self.rows.doubt(id)
+    }
+
+    fn ground(&self, no: EventNo) -> Ground {
+        self.rows.ground(no)
+    }
+
+    fn revisit(&self, after: EventNo, nth: u32) -> Option<Revisit> {
+        self.rows.revisit(after, nth)
+    }
+
+    fn review(&self) -> Option<Review> {
+        self.rows.review()
     }
 
     fn seal(&self) -> Option<Seal> {

@@ -4,6 +4,7 @@ use halyard_graph::{Graph, Head, Server};
 use halyard_model::{Error, Json, Result, now_ms};
 use halyard_partition::Txn;
 use halyard_protocol::Disorder;
+use halyard_protocol::errands::{Errand, JoinRoom, Task};
 use halyard_protocol::rooms::{
     CreateRoom, Draft, ImportRoom, PrepareEvent, ReceiveEvents, ReceiveFrom, Received,
     RecordMembership, RecordOwnMembership, SendEvent, SendEvents, Source,
@@ -12,9 +13,8 @@ use ruma::{OwnedEventId, RoomVersionId};
 use serde_json::Value;
 
 use crate::{
-    creation, hosted,
+    creation, errands, hosted,
     inbox::invites,
-    omitted::Returned,
     order,
     tables::{HEADS, TRANSACTIONS},
     turn::{Turn, unknown_room},
@@ -148,15 +148,13 @@ pub fn receive_events(server: &Server, txn: &mut Txn, command: ReceiveEvents) ->
     if let Source::RemoteJoin(version) = &command.source {
         turn = turn.with_version(version)?;
     }
-    let returned = Returned::among(&turn, &command);
     if matches!(command.source, Source::Backfill)
-        || !returned.is_empty()
         || !turn.run(|graph| Ok(graph.is_plain_continuation(&command)))?
     {
         turn.txn.need_time()?;
     }
     let known = turn.head().map(Head::last_event);
-    let received = returned.receive(&mut turn, &command)?;
+    let received = turn.run(|graph| graph.receive(&command))?;
     if let Received::Done { rejected } = &received {
         if matches!(command.source, Source::Handshake) && turn.head().map(Head::last_event) > known
         {
@@ -164,6 +162,19 @@ pub fn receive_events(server: &Server, txn: &mut Txn, command: ReceiveEvents) ->
         }
         metrics::counter!("halyard_room_events_rejected_total").increment(rejected.len() as u64);
     }
+    Ok(received)
+}
+
+pub fn join_room(server: &Server, txn: &mut Txn, command: JoinRoom) -> Result<Received> {
+    let JoinRoom { user, receive } = command;
+    if !matches!(receive.source, Source::RemoteJoin(_)) {
+        return Err(Error::invalid_param("the events are not a join's"));
+    }
+    let room = receive.room.clone();
+    let received = receive_events(server, txn, receive)?;
+    // Others have had the join for a while, and no change of keys was announced to the room meanwhile.
+    halyard_history::note_rekeyed(txn, &room, &user);
+    errands::end(txn, &Errand::new(&room, Task::Leave, user));
     Ok(received)
 }
 

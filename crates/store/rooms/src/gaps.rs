@@ -7,24 +7,14 @@ use std::sync::Arc;
 
 use halyard_graph::Server;
 use halyard_model::{Event, Result};
-use halyard_partition::{Txn, View};
+use halyard_partition::View;
 use halyard_protocol::{
-    gaps::{IsOwed, PassKeyless, ReadIfMissing, ReadPastState},
+    gaps::{IsOwed, ReadIfMissing, ReadPastState},
     rooms::{FindStripped, Moment, Question, ReadQuestions},
 };
 use ruma::OwnedEventId;
 
-use crate::{queries::read, turn::Turn};
-
-pub fn pass_keyless(server: &Server, txn: &mut Txn, mut command: PassKeyless) -> Result<()> {
-    let PassKeyless { room, behind, .. } = &mut command;
-    Turn::new(server, txn, room).run(|graph| {
-        behind.retain(|(id, _)| id.as_str().len() <= ruma::ID_MAX_BYTES && !graph.holds(id, true));
-        Ok(())
-    })?;
-    halyard_history::pass_keyless(txn, command);
-    Ok(())
-}
+use crate::queries::read;
 
 pub fn read_if_missing(
     server: &Server,

@@ -16,7 +16,7 @@ use halyard_protocol::{
 use ruma::{OwnedRoomId, OwnedUserId, RoomId, UserId};
 use serde_json::Value;
 
-use crate::{command, commands, errands, omitted, tables::EVENT_NUMBERS};
+use crate::{command, commands, errands, tables::EVENT_NUMBERS};
 
 const HANDSHAKES: Table<(OwnedRoomId, OwnedUserId, u64), HandshakeState> =
     Table::new(TableNo::Handshakes);
@@ -93,7 +93,7 @@ fn fenced<C>(
 /// A refusal discards the commit, so the errand that undoes the join stays.
 fn commit_join(server: &Server, txn: &mut Txn, join: JoinRoom) -> Result<()> {
     let ours = join.receive.events.first().map(|event| event.id.clone());
-    match omitted::join_room(server, txn, join)? {
+    match commands::join_room(server, txn, join)? {
         Received::Done { rejected } => {
             let rejection = rejected.into_iter().find(|(id, _)| Some(id) == ours.as_ref());
             rejection.map_or(Ok(()), |(_, why)| Err(Error::forbidden(why)))

@@ -13,7 +13,6 @@ mod gaps;
 mod handshakes;
 mod hosted;
 mod inbox;
-mod omitted;
 mod order;
 mod pending;
 mod queries;
@@ -22,6 +21,7 @@ mod traffic;
 mod turn;
 mod unsent;
 mod upgrades;
+mod waiting;
 mod withdrawal;
 
 use std::sync::Arc;
@@ -42,6 +42,7 @@ pub fn register(builder: &mut Builder, server: Server) {
     builder.migration(Migration::of_rooms("gaps-by-depth", move |txn, room, step| {
         gaps::migration::run(&migrating, txn, room, step)
     }));
+    waiting::register(builder, &server);
     unsent::register(builder);
     builder
         .command(command(&server, commands::create_room))
@@ -55,9 +56,7 @@ pub fn register(builder: &mut Builder, server: Server) {
         .command(command(&server, commands::prepare_event))
         .command(command(&server, commands::receive_events))
         .command(command(&server, commands::receive_from))
-        .slow_command(command(&server, omitted::join_room))
-        .slow_command(command(&server, omitted::pass_over))
-        .slow_command(command(&server, gaps::pass_keyless))
+        .slow_command(command(&server, commands::join_room))
         .slow_command(command(&server, contested::cite))
         .command(command(&server, withdrawal::withdraw))
         .command(command(&server, commands::record_membership))
@@ -77,7 +76,6 @@ pub fn register(builder: &mut Builder, server: Server) {
         .query(query(&server, gaps::find_stripped))
         .query(query(&server, gaps::read_questions))
         .query(query(&server, absence::read_absence))
-        .query(query(&server, omitted::read))
         .query(query(&server, unsent::read_if_redacted))
         .query(query(&server, queries::find_unknown));
 }

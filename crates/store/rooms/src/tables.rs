@@ -6,7 +6,8 @@
 use std::sync::Arc;
 
 use halyard_graph::{
-    Caveats, Doubt, EventNo, Head, Marks, Node, Page, Seal, SlotNo, Storage, Writes,
+    Caveats, Doubt, EventNo, Ground, Head, Marks, Node, Page, Review, Revisit, Seal, SlotNo,
+    Storage, Writes,
 };
 use halyard_model::{MEMBER, StateKey};
 use halyard_partition::{Rows, Table, TableNo, Txn};
@@ -35,6 +36,9 @@ const DEPARTURES: Table<(OwnedRoomId, OwnedServerName), EventNo> =
 const CAUSES: Table<(OwnedRoomId, OwnedServerName), EventNo> =
     Table::new(TableNo::Causes).undoable();
 const DOUBTS: Table<(OwnedRoomId, OwnedEventId), Doubt> = Table::new(TableNo::Doubts).undoable();
+const GROUNDS: Table<(OwnedRoomId, EventNo), Ground> = Table::new(TableNo::EventGrounds).undoable();
+const REVISITS: Table<(OwnedRoomId, EventNo, u32), Revisit> = Table::new(TableNo::Revisits);
+const REVIEWS: Table<(OwnedRoomId,), Review> = Table::new(TableNo::Reviews).undoable();
 const SEALS: Table<(OwnedRoomId,), Seal> = Table::new(TableNo::Seals).undoable();
 /// Disk format 4 wrote 0 for none.
 pub const ENTRIES: Table<(OwnedRoomId,), EventNo> = Table::new(TableNo::RoomEntries);
@@ -67,6 +71,18 @@ impl Storage for RoomRows<'_> {
 
     fn doubt(&self, id: &EventId) -> Option<Doubt> {
         DOUBTS.get(self.rows, (self.room, id))
+    }
+
+    fn ground(&self, no: EventNo) -> Ground {
+        GROUNDS.get(self.rows, (self.room, no)).unwrap_or_default()
+    }
+
+    fn revisit(&self, after: EventNo, nth: u32) -> Option<Revisit> {
+        REVISITS.get(self.rows, (self.room, after, nth))
+    }
+
+    fn review(&self) -> Option<Review> {
+        REVIEWS.get(self.rows, (self.room,))
     }
 
     fn seal(&self) -> Option<Seal> {
@@ -132,6 +148,18 @@ pub fn write(txn: &mut Txn, room: &RoomId, earlier: &Head, writes: &Writes) {
     writes.marks.iter().for_each(|(id, marks)| MARKS.put(txn, (room, id), marks));
     writes.caveats.iter().for_each(|(id, caveats)| CAVEATS.put(txn, (room, id), caveats));
     writes.doubts.iter().for_each(|(id, doubt)| DOUBTS.put(txn, (room, id), doubt));
+    writes.grounds.iter().for_each(|(no, ground)| GROUNDS.put(txn, (room, *no), ground));
+    for run in writes.revisits.chunk_by(|one, other| one.0 == other.0) {
+        let last = REVISITS.scan(txn, (room, run[0].0)).next_back();
+        for (nth, (after, revisit)) in (last.map_or(0, |row| row.key.2 + 1)..).zip(run) {
+            REVISITS.put(txn, (room, *after, nth), revisit);
+        }
+    }
+    match &writes.review {
+        Some(Some(review)) => REVIEWS.put(txn, (room,), review),
+        Some(None) => REVIEWS.delete(txn, (room,)),
+        None => {}
+    }
     writes.seal.iter().for_each(|seal| SEALS.put(txn, (room,), seal));
     writes.departures.iter().for_each(|(server, last)| DEPARTURES.put(txn, (room, server), last));
     writes.causes.iter().for_each(|(server, cause)| CAUSES.put(txn, (room, server), cause));

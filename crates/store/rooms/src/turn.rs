@@ -14,10 +14,10 @@ use crate::{
     gaps::background,
     hosted,
     inbox::{self, invites, receipts},
-    omitted, pending,
+    pending,
     tables::{self, HEADS, RoomRows},
     traffic::Traffic,
-    unsent, upgrades, withdrawal,
+    unsent, upgrades, waiting, withdrawal,
 };
 
 /// A job that fails starts again from its first user.
@@ -91,6 +91,7 @@ impl<'a> Turn<'a> {
             if had_state {
                 background::note(self.txn, self.room, &change);
             }
+            waiting::note(self.txn, self.room, &writes);
             contested::note_fork(self.txn, self.room, &writes.head);
             if let tips @ 2.. = writes.head.tip_count() {
                 metrics::histogram!("halyard_room_tips").record(tips as f64);
@@ -128,7 +129,7 @@ impl<'a> Turn<'a> {
             self.cache.insert(cache).absorb(writes);
             self.new_head = None;
             if is_last_out {
-                omitted::send_farewell(self, self.room, farewell)?;
+                waiting::send_farewell(self, self.room, farewell)?;
                 self.step_outside(is_federated)?;
             }
             if is_news_of_fork {

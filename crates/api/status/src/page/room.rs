@@ -116,6 +116,7 @@ impl Page<'_> {
                 Standing::Accepted => {}
                 Standing::Tip => span.tag.good { "tip" }
                 Standing::SoftFailed => span.tag.warn { "soft-failed" }
+                Standing::Unchecked => span.tag.warn { "waits for a key" }
                 Standing::Outlier => span.tag.plain { "outlier" }
                 Standing::Rejected(reason) => span.tag.bad { "rejected: " (reason) }
             }

@@ -11,6 +11,7 @@ fn ids(letters: &str) -> Vec<OwnedEventId> {
 fn event(id: &str, parents: &str, auth: &str) -> Pdu {
     Pdu {
         fails_hash: false,
+        awaits: None,
         signed: SignedEvent { id: ids(id).remove(0), pdu: Json::empty_object() },
         sender: owned_user_id!("@ann:far.test"),
         kind: "m.room.message".into(),
@@ -62,19 +63,4 @@ fn a_join_does_without_state_that_cannot_be_checked_but_not_without_its_own_auth
     let branch = Branch::of_join(event("j", "p", "c"), state(), Vec::new());
     assert_eq!(branch.state_before[&ids("j")[0]], ids("c"));
     assert!(Branch::of_join(event("j", "p", "cm"), state(), Vec::new()).is_empty());
-}
-
-/// `a <- b <- c <- d`, where only `d` can be checked, and we joined after `b`.
-#[test]
-fn what_waits_is_traced_no_further_back_than_our_join() {
-    let mut branch = Branch::new(vec![event("d", "c", "")]);
-    for (id, parent, depth) in [("b", "a", 2), ("c", "b", 3)] {
-        let pdu = serde_json::json!({"prev_events": ids(parent), "depth": depth, "origin_server_ts": depth});
-        branch.unchecked.insert(ids(id).remove(0), Json::of(&pdu));
-    }
-    assert_eq!(branch.waiting().ends.into_keys().collect_vec(), ids("a"));
-    branch.entry = Some(Moment { depth: 3, origin_server_ts: 3 });
-    let Waiting { events, ends } = branch.waiting();
-    assert_eq!(events.into_iter().map(|event| event.id).collect_vec(), ids("cb"));
-    assert!(ends.is_empty());
 }

@@ -15,7 +15,7 @@ use crate::{
     change::{Placement, Shown},
     contested::is_empty_event,
     past::JoinedAt,
-    storage::Verdict,
+    status::Verdict,
 };
 
 /// How many ancestors are looked at to find those that a late event is listed after.
@@ -124,6 +124,8 @@ impl Graph<'_> {
                 cleared.extend(held.clone().filter(|it| self.is_failed_history(it)));
                 match (held, batch.and_then(|batch| batch.get(&id))) {
                     (Some(held), _) => {
+                        // It will be listed before this commit, where only a client that pages looks.
+                        self.passes_gap |= is_new && held.is_waiting() && held.states.is_some();
                         self.mark_past_parents(&held);
                         pending.extend(self.ancestors_of(&held));
                     }

@@ -43,6 +43,7 @@ impl Graph<'_> {
     fn may_be_restored(&self, held: &Node) -> bool {
         let is_since_our_join = || held.no > self.entry.or(self.storage.entry()).unwrap_or(0);
         !held.is_rejected()
+            && !held.is_waiting()
             && (self.is_inert(held)
                 || self.lacks_target(held)
                 || is_since_our_join() && !self.is_past(held))

@@ -35,7 +35,7 @@ impl Graph<'_> {
         let Some(slot) = self.slot(&StateKey::member(user)) else { return };
         let own_among = |ids: &[OwnedEventId]| {
             let mut held = ids.iter().filter_map(|id| self.node_if(self.number(id)?));
-            held.find(|it| it.slot == Some(slot) && !it.is_rejected())
+            held.find(|it| it.slot == Some(slot) && !it.is_rejected() && !it.is_waiting())
         };
         let shown = self.at_slot(self.head.published, slot);
         let Some(event) = own_among(cited).filter(|it| is_pending(it)) else { return };

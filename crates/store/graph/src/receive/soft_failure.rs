@@ -34,11 +34,7 @@ impl Graph<'_> {
             return Err(Error::too_large("the events need too many resolutions for one commit"));
         }
         let mut fails = self.fails_present(event, footing, intake, is_exact)?;
-        if fails
-            && (self.is_history(event)
-                || self.led_to_our_join(event)
-                || !event.is_state() && self.is_behind_a_member(event))
-        {
+        if fails && self.lies_in_a_gap(event) {
             (place.is_past, fails) = (true, false);
         }
         if !is_thrifty {
@@ -50,6 +46,13 @@ impl Graph<'_> {
             }
         }
         Ok(fails)
+    }
+
+    /// Whether current state is no judge of an event, because it is known to have come later.
+    pub(super) fn lies_in_a_gap(&self, event: &Node) -> bool {
+        self.is_history(event)
+            || self.led_to_our_join(event)
+            || !event.is_state() && self.is_behind_a_member(event)
     }
 
     /// Whether a message counts as backfill does, whatever has become of its sender, because it lies in
@@ -132,7 +135,9 @@ impl Graph<'_> {
         Ok(fails)
     }
 
+    /// A claim that only waiting events have stood on so far is as unknown to current state as the past.
     pub(super) fn follows_past(&self, event: &Node) -> bool {
-        event.prev_events().filter_map(|id| self.find(id)).any(|parent| self.is_past(&parent))
+        let mut parents = event.prev_events().filter_map(|id| self.find(id));
+        parents.any(|it| self.is_past(&it) || it.is_waiting() && self.descends_from_claim(event))
     }
 }

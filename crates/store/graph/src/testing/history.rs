@@ -7,7 +7,10 @@ use std::{
 
 use halyard_identity::{named, rules_of};
 use halyard_model::{Json, MEMBER, SignedEvent, StateKey};
-use halyard_protocol::rooms::{Draft, ReceiveEvents, Received, Source};
+use halyard_protocol::{
+    rooms::{Draft, ReceiveEvents, Received, Source},
+    unchecked::{Credit, Unchecked},
+};
 use ruma::{
     CanonicalJsonObject, EventId, OwnedEventId, OwnedRoomId, RoomId, RoomVersionId,
     events::StateEventType, room_version_rules::RoomVersionRules,
@@ -19,7 +22,7 @@ use ruma_state_res::{
 use serde_json::{Value, json};
 
 use super::WholeState;
-use crate::{Graph, Node, pdu::Pdu, storage::Verdict};
+use crate::{Graph, Node, pdu::Pdu, status::Verdict};
 
 pub struct History {
     pub room: OwnedRoomId,
@@ -76,6 +79,18 @@ pub fn unsigned_event(
     event.retain(|_, value| *value != ruma::CanonicalJsonValue::Null);
     ruma::signatures::add_content_hash_to_event(&mut event).expect("a small event");
     named(&event, rules).expect("a small event")
+}
+
+/// Marks those of a request's events and outliers that `lack` their key.
+pub fn without_keys(
+    mut request: ReceiveEvents,
+    credit: Credit,
+    lacks: impl Fn(&OwnedEventId) -> bool,
+) -> ReceiveEvents {
+    let ids = request.events.iter().chain(&request.outliers).map(|event| event.id.clone());
+    let unchecked = ids.filter(lacks).map(|event| Unchecked { event, key: "key".into(), credit });
+    request.unchecked = unchecked.collect();
+    request
 }
 
 impl History {
@@ -194,6 +209,7 @@ impl History {
             events: events.iter().map(|event| self.signed(event)).collect(),
             outliers: Vec::new(),
             state_before: Vec::new(),
+            unchecked: Vec::new(),
             source: Source::Transaction,
         }
     }
@@ -224,6 +240,15 @@ impl History {
             }
         }
         true
+    }
+
+    /// These events, as the room's errand offers them once their keys have come.
+    pub fn copies(&self, events: &[&OwnedEventId]) -> ReceiveEvents {
+        ReceiveEvents { outliers: self.push(events).events, ..self.push(&[]) }
+    }
+
+    pub fn sender(&self, event: &EventId) -> &str {
+        self.entry(event).node.sender().as_str()
     }
 
     /// A local user's join, as the handshake brings it.

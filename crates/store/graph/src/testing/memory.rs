@@ -7,8 +7,8 @@ use ruma::{EventId, OwnedEventId, OwnedRoomId, OwnedServerName, RoomVersionId, S
 
 use super::WholeState;
 use crate::{
-    Caveats, Change, Doubt, EventNo, Graph, Head, Marks, Node, Page, Seal, Server, SlotNo, Storage,
-    storage::State,
+    Caveats, Change, Doubt, EventNo, Graph, Ground, Head, Marks, Node, Page, Review, Revisit, Seal,
+    Server, SlotNo, Storage, storage::State,
 };
 
 #[derive(Clone)]
@@ -22,6 +22,9 @@ pub struct MemoryRoom {
     marks: HashMap<OwnedEventId, Marks>,
     caveats: HashMap<OwnedEventId, Caveats>,
     doubts: HashMap<OwnedEventId, Doubt>,
+    grounds: HashMap<EventNo, Ground>,
+    revisits: HashMap<EventNo, Vec<Revisit>>,
+    review: Option<Review>,
     seal: Option<Seal>,
     entry: Option<EventNo>,
     departures: HashMap<OwnedServerName, EventNo>,
@@ -43,6 +46,9 @@ impl MemoryRoom {
             marks: HashMap::new(),
             caveats: HashMap::new(),
             doubts: HashMap::new(),
+            grounds: HashMap::new(),
+            revisits: HashMap::new(),
+            review: None,
             seal: None,
             entry: None,
             departures: HashMap::new(),
@@ -64,6 +70,11 @@ impl MemoryRoom {
         self.marks.extend(writes.marks);
         self.caveats.extend(writes.caveats);
         self.doubts.extend(writes.doubts);
+        self.grounds.extend(writes.grounds);
+        for (after, revisit) in writes.revisits {
+            self.revisits.entry(after).or_default().push(revisit);
+        }
+        self.review = writes.review.unwrap_or(self.review);
         self.seal = writes.seal.or(self.seal);
         self.entry = writes.entry.or(self.entry);
         self.departures.extend(writes.departures);
@@ -97,6 +108,11 @@ impl MemoryRoom {
 
     pub fn state_before(&self, event: &EventId) -> Option<WholeState> {
         Some(self.whole(self.graph().find(event)?.states?.before))
+    }
+
+    /// `None` unless the event has been judged.
+    pub fn is_rejected(&self, event: &EventId) -> Option<bool> {
+        self.graph().find(event).filter(|it| !it.is_waiting()).map(|it| it.is_rejected())
     }
 
     /// What its resolver makes of states whose events it holds.
@@ -144,6 +160,18 @@ impl Storage for MemoryRoom {
 
     fn doubt(&self, id: &EventId) -> Option<Doubt> {
         self.doubts.get(id).copied()
+    }
+
+    fn ground(&self, no: EventNo) -> Ground {
+        self.grounds.get(&no).cloned().unwrap_or_default()
+    }
+
+    fn revisit(&self, after: EventNo, nth: u32) -> Option<Revisit> {
+        self.revisits.get(&after)?.get(nth as usize).copied()
+    }
+
+    fn review(&self) -> Option<Review> {
+        self.review
     }
 
     fn seal(&self) -> Option<Seal> {

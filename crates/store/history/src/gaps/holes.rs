@@ -5,7 +5,7 @@ use std::ops::Bound::Excluded;
 
 use halyard_model::{CommitNo, Cursor, Result};
 use halyard_partition::{Rows, THIS_COMMIT, Table, TableNo, Txn, View};
-use halyard_protocol::gaps::{Hole, PassKeyless, ReadHoles};
+use halyard_protocol::gaps::{Hole, ReadHoles};
 use itertools::Itertools;
 use ruma::{EventId, OwnedEventId, OwnedRoomId, RoomId};
 
@@ -110,12 +110,4 @@ pub fn read(view: &View, query: ReadHoles) -> Result<Vec<Hole>> {
     } else {
         holes.take(limit).collect()
     })
-}
-
-pub fn pass_keyless(txn: &mut Txn, PassKeyless { room, keyless, behind }: PassKeyless) {
-    if let Some(ceiling) = bound_of(txn, &room, &keyless) {
-        for (parent, depth) in behind {
-            open(txn, &room, &parent, Slot::between(None, ceiling, depth), depth);
-        }
-    }
 }

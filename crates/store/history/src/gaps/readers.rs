@@ -3,13 +3,13 @@
 //! An audience comes as a difference from today's state, but readers lay it over the state of the
 //! commit that the event is filed under.
 
-use std::collections::BTreeMap;
+use std::{cmp::Reverse, collections::BTreeMap, sync::Arc};
 
-use halyard_model::{Audience, CommitNo, Membership};
-use halyard_partition::Rows;
-use ruma::{OwnedUserId, RoomId, ServerName};
+use halyard_model::{Audience, CommitNo, Event, Membership};
+use halyard_partition::{Rows, THIS_COMMIT, Txn};
+use ruma::{OwnedEventId, OwnedUserId, RoomId, ServerName};
 
-use crate::state;
+use crate::{events, state};
 
 /// The local users whose member event has changed since one commit.
 pub struct Rebase(BTreeMap<OwnedUserId, Moved>);
@@ -22,16 +22,30 @@ struct Moved {
 
 impl Rebase {
     pub fn onto(rows: &Rows, server_name: &ServerName, room: &RoomId, commit: CommitNo) -> Self {
-        let mut moved = BTreeMap::new();
-        let former = state::former_memberships(rows, room, commit);
-        for (user, was) in former.filter(|(user, _)| user.server_name() == server_name) {
-            let user = moved.entry(user).or_insert_with_key(|user| {
+        let mut rebase = Self(BTreeMap::new());
+        rebase.go_back(rows, server_name, room, THIS_COMMIT, commit);
+        rebase
+    }
+
+    /// Makes a rebase onto the commit `from` into one onto the earlier `to`.
+    fn go_back(
+        &mut self,
+        rows: &Rows,
+        server_name: &ServerName,
+        room: &RoomId,
+        from: CommitNo,
+        to: CommitNo,
+    ) {
+        let former = state::former_memberships(rows, room, to, from);
+        let ours = Vec::from_iter(former.filter(|(user, _)| user.server_name() == server_name));
+        for (user, was) in ours.into_iter().rev() {
+            let user = self.0.entry(user).or_insert_with_key(|user| {
                 let now = state::membership(rows, room, user);
-                Moved { then: was, now, has_joined: now == Some(Membership::Join) }
+                Moved { then: now, now, has_joined: now == Some(Membership::Join) }
             });
+            user.then = was;
             user.has_joined |= was == Some(Membership::Join);
         }
-        Self(moved)
     }
 
     /// For audiences that were rebased onto a later commit.
@@ -52,4 +66,30 @@ impl Rebase {
         }
         Audience { visibility, exceptions: exceptions.into_iter().collect() }
     }
+}
+
+/// Gives events of the timeline other audiences. Of those that change, it returns the last that a commit
+/// brought: a cache that drops that commit drops all earlier ones too.
+pub fn replace(
+    txn: &mut Txn,
+    server_name: &ServerName,
+    room: &RoomId,
+    audiences: Vec<(OwnedEventId, Audience)>,
+) -> Option<Arc<Event>> {
+    let listed = audiences.into_iter().filter_map(|(id, audience)| {
+        Some((events::find(txn, room, &id).filter(|it| it.in_timeline)?, audience))
+    });
+    let mut listed = Vec::from_iter(listed);
+    listed.sort_by_key(|(stored, _)| Reverse(stored.place));
+    let (mut rebase, mut onto) = (Rebase(BTreeMap::new()), THIS_COMMIT);
+    let changed = listed.into_iter().filter_map(|(mut stored, audience)| {
+        if stored.place.commit < onto {
+            rebase.go_back(txn, server_name, room, onto, stored.place.commit);
+            onto = stored.place.commit;
+        }
+        let old = std::mem::replace(&mut stored.shown.audience, rebase.apply(audience));
+        (old != stored.shown.audience).then(|| events::put(txn, room, &stored))?;
+        Some(stored)
+    });
+    Some(changed.max_by_key(|it| (it.place.index >= 0, it.place))?.shown.event)
 }

@@ -103,6 +103,11 @@ pub enum TableNo {
     Causes = 197,
     KeylessEvents = 213,
     PresumedAncestors = 302,
+    EventGrounds = 321,
+    Revisits = 322,
+    Reviews = 323,
+    AwaitedKeys = 324,
+    WaitingJoins = 325,
     Handshakes = 340,
     EarlyReceipts = 341,
 

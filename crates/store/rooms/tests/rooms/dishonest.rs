@@ -57,18 +57,10 @@ impl Scene {
         request
     }
 
-    /// Ann's join, with a state that lacks `unchecked`.
+    /// Ann's join, whose state has an `unchecked` event.
     pub fn join_without(&self, join: &OwnedEventId, unchecked: &OwnedEventId) -> JoinRoom {
-        let mut receive = self.history.join(join);
-        receive.outliers.retain(|event| event.id != *unchecked);
-        receive.state_before[0].1.retain(|id| id != unchecked);
-        JoinRoom {
-            user: ANN.try_into().unwrap(),
-            receive,
-            omitted: vec![self.history.signed(unchecked).pdu],
-            omitted_state: vec![unchecked.clone()],
-            guards: Vec::new(),
-        }
+        let receive = without_keys(self.history.join(join), Credit::Vouched, |id| id == unchecked);
+        JoinRoom { user: ANN.try_into().unwrap(), receive }
     }
 
     fn refused(&mut self, request: ReceiveEvents) -> Vec<OwnedEventId> {

@@ -46,9 +46,8 @@ impl Scene {
     }
 
     fn commit_join(&mut self, id: &HandshakeId, join: &OwnedEventId) -> Fence {
-        let (omitted, omitted_state, guards) = Default::default();
         let (user, receive) = (id.user.clone(), self.history.join(join));
-        let command = JoinRoom { user, receive, omitted, omitted_state, guards };
+        let command = JoinRoom { user, receive };
         self.partition.write(Fenced { id: id.clone(), command }).unwrap()
     }
 

@@ -18,11 +18,14 @@ use std::sync::Arc;
 
 use halyard_graph::{
     StandardResolver,
-    testing::{History, LOCAL_USERS, draft, local_server, member},
+    testing::{History, LOCAL_USERS, draft, local_server, member, without_keys},
 };
 use halyard_model::{Commit, Error, Position, Result, RoomCommit};
 use halyard_partition::testing::MemoryPartition;
-use halyard_protocol::rooms::{Draft, ReceiveEvents, Received, SendEvent};
+use halyard_protocol::{
+    rooms::{Draft, ReceiveEvents, Received, SendEvent},
+    unchecked::Credit,
+};
 use ruma::{OwnedEventId, RoomVersionId};
 use serde_json::{Value, json};
 

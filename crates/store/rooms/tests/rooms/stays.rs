@@ -65,18 +65,15 @@ fn the_message_of_a_member_whom_two_stays_lacked_is_listed() {
     assert_eq!(scene.tips(), tips);
 }
 
-/// A known issue. This fails once it is fixed.
 #[test]
-fn a_waiting_message_is_lost_if_its_omitted_sender_leaves_before_our_rejoin() {
+fn a_waiting_message_is_listed_although_its_omitted_sender_leaves_before_our_rejoin() {
     let (mut scene, join, said) = Scene::left_without_cara();
     let leave = scene.history.append(member(CARA, CARA, "leave"));
     let rejoin = scene.history.append(member(ANN, ANN, "join"));
-    let mut request = scene.join_without(&rejoin, &leave);
-    request.receive.outliers.retain(|event| event.id != join);
-    scene.partition.write(request).unwrap();
-    scene.commit();
+    let lacks_key = |id: &OwnedEventId| [&join, &leave].contains(&id);
+    scene.receive(without_keys(scene.history.join(&rejoin), Credit::Vouched, lacks_key));
     scene.bring_back(&said, &join);
-    assert!(!scene.lists(said));
+    assert!(scene.lists(said));
 }
 
 /// The history of our absence is fetched first, so the return could be followed through to the rejoin.

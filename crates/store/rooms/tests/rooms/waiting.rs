@@ -6,9 +6,10 @@ use halyard_model::{
     Visibility::{self, Invited, Joined, Shared, WorldReadable},
 };
 use halyard_protocol::{
-    errands::{AddErrand, Errand, JoinRoom, PassOver, Task},
+    errands::{AddErrand, Errand, JoinRoom, Task},
     history::ReadEvent,
     rooms::{Source, Walk},
+    unchecked::ContinueReview,
 };
 use ruma::RoomVersionId::V11;
 
@@ -42,9 +43,13 @@ fn a_join_that_was_passed_over_counts_thousands_of_events_later() {
     let (mut scene, join, _) = passed_over();
     let said = Vec::from_iter((0..2100).map(|_| scene.history.append(message(BOB, "hello"))));
     scene.push(&Vec::from_iter(&said));
-    assert_eq!(deltas(&scene.push(&[&join]).unwrap()), [(CARA, Some(&join))]);
+    scene.push(&[&join]);
+    // It comes while the states still lack her.
     let hello = scene.history.append(message(CARA, "hello"));
-    assert_eq!(timeline(&scene.push(&[&hello]).unwrap()), [&hello]);
+    assert_eq!(scene.push(&[&hello]), None);
+    let commits = scene.finish_review();
+    assert_eq!(Vec::from_iter(commits.iter().flat_map(|it| deltas(it))), [(CARA, Some(&join))]);
+    assert_eq!(Vec::from_iter(commits.iter().flat_map(|it| timeline(it))), [&hello]);
 }
 
 impl Scene {
@@ -59,32 +64,52 @@ impl Scene {
         join: &OwnedEventId,
         omitted: &[&OwnedEventId],
     ) -> Option<Arc<RoomCommit>> {
-        let mut receive = self.history.join(join);
-        receive.outliers.retain(|event| !omitted.contains(&&event.id));
-        receive.state_before[0].1.retain(|id| !omitted.contains(&id));
-        let (omitted, omitted_state) =
-            omitted.iter().map(|id| (self.history.signed(id).pdu, (*id).clone())).unzip();
-        let (user, guards) = (ANN.try_into().unwrap(), Vec::new());
-        self.partition.write(JoinRoom { user, receive, omitted, omitted_state, guards }).unwrap();
+        let receive =
+            without_keys(self.history.join(join), Credit::Unknown, |id| omitted.contains(&id));
+        self.partition.write(JoinRoom { user: ANN.try_into().unwrap(), receive }).unwrap();
         self.commit()
     }
 
-    /// Delivers `child`, whose only parent `waiting` cannot be checked, and nor can `others`.
+    /// Delivers `child` as a fetch would, while its parent `waiting` cannot be checked, and nor can `others`.
     pub fn pass_over(
         &mut self,
         waiting: &OwnedEventId,
         others: &[&OwnedEventId],
         child: &OwnedEventId,
     ) -> Option<Arc<RoomCommit>> {
-        let is_checked = |id: &OwnedEventId| id != waiting && !others.contains(&id);
-        let mut request = self.history.push(&[child]);
-        self.history.bridge_gap(&mut request, child);
-        request.outliers.retain(|event| is_checked(&event.id));
-        request.state_before[0].1.retain(is_checked);
-        self.receive(request);
-        let (room, events) = (self.history.room.clone(), vec![self.history.signed(waiting)]);
-        self.partition.write(PassOver { room, events }).unwrap();
-        self.commit()
+        let lacks_key = |id: &OwnedEventId| id == waiting || others.contains(&id);
+        let (mut request, all) =
+            (self.history.push(&[waiting, child]), self.history.events.iter().cloned().collect());
+        loop {
+            request = without_keys(request, Credit::Unknown, lacks_key);
+            let answer = self.partition.write(request.clone()).unwrap();
+            if !self.history.bridge_missing(&mut request, &answer, &all) {
+                return self.commit();
+            }
+        }
+    }
+
+    /// Delivers `events`, of which only the last can be checked.
+    pub fn push_behind(
+        &mut self,
+        events: &[&OwnedEventId],
+        credit: Credit,
+    ) -> Option<Arc<RoomCommit>> {
+        self.receive(without_keys(self.history.push(events), credit, |id| {
+            Some(&id) != events.last()
+        }))
+    }
+
+    /// Does the job of the room's review, and returns its commits.
+    pub fn finish_review(&mut self) -> Vec<Arc<RoomCommit>> {
+        let mut commits = Vec::new();
+        loop {
+            let is_left = self.partition.write(ContinueReview { room: self.history.room.clone() });
+            commits.extend(self.commit());
+            if !is_left.unwrap() {
+                return commits;
+            }
+        }
     }
 }
 
@@ -131,11 +156,8 @@ fn what_waited_behind_another_waiting_event_is_listed_in_its_place() {
     scene.remote(member(CARA, CARA, "join"));
     let [first, second] = ["one", "two"].map(|body| scene.history.append(message(CARA, body)));
     let later = scene.history.append(message(BOB, "later"));
-    scene.receive(scene.claiming(&later, &later));
+    scene.push_behind(&[&first, &second, &later], Credit::Unknown);
     let room = scene.history.room.clone();
-    let events = [&second, &first].map(|id| scene.history.signed(id)).into();
-    scene.partition.write(PassOver { room: room.clone(), events }).unwrap();
-    scene.commit();
     assert_eq!([&first, &second].map(|id| scene.push(&[id])), [None, None]);
     let place = |event| scene.partition.read(ReadEvent { room: room.clone(), event }).unwrap();
     assert!([first, second, later].map(|id| place(id).unwrap().cursor).is_sorted());
@@ -161,9 +183,9 @@ fn a_change_that_was_overwritten_while_it_waited_does_not_come_back() {
 fn an_omitted_member_returns_although_the_history_before_our_join_was_waiting() {
     let mut scene = Scene::outside(V11);
     let join = scene.history.append(member(CARA, CARA, "join"));
-    let events = Vec::from_iter(scene.history.events.iter().map(|id| scene.history.signed(id)));
+    let earlier = scene.history.push(&Vec::from_iter(&scene.history.events));
     scene.join_lacking(&join);
-    scene.partition.write(PassOver { room: scene.history.room.clone(), events }).unwrap();
+    scene.receive(without_keys(earlier, Credit::Unknown, |id| *id == join));
     let outliers = vec![scene.history.signed(&join)];
     let request = ReceiveEvents { outliers, ..scene.history.push(&[]) };
     assert_eq!(deltas(&scene.receive(request).unwrap()), [(CARA, Some(&join))]);
@@ -191,11 +213,8 @@ fn a_redaction_that_was_passed_over_is_synced_if_it_erases_what_devices_hold() {
     let erasing = scene.history.append(redaction(CARA, &secret));
     let sorry = scene.history.append(message(CARA, "sorry"));
     let later = scene.history.append(message(BOB, "later"));
-    scene.receive(scene.claiming(&later, &later));
+    scene.push_behind(&[&erasing, &sorry, &later], Credit::Unknown);
     let room = scene.history.room.clone();
-    let events = [&sorry, &erasing].map(|id| scene.history.signed(id)).into();
-    scene.partition.write(PassOver { room: room.clone(), events }).unwrap();
-    scene.commit();
     assert_eq!(timeline(&scene.push(&[&erasing]).unwrap()), [&erasing]);
     assert_eq!(scene.push(&[&sorry]), None);
     let place = |event| scene.partition.read(ReadEvent { room: room.clone(), event }).unwrap();
@@ -235,7 +254,6 @@ fn an_omitted_members_change_that_crossed_our_join_counts_although_its_parent_ca
     assert!(deltas(&change.unwrap()).contains(&("", Some(&crossing))));
 }
 
-/// The state that is claimed for the closing has no topic, since the newer one cannot be checked.
 #[test]
 fn no_tip_stays_behind_a_waiting_event_that_overwrites_a_key() {
     let (mut scene, _) = Scene::joined(V11);
@@ -245,7 +263,7 @@ fn no_tip_stays_behind_a_waiting_event_that_overwrites_a_key() {
     let closing = scene.history.append(closing);
     let change = scene.pass_over(&topic, &[], &closing);
     assert_eq!(scene.tips(), json!([closing]));
-    assert_eq!(change, None, "the old topic stands meanwhile");
+    assert_eq!(deltas(&change.unwrap()), [("", Some(&closing))], "the old topic stands meanwhile");
     assert_eq!(deltas(&scene.push(&[&topic]).unwrap()), [("", Some(&topic))]);
 }
 
@@ -264,7 +282,6 @@ fn a_member_whom_a_whole_stay_lacked_is_heard_in_the_history_after_it() {
     assert!(scene.partition.read(read).unwrap().is_some());
 }
 
-/// Dan's join is soft-failed when it returns, so his message is of the past.
 #[test]
 fn an_omitted_member_stays_although_her_message_follows_one_that_returned_earlier() {
     const DAN: &str = "@dan:d.test";
@@ -276,10 +293,7 @@ fn an_omitted_member_stays_although_her_message_follows_one_that_returned_earlie
             .map(|draft| scene.history.append(draft));
     let closing = setting(ADMIN, "join_rules", json!({"join_rule": "invite"}));
     let closing = scene.history.append(closing);
-    scene.pass_over(&second, &[&omitted, &join], &closing);
-    let events = [&second, &first, &join].map(|id| scene.history.signed(id)).into();
-    scene.partition.write(PassOver { room: scene.history.room.clone(), events }).unwrap();
-    scene.commit();
+    scene.push_behind(&[&join, &first, &second, &closing], Credit::Unknown);
     assert_eq!(deltas(&scene.push(&[&join, &first]).unwrap()), [(DAN, Some(&join))]);
     let outliers = vec![scene.history.signed(&omitted)];
     let change = scene.receive(ReceiveEvents { outliers, ..scene.history.push(&[&second]) });
@@ -389,9 +403,8 @@ fn what_followed_a_waiting_stricter_visibility_gets_it_when_it_returns() {
     }
 }
 
-/// A known issue too: servers that had the key all along show these messages to later joiners.
 #[test]
-fn a_looser_visibility_that_waited_opens_nothing_that_came_meanwhile() {
+fn a_looser_visibility_that_waited_opens_all_that_came_meanwhile_but_what_our_users_said() {
     for (old, new) in [(Joined, Shared), (Joined, Invited), (Invited, WorldReadable)] {
         let (mut scene, change, first) = Scene::awaiting(old, new);
         let second = scene.remote(message(BOB, "second"));
@@ -401,19 +414,20 @@ fn a_looser_visibility_that_waited_opens_nothing_that_came_meanwhile() {
         let after = scene.send(message(ANN, "after")).unwrap();
         scene.commit();
         let said = [&first, &second, &ours, &after];
-        assert_eq!(said.map(|id| scene.stored_visibility(id)), [old, old, old, new]);
+        assert_eq!(said.map(|id| scene.stored_visibility(id)), [new, new, old, new]);
         scene.remote(member(CARA, CARA, "join"));
         let last = scene.send(message(ANN, "last")).unwrap();
         scene.commit();
         let open = if new == Invited { 0 } else { 3 };
-        assert_eq!(said.map(|id| scene.times_served(id, &last)), [0, 0, 0, open]);
+        assert_eq!(said.map(|id| scene.times_served(id, &last)), [open, open, 0, open]);
     }
 }
 
 /// `fork <- {Cara joins, world_readable <- said <- the room closes}`
 #[test]
-fn a_server_whose_join_is_undone_reads_nothing_under_a_visibility_that_waited() {
-    let (mut scene, change, said) = Scene::awaiting(Shared, WorldReadable);
+fn a_server_whose_join_is_undone_reads_nothing_of_ours_under_a_visibility_that_waited() {
+    let (mut scene, change, _) = Scene::awaiting(Shared, WorldReadable);
+    let said = scene.remote(message(ANN, "ours"));
     let fork = scene.history.parents(&change)[0].clone();
     let join = scene.history.add(&[&fork], member(CARA, CARA, "join"));
     scene.push(&[&join]);
@@ -425,7 +439,7 @@ fn a_server_whose_join_is_undone_reads_nothing_under_a_visibility_that_waited() 
         Walk::Missing { earliest: vec![fork], latest: vec![closing], limit: 9, min_depth: 0 };
     let served = scene.ask("c.test", walk).unwrap().events;
     let served = served.iter().find(|it| it.id == said).unwrap();
-    assert!(!served.pdu.as_str().contains("first"));
+    assert!(!served.pdu.as_str().contains("ours"));
 }
 
 /// `fork <- {world_readable <- our join, lost <- aside}`
@@ -494,9 +508,8 @@ fn a_visibility_that_waited_leaves_a_message_to_one_who_left_after_it() {
     assert!(scene.stored_audience(&said).includes(BEN.try_into().unwrap(), Some(Leave), false));
 }
 
-/// A known issue: no invitee should read the last message either.
 #[test]
-fn a_visibility_that_waited_misses_later_members_in_a_very_large_batch() {
+fn a_visibility_that_waited_keeps_out_later_members_even_in_a_very_large_batch() {
     let (mut scene, change, _) = Scene::awaiting(Shared, Invited);
     let users = Vec::from_iter((0..100).map(|no| BEN.replace(':', &format!("{no}:"))));
     let mut events = Vec::from_iter((0..201).map(|_| scene.history.append(message(BOB, "secret"))));
@@ -505,12 +518,11 @@ fn a_visibility_that_waited_misses_later_members_in_a_very_large_batch() {
     scene.push(&[&change]);
     let user = users[0].as_str().try_into().unwrap();
     let reads = |at: usize| scene.stored_audience(&events[at]).includes(user, Some(Invite), false);
-    assert_eq!([199, 200].map(reads), [false, true]);
+    assert_eq!([0, 199, 200].map(reads), [false; 3]);
 }
 
-/// A known issue: the oldest should be `Joined` too.
 #[test]
-fn a_waiting_visibility_reaches_back_only_two_thousand_events() {
+fn a_waiting_visibility_reaches_back_over_thousands_of_events() {
     let (mut scene, _) = Scene::joined(V11);
     let change = scene.history.append(visibility(Joined));
     let child = scene.history.append(message(BOB, "hello"));
@@ -518,5 +530,6 @@ fn a_waiting_visibility_reaches_back_only_two_thousand_events() {
     let said = Vec::from_iter((0..2100).map(|_| scene.history.append(message(BOB, "hello"))));
     scene.push(&Vec::from_iter(&said));
     scene.push(&[&change]);
-    assert_eq!([0, 100].map(|at| scene.stored_visibility(&said[at])), [Shared, Joined]);
+    scene.finish_review();
+    assert!(said.iter().all(|id| scene.stored_visibility(id) == Joined));
 }

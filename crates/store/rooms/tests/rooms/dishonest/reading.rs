@@ -85,8 +85,7 @@ fn the_host_of_a_rejoin_loosens_no_setting_by_one_that_cannot_be_checked() {
         scene.remote(member(ANN, ANN, "leave"));
         let unchecked = scene.history.append(setting(ADMIN, kind, json!({field: theirs})));
         let join = scene.history.append(member(ANN, ANN, "join"));
-        let mut rejoin = scene.join_without(&join, &unchecked);
-        rejoin.guards.push(scene.history.signed(&unchecked));
+        let rejoin = scene.join_without(&join, &unchecked);
         scene.partition.write(rejoin).unwrap();
         scene.commit();
         let has = |scene: &Scene, id| scene.state().iter().any(|(_, held)| held == id);

@@ -1,0 +1,198 @@
+//! Keeps an event whose signature cannot be checked yet as a hidden node of the graph.
+//!
+//! An event's id is a [hash] of its sender, parents and auth events, so whoever cites it proves those,
+//! signed or not. It therefore gets its number and its place like any other, and history goes on behind it.
+//! But it has no effect, as if it were rejected, and nor has any event that it authorises:
+//!
+//! ```text
+//! Ann speaks <- Dan joins <- Dan invites Cat <- Cat joins <- Ann speaks
+//! accepted      no key       no key             waits too    accepted, in a state without either
+//! ```
+//!
+//! When a checked copy comes, by whatever way, a [review](super::review) judges it and its descendants.
+//!
+//! [hash]: https://spec.matrix.org/latest/server-server-api/#calculating-the-reference-hash-for-an-event
+
+use std::{collections::BTreeSet, sync::Arc};
+
+use halyard_identity::named;
+use halyard_model::{Json, Membership, SignedEvent};
+use halyard_protocol::{
+    rooms::GraphEvents,
+    unchecked::{Credit, Unchecked},
+};
+use ruma::{EventId, OwnedServerName};
+use ruma_state_res::Event;
+
+use crate::{
+    AwaitedKey, EventNo, Graph, Node,
+    batch::Batch,
+    local::MAX_PARENTS,
+    pdu::Pdu,
+    restrictions::is_restriction,
+    status::{Verdict, Wait},
+};
+
+impl Graph<'_> {
+    /// The verdict on a new event by its signature and its auth events.
+    pub(super) fn first_verdict(
+        &mut self,
+        event: &Node,
+        auth: &[Arc<Node>],
+        unchecked: Option<&Unchecked>,
+    ) -> Verdict {
+        if let Some(Unchecked { key, credit, .. }) = unchecked {
+            let is_vouched = *credit == Credit::Vouched && self.may_stand_in(event);
+            let wait = Wait { key: Some(key.clone()), is_vouched, beside: Vec::new() };
+            return Verdict::Waiting(Box::new(wait));
+        }
+        if auth.iter().any(|cited| cited.holds_up(event)) {
+            self.may_have_key |= auth.iter().any(|cited| {
+                cited.wait().is_some_and(|wait| wait.key.is_some())
+                    && cited.sender().server_name() == event.sender().server_name()
+            });
+            return Verdict::Waiting(Box::default());
+        }
+        self.check_own_auth(event, auth)
+            .map_or_else(|why| super::rejection(&why), |()| Verdict::Accepted)
+    }
+
+    /// Resolution reads a stand-in's auth events, so they must be in order even if they are forged.
+    fn may_stand_in(&self, event: &Node) -> bool {
+        is_restriction(&event.pdu) && self.check_own_auth(event, &self.auth_of(event)).is_ok()
+    }
+
+    pub(crate) fn auth_of(&self, event: &Node) -> Vec<Arc<Node>> {
+        event.auth.iter().map(|no| self.node(*no)).collect()
+    }
+
+    /// As in [`Wait::beside`]. Of those that were there before a waiting parent, that parent knows.
+    pub(super) fn tips_beside(&self, event: &Pdu) -> Vec<EventNo> {
+        let parents =
+            Vec::from_iter(event.fields.prev_events.iter().filter_map(|id| self.find(id)));
+        let leads_to = |parent: &Node, tip: &EventNo| {
+            let wait = parent.wait().filter(|_| parent.states.is_some() && parent.no > *tip);
+            parent.no == *tip
+                || wait.is_some_and(|it| !it.beside.contains(tip) && it.beside.len() < MAX_PARENTS)
+                    && !self.is_past(parent)
+        };
+        let tips = self.head.tips.keys().rev();
+        let beside = tips.filter(|tip| !parents.iter().any(|parent| leads_to(parent, tip)));
+        beside.take(MAX_PARENTS).copied().collect()
+    }
+
+    /// Takes what a batch's copies add to the events that wait. Returns those that need a review.
+    pub(super) fn take_copies(&mut self, batch: &Batch) -> Vec<Arc<Node>> {
+        let mut due = Vec::new();
+        for copy in &batch.copies {
+            let Some(held) = self.find(&copy.id) else { continue };
+            let Some(old) = held.wait().filter(|wait| wait.key.is_some()) else { continue };
+            let Ok(copy) = Pdu::check(copy, self.room, &self.rules) else { continue };
+            let unchecked = batch.unchecked(copy.id());
+            // The hash proves the content, whoever brings it.
+            let content = if held.is_stripped() && copy.is_whole() { &copy } else { &held.pdu };
+            let pdu =
+                content.with_signatures_of(if unchecked.is_some() { &held.pdu } else { &copy });
+            let mut wait = old.clone();
+            match unchecked {
+                None => wait.key = None,
+                Some(Unchecked { credit: Credit::Vouched, .. }) => {
+                    wait.is_vouched = self.may_stand_in(&held);
+                }
+                Some(Unchecked { key, credit, .. }) if pdu.signed.pdu == copy.signed.pdu => {
+                    wait.key = Some(key.clone());
+                    wait.is_vouched &= *credit != Credit::Refuted;
+                }
+                Some(_) => {}
+            }
+            if wait == *old && pdu.signed.pdu == held.pdu.signed.pdu {
+                continue;
+            }
+            let needs_review = wait.key.is_none() || wait.is_vouched != old.is_vouched;
+            let (pdu, verdict) = (Arc::new(pdu), Verdict::Waiting(Box::new(wait)));
+            let event = self.store(Node { pdu, verdict, ..Node::clone(&held) });
+            self.keys_no_longer_awaited.extend(held.awaited_key());
+            due.extend(needs_review.then_some(event));
+        }
+        due
+    }
+
+    /// Whether we hold an event, but can neither judge it nor keep a place for it until a key comes.
+    pub fn waits_unplaced(&self, id: &EventId) -> bool {
+        self.find(id).is_some_and(|event| event.is_waiting() && event.states.is_none())
+    }
+
+    /// The waiting state that our join was given, with its auth chain, for a server that joins through
+    /// us and may be able to check it. An event whose key has another value here is only in the chain.
+    pub fn omitted_for_peers(&self) -> GraphEvents {
+        let lacked = self.entry().map(|join| self.ground(join.no).lacked).unwrap_or_default();
+        let waiting = lacked.into_iter().map(|no| self.node(no)).filter(|it| !it.is_rejected());
+        // Until a review has ended, current state lacks what it has cleared.
+        let is_reviewed = self.review().is_none();
+        let (state, others): (Vec<_>, Vec<_>) = waiting
+            .filter(|it| (it.is_waiting() || !is_reviewed) && !self.is_current(it))
+            .partition(|it| {
+                it.slot.is_some_and(|slot| self.forest.get(self.head.current, slot) == 0)
+            });
+        let all = Vec::from_iter(state.iter().chain(&others).map(|it| it.no));
+        let chain = self.auth_chain(&all).into_iter().map(|no| self.node(no)).chain(others);
+        let signed = |event: Arc<Node>| self.for_peers(&self.readable(&event));
+        GraphEvents {
+            events: state.into_iter().map(signed).collect(),
+            auth_chain: chain.map(signed).collect(),
+        }
+    }
+
+    /// The other servers that have a member by these waiting joins. Those are unchecked, so each must
+    /// have come from a server that could pass our events on anyway: one that is `held` with our join
+    /// or behind a shown event, and for one that was `sent` the caller sees to it.
+    pub fn joining_servers(&self, held: &[EventNo], sent: &[Json]) -> BTreeSet<OwnedServerName> {
+        let lacked = self.entry().map(|join| self.ground(join.no).lacked).unwrap_or_default();
+        let lacked = BTreeSet::from_iter(lacked);
+        let held = held.iter().map(|no| self.node(*no)).filter(|join| {
+            let is_news = || join.states.is_some() && !self.is_past(join);
+            join.is_waiting()
+                && (lacked.contains(&join.no) || is_news() && self.marks(join.id()).superseded)
+        });
+        let sent = sent.iter().filter_map(|pdu| self.identified(pdu));
+        let sent = sent.filter(|it| it.membership == Some(Membership::Join));
+        let sent = sent.filter(|it| self.find(it.id()).is_none_or(|held| !held.is_established()));
+        let senders = held.map(|it| it.pdu.fields.sender.clone());
+        let senders =
+            senders.chain(sent.map(|it| it.fields.sender)).filter(|it| !self.is_local(it));
+        let servers = senders.map(|user| user.server_name().to_owned());
+        servers.filter(|server| self.admit(server).is_ok()).collect()
+    }
+
+    pub(crate) fn identified(&self, pdu: &Json) -> Option<Pdu> {
+        Pdu::parse(self.identify(pdu)?).ok()
+    }
+
+    pub fn identify(&self, pdu: &Json) -> Option<SignedEvent> {
+        named(&pdu.parse().ok()?, &self.rules).ok()
+    }
+}
+
+impl Node {
+    /// Whether an event must wait for this auth event of its. A ban, kick or unban rests on its sender's
+    /// power, so a target cannot put it off by a membership that nobody can check.
+    pub(super) fn holds_up(&self, event: &Node) -> bool {
+        let is_target = self.pdu.membership.is_some() && self.state_key() == event.state_key();
+        self.is_waiting() && !(is_target && is_restriction(&event.pdu))
+    }
+
+    pub fn awaited_key(&self) -> Option<AwaitedKey> {
+        let key = self.wait()?.key.clone()?;
+        let written_ms = self.pdu.fields.origin_server_ts.get().into();
+        Some(AwaitedKey { key, written_ms, event: self.no })
+    }
+
+    pub fn is_waiting_join(&self) -> bool {
+        self.is_waiting() && self.pdu.membership == Some(Membership::Join)
+    }
+
+    /// As it is held, which for state may be more than a redaction has left to be read.
+    pub fn signed(&self) -> &SignedEvent {
+        &self.pdu.signed
+    }
+}

@@ -1,0 +1,102 @@
+//! Lets an unchecked ban, kick, history visibility or encryption hold until its key comes.
+//!
+//! Without it, what our users say meanwhile would reach readers whom the room has shut out. But only the
+//! key tells such an event from a forgery, so it must be *vouched* for. A server vouches by listing it
+//! in `/state_ids`, if it has a member who could have made the same change, and so gains no power.
+//! The host of our join vouches for all the state that it gives.
+//!
+//! History needs nobody to vouch. An unchecked visibility there stays out of the state, and only
+//! [closes](crate::storage::Ground::closed) the events that follow it.
+
+use std::sync::Arc;
+
+use halyard_model::{Membership, SignedEvent, StateKey, Visibility};
+use itertools::Itertools;
+use ruma::{OwnedServerName, UserId, events::TimelineEventType};
+use ruma_state_res::events::RoomCreateEvent;
+
+use crate::{
+    EventNo, Graph, Node,
+    graph::{CREATE, HISTORY_VISIBILITY, POWER_LEVELS},
+    pdu::Pdu,
+    storage::State,
+};
+
+const MAX_VOUCHERS: usize = 8;
+
+impl Graph<'_> {
+    /// Whether a waiting event is vouched for, and leaves no more readers than `state` has.
+    pub(crate) fn restricts(&self, event: &Node, state: State) -> bool {
+        let Some(slot) = event.slot.filter(|_| event.stands_in()) else { return false };
+        let held = self.at_slot(state, slot);
+        match event.pdu.membership {
+            Some(Membership::Ban) => true,
+            Some(_) => held.is_some_and(|it| it.pdu.membership != Some(Membership::Ban)),
+            None if slot == HISTORY_VISIBILITY => set_by(event) >= self.visibility(state),
+            None => held.is_none(),
+        }
+    }
+
+    /// The other servers that may vouch for `event`, by current state. There are none unless it is a
+    /// restriction that has yet to be checked or vouched for.
+    pub fn vouchers(&self, event: &SignedEvent) -> Vec<OwnedServerName> {
+        let is_open = self.find(&event.id).is_none_or(|it| it.is_waiting() && !it.stands_in());
+        let pdu = Pdu::parse(event.clone()).ok().filter(|it| is_open && is_restriction(it));
+        let (Some(pdu), current) = (pdu, self.head.current) else { return Vec::new() };
+        let levels = self
+            .at_slot(current, POWER_LEVELS)
+            .and_then(|it| it.pdu.levels(&self.rules.authorization).ok());
+        let ranked = levels.iter().flat_map(|it| &it.users).sorted_by_key(|(_, level)| -**level);
+        let ranked = ranked.filter_map(|(user, _)| UserId::parse(user).ok());
+        let create = self.at_slot(current, CREATE).map(RoomCreateEvent::new);
+        let creators = create.and_then(|it| it.creators(&self.rules.authorization).ok());
+        let mut copy = Self::unstored(Arc::new(pdu), &[]);
+        let able = creators.into_iter().flatten().chain(ranked).filter(|user| {
+            Arc::make_mut(&mut copy.pdu).fields.sender = user.clone();
+            copy.pdu.key() != Some(StateKey::member(user))
+                && !self.is_local(user)
+                && self.check_as_news(&copy, current).is_ok()
+        });
+        let servers = able.map(|user| user.server_name().to_owned()).unique();
+        servers.filter(|server| self.admit(server).is_ok()).take(MAX_VOUCHERS).collect()
+    }
+
+    /// For an event of the past: the strictest unchecked visibility that it follows, or that the state
+    /// claimed for it has `lacked`, unless a checked one comes between.
+    pub(crate) fn unchecked_visibility(
+        &self,
+        event: &Pdu,
+        lacked: &[EventNo],
+    ) -> Option<Visibility> {
+        let is_setting = |it: &Node| it.slot == Some(HISTORY_VISIBILITY) && !it.is_rejected();
+        let parents = event.fields.prev_events.iter().filter_map(|id| self.find(id));
+        let inherited = parents.filter(|it| it.states.is_some()).filter_map(|parent| {
+            let closed = self.ground(parent.no).closed;
+            match is_setting(&parent) {
+                true => closed.max(Some(set_by(&parent))).filter(|_| parent.is_waiting()),
+                false => closed,
+            }
+        });
+        // The settings come first: see `Ground::lacked`.
+        let lacked = lacked.iter().map(|no| self.node(*no));
+        let lacked = lacked.take_while(|it| it.slot <= Some(HISTORY_VISIBILITY));
+        let claimed = lacked.filter(|it| it.is_waiting() && is_setting(it)).map(|it| set_by(&it));
+        inherited.chain(claimed).max()
+    }
+}
+
+pub(crate) fn is_restriction(event: &Pdu) -> bool {
+    use TimelineEventType::{RoomEncryption, RoomHistoryVisibility};
+
+    let key = event.fields.state_key.as_deref();
+    match event.membership {
+        Some(Membership::Ban | Membership::Leave) => key != Some(event.fields.sender.as_str()),
+        _ => {
+            key == Some("") && matches!(*event.fields.kind, RoomEncryption | RoomHistoryVisibility)
+        }
+    }
+}
+
+fn set_by(event: &Node) -> Visibility {
+    event.pdu.content_field("history_visibility").unwrap_or_default()
+}

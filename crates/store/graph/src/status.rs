@@ -1,0 +1,75 @@
+//! What has become of an event, and what can still become of it.
+//!
+//! | Verdict | In the state after it | Listed for clients | Becomes |
+//! |---|---|---|---|
+//! | `Accepted` | yes | yes | `Revoked` |
+//! | `SoftFailed` | yes | no | `Accepted`, if it proves to be history or loses its place; `Rejected` |
+//! | `Rejected` | no | no | `Cleared` or `SoftFailed` |
+//! | `Waiting` | only a [restriction](crate::restrictions) | no | `Cleared`, `SoftFailed` or `Rejected` |
+//! | `Cleared` | yes | not yet | `Accepted` or `SoftFailed` |
+//! | `Revoked` | no | it stays, for those who were there | `Accepted` |
+//! | `OutOfBand` | it has no place | no | nothing: if it comes again, it gets a second node |
+//!
+//! The first three are the spec's [outcomes]. But for those of `SoftFailed` to `Accepted`, every
+//! change is made by a [review](crate::receive::review), after a key has come.
+//!
+//! [outcomes]: https://spec.matrix.org/latest/server-server-api/#checks-performed-on-receipt-of-a-pdu
+
+use serde::{Deserialize, Serialize};
+
+use crate::{EventNo, Node};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Verdict {
+    Accepted,
+    /// Allowed by its own state but not by current state: it counts once something cites it.
+    SoftFailed,
+    Rejected(String),
+    /// An invite, knock or leave that we could not check, and that is no part of the graph.
+    OutOfBand,
+    /// Its signature, or that of an event in its auth chain, has not been checked.
+    Waiting(Box<Wait>),
+    /// It has waited, and passes at its own place. Current state has yet to judge it.
+    Cleared {
+        beside: Vec<EventNo>,
+    },
+    /// It was accepted, and is rejected now that an ancestor which had waited counts.
+    Revoked(String),
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Wait {
+    /// As in [`halyard_protocol::unchecked::Unchecked`]. `None` if its own signature holds.
+    pub key: Option<String>,
+    /// It is a restriction that holds meanwhile.
+    pub is_vouched: bool,
+    /// The tips that it did not descend from when it came, by which it would have soft-failed.
+    pub beside: Vec<EventNo>,
+}
+
+impl Node {
+    pub(crate) fn is_rejected(&self) -> bool {
+        matches!(self.verdict, Verdict::Rejected(_) | Verdict::Revoked(_))
+    }
+
+    /// Accepted at its own place in the graph, as opposed to an outlier or a failed event.
+    pub(crate) fn is_established(&self) -> bool {
+        self.verdict == Verdict::Accepted && self.states.is_some()
+    }
+
+    pub(crate) fn wait(&self) -> Option<&Wait> {
+        match &self.verdict {
+            Verdict::Waiting(wait) => Some(wait),
+            _ => None,
+        }
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.wait().is_some()
+    }
+
+    /// Whether it counts although it is unchecked. Disk format 4 kept such an event as out of band.
+    pub(crate) fn stands_in(&self) -> bool {
+        self.wait().is_some_and(|wait| wait.is_vouched) || self.verdict == Verdict::OutOfBand
+    }
+}
