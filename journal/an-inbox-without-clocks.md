@@ -42,7 +42,10 @@ A tray of events was read and rewritten whole, so a member's hundredfold quota w
 one errand, read 50 events at a time. We first meant to give the inbox tables of its own. They would have been the errands' three tables again.
 
 A rejoin now gets 503 while the queue, or what is set aside, still holds the leave. Refusing whenever the host's template does not cite the leave would
-lock the user out of a host that has replaced or dropped it. The price is that nobody rejoins through a host which refuses that transaction for good.
+lock the user out of a host that has replaced or dropped it. So would waiting for a host that refuses that payload for good, which therefore puts off only one attempt.
+
+Events that await our entry first got 503 whenever their tray was full. But a host can pass our join on and never answer again. An honest server then filled
+its tray, and could send us nothing more in any room. So it is put off only while a handshake runs.
 
 ## What is left
 

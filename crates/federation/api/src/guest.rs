@@ -2,6 +2,7 @@
 
 use std::{
     collections::HashSet,
+    sync::LazyLock,
     time::{Duration, Instant},
 };
 
@@ -18,6 +19,7 @@ use halyard_protocol::{
     rooms::{CheckOrder, Draft, ReadRoomVersion, RecordMembership, RecordOwnMembership, Walk},
 };
 use itertools::Itertools;
+use quick_cache::sync::Cache;
 use ruma::{
     EventId, OwnedEventId, OwnedServerName, RoomId, RoomVersionId, ServerName, UserId,
     api::federation::event::{get_event, get_room_state},
@@ -43,6 +45,10 @@ pub const SERVERS_TRIED: usize = 8;
 const LEAVE_TAKEN_WITHIN: Duration = Duration::from_secs(10);
 const ASKED_AGAIN_AFTER: Duration = Duration::from_millis(250);
 const AUTHORISER: &str = "join_authorised_via_users_server";
+
+/// The leaves that a server was refusing when a rejoin was put off for them.
+static REFUSED: LazyLock<Cache<(OwnedServerName, OwnedEventId), ()>> =
+    LazyLock::new(|| Cache::new(10_000));
 
 /// Joins, and takes the room's whole state in one commit. `draft` is the user's member event.
 pub async fn join(ctx: &Ctx, room: &RoomId, draft: Draft, via: Vec<OwnedServerName>) -> Result<()> {
@@ -266,12 +272,21 @@ impl<'a> Guest<'a> {
         Ok(template)
     }
 
-    /// What leaves the queue undelivered is set aside first, so the queue is asked first.
+    /// What leaves the queue undelivered is set aside first, so the queue is asked first. A server may
+    /// refuse a payload for good, so that puts off only one rejoin.
     async fn still_owes(&self, server: &ServerName, event: &EventId) -> Result<bool> {
         let queued =
             IsQueued { room: self.room.into(), event: event.into(), server: server.into() };
         let aside = IsSetAside { server: server.into(), room: self.room.into() };
-        Ok(self.services.read(queued).await? || self.services.read(aside).await?)
+        if self.services.read(queued).await? {
+            return Ok(true);
+        }
+        let key = (server.to_owned(), event.to_owned());
+        let is_newly_refused = REFUSED.get(&key).is_none() && self.services.read(aside).await?;
+        if is_newly_refused {
+            REFUSED.insert(key, ());
+        }
+        Ok(is_newly_refused)
     }
 
     /// The user's last leave or kick, if it was queued for `server`.

@@ -195,3 +195,33 @@ async fn a_user_joins_on_an_invite_whose_transaction_has_not_come() -> Result<()
     assert_eq!(join().await?.status, 200);
     Ok(())
 }
+
+/// The host passes our join on and goes down, so the room's servers send to us for as long as they like.
+#[tokio::test]
+async fn a_join_whose_host_is_gone_holds_up_no_server_that_believes_in_it() -> Result<()> {
+    let mut s = Stage::start(Topology::Serve).await?;
+    s.third.build(&s.room, Draft::join(CAROL)).await?;
+    let (answer, ann, path) = (s.host.hold_answer("/send_join/"), s.ann.clone(), s.join_path());
+    tokio::spawn(async move { ann.request_once(Method::POST, &path, Some(&json!({}))).await });
+    let answer = timeout(Duration::from_secs(60), answer).await??;
+    s.host.set_offline(true);
+    s.server.restart().await?;
+    drop(answer);
+
+    let mut said = Vec::new();
+    for _ in 0..6 {
+        let mut pdus = Vec::new();
+        for _ in 0..50 {
+            let id = s.third.build(&s.room, Draft::message(CAROL, &"x".repeat(60_000))).await?;
+            pdus.push(json!(s.third.pdu(&s.room, &id).await?.json));
+            said.push(id);
+        }
+        s.third.transaction(pdus, Vec::new()).await?;
+    }
+    s.host.set_offline(false);
+    s.until_synced(&s.room, "timeline", &said[299]).await?;
+    for id in said {
+        s.ann.get(&format!("/rooms/{}/event/{}", escape(&s.room), escape(&id))).await?;
+    }
+    Ok(())
+}

@@ -131,10 +131,8 @@ async fn a_rejoin_follows_the_queued_leave_which_overtakes_no_message() -> Resul
     Ok(())
 }
 
-#[tokio::test]
-async fn a_rejoin_is_put_off_while_its_leave_is_stuck_and_then_outlasts_the_rooms_closing()
--> Result<()> {
-    let s = Stage::start(Topology::Serve).await?;
+/// Alice leaves a room whose host refuses that leave, and gets 503 for her rejoin. Returns the room.
+async fn put_off_rejoin(s: &Stage) -> Result<String> {
     let room = s.far.create_room(FAY, "11", "public")?;
     s.alice.join_via(&room, s.far.name()).await?;
     // Templates are asked for without a body, and the join's own is smaller than this.
@@ -143,11 +141,31 @@ async fn a_rejoin_is_put_off_while_its_leave_is_stuck_and_then_outlasts_the_room
     s.alice.post(&path, json!({ "reason": "x".repeat(20_000) })).await?;
     let path = format!("/join/{}?via={}", escape(&room), s.far.name());
     assert_eq!(s.alice.request_once(Method::POST, &path, Some(&json!({}))).await?.status, 503);
+    Ok(room)
+}
+
+#[tokio::test]
+async fn a_rejoin_is_put_off_while_its_leave_is_stuck_and_then_outlasts_the_rooms_closing()
+-> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = put_off_rejoin(&s).await?;
     s.far.limit_requests(usize::MAX);
     s.alice.join_via(&room, s.far.name()).await?;
     assert_eq!(section(&s.alice, &room).await?, "join");
 
     s.far.send(&room, Draft::join_rule(FAY, "invite")).await?;
     assert_eq!(section(&s.alice, &room).await?, "join");
+    Ok(())
+}
+
+/// The host never learns of the leave, so its closing of the room lets that win here.
+#[tokio::test]
+async fn a_leave_that_is_refused_for_good_puts_off_only_one_rejoin() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = put_off_rejoin(&s).await?;
+    s.alice.join_via(&room, s.far.name()).await?;
+    assert_eq!(section(&s.alice, &room).await?, "join");
+    s.far.send(&room, Draft::join_rule(FAY, "invite")).await?;
+    assert_eq!(section(&s.alice, &room).await?, "leave");
     Ok(())
 }

@@ -47,6 +47,10 @@ fn is_running(rows: &Rows, id: &HandshakeId) -> bool {
     matches!(HANDSHAKES.get(rows, key(id)), Some(HandshakeState::Running { .. }))
 }
 
+pub fn any_runs(rows: &Rows, room: &RoomId) -> bool {
+    all(rows, room).any(|(_, state)| state != HandshakeState::Abandoned)
+}
+
 fn begin(txn: &mut Txn, BeginHandshake { id, cause, worker }: BeginHandshake) -> Result<Begun> {
     for (other, state) in all(txn, &id.room) {
         // A neighbour's join would bring back what an errand is about to end.

@@ -27,6 +27,7 @@ use crate::{errands, handshakes, tables::HEADS};
 const EVENTS_A_PAGE: usize = 50;
 /// A server in the room could as well fill the disk with valid events.
 const QUOTAS_OF_A_MEMBER: u64 = 100;
+const MAX_DROPPED_AT_ONCE: usize = 5_000;
 
 pub fn register(builder: &mut Builder, server: &Arc<Server>) {
     invites::register(builder, server);
@@ -74,29 +75,41 @@ fn park(txn: &mut Txn, Park { tray, events, is_quiet }: Park) -> Result<()> {
         true => errands::append(txn, &errand, earlier, &events),
         false => errands::add(txn, errand.clone(), &events),
     };
-    if tray.awaits == Awaits::History {
+    if may_wait_for_good(txn, &tray) {
         if !load.fits() {
-            load = drop_middle(txn, &errand, earlier);
+            drop_middle(txn, &errand, earlier);
         }
-    } else if halyard_history::joined_from(txn, &tray.room, &tray.origin) > 0 {
+        return Ok(());
+    }
+    if halyard_history::joined_from(txn, &tray.room, &tray.origin) > 0 {
         load.items /= QUOTAS_OF_A_MEMBER;
         load.bytes /= QUOTAS_OF_A_MEMBER;
     }
     if load.fits() { Ok(()) } else { Err(Error::too_large("too much is waiting already")) }
 }
 
-/// A server may refuse history for good, so it is not put off when that tray is full. The newer half
-/// of what it held `earlier` goes. A server's events build on its earlier ones, so the walk back from
-/// those that have just come finds them again.
-fn drop_middle(txn: &mut Txn, errand: &Errand, earlier: Load) -> Load {
+/// A server may refuse history for good, and the host of an unfinished join may never come back. A
+/// server that was put off when such a tray is full could then send us nothing more, in any room.
+fn may_wait_for_good(rows: &Rows, tray: &Tray) -> bool {
+    match tray.awaits {
+        Awaits::Answer => false,
+        Awaits::History => true,
+        Awaits::Entry => !is_resident(rows, &tray.room) && !handshakes::any_runs(rows, &tray.room),
+    }
+}
+
+/// Drops the newer half of what a tray held `earlier`. A server's events build on its earlier ones, so
+/// the walk back from those that have just come finds them again.
+fn drop_middle(txn: &mut Txn, errand: &Errand, earlier: Load) {
     let (mut items, mut bytes) = (0, 0);
     let held = errands::placed(txn, errand, 0).take(earlier.items as usize);
     let newer = held.skip_while(|(_, event)| {
         (items, bytes) = (items + 1, bytes + event.as_str().len() as u64);
         items <= earlier.items / 2 && bytes <= earlier.bytes / 2
     });
-    let newer = newer.map(|(place, event)| (place, Hint::of(event.as_str()))).collect();
-    errands::remove(txn, errand, newer)
+    let newer = newer.map(|(place, event)| (place, Hint::of(event.as_str())));
+    let newer = newer.take(MAX_DROPPED_AT_ONCE).collect();
+    errands::remove(txn, errand, newer);
 }
 
 /// The events that these servers sent and that await an answer, up to one quota in all.
