@@ -314,12 +314,18 @@ impl Room {
             ensure!(is_there, "Durable: `{body}` is in no sync");
         }
         self.messages_synced = self.messages.len();
-        let exact = self.syncer.check_state(&self.id).await;
-        // The server fetches withheld events by itself, so its state may have moved on since that sync.
-        if exact.is_err() && ids(&self.olive.state(&self.id).await?)? != ids(&state)? {
-            return Box::pin(self.check()).await;
+        let Err(inexact) = self.syncer.check_state(&self.id).await else { return Ok(()) };
+        // The server fetches withheld events by itself, which excuses only the keys that have moved.
+        let (before, after) = (ids(&state)?, ids(&self.olive.state(&self.id).await?)?);
+        let held = &self.syncer.view.rooms.get(&self.id).context("Exact: no room")?.state;
+        let is_wrong = |key: &StateKey| {
+            before.get(key) == after.get(key)
+                && before.get(key) != held.get(key).map(|event| &event.event_id)
+        };
+        if before == after || before.keys().chain(held.keys()).any(is_wrong) {
+            return Err(inexact.context("Exact"));
         }
-        exact.context("Exact")
+        Box::pin(self.check()).await
     }
 
     /// The state that the server passes on to an honest one, and the messages that it shows.

@@ -214,9 +214,11 @@ fn parents_precede_children_and_no_client_skips_anything_in_whatever_order_histo
                 seen.reverse();
             }
             // A redaction is withheld until its target comes, which is then shown redacted.
-            let [seen, listed] = [&seen, &listed]
-                .map(|all| all.iter().filter(|it| it.redacts.is_none()).map(|it| &it.id));
-            assert!(seen.eq(listed), "seed {seed}, backwards: {backwards}");
+            let seen = Vec::from_iter(seen.iter().map(|it| &it.id));
+            let was_withheld =
+                |it: &Event| backwards && it.redacts.is_some() && !seen.contains(&&it.id);
+            let due = listed.iter().filter(|it| !was_withheld(it)).map(|it| &it.id);
+            assert_eq!(seen, Vec::from_iter(due), "seed {seed}, backwards: {backwards}");
         }
     }
 }
