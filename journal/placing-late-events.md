@@ -38,6 +38,9 @@ serve the events that they rejected. The guess gives a dishonest member nothing 
 - **That an old gap shows by its events.** One that release 0.3.0 had filled under a later commit is empty, so the migration goes by the commit's mark.
 - **That an old hole belongs where its child is listed.** An upgrade from the real 0.2.0 put history after a message, since that release had synced the earlier of two overlapping joins last.
   A hole that is less deep than our first join now goes before that. The join itself stays where devices were shown it.
+- **That a false depth misplaces only its own event.** One deep hole, or one shallow event that honest ones build on, drew a whole later absence into an earlier gap. A member who had
+  left could read it there. Dates would have left a window of clock skew. So an event now follows the member events of our users that its state has.
+- **That a few failures mean that no hole can be filled.** Eleven events with made-up parents hid all earlier history, and four stopped the errand. Failed holes now go last.
 
 ## What no server could do better
 

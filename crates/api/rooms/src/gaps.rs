@@ -5,17 +5,16 @@
 //! request fetches a few pages. If more are needed, its answer ends there, with a token to go on
 //! from. Only a hole that no server fills is passed.
 
-use std::{collections::HashSet, sync::LazyLock, time::Duration};
+use std::time::Duration;
 
 use halyard_answer::PageToken;
-use halyard_federation::{PARENTS_A_REQUEST, fetch_event, fetch_history};
+use halyard_federation::{Round, fetch_event};
 use halyard_model::{Cursor, Error, Result};
 use halyard_protocol::{
     gaps::{Hole, ReadHoles},
     history::Entry,
 };
-use quick_cache::sync::Cache;
-use ruma::{EventId, OwnedEventId, OwnedRoomId};
+use ruma::EventId;
 use tokio::time::Instant;
 
 use crate::{
@@ -26,13 +25,7 @@ use crate::{
 const MAX_FETCHES: usize = 10;
 /// No further fetch begins after this.
 const MAX_FETCHING_TIME: Duration = Duration::from_secs(5);
-const LONG_WAIT: Duration = Duration::from_secs(2);
-const SPARED_FOR: Duration = Duration::from_secs(300);
-
-/// The events that a reader has waited long for in vain, each with that time. Paging back meets a
-/// hole once, but every other kind of page would wait for it again.
-static UNANSWERED: LazyLock<Cache<(OwnedRoomId, OwnedEventId), Instant>> =
-    LazyLock::new(|| Cache::new(10_000));
+const MAX_HOLES_READ: usize = 1_000;
 
 impl Reader {
     /// As [`Self::event`], but an event from before our join is fetched, as for a pin or a link.
@@ -55,35 +48,30 @@ impl Walk<'_> {
         if !reader.is_joined() || self.limit == 0 {
             return self.run(reader).await;
         }
-        let (began, mut tried) = (Instant::now(), HashSet::new());
-        let (mut fetches, mut has_fetched) = (0, false);
+        let (began, mut round) = (Instant::now(), Round::new(&reader.room));
         loop {
-            let (walked, mut holes) = futures::try_join!(self.run(reader), self.holes(reader))?;
-            holes.retain(|hole| self.passes(&walked, hole) && !tried.contains(&hole.event));
+            let (mut walked, mut holes) = futures::try_join!(self.run(reader), self.holes(reader))?;
+            if holes.len() == MAX_HOLES_READ {
+                self.pause = Some(self.last_point_knowing(&holes));
+                walked = self.run(reader).await?;
+            }
+            // Paging back meets a hole once, but every other kind of page would wait for it again.
+            let is_patient = self.backwards && self.relation.is_none();
+            holes.retain(|hole| {
+                self.passes(&walked, hole)
+                    && !round.has_tried(hole)
+                    && (is_patient || !round.is_slow(hole))
+            });
             let Some(nearest) = holes.first() else { return Ok(walked) };
+            let fetches = round.pages + round.failures;
             if fetches == MAX_FETCHES || fetches > 0 && began.elapsed() > MAX_FETCHING_TIME {
-                if !has_fetched {
+                if round.pages == 0 && holes.iter().all(|hole| round.has_failed(hole)) {
                     return Ok(walked);
                 }
                 self.pause = Some(self.last_point_before(nearest));
                 return self.run(reader).await;
             }
-            let events = holes.into_iter().take(PARENTS_A_REQUEST).map(|hole| hole.event);
-            let (events, asked) = (Vec::from_iter(events), Instant::now());
-            match fetch_history(&reader.ctx, &reader.room, &events).await {
-                Ok(given) => {
-                    has_fetched = true;
-                    tried.extend(given);
-                }
-                Err(error) => {
-                    tracing::debug!(%error, "no server gave history");
-                    for event in events.iter().filter(|_| asked.elapsed() > LONG_WAIT) {
-                        UNANSWERED.insert((reader.room.clone(), event.clone()), Instant::now());
-                    }
-                    tried.extend(events);
-                }
-            }
-            fetches += 1;
+            round.fetch(&reader.ctx, holes).await;
             // Another request may have filled a hole meanwhile, even if this one did not.
             reader.refresh().await?;
         }
@@ -96,16 +84,18 @@ impl Walk<'_> {
             before = Cursor::end_of(before.position);
         }
         let after = self.relation.as_ref().map_or(after, |it| after.max(it.parent_cursor));
-        let limit = ((MAX_FETCHES + 1) * PARENTS_A_REQUEST) as u32;
-        let (room, backwards) = (reader.room.clone(), self.backwards);
-        let mut holes = reader.read(ReadHoles { room, after, before, backwards, limit }).await?;
-        if !backwards || self.relation.is_some() {
-            holes.retain(|hole| {
-                let failed = UNANSWERED.get(&(reader.room.clone(), hole.event.clone()));
-                failed.is_none_or(|then| then.elapsed() > SPARED_FOR)
-            });
+        let (room, backwards, limit) = (reader.room.clone(), self.backwards, MAX_HOLES_READ as u32);
+        reader.read(ReadHoles { room, after, before, backwards, limit }).await
+    }
+
+    /// How far a walk may go if more holes lie beyond these. It must get past the first.
+    fn last_point_knowing(&self, holes: &[Hole]) -> PageToken {
+        let (first, last) = (&holes[0], &holes[holes.len() - 1]);
+        match self.last_point_before(last) {
+            point if point != self.last_point_before(first) => point,
+            _ if self.backwards => PageToken::before(last.cursor),
+            _ => PageToken::after(Cursor::end_of(last.cursor.position)),
         }
-        Ok(holes)
     }
 
     /// How far a walk can go and miss nothing that a hole ahead leads to.

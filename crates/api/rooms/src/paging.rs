@@ -90,7 +90,10 @@ impl Walk<'_> {
                 }
             }
         }
-        walked.more |= self.pause.is_some();
+        if let Some(pause) = self.pause.filter(|_| !walked.more) {
+            walked.end = if self.backwards { walked.end.min(pause) } else { walked.end.max(pause) };
+            walked.more = true;
+        }
         Ok(walked)
     }
 

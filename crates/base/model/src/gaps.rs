@@ -19,6 +19,9 @@ pub struct LateEvent {
     pub depth: u64,
     /// Where one is hidden, its own parents too.
     pub parents: Vec<OwnedEventId>,
+    /// The newest of our users' member events in the state before it. It may leave out those that
+    /// a parent in the same commit names.
+    pub memberships: Vec<OwnedEventId>,
     /// A shown event that is known to descend from it.
     pub descendant: Option<OwnedEventId>,
 }

@@ -5,6 +5,7 @@
 //! [backfilling]: https://spec.matrix.org/v1.16/server-server-api/#backfilling-and-retrieving-missing-events
 
 pub mod errand;
+mod round;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -22,6 +23,7 @@ use halyard_protocol::{
     rooms::{Moment, Source},
 };
 use quick_cache::sync::Cache;
+pub use round::Round;
 use ruma::{
     EventId, OwnedEventId, OwnedServerName, RoomId, api::federation::backfill::get_backfill,
 };
@@ -35,7 +37,7 @@ use crate::{
     room::{admit, servers},
 };
 
-pub const PARENTS_A_REQUEST: usize = 20;
+const PARENTS_A_REQUEST: usize = 20;
 /// Of servers that give a page which is of no use.
 const MAX_PAGES_TRIED: usize = 8;
 /// Most servers of an old room may be gone.

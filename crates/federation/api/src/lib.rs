@@ -32,7 +32,7 @@ mod vouching;
 mod watched;
 
 pub use authors::ask_authors;
-pub use backfill::{PARENTS_A_REQUEST, fetch_event, fetch_history};
+pub use backfill::{Round, fetch_event};
 pub use errands::run_errands;
 pub use following::fetch_held_invite;
 pub use guest::{join, knock, leave};

@@ -2,6 +2,7 @@
 
 mod background;
 mod keyless;
+mod lies;
 mod order;
 mod reading;
 

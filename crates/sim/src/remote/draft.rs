@@ -17,12 +17,14 @@ pub struct Draft {
     pub parents: Vec<String>,
     /// Milliseconds since the epoch. By default now, and later than the event built before.
     pub timestamp: Option<u64>,
+    /// By default, one more than the deepest parent's.
+    pub depth: Option<u64>,
 }
 
 impl Draft {
     pub fn new(sender: &str, kind: &str, content: Value) -> Self {
-        let (sender, kind) = (sender.to_owned(), kind.to_owned());
-        Self { sender, kind, state_key: None, content, parents: Vec::new(), timestamp: None }
+        let (sender, kind, parents) = (sender.to_owned(), kind.to_owned(), Vec::new());
+        Self { sender, kind, state_key: None, content, parents, timestamp: None, depth: None }
     }
 
     pub fn message(sender: &str, body: &str) -> Self {

@@ -25,6 +25,9 @@
 //! Depth is only its author's word. Where it disagrees with an event's listed parents or children,
 //! they decide. An event that no hole or descendant claims stays with the commit that brought it.
 //!
+//! A place also says who may read shared history: whoever was joined there or later. So no depth can
+//! put an event before a member event of our users that its own state has.
+//!
 //! [depth]: https://spec.matrix.org/v1.16/server-server-api/#pdus
 
 pub mod holes;
@@ -93,19 +96,25 @@ fn choose_slots<'a>(
         return Slots::new();
     }
     let floors = floors(rows, room, timeline, late);
+    let memberships = after_memberships(rows, room, late);
     let open = holes::deepest_of_each_gap(rows, room);
     let (mut slots, mut earliest_children) = (Slots::new(), Slots::new());
     for event in late.iter().rev() {
-        let floor = floors.get(&event.id).copied();
-        let hole = open.iter().find(|(slot, depth)| *depth > event.depth && Some(*slot) > floor);
         let descendant = event.descendant.as_ref().and_then(|id| listing(rows, room, id));
+        // A state may be a mere claim, which a descendant that came live refutes.
+        let is_credible =
+            |slot: &Slot| descendant.is_none_or(|it| it.index < 0 || *slot <= Slot::before(it));
+        let earliest = memberships.get(&event.id).copied().filter(is_credible);
+        let floor = floors.get(&event.id).copied().max(earliest);
+        let hole = open.iter().find(|(slot, depth)| *depth > event.depth && Some(*slot) > floor);
         let ceilings = [
             hole.map(|(slot, _)| *slot),
             descendant.map(Slot::before),
             holes::bound_of(rows, room, &event.id),
             earliest_children.get(&event.id).copied(),
         ];
-        let Some(ceiling) = ceilings.into_iter().flatten().min() else { continue };
+        let ceilings = ceilings.into_iter().flatten().filter(|slot| Some(*slot) >= earliest);
+        let Some(ceiling) = ceilings.min() else { continue };
         let slot = Slot::between(floor, ceiling, event.depth);
         slots.insert(&event.id, slot);
         for parent in &event.parents {
@@ -138,6 +147,23 @@ fn floors<'a>(
         }
     }
     floors
+}
+
+/// For each late event, the start of the first gap that no member event of its state follows.
+fn after_memberships<'a>(rows: &Rows, room: &RoomId, late: &'a [LateEvent]) -> Slots<'a> {
+    let mut slots = Slots::new();
+    for event in late {
+        let own = event.memberships.iter().filter_map(|id| events::find(rows, room, id));
+        let own = own.map(|member| match member.in_timeline && member.place.index >= 0 {
+            true => Slot::after(member.place),
+            false => Slot::start_of_gap(member.place.commit),
+        });
+        let inherited = event.parents.iter().filter_map(|id| slots.get(id).copied());
+        if let Some(slot) = own.chain(inherited).max() {
+            slots.insert(&event.id, slot);
+        }
+    }
+    slots
 }
 
 fn listing(rows: &Rows, room: &RoomId, id: &EventId) -> Option<Place> {

@@ -3,15 +3,16 @@
 //! An attempt that uses up its budget ends the errand, and clients fetch the rest. What no server
 //! gives is asked for again after ever longer pauses, for a week.
 
-use std::{collections::HashSet, time::Duration};
+use std::time::Duration;
 
 use halyard_http::Services;
 use halyard_identity::rules_of;
 use halyard_model::Result;
 use halyard_protocol::gaps::{EVENTS_AN_ERRAND, ReadDueHoles};
 use ruma::{OwnedEventId, OwnedServerName, RoomId};
+use tokio::time::Instant;
 
-use super::{PARENTS_A_REQUEST, fetch_history, likeliest_servers};
+use super::{Round, likeliest_servers};
 use crate::{
     fetch::Fetch,
     history::MAX_BACKFILL_EVENTS,
@@ -19,9 +20,11 @@ use crate::{
     room::{admit, is_resident},
 };
 
-const MAX_PAGES: u64 = EVENTS_AN_ERRAND / MAX_BACKFILL_EVENTS as u64;
+const MAX_PAGES: usize = EVENTS_AN_ERRAND as usize / MAX_BACKFILL_EVENTS as usize;
 const ASKED_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
-const MAX_FAILURES: usize = 3;
+/// Enough to ask once for each hole that is due.
+const MAX_FAILURES: usize = 50;
+const MAX_TIME_WITHOUT_A_PAGE: Duration = Duration::from_secs(60);
 const MAX_SERVERS_A_REDACTION: usize = 3;
 const MAX_REDACTIONS: usize = 500;
 
@@ -53,17 +56,21 @@ pub async fn fill_holes(
 
 /// Fetches pages, and says whether that ended at holes which no server fills.
 async fn is_stuck(services: &Services, room: &RoomId) -> Result<bool> {
-    let (mut tried, mut failures) = (HashSet::new(), 0);
-    for _ in 0..MAX_PAGES {
-        let due = services.read(ReadDueHoles { room: room.into() }).await?;
-        let untried = due.iter().map(|hole| hole.event.clone()).filter(|id| !tried.contains(id));
-        let events = Vec::from_iter(untried.take(PARENTS_A_REQUEST));
-        if events.is_empty() || failures == MAX_FAILURES {
-            return Ok(!due.is_empty());
+    let (mut round, mut last_page) = (Round::new(room), Instant::now());
+    while round.pages < MAX_PAGES {
+        let mut due = services.read(ReadDueHoles { room: room.into() }).await?;
+        let (has_holes, pages) = (!due.is_empty(), round.pages);
+        due.retain(|hole| !round.has_tried(hole));
+        if due.is_empty()
+            || round.failures == MAX_FAILURES
+            || last_page.elapsed() > MAX_TIME_WITHOUT_A_PAGE
+        {
+            return Ok(has_holes);
         }
-        let given = fetch_history(services, room, &events).await;
-        failures += usize::from(given.is_err());
-        tried.extend(given.unwrap_or(events));
+        round.fetch(services, due).await;
+        if round.pages > pages {
+            last_page = Instant::now();
+        }
     }
     Ok(false)
 }

@@ -7,13 +7,13 @@ use serde_json::{Value, json};
 use super::{chat, history, leave, redaction};
 use crate::{FAY, NED, Stage, until};
 
-async fn content(device: &Device, room: &str, event: &str) -> Result<Value> {
+pub async fn content(device: &Device, room: &str, event: &str) -> Result<Value> {
     let path = format!("/rooms/{}/event/{}", escape(room), escape(event));
     Ok(device.get(&path).await?["content"].take())
 }
 
 /// Alice hears Ned say something in Fay's room, and leaves. Returns the room and that message.
-async fn left_after_a_slip(s: &Stage) -> Result<(String, String)> {
+pub async fn left_after_a_slip(s: &Stage) -> Result<(String, String)> {
     let room = s.far.create_room(FAY, "11", "public")?;
     s.near.build(&room, Draft::join(NED)).await?;
     s.alice.join_via(&room, s.far.name()).await?;
@@ -68,4 +68,58 @@ async fn a_parent_that_its_server_withholds_comes_from_another_once_that_has_it(
     drop(first_try.await?);
     s.far.set_hidden(&s.room, &lost, false)?;
     until(async || Ok(s.shown(&lost).await.is_ok())).await
+}
+
+#[tokio::test]
+async fn the_errand_goes_on_after_a_crash_at_each_of_its_requests() -> Result<()> {
+    let mut s = Stage::start(Topology::Serve).await?;
+    let (room, slip) = left_after_a_slip(&s).await?;
+    s.near.build(&room, redaction(NED, &slip)).await?;
+    let said = chat(&s, &room, "away", 350).await?;
+    let mut asked = s.far.hold_answer("/backfill/");
+    s.alice.join_via(&room, s.far.name()).await?;
+    for next in [Some("/state_ids/"), Some("/backfill/"), None] {
+        let mut answer = asked.await?;
+        if next == Some("/backfill/") {
+            // One page is committed, so that the crash comes between two.
+            let second_page = s.far.hold_answer("/state_ids/");
+            drop(answer);
+            answer = second_page.await?;
+        }
+        asked = s.far.hold_answer(next.unwrap_or("nothing"));
+        s.server.restart().await?;
+        drop(answer);
+    }
+    until(async || Ok(content(&s.alice, &room, &slip).await? == json!({}))).await?;
+    assert_eq!(history(&s.alice, &room, 100).await?, said);
+    Ok(())
+}
+
+/// `spam <- {redaction, its moderator's leave}`, where the redaction comes last.
+#[tokio::test]
+async fn a_redaction_that_crossed_its_moderators_leave_erases_only_what_preceded_that() -> Result<()>
+{
+    let s = Stage::start(Topology::Serve).await?;
+    for was_away in [false, true] {
+        let room = s.far.create_room(FAY, "11", "public")?;
+        s.near.build(&room, Draft::join(NED)).await?;
+        let levels = json!({ "users": { FAY: 100, NED: 50 } });
+        s.far.build(&room, Draft::state(FAY, "m.room.power_levels", "", levels)).await?;
+        s.alice.join_via(&room, s.far.name()).await?;
+        let spam = s.far.send(&room, Draft::message(FAY, "spam")).await?;
+        if was_away {
+            leave(&s, &s.alice, &room).await?;
+        }
+        s.near.build(&room, Draft::member(NED, NED, "leave")).await?;
+        if was_away {
+            s.alice.join_via(&room, s.far.name()).await?;
+        }
+        let later = s.far.send(&room, Draft::message(FAY, "later")).await?;
+        history(&s.alice, &room, 100).await?;
+        for target in [&spam, &later] {
+            s.near.send(&room, redaction(NED, target).after([&spam])).await?;
+        }
+        assert_eq!(history(&s.alice, &room, 100).await?, ["later"], "away: {was_away}");
+    }
+    Ok(())
 }

@@ -13,7 +13,7 @@ fn bodies(events: &Value) -> Vec<String> {
 }
 
 /// The bodies on all pages of `path`, whose answers name the next page in `field`.
-async fn all_pages(device: &Device, path: &str, field: &str) -> Result<Vec<String>> {
+pub async fn all_pages(device: &Device, path: &str, field: &str) -> Result<Vec<String>> {
     let (mut all, mut from) = (Vec::new(), String::new());
     loop {
         let page = device.get(&format!("{path}&from={from}")).await?;

@@ -20,6 +20,7 @@ use crate::{
 
 /// How many ancestors are looked at to find those that a late event is listed after.
 const MAX_HIDDEN_PASSED: usize = 64;
+const MAX_MEMBERSHIPS_NAMED: usize = 64;
 
 pub struct Orphan {
     pub depth: u64,
@@ -169,7 +170,12 @@ impl Graph<'_> {
                 || self.marks(event.id()).late
                 || self.is_past(&event)
             {
-                gaps.late.push(self.describe_late(&event, &described));
+                let mut late = self.describe_late(&event, &described);
+                let mut parents = event.pdu.fields.prev_events.iter().map(|id| self.number(id));
+                if !parents.all(|no| no.is_some_and(|no| described.contains(&no))) {
+                    late.memberships = self.memberships_before(&event);
+                }
+                gaps.late.push(late);
                 described.insert(event.no);
             }
         }
@@ -190,8 +196,17 @@ impl Graph<'_> {
             id: event.id().clone(),
             depth: event.pdu.fields.depth,
             parents: parents.into_iter().filter(|id| may_exist(id)).unique().collect(),
+            memberships: Vec::new(),
             descendant: self.marks(event.id()).precedes.map(|shown| self.node(shown).id().clone()),
         }
+    }
+
+    /// Our users' member events in the state before an event, of which those that we got last.
+    fn memberships_before(&self, event: &Node) -> Vec<OwnedEventId> {
+        let slots = self.storage.member_slots(&self.server.identity.server_name).into_iter();
+        let members = slots.filter_map(|slot| Some(self.forest.get(event.states?.before, slot)));
+        let newest = members.k_largest(MAX_MEMBERSHIPS_NAMED);
+        newest.filter_map(|no| Some(self.node_if(no)?.id().clone())).collect()
     }
 
     pub fn as_late(&self, id: &EventId) -> Option<LateEvent> {

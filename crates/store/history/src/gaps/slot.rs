@@ -28,6 +28,10 @@ pub struct Slot {
 }
 
 impl Slot {
+    pub fn start_of_gap(commit: CommitNo) -> Self {
+        Self { commit, start: i64::MIN }
+    }
+
     /// It holds no events, but the holes that the commit's own events leave.
     pub fn end_of_gap(commit: CommitNo) -> Self {
         Self { commit, start: Cursor::END_OF_GAP }

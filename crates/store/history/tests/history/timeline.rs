@@ -22,6 +22,7 @@ fn paging_either_way_meets_each_event_once_through_backfill_and_gaps() {
             id: id(&name),
             depth: name.as_bytes()[0].into(),
             parents: Vec::new(),
+            memberships: Vec::new(),
             descendant: Some(id(before)),
         });
         let gaps = GapChanges { late: late.collect(), ..GapChanges::default() };
