@@ -48,6 +48,10 @@ became of each decision.
 | [Noticing a rolled-back log](noticing-a-rolled-back-log.md) | A token names its era | Stands |
 | [Forcing recovery](forcing-recovery.md) | Seal the log, and go on in a new generation and epoch | Stands |
 | [A backup at one position](a-backup-at-one-position.md) | Writes are held briefly while all partitions reach it | Stands |
+| [The log as a witness](the-log-as-a-witness.md) | Commits carry a running hash, a majority outvotes a rival, and restores have lineages | Stands |
+| [Checking recovery with a model](checking-recovery-with-a-model.md) | A replica's start is one state machine, which a model checker explores | Stands |
+| [Erasure by replacing files](erasure-by-replacing-files.md) | Every file is replaced on a stored schedule | Stands |
+| [One record says that history may be lost](one-record-of-lost-history.md) | Restores, forcing and rollbacks write one record, which starts the same repairs | Stands |
 
 ## Writes and stores
 
@@ -69,6 +73,8 @@ became of each decision.
 | [Key changes reach rooms through jobs](key-changes-reach-rooms-through-jobs.md) | A commit in each encrypted room | Stands |
 | [Joining in bulk](joining-in-bulk.md) | Many local joins in one commit | Stands. [Making a world](making-a-world.md) has today's batches |
 | [Locking an account](locking-an-account.md) | A lock keeps devices and keys | Stands |
+| [Formats that evolve](formats-that-evolve.md) | Structs gain fields at their end, the map holds the cluster's format, and leaders migrate old rows once | Stands |
+| [Imports that do not guess](imports-that-do-not-guess.md) | A line with two readings is refused, and tokens repeat only for the caller's secret | Stands |
 
 ## Sync
 
@@ -76,7 +82,7 @@ became of each decision.
 |---|---|---|
 | [What clients keep](what-clients-keep.md) | Answers that are right for clients which only merge | Stands, extended by the next |
 | [Every change reaches the device](every-change-reaches-the-device.md) | Device lists, invites, redactions and typing between any two tokens | Stands |
-| [Counting unread events](counting-unread-events.md) | No row for each member | Stands |
+| [Counting unread events](counting-unread-events.md) | No row for each member | **In part.** The tally and the marks stand. [Sets](push-rules-on-sets-of-events.md) replace the scans |
 | [A connection in its `pos`](a-connection-in-its-pos.md) | No server stores a sliding sync connection | Stands |
 | [Answers wait for their own bodies](answers-wait-for-their-own-bodies.md) | A missing body holds back only its users | Stands |
 | [Parking polls outside `hyper`](parking-polls-outside-hyper.md) | A parked poll holds no buffers | Stands |
@@ -90,6 +96,8 @@ became of each decision.
 | [What a worker does for others](what-a-worker-does-for-others.md) | One user's trouble does not hold up the rest | Stands |
 | [Where a delivery spends its time](where-a-delivery-spends-its-time.md) | The steps that made a response cheaper | Stands |
 | [Answering in bursts](answering-in-bursts.md) | A busy core writes to clients when the feed comes, and long polls end apart | Stands |
+| [Push rules on sets of events](push-rules-on-sets-of-events.md) | An event is described once, and a count tries the member's rules on sets of numbers | Stands |
+| [Typists are checked as changes arrive](typists-are-checked-as-changes-arrive.md) | A device that keeps up needs no store, however old a notice is | Stands |
 
 ## Rooms and federation
 
@@ -123,6 +131,7 @@ became of each decision.
 | [Files beside the cluster](files-beside-the-cluster.md) | Media is in a folder or a bucket | Stands |
 | [Busy neighbours, at two sizes](neighbours-at-two-sizes.md) | A case for each, and a transaction's events go to their room without a read | Stands |
 | [Push](push.md) | A cursor for each pusher, off a message's path | Stands |
+| [Badges, and giving up without a clock](badges-and-giving-up.md) | A pusher keeps each room's share of the badge, and adds up its pauses | Stands |
 
 ## Testing
 
@@ -142,6 +151,8 @@ became of each decision.
 | [Real clients fork two clusters](real-clients-fork-two-clusters.md) | Each side of a fork is a real server | Stands |
 | [Splitting from Synapse](splitting-from-synapse.md) | Netsplits against other software | Stands. [Agreeing with Synapse](agreeing-with-synapse.md) found what they missed |
 | [Fuzzing by damaging valid input](fuzzing-by-damaging-valid-input.md) | Edits to valid input, not random bytes | Stands |
+| [What no server can avoid](what-no-server-can-avoid.md) | Which faults are limits of Matrix or of backups, and why | Stands |
+| [CI side by side](ci-side-by-side.md) | Stages and tests run in parallel, weighted by the cores that they need | Stands |
 
 ## Records
 
@@ -160,7 +171,7 @@ These hold measurements and findings, for the builds that they name. [Performanc
 
 ## Bugs
 
-Each entry says how the bug showed, its cause, the fix, and any case that the fix leaves. The README lists [what is open](../known_issues/README.md).
+Each entry says how the bug showed, its cause, the fix, and any case that the fix leaves. [Known issues lists what is open](../known_issues/README.md).
 
 | Bug | Found by | Today |
 |---|---|---|
@@ -168,29 +179,29 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A redaction that crossed our rejoin is not fetched, if a message follows it](bug-a-crossed-redaction-behind-a-message-is-not-fetched.md) | Model-run test of the fixes to federation | Fixed, by [another rule](placing-late-events.md) |
 | [An invite that never entered its room appears when we leave](bug-a-held-invite-appears-later.md) | Model's review of [invites that overtake](invites-that-overtake.md) | Open |
 | [The mark of a join under way depends on two workers' clocks](bug-a-joins-mark-depends-on-clocks.md) | Model-run test of recorded requests | Fixed, now by [the inbox](an-inbox-without-clocks.md) |
-| [A keyword rule gives no highlight in the unread count](bug-a-keyword-is-not-highlighted.md) | Model-run test of sync | Open |
+| [A keyword rule gives no highlight in the unread count](bug-a-keyword-is-not-highlighted.md) | Model-run test of sync | Fixed by [sets](push-rules-on-sets-of-events.md) |
 | [A restore moves the published expiry of a replaced signing key](bug-a-restore-extends-an-expired-key.md) | Model-run test of the operator's tools | Fixed |
-| [An import skips or renames an odd name, and exits with 0](bug-an-import-changes-odd-names.md) | Model-run test of the operator's tools | Open |
+| [An import skips or renames an odd name, and exits with 0](bug-an-import-changes-odd-names.md) | Model-run test of the operator's tools | Fixed by [not guessing](imports-that-do-not-guess.md) |
 | [The upgrade from 0.2.0 keeps some of its damage, and misplaces a side branch](bug-an-upgrade-keeps-damage.md) | Model-run test of the operator's tools | In part. History and redactions are [repaired](placing-late-events.md) |
 | [A lone sync node takes no detour to the log](bug-a-lone-worker-takes-no-detour.md) | Model-run test of recorded requests | Open |
 | [The host of a rejoin can add a member](bug-a-rejoins-host-adds-a-member.md) | Model's review of [what peers are trusted with](a-dishonest-peer.md#finding-8) | Open |
 | [A relay that reaches no store holds up large commits](bug-a-relay-without-stores-holds-large-bodies.md) | Model-run test of recorded requests | Open |
 | [A reset does not withdraw a key that only the lost history had](bug-a-reset-cannot-withdraw-a-lost-key.md) | Model-run test of clients | Open |
 | [A restore forgets a signing key that came after the backup](bug-a-restore-forgets-a-later-key.md) | Model-run test of the operator's tools | Open |
-| [A filter that was stored after the backup gets 400, and no reset](bug-a-restore-refuses-a-later-filter.md) | Model-run test of the operator's tools | Open |
+| [A filter that was stored after the backup gets 400, and no reset](bug-a-restore-refuses-a-later-filter.md) | Model-run test of the operator's tools | Fixed, but for very large filters |
 | [A restore undoes later logouts and password changes](bug-a-restore-undoes-a-logout.md) | Model-run test of the operator's tools | Open |
 | [A user who left another server's room after a backup is in it again after the restore](bug-a-restore-undoes-a-remote-leave.md) | Model's reading of the code | Open |
-| [After every disk went back, a sleeping device never hears of another server's change of keys](bug-a-rollback-hides-a-remote-device.md) | Model-run test of clients | Open |
+| [After every disk went back, a sleeping device never hears of another server's change of keys](bug-a-rollback-hides-a-remote-device.md) | Model-run test of clients | Fixed by [one record](one-record-of-lost-history.md) |
 | [With one member down, the restart of a second stops a group of three](bug-a-second-restart-stops-a-group.md) | Model-run test of storage | Open |
-| [An event that is dated a day back is never pushed](bug-a-slow-clock-drops-pushes.md) | Model-run test of recorded requests | Open |
+| [An event that is dated a day back is never pushed](bug-a-slow-clock-drops-pushes.md) | Model-run test of recorded requests | Fixed by [counting pauses](badges-and-giving-up.md) |
 | [The tip before a gap can undo what happened in the gap](bug-a-stale-tip-before-a-gap.md) | Model's review of [claimed state](claimed-state.md) | Open |
 | [A ban or a stricter visibility does not hold while it waits for its key](bug-a-waiting-restriction-does-not-hold.md) | Model-run test of the fixes to federation | Open |
 | [A dishonest author can keep his message from a new member](bug-an-author-picks-his-readers.md) | Model's review of [claimed state](claimed-state.md) | Open |
 | [An invitee's new keys reach only the inviter's server](bug-an-invitees-keys-reach-one-server.md) | Reading the code | Open |
 | [History behind a missing key is out of order](bug-history-behind-a-missing-key-is-out-of-order.md) | Model-run test of federation | Fixed, by [another rule](placing-late-events.md) |
-| [A repeated import gives the tokens of devices that are in use](bug-import-gives-a-live-token.md) | Model-run reading of the journal and the docs | Open |
+| [A repeated import gives the tokens of devices that are in use](bug-import-gives-a-live-token.md) | Model-run reading of the journal and the docs | Fixed by [not guessing](imports-that-do-not-guess.md) |
 | [One user can fill the stores' disks](bug-one-user-fills-the-disk.md) | Model-run reading of the journal and the docs | Open |
-| [Redacted text stays in the data folder](bug-redacted-text-stays-on-disk.md) | Model-run reading of the journal and the docs | Open |
+| [Redacted text stays in the data folder](bug-redacted-text-stays-on-disk.md) | Model-run reading of the journal and the docs | Fixed by [erasure](erasure-by-replacing-files.md) |
 | [A repeated `createRoom` makes a second room](bug-repeated-create-room.md) | Model-run reading of the journal and the docs | Open |
 | [Thousands of invites of one user hold up other users' first polls](bug-repeated-invites-stall-other-loads.md) | Model-run test of recorded requests | Open |
 | [While every link is slow, a write of many steps takes over 2 s](bug-slow-links-delay-a-fetch.md) | Fault check's `slow-links` ordeal | Open |
@@ -205,11 +216,11 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A change that had waited for its key undid a later one, on every server](bug-a-late-change-undoes-a-later-one.md) | Model-run test of federation | In part |
 | [What waited for a key was lost when our last member left](bug-a-leave-drops-what-waits-for-a-key.md) | Model-run test of the fixes to federation | In part |
 | [A stranger could register a lost account's name, and have its rooms](bug-a-lost-name-is-free.md) | Model-run test of the operator's tools | In part |
-| [A merge stalled workers whose readers used sliding sync or a filter](bug-a-merge-stalled-readers-with-filters.md) | Model-run test of scale | In part |
+| [A merge stalled workers whose readers used sliding sync or a filter](bug-a-merge-stalled-readers-with-filters.md) | Model-run test of scale | Fixed |
 | [A receipt that overtook its sender's join was dropped](bug-a-receipt-overtakes-its-join.md) | Model-run test of clients | Fixed, now by [the inbox](an-inbox-without-clocks.md) |
 | [An event that was passed on without its content stayed empty](bug-a-relayed-event-stayed-empty.md) | Model's review of [what peers are trusted with](a-dishonest-peer.md#finding-5) | In part |
-| [A restore on a machine whose clock was behind could rank below the disks that it replaced](bug-a-restore-by-a-slow-clock.md) | Model-run review of recovery | In part |
-| [A restore gave out one-time keys a second time](bug-a-restore-hands-out-a-key-twice.md) | Model-run test of the operator's tools | In part |
+| [A restore on a machine whose clock was behind could rank below the disks that it replaced](bug-a-restore-by-a-slow-clock.md) | Model-run review of recovery | Fixed. **Replaced** by [the log as a witness](the-log-as-a-witness.md) |
+| [A restore gave out one-time keys a second time](bug-a-restore-hands-out-a-key-twice.md) | Model-run test of the operator's tools | Fixed by [one record](one-record-of-lost-history.md) |
 | [A history visibility that had waited opened messages when it returned](bug-a-returning-visibility-opened-messages.md) | Model-run test of the fixes to federation | In part |
 | [With a partition down, a rolling restart of the log held all writes for 8 s](bug-a-rolling-restart-waits-in-doubt.md) | Model-run test of the fixes to recovery | In part |
 | [After lost history a sliding client kept a room that its user was not in](bug-a-sliding-client-kept-a-room-after-lost-history.md) | Model-run test of clients | In part |
@@ -220,13 +231,13 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [Ignored invites hid a real one, and an invite hid the end of a stay](bug-an-invite-hid-what-came-before-it.md) | Model-run test of sync | In part |
 | [Outside a room, a user kept an invite or a knock that the room did not have, or lost one that it had](bug-an-invite-or-knock-differs-from-the-room.md) | `interop/run honest` | In part |
 | [A join that was backdated to a public time opened a closed room's messages](bug-backdated-join-reads-history.md) | Model-run test of federation | In part |
-| [Counts stop looking back after 5,000 rows](bug-counts-stop-looking-back.md) | Model-run test of sync | In part |
-| [Store disks that were given up can pass for the right ones](bug-given-up-disks-pass-for-the-right-ones.md) | Model-run test of the operator's tools | In part |
+| [Counts stop looking back after 5,000 rows](bug-counts-stop-looking-back.md) | Model-run test of sync | Fixed by [sets](push-rules-on-sets-of-events.md) |
+| [Store disks that were given up can pass for the right ones](bug-given-up-disks-pass-for-the-right-ones.md) | Model-run test of the operator's tools | Fixed. **Replaced** by [the log as a witness](the-log-as-a-witness.md) |
 | [A sync of over 512 MiB is refused for good](bug-huge-sync-is-refused.md) | Model-run reading of the journal and the docs | In part |
 | [After a restore, other servers kept the devices that it took away](bug-other-servers-keep-lost-devices.md) | Model's reading of the code | In part |
 | [Slow disks prolonged elections](bug-slow-disks-prolong-elections.md) | Model-run test of recorded requests | In part |
 | [A stranger could rename a room's creator and evict its members](bug-stranger-founds-a-room-again.md) | Model-run test of federation | In part |
-| [Two kinds of rollback went unnoticed](bug-two-rollbacks-go-unnoticed.md) | Model-run review of recovery | In part |
+| [Two kinds of rollback went unnoticed](bug-two-rollbacks-go-unnoticed.md) | Model-run review of recovery | Fixed, and its last case by [the log as a witness](the-log-as-a-witness.md) |
 | [An upgrade lacked a ban that came before its tombstone](bug-upgrade-misses-a-racing-ban.md) | Model-run test of clients | Fixed |
 | [One room's backlog for another server held up every other room's messages to it](bug-a-backlog-holds-other-rooms.md) | Model-run test of recorded requests | Fixed |
 | [A backlog of joins in ordinary transactions stalled whole workers](bug-a-backlog-of-joins-stalled-workers.md) | Model-run test of scale | Fixed |
@@ -255,14 +266,14 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [One push that always failed blocked its pusher for good](bug-a-failing-push-blocks-its-pusher.md) | Model-run test of clients | Fixed |
 | [A false state showed a user who had rejoined what was said while she was away](bug-a-false-claim-covered-a-time-away.md) | Graph's seeded histories | Fixed |
 | [A false state silenced a member once 256 events had followed it](bug-a-false-state-silenced-a-member.md) | Model's review of the rules for [claimed state](claimed-state.md) | Fixed |
-| [After a restore by a fast clock, forcing chose an earlier generation](bug-a-fast-clocks-restore-spoiled-forcing.md) | Model-run test of the fixes to the operator's tools | Fixed |
+| [After a restore by a fast clock, forcing chose an earlier generation](bug-a-fast-clocks-restore-spoiled-forcing.md) | Model-run test of the fixes to the operator's tools | Fixed. **Replaced** by [the log as a witness](the-log-as-a-witness.md) |
 | [An event that a fetch could not check was never asked for again](bug-a-fetched-event-without-a-key-is-lost.md) | Model-run test of the fixes to federation | Fixed |
 | [Events of a split's other side were dropped for want of a key](bug-a-followed-side-waits-for-a-key.md) | Model-run test of the fixes to memberships | Fixed |
 | [Events that a fetch could not check were lost to a restart just after it](bug-a-fault-after-a-fetch-loses-what-waits.md) | CI | Fixed |
-| [In a group of five, a write could be acknowledged with two copies](bug-a-forgotten-acknowledgement-counts.md) | Model-run review of recovery | Fixed |
+| [In a group of five, a write could be acknowledged with two copies](bug-a-forgotten-acknowledgement-counts.md) | Model-run review of recovery | Fixed, and its last case by [checking recovery with a model](checking-recovery-with-a-model.md) |
 | [One to-device message with a small fraction stopped all that we sent to a Synapse](bug-a-fraction-blocks-a-peer.md) | Model-run test of federation | Fixed |
 | [Of many events whose history was refused, the newest were dropped](bug-a-full-errand-dropped-the-newest-events.md) | Model's reading of [the fix that keeps them](bug-an-event-without-history-is-dropped.md) | Fixed |
-| [A disk of a restored cluster outranked the empty group that was forced in its place](bug-a-given-up-disk-outranks-an-empty-group.md) | Model-run test of the fixes to recovery | Fixed |
+| [A disk of a restored cluster outranked the empty group that was forced in its place](bug-a-given-up-disk-outranks-an-empty-group.md) | Model-run test of the fixes to recovery | Fixed. **Replaced** by [the log as a witness](the-log-as-a-witness.md) |
 | [A disk that forcing had given up could rejoin with its rows](bug-a-given-up-disk-returns.md) | Model-run test of the operator's tools | Fixed |
 | [A redaction is held back with history whose visibility cannot be checked](bug-a-held-back-redaction-erases-nothing.md) | Model-run test of the fixes to federation | Fixed |
 | [A message that a member may not see counted as unread](bug-a-hidden-message-was-unread.md) | Model-run test of sync | Fixed |
@@ -273,8 +284,8 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [One failed key fetch during a join shut a third server out of the room for good](bug-a-join-shuts-out-a-third-server.md) | Model-run test of federation | Fixed |
 | [A knock could put members out or let one in, and a member could rename the creator](bug-a-knock-cites-the-start.md) | Model-run tests of federation and of its fixes | Fixed |
 | [A knock on a room of version 12 could not be taken back](bug-a-knock-is-never-taken-back.md) | `interop/run honest` | Fixed |
-| [A newer disk that lagged, and returned first, joined the old history](bug-a-lagging-disk-joins-the-old-history.md) | Model-run test of the fixes to recovery | Fixed |
-| [One large upload of keys made every later backup unrestorable](bug-a-large-upload-spoils-backups.md) | Model-run test of the operator's tools | Fixed |
+| [A newer disk that lagged, and returned first, joined the old history](bug-a-lagging-disk-joins-the-old-history.md) | Model-run test of the fixes to recovery | Fixed, and its last case by [the log as a witness](the-log-as-a-witness.md) |
+| [One large upload of keys made every later backup unrestorable](bug-a-large-upload-spoils-backups.md) | Model-run test of the operator's tools | Fixed. **Replaced** by [one record](one-record-of-lost-history.md) |
 | [A server's last leave was refused, because it then gave no history](bug-a-last-leave-is-refused.md) | `interop/run honest --synapse` | Fixed |
 | [A message from the other side of a split was listed before the room's creation](bug-a-late-event-was-listed-before-the-start.md) | Model-run test of clients | Fixed, by [another rule](placing-late-events.md) |
 | [A device that was added while its user's invite was on its way was never announced](bug-a-late-invite-hid-a-new-device.md) | Model-run test of clients | Fixed |
@@ -352,7 +363,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A thumbnail took more memory than the docs allow, and some were sideways](bug-a-thumbnail-took-too-much-memory.md) | Model-run test of clients | Fixed |
 | [A token that a rollback had cut off was accepted after 1,024 further reigns](bug-a-token-of-a-forgotten-reign.md) | Model-run review of recovery | Fixed |
 | [A newer disk was overwritten once the old ones had run on for 20,000 entries](bug-a-trimmed-log-hides-a-rival.md) | Model-run review of the fix for [newer disks](bug-newer-disks-are-overwritten.md) | Fixed |
-| [Someone who had left or was banned was still shown typing](bug-a-typist-had-left.md) | Model-run test of sync | Fixed |
+| [Someone who had left or was banned was still shown typing](bug-a-typist-had-left.md) | Model-run test of sync | Fixed. **Replaced** by [checking changes](typists-are-checked-as-changes-arrive.md) |
 | [While a change waited for its key, the event before it stayed a tip and undid later ones](bug-a-waiting-change-leaves-a-stale-tip.md) | Model-run test of federation | Fixed |
 | [A join that had waited for its key never counted, if anything else happened around it](bug-a-waiting-join-is-stranded.md) | Model-run test of the fixes to federation | Fixed |
 | [A message that had waited for its key went to a member who joined after it](bug-a-waiting-message-goes-to-the-next-member.md) | Model-run test of the fixes to federation | Fixed |
@@ -476,7 +487,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A replaced log took over a restored cluster](bug-replaced-log-summons-a-restored-cluster.md) | Model-run test of the operator's tools | Fixed |
 | [One device's id made every query for its user's keys fail](bug-reserved-device-id.md) | Model-run test of clients and connectors | Fixed |
 | [A restore into a folder ignored the edit of its plan](bug-restore-uses-the-old-plan.md) | Model-run test of the operator's tools | Fixed |
-| [Newer disks that returned waited for a store that had never left](bug-returned-disks-wait-for-a-running-peer.md) | Model-run test of the fixes to recovery | Fixed |
+| [Newer disks that returned waited for a store that had never left](bug-returned-disks-wait-for-a-running-peer.md) | Model-run test of the fixes to recovery | Fixed, and its last case by [the log as a witness](the-log-as-a-witness.md) |
 | [Running nodes never found a log whose nodes had all moved](bug-running-nodes-lose-a-log-that-moved.md) | Model-run test of the operator's tools | Fixed |
 | [A flag that 0.1.0 had saved survived a move, and the way back from an upgrade failed](bug-saved-flags-survive-a-move.md) | Model-run test of the operator's tools | Fixed |
 | [One upload of signatures held up everyone who shared a key with its account](bug-signatures-times-devices.md) | Model-run test of clients and connectors | Fixed |
