@@ -24,7 +24,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 pub use timing::{Times, Worst};
 
-use crate::record::{Record, Severity};
+use crate::record::{Micros, NEVER, Record, Severity};
 
 /// One fault tends to spoil every later poll, so only the first few of each kind are kept.
 const KEPT_PER_PROMISE: usize = 5;
@@ -105,11 +105,11 @@ pub fn judge(record: &Record) -> Verdict {
         }
     }
     match &record.restore {
-        None => judge_answers(record, &mut verdict),
+        None => judge_answers(record, NEVER, &mut verdict),
         Some(restore) => {
             let before = Record { outages: record.outages.clone(), ..restore.before.clone() };
-            judge_answers(&before, &mut verdict);
-            judge_answers(&restore::survivors(record, restore), &mut verdict);
+            judge_answers(&before, restore.at, &mut verdict);
+            judge_answers(&restore::survivors(record, restore), NEVER, &mut verdict);
         }
     }
     record
@@ -125,12 +125,12 @@ pub fn judge(record: &Record) -> Verdict {
     verdict
 }
 
-fn judge_answers(record: &Record, verdict: &mut Verdict) {
+fn judge_answers(record: &Record, ended: Micros, verdict: &mut Verdict) {
     if !record.lacks_history() {
         history::judge(record, verdict);
         federation::judge(record, verdict);
     }
-    one_time_keys::judge(record, verdict);
+    one_time_keys::judge(record, ended, verdict);
     record.logins.iter().for_each(|login| logins::judge(login, verdict));
     polls::judge(record, verdict);
 }

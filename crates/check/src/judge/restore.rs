@@ -28,14 +28,12 @@ pub fn survivors(record: &Record, restore: &Restore) -> Record {
     let key_changes = record.key_changes.iter_mut().map(|change| &mut change.span);
     let logins = record.logins.iter_mut().flat_map(|l| once(&mut l.import).chain(&mut l.logout));
     let keys = &mut record.one_time_keys;
-    // No claim is undone. A restore takes every earlier key for claimed, acknowledged or not.
+    // No claim is undone. A new epoch takes every earlier key for claimed, acknowledged or not.
     let earlier = &restore.before.one_time_keys;
     keys.doubtful_claims.drain(..earlier.doubtful_claims.len());
-    if restore.is_one_position {
-        let claimed: HashSet<_> = earlier.claimed.iter().map(|(key, _)| key).collect();
-        let dropped = earlier.uploaded.iter().filter(|(key, _)| !claimed.contains(key));
-        keys.claimed.extend(dropped.cloned());
-    }
+    let claimed: HashSet<_> = earlier.claimed.iter().map(|(key, _)| key).collect();
+    let dropped = earlier.uploaded.iter().filter(|(key, _)| !claimed.contains(key));
+    keys.claimed.extend(dropped.cloned());
     let spans = messages.chain(versions).chain(notes).chain(key_changes).chain(logins);
     for span in spans.filter(|span| span.start < restore.at && span.end >= earliest) {
         *span = if span.start > latest { UNSENT } else { Span { end: NEVER, ..*span } };
