@@ -160,7 +160,7 @@ impl Node {
             let maps = cluster.watch_map();
             host.locate_groups(move |group| holders(&maps.borrow(), group));
             network.spawn(doubts::settle(host.clone(), cluster.clone(), log));
-            network.spawn(folder.adopt(host.clone(), cluster.clone()));
+            network.spawn(folder.keep_original(host.clone(), cluster.clone()));
         }
         if node.has(Role::Store) || node.has(Role::Sync) {
             signing_key::require_shared(&cluster, &self.identity).await?;

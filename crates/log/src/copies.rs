@@ -23,6 +23,7 @@ use tokio::{
 use crate::{Origin, audits::ANSWER_WAIT, leader::Leader};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
 struct IsCopy;
@@ -53,17 +54,33 @@ impl Folder {
     }
 
     /// Takes a copy for the original, once the log has judged the start and the folder has caught up.
-    pub async fn adopt(self, host: Host, cluster: Cluster) {
+    /// Then keeps it unlike the copies that are made while the node runs.
+    pub async fn keep_original(self, host: Host, cluster: Cluster) {
         let is_judged =
             async || cluster.frontier().await.is_ok_and(|it| it.reign_kind == ReignKind::Ordinary);
-        if !*self.is_copy.borrow() {
-            return;
+        if *self.is_copy.borrow() {
+            while !(has_caught_up(&host) && is_judged().await) {
+                sleep(RETRY_INTERVAL).await;
+            }
+            self.is_copy.send_replace(false);
+            self.on_disk(renew).await;
         }
-        while !(has_caught_up(&host) && is_judged().await) {
-            sleep(RETRY_INTERVAL).await;
+        loop {
+            sleep(RENEWAL_INTERVAL).await;
+            self.on_disk(renew_unless_replaced).await;
         }
-        self.is_copy.send_replace(false);
-        spawn_blocking(move || renew(&self.origin));
+    }
+
+    async fn on_disk(&self, work: fn(&Origin)) {
+        let origin = self.origin.clone();
+        drop(spawn_blocking(move || work(&origin)).await);
+    }
+}
+
+/// An operator may put a copy in the folder's place first, and restart the node afterwards.
+fn renew_unless_replaced(origin: &Origin) {
+    if !origin.is_copy() {
+        renew(origin);
     }
 }
 

@@ -1,8 +1,8 @@
 //! Tells a data folder from a copy of it.
 //!
 //! The file `origin` says when the filesystem created it, and the file `syncs` beside it. Copying
-//! carries those words over, but makes new files. The file is made anew at each start, and `syncs`
-//! changes with each write, so a tool that skips or overwrites what it finds is noticed too.
+//! carries those words over, but makes new files. A running node makes the file anew every few seconds,
+//! and `syncs` changes with each write, so a tool that skips or overwrites what it finds is noticed too.
 //!
 //! A snapshot of a whole filesystem keeps everything, and passes for the original.
 

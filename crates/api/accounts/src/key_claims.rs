@@ -54,14 +54,17 @@ async fn upload(
     Ok(upload_keys::v3::Response::new(counts.collect()))
 }
 
-/// The keys that were claimed, and why any user's could not be.
+/// The keys that were claimed, and why any user's could not be. The request must have passed the fence.
 async fn claim_local(
     services: &Services,
     claims: OneTimeKeyClaims,
 ) -> (OneTimeKeys, Option<Error>) {
+    // Tells the partitions of any loss of history, which a request's own stamp may be too old for.
+    let stamp = Some(Stamp::of_request(&services.feed.current()));
     let claiming = stream::iter(claims).map(|(user, devices)| {
         let algorithms = devices.into_iter().map(|(id, kind)| (id, kind.to_string())).collect();
-        services.cluster.write(ClaimKeys { user: user.clone(), algorithms }).map(|it| (user, it))
+        let claim = services.cluster.write(ClaimKeys { user: user.clone(), algorithms });
+        stamped(stamp, claim).map(|it| (user, it))
     });
     let mut outcomes = claiming.buffer_unordered(FAN_OUT);
     let (mut keys, mut failure) = (OneTimeKeys::new(), None);
@@ -110,8 +113,7 @@ async fn answer_server(
     Signed { body, .. }: Signed<server_claim::Request>,
 ) -> ApiResult<server_claim::Response> {
     let (local, _) = remote::split_by_server(&ctx, body.one_time_keys);
-    // The stamp tells the partition which keys are from before a loss of history.
-    let stamp = Stamp::of_request(&ctx.feed.current());
-    let (keys, failure) = stamped(Some(stamp), claim_local(&ctx, local)).await;
+    ctx.feed.fresh().await?;
+    let (keys, failure) = claim_local(&ctx, local).await;
     Ok(server_claim::Response::new(unless_empty(keys, failure)?))
 }

@@ -4,7 +4,8 @@
 //! stays behind: a client that never heard the answer to an upload sends the same keys again, and
 //! by then some may have been claimed.
 //!
-//! A loss of history may undo a claim, so every key from before one counts as claimed.
+//! A loss of history may undo a claim, so every key from before one counts as claimed. It may also
+//! undo the upload of a fallback key, so an earlier one counts as used, which has its device replace it.
 
 use halyard_model::{AccountChange, CommitNo, Error, KeyCounts, Result};
 use halyard_partition::{Builder, THIS_COMMIT, Txn};
@@ -129,7 +130,12 @@ fn drop_doubtful(txn: &mut Txn, (user, device): Owner, counts: &mut KeyCounts) -
         let stored = ONE_TIME_KEYS.scan(txn, (user, device, algorithm)).map(|row| row.key);
         doubtful.extend(stored.take_while(|key| txn.may_have_lost_after(key.3)));
     }
-    if !doubtful.is_empty() {
+    let unused = counts.unused_fallback.len();
+    counts.unused_fallback.retain(|algorithm| {
+        let stored = FALLBACK_KEYS.stamped(txn, (user, device, algorithm));
+        !stored.is_some_and(|(commit, _)| txn.may_have_lost_after(commit))
+    });
+    if !doubtful.is_empty() || counts.unused_fallback.len() < unused {
         txn.need_time()?;
         doubtful.iter().for_each(|key| use_up(txn, key, counts));
         set_counts(txn, (user, device), counts.clone());

@@ -4,8 +4,9 @@
 use std::{fs, path::Path};
 
 use anyhow::{Context, Result};
-use halyard_sim::{Device, RemoteServer, Remotes};
+use halyard_sim::{Device, Method, RemoteServer, Remotes};
 use itertools::Itertools;
+use nix::sys::signal::Signal;
 use serde_json::{Value, json};
 
 use super::{FORCE, SYNC, copy_disks, exchange_disks, swap_disks};
@@ -198,6 +199,8 @@ async fn lose_history(nodes: &[&str], way: Way) -> Result<()> {
     let reset = sync(&ann, &awake["next_batch"]).await?;
     assert_eq!(reset["org.halyard.reset"], true);
     assert_eq!(changed(&reset["device_lists"]), everyone);
+    // As many as were dropped, so the stored count has ended as it began.
+    assert_eq!(reset["device_one_time_keys_count"]["curve25519"], 2);
     assert_eq!(claim(&ann).await?, "c");
     if way != Way::ForcingWithoutMember {
         site.kill(nodes).await?;
@@ -263,6 +266,10 @@ async fn after_forcing_onto_an_old_store_and_an_empty_log() -> Result<()> {
 /// Stops all nodes, and starts the `moved` ones on fresh copies of their folders.
 async fn move_folders(site: &mut Site, nodes: &[&str], moved: &[&str]) -> Result<()> {
     site.kill(nodes).await?;
+    start_on_copies(site, nodes, moved).await
+}
+
+async fn start_on_copies(site: &mut Site, nodes: &[&str], moved: &[&str]) -> Result<()> {
     for node in moved {
         copy_dir(&site.data(node), &site.path(node)).await?;
     }
@@ -318,5 +325,75 @@ async fn a_key_is_given_again_if_nobody_tells_of_a_return_to_a_snapshot() -> Res
     go_back(&mut site, &ONE, Way::Snapshot).await?;
     site.settle().await?;
     assert_eq!(claim(&ann).await?, "a");
+    Ok(())
+}
+
+/// The worker runs on, so it passes claims to the store before the log has judged its start.
+#[tokio::test]
+async fn nobody_gets_an_earlier_key_while_the_cluster_starts_on_copies() -> Result<()> {
+    let remotes = Remotes::start(&["far.test"]).await?;
+    let (far, mut site) = (&remotes.servers()[0], Site::among(&APART, &remotes).await?);
+    let ann = owner_of_keys(&site).await?;
+    let wanted = json!({ "one_time_keys": { &ann.user_id: { &ann.device_id: "curve25519" } } });
+    let claim_from_afar = async || loop {
+        let reply = far.request(Method::POST, "/v1/user/keys/claim", Some(&wanted)).await?;
+        if reply.status != 503 {
+            return anyhow::Ok(reply.ok()?["one_time_keys"][&ann.user_id][&ann.device_id].take());
+        }
+    };
+    assert_eq!(claim_from_afar().await?, json!({ "curve25519:a": "a" }));
+    let keepers = &APART[..2];
+    for name in ["c", "d", "e"] {
+        upload(&ann, &[name]).await?;
+        site.kill(keepers).await?;
+        let start = start_on_copies(&mut site, keepers, keepers);
+        let (theirs, ours, ()) = tokio::try_join!(claim_from_afar(), claim(&ann), start)?;
+        assert_eq!([theirs, ours], [json!({ "curve25519:f": FALLBACK }), json!(FALLBACK)]);
+        for node in keepers {
+            fs::remove_dir_all(site.path(node))?;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_copy_of_a_running_node_is_noticed_when_written_over_its_folder() -> Result<()> {
+    let mut site = Site::of(&ONE).await?;
+    let ann = owner_of_keys(&site).await?;
+    let (data, copy) = (site.data(ONE[0]), site.path(ONE[0]));
+    site.signal(&ONE, Signal::SIGSTOP)?;
+    copy_dir(&data, &copy).await?;
+    site.signal(&ONE, Signal::SIGCONT)?;
+    assert_eq!(claim(&ann).await?, "a");
+    let differs = async || Ok(fs::read(data.join("origin"))? != fs::read(copy.join("origin"))?);
+    eventually("the folder is marked anew", differs).await?;
+    go_back(&mut site, &ONE, Way::CopyInPlace).await?;
+    site.settle().await?;
+    assert_eq!(claim(&ann).await?, FALLBACK);
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_outdated_fallback_key_is_given_out_until_its_device_is_asked_for_another() -> Result<()>
+{
+    let mut site = Site::of(&ONE).await?;
+    let ann = owner_of_keys(&site).await?;
+    let replace = async |name: &str| {
+        ann.post("/keys/upload", json!({ "fallback_keys": { format!("curve25519:{name}"): name } }))
+            .await
+    };
+    let unused =
+        async || anyhow::Ok(ann.get("/sync").await?["device_unused_fallback_key_types"].take());
+    site.admin("backup backup").await?;
+    replace("lost").await?;
+    go_back(&mut site, &ONE, Way::Restore).await?;
+    site.settle().await?;
+    assert_eq!(unused().await?, json!([]));
+    upload(&ann, &["c"]).await?;
+    assert_eq!(unused().await?, json!([]));
+    assert_eq!([claim(&ann).await?, claim(&ann).await?], ["c", FALLBACK]);
+    replace("new").await?;
+    assert_eq!(unused().await?, json!(["curve25519"]));
+    assert_eq!(claim(&ann).await?, "new");
     Ok(())
 }

@@ -239,8 +239,10 @@ impl<B: Backend> Poll<'_, B> {
         }
         let mut key_counts = device.key_counts.clone();
         if frontier.may_have_lost_after(key_counts.position) {
-            // None of those keys will be given out, so the device must upload more.
-            Arc::make_mut(&mut key_counts.value).one_time.values_mut().for_each(|left| *left = 0);
+            // Any of those keys may have been claimed, so the device must upload others.
+            let counts = Arc::make_mut(&mut key_counts.value);
+            counts.one_time.values_mut().for_each(|left| *left = 0);
+            counts.unused_fallback.clear();
         }
         Ok(Own {
             since,
