@@ -15,7 +15,23 @@ This is reasoning by a model, with the specification open for the rows that cite
 | An invite ends late, or appears late; the other side comes late; our undone join stays | Nothing happened, or nobody told us | Yes. Asking more often only shortens it |
 | An invitee's keys reach one server | Any set of servers in the room | Yes: an invite names none, and updates are owed only to servers that share a room |
 | A retried `createRoom` | A retry, or a second room | Yes: the endpoint has no transaction id |
-| A snapshot of memory; a node from before growth | Went back, or never went on | Yes |
-| Seven rows of restores | Anything may have followed the backup | Yes. A continuous archive would shrink them to seconds |
+| A snapshot of a filesystem; a node from before growth | Went back, or never went on | Yes |
+| The rows of restores | Anything may have followed the backup | Yes. A continuous archive would shrink them to seconds |
 
 Four rows repeated the table of Wary, and now stand only there, with their tests.
+
+## Reasons that failed
+
+| Row | Why | Now |
+|---|---|---|
+| A snapshot of memory | The device's token did not go back. It shows nothing only because ours name a reign, and not a hash of the log up to their position | A known issue |
+| The other side of a split never comes after seven days, or once the joiner has left | Both ends are ours. We could go on asking, and in another member's name | A known issue. The delay stays a limit |
+
+These rows stay as choices between two harms.
+
+| Row | The other choice | Its harm |
+|---|---|---|
+| A clock went back over two days | Date the change further ahead, or after another server's value | Past our key's validity, others hold it back. [Following their dates](bug-a-clock-that-went-back-reopened-a-room.md) lets them postdate a ban |
+| Our undone join stays; a restore undoes a remote leave | Believe the refusal that our question for the newest events gets | It is unsigned, so one server could put our members out |
+| A restore forgets a later key | Ask other servers which keys were ours | One that lies could then sign as us |
+| Over 5,000 receipts overtake their joins | Keep them all | A server could fill our disks with receipts of users who never join |
