@@ -1,6 +1,7 @@
 //! This server's name and signing key, and the ids of events. No IO happens here.
 
 mod canonical;
+mod redaction;
 mod untrusted;
 
 use std::sync::Arc;
@@ -8,6 +9,7 @@ use std::sync::Arc;
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair as _};
 pub use canonical::canonical;
 use halyard_model::{Error, Json, MEMBER, Result, SignedEvent};
+pub use redaction::{pruned, pruned_while_owed, remains};
 use ruma::{
     AnyKeyName, CanonicalJsonObject, OwnedEventId, OwnedServerName, OwnedServerSigningKeyId,
     OwnedSigningKeyId, RoomVersionId, ServerName,

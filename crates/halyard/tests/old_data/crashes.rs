@@ -23,6 +23,10 @@ impl Failpoints {
         ["sh", "-c", r#"exec env "FAILPOINTS=$(cat "$0")" "$@""#, &file].map(Into::into).into()
     }
 
+    pub fn set_days_ahead(&self, action: &str) -> Result<()> {
+        Ok(fs::write(&self.0, format!("erasure.days_ahead={action}"))?)
+    }
+
     /// Each process commits so many steps of its migrations, and hangs in those that follow.
     fn hang_after(&self, steps: u32) -> Result<()> {
         Ok(fs::write(&self.0, format!("partition.migration_step={steps}*off->sleep(600000)"))?)

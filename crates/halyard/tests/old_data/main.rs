@@ -10,6 +10,7 @@
 mod archive;
 mod crashes;
 mod encodings;
+mod erasure;
 mod gateway;
 mod story;
 mod unfinished;
@@ -110,13 +111,22 @@ async fn open(kind: Kind, release: &str) -> Result<()> {
     if kind == Kind::Unfinished {
         return finish_business(release, false).await;
     }
-    let (mut server, mut outside, mut kept) = archive::unpack::<Kept>(kind, release).await?;
+    let (mut server, outside, kept) = archive::unpack::<Kept>(kind, release).await?;
+    upgrade(&mut server, &outside, kind == Kind::Backup).await?;
+    compare(kind, release, &server, outside, kept).await
+}
+
+async fn compare(
+    kind: Kind,
+    release: &str,
+    server: &Launched,
+    mut outside: Outside,
+    mut kept: Kept,
+) -> Result<()> {
     let is_first_release = release == "0.1.0";
     if is_first_release {
         story::uncount_redacted(&mut kept);
     }
-    upgrade(&mut server, &outside, kind == Kind::Backup).await?;
-
     let mut ann = server.homeserver.login("ann").await.context("the old password")?;
     ann.access_token = kept.access_token;
     for (path, then) in kept.answers {

@@ -34,8 +34,9 @@ struct Secrets(Vec<(String, String)>);
 
 impl Secrets {
     fn text(&mut self, what: &str, padding: usize) -> String {
-        let secret = Alphabetic.sample_string(&mut rand::rng(), 4 * PIECE);
-        self.0.push((format!("{what} of {padding} bytes"), secret.clone()));
+        // The user directory keeps names in lower case.
+        let secret = Alphabetic.sample_string(&mut rand::rng(), 4 * PIECE).to_lowercase();
+        self.0.push((format!("{}: {what} of {padding} bytes", self.0.len()), secret.clone()));
         secret + &String::from_iter((0..padding).map(|_| rand::random_range('0'..='9')))
     }
 
@@ -81,6 +82,7 @@ impl Story {
         for size in SIZES {
             story.redact_own(size).await?;
         }
+        story.redact_state(far).await?;
         story.redact_in_one_large_commit(far).await?;
         story.redact_what_is_owed(server, remotes.get("gone.test")?).await?;
         story.acknowledge_to_device(far).await?;
@@ -88,8 +90,7 @@ impl Story {
     }
 
     async fn redact(&self, event: &str, content: Value) -> Result<String> {
-        let path = format!("/rooms/{}/redact/{event}/{}", self.room, rand::random::<u64>());
-        Ok(self.ann.put(&path, content).await?["event_id"].as_str().unwrap().into())
+        redact(&self.ann, &self.room, event, content).await
     }
 
     async fn redact_own(&mut self, size: usize) -> Result<()> {
@@ -103,6 +104,26 @@ impl Story {
         let reason = json!({ "reason": self.erased.text("a reason", size) });
         let redaction = self.redact(&event, reason).await?;
         self.redact(&redaction, json!({})).await.map(drop)
+    }
+
+    async fn redact_state(&mut self, far: &RemoteServer) -> Result<()> {
+        let Self { ann, room, erased, kept, .. } = self;
+        let set = async |kind, key, content| ann.set_state(room, kind, key, content).await;
+        let named = |name| json!({ "membership": "join", "displayname": name });
+        let ban = json!({ "membership": "ban", "reason": erased.text("a ban's reason", 0) });
+        let banned = far.user("mallory");
+        let events = [
+            set("m.room.name", "", json!({ "name": erased.text("a room's name", 0) })).await?,
+            set("m.room.topic", "", json!({ "topic": erased.text("a topic", 2_000) })).await?,
+            set("m.room.member", &ann.user_id, named(erased.text("a former name", 0))).await?,
+            set("m.room.member", &ann.user_id, named(erased.text("a display name", 0))).await?,
+            set("m.room.member", &banned, ban).await?,
+        ];
+        set("m.room.topic", "", json!({ "topic": kept.text("a topic", 0) })).await?;
+        for event in events {
+            self.redact(&event, json!({})).await?;
+        }
+        Ok(())
     }
 
     async fn redact_in_one_large_commit(&mut self, far: &RemoteServer) -> Result<()> {
@@ -126,8 +147,12 @@ impl Story {
         until_logged(server, "what a server would not take").await?;
         gone.set_offline(true);
         let queued = self.ann.say(&room, &self.erased.text("a queued message", 0)).await?;
-        for (number, event) in [aside, queued].iter().enumerate() {
-            self.ann.put(&format!("/rooms/{room}/redact/{event}/{number}"), json!({})).await?;
+        let topic = json!({ "topic": self.erased.text("a queued topic", 0) });
+        let topic = self.ann.set_state(&room, "m.room.topic", "", topic).await?;
+        for event in [aside, queued, topic] {
+            let reason = json!({ "reason": self.erased.text("a queued reason", 0) });
+            let redaction = redact(&self.ann, &room, &event, reason).await?;
+            redact(&self.ann, &room, &redaction, json!({})).await?;
         }
         Ok(())
     }
@@ -171,6 +196,11 @@ impl Story {
     }
 }
 
+async fn redact(by: &Device, room: &str, event: &str, content: Value) -> Result<String> {
+    let path = format!("/rooms/{room}/redact/{event}/{}", rand::random::<u64>());
+    Ok(by.put(&path, content).await?["event_id"].as_str().unwrap().into())
+}
+
 async fn until_logged(server: &Launched, words: &str) -> Result<()> {
     let logged = async {
         while !server.log().contains(words) {
@@ -181,18 +211,49 @@ async fn until_logged(server: &Launched, words: &str) -> Result<()> {
     Ok(())
 }
 
-async fn a_week_of_crashes(topology: Topology, is_idle: bool) -> Result<()> {
-    let (remotes, failpoints) =
-        (Remotes::start(&["far.test", "gone.test"]).await?, tempfile::NamedTempFile::new()?);
-    let mut launch = Launch::new(env!("CARGO_BIN_EXE_halyard"), topology);
-    let file = failpoints.path().to_string_lossy();
-    let wrapper = ["sh", "-c", r#"exec env "FAILPOINTS=$(cat "$0")" "$@""#, &file];
-    launch.wrapper = wrapper.map(Into::into).into();
-    let set_day = |day: usize, more: &str| {
-        fs::write(&failpoints, format!("erasure.days_ahead=return({day});{more}"))
+/// Holds the failpoints that the server will have when it next starts.
+struct Calendar(tempfile::NamedTempFile);
+
+impl Calendar {
+    async fn start(topology: Topology, remotes: &Remotes, more: &str) -> Result<(Self, Launched)> {
+        let calendar = Self(tempfile::NamedTempFile::new()?);
+        calendar.set_day(0, more)?;
+        let mut launch = Launch::new(env!("CARGO_BIN_EXE_halyard"), topology);
+        let file = calendar.0.path().display().to_string();
+        let wrapper = ["sh", "-c", r#"exec env "FAILPOINTS=$(cat "$0")" "$@""#, &file];
+        launch.wrapper = wrapper.map(Into::into).into();
+        Ok((calendar, launch.start(remotes).await?))
+    }
+
+    fn set_day(&self, day: usize, more: &str) -> Result<()> {
+        Ok(fs::write(&self.0, format!("erasure.days_ahead=return({day});{more}"))?)
+    }
+
+    /// The clock jumps between two later weeks, so every step is taken again and again.
+    fn keep_all_due(&self) -> Result<()> {
+        Ok(fs::write(&self.0, "erasure.days_ahead=50%return(7)->return(14)")?)
+    }
+}
+
+/// Leaves the server stopped.
+async fn restart_until_gone(server: &mut Launched, erased: &Secrets) -> Result<()> {
+    let folder = server.data_dir();
+    server.kill_all();
+    server.restart().await?;
+    let gone = async {
+        while erased.found_in(&folder).is_ok_and(|found| !found.is_empty()) {
+            sleep(10 * POLL_INTERVAL).await;
+        }
     };
-    set_day(0, "")?;
-    let mut server = launch.start(&remotes).await?;
+    drop(timeout(PATIENCE, gone).await);
+    server.kill_all();
+    assert_eq!(erased.found_in(&folder)?, BTreeSet::new(), "{}", server.log_tail());
+    Ok(())
+}
+
+async fn a_week_of_crashes(topology: Topology, is_idle: bool) -> Result<()> {
+    let remotes = Remotes::start(&["far.test", "gone.test"]).await?;
+    let (calendar, mut server) = Calendar::start(topology, &remotes, "").await?;
     let mut story = Story::tell(&server, &remotes).await?;
     let folder = server.data_dir();
     // An acknowledgement is stored after its sync has been answered.
@@ -204,7 +265,7 @@ async fn a_week_of_crashes(topology: Topology, is_idle: bool) -> Result<()> {
 
     for (day, (step, action)) in (1..).zip(CRASHES) {
         server.kill_all();
-        set_day(day, &format!("{step}={action}"))?;
+        calendar.set_day(day, &format!("{step}={action}"))?;
         // It may crash before it serves.
         let writes = server.restart().await.is_ok() && !is_idle;
         let panic = format!("failpoint {step} panic");
@@ -213,17 +274,8 @@ async fn a_week_of_crashes(topology: Topology, is_idle: bool) -> Result<()> {
             () = story.keep_writing(), if writes => until_logged(&server, &panic).await?,
         }
     }
-    server.kill_all();
-    set_day(7, "")?;
-    server.restart().await?;
-    let erased = async {
-        while story.erased.found_in(&folder).is_ok_and(|found| !found.is_empty()) {
-            sleep(10 * POLL_INTERVAL).await;
-        }
-    };
-    drop(timeout(PATIENCE, erased).await);
-    server.kill_all();
-    assert_eq!(story.erased.found_in(&folder)?, BTreeSet::new(), "{}", server.log_tail());
+    calendar.set_day(7, "")?;
+    restart_until_gone(&mut server, &story.erased).await?;
     ensure!(story.kept.are_all_in(&folder)?, "the search is blind in the new files");
 
     server.restart().await?;
@@ -245,4 +297,54 @@ async fn on_one_idle_node() -> Result<()> {
 #[tokio::test]
 async fn on_a_cluster_under_writes() -> Result<()> {
     a_week_of_crashes(Topology::Cluster { log: 1, store: 3, relay: 0, sync: 1 }, false).await
+}
+
+/// A known issue: this asserts the fault.
+#[tokio::test]
+async fn an_invite_keeps_the_redacted_state_that_came_with_it() -> Result<()> {
+    let remotes = Remotes::start(&["far.test"]).await?;
+    let (calendar, mut server) = Calendar::start(Topology::Serve, &remotes, "").await?;
+    let (far, ann) = (remotes.get("far.test")?, server.homeserver.register("ann").await?);
+    let (mut erased, mut left) = (Secrets::default(), Secrets::default());
+    let room = far.create_room(BOB, "11", "invite")?;
+    let name = |name| Draft::state(BOB, "m.room.name", "", json!({ "name": name }));
+    let before = far.build(&room, name(left.text("an earlier name", 0))).await?;
+    far.invite(&room, BOB, &ann.user_id).await?;
+    ann.post(&format!("/rooms/{room}/join"), json!({})).await?;
+    let after = far.send(&room, name(erased.text("a later name", 0))).await?;
+    for event in [before, after] {
+        far.send(&room, Draft::new(BOB, "m.room.redaction", json!({ "redacts": event }))).await?;
+    }
+    ensure!(erased.are_all_in(&server.data_dir())?);
+    calendar.keep_all_due()?;
+    restart_until_gone(&mut server, &erased).await?;
+    ensure!(left.are_all_in(&server.data_dir())?);
+    Ok(())
+}
+
+/// A known issue: this asserts the fault.
+#[tokio::test]
+async fn a_to_device_message_stays_if_its_acknowledgement_is_lost() -> Result<()> {
+    let (remotes, loss) = (Remotes::start(&["far.test"]).await?, "Command.AcknowledgeToDevice");
+    let (calendar, mut server) =
+        Calendar::start(Topology::Serve, &remotes, &format!("{loss}=panic")).await?;
+    let ann = server.homeserver.register("ann").await?;
+    let (mut erased, mut left) = (Secrets::default(), Secrets::default());
+    let messages = json!({ &ann.user_id: { "*": left.content("a to-device message", 0) } });
+    ann.put("/sendToDevice/x.secret/1", json!({ "messages": messages })).await?;
+    let mut syncer = ann.syncer(Dialect::Classic, false);
+    ensure!(list(&syncer.sync().await?["to_device"]["events"]).len() == 1);
+    syncer.sync().await?;
+    until_logged(&server, &format!("failpoint {loss} panic")).await?;
+
+    let room = ann.create_room(json!({})).await?;
+    let said = ann.say(&room, &erased.text("a message", 0)).await?;
+    redact(&ann, &room, &said, json!({})).await?;
+    calendar.keep_all_due()?;
+    restart_until_gone(&mut server, &erased).await?;
+    ensure!(left.are_all_in(&server.data_dir())?);
+    server.restart().await?;
+    let sync = ann.syncer(Dialect::Classic, false).sync().await?;
+    ensure!(list(&sync["to_device"]["events"]).len() == 1);
+    Ok(())
 }

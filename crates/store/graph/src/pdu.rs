@@ -6,7 +6,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
-use halyard_identity::{MAX_EVENT_BYTES, rules_for};
+use halyard_identity::MAX_EVENT_BYTES;
 use halyard_model::{Json, Membership, SignedEvent, StateKey};
 use halyard_protocol::rooms::Moment;
 use halyard_rules::Levels;
@@ -234,10 +234,16 @@ impl Pdu {
 
     /// What a redaction leaves of the event.
     pub fn pruned(&self, rules: &RoomVersionRules) -> Self {
-        let object = self.object();
-        let redaction = rules_for(&object, rules).redaction;
-        let object = ruma::canonical_json::redact(object, &redaction, None)
-            .expect("an event in the graph has a type and a content object");
+        self.cut_to(halyard_identity::pruned(self.object(), rules))
+    }
+
+    /// The same, with the fields of state that stay in force.
+    pub(crate) fn remains(&self, rules: &RoomVersionRules) -> Self {
+        self.cut_to(halyard_identity::remains(&self.object(), rules))
+    }
+
+    fn cut_to(&self, object: Option<CanonicalJsonObject>) -> Self {
+        let object = object.expect("an event in the graph has a type and a content object");
         Self::parse(SignedEvent { id: self.id().clone(), pdu: Json::of(&object) })
             .expect("redaction keeps every field that the graph needs")
     }

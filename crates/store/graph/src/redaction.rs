@@ -21,7 +21,7 @@ use ruma_state_res::{Event, events::RoomPowerLevelsIntField::Redact};
 use rustc_hash::FxHashSet;
 
 use crate::{
-    Graph, Node,
+    EventNo, Graph, Node,
     change::{Placement, Shown},
     doubt::MAX_CHANGES_SEARCHED,
     graph::{CREATE, POWER_LEVELS},
@@ -197,19 +197,26 @@ impl Graph<'_> {
 
     fn erase(&mut self, target: &Node, redaction: &Node) {
         if target.redacted_by.is_none() {
-            let mut redacted = Node { redacted_by: Some(redaction.no), ..target.clone() };
-            // A state event keeps its content for resolution, whose result must not depend on when
-            // a redaction arrived. It is pruned whenever it is read out.
-            if target.state_key().is_none() {
-                redacted.pdu = self.readable(&redacted);
-            }
             self.redacted.push(target.no);
             // A redaction is quoted, with its reason, in the event that it redacted.
             let quoting = target.pdu.redacts(&self.rules).and_then(|id| self.find(&id));
             let quoting = quoting.filter(|event| event.redacted_by == Some(target.no));
             self.redacted.extend(quoting.map(|event| event.no));
-            self.store(redacted);
+            self.store(Node { redacted_by: Some(redaction.no), ..target.clone() });
+            self.keep_only_remains(target.no);
         }
+    }
+
+    /// For a redacted event. Of state, a little more remains than is ever read out.
+    pub fn keep_only_remains(&mut self, event: EventNo) {
+        let event = self.node(event);
+        self.store(Node { pdu: Arc::new(event.pdu.remains(&self.rules)), ..Node::clone(&event) });
+    }
+}
+
+impl Node {
+    pub fn is_redacted_state(&self) -> bool {
+        self.redacted_by.is_some() && self.is_state()
     }
 }
 

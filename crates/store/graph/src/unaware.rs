@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use halyard_model::{Json, Membership, SignedEvent, Visibility};
 use itertools::Itertools;
-use ruma::{EventId, OwnedEventId, OwnedServerName, ServerName, events::TimelineEventType};
+use ruma::{EventId, OwnedEventId, OwnedServerName, ServerName};
 
 use crate::{
     EventNo, Graph, Node, SlotNo,
@@ -110,12 +110,11 @@ impl Graph<'_> {
         missed.map(|event| self.as_placed_by(&event, &members).pdu).collect()
     }
 
-    /// For an event that a server is still owed. State and redactions must take effect there first.
+    /// For an event that a server is still owed, unless it must take effect there first.
     pub fn if_redacted(&self, pdu: &Json) -> Option<Json> {
-        let event = self.find(self.identified(pdu)?.id())?;
-        let is_redaction = *event.pdu.fields.kind == TimelineEventType::RoomRedaction;
-        (event.redacted_by.is_some() && !event.is_state() && !is_redaction)
-            .then(|| self.for_peers(&self.readable(&event)).pdu)
+        let event = self.find(self.identified(pdu)?.id()).filter(|it| it.redacted_by.is_some())?;
+        halyard_identity::pruned_while_owed(&event.pdu.object(), &self.rules)?;
+        Some(self.for_peers(&self.readable(&event)).pdu)
     }
 
     /// Where a merge has undone a join of `server`'s: the last of this turn's changes that can do

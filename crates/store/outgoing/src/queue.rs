@@ -4,7 +4,7 @@
 
 use std::{collections::HashMap, ops::Bound};
 
-use halyard_identity::{canonical, event_id, rules_for};
+use halyard_identity::{canonical, event_id, pruned_while_owed};
 use halyard_model::{CommitNo, Json, Result};
 use halyard_partition::{THIS_COMMIT, Table, TableNo, Txn, View};
 use halyard_protocol::outgoing::{
@@ -13,7 +13,7 @@ use halyard_protocol::outgoing::{
 };
 use ruma::{
     CanonicalJsonObject, EventId, MilliSecondsSinceUnixEpoch, OwnedServerName,
-    canonical_json::redact, room_version_rules::RoomVersionRules,
+    room_version_rules::RoomVersionRules,
 };
 
 const QUEUE: Table<(CommitNo,), Vec<Parcel>> = Table::new(TableNo::OutgoingQueue);
@@ -64,14 +64,7 @@ pub fn redact_pdu(
             let Payload::Pdu(pdu) = payload else { return None };
             let event: CanonicalJsonObject =
                 pdu.parse().ok().filter(|it| event_id(it, rules).is_ok_and(|it| it == id))?;
-            // State is in force there until its successor comes, and an empty ACL shuts everyone out.
-            // Before version 11 a pruned redaction would name no target.
-            let is_redaction = event.get("type")?.as_str() == Some("m.room.redaction");
-            if is_redaction || event.contains_key("state_key") {
-                return None;
-            }
-            let redaction = rules_for(&event, rules).redaction;
-            *pdu = Json::of(&redact(event, &redaction, None).ok()?);
+            *pdu = Json::of(&pruned_while_owed(&event, rules)?);
             Some(pdu.clone())
         })?;
         Some(RedactedInQueue { destinations: parcel.destinations.clone(), pdu })

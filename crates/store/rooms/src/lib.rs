@@ -16,6 +16,7 @@ mod inbox;
 mod order;
 mod pending;
 mod queries;
+mod redacted_state;
 mod tables;
 mod traffic;
 mod turn;
@@ -43,6 +44,7 @@ pub fn register(builder: &mut Builder, server: Server) {
         gaps::migration::run(&migrating, txn, room, step)
     }));
     waiting::register(builder, &server);
+    redacted_state::register(builder, &server);
     unsent::register(builder);
     builder
         .command(command(&server, commands::create_room))

@@ -17,7 +17,8 @@ use ruma::{
 };
 
 pub const HEADS: Table<(OwnedRoomId,), Head> = Table::new(TableNo::RoomHeads).undoable();
-const NODES: Table<(OwnedRoomId, EventNo), Arc<Node>> = Table::new(TableNo::GraphNodes).undoable();
+pub const NODES: Table<(OwnedRoomId, EventNo), Arc<Node>> =
+    Table::new(TableNo::GraphNodes).undoable();
 /// Keyed by event first, because `GET /event/{id}` does not name the room.
 pub const EVENT_NUMBERS: Table<(OwnedEventId, OwnedRoomId), EventNo> =
     Table::new(TableNo::EventNumbers);

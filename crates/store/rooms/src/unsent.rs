@@ -60,7 +60,7 @@ pub fn pass_on(txn: &mut Txn, room: &RoomId, server: OwnedServerName, events: Ve
 /// Must come before the events' rows are written again, which tell the commit that queued them.
 pub fn redact(txn: &mut Txn, room: &RoomId, version: &RoomVersionId, events: &[Arc<Event>]) {
     let Some(rules) = version.rules().filter(|_| !events.is_empty()) else { return };
-    for event in events {
+    for event in events.iter().filter(|it| it.unsigned.redacted_because.is_some()) {
         let stored = EVENT_NUMBERS.stamped(txn, (&event.id, room)).map(|(commit, _)| commit);
         let passed_on = PASSED_ON.scan(txn, (room, &event.id)).map(|row| row.key.2);
         for commit in Vec::from_iter(passed_on.chain(stored)) {

@@ -9,6 +9,7 @@ mod old_rooms;
 mod originals;
 mod random_gaps;
 mod readers;
+mod redacted_state;
 mod remote;
 mod serving;
 mod stays;

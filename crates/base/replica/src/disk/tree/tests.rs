@@ -234,3 +234,38 @@ async fn without_room_to_merge_writes_wait_while_the_manifest_is_whole_and_go_on
     std::fs::remove_file(ballast).unwrap();
     write().await.unwrap();
 }
+
+#[tokio::test]
+async fn a_rewrite_without_room_waits_and_leaves_the_disk_well() {
+    let (tree, (_disk, dir)) = tree_on_disk_of(Some(16 << 20));
+    let row = |n: u32| (n.to_be_bytes().into(), Some(rand::random::<[u8; 32]>().into()));
+    tree.write((0..20_000).map(row), 0).await.unwrap();
+    tree.flush().unwrap();
+    let ballast = dir.path().join("ballast");
+    std::fs::write(&ballast, vec![1; 13 << 20]).unwrap();
+    assert_eq!(tree.rewrite(keep_all()).await.unwrap_err().kind(), io::ErrorKind::StorageFull);
+    tree.write([row(20_000)], 0).await.unwrap();
+    std::fs::remove_file(ballast).unwrap();
+    tree.rewrite(keep_all()).await.unwrap();
+    assert_eq!(tree.view().prefix(b"").flatten().count(), 20_001);
+}
+
+/// The tests of erasure search the files without decompressing them.
+#[tokio::test]
+async fn compression_leaves_a_piece_of_every_random_text_as_it_is() {
+    let ((tree, _disk), random) = (empty_tree(), &mut StdRng::seed_from_u64(1));
+    let texts =
+        Vec::from_iter((0..2000).map(|_| [(); 48].map(|()| random.random_range(b'a'..=b'z'))));
+    let rows = texts.iter().enumerate().map(|(n, text)| {
+        let value = [&b"{}".repeat(n % 500)[..], text, text].concat();
+        (n.to_be_bytes().into(), Some(value.into()))
+    });
+    tree.write(rows, 0).await.unwrap();
+    tree.rewrite(keep_all()).await.unwrap();
+    let folders = ["tables", "blobs"].map(|it| std::fs::read_dir(tree.0.path.join(it)).unwrap());
+    let files = folders.into_iter().flatten().flatten();
+    let bytes = Vec::from_iter(files.flat_map(|file| std::fs::read(file.path()).unwrap()));
+    assert!(bytes.len() < 300 * texts.len(), "nothing is compressed");
+    let pieces = std::collections::HashSet::<_>::from_iter(bytes.windows(12));
+    assert!(texts.iter().all(|text| text.chunks(12).any(|piece| pieces.contains(piece))));
+}
