@@ -58,6 +58,14 @@ pub struct FindUnplaced {
 }
 request!(Query FindUnplaced by room -> Vec<OwnedEventId>);
 
+/// Those of `events` whose content a checked copy would settle: the room lacks them, or they wait without it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindContentless {
+    pub room: OwnedRoomId,
+    pub events: Vec<OwnedEventId>,
+}
+request!(Query FindContentless by room -> Vec<OwnedEventId>);
+
 /// Judges some more of the events that follow those whose keys have come. Replies whether any are left.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ContinueReview {

@@ -199,7 +199,9 @@ async fn attempt(ctx: &Ctx, errand: &Errand, watch: &mut Watch, pace: &mut Pace)
         Task::Judge => open.judge_again(Awaits::Answer).await?,
         Task::Refetch => open.judge_again(Awaits::History).await?,
         Task::Enter => open.judge_again(Awaits::Entry).await?,
-        Task::AwaitKeys => unchecked::check_again(ctx, room).await?,
+        Task::AwaitKeys => {
+            pace.pause = unchecked::check_again(ctx, room).await?.then_some(SHORTEST_PAUSE);
+        }
         Task::Invite => open.run(|items| unsent::invite_again(ctx, room, items)).await?,
         Task::Leave => {
             let (user, age) = (user()?, watch.unchanged_for(held.load));

@@ -18,7 +18,8 @@ use halyard_model::{Result, SignedEvent, StateKey};
 use halyard_peers::{Limits, Pdu};
 use halyard_protocol::{
     history::ReadState,
-    rooms::{FindStripped, FindUnknown, ReceiveEvents, Source},
+    rooms::{FindStripped, ReceiveEvents, Source},
+    unchecked::FindContentless,
 };
 use itertools::Itertools;
 use quick_cache::sync::Cache;
@@ -73,8 +74,7 @@ pub async fn restore_originals(
         return Ok(());
     }
     let ids = places.keys().cloned().collect();
-    let new =
-        services.read(FindUnknown { room: room.into(), events: ids, as_parents: false }).await?;
+    let new = services.read(FindContentless { room: room.into(), events: ids }).await?;
     let wanted: HashMap<_, _> = new
         .into_iter()
         .into_group_map_by(|id| events[places[id][0]].sender.server_name().to_owned());

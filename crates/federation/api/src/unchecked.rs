@@ -5,10 +5,11 @@
 
 use std::collections::HashMap;
 
-use futures::future::join_all;
+use futures::future::try_join_all;
 use halyard_http::Services;
 use halyard_identity::rules_of;
 use halyard_model::{Result, SignedEvent};
+use halyard_peers::Pdu;
 use halyard_protocol::{
     rooms::{ReadRoomVersion, ReceiveEvents, Source},
     unchecked::{Credit, ReadUnchecked, Unchecked, Which},
@@ -20,11 +21,11 @@ use ruma::{
 use serde::Deserialize;
 
 use crate::{
-    originals::{ONE_EVENT, offer_copies},
+    originals::{ONE_EVENT, offer_copies, restore_originals},
     room::servers,
 };
 
-/// For how many events one attempt seeks a copy with other signatures.
+/// For how many events at once a copy with other signatures is sought. An attempt ends when none is found.
 const COPIES_SOUGHT: usize = 4;
 
 struct Room<'a> {
@@ -33,10 +34,10 @@ struct Room<'a> {
     rules: RoomVersionRules,
 }
 
-/// One attempt of the room's errand.
-pub async fn check_again(services: &Services, id: &RoomId) -> Result<()> {
+/// One attempt of the room's errand. Returns whether it found a better copy, so that more are likely.
+pub async fn check_again(services: &Services, id: &RoomId) -> Result<bool> {
     let version = services.read(ReadRoomVersion { room: id.into() }).await?;
-    let Some(version) = version else { return Ok(()) };
+    let Some(version) = version else { return Ok(false) };
     let room = Room { services, id, rules: rules_of(&version)? };
     let (mut after, mut stuck) = (String::new(), Vec::new());
     loop {
@@ -58,8 +59,16 @@ pub async fn check_again(services: &Services, id: &RoomId) -> Result<()> {
             }
         }
     }
-    let stuck = stuck.iter().sample(&mut rand::rng(), COPIES_SOUGHT);
-    join_all(stuck.into_iter().map(|(_, event)| room.seek_copy(event))).await.into_iter().collect()
+    let stuck = stuck.into_iter().sample(&mut rand::rng(), COPIES_SOUGHT);
+    let spoilt = room.seek_copies(&stuck).await?;
+    for key in &spoilt {
+        for some in room.read(Which::Awaiting(key.clone())).await?.chunks(COPIES_SOUGHT) {
+            if room.seek_copies(some).await?.is_empty() {
+                break;
+            }
+        }
+    }
+    Ok(!spoilt.is_empty())
 }
 
 impl Room<'_> {
@@ -70,20 +79,25 @@ impl Room<'_> {
     /// Tells the room of those of a page's events that no longer wait for their key. Returns those keys.
     async fn offer(&self, page: &[(String, SignedEvent)]) -> Result<Vec<String>> {
         let events = page.iter().map(|(_, event)| event.pdu.to_raw()).collect();
-        let checked = self.services.peers.check_events(self.id, &self.rules, events).await;
+        let mut checked = self.services.peers.check_events(self.id, &self.rules, events).await;
         checked.failure.map_or(Ok(()), Err)?;
+        let Self { services, id, rules } = self;
+        restore_originals(services, id, rules, &services.server_name, &mut checked.passed).await?;
         let sound = checked.passed.into_iter().chain(checked.unchecked);
-        let mut awaits = HashMap::<_, _>::from_iter(sound.map(|it| (it.signed.id, it.awaits)));
+        let mut sound = HashMap::<_, _>::from_iter(sound.map(|it| (it.signed.id.clone(), it)));
         let (mut keys, mut outliers, mut unchecked) = (Vec::new(), Vec::new(), Vec::new());
         for (old, event) in page {
-            let new = match awaits.remove(&event.id) {
-                Some(awaits) => awaits.map(|key| (key, Credit::Unknown)),
+            let (copy, new) = match sound.remove(&event.id) {
+                Some(Pdu { signed, awaits: None, .. }) => (signed, None),
+                Some(Pdu { awaits: Some(key), .. }) => {
+                    (event.clone(), Some((key, Credit::Unknown)))
+                }
                 // Under a name of its own, so that it holds up no other.
-                None => Some((event.id.to_string(), Credit::Refuted)),
+                None => (event.clone(), Some((event.id.to_string(), Credit::Refuted))),
             };
             if new.as_ref().is_none_or(|(key, _)| key != old) {
                 keys.push(old.clone());
-                outliers.push(event.clone());
+                outliers.push(copy);
                 unchecked.extend(new.map(|(key, credit)| Unchecked {
                     event: event.id.clone(),
                     key,
@@ -100,9 +114,20 @@ impl Room<'_> {
         Ok(keys)
     }
 
+    /// Returns the keys that were awaited by those for which one is found.
+    async fn seek_copies(&self, events: &[(String, SignedEvent)]) -> Result<Vec<String>> {
+        let found = try_join_all(events.iter().map(|(_, event)| self.seek_copy(event))).await?;
+        Ok(events
+            .iter()
+            .zip(found)
+            .filter(|(_, found)| *found)
+            .map(|(it, _)| it.0.clone())
+            .collect())
+    }
+
     /// An event's id covers none of its signatures, so whoever gave it to us may have spoilt them. Its
     /// author is asked, and one other server in case that is gone.
-    async fn seek_copy(&self, event: &SignedEvent) -> Result<()> {
+    async fn seek_copy(&self, event: &SignedEvent) -> Result<bool> {
         #[derive(Deserialize)]
         struct Sent {
             sender: OwnedUserId,
@@ -119,9 +144,9 @@ impl Room<'_> {
             };
             let passed = services.peers.check_events(room, rules, vec![answer.pdu]).await.passed;
             if let Some(copy) = passed.into_iter().find(|copy| copy.signed.id == event.id) {
-                return offer_copies(services, room, vec![copy.signed]).await;
+                return offer_copies(services, room, vec![copy.signed]).await.map(|()| true);
             }
         }
-        Ok(())
+        Ok(false)
     }
 }

@@ -61,8 +61,8 @@ impl Graph<'_> {
             true => None,
             false => self.at_slot(base, slot),
         };
-        let candidates = candidates.into_iter().map(|no| self.node(no));
-        // The auth chain of a restriction may be as unchecked as itself.
+        // The auth chain of a restriction may be unchecked, and can then lead to any event.
+        let candidates = candidates.into_iter().map(|no| self.node(no)).filter(|it| it.is_state());
         let candidates = Vec::from_iter(candidates.filter(|it| !it.is_waiting() || it.stands_in()));
         let consulted =
             Vec::from_iter(self.slots_consulted(&candidates).into_iter().filter_map(agreed));

@@ -16,7 +16,9 @@ use rustc_hash::FxHashMap;
 
 use crate::{
     Node,
+    doubt::MAX_CHANGES_SEARCHED,
     rules::{self, Room},
+    status::Verdict,
 };
 
 const POWER_LEVELS: &str = "m.room.power_levels";
@@ -115,14 +117,27 @@ impl<'a> Conflict<'a> {
     fn admit(&self, events: impl IntoIterator<Item = &'a Arc<Node>>, state: &mut Partial<'a>) {
         for event in events {
             let lookup = |kind: &str, key: &str| {
-                state.get(&(kind, key)).copied().cloned().or_else(|| self.cited(event, kind, key))
+                let held = state.get(&(kind, key)).copied().cloned();
+                let held = held.filter(|it| !self.cites_waiting_successor(event, it));
+                held.or_else(|| self.cited(event, kind, key))
             };
             let is_allowed = || rules::check(&self.rules.authorization, event, &lookup).is_ok();
-            // The state may lack a stand-in's auth events, which wait for the same key.
-            if event.stands_in() || !event.rejected() && is_allowed() {
+            // A stand-in of disk format 4 has no auth events.
+            if event.verdict == Verdict::OutOfBand || !event.rejected() && is_allowed() {
                 state.insert(key_of(event), event);
             }
         }
+    }
+
+    /// Whether a stand-in rests on an event that would have replaced `held`, if it did not wait too.
+    fn cites_waiting_successor(&self, event: &Arc<Node>, held: &Node) -> bool {
+        if !event.stands_in() {
+            return false;
+        }
+        let (kind, key) = key_of(held);
+        let cited = self.cited(event, kind, key).filter(|it| it.is_waiting());
+        let line = std::iter::successors(cited, |it| self.cited(it, kind, key));
+        line.take(MAX_CHANGES_SEARCHED).any(|it| it.id() == held.id())
     }
 
     /// One of an event's auth events. From version 12, its room id stands for the create event.

@@ -246,7 +246,8 @@ impl Graph<'_> {
         while let Some(event) = pending.pop() {
             pending.extend(self.node(event).auth.iter().filter(|cited| chain.insert(**cited)));
         }
-        let mut chain = Vec::from_iter(chain);
+        // An event that waits has passed no rule, and may cite any message.
+        let mut chain = Vec::from_iter(chain.into_iter().filter(|no| self.node(*no).is_state()));
         chain.sort_unstable();
         chain
     }

@@ -13,7 +13,9 @@ use halyard_partition::{Builder, Job, Migration, Table, TableNo, Txn, View};
 use halyard_protocol::{
     errands::{Errand, ReadOmitted, Task},
     rooms::GraphEvents,
-    unchecked::{ContinueReview, FindUnplaced, ReadUnchecked, ReadVouchers, Which},
+    unchecked::{
+        ContinueReview, FindContentless, FindUnplaced, ReadUnchecked, ReadVouchers, Which,
+    },
 };
 use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, RoomId};
 use serde::{Deserialize, Serialize};
@@ -52,6 +54,7 @@ pub fn register(builder: &mut Builder, server: &Arc<Server>) {
         .query(query(server, read_omitted))
         .query(query(server, read_vouchers))
         .query(query(server, find_unplaced))
+        .query(query(server, find_contentless))
         .job(|cluster, ReviewRoom(room)| async move {
             cluster.write(ContinueReview { room }).await.map(drop)
         });
@@ -134,6 +137,19 @@ fn find_unplaced(server: &Server, view: &View, query: FindUnplaced) -> Result<Ve
         Ok(events.into_iter().filter(|id| graph.waits_unplaced(id)).collect())
     });
     Ok(unplaced?.unwrap_or_default())
+}
+
+fn find_contentless(
+    server: &Server,
+    view: &View,
+    query: FindContentless,
+) -> Result<Vec<OwnedEventId>> {
+    let FindContentless { room, mut events } = query;
+    queries::read(server, view, &room, |graph| {
+        events.retain(|id| graph.awaits_content(id));
+        Ok(())
+    })?;
+    Ok(events)
 }
 
 /// Sends the `events` by which our last member leaves to the servers whose joins wait for a key too. They

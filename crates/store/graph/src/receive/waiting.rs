@@ -122,6 +122,11 @@ impl Graph<'_> {
         self.find(id).is_some_and(|event| event.is_waiting() && event.states.is_none())
     }
 
+    /// Whether we lack an event, or hold it unchecked and without its content.
+    pub fn awaits_content(&self, id: &EventId) -> bool {
+        self.find(id).is_none_or(|event| event.is_waiting() && event.is_stripped())
+    }
+
     /// The waiting state that our join was given, with its auth chain, for a server that joins through
     /// us and may be able to check it. An event whose key has another value here is only in the chain.
     pub fn omitted_for_peers(&self) -> GraphEvents {

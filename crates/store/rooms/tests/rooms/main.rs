@@ -13,6 +13,7 @@ mod redacted_state;
 mod remote;
 mod serving;
 mod stays;
+mod unchecked;
 mod waiting;
 
 use std::sync::Arc;
