@@ -1,6 +1,6 @@
 # A ban or a stricter visibility does not hold while it waits for its key
 
-Found by the model-run test of the fixes to federation. It is open.
+Found by the model-run test of the fixes to federation. [A later design](events-that-wait-for-a-key-are-nodes.md) replaces this.
 
 ## How it shows
 
@@ -19,7 +19,3 @@ power, but the user chooses the host. To hold back all that follows such an even
 Once the key comes, [the visibility is put right](bug-a-waiting-visibility-opens-live-messages.md). From reading, the banned user can still page to what came
 meanwhile, which their devices could sync anyway. An exception in those events' audiences would not end that under `shared`, which admits whoever was joined
 in current state after the event. It was not built.
-
-## Test
-
-`known_issues/federation/waiting_restriction_does_not_hold.py` shows it.
