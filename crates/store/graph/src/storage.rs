@@ -257,11 +257,13 @@ pub enum Revisit {
     Placed(EventNo),
     /// The last missing parent of an event on a claim got its place.
     GapClosed(EventNo),
+    /// A migration gave numbers to the events that an earlier join's state lacked.
+    Lacking(EventNo),
 }
 
 impl Revisit {
     pub(crate) fn event(self) -> EventNo {
-        let (Self::Placed(event) | Self::GapClosed(event)) = self;
+        let (Self::Placed(event) | Self::GapClosed(event) | Self::Lacking(event)) = self;
         event
     }
 }

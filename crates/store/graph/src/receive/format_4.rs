@@ -1,7 +1,7 @@
 //! Takes in the events that disk format 4 kept outside the graph for want of a key. Only a migration
 //! calls this. It cannot tell whose signatures were checked, so all wait, and the room's errand sorts them.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use halyard_model::{Json, Result};
 use halyard_protocol::{
@@ -11,7 +11,7 @@ use halyard_protocol::{
 use ruma::OwnedEventId;
 
 use super::Intake;
-use crate::{Graph, Ground, Node, batch::Batch, pdu::Pdu, storage::Claim};
+use crate::{Graph, Ground, Node, Revisit, batch::Batch, pdu::Pdu, storage::Claim};
 
 impl Graph<'_> {
     /// `by_join` names the `events` that each join's state did without. A restriction among those that
@@ -23,12 +23,20 @@ impl Graph<'_> {
     ) -> Result<()> {
         let events = Vec::from_iter(events.iter().filter_map(|event| self.identified(event)));
         self.adopt_waiting(Vec::new(), events)?;
-        for (join, omitted) in by_join {
-            let Some(join) = self.find(join) else { continue };
+        let joins = by_join.iter().filter_map(|(id, it)| Some((self.number(id)?, it.clone())));
+        let mut joins = BTreeMap::from_iter(joins);
+        if let Some(entry) = self.entry() {
+            // What an earlier stay lacked is listed only if the present one lacks it too.
+            let lacked = joins.range(..=entry.no).flat_map(|(_, it)| it.clone()).collect();
+            joins.insert(entry.no, lacked);
+        }
+        for (join, omitted) in &joins {
+            let join = self.node(*join);
             let Some(states) = join.states else { continue };
             let claim = Some(Claim { state: states.before, parents: Vec::new() });
             let lacked = self.lacked_of(&join.pdu, omitted);
             self.grounds.insert(join.no, Ground { claim, lacked, ..Ground::default() });
+            self.revisits.push((self.head.last_event, Revisit::Lacking(join.no)));
             self.store(Node::clone(&join));
         }
         Ok(())

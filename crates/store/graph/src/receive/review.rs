@@ -242,7 +242,7 @@ impl Graph<'_> {
         }
         // Even the same state may now resolve otherwise, if a restriction in it has been checked.
         turn.changed.extend((turn.review.pass.until == EventNo::MAX).then_some(old.no));
-        if closes_gap && !is_same {
+        if (closes_gap || matches!(revisit, Some(Revisit::Lacking(_)))) && !is_same {
             // The claim has hidden something, and its descendants have been passed already.
             let Pass { from, changed, .. } =
                 turn.review.next.unwrap_or(Pass { from: old.no, until: 0, changed: Trie::EMPTY });
