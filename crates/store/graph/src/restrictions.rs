@@ -2,8 +2,8 @@
 //!
 //! Without it, what our users say meanwhile would reach readers whom the room has shut out. But only the
 //! key tells such an event from a forgery, so it must be *vouched* for. A server vouches by listing it
-//! in `/state_ids`, if it has a member who could have made the same change, and so gains no power.
-//! The host of our join vouches for all the state that it gives.
+//! in `/state_ids`, if it has a member who could have made the same change. The host of our join
+//! vouches for all the state that it gives. Resolution still judges the event, by the sender that it names.
 //!
 //! History needs nobody to vouch. An unchecked visibility there stays out of the state, and only
 //! [closes](crate::storage::Ground::closed) the events that follow it.
