@@ -291,6 +291,10 @@ async fn a_join_from_a_server_that_is_out_counts_although_it_follows_anothers_ev
     let said = s.withheld(Draft::message(NED, "two"), &unsent).await?;
     let join = s.withheld(Draft::join(gus), &said).await?;
     s.far.refuse(&format!("/v1/get_missing_events/{}", s.room));
+    // Or the gap would be filled in the background, and rightly show the message.
+    for server in [&s.far, &s.near] {
+        server.refuse(&format!("/v1/backfill/{}", s.room));
+    }
     offer(&s, &s.room, &[&said, &join]).await?;
     assert_eq!(s.alice.state_id(&s.room, "m.room.member", gus).await?, join);
     assert!(s.shown(&said).await.is_err());
