@@ -10,6 +10,7 @@ use halyard_protocol::{
     errands::ReadOmitted,
     rooms::{Draft, PrepareEvent, ReadAllowedRooms, Walk},
 };
+use itertools::Itertools;
 use ruma::{
     EventId, OwnedUserId, RoomId, RoomVersionId, ServerName, UserId,
     api::federation::membership::{
@@ -179,13 +180,18 @@ async fn send_join(
     // Read first, so that an event which comes back meanwhile is in one answer or the other.
     let omitted = ctx.read(ReadOmitted { room: body.room_id.clone() }).await?;
     let mut before = own_graph(&ctx, &body.room_id, Walk::StateBefore(join.id)).await?;
-    before.events.extend(omitted.events);
-    before.auth_chain.extend(omitted.auth_chain);
+    before.events = union(before.events, omitted.events);
+    before.auth_chain = union(before.auth_chain, omitted.auth_chain);
     let before = hide_erased(&ctx, &body.room_id, &origin, before).await?;
     let mut state = send_join::RoomState::new();
     (state.state, state.auth_chain) = raw_state(before).await;
     state.event = Some(join.pdu.to_raw());
     Ok(send_join::Response::new(state))
+}
+
+/// Each event once: Synapse refuses a join whose auth chain repeats the create event.
+fn union(events: Vec<SignedEvent>, more: Vec<SignedEvent>) -> Vec<SignedEvent> {
+    events.into_iter().chain(more).unique_by(|event| event.id.clone()).collect()
 }
 
 async fn send_leave(

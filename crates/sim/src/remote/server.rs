@@ -9,8 +9,9 @@ use std::{
     },
 };
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
 use http::Method;
+use itertools::Itertools;
 use parking_lot::Mutex;
 use ruma::{
     CanonicalJsonObject, MilliSecondsSinceUnixEpoch, OwnedServerName,
@@ -206,7 +207,9 @@ impl RemoteServer {
         let mut graph = graph.lock();
         let mut remember_all = |field: &str| -> Result<Vec<Arc<Pdu>>> {
             let events: Vec<CanonicalJsonObject> = from_value(answer[field].take())?;
-            events.iter().map(|event| graph.remember(event)).collect()
+            let events: Vec<_> = events.iter().map(|event| graph.remember(event)).try_collect()?;
+            ensure!(events.iter().map(|event| &event.id).all_unique(), "{field} repeats an event");
+            Ok(events)
         };
         remember_all("auth_chain")?;
         let state = remember_all("state")?;
