@@ -11,6 +11,7 @@ import uuid
 from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
+from itertools import count
 from typing import TYPE_CHECKING, Any, Self
 from urllib.parse import quote
 
@@ -26,9 +27,9 @@ PASSWORD = "correct horse battery staple"
 
 
 class Refused(Exception):
-    def __init__(self, request: str, status: int, body: str) -> None:
+    def __init__(self, request: str, status: int, body: str, is_retry: bool = False) -> None:
         super().__init__(f"{request}: {status} {body}")
-        self.status = status
+        self.status, self.is_retry = status, is_retry
 
 
 async def eventually(what: str, probe: Callable[[], Any]) -> Any:
@@ -57,7 +58,13 @@ class User:
         user = cls()
         user.server, user.token = server, None
         body = {"username": f"{name}.{uuid.uuid4().hex[:6]}", "password": PASSWORD}
-        answer = await user.call("POST", "register", **body, auth={"type": "m.login.dummy"})
+        try:
+            answer = await user.call("POST", "register", **body, auth={"type": "m.login.dummy"})
+        except Refused as refusal:
+            # An attempt that got 503 may have made the account.
+            if not (refusal.is_retry and "M_USER_IN_USE" in str(refusal)):
+                raise
+            return await cls.register(server, name)
         user.id, user.token = answer["user_id"], answer["access_token"]
         return user
 
@@ -67,14 +74,14 @@ class User:
         body = None if method == "GET" else body
         send = partial(self.server.world.http.request, params=query, json=body, headers=headers)
         deadline = time.monotonic() + PATIENCE_S
-        while True:
+        for attempt in count():
             async with send(method, url) as response:
                 if response.ok:
                     return await response.json()
                 pause = response.headers.get("Retry-After")
                 if response.status != 503 or pause is None or time.monotonic() > deadline:
                     what = f"{self.server}: {method} {'/'.join(path)}"
-                    raise Refused(what, response.status, await response.text())
+                    raise Refused(what, response.status, await response.text(), attempt > 0)
             await asyncio.sleep(int(pause))
 
     async def create(self, version: str, preset: str = "public_chat", **fields: Any) -> str:
