@@ -1,7 +1,12 @@
 //! Sync must treat resolution as given, so it may not even be able to import it. Other layers are
 //! held apart here too.
 
-use std::{fs, path::Path, process::Command};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::Path,
+    process::Command,
+};
 
 fn dependencies_of(package: &str) -> Vec<String> {
     let tree = Command::new(env!("CARGO"))
@@ -55,4 +60,47 @@ fn imports_in_the_worker_go_one_way() {
             }
         }
     }
+}
+
+#[test]
+fn the_modules_of_federation_import_each_other_in_no_circle() {
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("../federation/api/src");
+    let entries = |folder: &Path| fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
+    let mut imports = BTreeMap::<String, BTreeSet<String>>::new();
+    for path in entries(&source) {
+        let module = path.file_stem().unwrap().to_str().unwrap().to_owned();
+        let files = if path.is_dir() { entries(&path).collect() } else { vec![path] };
+        let used = files.iter().flat_map(|file| modules_used(&fs::read_to_string(file).unwrap()));
+        imports.entry(module.clone()).or_default().extend(used.filter(|used| *used != module));
+    }
+    assert!(imports["transaction"].contains("inbox") && imports["inbox"].contains("judge"));
+    let lowest = |left: &BTreeMap<String, BTreeSet<String>>| {
+        let found = left.iter().find(|(_, used)| used.iter().all(|it| !left.contains_key(it)));
+        found.map(|(module, _)| module.clone())
+    };
+    while let Some(module) = lowest(&imports) {
+        imports.remove(&module);
+    }
+    assert!(imports.is_empty(), "there is a circle among these: {imports:?}");
+}
+
+/// The first name of each path under `crate::`, outside comments.
+fn modules_used(text: &str) -> Vec<String> {
+    let code: String = text.lines().filter(|line| !line.trim().starts_with("//")).collect();
+    let mut modules = Vec::new();
+    for paths in code.split("crate::").skip(1) {
+        let mut depth = 0;
+        for (at, sign) in paths.char_indices() {
+            depth += i32::from(sign == '{') - i32::from(sign == '}');
+            if at == 0 || depth == 1 && sign == ',' {
+                let path = paths[at..].trim_start_matches(['{', ',', ' ']);
+                modules
+                    .push(path.chars().take_while(|c| c.is_alphanumeric() || *c == '_').collect());
+            }
+            if depth == 0 {
+                break;
+            }
+        }
+    }
+    modules
 }

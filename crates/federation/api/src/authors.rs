@@ -21,8 +21,8 @@ use ruma::{
 };
 
 use crate::{
-    fetch::unless_refused,
     originals::{ONE_EVENT, offer_copies},
+    refusals::unless_refused,
     room::admit,
 };
 

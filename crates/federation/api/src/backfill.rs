@@ -33,7 +33,7 @@ use tokio::time::{Instant, timeout};
 use crate::{
     branch::Branch,
     fetch::Fetch,
-    history::MAX_BACKFILL_EVENTS,
+    pages::MAX_BACKFILL_EVENTS,
     room::{admit, servers},
 };
 

@@ -15,7 +15,7 @@ use ruma::{
     serde::Raw,
 };
 
-use crate::{fetch::unless_refused, room::state_at};
+use crate::{refusals::unless_refused, room::state_at};
 
 /// The EDU does not say for how long, and its sender repeats it.
 const TYPING_MS: u32 = 60_000;

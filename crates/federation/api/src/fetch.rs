@@ -6,6 +6,8 @@
 //! A refusal by the other server costs only the events that needed the answer. Its being out of
 //! reach fails the whole fetch, so that the caller can try again with nothing lost.
 
+pub mod stripped_state;
+
 use std::{collections::HashSet, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
@@ -24,8 +26,9 @@ use tokio::time::{Instant, timeout};
 
 use crate::{
     branch::Branch,
-    history::MAX_MISSING_EVENTS,
-    originals::{restore_originals, restore_parents, restore_state},
+    originals::restore_originals,
+    pages::MAX_MISSING_EVENTS,
+    refusals::unless_refused,
     room::{current_state, servers},
     vouching::seek_vouchers,
 };
@@ -63,18 +66,6 @@ pub struct Fetch<'a> {
     pub is_news: bool,
 }
 
-/// `None` for a refusal.
-pub fn unless_refused<T>(result: Result<T>) -> Result<Option<T>> {
-    match result {
-        Ok(answer) => Ok(Some(answer)),
-        Err(error) if error.is_refusal() => {
-            tracing::debug!(%error, "carrying on after a refusal");
-            Ok(None)
-        }
-        Err(error) => Err(error),
-    }
-}
-
 /// The user of ours whom `event` removes from its room, if any.
 pub fn removed_user<'a>(services: &Services, event: &'a Pdu) -> Option<&'a UserId> {
     let (user, membership) = event.membership()?;
@@ -97,7 +88,7 @@ impl Fetch<'_> {
         let open = parents.iter().map(|id| (id.clone(), event.signed.id.clone()));
         let mut branch = Branch::behind(open.collect());
         self.extend(&mut branch, self.fetch_each(parents).await?).await?;
-        restore_parents(self, &mut branch, &event.signed.id).await?;
+        stripped_state::restore_parents(self, &mut branch, &event.signed.id).await?;
         self.commit(&mut branch, Source::Transaction).await.map(drop)
     }
 
@@ -136,7 +127,7 @@ impl Fetch<'_> {
             self.bridge_gaps(branch).await?;
             self.fetch_auth_events(branch, outliers).await?;
             if self.is_news {
-                restore_state(self, branch).await?;
+                stripped_state::restore_state(self, branch).await?;
                 seek_vouchers(self.services, &self.room, &self.server, branch).await?;
             }
         }

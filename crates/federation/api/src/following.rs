@@ -14,9 +14,10 @@ use itertools::Itertools;
 use ruma::{OwnedEventId, OwnedServerName, OwnedUserId, RoomId, UserId};
 
 use crate::{
-    fetch::{Fetch, unless_refused},
+    fetch::Fetch,
     guest::SERVERS_TRIED,
     inbox::judge_or_park,
+    refusals::unless_refused,
     room::{admit, is_joined, member_event, servers},
     standing::{Answer, Question},
 };

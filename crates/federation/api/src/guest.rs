@@ -33,10 +33,11 @@ use serde_json::{Value, json, value::RawValue};
 use tokio::time::sleep;
 
 use crate::{
-    fetch::{Fetch, unless_refused},
+    fetch::Fetch,
     handshake::Handshake,
     join_state::join_command,
     preview,
+    refusals::unless_refused,
     room::{check_order, is_resident, member_event, own_graph, servers},
     watched,
 };

@@ -23,11 +23,10 @@ use ruma::{
 use crate::{
     backfill::fetch_history,
     erased_users::hide_erased,
+    pages::{MAX_BACKFILL_EVENTS, MAX_MISSING_EVENTS},
     room::{admit, raw, raw_state},
 };
 
-pub const MAX_MISSING_EVENTS: u32 = 1000;
-pub const MAX_BACKFILL_EVENTS: u32 = 100;
 const MAX_IDS_A_REQUEST: usize = 1000;
 
 pub fn routes() -> Routes {

@@ -16,8 +16,8 @@ use serde_json::value::RawValue;
 use tokio::time::Instant;
 
 use crate::{
-    fetch::unless_refused,
     judge::{Unplaced, Verdicts, judge},
+    refusals::unless_refused,
     room::admit,
 };
 

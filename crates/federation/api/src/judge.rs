@@ -20,10 +20,11 @@ use tokio::time::timeout;
 use crate::{
     backfill::backfill,
     branch::Branch,
-    fetch::{Fetch, Rejected, unless_refused},
+    fetch::{Fetch, Rejected, stripped_state::mend_state},
     handshake::{Awaited, await_handshakes},
     invites::receive_withdrawal,
-    originals::{mend_state, restore_originals},
+    originals::restore_originals,
+    refusals::unless_refused,
     room::{admit, is_resident, not_resident, servers},
 };
 

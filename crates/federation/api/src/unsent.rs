@@ -12,10 +12,10 @@ use halyard_protocol::{
 use ruma::{EventId, RoomId, ServerName, UserId};
 
 use crate::{
-    fetch::unless_refused,
     guest::{Guest, own_leave},
     handshake::{Awaited, await_handshakes},
     invites::{Prepared, invite, invitee, offer, prepare, withdraw},
+    refusals::unless_refused,
     room::{is_resident, member_event},
 };
 

@@ -15,8 +15,8 @@ use tokio::time::Instant;
 use super::{Round, likeliest_servers};
 use crate::{
     fetch::Fetch,
-    history::MAX_BACKFILL_EVENTS,
     originals::offer_copies,
+    pages::MAX_BACKFILL_EVENTS,
     room::{admit, is_resident},
 };
 
