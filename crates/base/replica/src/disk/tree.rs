@@ -219,17 +219,25 @@ impl Tree {
         }
     }
 
-    /// Takes one step, if one is due and no other thread is at it.
+    /// Takes one step, if one is due and no other thread is at it. `Some` means to look again.
     fn compact(&self, depth: Depth) -> Option<()> {
         let Shared { lsm, compacting, health, expiry, .. } = &*self.0;
-        let _compacting = compacting[depth as usize].try_lock()?;
-        let levels = Levels::of(lsm).with_last_taken(expiry.is_rewriting());
-        let Some(step) = levels.next(depth, |bytes| health.has_room_for(bytes)) else {
-            // While writes wait, no flush would ask again.
-            let is_awaited = depth == Depth::Shallow && lsm.l0_run_count() >= RUNS_MAX;
-            return is_awaited.then(|| thread::sleep(ROOM_CHECK_INTERVAL));
+        let due = || {
+            let levels = Levels::of(lsm).with_last_taken(expiry.is_rewriting());
+            levels.next(depth, |bytes| health.has_room_for(bytes))
         };
-        self.take(step).ok()
+        // While writes wait, no flush would ask again.
+        let is_awaited = || depth == Depth::Shallow && lsm.l0_run_count() >= RUNS_MAX;
+        let compacting = compacting[depth as usize].try_lock()?;
+        if let Some(step) = due() {
+            return self.take(step).ok();
+        }
+        if is_awaited() {
+            thread::sleep(ROOM_CHECK_INTERVAL);
+        }
+        // A flush that ended meanwhile found the lock taken, and left its step to us.
+        drop(compacting);
+        (is_awaited() || due().is_some()).then_some(())
     }
 
     /// Fails with `Interrupted`, and leaves the disk well, if the node stops meanwhile.

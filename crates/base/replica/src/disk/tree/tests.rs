@@ -228,8 +228,11 @@ async fn without_room_to_merge_writes_wait_while_the_manifest_is_whole_and_go_on
         while Levels::of(&tree.0.lsm).next(Depth::Shallow, |_| false).is_some() {
             thread::yield_now();
         }
-        let _files_stay = tree.0.compacting[Depth::Shallow as usize].lock();
+        let files_stay = tree.0.compacting[Depth::Shallow as usize].lock();
         manifest::check(&tree.0.path, manifest::Scrutiny::Manifest).unwrap();
+        // Whoever held that lock looks again.
+        drop(files_stay);
+        tree.compact_later();
     }
     std::fs::remove_file(ballast).unwrap();
     write().await.unwrap();
