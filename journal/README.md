@@ -118,6 +118,7 @@ became of each decision.
 | [One queue for all peers](one-queue-for-all-peers.md) | One row for each commit, and a cursor for each server | Stands |
 | [Erased accounts](erased-accounts.md) | One row in each room says from where a user's events are redacted for newcomers | Stands |
 | [Searching public rooms for people](searching-public-rooms-for-people.md) | Each partition indexes its open rooms' members by the starts of their words | Stands |
+| [An event that waits for its key is a hidden node](events-that-wait-for-a-key-are-nodes.md) | It has no effect, and its descendants are judged again when the key comes | Stands |
 
 ## Limits, media and push
 
@@ -168,6 +169,7 @@ These hold measurements and findings, for the builds that they name. [Performanc
 | [Three figures that slipped](three-figures-that-slipped.md) | Why memory and an initial sync had become worse than in 0.1.0 |
 | [Tern on 120 machines](tern-on-120-machines.md) | Release 0.2.0 on 120 and 240 machines, its trials, and what bounds it |
 | [The figures of 0.1.0](figures-of-0.1.0.md) | Every measurement behind that release |
+| [Ten minutes of the peak](ten-minutes-of-the-peak.md) | A sixth of Tern on one machine, in two runs |
 
 ## Bugs
 
@@ -195,7 +197,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [With one member down, the restart of a second stops a group of three](bug-a-second-restart-stops-a-group.md) | Model-run test of storage | Open |
 | [An event that is dated a day back is never pushed](bug-a-slow-clock-drops-pushes.md) | Model-run test of recorded requests | Fixed by [counting pauses](badges-and-giving-up.md) |
 | [The tip before a gap can undo what happened in the gap](bug-a-stale-tip-before-a-gap.md) | Model's review of [claimed state](claimed-state.md) | Open |
-| [A ban or a stricter visibility does not hold while it waits for its key](bug-a-waiting-restriction-does-not-hold.md) | Model-run test of the fixes to federation | Open |
+| [A ban or a stricter visibility does not hold while it waits for its key](bug-a-waiting-restriction-does-not-hold.md) | Model-run test of the fixes to federation | **Replaced** by [hidden nodes](events-that-wait-for-a-key-are-nodes.md) |
 | [A dishonest author can keep his message from a new member](bug-an-author-picks-his-readers.md) | Model's review of [claimed state](claimed-state.md) | Open |
 | [An invitee's new keys reach only the inviter's server](bug-an-invitees-keys-reach-one-server.md) | Reading the code | Open |
 | [History behind a missing key is out of order](bug-history-behind-a-missing-key-is-out-of-order.md) | Model-run test of federation | Fixed, by [another rule](placing-late-events.md) |
@@ -214,7 +216,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [A server that joined through us never got the state that we could not check](bug-a-join-through-us-lacks-unchecked-state.md) | Model-run test of the fixes to federation | In part |
 | [A server that joined during a split never got the other side](bug-a-joiner-misses-the-other-side.md) | Model-run test of federation | In part |
 | [A change that had waited for its key undid a later one, on every server](bug-a-late-change-undoes-a-later-one.md) | Model-run test of federation | In part |
-| [What waited for a key was lost when our last member left](bug-a-leave-drops-what-waits-for-a-key.md) | Model-run test of the fixes to federation | In part |
+| [What waited for a key was lost when our last member left](bug-a-leave-drops-what-waits-for-a-key.md) | Model-run test of the fixes to federation | **Replaced** by [hidden nodes](events-that-wait-for-a-key-are-nodes.md) |
 | [A stranger could register a lost account's name, and have its rooms](bug-a-lost-name-is-free.md) | Model-run test of the operator's tools | In part |
 | [A merge stalled workers whose readers used sliding sync or a filter](bug-a-merge-stalled-readers-with-filters.md) | Model-run test of scale | Fixed |
 | [A receipt that overtook its sender's join was dropped](bug-a-receipt-overtakes-its-join.md) | Model-run test of clients | Fixed, now by [the inbox](an-inbox-without-clocks.md) |
@@ -226,7 +228,7 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | [After lost history a sliding client kept a room that its user was not in](bug-a-sliding-client-kept-a-room-after-lost-history.md) | Model-run test of clients | In part |
 | [An event that one server soft-fails wins the merge on another](bug-a-soft-failed-event-wins-elsewhere.md) | `interop/run honest` | In part |
 | [A user whom a merge removed was never told](bug-a-user-removed-by-a-merge-is-not-told.md) | Model-run test of federation | In part. Shallow sides and missing history are [fixed](placing-late-events.md) |
-| [Messages kept the earlier visibility after a change of it had waited for its key](bug-a-waiting-visibility-opens-live-messages.md) | Model-run test of the fixes to federation | In part |
+| [Messages kept the earlier visibility after a change of it had waited for its key](bug-a-waiting-visibility-opens-live-messages.md) | Model-run test of the fixes to federation | **Replaced** by [hidden nodes](events-that-wait-for-a-key-are-nodes.md) |
 | [An ancestor can be listed on the wrong side of a gap](bug-an-ancestor-comes-late.md) | Model's review of [judging a branch in one commit](judging-a-branch-in-one-commit.md) | In part. The order of history is [fixed](placing-late-events.md) |
 | [Ignored invites hid a real one, and an invite hid the end of a stay](bug-an-invite-hid-what-came-before-it.md) | Model-run test of sync | In part |
 | [Outside a room, a user kept an invite or a knock that the room did not have, or lost one that it had](bug-an-invite-or-knock-differs-from-the-room.md) | `interop/run honest` | In part |
