@@ -8,6 +8,7 @@ mod local;
 mod old_rooms;
 mod originals;
 mod random_gaps;
+mod random_keys;
 mod readers;
 mod redacted_state;
 mod remote;

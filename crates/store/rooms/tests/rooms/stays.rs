@@ -21,7 +21,7 @@ impl Scene {
         self.receive(ReceiveEvents { outliers, ..self.history.push(&[waiting]) });
     }
 
-    fn lists(&self, event: OwnedEventId) -> bool {
+    pub fn lists(&self, event: OwnedEventId) -> bool {
         self.partition.read(ReadEvent { room: self.history.room.clone(), event }).unwrap().is_some()
     }
 

@@ -14,6 +14,15 @@ const CARA: &str = "@cara:c.test";
 const GHOST: &str = "@ghost:gone.test";
 
 impl Scene {
+    /// Delivers `events` one by one, and then the keys of those that `wait`.
+    fn wait_and_check(&mut self, events: &[&OwnedEventId], waits: impl Fn(&OwnedEventId) -> bool) {
+        for event in events {
+            self.receive(without_keys(self.history.push(&[event]), Credit::Unknown, &waits));
+        }
+        self.receive(self.history.copies(events));
+        self.finish_review();
+    }
+
     fn event_citing(
         &self,
         draft: &Draft,
@@ -104,4 +113,73 @@ fn a_ban_that_a_moderator_forged_outlasts_her_demotion() {
     let demotion = scene.history.add(&[&fork], scene.history.power_levels(ADMIN, &[]));
     scene.push(&[&demotion]);
     assert!(scene.send(message(ANN, "still here")).is_err());
+}
+
+/// A known issue: `fork <- {Cara is banned, she speaks}`, where neither can be checked. Delivered plainly in
+/// this order, her message soft-fails.
+#[test]
+fn a_waiting_message_is_shown_although_its_senders_waiting_ban_came_first() {
+    for waits in [false, true] {
+        let (mut scene, _) = Scene::joined(V11);
+        let fork = scene.remote(member(CARA, CARA, "join"));
+        let [ban, said] = [member(ADMIN, CARA, "ban"), message(CARA, "hello")]
+            .map(|draft| scene.history.add(&[&fork], draft));
+        let merge = scene.history.add(&[&ban, &said], message(BOB, "merge"));
+        scene.wait_and_check(&[&ban, &said, &merge], |id| waits && *id != merge);
+        assert_eq!(scene.lists(said), waits);
+    }
+}
+
+/// A known issue: `fork <- {Cara speaks, she is banned}`, and her key comes before anything cites her message.
+#[test]
+fn a_waiting_message_stays_hidden_although_it_came_before_its_senders_ban() {
+    for waits in [false, true] {
+        let (mut scene, _) = Scene::joined(V11);
+        let fork = scene.remote(member(CARA, CARA, "join"));
+        let [said, ban] = [message(CARA, "hello"), member(ADMIN, CARA, "ban")]
+            .map(|draft| scene.history.add(&[&fork], draft));
+        scene.wait_and_check(&[&said, &ban], |id| waits && *id == said);
+        let merge = scene.history.add(&[&ban, &said], message(BOB, "merge"));
+        scene.push(&[&merge]);
+        assert_eq!(scene.lists(said), !waits);
+    }
+}
+
+/// A known issue. Later power levels rest on hers, so the admin cannot mend it.
+#[test]
+fn a_room_cannot_be_joined_while_power_levels_of_its_past_wait_for_their_key() {
+    let mut scene = Scene::outside(V11);
+    scene.history.append(member(CARA, CARA, "join"));
+    scene.history.append(scene.history.power_levels(ADMIN, &[(CARA, 75)]));
+    let hers = scene.history.append(scene.history.power_levels(CARA, &[(CARA, 75), (BOB, 50)]));
+    scene.history.append(scene.history.power_levels(ADMIN, &[]));
+    let join = scene.history.append(member(ANN, ANN, "join"));
+    let request = without_keys(scene.history.join(&join), Credit::Vouched, |id| *id == hers);
+    assert_eq!(status(scene.partition.write(request)), 403);
+    scene.receive(scene.history.join(&join));
+}
+
+/// A known issue: `fork <- {Dan joins, Cara closes the room} <- Ann is kicked <- it opens <- she rejoins`.
+/// While the closing waits we keep Dan, so the rejoin seems to take his join back, and our old tip stays.
+/// Once the key has come, that tip's join rules win.
+#[test]
+fn a_late_key_can_undo_our_rejoin() {
+    const DAN: &str = "@dan:d.test";
+    for waits in [false, true] {
+        let (mut scene, _) = Scene::joined(V11);
+        let rule = |sender, rule: &str| setting(sender, "join_rules", json!({"join_rule": rule}));
+        scene.remote(member(CARA, CARA, "join"));
+        let fork = scene.remote(scene.history.power_levels(ADMIN, &[(CARA, 50)]));
+        let crossing = scene.remote(member(DAN, DAN, "join"));
+        let closing = scene.history.add(&[&fork], rule(CARA, "invite"));
+        let kick = scene.history.add(&[&crossing, &closing], member(ADMIN, ANN, "leave"));
+        scene.history.append(rule(ADMIN, "public"));
+        let rejoin = scene.history.append(member(ANN, ANN, "join"));
+        let request = scene.history.push(&[&closing, &kick]);
+        scene.receive(without_keys(request, Credit::Unknown, |id| waits && *id == closing));
+        scene.receive(scene.history.join(&rejoin));
+        scene.receive(scene.history.copies(&[&closing]));
+        scene.finish_review();
+        assert_eq!(scene.send(message(ANN, "back again")).is_err(), waits);
+    }
 }

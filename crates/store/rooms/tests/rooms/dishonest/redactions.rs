@@ -133,3 +133,17 @@ fn an_invite_under_redacted_levels_wins_a_merge_only_where_they_came_redacted() 
     };
     assert_eq!([is_invited(true), is_invited(false)], [true, false]);
 }
+
+#[test]
+fn a_soft_failed_redaction_without_power_erases_nobody_elses_message() {
+    let (mut scene, _) = Scene::joined(V11);
+    let neighbour = "@eve:b.test";
+    scene.remote(member(neighbour, neighbour, "join"));
+    let targets = [ADMIN, neighbour].map(|sender| scene.remote(message(sender, "not his")));
+    scene.remote(member(ADMIN, BOB, "ban"));
+    for target in &targets {
+        let redaction = scene.history.add(&[&targets[1]], redaction(BOB, target));
+        scene.push(&[&redaction]);
+        assert!(!scene.is_redacted(target));
+    }
+}
