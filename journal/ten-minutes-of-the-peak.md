@@ -25,8 +25,11 @@ Each commit was played **once**, on a fresh machine.
 | `36108123`, with the stores' changes | 0–60 | 35 | 67 | 0.40 | 0.33 | 1.65 | 3.68 |
 | | 60–540 | 39 | 67 | 0.32 | 0.28 | 1.63 | 3.58 |
 | | 540–600 | 39 | 80 | 0.34 | 0.30 | 1.61 | 3.67 |
+| `dd982e8c`, with hidden nodes for missing keys | 0–60 | 56 | 90 | 0.24 | 0.22 | 1.44 | 3.31 |
+| | 60–540 | 59 | 93 | 0.20 | 0.21 | 1.58 | 3.50 |
+| | 540–600 | 57 | 109 | 0.24 | 0.23 | 1.54 | 3.54 |
 
-Both kept every promise, and the second met the aim. In it, rooms of over 300 members had a p99 of 70 to 71 ms, the slowest delivery
+All kept every promise, and only the second met the aim. In it, rooms of over 300 members had a p99 of 70 to 71 ms, the slowest delivery
 took 200 ms, and the simulators were late by 2 ms at the p99.
 
 ## The second run, by minute
@@ -44,7 +47,8 @@ A sync of a disk took under 1 ms on average.
 
 - **That the p99 stays under 100 ms in every run.** Nothing between the two commits aimed at latency. In the first run the median rose to
   59 ms while the log's CPU halved, which looks like fewer and longer rounds, and not like overload. In the second, one simulator's mean
-  for each 20 s wandered between 30 and 48 ms at a steady load. The pacing may have more than one steady state. It is unchanged.
+  for each 20 s wandered between 30 and 48 ms at a steady load. The pacing may have more than one steady state. It is unchanged,
+  and the third run was in the slower state from its start.
 - **What the stores' changes cost.** The first minutes, whose medians are equal, differ by 8%. Later ones differ by up to 20%, but a slower pace
   is also a cheaper one, and one run of each cannot tell these apart from noise.
 - **Why minutes 3 and 6 cost the stores more.** Flushes and merges of the database are the likely cause, but no metric counts them.

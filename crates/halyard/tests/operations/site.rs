@@ -244,10 +244,12 @@ impl Site {
         Ok(client.get(format!("http://{}/{path}", self.machines[node].for_admin())).send().await?)
     }
 
+    /// With its first lines, which say why a node did not start.
     fn log_tail(&self) -> String {
         let log = fs::read_to_string(self.path("log")).unwrap_or_default();
         let lines: Vec<_> = log.lines().collect();
-        lines[lines.len().saturating_sub(40)..].join("\n")
+        let (earlier, tail) = lines.split_at(lines.len().saturating_sub(40));
+        [&earlier[..earlier.len().min(20)], tail].concat().join("\n")
     }
 }
 
