@@ -14,7 +14,7 @@ use halyard_protocol::push::{Badge, CountBadge};
 use ruma::{OwnedRoomId, RoomId, UserId};
 use tokio::time::{Instant, timeout_at};
 
-use crate::{judge::Rules, slots::Shared};
+use crate::{judge::Rules, shared::Shared};
 
 const ROOMS_AT_ONCE: usize = 8;
 /// A notification then goes without counts, as when one of the user's partitions is down.

@@ -7,11 +7,10 @@
 mod badge;
 mod endpoints;
 mod judge;
-mod places;
 mod pusher;
 mod recall;
 mod registry;
-mod slots;
+mod shared;
 
 pub use endpoints::routes;
-pub use slots::start;
+pub use shared::start;

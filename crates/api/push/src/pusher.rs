@@ -25,7 +25,7 @@ use crate::{
     badge::{PAUSE_AFTER_FAILURE, Shares},
     judge::{self, Notification, Rules, Scene},
     registry::{DueRooms, Span, Watcher},
-    slots::{RETRY_PAUSE, Shared},
+    shared::{RETRY_PAUSE, Shared},
 };
 
 const EVENTS_A_PAGE: u32 = 20;
@@ -66,11 +66,11 @@ struct Watched {
     memberships: Vec<At<Option<Membership>>>,
 }
 
-pub async fn serve(shared: Arc<Shared>, id: PusherId, watcher: Arc<Watcher>) {
+pub async fn serve(shared: &Shared, id: &PusherId, watcher: &Arc<Watcher>) {
     loop {
-        match Task::run(&shared, &id, &watcher).await {
-            Ok(false) if shared.retire(&id, &watcher) => return,
-            Ok(_) => {}
+        match Task::run(shared, id, watcher).await {
+            Ok(false) => return,
+            Ok(true) => {}
             Err(error) => {
                 tracing::debug!(%error, user = %id.user, "a pusher goes back to its stored cursor");
                 sleep(RETRY_PAUSE).await;

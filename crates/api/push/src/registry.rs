@@ -71,26 +71,22 @@ impl Registry {
         Self { frontier, watchers: HashMap::new(), by_hint: HashMap::new() }
     }
 
-    /// Returns the watcher if it is new, and so needs a task.
-    pub fn announce(&mut self, id: &PusherId) -> Option<Arc<Watcher>> {
-        let is_new = !self.watchers.contains_key(id);
-        let watcher = self.watchers.entry(id.clone()).or_default();
+    pub fn add(&mut self, id: &PusherId) -> Arc<Watcher> {
+        let watcher = Arc::<Watcher>::default();
+        self.watchers.insert(id.clone(), watcher.clone());
+        watcher
+    }
+
+    /// The pusher was set or deleted.
+    pub fn note_change(&self, watcher: &Watcher) {
         watcher.note(|due| due.pusher = true);
-        is_new.then(|| watcher.clone())
     }
 
-    /// Returns false, and keeps it, if it has been announced since its task last looked.
-    pub fn retire(&mut self, id: &PusherId, watcher: &Arc<Watcher>) -> bool {
-        if std::mem::take(&mut watcher.due.lock().pusher) {
-            return false;
-        }
-        self.remove(id);
-        true
-    }
-
-    pub fn remove(&mut self, id: &PusherId) {
-        if let Some(watcher) = self.watchers.remove(id) {
-            self.watch(&watcher, HashSet::new());
+    pub fn remove(&mut self, id: &PusherId, watcher: &Arc<Watcher>) {
+        self.watch(watcher, HashSet::new());
+        // Its slot may have gone and come back, with another task.
+        if self.watchers.get(id).is_some_and(|current| Arc::ptr_eq(current, watcher)) {
+            self.watchers.remove(id);
         }
     }
 

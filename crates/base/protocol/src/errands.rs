@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use halyard_model::{ClusterMap, Hint, Json, Node, PartitionId, Role};
+use halyard_model::{ClusterMap, Hint, Json};
 use halyard_wire::Message;
 use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, UserId};
 use serde::{Deserialize, Serialize};
@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Owned, request,
     rooms::{GraphEvents, ReceiveEvents, Received},
+    tasks::{Duty, Slot, TaskId},
 };
 
 /// Part of the disk format.
@@ -107,15 +108,17 @@ impl Errand {
     }
 }
 
-/// The node that runs a partition's errands.
-pub fn runner(map: &ClusterMap, partition: PartitionId) -> Option<(&str, &Node)> {
-    map.owner_among(Role::Sync, &format!("errands/{}", partition.0))
-}
-
-/// Tells the [`runner`] of a new errand, which it would otherwise find only later.
 impl Message for Errand {
     const NAME: &'static str = "errands.Errand";
-    type Reply = ();
+    type Reply = halyard_model::Result<()>;
+}
+
+impl TaskId for Errand {
+    const DUTY: Duty = Duty::by_partition("errands");
+
+    fn slot(&self, map: &ClusterMap) -> Slot {
+        map.partition_of(self.room.as_str()).0
+    }
 }
 
 /// Starts the errand, or adds to its items. Refused with 413 if they would be too many.

@@ -22,6 +22,7 @@ pub mod relations;
 mod request;
 pub mod rooms;
 mod stamp;
+pub mod tasks;
 pub mod unchecked;
 pub mod upgrades;
 mod viewer;

@@ -4,7 +4,7 @@
 //! hash onto a few [`Slots`], and each slot is served by one sync node, so the number of nodes that
 //! read a queue does not grow with the cluster.
 
-use halyard_model::{ClusterMap, CommitNo, Hint, Json, Node, PartitionId, Role};
+use halyard_model::{ClusterMap, CommitNo, Hint, Json, Node, PartitionId};
 use halyard_wire::Message;
 use ruma::{
     OwnedEventId, OwnedRoomId, OwnedServerName, UInt,
@@ -12,7 +12,10 @@ use ruma::{
 };
 use serde::{Deserialize, Serialize};
 
-use crate::request;
+use crate::{
+    request,
+    tasks::{Duty, Slot},
+};
 
 /// A set of sender slots, one bit each.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,9 +37,11 @@ impl Slots {
     }
 }
 
+pub const SENDING: Duty = Duty { name: "sender", slots: |_| u8::BITS as Slot };
+
 /// The node that serves a slot.
 pub fn owner(map: &ClusterMap, slot: u8) -> Option<(&str, &Node)> {
-    map.owner_among(Role::Sync, &format!("sender/{slot}"))
+    SENDING.owner(map, slot.into())
 }
 
 /// An owner of commands that lies on `partition`, and is the same for every node.

@@ -3,21 +3,20 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use halyard_model::{
-    AccountWatch, ClusterMap, CountingRules, Epoch, Hint, Json, Node, Position, Role, Watch,
-};
+use halyard_model::{AccountWatch, ClusterMap, CountingRules, Epoch, Hint, Json, Position, Watch};
 use halyard_wire::Message;
 use ruma::{OwnedDeviceId, OwnedRoomId, OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
 
-use crate::{At, accounts::Likeness, request};
+use crate::{
+    At,
+    accounts::Likeness,
+    request,
+    tasks::{Duty, Slot, TaskId},
+};
 
-pub fn push_slot(user: &UserId) -> u8 {
-    Hint::of(user.as_str()).0 as u8
-}
-
-pub fn push_owner(map: &ClusterMap, slot: u8) -> Option<(&str, &Node)> {
-    map.owner_among(Role::Sync, &format!("push/{slot}"))
+pub fn push_slot(user: &UserId) -> Slot {
+    (Hint::of(user.as_str()).0 as u8).into()
 }
 
 /// Part of the disk format.
@@ -120,18 +119,22 @@ request!(Query ListPushers by user -> Vec<Pusher>);
 /// One partition's pushers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FindPushers {
-    InSlots(Vec<u8>),
+    InSlots(Vec<Slot>),
     WithKey { app: String, key: String },
 }
 request!(Query FindPushers -> Vec<PusherId>);
 
-/// Tells a slot's owner that a pusher was added or deleted. Any other node fails.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PusherChanged(pub PusherId);
-
-impl Message for PusherChanged {
+impl Message for PusherId {
     const NAME: &'static str = "push.PusherChanged";
     type Reply = halyard_model::Result<()>;
+}
+
+impl TaskId for PusherId {
+    const DUTY: Duty = Duty { name: "push", slots: |_| 256 };
+
+    fn slot(&self, _: &ClusterMap) -> Slot {
+        push_slot(&self.user)
+    }
 }
 
 /// A room's share of the `counts` in a member's notifications.

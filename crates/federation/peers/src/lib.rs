@@ -13,13 +13,14 @@ mod outage;
 mod requests;
 mod transport;
 
-use std::{collections::BTreeMap, convert::Infallible, path::PathBuf, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, path::PathBuf, sync::Arc};
 
 pub use events::{Checked, Pdu};
 use halyard_identity::Identity;
 #[cfg(doc)]
 use halyard_model::Error;
 pub use halyard_model::now_ms;
+use halyard_runner::back_off;
 pub use keyring::{KeyArchive, adopt_keys, former_keys};
 pub use outage::Outage;
 use quick_cache::sync::Cache;
@@ -120,10 +121,4 @@ impl Peers {
 fn entry<T: Default>(cache: &Cache<OwnedServerName, Arc<T>>, server: &ServerName) -> Arc<T> {
     let Ok(entry) = cache.get_or_insert_with(server, || Ok::<_, Infallible>(Arc::default()));
     entry
-}
-
-/// How long to leave a failing server alone. Its return is noticed within a quarter of the time
-/// that it was away.
-pub fn back_off(failing_for: Duration) -> Duration {
-    (failing_for / 4).clamp(Duration::from_millis(200), Duration::from_secs(600))
 }

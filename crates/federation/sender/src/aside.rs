@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use halyard_peers::back_off;
+use halyard_runner::back_off;
 use tokio::time::Instant;
 
 /// For so long after a first refusal, a round precedes every transaction. So a brief one keeps the order.

@@ -11,11 +11,12 @@ use std::{
 
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
 use halyard_model::{CommitNo, Frontier, PartitionId, Result};
-use halyard_peers::{Receipt, back_off, now_ms};
+use halyard_peers::{Receipt, now_ms};
 use halyard_protocol::{
     errands::ReadIfRedacted,
     outgoing::{Addressees, ForgetMissed, Missed, NoteMissed, Payload, ReadMissed, ReadQueue},
 };
+use halyard_runner::{RETRY_PAUSE, back_off, persist};
 use parking_lot::Mutex;
 use ruma::OwnedServerName;
 use tokio::{
@@ -27,8 +28,6 @@ use crate::{
     Sender,
     aside::Aside,
     backlog::{Backlog, Transaction},
-    queue::persist,
-    shift::RETRY_PAUSE,
 };
 
 /// What a server has not taken by this age is set aside, which takes less room.

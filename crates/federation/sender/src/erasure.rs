@@ -6,10 +6,11 @@ use std::time::Duration;
 
 use halyard_model::{PartitionId, Result};
 use halyard_protocol::outgoing::{ListMissing, Payload, ReadMissed, RedactMissed, Slots};
+use halyard_runner::persist;
 use ruma::OwnedServerName;
 use tokio::time::{Instant, sleep, sleep_until};
 
-use crate::{Sender, destination::as_it_reads, queue::persist};
+use crate::{Sender, destination::as_it_reads};
 
 const PERIOD: Duration = Duration::from_secs(24 * 3600);
 const PERIOD_AFTER_FAILURE: Duration = Duration::from_secs(3600);

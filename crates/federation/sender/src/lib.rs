@@ -18,9 +18,10 @@ mod shift;
 use std::sync::Arc;
 
 use halyard_cluster::{Cluster, Feed};
-use halyard_model::{ClusterMap, Error, Frontier, Result};
+use halyard_model::{Error, Frontier, Result};
 use halyard_peers::Peers;
-use halyard_protocol::outgoing::{Slots, owner};
+use halyard_protocol::outgoing::SENDING;
+use halyard_runner::in_shifts;
 use parking_lot::RwLock;
 use tokio::sync::Semaphore;
 
@@ -45,7 +46,11 @@ pub fn start(cluster: Cluster, feed: Feed, peers: Peers) {
     let strangers = Arc::new(Semaphore::new(STRANGERS_RETRIED));
     let sender = Sender { cluster, feed, peers, shift: Arc::default(), strangers };
     nudges::start(&sender);
-    sender.cluster.network().spawn(sender.clone().follow_map());
+    let cluster = sender.cluster.clone();
+    cluster.network().spawn(in_shifts(cluster.clone(), SENDING, move |slots| {
+        let (sender, slots) = (sender.clone(), slots.into_iter().map(|slot| slot as u8).collect());
+        async move { Shift::work(&sender, slots).await }
+    }));
 }
 
 impl Sender {
@@ -53,26 +58,5 @@ impl Sender {
     fn frontier_like(&self, first: &Frontier) -> Result<Arc<Frontier>> {
         let frontier = Some(self.feed.current()).filter(|frontier| frontier.has_owners_of(first));
         frontier.ok_or_else(|| Error::unavailable("the shift has ended"))
-    }
-
-    async fn follow_map(self) {
-        let mut maps = self.cluster.watch_map();
-        let own_slots = |map: &ClusterMap| -> Slots {
-            let is_ours =
-                |slot: &u8| owner(map, *slot).is_some_and(|it| it.0 == self.cluster.name());
-            Slots::ALL.iter().filter(is_ours).collect()
-        };
-        loop {
-            let slots = own_slots(&maps.borrow());
-            let changed = async { maps.wait_for(|map| own_slots(map) != slots).await.is_ok() };
-            let running = tokio::select! {
-                () = Shift::work(&self, slots), if slots != Slots::default() => true,
-                changed = changed => changed,
-            };
-            *self.shift.write() = None;
-            if !running {
-                return;
-            }
-        }
     }
 }

@@ -5,9 +5,10 @@
 use futures::future::join_all;
 use halyard_model::{ClusterMap, Era};
 use halyard_protocol::{accounts::RetellKeys, outgoing::queue_name};
+use halyard_runner::persist;
 use tokio::sync::watch;
 
-use crate::{Sender, queue::persist};
+use crate::Sender;
 
 pub async fn start_jobs(
     sender: &Sender,

@@ -16,16 +16,13 @@ use halyard_protocol::{
         Addressees, ListMissing, Progress, ReadProgress, ReadQueue, SaveProgress, queue_name,
     },
 };
+use halyard_runner::persist;
 use tokio::{
     sync::Notify,
     time::{Instant, sleep, sleep_until},
 };
 
-use crate::{
-    Sender,
-    backlog::by_destination,
-    shift::{RETRY_PAUSE, Shift},
-};
+use crate::{Sender, backlog::by_destination, shift::Shift};
 
 /// A new owner repeats about this much.
 const SAVE_EVERY: Duration = Duration::from_secs(2);
@@ -161,15 +158,5 @@ impl<'a> Queue<'a> {
         let frontier = self.frontier()?;
         let stamp = Stamp::of_job(frontier.position, &frontier);
         stamped(Some(stamp), self.sender.cluster.write(save)).await
-    }
-}
-
-pub async fn persist<T, Attempt: Future<Output = Result<T>>>(attempt: impl Fn() -> Attempt) -> T {
-    loop {
-        match attempt().await {
-            Ok(done) => return done,
-            Err(error) => tracing::debug!(%error, "a queue's partition did not answer"),
-        }
-        sleep(RETRY_PAUSE).await;
     }
 }

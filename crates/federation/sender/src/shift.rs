@@ -18,8 +18,6 @@ use tokio::{
 
 use crate::{Sender, backlog::Backlog, destination::Destination, losses, nudges, queue::Queue};
 
-/// The wait after the cluster itself failed to answer.
-pub const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const SWEEP_EVERY: Duration = Duration::from_secs(60);
 const TYPING_WAITING: usize = 4096;
 
@@ -32,6 +30,14 @@ pub struct Shift {
     new: mpsc::UnboundedSender<Arc<Destination>>,
 }
 
+struct Ending<'a>(&'a Sender);
+
+impl Drop for Ending<'_> {
+    fn drop(&mut self) {
+        *self.0.shift.write() = None;
+    }
+}
+
 impl Shift {
     /// Returns when the epoch ends, or a partition is split.
     pub async fn work(sender: &Sender, slots: Slots) {
@@ -42,6 +48,7 @@ impl Shift {
         let shift =
             Arc::new(Self { slots, first: first.clone(), destinations: Mutex::default(), new });
         *sender.shift.write() = Some(shift.clone());
+        let _ending = Ending(sender);
         let queues = first.map.partition_ids();
         let queues: Vec<_> = queues.map(|id| Queue::new(sender, &shift, id)).collect();
         let (typing, typed) = mpsc::channel(TYPING_WAITING);

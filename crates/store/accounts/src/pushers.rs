@@ -2,12 +2,11 @@
 
 use std::time::Duration;
 
-use halyard_cluster::Cluster;
 use halyard_model::{Error, Result};
 use halyard_partition::{Builder, Job, Table, TableNo, Txn, View};
 use halyard_protocol::push::{
-    AdvancePusher, DropPusher, FindPushers, ListPushers, NotePushFailing, Pusher, PusherChanged,
-    PusherId, ReadPusher, SetPusher, StoredPusher, push_owner, push_slot,
+    AdvancePusher, DropPusher, FindPushers, ListPushers, NotePushFailing, Pusher, PusherId,
+    ReadPusher, SetPusher, StoredPusher, push_slot,
 };
 use ruma::{DeviceId, OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
@@ -37,7 +36,7 @@ pub fn register(builder: &mut Builder) {
         .command(advance)
         .command(note_failing)
         .command(drop_rejected)
-        .job(announce)
+        .job(|cluster, AnnouncePusher(id)| halyard_runner::announce(cluster, id))
         .quick_query(|view, ReadPusher { id }| {
             let key = (&id.user, &id.app, &id.key);
             let (epoch, is_locked) =
@@ -139,13 +138,4 @@ fn find(view: &View, query: FindPushers) -> Result<Vec<PusherId>> {
         }
     };
     Ok(keys.into_iter().map(|(app, key, user)| PusherId { user, app, key }).collect())
-}
-
-async fn announce(cluster: Cluster, AnnouncePusher(id): AnnouncePusher) -> Result<()> {
-    let map = cluster.map();
-    let owner = push_owner(&map, push_slot(&id.user));
-    let (_, owner) = owner.ok_or_else(|| Error::unavailable("no sync node is up"))?;
-    let call = cluster.call_node(&owner.address, PusherChanged(id));
-    let reply = tokio::time::timeout(Duration::from_secs(5), call).await;
-    reply.map_err(Error::unavailable)??
 }

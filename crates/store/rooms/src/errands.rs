@@ -6,7 +6,7 @@ use halyard_model::{Error, Hint, Json, Result, now_ms};
 use halyard_partition::{Builder, Job, Rows, Table, TableNo, Txn, View};
 use halyard_protocol::{
     accounts::FollowRoom,
-    errands::{AddErrand, Errand, Held, ListErrands, Load, ReadErrand, SettleErrand, Task, runner},
+    errands::{AddErrand, Errand, Held, ListErrands, Load, ReadErrand, SettleErrand, Task},
 };
 use ruma::RoomId;
 use serde::{Deserialize, Serialize};
@@ -34,14 +34,7 @@ pub fn register(builder: &mut Builder) {
         .slow_command(settle)
         .query(list)
         .query(read)
-        .job(|cluster, AnnounceErrand(errand)| async move {
-            let map = cluster.map();
-            if let Some((_, node)) = runner(&map, map.partition_of(errand.room.as_str())) {
-                // The job is repeated until that node has heard, or the map names another.
-                cluster.call_node(&node.address, errand).await?;
-            }
-            Ok(())
-        });
+        .job(|cluster, AnnounceErrand(errand)| halyard_runner::announce(cluster, errand));
 }
 
 fn key(errand: &Errand) -> (&str, u8, &str) {

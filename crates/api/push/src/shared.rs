@@ -1,0 +1,110 @@
+//! What the pushers of this node's slots have in common. Two owners at once only repeat pushes.
+
+use std::{sync::Arc, time::Duration};
+
+use halyard_cluster::Update;
+use halyard_http::Ctx;
+use halyard_model::{Frontier, PartitionId, Result};
+use halyard_protocol::{
+    push::{FindPushers, PusherId},
+    tasks::Slot,
+};
+use halyard_runner::{Bounds, Place, Places, Tasks, run_tasks};
+use parking_lot::Mutex;
+use ruma::OwnedUserId;
+use tokio::sync::Notify;
+
+use crate::{
+    pusher,
+    recall::Recall,
+    registry::{Registry, Watcher},
+};
+
+/// Pushers that read the stores at once. The others' rounds grow meanwhile, and so get cheaper.
+const READING: Bounds = Bounds { all: 64, each: 16, spare: 256 };
+const JUDGING: Bounds = Bounds { all: 16, each: 1, spare: 0 };
+const JUDGING_SLOWLY: Bounds = Bounds { all: 4, each: 1, spare: 0 };
+const SENDING: Bounds = Bounds { all: 512, each: 256, spare: 128 };
+/// The wait after the cluster itself failed to answer.
+pub const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+pub struct Shared {
+    pub ctx: Ctx,
+    pub registry: Mutex<Registry>,
+    pub recall: Recall,
+    reading: Places<PartitionId>,
+    pub judging: Places<OwnedUserId>,
+    /// For work that has turned out to be slow.
+    pub judging_slowly: Places<OwnedUserId>,
+    /// By the gateway's URL.
+    pub sending: Places<String>,
+    has_pushers: Notify,
+}
+
+/// Runs until the cluster's network closes.
+pub fn start(ctx: Ctx) {
+    let network = ctx.cluster.network().clone();
+    let shared = Arc::new(Shared {
+        registry: Mutex::new(Registry::new(ctx.feed.current())),
+        recall: Recall::new(ctx.cluster.clone()),
+        ctx,
+        reading: Places::new(READING),
+        judging: Places::new(JUDGING),
+        judging_slowly: Places::new(JUDGING_SLOWLY),
+        sending: Places::new(SENDING),
+        has_pushers: Notify::new(),
+    });
+    run_tasks(shared.ctx.cluster.clone(), shared.ctx.feed.clone(), shared.clone());
+    network.spawn(async move { shared.follow_records().await });
+}
+
+impl Tasks for Shared {
+    type Id = PusherId;
+
+    async fn list(&self, log: &Frontier, on: PartitionId, slots: &[Slot]) -> Result<Vec<PusherId>> {
+        self.ctx.cluster.read_partition(log, on, FindPushers::InSlots(slots.to_vec())).await
+    }
+
+    async fn run(&self, id: &PusherId, changed: &Notify) {
+        let watcher = self.registry.lock().add(id);
+        let _watching = Watching(self, id, &watcher);
+        self.has_pushers.notify_one();
+        let note_changes = async {
+            loop {
+                changed.notified().await;
+                self.registry.lock().note_change(&watcher);
+            }
+        };
+        tokio::select! {
+            () = pusher::serve(self, id, &watcher) => {}
+            () = note_changes => {}
+        }
+    }
+}
+
+struct Watching<'a>(&'a Shared, &'a PusherId, &'a Arc<Watcher>);
+
+impl Drop for Watching<'_> {
+    fn drop(&mut self) {
+        self.0.registry.lock().remove(self.1, self.2);
+    }
+}
+
+impl Shared {
+    pub async fn place_to_read(&self, owner: &str) -> Place<PartitionId> {
+        let partition = self.ctx.cluster.map().partition_of(owner);
+        self.reading.take(partition).await
+    }
+
+    async fn follow_records(&self) {
+        loop {
+            self.has_pushers.notified().await;
+            let mut records = self.ctx.feed.subscribe();
+            self.registry.lock().take_in(Update::Restart(records.frontier().clone()));
+            while !self.registry.lock().watchers.is_empty() {
+                let update = records.next().await;
+                self.registry.lock().take_in(update);
+            }
+        }
+    }
+}
