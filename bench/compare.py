@@ -9,7 +9,7 @@ from pathlib import Path
 
 from cases import CASES, Script
 from play import ROOT, SYNAPSE, Player
-from report import Run, plot, table
+from report import Run, table
 
 THIS = "halyard"
 
@@ -55,7 +55,7 @@ def runs(args: argparse.Namespace) -> Iterator[Run]:
 
 
 def main() -> None:
-    parser = argparse.ArgumentParser(prog="bench/run", description=__doc__)
+    parser = argparse.ArgumentParser(prog="bench/run", description=__doc__, allow_abbrev=False)
     parser.add_argument("--cases", nargs="+", choices=CASES, default=list(CASES))
     parser.add_argument(
         "--against", nargs="+", default=[], help="'synapse', git revisions or Halyard executables"
@@ -66,6 +66,7 @@ def main() -> None:
     parser.add_argument("--scales", nargs="+", type=float, help="factors on the cases' sizes")
     parser.add_argument("--seconds", type=float, help="the duration of the cases with rates")
     parser.add_argument("--halyard", type=Path, help="use this executable instead of building")
+    parser.add_argument("--plot", action="store_true", help="also draw latency against load")
     parser.add_argument("--out", type=Path, default=ROOT / "target/bench")
     parser.add_argument(
         "--worlds", type=Path, default=ROOT / "target/worlds", help="keeps Synapse's databases"
@@ -78,8 +79,11 @@ def main() -> None:
         done.append(run)
         print(run)
         (args.out / "runs.json").write_text(json.dumps([vars(run) for run in done]))
-    plot(done, args.out / "latency.png")
-    print(f"\n{table(done)}\n\nThe reports and the plot are in {args.out}.")
+    print(f"\n{table(done)}\n\nThe reports are in {args.out}.")
+    if args.plot:
+        from plot import plot
+
+        plot(done, args.out / "latency.png")
     if any(run.failures for run in done if run.server == THIS):
         raise SystemExit("A run failed or broke a promise.")
 

@@ -10,12 +10,11 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
 
-import tomli_w
-
 from cases import CASES, Script, Workload
 from cores import all_cores, pinned, split_cores
 from report import Run
 from synapse_server import SERVER_NAME, synapse
+from toml_writer import write_toml
 
 ROOT = Path(__file__).resolve().parent.parent
 SYNAPSE = "synapse"
@@ -108,6 +107,5 @@ class Player:
 def saved(workload: dict[str, Any]) -> Iterator[str]:
     """Yields the name of a temporary file that holds the workload."""
     with tempfile.NamedTemporaryFile("w", suffix=".toml") as file:
-        file.write(tomli_w.dumps(workload))
-        file.flush()
+        write_toml(Path(file.name), workload)
         yield file.name

@@ -1,7 +1,6 @@
 """Makes the folder that every machine needs: the nodes' files, the workload and this program."""
 
 import hashlib
-import json
 import math
 import re
 import subprocess
@@ -15,8 +14,7 @@ from typing import Any
 
 import zones
 from layout import NODE_ROLES, SERVER_NAME, SIMULATOR, FleetError, Layout, Machine, Port, read_hosts
-
-Table = dict[str, Any]
+from toml_writer import Table, write_toml
 
 # What a saved world depends on. Rates, phases and faults may change between plays.
 POPULATION_KEYS = ("accounts", "devices", "audited", "polls_by_shard", "pushers")
@@ -199,22 +197,3 @@ def plan(layout: Layout, partitions: int, remote_servers: int, has_proxies: bool
         "federation": {"peers": {name: peer(nth) for nth, name in enumerate(names)}},
         "nodes": [node(machine) for machine in layout.machines if machine.role != SIMULATOR],
     }
-
-
-def write_toml(path: Path, table: Table) -> None:
-    """The standard library only reads TOML, and the machines may have nothing else."""
-
-    def pairs(table: Table) -> list[str]:
-        return [f"{json.dumps(key)} = {text(value)}" for key, value in table.items()]
-
-    def text(value: Any) -> str:
-        if isinstance(value, dict):
-            return "{ " + ", ".join(pairs(value)) + " }"
-        if isinstance(value, list):
-            gap = ",\n  " if any(isinstance(each, dict) for each in value) else ", "
-            return "[" + gap.join(map(text, value)) + "]"
-        if isinstance(value, float) and not math.isfinite(value):
-            return str(value)
-        return json.dumps(value, ensure_ascii=False, default=str)
-
-    path.write_text("\n".join(pairs(table)) + "\n")

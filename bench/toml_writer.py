@@ -1,0 +1,1 @@
+../fleet/toml_writer.py
