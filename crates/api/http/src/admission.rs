@@ -46,7 +46,7 @@ impl Incoming {
         self.unless_abandoned(halyard_budget::take_share(Party::named(sender), access).await?)
     }
 
-    fn access(&self) -> Access {
+    pub(crate) fn access(&self) -> Access {
         let is_read = matches!(*self.request.method(), Method::GET | Method::HEAD);
         if is_read { Access::Read } else { Access::Write }
     }

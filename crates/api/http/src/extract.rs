@@ -251,6 +251,9 @@ impl<R: IncomingRequest + 'static> Client<R> {
     ) -> Result<Self> {
         let Device { user, device } = sender;
         incoming.take_share(user.as_str(), Some(&services.write_limiter)).await?;
+        if matches!(incoming.access(), halyard_budget::Access::Write) {
+            services.cluster.note_writer((&user, &device));
+        }
         Ok(Self { user, device, body: incoming.decode_from_client()? })
     }
 }

@@ -109,6 +109,11 @@ impl Cluster {
         &self.0.links.network
     }
 
+    /// A device has sent this worker a write, which counts towards the period of the beats.
+    pub fn note_writer(&self, device: impl std::hash::Hash) {
+        self.network().schedule().note_writer(device, crate::exchange::now());
+    }
+
     pub fn map(&self) -> Arc<ClusterMap> {
         self.0.links.map.borrow().clone()
     }

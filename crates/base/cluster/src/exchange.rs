@@ -109,7 +109,7 @@ impl Exchange {
         read(&mut self.0.state.lock().hub)
     }
 
-    /// The nodes that read the feed straight from the log.
+    /// The nodes that get no parcels with their feed.
     pub(crate) fn share_with(&self, addresses: Vec<String>) {
         self.change(|state| state.share_with = Some(addresses));
     }

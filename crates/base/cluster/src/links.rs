@@ -128,7 +128,7 @@ impl Links {
                 let sources =
                     topology::sources(&new, &self.log_members(map), &self.go_betweens.read());
                 self.exchange.tell(|hub| hub.set_sources(sources));
-                self.exchange.share_with(topology::direct_readers(map));
+                self.exchange.share_with(topology::takers_of_parcels(map));
                 *held = map.clone();
             }
             newer
@@ -176,8 +176,8 @@ impl Links {
         if standbys.is_empty() {
             standbys = self.log_members(&self.map.borrow());
         }
-        if self.upstream.read().relays.is_empty() {
-            standbys.extend(topology::direct_readers(&self.map.borrow()));
+        if !self.has_relays() || self.node.roles.contains(&halyard_model::Role::Relay) {
+            standbys.extend(topology::takers_of_parcels(&self.map.borrow()));
         }
         standbys.extend(topology::fellow_replicas(&self.map.borrow(), &self.name));
         standbys

@@ -1,4 +1,4 @@
-//! Hands parcels sideways, to the nodes that read the feed straight from the log. Back along each
+//! Hands parcels sideways, to the nodes that get none with their feed. Back along each
 //! line, a relay says what its readers want.
 //!
 //! Nothing is confirmed or sent twice. A parcel that is lost costs its workers a fetch.

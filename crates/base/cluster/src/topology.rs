@@ -18,7 +18,7 @@ const TOP_RELAYS: usize = 12;
 /// How many relays one relay feeds. Each costs a small machine nearly a tenth of its time at peak.
 const RELAY_FAN_OUT: usize = 6;
 const RELAYS_PER_STORES_RELAY: usize = 5;
-/// And how many of the stores'. They share the work of handing every body to each top relay.
+/// And how many of the stores'.
 const TOP_STORES_RELAYS: usize = 4;
 /// The most nodes that may turn to the log at once: its own relays, and those just below them.
 const CALLERS_OF_LOG: usize = TOP_RELAYS * (1 + RELAY_FAN_OUT) + TOP_STORES_RELAYS;
@@ -165,14 +165,14 @@ pub fn sources(upstream: &Upstream, log: &[String], go_betweens: &[String]) -> V
     sources.unique_by(|source| source.address.clone()).collect()
 }
 
-/// The nodes that read the feed straight from the log, and so get no bodies with it.
-pub fn direct_readers(map: &ClusterMap) -> Vec<String> {
+/// The nodes that are handed parcels sideways: the workers' relays, and workers that have none.
+pub fn takers_of_parcels(map: &ClusterMap) -> Vec<String> {
     let tree = relay_tree(map);
-    let top = tree[..TOP_RELAYS.min(for_stores(tree.len()).start)].iter().map(|(_, node)| *node);
-    let top = top.filter(|node| node.live).collect_vec();
+    let relays = tree[..for_stores(tree.len()).start].iter().map(|(_, node)| *node);
+    let relays = relays.filter(|node| node.live).collect_vec();
     let workers = map.nodes.values().filter(|node| node.live && node.roles.contains(&Role::Sync));
-    let direct = workers.filter(|node| top.is_empty() || node.roles.contains(&Role::Log));
-    direct.chain(top.iter().copied()).map(|node| node.address.clone()).unique().collect()
+    let direct = workers.filter(|node| relays.is_empty() || node.roles.contains(&Role::Log));
+    direct.chain(relays.iter().copied()).map(|node| node.address.clone()).unique().collect()
 }
 
 /// The places of the relays that stores use. If every relay had stores, each would hand parcels to
@@ -317,7 +317,7 @@ mod tests {
     }
 
     #[test]
-    fn the_stores_bodies_reach_the_top_through_four_relays_that_serve_no_worker() {
+    fn the_stores_records_reach_the_top_through_four_relays_that_serve_no_worker() {
         for relays in [20, 90] {
             let (map, store) = (map_of(Role::Relay, relays), Node::new("store", [Role::Store]));
             let way_up = |n| {
@@ -328,7 +328,7 @@ mod tests {
             };
             let tops = (0..200).map(way_up).unique().collect_vec();
             assert_eq!(tops.len(), TOP_STORES_RELAYS);
-            assert!(tops.iter().all(|top| !direct_readers(&map).contains(top)));
+            assert!(tops.iter().all(|top| !takers_of_parcels(&map).contains(top)));
         }
     }
 

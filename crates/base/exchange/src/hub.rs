@@ -49,7 +49,7 @@ pub enum Action {
     Close(LineId),
     Up(LineId, Up),
     Down(LineId, Down),
-    /// Hand these to each node that reads the feed straight from the log, this one included.
+    /// Hand these to each node that gets no parcels with its feed, this one included.
     Share(Share),
     /// Tell each node that shares with this one, after [`Hub::wants_told`].
     Wants(WantChanges),
@@ -179,9 +179,7 @@ impl Hub {
 
     pub fn receive_up(&mut self, line: LineId, mut up: Up, now: Instant) {
         self.schedule.hear(up.cue, now);
-        if self.leads() {
-            self.schedule.set_period(self.load.note(up.work, self.schedule.workers_busy(), now));
-        }
+        self.schedule.add_writers(up.writers);
         let Some(reader) = self.readers.get_mut(&line) else { return };
         self.uplink.arrive(Path::Reader(line), up.work, self.schedule.beats(now), now);
         let news = reader.wanted.change(take(&mut up.wants));
@@ -333,14 +331,17 @@ impl Hub {
         let Some((line, source)) = &self.search.line else { return };
         let Some((ask, mut parcels)) = self.uplink.send(beats, now) else { return };
         self.asks_sent += 1;
-        if source.kind != SourceKind::Node && !parcels.is_empty() {
+        // Parcels keep out of the tree of relays, whose top would have to carry them all.
+        let carries_parcels = source.kind == SourceKind::Node && self.duty != Duty::Relay;
+        if !carries_parcels && !parcels.is_empty() {
             self.actions.push(Action::Share(Share::new(take(&mut parcels), &ask.records)));
         }
-        let follow = (reads_feed && !self.line.is_following).then(|| Follow { after: tail.mark() });
+        let follow = (reads_feed && !self.line.is_following)
+            .then(|| Follow { after: tail.mark(), tells_wants: carries_parcels });
         let mut wants = if follow.is_some() { self.wants.told() } else { Vec::new() };
         let changes = self.wants.take_changes();
         wants.extend(&changes);
-        wants.retain(|_| source.kind == SourceKind::Node);
+        wants.retain(|_| carries_parcels);
         if self.duty == Duty::Relay && !changes.is_empty() {
             self.actions.push(Action::Wants(changes));
         }
@@ -348,6 +349,11 @@ impl Hub {
             (reads_feed, self.line.received_bytes);
         let received_bytes = self.line.received_bytes;
         let mut up = Up { parcels, reads_feed, follow, wants, received_bytes, ..ask.packet() };
+        up.writers = self.schedule.take_writers();
+        if self.leads() {
+            let (nodes, busy) = (tail.frontier.map.nodes.len(), self.schedule.workers_busy());
+            self.schedule.set_period(self.load.note(up.writers, nodes, busy, now));
+        }
         up.cue = self.schedule.cue(now);
         up.has_fences &= sends_ahead;
         self.actions.push(Action::Up(*line, up));

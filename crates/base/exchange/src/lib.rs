@@ -13,14 +13,16 @@
 //!
 //! Up a line go *asks*. One holds all that the node and its readers have gathered, and is both an
 //! append and a fence. Down come the answers, the feed, and the bodies that the reader wants. Bodies
-//! never reach the log: the last node before it hands them sideways to the log's other readers.
-//! Wants travel the other way, so a body goes only towards the workers that have a use for it.
+//! never reach the log: a store's relay hands them sideways, straight to the workers' relays.
+//! Wants travel the other way, so a body goes only towards the workers that have a use for it, and
+//! the others get only a stub of its record.
 
 mod hub;
 mod packets;
 mod parcels;
 mod reader;
 mod search;
+mod sifted;
 mod tail;
 mod uplink;
 

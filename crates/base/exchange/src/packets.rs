@@ -9,7 +9,7 @@ use halyard_model::{Era, Frontier, Ordered, Parcel, PartitionId, Position, Recor
 use halyard_schedule::Cue;
 use serde::{Deserialize, Serialize};
 
-use crate::WantChanges;
+use crate::{WantChanges, sifted::Sifted};
 
 /// Records that the log ordered in one step. Readers only ever stand between runs.
 pub type Run = Arc<[Record]>;
@@ -59,6 +59,8 @@ pub struct Up {
     pub(crate) follow: Option<Follow>,
     /// Its records, and the fences that somebody waits for, here and below.
     pub(crate) work: u32,
+    /// What the log's [load](halyard_schedule::Load) has grown by, here and below.
+    pub(crate) writers: u32,
     pub(crate) cue: Cue,
     /// With those of its own readers.
     pub(crate) wants: WantChanges,
@@ -78,6 +80,8 @@ impl Up {
 pub(crate) struct Follow {
     /// `None` if the reader has no frontier yet.
     pub after: Option<Mark>,
+    /// It tells this source its wants, and needs only stubs of the rest.
+    pub tells_wants: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -110,7 +114,7 @@ impl From<Answer> for Down {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Stretch {
-    After(Mark, Vec<Run>),
+    After(Mark, Vec<Sifted>),
     /// The reader cannot go on from its mark. The runs lead to the frontier, so that a relay that
     /// has just started can serve readers who are a little behind.
     Restart(Vec<Run>, Arc<Frontier>),

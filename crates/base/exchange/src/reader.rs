@@ -2,11 +2,12 @@
 
 use std::collections::{BTreeSet, VecDeque};
 
-use halyard_model::{CommitRecord, PartitionId, Record};
+use halyard_model::PartitionId;
 
 use crate::{
-    packets::{Answer, Down, Follow, Mark, Partitions, Run, Stretch, Up, named_in},
+    packets::{Answer, Down, Follow, Mark, Partitions, Stretch, Up, named_in},
     parcels::{Cargo, Parcels, Wanted, hints_of},
+    sifted::Sifted,
     tail::Tail,
 };
 
@@ -86,7 +87,8 @@ impl Reader {
         }
         let (feed, mut cargo) = (self.next_stretch(tail), Cargo::default());
         if let Some(Stretch::After(_, runs)) = &feed {
-            let wanted = commits(runs).filter(|commit| self.wanted.has_any(hints_of(commit)));
+            let whole = runs.iter().flat_map(Sifted::whole_commits);
+            let wanted = whole.filter(|commit| self.wanted.has_any(hints_of(commit)));
             cargo.extend(wanted.filter_map(|commit| parcels.get(commit.parcel?)).cloned());
             self.sent_bytes += cargo.bytes;
         }
@@ -116,10 +118,14 @@ impl Reader {
 
     fn next_stretch(&mut self, tail: &Tail) -> Option<Stretch> {
         let has_room = self.sent_bytes < self.received_bytes + WINDOW_BYTES;
-        let after = &mut self.follow.as_mut().filter(|_| has_room)?.after;
+        let Follow { after, tells_wants } = self.follow.as_mut().filter(|_| has_room)?;
+        let sift =
+            |run| if *tells_wants { Sifted::new(run, &self.wanted) } else { Sifted::from(run) };
         let (stretch, bytes, end) = match after.and_then(|at| Some((at, tail.packet_after(at)?))) {
             Some((_, (runs, ..))) if runs.is_empty() => return None,
-            Some((mark, (runs, bytes, end))) => (Stretch::After(mark, runs), bytes, end),
+            Some((mark, (runs, bytes, end))) => {
+                (Stretch::After(mark, runs.into_iter().map(sift).collect()), bytes, end)
+            }
             None => {
                 let end = tail.mark().filter(|_| self.is_tail_current)?;
                 let (runs, bytes) = tail.newest_packet();
@@ -132,16 +138,11 @@ impl Reader {
     }
 }
 
-fn commits(runs: &[Run]) -> impl Iterator<Item = &CommitRecord> {
-    runs.iter().flat_map(|run| &run[..]).filter_map(|record| match record {
-        Record::Commit(commit) => Some(commit),
-        _ => None,
-    })
-}
-
 #[cfg(test)]
 mod tests {
     use std::time::Instant;
+
+    use halyard_model::Record;
 
     use super::*;
 

@@ -98,8 +98,9 @@ impl Tail {
         match stretch {
             Stretch::After(mark, _) if Some(mark) != self.mark() => return,
             Stretch::After(_, runs) => {
+                let runs = Vec::from_iter(runs.into_iter().map(|sifted| sifted.run));
                 let mut frontier = (*self.frontier).clone();
-                runs.iter().flat_map(|run| &run[..]).for_each(|record| frontier.advance(record));
+                runs.iter().flat_map(|run| &run[..]).for_each(|record| frontier.follow(record));
                 self.extend(runs, Arc::new(frontier));
             }
             // Within an epoch, caches and the map rely on positions never being used again.

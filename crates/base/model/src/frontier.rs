@@ -240,10 +240,20 @@ impl Frontier {
     /// Moves past `record`, which takes the next position.
     pub fn advance(&mut self, record: &Record) {
         assert!(self.accepts(record), "a record was skipped or repeated after {}", self.position);
+        self.follow(record);
+    }
+
+    /// The same for a reader of the log, whose record of a commit may lack its hash and generation.
+    pub fn follow(&mut self, record: &Record) {
         self.position = self.position.next();
         match record {
             Record::Commit(record) => {
                 let ordered = Arc::make_mut(&mut self.partitions[usize::from(record.partition.0)]);
+                assert_eq!(
+                    ordered.commit.next(),
+                    record.commit,
+                    "a commit was skipped or repeated"
+                );
                 let recorded =
                     ordered.unrecorded.partition_point(|(commit, _)| *commit <= record.recorded);
                 ordered.unrecorded.drain(..recorded);

@@ -4,13 +4,14 @@
 //! exchange carries its sender's time, and a node that is behind moves up to it.
 
 use std::{
+    hash::Hash,
     sync::atomic::{AtomicU16, AtomicU64, Ordering::Relaxed},
     time::{Duration, Instant},
 };
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LONGEST_PERIOD, MANY_CALLERS};
+use crate::{LONGEST_PERIOD, MANY_CALLERS, load::Writers};
 
 const ALL_THE_TIME: f32 = u16::MAX as f32;
 const REPORTS_REMEMBERED: f32 = 16.0;
@@ -23,6 +24,7 @@ pub struct Schedule {
     period_micros: AtomicU16,
     /// On the log's leader: the mean of the latest reports, in parts of [`ALL_THE_TIME`].
     workers_busy: AtomicU16,
+    writers: Writers,
 }
 
 /// What one node tells another of its schedule.
@@ -43,7 +45,8 @@ impl Schedule {
     /// `clock` is this machine's own time.
     pub fn new(clock: Duration, now: Instant) -> Self {
         let started_micros = (clock.as_micros() as u64).into();
-        Self { started: now, started_micros, period_micros: 0.into(), workers_busy: 0.into() }
+        let (period_micros, workers_busy) = Default::default();
+        Self { started: now, started_micros, period_micros, workers_busy, writers: Writers::new() }
     }
 
     pub fn cue(&self, now: Instant) -> Cue {
@@ -64,6 +67,21 @@ impl Schedule {
 
     pub fn set_period(&self, period: Duration) {
         self.period_micros.store(period.min(LONGEST_PERIOD).as_micros() as u16, Relaxed);
+    }
+
+    /// A device has sent this worker a write.
+    pub fn note_writer(&self, device: impl Hash, now: Instant) {
+        self.writers.note(device, now - self.started);
+    }
+
+    /// Another node has told this one of so many.
+    pub fn add_writers(&self, count: u32) {
+        self.writers.untold.fetch_add(count, Relaxed);
+    }
+
+    /// For the next ask to tell the log of.
+    pub fn take_writers(&self) -> u32 {
+        self.writers.untold.swap(0, Relaxed)
     }
 
     /// A worker has reported for what share of the time it worked.

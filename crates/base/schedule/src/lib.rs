@@ -11,7 +11,7 @@
 //!  └─ workers ask ───────────────────► relays ask ───┘
 //! ```
 //!
-//! - The log's leader sets the beats' period from its [`Load`], and the feed carries it to every
+//! - The log's leader sets the beats' period from the cluster's [`Load`], and the feed carries it to every
 //!   node's [`Schedule`]. A quiet cluster has no beats, and sends everything at once.
 //! - Only entries and workers' asks leave on the beat. Wherever several paths meet there is a
 //!   *junction*, which learns when they arrive, and so follows round trips and syncs.

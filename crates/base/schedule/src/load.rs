@@ -1,23 +1,61 @@
-//! The period of the beats, from how much work reaches the log and how busy the workers are.
+//! The period of the beats, from how many devices write, how many nodes there are, and how busy the
+//! workers are.
 //!
-//! A longer period costs each change a longer wait, and saves a fixed price for each beat. The sum
-//! is least at a period that grows with the square root of the load. Where workers are
-//! nearly full, their queues cost more than the beat does, so it grows further.
+//! A longer period costs each change a longer wait, and saves each node a fixed price for each beat.
+//! The sum is least at a period that grows with the square roots of the load and of the nodes. Where
+//! workers are nearly full, their queues cost more than the beat does, so it grows further.
+//!
+//! The load is a rate of *writers*: a device counts at most once in [`COUNTED_EVERY`]. One that writes
+//! faster waits for each answer, so beats would only slow it, and gather no more. Nor does this
+//! rate depend on the period, as that of writes or of fences would.
 
-use std::time::{Duration, Instant};
+use std::{
+    hash::{BuildHasher, Hash},
+    sync::atomic::{AtomicU32, Ordering::Relaxed},
+    time::{Duration, Instant},
+};
+
+use rustc_hash::FxBuildHasher;
 
 /// A delivery waits half a period on average. The slowest miss a step, and wait for two.
 const FULL_PERIOD: Duration = Duration::from_millis(20);
 pub const LONGEST_PERIOD: Duration = Duration::from_millis(32);
-/// The workers' shares of time busy, between which the period grows from the one to the other.
+/// Fewer than so many have a shorter period.
+const MANY_NODES: f32 = 20.0;
+/// The workers' shares of time busy, between which the period grows to the longest.
 const AT_EASE: f32 = 0.5;
 const NEARLY_FULL: f32 = 0.8;
-/// Records and fences a second, below which there are no beats, and above which they are full.
-const QUIET_RATE: f32 = 200.0;
-const FULL_RATE: f32 = 5000.0;
+/// Writers a second, below which there are no beats, and above which they are full.
+const QUIET_RATE: f32 = 500.0;
+const FULL_RATE: f32 = 3000.0;
+const COUNTED_EVERY: Duration = Duration::from_millis(250);
 const MEMORY: Duration = Duration::from_millis(500);
 /// Each change of the period shifts the beats, and costs some changes a further wait.
 const STEP: Duration = Duration::from_millis(2);
+/// At the full rate on one worker, one writer in twenty is taken for another.
+const BUCKETS: usize = 1 << 14;
+
+/// Counts the writers that the log has yet to be told of.
+pub(crate) struct Writers {
+    /// By a hash of the device: when it counts again, on the node's clock.
+    counts_from_ms: Box<[AtomicU32]>,
+    pub untold: AtomicU32,
+}
+
+impl Writers {
+    pub fn new() -> Self {
+        Self { counts_from_ms: (0..BUCKETS).map(|_| 0.into()).collect(), untold: 0.into() }
+    }
+
+    pub fn note(&self, device: impl Hash, clock: Duration) {
+        let from = &self.counts_from_ms[FxBuildHasher.hash_one(device) as usize % BUCKETS];
+        let (now_ms, every_ms) = (clock.as_millis() as u32, COUNTED_EVERY.as_millis() as u32);
+        if !(1..=every_ms).contains(&from.load(Relaxed).wrapping_sub(now_ms)) {
+            from.store(now_ms.wrapping_add(every_ms), Relaxed);
+            self.untold.fetch_add(1, Relaxed);
+        }
+    }
+}
 
 #[derive(Default)]
 pub struct Load {
@@ -27,15 +65,22 @@ pub struct Load {
 }
 
 impl Load {
-    /// Notes so many records and fences, and returns the period.
-    pub fn note(&mut self, work: u32, workers_busy: f32, now: Instant) -> Duration {
+    /// Notes so many further writers, and returns the period.
+    pub fn note(
+        &mut self,
+        writers: u32,
+        nodes: usize,
+        workers_busy: f32,
+        now: Instant,
+    ) -> Duration {
         let gap = now - self.noted.replace(now).unwrap_or(now);
         self.rate *= (-gap.div_duration_f32(MEMORY)).exp();
-        self.rate += work as f32 / MEMORY.as_secs_f32();
+        self.rate += writers as f32 / MEMORY.as_secs_f32();
         let share = ((self.rate - QUIET_RATE) / (FULL_RATE - QUIET_RATE)).clamp(0.0, 1.0);
         let strain = ((workers_busy - AT_EASE) / (NEARLY_FULL - AT_EASE)).clamp(0.0, 1.0);
         let [full, longest] = [FULL_PERIOD, LONGEST_PERIOD].map(|it| it.div_duration_f32(STEP));
-        let steps = share.sqrt() * (full + strain * (longest - full));
+        let at_ease = full * (nodes as f32 / MANY_NODES).min(1.0).sqrt();
+        let steps = share.sqrt() * (at_ease + strain * (longest - at_ease));
         if (steps - self.steps as f32).abs() > 0.9 {
             self.steps = steps.round() as u32;
         }
@@ -47,25 +92,35 @@ impl Load {
 mod tests {
     use super::*;
 
+    /// So many devices take turns at so many writes a second. Returns the period after each spell.
+    fn periods<const N: usize>(nodes: usize, spells: [(u32, u32, f32); N]) -> [u128; N] {
+        let (writers, mut load, began) = (Writers::new(), Load::default(), Instant::now());
+        let mut clock = Duration::from_millis(u64::from(u32::MAX) - 7000);
+        spells.map(|(devices, rate, busy)| {
+            let write = |nth| {
+                clock += Duration::from_secs(1) / rate;
+                writers.note(nth % devices, clock);
+                load.note(writers.untold.swap(0, Relaxed), nodes, busy, began + clock)
+            };
+            (0..5 * rate).map(write).fold(0, |_, period| period.as_millis())
+        })
+    }
+
     #[test]
     fn the_period_follows_the_load_and_not_what_came_before() {
-        let (mut load, mut now) = (Load::default(), Instant::now());
-        let loads = [
-            (100, 0.9),
-            (1400, 0.1),
-            (9000, 0.3),
-            (9000, 0.9),
-            (9000, 0.3),
-            (1400, 0.1),
-            (100, 0.0),
-        ];
-        let periods = loads.map(|(rate, busy)| {
-            let mut note = || {
-                now += Duration::from_secs(1) / rate;
-                load.note(1, busy, now)
-            };
-            (0..5 * rate).map(|_| note()).fold(0, |_, period| period.as_millis())
-        });
-        assert_eq!(periods, [0, 10, 20, 32, 20, 10, 0]);
+        let up = [(100, 0.9), (1130, 0.1), (9000, 0.3), (9000, 0.9)];
+        let spells = [0, 1, 2, 3, 2, 1, 0].map(|nth| (100_000, up[nth].0, up[nth].1));
+        assert_eq!(periods(120, spells), [0, 10, 20, 32, 20, 10, 0]);
+    }
+
+    #[test]
+    fn few_nodes_beat_faster_until_their_workers_are_nearly_full() {
+        let spells = [(100_000, 9000, 0.3), (100_000, 9000, 0.9)];
+        assert_eq!([1, 8, 20].map(|nodes| periods(nodes, spells)), [[4, 32], [12, 32], [20, 32]]);
+    }
+
+    #[test]
+    fn a_hundred_devices_that_write_without_pause_never_wait_for_a_beat() {
+        assert_eq!(periods(120, [(1, 2000, 0.1), (16, 8000, 0.4), (100, 40_000, 0.9)]), [0; 3]);
     }
 }

@@ -10,13 +10,17 @@ use std::{
 };
 
 use halyard_exchange::{Partitions, Run, named_in};
-use halyard_model::{AccountCommit, Commit, CommitRecord, Frontier, Parcel, Position, Record};
+use halyard_model::{
+    AccountCommit, Commit, CommitRecord, Frontier, Ordered, Parcel, Position, Record,
+};
 
 use crate::network::Time;
 
 pub struct Judge {
     pub frontier: Arc<Frontier>,
     pub runs: Vec<(Position, Run)>,
+    /// After each run.
+    partitions: BTreeMap<Position, Vec<Arc<Ordered>>>,
     /// By position, from 1.
     records: Vec<(Record, Time)>,
     /// Each counts from when its node was last away, if that is later.
@@ -35,7 +39,9 @@ pub struct Judge {
     pub rounds: usize,
     /// By wire and receiving end.
     pub packets: BTreeMap<(usize, usize), usize>,
-    pub shared_parcels: usize,
+    /// Both by the sender: what went sideways, and what went down its lines.
+    pub shared_parcels: BTreeMap<usize, usize>,
+    pub sent_bytes: BTreeMap<usize, usize>,
     pub pushed: usize,
     pub fetched: usize,
     pub reloads: usize,
@@ -48,11 +54,19 @@ pub fn body_of(record: &CommitRecord) -> Commit {
     Commit::Account(Arc::new(AccountCommit { user, changes: Vec::new() }))
 }
 
+/// What a worker needs of a record, whether or not it wants the body.
+fn stub_of(record: &Record) -> Record {
+    let Record::Commit(whole) = record.clone() else { return record.clone() };
+    let (hash, generation, recorded, parcel) = Default::default();
+    Record::Commit(CommitRecord { hash, generation, recorded, parcel, ..whole })
+}
+
 impl Judge {
     pub fn new(frontier: Frontier) -> Self {
         Self {
             frontier: Arc::new(frontier),
             runs: Vec::new(),
+            partitions: BTreeMap::new(),
             records: Vec::new(),
             slowest_write: Duration::ZERO,
             slowest_delivery: Duration::ZERO,
@@ -63,7 +77,8 @@ impl Judge {
             waits: BTreeMap::new(),
             rounds: 0,
             packets: BTreeMap::new(),
-            shared_parcels: 0,
+            shared_parcels: BTreeMap::new(),
+            sent_bytes: BTreeMap::new(),
             pushed: 0,
             fetched: 0,
             reloads: 0,
@@ -83,19 +98,29 @@ impl Judge {
         }));
         self.rounds += usize::from(self.steady.contains(&now));
         self.runs.extend((!records.is_empty()).then(|| (before, records.into())));
+        self.partitions.insert(frontier.position, frontier.partitions.clone());
         named.into_iter().map(|id| (id, frontier.partitions[usize::from(id.0)].clone())).collect()
     }
 
     /// A worker has read `record` just after `position`.
     pub fn deliver(&mut self, position: Position, record: &Record, back_at: Time, now: Time) {
         let (ordered, at) = &self.records[position.0 as usize];
-        assert_eq!(record, ordered, "a worker read another record than the log has");
+        assert_eq!(
+            stub_of(record),
+            stub_of(ordered),
+            "a worker read another record than the log has"
+        );
         self.slowest_delivery = self.slowest_delivery.max(now - back_at.max(*at));
         if let Some(at) = self.decided_at[position.0 as usize].filter(|at| self.steady.contains(at))
         {
             *self.waits.entry((now - at).as_millis()).or_default() += 1;
         }
         (position.0, now).hash(&mut self.digest);
+    }
+
+    /// A worker has read up to here.
+    pub fn reach(&self, frontier: &Frontier) {
+        assert_eq!(frontier.partitions, self.partitions[&frontier.position]);
     }
 
     /// A worker takes the record just after `position` to be no older than `ordered_after`.

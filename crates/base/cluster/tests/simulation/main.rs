@@ -21,6 +21,7 @@ const SMALL: Shape = Shape {
     stores: 3,
     workers: 3,
     commits_per_s: 200.0,
+    devices: 100_000,
     sync: SYNC,
     replication: Duration::ZERO,
 };
@@ -49,7 +50,28 @@ fn without_faults_nearly_every_wanted_body_comes_with_its_record() {
 fn a_parcel_goes_only_to_the_relays_whose_workers_want_it() {
     let judge = play(Shape { relays: 7, workers: 6, ..FLAT }, Faults::None, 4, 1);
     assert!(judge.pushed > 300 && judge.fetched * 50 < judge.pushed, "{judge}");
-    assert_eq!(judge.shared_parcels, judge.pushed + judge.fetched);
+    assert_eq!(judge.shared_parcels.values().sum::<usize>(), judge.pushed + judge.fetched);
+}
+
+/// A fifth of the relays are the stores', and only four of those read from the log.
+#[test]
+fn further_relays_take_their_share_of_the_parcels() {
+    for relays in [20, 40, 80] {
+        let judge = play(Shape { relays, stores: 16, workers: 60, ..SMALL }, Faults::None, 4, 1);
+        assert!(judge.fetched * 25 < judge.pushed, "{judge}");
+        let shared = || judge.shared_parcels.values();
+        assert!(shared().max().unwrap() * (relays / 5) * 2 < shared().sum::<usize>() * 3);
+    }
+}
+
+/// Each worker wants a third of the commits, whose parcels take some 25 bytes here.
+#[test]
+fn a_relay_sends_its_workers_only_stubs_of_what_they_do_not_want() {
+    let shape = Shape { relays: 1, commits_per_s: 6000.0, ..FLAT };
+    let judge = play(shape, Faults::None, 4, 1);
+    let records = judge.frontier.position.0 as usize * shape.workers;
+    let bytes = judge.sent_bytes[&(world::LOGS + shape.stores)] / records;
+    assert!(bytes <= 28, "{bytes}");
 }
 
 #[test]

@@ -27,7 +27,7 @@ fn assert_on_beat(judge: &Judge, p50_ms: u128, p99_ms: u128) {
 
 #[test]
 fn a_busy_cluster_does_everything_once_a_beat_and_has_one_steady_state() {
-    for (shape, p50_ms) in [(SMALL, 21), (FLAT, 23), (TREE, 24)] {
+    for (shape, p50_ms) in [(Shape { workers: 14, ..SMALL }, 21), (FLAT, 23), (TREE, 24)] {
         let medians = [1, 2, 3, 4].map(|seed| {
             let judge = play(shape, 3000.0, 4, seed);
             assert_on_beat(&judge, p50_ms, p50_ms + 22);
@@ -35,6 +35,19 @@ fn a_busy_cluster_does_everything_once_a_beat_and_has_one_steady_state() {
         });
         assert!(medians.iter().all(|it| it.abs_diff(medians[0]) <= 1), "{medians:?}");
     }
+}
+
+/// The same load as above, but from devices that would each have to wait for a beat.
+#[test]
+fn a_few_devices_are_served_at_once_however_much_they_write_and_fence() {
+    let judge = play(Shape { devices: 8, ..FLAT }, 3000.0, 4, 1);
+    assert!(judge.per_second(judge.rounds) > 500 && judge.wait_ms(50) <= 14, "{judge}");
+}
+
+#[test]
+fn a_small_cluster_at_a_modest_load_waits_little() {
+    let judge = play(SMALL, 450.0, 4, 1);
+    assert!(judge.wait_ms(50) <= 14 && judge.wait_ms(99) <= 22, "{judge}");
 }
 
 #[test]

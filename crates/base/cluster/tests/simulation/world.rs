@@ -37,6 +37,8 @@ pub struct Shape {
     pub stores: usize,
     pub workers: usize,
     pub commits_per_s: f64,
+    /// Of each worker. They take turns at writing.
+    pub devices: u64,
     /// How long an entry takes to reach the disks of a quorum.
     pub sync: Duration,
     /// The same for a partition's entry, on average. One in a hundred takes three times as long.
@@ -93,7 +95,7 @@ pub struct World {
     pub shape: Shape,
     names: Vec<String>,
     pub judge: Judge,
-    direct_readers: Vec<usize>,
+    takers_of_parcels: Vec<usize>,
     /// By the relay.
     wanted: BTreeMap<usize, Wanted>,
     events: BTreeMap<(Time, u64), Event>,
@@ -135,7 +137,7 @@ impl World {
             began,
             shape,
             names,
-            direct_readers: topology::direct_readers(&map)
+            takers_of_parcels: topology::takers_of_parcels(&map)
                 .iter()
                 .map(|it| it.parse().unwrap())
                 .collect(),
@@ -287,6 +289,10 @@ impl World {
             store.outbox.push_back((record, self.now));
         }
         if let Some(worker) = Some(&mut self.nodes[worker]).filter(is_up) {
+            // With a typing notice, which the model leaves out.
+            for device in [id.0, id.0 >> 32] {
+                worker.schedule.note_writer(device % self.shape.devices, now);
+            }
             let number = worker.hub.ask(Vec::new(), Vec::new(), now).unwrap();
             worker.fences.insert(number, (self.now, self.judge.frontier.position));
         }
@@ -318,6 +324,9 @@ impl World {
             }
             (Packet::Up(up), Some(line)) => node.hub.receive_up(line, up, now),
             (Packet::Down(down), Some(line)) => {
+                let encoded = postcard::to_stdvec(&down).unwrap();
+                *self.judge.sent_bytes.entry(ends.nodes[1].0).or_default() += encoded.len();
+                let down = postcard::from_bytes(&encoded).unwrap();
                 node.hub.receive_down(line, down, &mut node.tail, now)
             }
             (Packet::Close, Some(line)) => {
@@ -369,6 +378,9 @@ impl World {
         let Node { hub, tail, read, away_until, .. } = &mut self.nodes[index];
         let Some(from) = std::mem::replace(read, tail.mark()) else { return };
         let Some(runs) = tail.after(from) else { return self.judge.reloads += 1 };
+        if from.position < tail.frontier.position {
+            self.judge.reach(&tail.frontier);
+        }
         let records = runs.flat_map(|kept| kept.run.iter().map(|it| (it, kept.ordered_after)));
         for (position, (record, ordered_after)) in (from.position.0..).zip(records) {
             self.judge.date(Position(position), ordered_after - self.began);
@@ -396,10 +408,10 @@ impl World {
                 return self.schedule(self.now + WANTS_TAKE, Event::Wants(index, changes));
             }
             Action::Share(share) => {
-                for reader in self.direct_readers.clone() {
+                for reader in self.takers_of_parcels.clone() {
                     let at = self.network.arrival(index, reader, self.now, &mut self.rng);
                     let parcels = share.for_one_that(self.wanted.get(&reader));
-                    self.judge.shared_parcels += parcels.len();
+                    *self.judge.shared_parcels.entry(index).or_default() += parcels.len();
                     self.schedule(at, Event::Shared(reader, parcels));
                 }
                 return;

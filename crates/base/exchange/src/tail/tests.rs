@@ -57,6 +57,10 @@ fn restart_from(source: &Tail) -> Stretch {
     Stretch::Restart(source.newest_packet().0, source.frontier.clone())
 }
 
+fn after(mark: Mark, runs: Vec<Run>) -> Stretch {
+    Stretch::After(mark, runs.into_iter().map(Into::into).collect())
+}
+
 #[test]
 fn a_node_gets_the_changes_that_it_missed_or_else_needs_the_whole_map() {
     let (mut tail, mut changes) = (log(), Vec::new());
@@ -108,7 +112,7 @@ fn records_count_as_no_newer_than_the_last_ask_that_left_nothing_behind() {
     let (mut source, mut tail) = (log(), founded(1, began));
     for (position, answer) in [(0, 1), (1, 3), (2, 3), (3, 4)] {
         let now = at(position + 2);
-        tail.take(Stretch::After(mark(position), vec![commit(&mut source, 0)]), now);
+        tail.take(after(mark(position), vec![commit(&mut source, 0)]), now);
         tail.confirm(mark(answer), at(position + 1), now);
     }
     let ages = tail.after(mark(0)).unwrap().map(|kept| kept.ordered_after);
@@ -119,10 +123,10 @@ fn records_count_as_no_newer_than_the_last_ask_that_left_nothing_behind() {
 fn runs_that_do_not_follow_its_mark_are_ignored() {
     let (mut source, mut tail) = (log(), log());
     let [first, second] = [(); 2].map(|()| vec![commit(&mut source, 0)]);
-    tail.take(Stretch::After(mark(1), second), Instant::now());
+    tail.take(after(mark(1), second), Instant::now());
     assert_eq!(tail.mark(), Some(mark(0)));
     for _ in 0..2 {
-        tail.take(Stretch::After(mark(0), first.clone()), Instant::now());
+        tail.take(after(mark(0), first.clone()), Instant::now());
         assert_eq!(tail.mark(), Some(mark(1)));
     }
 }
