@@ -83,6 +83,7 @@ impl Node {
     /// Reads the secrets, opens the disk, and listens for other nodes.
     pub async fn open(config: Config) -> Result<Self> {
         halyard_status::start_recording();
+        halyard_model::AccessToken::read_foreign_for(&config.server_name);
         let key = config.cluster_key()?;
         let signing_key = secrets::read(&config.cluster.signing_key_file)?;
         let identity = Identity::new(config.server_name.clone(), &signing_key);

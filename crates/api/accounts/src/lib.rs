@@ -31,6 +31,7 @@ use halyard_http::{Routes, Services};
 use halyard_model::{Error, Result};
 use halyard_protocol::Command;
 pub use reauthentication::require_password;
+pub use registration::token_hash as registration_token_hash;
 pub use remote::ask as ask_server;
 use ruma::UserId;
 

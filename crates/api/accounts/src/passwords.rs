@@ -52,7 +52,11 @@ fn verify_now(password: &str, hash: Option<&str>) -> bool {
         Ok(hash) if hash.algorithm == ARGON2ID_IDENT => {
             Argon2::default().verify_password(password.as_bytes(), &hash).is_ok()
         }
-        _ => bcrypt::verify(password, hash).unwrap_or(false),
+        _ => {
+            // Synapse's pepper, which it appended to each password, follows a hash that was moved in.
+            let (hash, pepper) = hash.split_once(' ').unwrap_or((hash, ""));
+            bcrypt::verify([password, pepper].concat(), hash).unwrap_or(false)
+        }
     }
 }
 

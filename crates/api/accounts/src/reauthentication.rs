@@ -34,7 +34,7 @@ pub async fn require_password(
     let Some(AuthData::Password(given)) = auth else {
         return Err(challenge(AuthType::Password, None));
     };
-    if identified_user(services, &given.identifier).as_deref() != Some(user) {
+    if identified_user(services, &given.identifier).await?.as_deref() != Some(user) {
         return Err(Error::forbidden("The password must be that of the logged-in user").into());
     }
     services.guess_limiter.check_logged_in(user)?;

@@ -61,18 +61,28 @@ fn check_device_id(device: &DeviceId) -> Result<()> {
     check_name(Some(device.as_str()))
 }
 
-pub fn identified_user(services: &Services, identifier: &UserIdentifier) -> Option<OwnedUserId> {
-    let UserIdentifier::Matrix(identifier) = identifier else { return None };
-    named_user(services, &identifier.user)
+pub async fn identified_user(
+    services: &Services,
+    identifier: &UserIdentifier,
+) -> Result<Option<OwnedUserId>> {
+    let UserIdentifier::Matrix(identifier) = identifier else { return Ok(None) };
+    named_user(services, &identifier.user).await
 }
 
-/// From a full id or a localpart. Ours are lower case, however people type them.
-fn named_user(services: &Services, name: &str) -> Option<OwnedUserId> {
-    let user = UserId::parse_with_server_name(name, &services.server_name).ok()?;
-    let localpart = user.localpart().to_ascii_lowercase();
+/// From a full id or a localpart. Ours are lower case, however people type them, but for old ones
+/// that were moved in.
+async fn named_user(services: &Services, name: &str) -> Result<Option<OwnedUserId>> {
+    let user = UserId::parse_with_server_name(name, &services.server_name).ok();
     // Parsed whole, because `ruma` does not check the length of an id that it puts together.
-    let lower_case = UserId::parse(format!("@{localpart}:{}", services.server_name)).ok()?;
-    services.is_local(&user).then_some(lower_case)
+    let user = user.and_then(|user| UserId::parse(user.as_str()).ok());
+    let Some(user) = user.filter(|user| services.is_local(user)) else { return Ok(None) };
+    let localpart = user.localpart().to_ascii_lowercase();
+    if localpart != user.localpart()
+        && services.read(ReadCredentials { user: user.clone() }).await?.is_some()
+    {
+        return Ok(Some(user));
+    }
+    Ok(UserId::parse(format!("@{localpart}:{}", services.server_name)).ok())
 }
 
 /// The account's password hash, if `password` matches it. The caller has paced the check.
@@ -126,8 +136,8 @@ async fn log_in(
     };
     #[expect(deprecated, reason = "bots and scripts still send the `user` field")]
     let user = match (&given.identifier, &given.user) {
-        (Some(identifier), _) => identified_user(&ctx, identifier),
-        (None, Some(name)) => named_user(&ctx, name),
+        (Some(identifier), _) => identified_user(&ctx, identifier).await?,
+        (None, Some(name)) => named_user(&ctx, name).await?,
         (None, None) => return Err(Error::bad_json("The login names no user").into()),
     };
     let wrong = || Error::forbidden("The user name or password is wrong");
@@ -135,6 +145,8 @@ async fn log_in(
     body.device_id.as_deref().map_or(Ok(()), check_device_id)?;
     ctx.guess_limiter.check_login(&user, address)?;
     let checked = check_password(&ctx, &user, &given.password).await?.ok_or_else(wrong)?;
+    // Only guesses are paced, since a whole office may log in from one address.
+    ctx.login_limiter.refund_address(address);
     let may_replace_token = body.device_id.is_some();
     let life = match body.device_id.clone() {
         Some(device) => {

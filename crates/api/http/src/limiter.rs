@@ -4,7 +4,10 @@ use std::{
     convert::Infallible,
     net::{IpAddr, Ipv6Addr},
     num::NonZeroU32,
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicU32, Ordering::Relaxed},
+    },
     time::Duration,
 };
 
@@ -17,7 +20,13 @@ const KEYS_REMEMBERED: usize = 100_000;
 
 pub struct Limiter {
     quota: Option<Quota>,
-    buckets: Cache<String, Arc<DefaultDirectRateLimiter>>,
+    buckets: Cache<String, Arc<Bucket>>,
+}
+
+struct Bucket {
+    pace: DefaultDirectRateLimiter,
+    /// Requests that have been given back.
+    refunds: AtomicU32,
 }
 
 impl Limiter {
@@ -36,6 +45,13 @@ impl Limiter {
         self.check(&client_of(address).to_string())
     }
 
+    /// Gives back one request that [`Self::check_address`] allowed.
+    pub fn refund_address(&self, address: IpAddr) {
+        if let Some(bucket) = self.buckets.get(&client_of(address).to_string()) {
+            bucket.refunds.fetch_add(1, Relaxed);
+        }
+    }
+
     pub fn check(&self, key: &str) -> Result<()> {
         self.check_many(key, 1)
     }
@@ -45,11 +61,17 @@ impl Limiter {
         let Some(quota) = self.quota else { return Ok(()) };
         let requests = NonZeroU32::new(requests.min(quota.burst_size().get() / 2));
         let Ok(bucket) = self.buckets.get_or_insert_with(key, || {
-            Ok::<_, Infallible>(Arc::new(DefaultDirectRateLimiter::direct(quota)))
+            let (pace, refunds) = (DefaultDirectRateLimiter::direct(quota), AtomicU32::new(0));
+            Ok::<_, Infallible>(Arc::new(Bucket { pace, refunds }))
         });
-        let verdict = bucket.check_n(requests.unwrap_or(NonZeroU32::MIN));
+        let requests = requests.unwrap_or(NonZeroU32::MIN);
+        let spend = |refunds: u32| refunds.checked_sub(requests.get());
+        if bucket.refunds.fetch_update(Relaxed, Relaxed, spend).is_ok() {
+            return Ok(());
+        }
+        let verdict = bucket.pace.check_n(requests);
         verdict.expect("they fit in a burst").map_err(|until| {
-            let wait = until.wait_time_from(bucket.clock().now());
+            let wait = until.wait_time_from(bucket.pace.clock().now());
             Error::Overloaded { retry_after_ms: wait.as_millis() as u64 + 1 }
         })
     }
@@ -103,6 +125,16 @@ mod tests {
         assert_eq!((limiter.check("ann"), limiter.check("ann")), (Ok(()), Ok(())));
         assert!(matches!(limiter.check("ann"), Err(Error::Overloaded { retry_after_ms: 1.. })));
         assert_eq!(limiter.check("bob"), Ok(()));
+    }
+
+    #[test]
+    fn only_requests_that_are_not_given_back_use_the_burst_up() {
+        let (limiter, office) = (Limiter::new(2, Duration::from_secs(3600)), [192, 0, 2, 1].into());
+        for _ in 0..1000 {
+            limiter.check_address(office).unwrap();
+            limiter.refund_address(office);
+        }
+        assert_eq!([(); 3].map(|()| limiter.check_address(office).is_ok()), [true, true, false]);
     }
 
     #[test]

@@ -18,10 +18,17 @@ mod upload;
 pub use folder::create_folder_once;
 use halyard_bucket::Place;
 use halyard_http::Routes;
+use halyard_model::{Error, Result};
 pub use picture::{Size, shrink_standard_input};
 pub use upload::route as upload_route;
 
-use crate::{media_store::MediaStore, permits::Permits, remote::Remote, thumbnails::Thumbnails};
+use crate::{
+    file::{Label, MediaId},
+    media_store::MediaStore,
+    permits::Permits,
+    remote::Remote,
+    thumbnails::Thumbnails,
+};
 
 const UPLOADS_AT_ONCE_AN_ACCOUNT: usize = 2;
 
@@ -50,6 +57,32 @@ impl Media {
             thumbnails: Thumbnails::new(),
             remote: Remote::new(limits.file_bytes),
         })))
+    }
+
+    /// Stores a file of the homeserver that we take over from, under the id that it had there.
+    pub async fn move_in(
+        &self,
+        id: &str,
+        content_type: Option<&str>,
+        name: Option<&str>,
+        bytes: Vec<u8>,
+    ) -> Result<()> {
+        let path = media_store::path(&MediaId::parse(id.into())?, None);
+        let label = Label::new(content_type.map(str::as_bytes), name);
+        self.own_store()?.put(&path, &label, bytes.into()).await
+    }
+
+    /// Deletes such a file, of which nobody has had a thumbnail made.
+    pub async fn take_back(&self, id: &str) -> Result<()> {
+        self.own_store()?.delete(&media_store::path(&MediaId::parse(id.into())?, None)).await
+    }
+
+    fn own_store(&self) -> Result<&MediaStore> {
+        self.store.as_ref().ok_or_else(|| {
+            Error::forbidden(
+                "This server takes no files, because its operator has named no S3 bucket or folder for them",
+            )
+        })
     }
 }
 

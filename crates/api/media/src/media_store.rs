@@ -162,6 +162,13 @@ impl MediaStore {
         self.objects().await?.put(&path, object).await.map(drop).map_err(failed)
     }
 
+    pub async fn delete(&self, path: &Path) -> Result<()> {
+        match self.objects().await?.delete(path).await {
+            Err(error) if !is_absent(&error) => Err(failed(error)),
+            _ => Ok(()),
+        }
+    }
+
     /// A file that is damaged gives an error, at the latest in place of its last piece.
     pub async fn file(&self, id: &MediaId) -> Result<Option<File>> {
         let path = path(id, None);

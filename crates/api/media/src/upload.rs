@@ -66,11 +66,7 @@ async fn upload(ctx: &Ctx, media: &Media, head: Parts, body: &mut Body) -> Resul
     let token = access_token(header(AUTHORIZATION), head.uri.query().unwrap_or_default())?;
     let user = ctx.worker.authenticate(token).await?.user;
     ctx.write_limiter.check(user.as_str())?;
-    let store = media.store.as_ref().ok_or_else(|| {
-        Error::forbidden(
-            "This server takes no files, because its operator has named no S3 bucket or folder for them",
-        )
-    })?;
+    let store = media.own_store()?;
     let Query(Parameters { filename }) =
         Query::try_from_uri(&head.uri).map_err(Error::invalid_param)?;
     let label = Label::new(header(CONTENT_TYPE), filename.as_deref());

@@ -3,15 +3,16 @@
 
 use std::sync::Arc;
 
-use halyard_answer::{PageToken, Viewer, render_event};
+use halyard_answer::{PageToken, Viewer, render_event, synapse_ordering};
 use halyard_http::{Ctx, not_in};
 use halyard_model::{
-    Error, Event, Frontier, HISTORY_VISIBILITY, Life, Membership, Position, Result, StateKey,
-    Visibility,
+    Cursor, Error, Event, Frontier, HISTORY_VISIBILITY, Life, Membership, Position, Result,
+    StateKey, Visibility,
 };
 use halyard_protocol::{
     Owned, Query,
     history::{Entry, MemberRoom, ReadEvent, ReadState, RoomOf, State},
+    moving::FindMoved,
 };
 use ruma::{DeviceId, EventId, OwnedDeviceId, OwnedRoomId, OwnedUserId, UserId, serde::Raw};
 
@@ -131,9 +132,17 @@ impl Reader {
     }
 
     /// Some clients send a token empty instead of leaving it out.
-    pub fn parse_token(&self, text: Option<&str>) -> Result<Option<PageToken>> {
+    pub async fn parse_token(&self, text: Option<&str>) -> Result<Option<PageToken>> {
         let tokens = self.ctx.worker.tokens();
         let text = text.filter(|text| !text.is_empty());
+        if let Some(ordering) = text.and_then(synapse_ordering) {
+            let find = FindMoved { room: self.room.clone(), ordering };
+            let next = self.ctx.cluster.read(&self.frontier, find).await?;
+            return Ok(Some(next.map_or(
+                PageToken::after(Cursor::end_of(self.frontier.position)),
+                PageToken::before,
+            )));
+        }
         text.map(|text| tokens.parse_page(text, &self.frontier)).transpose()
     }
 

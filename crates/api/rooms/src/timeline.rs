@@ -195,10 +195,10 @@ async fn walk<'a>(
 ) -> Result<Walk<'a>> {
     let backwards = direction == Direction::Backward;
     let edge = if backwards { Cursor::end_of(reader.reach().await?) } else { Cursor::START };
-    let from = reader.parse_token(from)?.unwrap_or(PageToken::after(edge));
+    let from = reader.parse_token(from).await?.unwrap_or(PageToken::after(edge));
     Ok(Walk {
         from,
-        to: reader.parse_token(to)?,
+        to: reader.parse_token(to).await?,
         backwards,
         limit,
         filter,

@@ -2,15 +2,22 @@
 //!
 //! The shard is in plain sight for load balancers, and the user says which partition holds the
 //! session. Only the hash is stored. The secret may end with the [`Life`] of its device.
+//!
+//! A session that was moved in from Synapse keeps its token, which names its user too.
 
-use std::borrow::Cow;
+use std::{borrow::Cow, sync::OnceLock};
 
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
-use ruma::{DeviceId, OwnedDeviceId, OwnedUserId, UserId};
+use ruma::{DeviceId, OwnedDeviceId, OwnedServerName, OwnedUserId, ServerName, UserId};
 use serde::{Deserialize, Serialize};
 use sha2::{Digest, Sha256};
 
 use crate::{Error, Result, Shard};
+
+/// Synapse's tokens leave it out. A process is one node, and so has one name.
+static SERVER_NAME: OnceLock<OwnedServerName> = OnceLock::new();
+/// Starts the hash of a token that Halyard did not issue.
+const FOREIGN: [u8; 8] = *b"foreign.";
 
 /// Tells a device from deleted ones that had its id, and so scopes its transaction ids. It is zero
 /// for a device that cannot have had a forerunner.
@@ -50,11 +57,41 @@ impl AccessToken {
     }
 
     pub fn hash(text: &str) -> [u8; 32] {
-        Sha256::digest(text).into()
+        let mut hash: [u8; 32] = Sha256::digest(text).into();
+        if !text.starts_with("hly_") {
+            hash[..FOREIGN.len()].copy_from_slice(&FOREIGN);
+        }
+        hash
+    }
+
+    /// From now on Synapse's tokens are read as those of this server's users.
+    pub fn read_foreign_for(server_name: &ServerName) {
+        SERVER_NAME.get_or_init(|| server_name.to_owned());
+    }
+
+    /// The user that a token of Synapse's names: `syt_<localpart>_…`, or from before 2021 a macaroon.
+    pub fn user_of_foreign(text: &str, server_name: &ServerName) -> Option<OwnedUserId> {
+        let decode = |text| URL_SAFE_NO_PAD.decode(text).ok();
+        let user = match text.strip_prefix("syt_") {
+            Some(fields) => {
+                let localpart =
+                    decode(fields.split_once('_')?.0.replace('+', "-").replace('/', "_"))?;
+                format!("@{}:{server_name}", str::from_utf8(&localpart).ok()?)
+            }
+            None => {
+                let macaroon = String::from_utf8_lossy(&decode(text.to_owned())?).into_owned();
+                macaroon.split_once("cid user_id = ")?.1.lines().next()?.to_owned()
+            }
+        };
+        UserId::parse(user).ok().filter(|user| user.server_name() == server_name)
     }
 
     pub fn parse(text: &str) -> Result<Self> {
-        let fields = text.strip_prefix("hly_").ok_or_else(Self::foreign)?;
+        let Some(fields) = text.strip_prefix("hly_") else {
+            let user = SERVER_NAME.get().and_then(|ours| Self::user_of_foreign(text, ours));
+            let user = user.ok_or_else(Self::foreign)?;
+            return Ok(Self { user, hash: Self::hash(text), life: Life::default() });
+        };
         let user = || {
             let encoded = fields.splitn(3, '_').nth(2)?;
             String::from_utf8(URL_SAFE_NO_PAD.decode(encoded).ok()?).ok()?.try_into().ok()
@@ -71,6 +108,12 @@ impl AccessToken {
             "M_UNKNOWN_TOKEN",
             "The access token is not of this server. Log in again",
         )
+    }
+
+    /// For a token that has no session. A foreign one may have been left behind by a move, so its
+    /// client is to keep its keys.
+    pub fn refusal(hash: &[u8; 32]) -> Error {
+        if hash.starts_with(&FOREIGN) { Self::foreign() } else { Self::unknown() }
     }
 
     /// Clients log out on this error, so it is only for a token known to have no session.

@@ -58,6 +58,14 @@ impl Audience {
         users.filter(|user| !self.includes(user, Some(Membership::Join), false))
     }
 
+    /// The user's membership at the event, as far as its visibility tells it from `after_commit`.
+    pub fn at_event(&self, user: &UserId, after_commit: Option<Membership>) -> Option<Membership> {
+        match self.exceptions.binary_search_by(|(other, _)| (**other).cmp(user)) {
+            Ok(found) => self.exceptions[found].1,
+            Err(_) => after_commit,
+        }
+    }
+
     /// `after_commit` is the user's membership in current state just after the event's commit,
     /// and `joined_later` says whether a later commit has them joined.
     pub fn includes(
@@ -66,10 +74,7 @@ impl Audience {
         after_commit: Option<Membership>,
         joined_later: bool,
     ) -> bool {
-        let at_event = match self.exceptions.binary_search_by(|(other, _)| (**other).cmp(user)) {
-            Ok(found) => self.exceptions[found].1,
-            Err(_) => after_commit,
-        };
+        let at_event = self.at_event(user, after_commit);
         self.visibility.admits(at_event, joined_later || after_commit == Some(Membership::Join))
     }
 }

@@ -76,3 +76,7 @@ pub fn erased_copy(event: &Event) -> Arc<Event> {
     }
     Arc::new(copy)
 }
+
+/// Stands for an erasure on the homeserver that we took over from. Nothing says when that was, so
+/// only those who were joined at an event keep it.
+pub const BEFORE_THE_MOVE: Position = Position(0);

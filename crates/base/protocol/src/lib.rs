@@ -13,6 +13,7 @@ pub mod handshakes;
 pub mod history;
 pub mod inbox;
 pub mod licences;
+pub mod moving;
 #[cfg(next_release)]
 pub mod next_release;
 pub mod notary;

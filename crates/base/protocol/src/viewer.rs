@@ -5,7 +5,11 @@ use std::sync::Arc;
 use halyard_model::{Event, MEMBER, Membership, Position, Visibility};
 use ruma::{OwnedUserId, UserId};
 
-use crate::{At, erased_users::erased_copy, history::Entry};
+use crate::{
+    At,
+    erased_users::{BEFORE_THE_MOVE, erased_copy},
+    history::Entry,
+};
 
 #[derive(Clone, Copy)]
 pub struct Viewer<'a> {
@@ -79,6 +83,11 @@ impl Viewer<'_> {
 
     /// Whether the user gets only a redacted copy, not having had the event before it was erased.
     pub fn finds_erased(self, entry: &Entry) -> bool {
+        if entry.erased == Some(BEFORE_THE_MOVE) {
+            let after_commit = self.membership_at(entry.cursor.position);
+            return entry.event.audience.at_event(self.user, after_commit)
+                != Some(Membership::Join);
+        }
         entry.erased.map(|position| self.upto(position)).is_some_and(|then| {
             let was_open = entry.event.audience.visibility == Visibility::WorldReadable;
             !then.can_see(entry) || (was_open && then.first_join().is_none())

@@ -16,6 +16,7 @@ mod rolled_back;
 mod secret;
 mod split;
 mod status;
+mod synapse;
 mod upgrade;
 
 pub use calls::Force;
@@ -72,6 +73,8 @@ enum Command {
     /// Change the cluster's secret, and with it the admin password, while the cluster serves
     #[command(subcommand)]
     Secret(secret::Command),
+    /// Move in from the Synapse that has this name, with its accounts, rooms and files. Safe to run again
+    ImportSynapse(synapse::Args),
     /// Accept the past events of the homeserver that had this name before
     AdoptKeys {
         /// What it gave at /_matrix/key/v2/server
@@ -151,6 +154,7 @@ pub async fn run(Args { config, dir, command }: Args) -> Result<()> {
         #[cfg(next_release)]
         Command::Census => upgrade::census(&remote()?).await?,
         Command::Secret(command) => secret::run(&remote()?, command).await?,
+        Command::ImportSynapse(args) => synapse::run(args, configs).await?,
         Command::AdoptKeys { file } => former_keys::adopt(&remote()?, &file).await?,
         Command::Backup { folder } => backup::create(&remote()?, &folder).await?,
         Command::Verify(choice) => {

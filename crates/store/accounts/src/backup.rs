@@ -119,7 +119,7 @@ fn delete(txn: &mut Txn, DeleteBackup { user, version }: DeleteBackup) -> Result
     Ok(())
 }
 
-fn discard(txn: &mut Txn, user: &UserId, version: u64) {
+pub fn discard(txn: &mut Txn, user: &UserId, version: u64) {
     BACKUPS.put(txn, (user, version), &None);
     txn.enqueue(&EmptyBackup { user: user.to_owned(), version });
 }

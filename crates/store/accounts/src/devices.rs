@@ -125,19 +125,24 @@ pub fn delete(txn: &mut Txn, user: &UserId, which: Devices) -> Result<()> {
         if find(txn, user, &device)?.keys.is_some() {
             had_keys.push(device.clone());
         }
-        DEVICES.delete(txn, (user, &device));
-        SESSIONS.delete(txn, (user, &device));
-        LIVES.delete(txn, (user, &device));
-        KEY_COUNTS.delete(txn, (user, &device));
-        pre_keys::clear(txn, user, &device);
-        inbox::clear(txn, user, &device);
-        pushers::clear(txn, user, &device);
-        txn.publish_account(user, AccountChange::SessionEnded(device));
+        remove(txn, user, device);
     }
     if !had_keys.is_empty() {
         device_keys::announce(txn, user, had_keys, false);
     }
     Ok(())
+}
+
+/// The caller has taken it off the [list].
+pub fn remove(txn: &mut Txn, user: &UserId, device: OwnedDeviceId) {
+    DEVICES.delete(txn, (user, &device));
+    SESSIONS.delete(txn, (user, &device));
+    LIVES.delete(txn, (user, &device));
+    KEY_COUNTS.delete(txn, (user, &device));
+    pre_keys::clear(txn, user, &device);
+    inbox::clear(txn, user, &device);
+    pushers::clear(txn, user, &device);
+    txn.publish_account(user, AccountChange::SessionEnded(device));
 }
 
 fn rename(txn: &mut Txn, RenameDevice { user, device, display_name }: RenameDevice) -> Result<()> {

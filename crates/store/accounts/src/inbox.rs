@@ -128,7 +128,6 @@ fn discard(txn: &mut Txn, command: DiscardToDevice) -> Result<Option<u64>> {
 
 fn deliver(txn: &mut Txn, command: DeliverToDevice) -> Result<usize> {
     let DeliverToDevice { user, deliveries } = command;
-    let mut counts = MAIL_COUNTS.get(txn, &user).unwrap_or_default();
     let (mut finished, mut bytes) = (0, 0);
     for Delivery { id, messages } in deliveries {
         let mut mail = by_device(txn, &user, messages);
@@ -143,13 +142,8 @@ fn deliver(txn: &mut Txn, command: DeliverToDevice) -> Result<usize> {
         while bytes < BYTES_A_COMMIT
             && let Some((device, events)) = mail.pop_first()
         {
-            for event in events {
-                counts.messages += 1;
-                bytes += event.as_str().len();
-                INBOXES.without_undo().put(txn, (&user, &device, counts.messages), &event);
-                let message = ToDeviceMessage { number: counts.messages, event };
-                txn.publish_account(&user, AccountChange::ToDevice(device.clone(), message));
-            }
+            bytes += events.iter().map(|event| event.as_str().len()).sum::<usize>();
+            append(txn, &user, &device, events);
         }
         let resume_at = mail.into_keys().next();
         DELIVERIES.put(txn, (&user, id), &resume_at);
@@ -158,10 +152,18 @@ fn deliver(txn: &mut Txn, command: DeliverToDevice) -> Result<usize> {
         }
         finished += 1;
     }
-    if bytes > 0 {
-        MAIL_COUNTS.put(txn, &user, &counts);
-    }
     Ok(finished)
+}
+
+pub fn append(txn: &mut Txn, user: &UserId, device: &DeviceId, events: Vec<Json>) {
+    let mut counts = MAIL_COUNTS.get(txn, user).unwrap_or_default();
+    for event in events {
+        counts.messages += 1;
+        INBOXES.without_undo().put(txn, (user, device, counts.messages), &event);
+        let message = ToDeviceMessage { number: counts.messages, event };
+        txn.publish_account(user, AccountChange::ToDevice(device.to_owned(), message));
+    }
+    MAIL_COUNTS.put(txn, user, &counts);
 }
 
 /// Each existing device's events.

@@ -20,6 +20,7 @@ mod erasing;
 mod inbox;
 mod introductions;
 mod migrations;
+mod moving;
 mod newcomers;
 mod oversight;
 mod pre_keys;
@@ -38,7 +39,7 @@ pub use announcements::{AnnounceKeys, AnnounceProfile, LeaveRooms};
 use halyard_model::{Error, Result};
 use halyard_partition::Builder;
 pub use introductions::{IntroduceDevices, ResendDevices};
-pub use profile_sync::note_newcomers;
+pub use profile_sync::{note_newcomers, note_returned};
 pub use room_settings::FollowUpgrade;
 use ruma::ServerName;
 
@@ -57,6 +58,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     introductions::register(builder, server_name);
     profile_sync::register(builder);
     migrations::register(builder);
+    moving::register(builder);
     oversight::register(builder);
     pre_keys::register(builder);
     pushers::register(builder);

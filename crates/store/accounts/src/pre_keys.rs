@@ -92,6 +92,26 @@ pub fn add(
     Ok(())
 }
 
+/// For keys that another homeserver held. Each fallback key comes with whether it has been given out.
+pub fn replace(
+    txn: &mut Txn,
+    (user, device): Owner,
+    one_time: Vec<PreKey>,
+    fallback: Vec<(PreKey, bool)>,
+) -> Result<()> {
+    if KEY_COUNTS.get(txn, (user, device)).is_some() {
+        clear(txn, user, device);
+    }
+    let (mut counts, keys) = (KeyCounts::default(), fallback.iter().map(|(key, _)| key.clone()));
+    add(txn, (user, device), one_time, keys.collect(), &mut counts)?;
+    let unused = fallback.into_iter().filter(|(_, is_used)| !is_used);
+    counts.unused_fallback = unused.map(|(key, _)| key.algorithm).collect();
+    // Even if all counts are zero, since a claim finds the fallback key by this row.
+    KEY_COUNTS.put(txn, (user, device), counts.clone());
+    txn.publish_account(user, AccountChange::KeyCounts(device.to_owned(), counts));
+    Ok(())
+}
+
 pub fn set_counts(txn: &mut Txn, (user, device): Owner, counts: KeyCounts) {
     if KEY_COUNTS.get(txn, (user, device)).unwrap_or_default() != counts {
         KEY_COUNTS.put(txn, (user, device), counts.clone());

@@ -87,7 +87,11 @@ pub fn note_newcomers(
         let is_shown = matches!(event.unsigned.member, MemberExtra::StrippedState(_));
         (!is_shown && !new.contains(&event.id)).then_some(user)
     });
-    let users = Vec::from_iter(returned);
+    note_returned(txn, room, Vec::from_iter(returned));
+}
+
+/// Has the room agree with the accounts of users whose memberships are not new.
+pub fn note_returned(txn: &mut Txn, room: &RoomId, users: Vec<OwnedUserId>) {
     if !users.is_empty() {
         txn.enqueue(&CheckReturned { room: room.to_owned(), users });
     }

@@ -84,6 +84,8 @@ pub struct Graph<'a> {
     pub(crate) causes: BTreeMap<OwnedServerName, EventNo>,
     pub(crate) doubts: HashMap<OwnedEventId, Doubt>,
     pub(crate) has_rejoined: bool,
+    /// A step of a move may have changed the head alone.
+    pub(crate) is_moving: bool,
     /// As in [`Writes`].
     pub(crate) entry: Option<EventNo>,
     pub(crate) grounds: BTreeMap<EventNo, Ground>,
@@ -137,6 +139,7 @@ impl<'a> Graph<'a> {
             causes: BTreeMap::new(),
             doubts: HashMap::new(),
             has_rejoined: false,
+            is_moving: false,
             entry: None,
             grounds: BTreeMap::new(),
             revisits: Vec::new(),
@@ -162,7 +165,7 @@ impl<'a> Graph<'a> {
 
     /// Ends the turn. `None` means that it changed nothing.
     pub fn finish(mut self) -> Result<Option<(Writes, Change)>> {
-        if self.written_nodes.is_empty() && self.review.is_none() {
+        if self.written_nodes.is_empty() && self.review.is_none() && !self.is_moving {
             return Ok(None);
         }
         self.unplace_failed_claims();

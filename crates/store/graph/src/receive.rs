@@ -6,6 +6,7 @@
 mod estimate;
 mod format_4;
 mod late;
+mod moved;
 mod originals;
 mod pending;
 pub(crate) mod retrace;

@@ -179,7 +179,7 @@ impl Graph<'_> {
         true
     }
 
-    fn erase(&mut self, target: &Node, redaction: &Node) {
+    pub(crate) fn erase(&mut self, target: &Node, redaction: &Node) {
         if target.redacted_by.is_none() {
             self.redacted.push(target.no);
             // A redaction is quoted, with its reason, in the event that it redacted.

@@ -33,10 +33,10 @@ mod totals;
 mod unread;
 mod watches;
 
-pub use commit::{RoomChange, commit};
-pub use erased_users::hide_erased;
+pub use commit::{RoomChange, commit, forget};
+pub use erased_users::{erase as erase_user, hide_erased};
 pub use events::stored_event;
-pub use finding::{have_changed, setting};
+pub use finding::{have_changed, set_listed, setting};
 pub use gaps::{
     holes::{missing_depth, read as read_holes},
     migration::{Refiling, first_live_event, record_hole},
@@ -46,6 +46,7 @@ pub use members::{joined_from, servers};
 pub use memo::HistoryMemo;
 pub use people::SweepPeople;
 pub use previews::{RedactedKeys, end_preview, sparing_preview};
+pub use receipts::set_moved as set_moved_receipt;
 pub use rekeyed::{note as note_rekeyed, rekeyed_since};
 pub use relations::check_relation;
 use ruma::ServerName;

@@ -33,7 +33,17 @@ pub fn set(txn: &mut Txn, server_name: &ServerName, command: SetReceipt) -> Resu
     if state::membership(txn, &room, &receipt.user) != Some(Membership::Join) {
         return Err(Error::forbidden("Only a joined member can send a receipt"));
     }
-    keep(txn, server_name, room, receipt)
+    keep(txn, server_name, room, receipt, true)
+}
+
+/// For one that the homeserver before us took, and has told other servers of.
+pub fn set_moved(
+    txn: &mut Txn,
+    server_name: &ServerName,
+    room: OwnedRoomId,
+    receipt: Receipt,
+) -> Result<()> {
+    keep(txn, server_name, room, receipt, false)
 }
 
 fn keep(
@@ -41,6 +51,7 @@ fn keep(
     server_name: &ServerName,
     room: OwnedRoomId,
     receipt: Receipt,
+    is_news: bool,
 ) -> Result<()> {
     let is_local = receipt.user.server_name() == server_name;
     // Another server's receipt may arrive before the event that it names.
@@ -87,7 +98,7 @@ fn keep(
         }
         marks.save(txn, &mut body);
     }
-    if is_local && !receipt.private {
+    if is_news && is_local && !receipt.private {
         tell_other_servers(txn, server_name, &room, &receipt)?;
     }
     body.receipts.push(receipt);
@@ -100,7 +111,7 @@ pub fn set_late(txn: &mut Txn, server_name: &ServerName, command: SetLateReceipt
     let SetLateReceipt { room, receipt } = command;
     match RECEIPTS.stamped(txn, key(&room, &receipt)) {
         Some((_, (_, ts))) if ts >= receipt.ts => Ok(()),
-        _ => keep(txn, server_name, room, receipt),
+        _ => keep(txn, server_name, room, receipt, true),
     }
 }
 

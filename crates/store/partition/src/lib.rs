@@ -17,6 +17,7 @@ mod ledger;
 mod licences;
 mod memo;
 mod migration;
+mod moving;
 mod order;
 mod positions;
 mod rows;

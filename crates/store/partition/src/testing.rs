@@ -65,6 +65,11 @@ impl MemoryPartition {
         Self { builder, applied, head, memos, translations, shard_index }
     }
 
+    pub fn import<C: halyard_protocol::Import>(&mut self, command: C) -> Result<()> {
+        let decide = self.builder.handler::<crate::builder::DecideImport<C>>(C::NAME);
+        self.transact(&command.owner().to_owned(), |txn| decide(txn, command.clone()))
+    }
+
     pub fn write<C: Command>(&mut self, command: C) -> Result<C::Reply> {
         let decide: Decide<C> = self.builder.handler(C::NAME);
         self.transact(command.owner(), |txn| decide(txn, decode(&encode(&command))))

@@ -13,6 +13,7 @@ mod gaps;
 mod handshakes;
 mod hosted;
 mod inbox;
+mod moving;
 mod nodes;
 mod order;
 mod pending;
@@ -48,6 +49,9 @@ pub fn register(builder: &mut Builder, server: Server) {
     waiting::register(builder, &server);
     redacted_state::register(builder, &server);
     unsent::register(builder);
+    let moved_to = server.clone();
+    builder.step(move |txn, room, step| moving::take(&moved_to, txn, room, step));
+    builder.query(moving::find);
     builder
         .command(command(&server, commands::create_room))
         .import(command(&server, commands::import_room))

@@ -143,6 +143,28 @@ impl<'a> Turn<'a> {
         Ok(reply)
     }
 
+    /// The same for what another homeserver has already acted on, so nothing is sent or started.
+    pub fn run_quietly<R>(&mut self, work: impl FnOnce(&mut Graph) -> Result<R>) -> Result<R> {
+        let head = self.head().cloned().ok_or_else(unknown_room)?;
+        let unkept = RoomCache::new(Head::new(head.version.clone()));
+        let cache = self.cache.as_deref().unwrap_or(&unkept);
+        let storage = CachedRows { cache, rows: RoomRows { rows: self.txn, room: self.room } };
+        let mut graph = Graph::open(self.server, self.room, head, &storage)?;
+        let reply = work(&mut graph)?;
+        if let Some((writes, change)) = graph.finish()? {
+            tables::write(self.txn, self.room, &cache.head, &writes);
+            nodes::write(self.txn, self.room, cache, &writes.nodes, &change);
+            let Change { timeline, gaps, gap, deltas, redacted, restated, .. } = change;
+            let change = RoomChange { timeline, gaps, gap, deltas, redacted, restated };
+            let (ours, cache) =
+                (&self.server.identity.server_name, self.cache.get_or_insert(unkept.into()));
+            halyard_history::commit(self.txn, ours, self.room, change, &mut cache.history);
+            cache.absorb(writes);
+            self.new_head = None;
+        }
+        Ok(reply)
+    }
+
     /// Our last member has left, so no event will tell what becomes of an invite or a knock.
     fn step_outside(&mut self, is_federated: bool) -> Result<()> {
         invites::release(self.txn, self.room);

@@ -19,6 +19,9 @@ const PAGE: char = 't';
 const EXTENSION: char = '.';
 /// Comes before a position, which gives the two a length that no list of hints has.
 const UNLISTED: u8 = 0;
+const SYNAPSE: Era = Era(u64::MAX);
+/// Besides that of events, it has had at least so many since 2017.
+const SYNAPSE_STREAMS: usize = 8;
 const CHECKSUM_BYTES: usize = 8;
 
 /// What a device has been given so far.
@@ -30,6 +33,34 @@ pub struct SyncToken {
     pub to_device: u64,
     pub device: DeviceTag,
     pub typing: ShownTyping,
+}
+
+impl SyncToken {
+    /// Stands for a token of the Synapse that had our name. No log has had its era, so it gets a reset.
+    pub fn of_synapse() -> Self {
+        let (era, device, typing) = (SYNAPSE, DeviceTag(0), ShownTyping::default());
+        Self { era, position: Position(0), to_device: 0, device, typing }
+    }
+
+    pub fn is_of_synapse(&self) -> bool {
+        self.era == SYNAPSE
+    }
+}
+
+/// How far one of Synapse's sync or pagination tokens had come in its stream of events.
+///
+/// It has a field for each stream. That of events is first: `s<n>`, `t<depth>-<n>`, or with several
+/// writers `m<n>~…`.
+pub fn synapse_ordering(text: &str) -> Option<i64> {
+    let (events, others) = text.split_once('_')?;
+    let is_plain = others.bytes().all(|byte| byte.is_ascii_digit() || b"_m~.".contains(&byte));
+    let ordering = match events.split_at_checked(1)? {
+        ("s", ordering) => ordering,
+        ("t", rest) => rest.split_once('-')?.1,
+        ("m", rest) => rest.split('~').next()?,
+        _ => return None,
+    };
+    ordering.parse().ok().filter(|_| is_plain && others.split('_').count() >= SYNAPSE_STREAMS)
 }
 
 /// A hash of a user and a device, so that a borrowed token acknowledges no to-device message.
@@ -102,7 +133,10 @@ impl Tokens {
     }
 
     pub fn parse_sync(&self, text: &str) -> Result<SyncToken> {
-        let ([era, position, to_device, device], typing) = self.parse(SYNC, text)?;
+        let ([era, position, to_device, device], typing) = match self.parse(SYNC, text) {
+            Err(_) if synapse_ordering(text).is_some() => return Ok(SyncToken::of_synapse()),
+            parsed => parsed?,
+        };
         let (era, position, device) = (Era(era), Position(position), DeviceTag(device));
         Ok(SyncToken { era, position, to_device, device, typing })
     }

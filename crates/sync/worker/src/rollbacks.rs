@@ -15,8 +15,8 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 pub struct Rollbacks(watch::Sender<Option<ReportLoss>>);
 
 impl Rollbacks {
-    pub fn note(&self, &SyncToken { era, position, .. }: &SyncToken, fenced: &Frontier) {
-        if fenced.shows_new_loss(era, position) {
+    pub fn note(&self, token @ &SyncToken { era, position, .. }: &SyncToken, fenced: &Frontier) {
+        if !token.is_of_synapse() && fenced.shows_new_loss(era, position) {
             self.0.send_replace(Some(ReportLoss { era, position }));
         }
     }

@@ -69,6 +69,7 @@ impl Builder {
     /// Hosts whichever partitions the map places on this node, until its network closes.
     pub fn start(mut self, host: &Host, cluster: &Cluster) {
         self.command(crate::licences::bar);
+        crate::moving::register(&mut self);
         let store = Store(Arc::new(Shared {
             builder: self,
             cluster: cluster.clone(),

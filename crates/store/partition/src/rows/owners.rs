@@ -25,6 +25,8 @@ const LISTED: &[(Whose, &[TableNo])] = {
             Whose::Part(0),
             &[
                 Stamps,
+                MoveSteps,
+                MoveNotes,
                 ListedRooms,
                 Errands,
                 ErrandItems,

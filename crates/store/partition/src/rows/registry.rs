@@ -31,6 +31,8 @@ pub enum TableNo {
     LateSweep = 520,
     Halves = 540,
     BarredLicences = 565,
+    MoveSteps = 610,
+    MoveNotes = 611,
 
     // store/history
     Events = 16,
@@ -82,6 +84,7 @@ pub enum TableNo {
 
     // store/rooms
     RoomHeads = 64,
+    MovedOrderings = 612,
     WaitingState = 511,
     GraphNodes = 65,
     EventNumbers = 66,

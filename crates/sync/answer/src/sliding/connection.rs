@@ -8,7 +8,7 @@ use halyard_model::{Error, Position, Result};
 use serde::{Deserialize, Serialize};
 
 use super::{Labels, ListRequest, Request, Subscription, fingerprint};
-use crate::{Few, Settings, SyncToken, Tokens, token::Extension};
+use crate::{Few, Settings, SyncToken, Tokens, synapse_ordering, token::Extension};
 
 const MOST_WINDOWS: usize = 4;
 
@@ -98,7 +98,13 @@ impl Connection {
 
     pub fn parse(tokens: &Tokens, request: &Request, pos: &str) -> Result<(SyncToken, Self)> {
         let unreadable = || unknown_pos("This server did not issue that pos");
-        let (token, rest) = tokens.parse_extended(pos).ok_or_else(unreadable)?;
+        let Some((token, rest)) = tokens.parse_extended(pos) else {
+            // A client that only started again would never hear of the rooms that it has left.
+            pos.split_once('/')
+                .and_then(|(_, token)| synapse_ordering(token))
+                .ok_or_else(unreadable)?;
+            return Ok((SyncToken::of_synapse(), Self::default()));
+        };
         let connection: Self = postcard::from_bytes(&rest).map_err(|_| unreadable())?;
         match connection.id == request.connection {
             true => Ok((token, connection)),

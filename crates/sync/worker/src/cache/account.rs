@@ -109,7 +109,7 @@ impl Account {
         if_locked: IfLocked,
     ) -> Result<&mut DeviceState> {
         let is_refused = self.is_locked && matches!(if_locked, IfLocked::Refuse);
-        let device = self.session(token_hash).ok_or_else(AccessToken::unknown)?;
+        let device = self.session(token_hash).ok_or_else(|| AccessToken::refusal(token_hash))?;
         if is_refused { Err(Error::locked()) } else { Ok(device) }
     }
 

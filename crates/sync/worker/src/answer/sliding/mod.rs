@@ -164,6 +164,7 @@ impl<B: Backend> Poll<'_, B> {
 
     pub fn check_pos(&self, own: &Own) -> Result<()> {
         match &self.token {
+            Ok(Some(token)) if token.is_of_synapse() => Ok(()),
             Ok(Some(token)) if self.sliding.is_some() && token.device != own.tag => {
                 Err(unknown_pos("The pos is another device's"))
             }

@@ -1,0 +1,194 @@
+//! What a move from another homeserver writes.
+//!
+//! The importer makes several *passes* over the old server's data. In each it sends an owner a row of
+//! numbered *steps*, each of which is one commit. With a step it leaves *notes* on what that owner has
+//! got, so a later pass, or the same one after a crash, sends only what is new. The cluster keeps the
+//! notes and gives them no meaning.
+//!
+//! A step takes effect once, after those before it, and never once a later pass has begun for its owner.
+//! What the old server decided is taken on its word, and nobody is told of it a second time.
+
+use std::collections::BTreeMap;
+
+use halyard_model::{AccountData, Cursor, Json, Receipt, SignedEvent, StateKey};
+use ruma::{OwnedDeviceId, OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomVersionId};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    Import, Owned, Portable,
+    accounts::{AccountStatus, Backup, PreKey, Profile, SigningKeys},
+    request,
+};
+
+pub type Notes = BTreeMap<String, i64>;
+
+/// Notes that a room leaves by itself: how many events it has got, and in how many keys the
+/// resolution of its tips differs from the state that it was [shown](RoomStep::Show).
+pub const EVENTS_HELD: &str = "events held";
+pub const KEYS_RESOLVED_ANEW: &str = "keys resolved anew";
+
+pub trait Step: Portable {
+    const NAME: &'static str;
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Move<S> {
+    pub owner: String,
+    pub pass: u64,
+    /// From 0 in each pass.
+    pub number: u64,
+    pub step: S,
+    /// `None` removes one.
+    pub notes: Vec<(String, Option<i64>)>,
+}
+
+impl<S> Owned for Move<S> {
+    fn owner(&self) -> &str {
+        &self.owner
+    }
+}
+
+impl<S: Step> Import for Move<S> {
+    const NAME: &'static str = S::NAME;
+}
+
+/// It only leaves notes.
+impl Step for () {
+    const NAME: &'static str = "Command.MoveNotes";
+}
+
+/// Each owner's, in the order asked for. All must be on one partition. They may be from after the horizon.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadNotes {
+    pub owners: Vec<String>,
+}
+request!(Query ReadNotes in Bulk -> Vec<Notes>);
+
+/// The next few of one partition's owners that have had a step, of those that start with `prefix`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListMoved {
+    pub prefix: String,
+    pub after: String,
+}
+request!(Query ListMoved in Bulk -> Vec<String>);
+
+/// The place of the first event that the old server got after `ordering`, which its tokens name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindMoved {
+    pub room: OwnedRoomId,
+    pub ordering: i64,
+}
+request!(Query FindMoved by room -> Option<Cursor>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum RoomStep {
+    /// Each after its auth events and the events of its state. Those that are held are skipped.
+    /// The room takes no other event from then until it is [settled](Self::Settle).
+    Events(RoomVersionId, Vec<MovedEvent>),
+    Receipt(Receipt),
+    /// Makes these events current state.
+    Show(Vec<OwnedEventId>),
+    /// Only those who were joined at an event of this user's can read it.
+    Erase(OwnedUserId),
+    /// Gives the room its tips, and their resolution as its state. `watchers` have their own push rules.
+    Settle {
+        tips: Vec<OwnedEventId>,
+        is_listed: bool,
+        watchers: Vec<OwnedUserId>,
+    },
+    /// Lays a local user's membership over the state of a room that we are not in.
+    Outside {
+        event: OwnedEventId,
+        stripped_state: Option<Json>,
+    },
+    Forget(OwnedUserId),
+    /// Queues an event for servers that have not got it.
+    Owe(OwnedEventId, Vec<OwnedServerName>),
+}
+
+impl Step for RoomStep {
+    const NAME: &'static str = "Command.MoveRoom";
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MovedEvent {
+    /// As canonical JSON.
+    pub event: SignedEvent,
+    pub fate: Fate,
+    /// `None` for an outlier.
+    pub state_before: Option<StateBefore>,
+    /// When the old server got it. It is negative for backfill.
+    pub ordering: i64,
+    /// It is a redaction that may erase another server's event.
+    pub has_power: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Fate {
+    Accepted,
+    /// Accepted, and kept from clients.
+    Unshown,
+    SoftFailed,
+    Rejected,
+    /// An invite, knock or leave that came from outside the room, and was not checked.
+    OutOfBand,
+}
+
+/// The state after `base`, or the empty one, with `changes`.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct StateBefore {
+    pub base: Option<OwnedEventId>,
+    pub changes: Vec<(StateKey, Option<OwnedEventId>)>,
+}
+
+/// Each replaces what the account has of its kind.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum AccountPart {
+    /// It comes first.
+    Identity {
+        password_hash: Option<String>,
+        status: AccountStatus,
+        profile: Profile,
+        uploaded_bytes: u64,
+        /// The last change of keys that other servers may know.
+        key_stream: u64,
+    },
+    Device {
+        device: OwnedDeviceId,
+        /// `None` if nobody is logged in to it.
+        token_hash: Option<[u8; 32]>,
+        display_name: Option<String>,
+        last_seen_ts: u64,
+        keys: Option<Json>,
+    },
+    NoDevice(OwnedDeviceId),
+    PreKeys {
+        device: OwnedDeviceId,
+        one_time: Vec<PreKey>,
+        /// Each with whether it has been given out.
+        fallback: Vec<(PreKey, bool)>,
+    },
+    /// Unless it `continues` an earlier part, it empties the inbox first.
+    Mail {
+        device: OwnedDeviceId,
+        continues: bool,
+        events: Vec<Json>,
+    },
+    /// With the master keys of others that the user has signed.
+    SigningKeys(SigningKeys, Vec<(OwnedUserId, Json)>),
+    Data(AccountData),
+    Filter(String, Json),
+    /// `None` for a deleted version.
+    Backup(u64, Option<Backup>),
+    /// By session. Unless it `continues` an earlier part, it deletes the room's keys first.
+    BackupKeys {
+        version: u64,
+        room: OwnedRoomId,
+        continues: bool,
+        keys: Vec<(String, Json)>,
+    },
+}
+
+impl Step for Vec<AccountPart> {
+    const NAME: &'static str = "Command.MoveAccount";
+}

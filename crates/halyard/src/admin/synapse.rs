@@ -1,0 +1,64 @@
+//! `halyard admin import-synapse`.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, ensure};
+use halyard_cluster::Cluster;
+use halyard_model::Role;
+use halyard_synapse::{Settings, Stage};
+
+use super::remote::Remote;
+use crate::config::Config;
+
+#[derive(clap::Args)]
+#[group(id = "synapse")]
+pub struct Args {
+    /// Synapse's homeserver.yaml, and any further file or folder that it is started with
+    #[arg(required = true, value_name = "SYNAPSE_CONFIG")]
+    files: Vec<PathBuf>,
+    /// Read everything, and list what would come and what would not. This needs no cluster
+    #[arg(long, conflicts_with = "last")]
+    dry_run: bool,
+    /// Synapse has stopped: bring the rest, compare, and end the move
+    #[arg(long)]
+    last: bool,
+    /// End the move although what is listed as damaged stays behind
+    #[arg(long, requires = "last")]
+    accept_damage: bool,
+}
+
+pub async fn run(args: Args, configs: impl FnOnce() -> Result<Vec<Config>>) -> Result<()> {
+    let settings = Settings::read(&args.files)?;
+    if args.dry_run {
+        let report = halyard_synapse::dry_run(settings).await?;
+        println!("{report}This was a dry run, and wrote nothing.");
+        ensure!(!report.has_damage(), "what is listed as damaged would stay behind");
+        return Ok(());
+    }
+    // Only a sync node's file need say where media goes.
+    let config = configs()?.into_iter().min_by_key(|it| !it.node.has(Role::Sync));
+    let Remote { config, network } = Remote::new(config.expect("a cluster has a node"))?;
+    ensure!(
+        config.server_name == settings.server_name,
+        "Synapse is {}, and this cluster is {}. Events and ids hold the name, so it must stay",
+        settings.server_name,
+        config.server_name
+    );
+    let cluster = Cluster::visit(network, config.log_addresses()).await?;
+    let stage =
+        if args.last { Stage::Last { accepts_damage: args.accept_damage } } else { Stage::Ahead };
+    let report = halyard_synapse::import(settings, cluster, config.media.open()?, stage).await?;
+    print!("{report}");
+    ensure!(
+        args.accept_damage || !report.has_damage(),
+        "all has come but what is listed as damaged. Mend that and run this again, or give the last \
+         pass --accept-damage"
+    );
+    match stage {
+        Stage::Ahead => println!("Run this again to catch up, or stop Synapse and add --last."),
+        Stage::Last { .. } => {
+            println!("The move has ended. Send clients and other servers to Halyard.")
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,105 @@
+//! An account's steps in a [move from another homeserver](halyard_protocol::moving).
+
+use halyard_model::{AccountChange, Error, Life, Result, Session};
+use halyard_partition::{Builder, Txn};
+use halyard_protocol::{
+    accounts::{AccountStatus, Credentials, Login},
+    moving::AccountPart,
+};
+use ruma::UserId;
+
+use crate::{
+    account_data, backup, devices, inbox, pre_keys,
+    signed::SignedKey,
+    tables::{
+        ACCOUNTS, AccountRow, BACKUP_KEYS, BACKUPS, DEVICES, DeviceRow, ERASED, FILTERS,
+        KEY_STREAMS, LOCKED, SIGNED_MASTER_KEYS, SIGNING_KEYS, UPLOADED_BYTES,
+    },
+};
+
+pub fn register(builder: &mut Builder) {
+    builder.step(|txn, user, parts: Vec<AccountPart>| {
+        let user = UserId::parse(user).map_err(Error::invalid_param)?;
+        if !txn.has_moved_in() {
+            if ACCOUNTS.contains(txn, &user) {
+                return Err(Error::forbidden(
+                    "the name has an account here that no import brought",
+                ));
+            }
+            devices::list(txn, &user, Vec::new());
+        }
+        parts.into_iter().try_for_each(|part| take(txn, &user, part))
+    });
+}
+
+fn take(txn: &mut Txn, user: &UserId, part: AccountPart) -> Result<()> {
+    match part {
+        AccountPart::Identity { password_hash, status, profile, uploaded_bytes, key_stream } => {
+            let deactivated = matches!(status, AccountStatus::Deactivated | AccountStatus::Erased);
+            let credentials = Credentials { password_hash, deactivated };
+            ACCOUNTS.put(txn, user, &AccountRow { credentials, profile });
+            for (table, marks) in [(LOCKED, AccountStatus::Locked), (ERASED, AccountStatus::Erased)]
+            {
+                if status == marks {
+                    table.put(txn, user, &());
+                } else if table.contains(txn, user) {
+                    table.delete(txn, user);
+                }
+            }
+            if status == AccountStatus::Erased {
+                crate::erasing::begin(txn, user);
+            }
+            UPLOADED_BYTES.put(txn, user, &uploaded_bytes);
+            KEY_STREAMS.put(txn, user, key_stream);
+            txn.publish_account(user, AccountChange::Locked(status == AccountStatus::Locked));
+        }
+        AccountPart::Device { device, token_hash, display_name, last_seen_ts: ts, keys } => {
+            let keys =
+                keys.map(|keys| SignedKey::parse(&keys).map(|it| it.to_json())).transpose()?;
+            DEVICES.put(txn, (user, &device), &DeviceRow { display_name, last_login_ts: ts, keys });
+            // Tokens are hashed by another function, so none has this hash.
+            let of_nobody = || blake3::hash(format!("{user} {device}").as_bytes()).into();
+            let session = Session { token_hash: token_hash.unwrap_or_else(of_nobody), device };
+            devices::log_in(txn, user, Login { session, display_name: None, ts, life: Life(0) });
+        }
+        AccountPart::NoDevice(device) => {
+            let mut others = devices::all(txn, user);
+            others.retain(|other| *other != device);
+            devices::list(txn, user, others);
+            devices::remove(txn, user, device);
+        }
+        AccountPart::PreKeys { device, one_time, fallback } => {
+            devices::find(txn, user, &device)?;
+            pre_keys::replace(txn, (user, &device), one_time, fallback)?;
+        }
+        AccountPart::Mail { device, continues, events } => {
+            devices::find(txn, user, &device)?;
+            if !continues {
+                inbox::clear(txn, user, &device);
+            }
+            inbox::append(txn, user, &device, events);
+        }
+        AccountPart::SigningKeys(own, signed) => {
+            for key in [&own.master, &own.self_signing, &own.user_signing].into_iter().flatten() {
+                SignedKey::parse(key)?;
+            }
+            SIGNING_KEYS.put(txn, user, &own);
+            for (owner, master) in signed {
+                let master = SignedKey::parse(&master)?;
+                SIGNED_MASTER_KEYS.put(txn, (user, &owner, master.digest()), &master.to_json());
+            }
+        }
+        AccountPart::Data(data) => account_data::set(txn, user, data)?,
+        AccountPart::Filter(id, filter) => FILTERS.put(txn, (user, &id), &filter),
+        AccountPart::Backup(version, None) => backup::discard(txn, user, version),
+        AccountPart::Backup(version, backup) => BACKUPS.put(txn, (user, version), &backup),
+        AccountPart::BackupKeys { version, room, continues, keys } => {
+            let table = BACKUP_KEYS.without_undo();
+            if !continues {
+                table.clear(txn, (user, version, &room));
+            }
+            keys.iter().for_each(|(id, key)| table.put(txn, (user, version, &room, id), key));
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,173 @@
+//! Inboxes and key backups. They can be large, so one is read only if its summary has changed, and then
+//! a page at a time.
+
+use std::collections::HashMap;
+
+use anyhow::Result;
+use halyard_model::Json;
+use halyard_protocol::{accounts::Backup, moving::AccountPart};
+use itertools::Itertools;
+use ruma::{OwnedDeviceId, OwnedRoomId, OwnedUserId};
+use serde_json::json;
+use tokio::sync::Semaphore;
+
+use super::{Account, Batch};
+use crate::{
+    Pass,
+    database::Parameter::{self, Number},
+    target::digest,
+};
+
+pub const MAIL: &str = "inbox of ";
+const ROWS_A_PART: usize = 200;
+const ROWS_A_FLUSH: usize = 2000;
+/// How many accounts have a page in memory.
+static READERS: Semaphore = Semaphore::const_new(64);
+
+const INBOXES: &str = "SELECT user_id, device_id, count(*), max(stream_id) FROM device_inbox
+    WHERE user_id = ANY($1) GROUP BY user_id, device_id";
+/// Several messages can share a stream id, so a page ends with a whole one.
+const MESSAGES: &str = "SELECT stream_id, message_json FROM device_inbox
+    WHERE user_id = $1 AND device_id = $2 AND stream_id IN (SELECT stream_id FROM device_inbox
+        WHERE user_id = $1 AND device_id = $2 AND stream_id > $3 ORDER BY stream_id LIMIT $4)
+    ORDER BY stream_id";
+const BACKUPS: &str = "SELECT user_id, version, algorithm, auth_data, etag, deleted
+    FROM e2e_room_keys_versions WHERE user_id = ANY($1)";
+const BACKED_UP_ROOMS: &str =
+    "SELECT DISTINCT room_id FROM e2e_room_keys WHERE user_id = $1 AND version = $2";
+const BACKED_UP_KEYS: &str =
+    "SELECT session_id, first_message_index, forwarded_count, is_verified, session_data
+    FROM e2e_room_keys WHERE user_id = $1 AND version = $2 AND room_id = $3 ORDER BY session_id";
+
+pub enum Store {
+    /// With a digest of its length and its newest message.
+    Inbox(OwnedDeviceId, i64),
+    /// `None` for a deleted version. Its keys have not been counted.
+    Backup(u64, Option<Backup>),
+}
+
+impl Batch<'_> {
+    pub(super) async fn stores(&self) -> Result<HashMap<OwnedUserId, Vec<Store>>> {
+        let mut inboxes: Vec<(OwnedUserId, OwnedDeviceId, i64, i64)> =
+            self.pass.database.rows(INBOXES, &self.users).await?;
+        let backups: Vec<(_, _, _, _, Option<u64>, bool)> =
+            self.pass.database.rows(BACKUPS, &self.users).await?;
+        // Those that have been emptied since an earlier pass.
+        for Account { user, notes, .. } in self.accounts.values() {
+            let sent = notes.keys().filter_map(|name| name.strip_prefix(MAIL));
+            inboxes.extend(sent.map(|device| (user.clone(), device.into(), 0, 0)));
+        }
+        let inboxes = inboxes.into_iter().unique_by(|it| (it.0.clone(), it.1.clone())).map(
+            |(user, device, count, newest)| (user, Store::Inbox(device, digest(&(count, newest)))),
+        );
+        let backups =
+            backups.into_iter().map(|(user, version, algorithm, auth_data, etag, is_deleted)| {
+                let backup =
+                    Backup { version, algorithm, auth_data, count: 0, etag: etag.unwrap_or(0) };
+                (user, Store::Backup(version, (!is_deleted).then_some(backup)))
+            });
+        Ok(inboxes.chain(backups).into_group_map())
+    }
+}
+
+impl Account<'_> {
+    /// Sends all that is due.
+    pub(super) async fn send_with(&mut self, pass: &Pass, stores: Vec<Store>) -> Result<()> {
+        let mut reading = None;
+        for store in stores {
+            let (name, summary) = match &store {
+                Store::Inbox(device, _) if !self.devices.contains_key(device) => continue,
+                Store::Inbox(device, summary) => (format!("{MAIL}{device}"), *summary),
+                Store::Backup(version, backup) => (format!("backup {version}"), digest(backup)),
+            };
+            if self.is_erased || self.notes.get(&name) == Some(&summary) {
+                continue;
+            }
+            if reading.is_none() {
+                reading = Some(READERS.acquire().await?);
+            }
+            match store {
+                Store::Inbox(device, _) => self.add_inbox(pass, device).await?,
+                Store::Backup(version, mut backup) => {
+                    if let Some(backup) = &mut backup {
+                        backup.count = self.add_backup_keys(pass, version).await?;
+                    }
+                    self.push(AccountPart::Backup(version, backup));
+                }
+            }
+            self.note(name, Some(summary));
+        }
+        self.flush(pass).await
+    }
+
+    fn push(&mut self, part: AccountPart) {
+        self.unsent.push((vec![part], Vec::new()));
+    }
+
+    async fn add_inbox(&mut self, pass: &Pass, device: OwnedDeviceId) -> Result<()> {
+        let mut after = None;
+        loop {
+            let (from, limit) = (Number(after.unwrap_or(i64::MIN)), Number(ROWS_A_PART as i64));
+            let page = [Parameter::text(&self.user), Parameter::text(&device), from, limit];
+            let (ids, events): (Vec<_>, Vec<_>) =
+                pass.database.rows::<(i64, Json)>(MESSAGES, &page).await?.into_iter().unzip();
+            pass.report.brought("to-device messages", events.len());
+            self.push(AccountPart::Mail {
+                device: device.clone(),
+                continues: after.is_some(),
+                events,
+            });
+            after = ids.last().copied();
+            if after.is_none() {
+                return Ok(());
+            } else if self.unsent.len() * ids.len() > ROWS_A_FLUSH {
+                self.flush(pass).await?;
+            }
+        }
+    }
+
+    /// Each room's keys are a part, so a backup that has gained a few is not sent whole. Counts them all.
+    async fn add_backup_keys(&mut self, pass: &Pass, version: u64) -> Result<u64> {
+        let (backup, prefix) = (
+            [Parameter::text(&self.user), Number(version as i64)],
+            format!("backup {version} of "),
+        );
+        let rooms: Vec<(OwnedRoomId,)> = pass.database.rows(BACKED_UP_ROOMS, &backup).await?;
+        let sent = self.notes.keys().filter_map(|name| name.strip_prefix(&prefix)?.try_into().ok());
+        let rooms = Vec::from_iter(rooms.into_iter().map(|(room,)| room).chain(sent).unique());
+        let (mut count, mut unsent) = (0, 0);
+        for room in rooms {
+            let of_room = [&backup[..], &[Parameter::text(&room)]].concat();
+            let rows: Vec<(String, i64, i64, bool, Json)> =
+                pass.database.rows(BACKED_UP_KEYS, &of_room).await?;
+            let keys = Vec::from_iter(rows.into_iter().map(
+                |(session, index, forwarded, is_verified, data)| {
+                    let key = json!({
+                        "first_message_index": index,
+                        "forwarded_count": forwarded,
+                        "is_verified": is_verified,
+                        "session_data": data.to_raw(),
+                    });
+                    (session, Json::of(&key))
+                },
+            ));
+            let pages = keys.chunks(ROWS_A_PART).pad_using(1, |_| &[]).enumerate();
+            let parts = Vec::from_iter(pages.map(|(nth, keys)| AccountPart::BackupKeys {
+                version,
+                room: room.clone(),
+                continues: nth > 0,
+                keys: keys.to_vec(),
+            }));
+            count += keys.len() as u64;
+            if self.set(format!("{prefix}{room}"), parts) {
+                pass.report.brought("backed-up room keys", keys.len());
+                unsent += keys.len();
+            }
+            if unsent > ROWS_A_FLUSH {
+                self.flush(pass).await?;
+                unsent = 0;
+            }
+        }
+        Ok(count)
+    }
+}

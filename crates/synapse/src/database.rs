@@ -1,0 +1,86 @@
+//! Reads PostgreSQL or SQLite by the same queries, which are written for PostgreSQL.
+//!
+//! Connections are read-only. Each query stands alone, so none holds up Synapse or its vacuum for long.
+
+pub mod postgres;
+mod row;
+mod sqlite;
+
+use std::{path::PathBuf, sync::Arc};
+
+use anyhow::{Context, Result};
+use parking_lot::Mutex;
+pub use row::{Cell, FromRow, Parameter};
+use tokio::sync::Semaphore;
+
+use crate::Report;
+
+const CONNECTIONS: usize = 8;
+
+#[derive(Clone)]
+pub enum Address {
+    Postgres(Arc<postgres::Address>),
+    Sqlite(PathBuf),
+}
+
+enum Connection {
+    Postgres(postgres::Connection),
+    Sqlite(rusqlite::Connection),
+}
+
+pub struct Database {
+    pub address: Address,
+    idle: Mutex<Vec<Connection>>,
+    turns: Semaphore,
+    report: Arc<Report>,
+}
+
+impl Database {
+    pub fn new(address: Address, report: Arc<Report>) -> Self {
+        Self { address, idle: Mutex::default(), turns: Semaphore::new(CONNECTIONS), report }
+    }
+
+    /// A row that does not have the type `R` is reported by its first column, which must be no secret.
+    pub async fn rows<R: FromRow>(&self, sql: &str, parameters: &[Parameter]) -> Result<Vec<R>> {
+        let rows = self.cells(sql, parameters).await?;
+        let rows = rows.with_context(|| format!("cannot read Synapse's table {}", table(sql)))?;
+        let sound = rows.into_iter().filter_map(|row| {
+            let name = row[0].clone();
+            let damaged = |why: &_| self.report.damaged(format!("{}, at {name}", table(sql)), why);
+            R::from_row(row).inspect_err(damaged).ok()
+        });
+        Ok(sound.collect())
+    }
+
+    /// For a count or the like. Null is 0.
+    pub async fn number(&self, sql: &str, parameters: &[Parameter]) -> Result<i64> {
+        let rows = self.rows::<(Option<i64>,)>(sql, parameters).await?;
+        Ok(rows.first().and_then(|row| row.0).unwrap_or(0))
+    }
+
+    /// The outer error is that of connecting.
+    async fn cells(&self, sql: &str, parameters: &[Parameter]) -> Result<Result<Vec<Vec<Cell>>>> {
+        let _turn = self.turns.acquire().await?;
+        let idle = self.idle.lock().pop();
+        let mut connection = match (idle, &self.address) {
+            (Some(idle), _) => idle,
+            (None, Address::Postgres(address)) => Connection::Postgres(address.connect().await?),
+            (None, Address::Sqlite(file)) => Connection::Sqlite(sqlite::open(file)?),
+        };
+        let rows = match &mut connection {
+            Connection::Postgres(it) => it.query(sql, parameters).await,
+            Connection::Sqlite(it) => {
+                tokio::task::block_in_place(|| sqlite::query(it, sql, parameters))
+            }
+        };
+        self.idle.lock().push(connection);
+        Ok(rows)
+    }
+}
+
+/// The first table that a query names outside brackets.
+fn table(sql: &str) -> &str {
+    let is_outside = |before: &str| before.matches('(').count() == before.matches(')').count();
+    let from = sql.match_indices("FROM").find(|(at, _)| is_outside(&sql[..*at]));
+    from.and_then(|(at, _)| sql[at..].split_whitespace().nth(1)).unwrap_or_default()
+}

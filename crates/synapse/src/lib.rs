@@ -1,0 +1,155 @@
+//! Moves a Synapse's data into a running cluster of the same name. It only reads what is Synapse's.
+//!
+//! A move takes any number of [passes](halyard_protocol::moving) while Synapse runs, and a last one
+//! once it has stopped. Each sends what differs from the notes that earlier ones left:
+//!
+//! | Of | The note is |
+//! |---|---|
+//! | A room's events and receipts, which only accumulate | How far in Synapse's streams the room has come |
+//! | Each part of an account, which is overwritten | A digest of it |
+//! | A file | That it was copied |
+//!
+//! So no pass needs a snapshot or holds a lock, and one that is cut short is simply run again.
+//! Only the last makes rooms writable, starts pushes and sends anything to other servers.
+
+mod accounts;
+mod database;
+mod files;
+mod names;
+mod pushers;
+mod report;
+mod rooms;
+mod schema;
+mod servers;
+mod settings;
+mod target;
+
+use std::{sync::Arc, time::Duration};
+
+use anyhow::{Result, ensure};
+use halyard_cluster::Cluster;
+use halyard_media::Media;
+use halyard_model::now_ms;
+use ruma::UserId;
+use tokio::task::JoinSet;
+
+use crate::{database::Database, target::Target};
+pub use crate::{report::Report, settings::Settings};
+
+/// The owner of the notes on the move as a whole.
+const MOVE: &str = "the move";
+const PASS: &str = "pass";
+const HAS_ENDED: &str = "has ended";
+const PROGRESS_EVERY: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Stage {
+    /// Synapse may be running.
+    Ahead,
+    /// The move ends with this pass, unless it finds damage that is not accepted.
+    Last { accepts_damage: bool },
+}
+
+struct Pass {
+    settings: Settings,
+    database: Database,
+    target: Target,
+    report: Arc<Report>,
+    is_last: bool,
+}
+
+/// Reads all that a move would, and writes nothing.
+pub async fn dry_run(settings: Settings) -> Result<Arc<Report>> {
+    let pass = Pass::open(settings, Target::default(), true).await?;
+    pass.copy_all().await?;
+    Ok(pass.report.clone())
+}
+
+pub async fn import(
+    settings: Settings,
+    cluster: Cluster,
+    media: &'static Media,
+    stage: Stage,
+) -> Result<Arc<Report>> {
+    let mut target = Target { cluster: Some(cluster), media: Some(media), pass: 0 };
+    let notes = target.notes(vec![MOVE.into()]).await?.remove(0);
+    ensure!(
+        !notes.contains_key(HAS_ENDED),
+        "the move into this cluster has ended. Another pass could bring back sessions and keys that \
+         have been used up since. To move again, start with an empty cluster"
+    );
+    target.pass = now_ms().max(notes.get(PASS).map_or(0, |last| *last as u64 + 1));
+    let pass = Pass::open(settings, target, stage != Stage::Ahead).await?;
+    let before =
+        if pass.is_last { Some(schema::require_rest(&pass.database).await?) } else { None };
+    let mut whole = pass.target.steps_for(MOVE);
+    whole.note(PASS, Some(pass.target.pass as i64)).await?;
+    pass.copy_all().await?;
+    if let Stage::Last { accepts_damage } = stage {
+        ensure!(
+            before == Some(schema::require_rest(&pass.database).await?),
+            "Synapse's database changed during the last pass. Stop Synapse, and run this again"
+        );
+        if accepts_damage || !pass.report.has_damage() {
+            whole.note(HAS_ENDED, Some(1)).await?;
+        }
+    }
+    Ok(pass.report.clone())
+}
+
+impl Pass {
+    async fn open(settings: Settings, target: Target, is_last: bool) -> Result<Arc<Self>> {
+        let report = Arc::new(Report::default());
+        let database = Database::new(settings.database.clone(), report.clone());
+        schema::require_known(&database).await?;
+        Ok(Arc::new(Self { settings, database, target, report, is_last }))
+    }
+
+    async fn copy_all(self: &Arc<Self>) -> Result<()> {
+        let copying = async {
+            schema::list_left_behind(self).await?;
+            servers::copy_keys(self).await?;
+            // A room that is settled asks its members' accounts for their keywords.
+            accounts::copy(self).await?;
+            tokio::try_join!(rooms::copy(self), files::copy(self))?;
+            if self.is_last {
+                names::copy(self).await?;
+                // After the rooms, whose history would otherwise be pushed.
+                pushers::copy(self).await?;
+                servers::copy_debts(self).await?;
+            }
+            Ok(())
+        };
+        let showing = async {
+            loop {
+                tokio::time::sleep(PROGRESS_EVERY).await;
+                eprintln!("{}", self.report.progress());
+            }
+        };
+        tokio::select! { done = copying => done, never = showing => never }
+    }
+
+    fn is_local(&self, user: &UserId) -> bool {
+        user.server_name() == self.settings.server_name
+    }
+
+    /// Works on so many items at once, on all cores, until one fails.
+    async fn for_each<T, Work: Future<Output = Result<()>> + Send + 'static>(
+        self: &Arc<Self>,
+        at_once: usize,
+        items: impl IntoIterator<Item = T>,
+        work: impl Fn(Arc<Self>, T) -> Work,
+    ) -> Result<()> {
+        let mut running = JoinSet::new();
+        for item in items {
+            if running.len() == at_once {
+                running.join_next().await.expect("some are running")??;
+            }
+            running.spawn(work(self.clone(), item));
+        }
+        while let Some(ended) = running.join_next().await {
+            ended??;
+        }
+        Ok(())
+    }
+}

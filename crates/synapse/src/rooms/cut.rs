@@ -1,0 +1,177 @@
+//! A room as it stood when Synapse stopped: its state, its tips, and its users who are outside it.
+
+use std::{collections::HashSet, sync::Arc};
+
+use anyhow::Result;
+use halyard_model::{Event, Json, MEMBER};
+use halyard_protocol::{
+    history::ReadState,
+    moving::{EVENTS_HELD, KEYS_RESOLVED_ANEW, Notes, ReadNotes, RoomStep},
+};
+use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, UserId};
+use serde_json::Value;
+
+use super::{Common, Room};
+use crate::{
+    Pass,
+    database::Parameter,
+    target::{NewNotes, digest, unless_refused},
+};
+
+/// Holds a digest of the cut that the room has got, until it gets more events.
+pub const NOTE: &str = "cut";
+
+const STATE: &str =
+    "SELECT event_id FROM current_state_events WHERE room_id = $1 ORDER BY type, state_key";
+const TIPS: &str =
+    "SELECT event_id FROM event_forward_extremities WHERE room_id = $1 ORDER BY event_id";
+const MEMBERS: &str = "SELECT c.user_id, c.event_id, c.membership, m.forgotten,
+        CASE WHEN c.membership IN ('invite', 'knock')
+            THEN (SELECT json FROM event_json j WHERE j.event_id = c.event_id) END
+    FROM local_current_membership c LEFT JOIN room_memberships m ON m.event_id = c.event_id
+    WHERE c.room_id = $1 ORDER BY c.user_id";
+
+pub struct Cut {
+    /// Synapse keeps none for a room that it is not in.
+    state: Vec<OwnedEventId>,
+    tips: Vec<OwnedEventId>,
+    /// Local users with their event, their membership, whether they forgot the room, and an invite's text.
+    members: Vec<(OwnedUserId, OwnedEventId, String, bool, Option<Value>)>,
+    events: i64,
+}
+
+impl Cut {
+    pub async fn read(pass: &Pass, room: &Room) -> Result<Self> {
+        let (database, id) = (&pass.database, &[Parameter::text(&room.id)]);
+        let ids = |rows: Vec<(OwnedEventId,)>| rows.into_iter().map(|(id,)| id).collect();
+        let cut = Self {
+            state: ids(database.rows(STATE, id).await?),
+            tips: ids(database.rows(TIPS, id).await?),
+            members: database.rows(MEMBERS, id).await?,
+            events: database.number("SELECT count(*) FROM events WHERE room_id = $1", id).await?,
+        };
+        if cut.tips.is_empty() && !cut.state.is_empty() {
+            pass.report.damaged(&room.id, "it has no forward extremity, so nobody can write to it");
+        }
+        Ok(cut)
+    }
+
+    pub fn steps(
+        &self,
+        common: &Common,
+        room: &Room,
+        has_new_events: bool,
+    ) -> Vec<(RoomStep, NewNotes)> {
+        let mut steps =
+            Vec::from_iter((!self.state.is_empty()).then(|| RoomStep::Show(self.state.clone())));
+        let watchers =
+            self.members.iter().filter(|it| it.2 == "join" && common.watchers.contains(&it.0));
+        let watchers = watchers.map(|it| it.0.clone()).collect();
+        steps.push(RoomStep::Settle {
+            tips: self.tips.clone(),
+            is_listed: room.is_listed,
+            watchers,
+        });
+        let state = HashSet::<_>::from_iter(&self.state);
+        for (user, event, membership, has_forgotten, json) in &self.members {
+            if !state.contains(event) {
+                let stripped =
+                    json.as_ref().map(|it| &it["unsigned"][format!("{membership}_room_state")]);
+                let stripped_state = stripped.map(|events| Json::of(&stripped_state(events)));
+                steps.push(RoomStep::Outside { event: event.clone(), stripped_state });
+            }
+            steps.extend(common.erased.contains(user).then(|| RoomStep::Erase(user.clone())));
+            if *has_forgotten && ["leave", "ban"].contains(&membership.as_str()) {
+                steps.push(RoomStep::Forget(user.clone()));
+            }
+        }
+        steps.extend(room.owed.iter().cloned());
+        let digest = digest(&steps);
+        if !has_new_events && room.notes.get(NOTE) == Some(&digest) {
+            return Vec::new();
+        }
+        let mut steps = Vec::from_iter(steps.into_iter().map(|step| (step, NewNotes::new())));
+        steps.last_mut().expect("one settles the room").1.push((NOTE.into(), Some(digest)));
+        steps
+    }
+
+    /// Reads the room's state back as a worker would.
+    pub async fn compare(&self, pass: &Pass, room: &Room) -> Result<()> {
+        let Some((state, notes)) = read_back(pass, &room.id).await? else { return Ok(()) };
+        let [held, resolved_anew] =
+            [EVENTS_HELD, KEYS_RESOLVED_ANEW].map(|it| notes.get(it).copied().unwrap_or(0));
+        let ours = HashSet::<_>::from_iter(state.iter().map(|event| &event.id));
+        let own = HashSet::<_>::from_iter(self.members.iter().map(|member| &member.1));
+        let theirs = HashSet::<_>::from_iter(&self.state);
+        // A membership from outside may lie over one key of Synapse's state.
+        let is_same = own.is_subset(&ours)
+            && theirs.difference(&ours).count() <= own.difference(&theirs).count()
+            && (theirs.is_empty() || ours.difference(&theirs).all(|id| own.contains(id)));
+        let (id, events, report) = (&room.id, self.events, &pass.report);
+        if held < events {
+            report.damaged(id, format!("it has {held} of Synapse's {events} events"));
+        } else if !is_same && resolved_anew > 0 {
+            report.changed(format!(
+                "{id}: its tips resolve to another state here, in {resolved_anew} keys"
+            ));
+        } else if !is_same {
+            report.damaged(id, "its state differs from Synapse's");
+        } else if held > events {
+            report.changed(format!(
+                "{id} keeps {} events that Synapse purged after they were copied",
+                held - events
+            ));
+        } else {
+            report.agrees();
+        }
+        Ok(())
+    }
+}
+
+/// From room version 12 an invite brings whole events.
+fn stripped_state(events: &Value) -> Vec<Value> {
+    let events = events.as_array().into_iter().flatten().filter_map(Value::as_object);
+    let is_kept = |name: &str| ["type", "state_key", "sender", "content"].contains(&name);
+    events
+        .map(|event| event.clone().into_iter().filter(|(name, _)| is_kept(name)).collect())
+        .collect()
+}
+
+/// `None` in a dry run.
+async fn read_back(pass: &Pass, room: &OwnedRoomId) -> Result<Option<(Vec<Arc<Event>>, Notes)>> {
+    pass.target
+        .call(|cluster| async move {
+            let log = cluster.frontier().await?;
+            let (at, keys) = (log.position, Vec::new());
+            let all = ReadState {
+                room: room.clone(),
+                at,
+                non_members: true,
+                members: true,
+                keys,
+                deleted: false,
+            };
+            let notes =
+                cluster.read_each(&log, vec![room.to_string()], |owners| ReadNotes { owners });
+            let (state, mut notes) = tokio::try_join!(cluster.read(&log, all), notes)?;
+            Ok(Some((state.events, notes.remove(0))))
+        })
+        .await
+}
+
+/// For a room that Synapse has deleted since an earlier pass. It loses its state, and its users forget it.
+pub async fn close(pass: Arc<Pass>, room: String) -> Result<()> {
+    let Some((state, _)) = read_back(&pass, &room.as_str().try_into()?).await? else {
+        return Ok(());
+    };
+    let members = state.iter().filter(|event| event.kind == MEMBER);
+    let users = members.filter_map(|event| UserId::parse(event.state_key.as_ref()?).ok());
+    let forgets = users.filter(|user| pass.is_local(user)).map(RoomStep::Forget);
+    let steps = [RoomStep::Show(Vec::new())].into_iter().chain(forgets);
+    let steps = Vec::from_iter(steps.map(|step| (step, vec![(NOTE.into(), None)])));
+    pass.report.changed(format!(
+        "{room} was deleted after it was copied. It is closed, and its events stay on disk"
+    ));
+    let closed = super::send(&pass, &mut pass.target.steps_for(&room), steps).await;
+    unless_refused(&pass, &room, closed)
+}

@@ -1,0 +1,92 @@
+//! Whether Synapse's database can be read, whether it rests, and what of it has no place here.
+
+use anyhow::{Result, ensure};
+
+use crate::{
+    Pass,
+    database::{Address, Database, Parameter, postgres::APPLICATION_NAME},
+};
+
+/// The schema that the queries were written for, and a release that has it.
+const SCHEMA: i64 = 96;
+const RELEASE: &str = "1.167";
+
+/// Each with the rows that are counted.
+const LEFT_BEHIND: [(&str, &str); 20] = [
+    ("admins' rights", "users WHERE admin = 1"),
+    ("bans that also hide their target's messages", "room_ban_redactions"),
+    ("blocks on rooms", "blocked_rooms"),
+    ("copies of other servers' files", "remote_media_cache WHERE quarantined_by IS NULL"),
+    ("dehydrated devices", "dehydrated_devices"),
+    ("delayed events", "delayed_events"),
+    ("email addresses and phone numbers", "user_threepids"),
+    ("exemptions from rate limits", "ratelimit_override"),
+    ("expiry times of events", "event_expiry"),
+    ("profiles' further fields", "profiles WHERE fields IS NOT NULL"),
+    ("quarantined files", "local_media_repository WHERE quarantined_by IS NOT NULL"),
+    ("quarantines of other servers' files", "remote_media_cache WHERE quarantined_by IS NOT NULL"),
+    ("refresh tokens", "refresh_tokens"),
+    ("reports of events", "event_reports"),
+    ("reports of rooms", "room_reports"),
+    ("reports of users", "user_reports"),
+    ("single sign-on identities", "user_external_ids"),
+    ("subscriptions to threads", "thread_subscriptions"),
+    ("rooms in application services' directories", "appservice_room_list"),
+    ("transactions owed to application services", "application_services_txns"),
+];
+
+/// Between them they change with whatever a client or another server can write.
+const SIGNS_OF_LIFE: [&str; 9] = [
+    "max(stream_ordering) FROM events",
+    "max(stream_id) FROM receipts_linearized",
+    "max(stream_id) FROM device_inbox",
+    "max(stream_id) FROM device_lists_stream",
+    "max(stream_id) FROM account_data",
+    "max(id) FROM access_tokens",
+    "max(created_ts) FROM local_media_repository",
+    "max(last_seen) FROM devices",
+    "count(*) FROM e2e_one_time_keys_json",
+];
+
+/// A later schema will do for as long as it says that ours can still read it.
+pub async fn require_known(database: &Database) -> Result<()> {
+    let version = database.number("SELECT version FROM schema_version", &[]).await?;
+    ensure!(
+        version >= SCHEMA,
+        "Synapse's database has schema {version}, and this reads {SCHEMA}. Upgrade Synapse to {RELEASE} first"
+    );
+    let oldest = database.number("SELECT compat_version FROM schema_compat_version", &[]).await?;
+    ensure!(
+        oldest <= SCHEMA,
+        "Synapse's database has schema {version}, which is too new. This reads {SCHEMA}, of Synapse \
+         {RELEASE}, and those that can be rolled back to it"
+    );
+    Ok(())
+}
+
+/// Fails if Synapse is seen to run. What it returns stays the same while Synapse does not.
+pub async fn require_rest(database: &Database) -> Result<Vec<i64>> {
+    if matches!(database.address, Address::Postgres(_)) {
+        let sql = "SELECT count(*) FROM pg_stat_activity WHERE datname = current_database()
+            AND usename = current_user AND backend_type = 'client backend' AND application_name <> $1";
+        let others = database.number(sql, &[Parameter::text(APPLICATION_NAME)]).await?;
+        ensure!(
+            others == 0,
+            "Synapse's database has {others} other connections. Stop Synapse and all its workers \
+             before the last pass"
+        );
+    }
+    let mut signs = Vec::new();
+    for sign in SIGNS_OF_LIFE {
+        signs.push(database.number(&format!("SELECT {sign}"), &[]).await?);
+    }
+    Ok(signs)
+}
+
+pub async fn list_left_behind(pass: &Pass) -> Result<()> {
+    for (what, rows) in LEFT_BEHIND {
+        let count = pass.database.number(&format!("SELECT count(*) FROM {rows}"), &[]).await?;
+        pass.report.left_behind(what, count as usize);
+    }
+    Ok(())
+}
