@@ -41,6 +41,8 @@ def driver(library):
         "matrix-js-sdk": [NODE, HERE / "drivers/matrix-js-sdk.js"],
         "matrix-sdk": [MATRIX_SDK, "classic"],
         SLIDING: [MATRIX_SDK, "sliding"],
+        "matrix-sdk-patient": [MATRIX_SDK, "patient"],
+        "matrix-sdk-patient-sliding": [MATRIX_SDK, "patient-sliding"],
         "matrix-sdk-window": [MATRIX_SDK, "window"],
         "hydrogen": [NODE, HERE / "drivers/hydrogen/driver.js"],
     }[library]
@@ -52,6 +54,13 @@ class Device(Program):
     def __init__(self, library, user, directory):
         super().__init__(*driver(library), user.server.url, user.id, PASSWORD, directory)
         self.user = user
+
+    def with_keys(self) -> "Device":
+        user = self.user
+        query = {"device_keys": {user.id: []}}
+        listed = lambda: user.call("POST", "/keys/query", query)["device_keys"][user.id]
+        eventually("it has uploaded its keys", lambda: self.greeting["device"] in listed())
+        return self
 
     def send(self, room, body):
         return self.ask("send", room=room, body=body)
@@ -109,9 +118,6 @@ def log_in(tmp_path_factory):
         def start(library, user):
             device = Device(library, user, tmp_path_factory.mktemp("device"))
             running.callback(device.stop)
-            query = {"device_keys": {user.id: []}}
-            listed = lambda: user.call("POST", "/keys/query", query)["device_keys"][user.id]
-            eventually("it has uploaded its keys", lambda: device.greeting["device"] in listed())
-            return device
+            return device.with_keys()
 
         yield start

@@ -4,28 +4,23 @@ from __future__ import annotations
 
 import asyncio
 import contextlib
-import json
 import os
 import shutil
 import sqlite3
-import ssl
 import sys
 import tempfile
 from collections.abc import Sequence
 from functools import partial
-from ipaddress import ip_network
 from pathlib import Path
 from typing import Self
 
 import aiohttp
-import trustme
 
 from rigs.launch import PATIENCE_S, Command, Port, Process, start_whole
 from rigs.links import Link
+from rigs.synapse import Authority, start_synapse
 
 HALYARD = Path(os.environ["HALYARD"])
-ALL_BUT_LOOPBACK = list(ip_network("0.0.0.0/0").address_exclude(ip_network("127.0.0.1")))
-UNLIMITED = {"per_second": 1e6, "burst_count": 1000000}
 
 # Those that differ most come first, so that a few seeds cover much.
 ROOM_VERSIONS = [10, 11, 12, 1, 3, 8, 6, 9, 2, 5, 7, 4]
@@ -33,17 +28,6 @@ ROOM_VERSIONS = [10, 11, 12, 1, 3, 8, 6, 9, 2, 5, 7, 4]
 
 def version_of(seed: int) -> int:
     return ROOM_VERSIONS[seed % len(ROOM_VERSIONS)]
-
-
-class Authority:
-    """A CA that exists only in `file`, and one certificate from it for 127.0.0.1."""
-
-    def __init__(self, directory: Path) -> None:
-        authority = trustme.CA()
-        self.file = directory / "ca.pem"
-        authority.cert_pem.write_to_path(self.file)
-        self.tls = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
-        authority.issue_cert("127.0.0.1").configure_cert(self.tls)
 
 
 class Server:
@@ -88,47 +72,10 @@ class Synapse(Server):
             contextlib.closing(sqlite3.connect(database))
         )
         self.database.execute("PRAGMA journal_mode = WAL")
-        listener = {"port": self.port, "bind_addresses": ["127.0.0.1"], "type": "http"}
-        settings = {
-            "server_name": self.name,
-            "listeners": [{**listener, "resources": [{"names": ["client", "federation"]}]}],
-            "database": {"name": "sqlite3", "args": {"database": database}},
-            "signing_key_path": str(self.directory / "signing.key"),
-            "media_store_path": str(self.directory / "media"),
-            "macaroon_secret_key": "for tests only",
-            "report_stats": False,
-            "trusted_key_servers": [],
-            "federation_domain_whitelist": [*peers, self.name],
-            "ip_range_blacklist": ["::/0", *map(str, ALL_BUT_LOOPBACK)],
-            "federation_custom_ca_list": [str(authority.file)],
-            # By default it leaves a server that failed alone for ten minutes. With no retries it
-            # goes straight to catching up, in which it sends only each room's newest events.
-            "federation": {
-                "destination_min_retry_interval": "100",
-                "destination_max_retry_interval": "100",
-                "max_long_retries": 0,
-                "max_short_retries": 0,
-            },
-            "enable_registration": True,
-            "enable_registration_without_verification": True,
-            "cleanup_extremities_with_dummy_events": False,
-            "bcrypt_rounds": 4,
-            "presence": {"enabled": False},
-            "caches": {"sync_response_cache_duration": 0},
-            "rc_message": UNLIMITED,
-            "rc_registration": UNLIMITED,
-            "rc_room_creation": UNLIMITED,
-            "rc_joins_per_room": UNLIMITED,
-            "rc_login": dict.fromkeys(["address", "account"], UNLIMITED),
-            "rc_joins": dict.fromkeys(["local", "remote"], UNLIMITED),
-            "rc_invites": dict.fromkeys(["per_room", "per_user", "per_issuer"], UNLIMITED),
-            "rc_federation": {"sleep_limit": 1000000, "reject_limit": 1000000, "concurrent": 100},
-        }
-        config = self.directory / "homeserver.yaml"
-        config.write_text(json.dumps(settings))
-        command = [sys.executable, "-m", "synapse.app.homeserver", "-c", config]
-        await asyncio.to_thread(self.spawn([*command, "--generate-keys"]).wait)
-        await asyncio.to_thread(self.spawn(command).wait_until, self.listen.is_healthy)
+        where = {"name": self.name, "port": self.listen, "directory": self.directory}
+        settings = {"database": {"name": "sqlite3", "args": {"database": database}}}
+        how = {"peers": peers, "authority": authority, **settings}
+        await asyncio.to_thread(start_synapse, self.world.cleanup, **where, **how)
 
     async def verdict(self, event: str) -> str:
         """Waits for it, since Synapse answers a transaction before it has judged the events."""

@@ -39,10 +39,10 @@ class Link:
         return link
 
     @classmethod
-    def in_background(cls, port: int) -> Self:
+    def in_background(cls, port: int, tls: ssl.SSLContext | None = None) -> Self:
         """For a test that has no event loop. It lasts as long as the process."""
         loop = asyncio.new_event_loop()
-        link = loop.run_until_complete(cls.to(port))
+        link = loop.run_until_complete(cls.to(port, tls))
         threading.Thread(target=loop.run_forever, daemon=True).start()
         return link
 
@@ -51,6 +51,11 @@ class Link:
         if is_cut:
             for stream in self.streams:
                 stream.transport.abort()
+
+    def cut_from_outside(self) -> None:
+        """For a link that runs in the background."""
+        self.is_cut = True
+        self.listener.get_loop().call_soon_threadsafe(self.set_cut, True)
 
     async def close(self) -> None:
         self.listener.close()

@@ -50,6 +50,8 @@ await serve(
       return created.room_id;
     },
     members: ({ room }) => members.get(room) ?? [],
+    unread: ({ room }) => client.getRoom(room)?.getUnreadNotificationCount(),
+    membership: ({ room }) => client.getRoom(room)?.getMyMembership(),
     messages: ({ room }) => {
       const events = client.getRoom(room)?.getLiveTimeline().getEvents() ?? [];
       return events.map((event) => event.getContent().body);

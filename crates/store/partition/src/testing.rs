@@ -67,7 +67,7 @@ impl MemoryPartition {
 
     pub fn import<C: halyard_protocol::Import>(&mut self, command: C) -> Result<()> {
         let decide = self.builder.handler::<crate::builder::DecideImport<C>>(C::NAME);
-        self.transact(&command.owner().to_owned(), |txn| decide(txn, command.clone()))
+        self.transact(command.owner(), |txn| decide(txn, command.clone()))
     }
 
     pub fn write<C: Command>(&mut self, command: C) -> Result<C::Reply> {

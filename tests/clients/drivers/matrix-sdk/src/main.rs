@@ -35,6 +35,7 @@ async fn obey(client: &Client, sliding: Option<&SyncService>, command: Value) ->
         ("forget", Some(room)) => json!(room.forget().await?),
         ("name", room) => json!(room.and_then(|room| room.name())),
         ("encrypts", room) => json!(room.is_some_and(|it| it.encryption_state().is_encrypted())),
+        ("unread", room) => json!(room.map(|it| it.unread_notification_counts().notification_count)),
         ("membership", room) => json!(room.map(|room| room.state())),
         ("send", Some(room)) => {
             let content = RoomMessageEventContent::text_plain(text("body")?);
@@ -86,10 +87,13 @@ async fn keep_syncing(client: &Client, sliding: Option<&SyncService>, dialect: &
     if dialect == "window" {
         return sync_newest_rooms(client).await;
     }
+    while dialect == "patient" && client.sync(SyncSettings::default()).await.is_err() {
+        tokio::time::sleep(std::time::Duration::from_millis(200)).await;
+    }
     let Some(service) = sliding else { return Ok(client.sync(SyncSettings::default()).await?) };
     service.start().await;
     let mut states = service.state();
-    while matches!(states.next_now(), State::Running) {
+    while matches!(states.next_now(), State::Running | State::Offline) {
         states.next().await;
     }
     bail!("the sync service has stopped: {:?}", states.get())
@@ -109,6 +113,10 @@ async fn main() -> Result<()> {
     let session = client.matrix_auth().login_username(user, password).await?;
     let sliding = match dialect.as_str() {
         "sliding" => Some(SyncService::builder(client.clone()).build().await?),
+        // As Element X waits out a server that is away.
+        "patient-sliding" => {
+            Some(SyncService::builder(client.clone()).with_offline_mode().build().await?)
+        }
         "window" => None,
         _ => client.sync_once(SyncSettings::default()).await.map(|_| None)?,
     };
