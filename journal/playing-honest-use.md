@@ -37,9 +37,14 @@ Once [late events had one rule](placing-late-events.md), seeds 0 to 999 all pass
 - In seed 52 Synapse lost a connection while it fetched a message's parent. It dropped the message, and asked for it again only when someone spoke.
 
 A release build of `2b5252e9` passed 999 of 1,000. In seed 506 our current state stood in for that of another server's user's leave, and already had our own
-user's later leave, which hid part of her stay. That is a known issue. Undoing her leave there by its timestamp mended the seed, but let a backdated leave open
-messages to her, so it was not kept. With `--synapse`, 95 of 100 passed. By Synapse's logs, it sent a device update to only one server (64, 69), soft-failed a
-message (65), undid crossing joins (6), and dropped a leave after a failed fetch (80). Why later messages did not mend the last is not traced.
+user's later leave, which hid part of her stay. That is [fixed](bugs/history/a-borrowed-state-picked-readers.md).
+With `--synapse`, 95 of 100 passed. By Synapse's logs, it sent a device update to only one server (64, 69), soft-failed a
+message (65), undid crossing joins (6), and dropped a leave after a failed fetch (80).
+
+Later messages did not mend the last, because Synapse's own event stood between them and the leave. It had just signed an invite of ours that
+followed the leave, and its user joined. Synapse makes such an invite a parent of the join without fetching its ancestors. The join so ends the leave as a tip
+on every other server, and nothing that they send afterwards cites a parent that Synapse lacks. The seed's graph was not kept, so this is inferred from Synapse's log and source,
+and was then played alone with 1.167.1, behind a proxy that lost the leave: with the invite and join it kept the leaver through four messages, and without them it caught up.
 
 `--gentle` plays only rooms in which each server keeps a member. CI runs four, which shows that the test works and little else: release 0.2.0 passed 24 of 24.
 

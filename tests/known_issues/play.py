@@ -45,7 +45,7 @@ def play(script: str, first_port: int) -> tuple[int | None, str]:
     """Its exit code and what it printed. No process of it stays behind."""
     with TemporaryDirectory(prefix="known-") as scratch:
         log = Path(scratch) / "output"
-        settings = {"PROMISES_PORT": str(first_port), "PYTHONPATH": str(HERE / "kit")}
+        settings = {"PROMISES_PORT": str(first_port), "PYTHONPATH": f"{HERE / 'kit'}:{HERE}"}
         with log.open("w") as output:
             process = subprocess.Popen(
                 [sys.executable, "-B", *script.split()],

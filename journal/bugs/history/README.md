@@ -2,6 +2,7 @@
 
 | Bug | Found by | Today |
 |---|---|---|
+| [A borrowed state picked the readers](a-borrowed-state-picked-readers.md) | `tests/run interop honest` | Fixed |
 | [A redaction that crossed our rejoin is not fetched, if a message follows it](a-crossed-redaction-behind-a-message-is-not-fetched.md) | Model-run test of the fixes to federation | Fixed, by [another rule](../../placing-late-events.md) |
 | [The tip before a gap can undo what happened in the gap](a-stale-tip-before-a-gap.md) | Model's review of [claimed state](../../claimed-state.md) | Open |
 | [A dishonest author can keep his message from a new member](an-author-picks-his-readers.md) | Model's review of [claimed state](../../claimed-state.md) | Open |

@@ -4,6 +4,9 @@
 //! come as far as a hole, and one who goes forwards only to the start of a gap that has any. One
 //! request fetches a few pages. If more are needed, its answer ends there, with a token to go on
 //! from. Only a hole that no server fills is passed.
+//!
+//! What fills a hole may show that later events have other readers. So a page that hides any waits for
+//! the room's review.
 
 use std::time::Duration;
 
@@ -13,6 +16,7 @@ use halyard_model::{Cursor, Error, Result};
 use halyard_protocol::{
     gaps::{Hole, ReadHoles},
     history::Entry,
+    unchecked::{ContinueReview, IsUnderReview},
 };
 use ruma::EventId;
 use tokio::time::Instant;
@@ -25,6 +29,8 @@ use crate::{
 const MAX_FETCHES: usize = 10;
 /// No further fetch begins after this.
 const MAX_FETCHING_TIME: Duration = Duration::from_secs(5);
+/// Nor a further turn of a review after this.
+const MAX_REVIEW_TIME: Duration = Duration::from_secs(10);
 const MAX_HOLES_READ: usize = 1_000;
 
 impl Reader {
@@ -54,6 +60,15 @@ impl Walk<'_> {
             if holes.len() == MAX_HOLES_READ {
                 self.pause = Some(self.last_point_knowing(&holes));
                 walked = self.run(reader).await?;
+            }
+            let room = || reader.room.clone();
+            if walked.unreadable.iter().any(|it| it.is_hidden)
+                && began.elapsed() < MAX_REVIEW_TIME
+                && reader.read(IsUnderReview { room: room() }).await?
+            {
+                reader.ctx.cluster.write(ContinueReview { room: room() }).await?;
+                reader.refresh().await?;
+                continue;
             }
             // Paging back meets a hole once, but every other kind of page would wait for it again.
             let is_patient = self.backwards && self.relation.is_none();

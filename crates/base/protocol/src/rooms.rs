@@ -143,6 +143,8 @@ pub struct ReceiveEvents {
     pub outliers: Vec<SignedEvent>,
     /// The state before each event whose parents could not be fetched.
     pub state_before: Vec<(OwnedEventId, Vec<OwnedEventId>)>,
+    /// Those of them whose state was refused too, and for which that is our current one.
+    pub borrowers: Vec<OwnedEventId>,
     /// Those of the events and outliers whose signatures lack a key.
     pub unchecked: Vec<Unchecked>,
     pub source: Source,

@@ -75,3 +75,10 @@ pub struct ContinueReview {
     pub room: OwnedRoomId,
 }
 request!(Command ContinueReview by room -> bool);
+
+/// Whether a review has yet to end, so that listed events may get other readers.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IsUnderReview {
+    pub room: OwnedRoomId,
+}
+request!(Query IsUnderReview by room -> bool);

@@ -22,6 +22,8 @@ pub struct Branch {
     events: HashMap<OwnedEventId, (usize, Pdu)>,
     outliers: HashMap<OwnedEventId, Pdu>,
     state_before: HashMap<OwnedEventId, Vec<OwnedEventId>>,
+    /// The events for which that is our own current state.
+    borrowers: HashSet<OwnedEventId>,
     /// Parents that neither the room nor this branch has, each with one child that we do.
     open: HashMap<OwnedEventId, OwnedEventId>,
     /// Our way into the room, and the open parents that only events from before it cite. To walk
@@ -218,6 +220,12 @@ impl Branch {
         self.state_before.insert(event, state);
     }
 
+    /// Bridges a gap with our `current` state, for want of the real one.
+    pub fn lend(&mut self, event: OwnedEventId, current: Vec<OwnedEventId>) {
+        self.borrowers.insert(event.clone());
+        self.bridge(event, current);
+    }
+
     /// The auth events that the branch cites and does not hold.
     pub fn cited_auth_events(&self) -> Vec<OwnedEventId> {
         let cited = self.all().flat_map(|event| &event.auth_events);
@@ -314,6 +322,7 @@ impl Branch {
         let mut older = Self {
             lost: self.lost.clone(),
             entry: self.entry,
+            borrowers: self.borrowers.clone(),
             vouched: self.vouched.clone(),
             ..Self::default()
         };
@@ -398,6 +407,7 @@ impl Branch {
             events: events.map(|(_, event)| event.signed.clone()).collect(),
             outliers: self.outliers.values().map(|event| event.signed.clone()).collect(),
             state_before: self.state_before.clone().into_iter().collect(),
+            borrowers: self.borrowers.iter().cloned().collect(),
             unchecked: self
                 .unchecked()
                 .filter_map(|event| {

@@ -291,12 +291,13 @@ impl Fetch<'_> {
             asked += gaps.len();
             for event in gaps {
                 metrics::counter!("halyard_federation_gaps_total").increment(1);
-                let state = match unless_refused(self.state_before(branch, &event).await)? {
-                    Some(state) => Some(state),
-                    None => self.state_for_removal(branch, &event).await?,
-                };
+                let state = unless_refused(self.state_before(branch, &event).await)?;
                 match state.filter(|_| branch.event(&event).is_some()) {
                     Some(state) => branch.bridge(event, state),
+                    None if self.may_borrow_state(branch, &event) => {
+                        let ours = current_state(self.services, &self.room, None).await?;
+                        branch.lend(event, ours.iter().map(|it| it.id.clone()).collect());
+                    }
                     None => branch.set_aside(&event),
                 }
             }
@@ -336,27 +337,18 @@ impl Fetch<'_> {
     /// A server that has removed our last user answers us no more. That user must still learn of
     /// it, and of what comes with it and continues what we have. So these are judged against the
     /// state that we have. So is the leave of a server's own user, after which Synapse may answer nobody.
-    async fn state_for_removal(
-        &self,
-        branch: &Branch,
-        event: &EventId,
-    ) -> Result<Option<Vec<OwnedEventId>>> {
+    fn may_borrow_state(&self, branch: &Branch, event: &EventId) -> bool {
         let is_removal = |event: &Pdu| removed_user(self.services, event).is_some();
         let continues = |event: &Pdu| event.prev_events.iter().any(|id| !branch.lacks_parent(id));
         let is_farewell = |event: &Pdu| {
             event.membership() == Some((&event.sender, Membership::Leave))
                 && event.sender.server_name() == self.server
         };
-        let is_due = |event: &Pdu| {
+        branch.event(event).is_some_and(|event| {
             is_removal(event)
                 || is_farewell(event)
                 || continues(event) && branch.events().any(is_removal)
-        };
-        if !branch.event(event).is_some_and(is_due) {
-            return Ok(None);
-        }
-        let state = current_state(self.services, &self.room, None).await?;
-        Ok(Some(state.iter().map(|event| event.id.clone()).collect()))
+        })
     }
 
     async fn fetch_auth_events(

@@ -89,6 +89,7 @@ pub async fn offer_copies(
             events,
             outliers,
             state_before,
+            borrowers: Vec::new(),
             unchecked: Vec::new(),
             source,
         };

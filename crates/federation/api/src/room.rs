@@ -112,6 +112,7 @@ pub async fn add_handshake(services: &Services, room: &RoomId, event: SignedEven
         events: vec![event],
         outliers: Vec::new(),
         state_before: Vec::new(),
+        borrowers: Vec::new(),
         unchecked: Vec::new(),
         source: Source::Handshake,
     };

@@ -113,8 +113,16 @@ impl Room<'_> {
         }
         if !keys.is_empty() {
             let (room, events, state_before) = (self.id.into(), Vec::new(), Vec::new());
-            let source = Source::Transaction;
-            let copies = ReceiveEvents { room, events, outliers, state_before, unchecked, source };
+            let (borrowers, source) = (Vec::new(), Source::Transaction);
+            let copies = ReceiveEvents {
+                room,
+                events,
+                outliers,
+                state_before,
+                borrowers,
+                unchecked,
+                source,
+            };
             self.services.cluster.write(copies).await?;
         }
         Ok(keys)

@@ -6,7 +6,7 @@
 //! comparison with current state and then only its own changes. The lists share their structure,
 //! as states do.
 
-use std::sync::Arc;
+use std::{ops::Range, sync::Arc};
 
 use halyard_model::{Audience, Error, Membership, Result, Visibility};
 use itertools::Itertools;
@@ -52,6 +52,8 @@ pub(crate) struct Audiences<'g> {
     lists: Forest<'g>,
     standings: Vec<Standing>,
     known: FxHashMap<State, Trie>,
+    /// The places of all our users, once an event on a loan has needed them.
+    everyone: Option<Range<u32>>,
     latest: State,
     /// What a list last came to. Most events leave the list as it was.
     last: (Trie, Visibility, Vec<Exception>),
@@ -67,6 +69,7 @@ impl<'g> Audiences<'g> {
             lists: Forest::new(graph.storage, 0),
             standings: Vec::new(),
             known: FxHashMap::from_iter([(latest, Trie::EMPTY)]),
+            everyone: None,
             latest,
             last: Default::default(),
             bytes_left: graph.audience_bytes,
@@ -104,9 +107,7 @@ impl<'g> Audiences<'g> {
         if let Some(own) = self.standing(event) {
             let at_event = [graph.membership_for(event, doubt, before, own.slot), own.at_event]
                 .into_iter()
-                .max_by_key(|held| {
-                    (*held == Some(Membership::Join), *held == Some(Membership::Invite))
-                })
+                .max_by_key(openness)
                 .flatten();
             let start = exceptions.partition_point(|(user, _)| *user < own.user);
             let end = exceptions.partition_point(|(user, _)| *user <= own.user);
@@ -127,13 +128,16 @@ impl<'g> Audiences<'g> {
         let mut exceptions = Vec::new();
         // Its sender has hidden it from us, as the claim would, so there is nothing to show.
         let is_withheld = doubt.is_some() && event.redacted_by.is_none() && !event.pdu.is_whole();
-        for place in self.lists.values(self.known[&before]) {
+        let places = match doubt.is_some_and(Doubt::is_on_loan) {
+            true => Vec::from_iter(self.everyone()),
+            false => self.lists.values(self.known[&before]).collect(),
+        };
+        for place in places {
             self.spend(LOOK_BYTES)?;
             let standing = &self.standings[place as usize - 1];
+            let claimed = || self.graph.membership_at(before, standing.slot);
             let at_event = match doubt {
-                Some(_) if is_withheld && !visibility.admits(standing.at_event, false) => {
-                    standing.at_event
-                }
+                Some(_) if is_withheld && !visibility.admits(claimed(), false) => claimed(),
                 Some(_) => self.graph.membership_for(event, doubt, before, standing.slot),
                 None => standing.at_event,
             };
@@ -144,6 +148,18 @@ impl<'g> Audiences<'g> {
         }
         exceptions.sort_unstable_by(|(one, _), (other, _)| one.cmp(other));
         Ok(exceptions)
+    }
+
+    /// A loan may be wrong even about those for whom it has the present membership.
+    fn everyone(&mut self) -> Range<u32> {
+        self.everyone.clone().unwrap_or_else(|| {
+            let (graph, first) = (self.graph, self.standings.len() as u32 + 1);
+            let slots = graph.local_member_slots().into_iter();
+            let held = slots.filter_map(|slot| graph.at_slot(graph.head.published, slot));
+            let standings = Vec::from_iter(held.filter_map(|it| self.standing(&it)));
+            self.standings.extend(standings);
+            self.everyone.insert(first..self.standings.len() as u32 + 1).clone()
+        })
     }
 
     fn spend(&mut self, bytes: usize) -> Result<()> {
@@ -216,6 +232,16 @@ impl<'g> Audiences<'g> {
 }
 
 impl Graph<'_> {
+    /// Whether a slot, which has had this value, bears on which of our users may read an event.
+    pub(crate) fn picks_readers(&self, slot: SlotNo, value: EventNo) -> bool {
+        slot == HISTORY_VISIBILITY
+            || self.node(value).pdu.member().is_some_and(|user| self.is_local(user))
+    }
+
+    pub(crate) fn differ_in_readers(&self, one: State, other: State) -> bool {
+        self.forest.diff(one, other).iter().any(|it| self.picks_readers(it.key, it.old.max(it.new)))
+    }
+
     /// As in [`Audience`], for an event that this turn has placed or restated.
     pub(crate) fn visibility_of(&self, event: &Node) -> Visibility {
         let (States { before, after }, doubt) = (states(event), self.doubts.get(event.id()));
@@ -229,6 +255,11 @@ impl Graph<'_> {
         let revoked = event.is_rejected().then_some(Visibility::Joined);
         closed.into_iter().chain(revoked).fold(visibility, Visibility::max)
     }
+}
+
+/// Orders memberships by how much they let a user read.
+pub(crate) fn openness(held: &Option<Membership>) -> (bool, bool) {
+    (*held == Some(Membership::Join), *held == Some(Membership::Invite))
 }
 
 fn states(event: &Node) -> States {

@@ -20,6 +20,8 @@ pub(crate) struct Arrival<'r> {
     pub is_outlier: bool,
     /// Stands in for parents that could not be fetched.
     pub given_state: Option<&'r [OwnedEventId]>,
+    /// That state is a [loan](crate::loans).
+    pub borrows: bool,
 }
 
 /// The well-formed events of a request that the graph does not have in that role yet.
@@ -68,7 +70,8 @@ impl<'r> Batch<'r> {
                 Ok(pdu) => {
                     batch.index.insert(&event.id, batch.arrivals.len());
                     let given_state = given.get(&event.id).copied().filter(|_| !is_outlier);
-                    batch.arrivals.push(Arrival { pdu, is_outlier, given_state });
+                    let borrows = request.borrowers.contains(&event.id);
+                    batch.arrivals.push(Arrival { pdu, is_outlier, given_state, borrows });
                 }
                 Err(reason) => drop(batch.refused.insert(event.id.clone(), reason)),
             }
@@ -93,7 +96,7 @@ impl<'r> Batch<'r> {
         };
         let is_absent = |id: &&OwnedEventId| self.get(id).is_none() && graph.find(id).is_none();
         let (mut parents, mut outliers) = (BTreeSet::new(), BTreeSet::new());
-        for Arrival { pdu, is_outlier, given_state } in &self.arrivals {
+        for Arrival { pdu, is_outlier, given_state, .. } in &self.arrivals {
             if !is_outlier && given_state.is_none() {
                 parents.extend(pdu.fields.prev_events.iter().filter(|id| !will_be_placed(id)));
             }

@@ -16,7 +16,7 @@ use crate::{
     EventNo, Graph, Node, SlotNo,
     chain::Counts,
     doubt::MAX_CHANGES_SEARCHED,
-    graph::{CREATE, HISTORY_VISIBILITY},
+    graph::CREATE,
     pdu::Pdu,
     storage::{Claim, State},
 };
@@ -136,12 +136,8 @@ impl Graph<'_> {
         if self.check_as_news(event, state).is_err() {
             return Ok(None);
         }
-        let picks_readers = |slot: SlotNo, value: EventNo| {
-            slot == HISTORY_VISIBILITY
-                || self.node(value).pdu.member().is_some_and(|user| self.is_local(user))
-        };
         let kept = self.forest.diff(state, corrected).into_iter();
-        let kept = kept.filter(|slot| picks_readers(slot.key, slot.old.max(slot.new)));
+        let kept = kept.filter(|slot| self.picks_readers(slot.key, slot.old.max(slot.new)));
         let kept = Vec::from_iter(kept.map(|slot| (slot.key, slot.new)));
         Ok(Some(self.forest.with(state, kept)))
     }

@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 
-use halyard_model::{Membership, StateKey, Visibility};
+use halyard_model::{Added, Membership, StateKey, Visibility};
 use halyard_protocol::rooms::{Question, Unreadable};
 use itertools::Itertools;
 use ruma::{EventId, OwnedServerName, UserId};
@@ -16,6 +16,7 @@ use ruma_state_res::Event;
 
 use crate::{
     Graph, Node, SlotNo,
+    audience::openness,
     change::{Placement, Shown},
     graph::HISTORY_VISIBILITY,
     storage::{Doubt, Ground, State, Way},
@@ -62,7 +63,14 @@ impl Graph<'_> {
     /// Brings what a claim or an unchecked visibility says of an event's readers into this turn, for a
     /// review that may have given it another state `before`.
     pub(crate) fn renew_doubt(&mut self, event: &Node, before: State) {
+        let rests_on_claim = || {
+            self.caveats(event.id()).is_on_claim
+                || event.pdu.fields.prev_events.iter().any(|id| self.passes_doubt_on(id))
+        };
         match self.doubt(event.id()) {
+            Some(doubt) if doubt.is_on_loan() && !rests_on_claim() => {
+                self.lifted_doubts.insert(event.id().clone());
+            }
             Some(doubt) if self.is_local(event.sender()) => {
                 self.doubts.insert(event.id().clone(), doubt);
             }
@@ -74,13 +82,17 @@ impl Graph<'_> {
     }
 
     fn note_doubt(&mut self, event: &Node, before: State, is_history: bool) {
-        let setting = self.held_at(event, is_history, before, HISTORY_VISIBILITY);
+        let is_on_loan = self.rests_on_loan(event, before);
+        let claimed = if is_on_loan { State::EMPTY } else { before };
+        let setting = self.held_at(event, is_history, claimed, HISTORY_VISIBILITY);
         let visibility = self.visibility(before).max(Self::visibility_set_by(setting));
-        self.doubts.insert(event.id().clone(), Doubt { visibility, is_history });
+        let doubt = Doubt { visibility, is_history, is_on_loan: Added::new(is_on_loan) };
+        self.doubts.insert(event.id().clone(), doubt);
     }
 
     pub(crate) fn doubt(&self, id: &EventId) -> Option<Doubt> {
-        self.doubts.get(id).copied().or_else(|| self.storage.doubt(id))
+        let stored = || self.storage.doubt(id).filter(|_| !self.lifted_doubts.contains(id));
+        self.doubts.get(id).copied().or_else(stored)
     }
 
     /// The membership that decides whether a user may read `event`, whose own state is `state`.
@@ -91,9 +103,12 @@ impl Graph<'_> {
         state: State,
         slot: SlotNo,
     ) -> Option<Membership> {
-        match doubt {
-            Some(doubt) => self.held_at(event, doubt.is_history, state, slot)?.pdu.membership,
-            None => self.membership_at(state, slot),
+        let Some(doubt) = doubt else { return self.membership_at(state, slot) };
+        let held = |claimed| self.held_at(event, doubt.is_history, claimed, slot)?.pdu.membership;
+        // A user learns of their own removal whatever its date.
+        match doubt.is_on_loan() && event.slot != Some(slot) {
+            true => std::cmp::min_by_key(held(state), held(State::EMPTY), openness),
+            false => held(state),
         }
     }
 

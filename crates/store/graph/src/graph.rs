@@ -2,12 +2,12 @@
 
 use std::{
     cell::RefCell,
-    collections::{BTreeMap, BTreeSet, HashMap},
+    collections::{BTreeMap, BTreeSet, HashMap, HashSet},
     sync::Arc,
 };
 
 use halyard_identity::{Identity, rules_of};
-use halyard_model::{GapChanges, Json, Membership, Result, StateKey, Visibility};
+use halyard_model::{GapChanges, Json, MEMBER, Membership, Result, StateKey, Visibility};
 use ruma::{
     EventId, OwnedEventId, OwnedServerName, RoomId, UserId, room_version_rules::RoomVersionRules,
 };
@@ -83,6 +83,8 @@ pub struct Graph<'a> {
     /// As in [`Storage::cause`], for the servers whose cause has been looked for.
     pub(crate) causes: BTreeMap<OwnedServerName, EventNo>,
     pub(crate) doubts: HashMap<OwnedEventId, Doubt>,
+    /// As in [`Writes`].
+    pub(crate) lifted_doubts: HashSet<OwnedEventId>,
     pub(crate) has_rejoined: bool,
     /// A step of a move may have changed the head alone.
     pub(crate) is_moving: bool,
@@ -138,6 +140,7 @@ impl<'a> Graph<'a> {
             departures: BTreeMap::new(),
             causes: BTreeMap::new(),
             doubts: HashMap::new(),
+            lifted_doubts: HashSet::new(),
             has_rejoined: false,
             is_moving: false,
             entry: None,
@@ -198,6 +201,7 @@ impl<'a> Graph<'a> {
                 marks,
                 caveats,
                 doubts,
+                lifted_doubts: self.lifted_doubts.into_iter().collect(),
                 seal: self.seal,
                 departures,
                 causes,
@@ -306,6 +310,16 @@ impl<'a> Graph<'a> {
             Some(fixed) => Some(fixed as SlotNo),
             None => self.written_slots.get(key).copied().or_else(|| self.storage.slot(key)),
         }
+    }
+
+    /// As [`Storage::member_slots`] for our own server, with those that this turn has added.
+    pub(crate) fn local_member_slots(&self) -> Vec<SlotNo> {
+        let is_ours = |key: &StateKey| {
+            key.kind == MEMBER && <&UserId>::try_from(&*key.key).is_ok_and(|it| self.is_local(it))
+        };
+        let mut slots = self.storage.member_slots(&self.server.identity.server_name);
+        slots.extend(self.written_slots.iter().filter(|(key, _)| is_ours(key)).map(|(_, it)| it));
+        slots
     }
 
     fn add_slot(&mut self, key: StateKey) -> SlotNo {

@@ -21,6 +21,7 @@ mod hosted;
 mod joiners;
 mod knockers;
 mod levels;
+mod loans;
 mod local;
 mod outline;
 mod packed;

@@ -220,7 +220,7 @@ impl Graph<'_> {
     }
 
     fn take(&mut self, arrival: &Arrival, intake: &mut Intake) -> Result<Verdict> {
-        let Arrival { pdu, is_outlier, given_state } = arrival;
+        let Arrival { pdu, is_outlier, given_state, borrows } = arrival;
         let auth: Option<Vec<_>> = pdu.fields.auth_events.iter().map(|id| self.find(id)).collect();
         // Such an event is not stored, so that it can be judged if it comes again with the rest.
         let unjudged = || Ok(Verdict::Rejected("it depends on an event that is unusable".into()));
@@ -244,6 +244,7 @@ impl Graph<'_> {
         let (before, basis) = match (self.state_from_parents(pdu)?, given_state) {
             (Some(state), _) => (state, Basis::Parents),
             (None, Some(given)) => {
+                ground.borrowed_after = borrows.then(|| self.note_outset(intake));
                 let claim =
                     self.claim_of(pdu, given, !matches!(intake.source, Source::Backfill))?;
                 (self.state_on_claim(ground.claim.insert(claim), &ground.lacked)?, Basis::Claim)
@@ -390,6 +391,7 @@ impl Graph<'_> {
             let id = self.node(*orphan).id().clone();
             if self.caveats(&id).is_on_claim && self.missing_parents(&id).is_empty() {
                 self.revisits.push((self.head.last_event, Revisit::GapClosed(*orphan)));
+                self.end_loan(&self.node(*orphan))?;
             }
         }
         self.confirm_claims(&orphans)

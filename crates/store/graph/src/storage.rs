@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use halyard_model::{StateKey, Visibility};
+use halyard_model::{Added, StateKey, Visibility};
 use ruma::{
     EventId, MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedServerName, RoomId, RoomVersionId,
     ServerName, UserId, events::TimelineEventType,
@@ -66,6 +66,8 @@ pub struct Writes {
     pub marks: Vec<(OwnedEventId, Marks)>,
     pub caveats: Vec<(OwnedEventId, Caveats)>,
     pub doubts: Vec<(OwnedEventId, Doubt)>,
+    /// The events whose doubt came only from a [loan](crate::loans) that has ended.
+    pub lifted_doubts: Vec<OwnedEventId>,
     pub grounds: BTreeMap<EventNo, Ground>,
     /// In order, each with the room's last event at the time.
     pub revisits: Vec<(EventNo, Revisit)>,
@@ -232,12 +234,22 @@ pub struct Doubt {
     pub(crate) visibility: Visibility,
     /// It came after a descendant, so it may precede whatever is deeper than it.
     pub(crate) is_history: bool,
+    /// Its readers come from a [loan](crate::loans).
+    pub(crate) is_on_loan: Added<bool, 5>,
+}
+
+impl Doubt {
+    pub(crate) fn is_on_loan(self) -> bool {
+        self.is_on_loan.into_inner() == Some(true)
+    }
 }
 
 /// What a review needs to work out an event's state again, where its parents do not tell. Most have none.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Ground {
     pub(crate) claim: Option<Claim>,
+    /// While that claim is a [loan](crate::loans): the room's last event before it, which names an [`Outset`].
+    pub(crate) borrowed_after: Option<EventNo>,
     /// The events of the state that was given for it which waited for a key or were rejected, in the order
     /// of their slots.
     pub(crate) lacked: Vec<EventNo>,
@@ -294,7 +306,7 @@ pub enum Revisit {
     Lacking(EventNo),
     /// An event of the past became a tip.
     Adopted(EventNo),
-    /// A request began that left an event waiting.
+    /// A request began that left an event waiting, or lent it a state.
     Outset,
 }
 

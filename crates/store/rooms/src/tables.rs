@@ -138,6 +138,7 @@ pub fn write(txn: &mut Txn, room: &RoomId, earlier: &Head, writes: &Writes) {
     writes.marks.iter().for_each(|(id, marks)| MARKS.put(txn, (room, id), marks));
     writes.caveats.iter().for_each(|(id, caveats)| CAVEATS.put(txn, (room, id), caveats));
     writes.doubts.iter().for_each(|(id, doubt)| DOUBTS.put(txn, (room, id), doubt));
+    writes.lifted_doubts.iter().for_each(|id| DOUBTS.delete(txn, (room, id)));
     writes.grounds.iter().for_each(|(no, ground)| GROUNDS.put(txn, (room, *no), ground));
     for run in writes.revisits.chunk_by(|one, other| one.0 == other.0) {
         let last = REVISITS.scan(txn, (room, run[0].0)).next_back();

@@ -14,7 +14,8 @@ use halyard_protocol::{
     errands::{Errand, ReadOmitted, Task},
     rooms::GraphEvents,
     unchecked::{
-        ContinueReview, FindContentless, FindUnplaced, ReadUnchecked, ReadVouchers, Which,
+        ContinueReview, FindContentless, FindUnplaced, IsUnderReview, ReadUnchecked, ReadVouchers,
+        Which,
     },
 };
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, RoomId};
@@ -54,6 +55,7 @@ pub fn register(builder: &mut Builder, server: &Arc<Server>) {
     }));
     builder
         .slow_command(command(server, continue_review))
+        .query(is_under_review)
         .query(read_unchecked)
         .query(query(server, read_omitted))
         .query(query(server, read_vouchers))
@@ -106,6 +108,10 @@ pub fn note(txn: &mut Txn, room: &RoomId, writes: &Writes) {
 
 fn continue_review(server: &Server, txn: &mut Txn, command: ContinueReview) -> Result<bool> {
     Turn::new(server, txn, &command.room).run(|graph| graph.continue_review())
+}
+
+fn is_under_review(view: &View, IsUnderReview { room }: IsUnderReview) -> Result<bool> {
+    Ok(RoomRows { rows: view, room: &room }.review().is_some())
 }
 
 fn read_unchecked(view: &View, query: ReadUnchecked) -> Result<Vec<(String, SignedEvent)>> {

@@ -74,6 +74,7 @@ impl Graph<'_> {
         });
         let request = ReceiveEvents {
             room: self.room.into(),
+            borrowers: Vec::new(),
             unchecked: unchecked.collect(),
             events: events.into_iter().map(|event| event.signed).collect(),
             outliers: outliers.into_iter().map(|event| event.signed).collect(),

@@ -1,5 +1,6 @@
 //! Judges the events that have [waited](super::waiting) once their keys have come, and their
-//! descendants again, until the room is as if nothing had waited.
+//! descendants again, until the room is as if nothing had waited. The same is done when a
+//! [loan](crate::loans) ends.
 //!
 //! A review can pass any number of events, so it is stored with the room and goes on in bounded turns.
 //! The room is in use meanwhile. Each pass has two stages:
@@ -25,7 +26,6 @@ use super::{Basis, Footing, Intake, gist};
 use crate::{
     Doubt, EventNo, Graph, Node, Outset, Revisit,
     batch::Batch,
-    graph::HISTORY_VISIBILITY,
     status::Verdict,
     storage::{Ground, State, States},
     trie::Trie,
@@ -97,7 +97,7 @@ impl Graph<'_> {
         let review = self.review();
         let is_ahead = |event: &&Arc<Node>| match &review {
             Some(Review { stage: Stage::Deriving { at, .. }, retraced, .. }) => {
-                *at < if retraced.is_some() { event.no } else { since(event) }
+                *at < if retraced.is_some() { event.no } else { self.since(event) }
             }
             _ => false,
         };
@@ -113,10 +113,17 @@ impl Graph<'_> {
     }
 
     fn widen(&mut self, pass: Option<Pass>, events: &[&Arc<Node>]) -> Option<Pass> {
-        let after = events.iter().map(|it| since(it)).chain(pass.map(|it| it.after)).min()?;
-        let state = events.iter().filter(|it| it.is_state()).map(|it| (it.no, 1));
+        let after = events.iter().map(|it| self.since(it)).chain(pass.map(|it| it.after)).min()?;
+        let state = events.iter().filter(|it| it.is_state() || self.borrows(it));
+        let state = Vec::from_iter(state.map(|it| (it.no, 1)));
         let changed = self.forest.with(pass.map_or(Trie::EMPTY, |it| it.changed), state);
         Some(Pass { after, has_changed_state: changed != Trie::EMPTY, changed })
+    }
+
+    /// The outset that a review of this event goes back to.
+    fn since(&self, event: &Node) -> EventNo {
+        let outsets = [event.wait().map(|it| it.since), self.ground(event.no).borrowed_after];
+        outsets.into_iter().flatten().min().expect("the event has waited or borrowed")
     }
 
     /// Does one turn's worth of the room's review. Returns whether any is left.
@@ -286,6 +293,7 @@ impl Graph<'_> {
         if is_listed
             && (is_opened
                 || new.verdict != old.verdict
+                || self.doubt(old.id()).is_some_and(Doubt::is_on_loan)
                 || self.has_other_readers(states.before, before, turn))
         {
             self.keep_ours_closed(old, states.before, before);
@@ -396,13 +404,7 @@ impl Graph<'_> {
     }
 
     fn has_other_readers(&self, old: State, new: State, turn: &mut Deriving) -> bool {
-        *turn.compared.entry((old, new)).or_insert_with(|| {
-            self.forest.diff(old, new).iter().any(|slot| {
-                let event = self.node(slot.old.max(slot.new));
-                slot.key == HISTORY_VISIBILITY
-                    || event.pdu.member().is_some_and(|user| self.is_local(user))
-            })
-        })
+        *turn.compared.entry((old, new)).or_insert_with(|| self.differ_in_readers(old, new))
     }
 
     /// Our users wrote for the readers that they were shown, and another server chooses when its key
@@ -411,7 +413,11 @@ impl Graph<'_> {
         if self.is_local(&event.pdu.fields.sender) {
             let (doubt, now) = (self.doubt(event.id()), self.visibility(new));
             // As history, it is open to no join that is deeper than it, whatever its timestamp.
-            let had = doubt.unwrap_or(Doubt { visibility: self.visibility(old), is_history: true });
+            let had = doubt.unwrap_or(Doubt {
+                visibility: self.visibility(old),
+                is_history: true,
+                is_on_loan: Default::default(),
+            });
             if doubt.is_some() || now < had.visibility {
                 let visibility = now.max(had.visibility);
                 self.doubts.insert(event.id().clone(), Doubt { visibility, ..had });
@@ -458,8 +464,4 @@ impl Graph<'_> {
         self.show(&event, footing, intake);
         intake.present = self.head.current;
     }
-}
-
-fn since(event: &Node) -> EventNo {
-    event.wait().expect("a review starts from events that have waited").since
 }

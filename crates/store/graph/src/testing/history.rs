@@ -169,6 +169,13 @@ impl History {
         self.add_claiming(parents, draft, self.resolve(parents.iter().copied()))
     }
 
+    /// The same, with a timestamp other than the count of events so far.
+    pub fn add_dated(&mut self, parents: &[&OwnedEventId], draft: Draft, ts: u64) -> OwnedEventId {
+        let parents = Vec::from_iter(parents.iter().copied().cloned());
+        let before = self.resolve(&parents);
+        self.record(self.make(&draft, &parents, &self.auth_events(&draft, &before), ts), before)
+    }
+
     /// Adds an event as if this were the state before it, whatever its parents say.
     pub fn add_claiming(
         &mut self,
@@ -224,6 +231,7 @@ impl History {
             events: events.iter().map(|event| self.signed(event)).collect(),
             outliers: Vec::new(),
             state_before: Vec::new(),
+            borrowers: Vec::new(),
             unchecked: Vec::new(),
             source: Source::Transaction,
         }

@@ -72,6 +72,7 @@ impl MemoryRoom {
         self.marks.extend(writes.marks);
         self.caveats.extend(writes.caveats);
         self.doubts.extend(writes.doubts);
+        writes.lifted_doubts.iter().for_each(|id| _ = self.doubts.remove(id));
         self.grounds.extend(writes.grounds);
         for (after, revisit) in writes.revisits {
             self.revisits.entry(after).or_default().push(revisit);

@@ -6,6 +6,7 @@ mod dishonest;
 mod gaps;
 mod inbox;
 mod joiners;
+mod loans;
 mod local;
 mod old_rooms;
 mod old_versions;

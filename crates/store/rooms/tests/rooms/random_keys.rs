@@ -1,5 +1,6 @@
 //! Random histories with three stays of ours, each delivered twice: plainly, and while one server's key is
-//! missing. Once the key has come, both rooms must have the same verdicts, states and readers.
+//! missing. Once the key has come, both rooms must have the same verdicts, states and readers. The same
+//! holds once a borrowed state has been replaced.
 
 use std::collections::{BTreeSet, HashMap, HashSet};
 
@@ -157,10 +158,10 @@ impl Author {
     }
 }
 
-struct Listing {
+pub struct Listing {
     visibility: Visibility,
     /// Our users who may read it.
-    readers: BTreeSet<&'static str>,
+    pub readers: BTreeSet<&'static str>,
     /// Those whom current state had joined then.
     joined: BTreeSet<&'static str>,
 }
@@ -260,7 +261,7 @@ impl Scene {
         states
     }
 
-    fn listings(&self) -> HashMap<OwnedEventId, Listing> {
+    pub fn listings(&self) -> HashMap<OwnedEventId, Listing> {
         let states = self.synced_states();
         let memberships = LOCAL_USERS.map(|user| {
             let held = |state| self.history.field(state, &StateKey::member(user), "membership");
@@ -432,4 +433,67 @@ fn a_late_key_leaves_them_so_after_five_thousand_events() {
     let (waited, faults) = play(0, &RoomVersionId::V10, LONG);
     assert_eq!(faults, []);
     assert!(waited > 500);
+}
+
+/// One event of a stay comes before its parent, and borrows our state. Returns how the room then differs both
+/// from one that was given the true state and from one that had no gap, or `None` if the event got no place.
+fn play_loan(seed: u64, version: &RoomVersionId) -> Option<BTreeSet<Fault>> {
+    let Scene { history, .. } = Scene::outside(version.clone());
+    let (rng, tips, may_wait) = (StdRng::seed_from_u64(seed), vec![history.last()], HashSet::new());
+    let mut author = Author { history, rng, shape: FORKED, tips, may_wait, is_last_stay: false };
+    let mut requests = [0, 1].map(|nth| author.stay(nth == 0, nth == 1)).concat();
+    requests.retain(|it| !matches!(it.source, Source::Backfill));
+    let Author { mut history, mut rng, .. } = author;
+    let id = |at: usize| &requests[at].events[0].id;
+    let follows = |at: &usize| history.parents(id(*at)).contains(id(at - 1));
+    let at = *Vec::from_iter((2..FORKED.events_a_stay).filter(follows)).choose(&mut rng)?;
+    let needs_parent = |later: &usize| {
+        let mut state = requests[*later].state_before.iter();
+        state.next().is_some() || history.references(id(*later)).any(|it| it == id(at - 1))
+    };
+    let comes = (at + 1..).find(needs_parent)?;
+
+    // Each with whether there is a gap, and whether it is bridged by a loan.
+    let mut outcomes = Vec::new();
+    for (has_gap, borrows) in [(true, true), (true, false), (false, false)] {
+        let mut scene = Scene { history, ..Scene::outside(version.clone()) };
+        for (nth, request) in requests.iter().enumerate() {
+            if nth == comes {
+                scene.take(ReceiveEvents { source: Source::Backfill, ..requests[at - 1].clone() });
+                while scene.catch_up() {}
+            }
+            if has_gap && nth == at {
+                let claim = scene.claiming(id(at), id(at));
+                scene.take(match borrows {
+                    true => ReceiveEvents { outliers: claim.outliers, ..scene.borrowing(id(at)) },
+                    false => claim,
+                });
+                scene.lists(id(at).clone()).then_some(())?;
+            } else if !has_gap || nth != at - 1 {
+                scene.take(request.clone());
+            }
+        }
+        outcomes.push((scene.synced_states().pop().unwrap().1, scene.fates(&[], 1)));
+        history = scene.history;
+    }
+    let [loan, claim, plain] = &outcomes[..] else { unreachable!() };
+    let mut faults = BTreeSet::from_iter((loan.0 != claim.0).then_some(Fault::CurrentState));
+    for (nth, id) in history.events.iter().enumerate() {
+        let is_ours = history.sender(id).ends_with(LOCAL_SERVER);
+        let excuses = Excuses { is_ours, was_shown: true, admitted: BTreeSet::new() };
+        let against = |due: &[Fate]| BTreeSet::from_iter(loan.1[nth].faults(&due[nth], &excuses));
+        // Behind a claim dates pick the readers, even once it is borne out.
+        faults.extend(&against(&claim.1) & &against(&plain.1));
+    }
+    Some(faults)
+}
+
+#[test]
+fn a_loan_that_has_ended_leaves_the_states_and_readers_of_a_true_claim_or_of_no_gap() {
+    let seeds = std::env::var("HALYARD_SEEDS").map_or(20, |seeds| seeds.parse().unwrap());
+    let cases = (0..seeds).zip(ROOM_VERSIONS[2..].iter().cycle());
+    let mut played = Vec::from_iter(cases.filter_map(|it| Some((it, play_loan(it.0, it.1)?))));
+    assert!(played.len() as u64 > seeds / 3);
+    played.retain(|(_, faults)| !faults.is_empty());
+    assert_eq!(played, []);
 }

@@ -6,9 +6,10 @@ comes while its parent and its state are refused, so our own state stands in. Wi
 
 import asyncio
 
-from common import CONTROL, federated, run, set_state
 from forkcheck.common import escape, member
 from promises.client import Device
+
+from sync.common import CONTROL, federated, run, set_state
 
 
 async def case(session):
