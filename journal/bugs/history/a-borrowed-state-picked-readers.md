@@ -36,7 +36,8 @@ the review lifts that. And the date closed nothing at first, since an audience l
 
 ## What is left
 
-If no server ever gives the parents, nothing shows whether they follow our user's leave, and the messages stay hidden. Release 0.3.0 did not mark its loans, so those stay.
+If no server ever gives the parents, nothing shows whether they follow our user's leave, and the messages stay hidden. A message
+on a loan that a slow clock dates before a join is not synced to that member, who must page to it. Release 0.3.0 did not mark its loans, so those stay.
 
 ## Tests
 

@@ -57,7 +57,8 @@ fn a_user_reads_what_crossed_their_leave_behind_a_loan_whatever_its_date() {
         scene.push(&[&leave]);
         scene.receive(scene.borrowing(&farewell));
         scene.push(&[&crossing, &secret]);
-        assert_eq!(scene.readers(&crossing), [ANN], "the missing parent might follow his leave");
+        // The missing parent might follow Ben's leave, or by the first date precede Ann's join.
+        assert_eq!(scene.readers(&crossing), Vec::from_iter((ts > 0).then_some(ANN)));
         scene.close_gap(&unseen);
 
         for event in [&farewell, &crossing] {
@@ -123,5 +124,27 @@ fn a_loan_opens_nothing_by_a_later_join_or_a_later_visibility() {
         assert_eq!(scene.readers(&merge), [ANN, BEN]);
         scene.close_gap(&unseen);
         assert_eq!(scene.readers(&secret), [ANN]);
+    }
+}
+
+#[test]
+fn a_loan_from_while_we_were_out_ends_after_our_rejoin() {
+    for version in ROOM_VERSIONS {
+        let mut scene = Scene::for_members(version);
+        let fork = scene.history.last();
+        let [unseen, farewell, crossing] = scene.side(&fork, scene.now());
+        let leave = scene.history.add(&[&fork], member(ANN, ANN, "leave"));
+        let secret = scene.history.add(&[&leave, &crossing], message(BOB, "secret"));
+        let rejoin = scene.history.append(member(ANN, ANN, "join"));
+        scene.push(&[&leave]);
+        scene.receive(scene.borrowing(&farewell));
+        scene.push(&[&crossing]);
+        scene.receive(scene.history.join(&rejoin));
+        scene.backfill(scene.history.push(&[&secret, &unseen]));
+        scene.finish_review();
+
+        assert_eq!(scene.readers(&crossing), [ANN]);
+        assert!(scene.readers(&secret).is_empty());
+        assert_eq!(&scene.synced_states().pop().unwrap().1, scene.history.state_after(&rejoin));
     }
 }
