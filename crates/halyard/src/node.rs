@@ -194,6 +194,8 @@ impl Node {
                 let services = self.start_worker(cluster.clone(), feed)?;
                 signing_key::keep_archived(&cluster, &services.feed, &services.peers).await;
                 halyard_push::start(services.clone());
+                let policy = config.retention.map(|it| it.policy());
+                halyard_room_api::apply_retention(cluster.clone(), policy);
                 self.vitals.services.get_or_init(|| services.clone());
                 let listener = halyard_server::listen(address)
                     .with_context(|| format!("cannot listen for clients on {address}"))?;

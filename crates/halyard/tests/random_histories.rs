@@ -9,6 +9,7 @@ mod failing;
 
 use std::{
     collections::{HashMap, HashSet},
+    ops::Range,
     sync::Arc,
 };
 
@@ -24,7 +25,7 @@ use halyard_graph::{
     testing::{ArbitraryResolver, History, LOCAL_SERVER, LOCAL_USERS, MemoryRoom, local_server},
 };
 use halyard_model::Role;
-use halyard_protocol::rooms::Received;
+use halyard_protocol::{purging::PurgeHistory, rooms::Received};
 use halyard_rooms::Server;
 use halyard_sim::{Device, Dialect, Homeserver, Section, StateKey, Syncer};
 use ruma::{
@@ -37,23 +38,30 @@ use serde_json::{Value, json};
 const SEEDS: u64 = 12;
 /// One more seed is played in each of these.
 const OLD_VERSIONS: [RoomVersionId; 4] = [V1, V2, V3, V8];
+/// With these seeds, all history is purged after every few steps.
+const PURGED: Range<u64> = SEEDS + OLD_VERSIONS.len() as u64..24;
 const EVENTS: usize = 40;
 
 type State = HashMap<StateKey, String>;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn with_the_resolver_of_the_spec() -> Result<()> {
-    check_histories(false).await
+    check_histories(0..PURGED.start, false).await
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn with_an_arbitrary_resolver() -> Result<()> {
-    check_histories(true).await
+    check_histories(0..PURGED.start, true).await
 }
 
-async fn check_histories(is_arbitrary: bool) -> Result<()> {
+#[tokio::test(flavor = "multi_thread")]
+async fn with_purges() -> Result<()> {
+    check_histories(PURGED, false).await
+}
+
+async fn check_histories(seeds: Range<u64>, is_arbitrary: bool) -> Result<()> {
     let mut exact_pairs = 0;
-    for seed in 0..SEEDS + OLD_VERSIONS.len() as u64 {
+    for seed in seeds {
         let checked = check_on_a_new_node(seed, is_arbitrary).await;
         exact_pairs += checked.with_context(|| format!("with seed {seed}"))?;
     }
@@ -108,7 +116,7 @@ async fn check_history(
     cluster: &Cluster,
     devices: &[Device],
 ) -> Result<usize> {
-    let version = match seed.checked_sub(SEEDS) {
+    let version = match seed.checked_sub(SEEDS).filter(|_| seed < PURGED.start) {
         Some(old) => OLD_VERSIONS[old as usize].clone(),
         None => [V10, V11, V12][seed as usize % 3].clone(),
     };
@@ -144,6 +152,9 @@ async fn check_history(
         ));
         failed.extend(rejected);
         copy.turn(|graph| graph.receive(&delivery))?;
+        if PURGED.contains(&seed) && step % 5 == 3 {
+            cluster.write(PurgeHistory { room: history.room.clone(), before_ms: u64::MAX }).await?;
+        }
         for (device, saved) in devices.iter().zip(&mut saved) {
             let state = state_if_joined(device, room).await?;
             let moved = saved.iter().map(|client| client.advance(room, state.as_ref(), &ancestors));

@@ -100,7 +100,7 @@ impl Walk<'_> {
         }
         let after = self.relation.as_ref().map_or(after, |it| after.max(it.parent_cursor));
         let (room, backwards, limit) = (reader.room.clone(), self.backwards, MAX_HOLES_READ as u32);
-        reader.read(ReadHoles { room, after, before, backwards, limit }).await
+        reader.read(ReadHoles { room, after, before, backwards, limit, also_purged: false }).await
     }
 
     /// How far a walk may go if more holes lie beyond these. It must get past the first.

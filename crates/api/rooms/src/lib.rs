@@ -15,6 +15,7 @@ mod new_room;
 mod page_state;
 mod paging;
 mod people;
+mod purging;
 mod reader;
 mod send;
 mod settling;
@@ -28,6 +29,7 @@ use halyard_http::Routes;
 
 pub use import::{import_members, import_rooms};
 pub use new_room::DEFAULT_VERSION;
+pub use purging::{apply_retention, purge_history, purge_room};
 pub use settling::settle_upgrades;
 
 pub fn routes() -> Routes {

@@ -69,7 +69,7 @@ impl Walk<'_> {
             let size = limit.max(scanned).min(LARGEST_PAGE as usize) as u32;
             let page = self.page(reader, walked.end, Cursor::end_of(reach), size).await?;
             walked.more = page.more;
-            for entry in page.entries {
+            for entry in page.entries.into_iter().filter(|it| !it.event.event.is_purged()) {
                 if is_full(&walked, bytes_kept) {
                     walked.more = true;
                     break;

@@ -279,7 +279,10 @@ impl Snapshot {
         Ok(Self {
             has_lost_encryption: held.deleted.iter().any(|(key, _)| *key == encryption),
             state: [held.events, bans].concat(),
-            last: newest.entries.pop().map(|last| last.event.event.id.clone()),
+            last: newest
+                .entries
+                .pop_if(|it| !it.event.event.is_purged())
+                .map(|last| last.event.event.id.clone()),
             as_of,
         })
     }

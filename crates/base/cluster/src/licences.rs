@@ -90,6 +90,17 @@ async fn catch_up(links: &Links, map: &ClusterMap, licence: Licence) -> Result<(
 }
 
 impl Cluster {
+    /// For a command of [the partition itself](halyard_protocol::PARTITION_ITSELF), whose repeats are harmless.
+    pub async fn write_partition<C: Command>(
+        &self,
+        partition: PartitionId,
+        command: C,
+    ) -> Result<C::Reply> {
+        let (request, stamp, voucher) = (new_request_id(), None, None);
+        let write = Write { partition, request, settles: false, stamp, voucher, command };
+        self.links().ask_leader(partition, write).await.reply
+    }
+
     /// From now on this node asks for a licence, and retires those of workers that are gone. It
     /// must answer [`CatchUp`].
     pub fn seek_licence(&self) {
@@ -181,12 +192,7 @@ impl Cluster {
         let mut before = self.frontier().await?;
         loop {
             let chosen = choose().await.unwrap_or_else(|| before.map.partition_ids().collect());
-            let bar = |partition| {
-                let (request, command) = (new_request_id(), Bar(licences.to_vec()));
-                let (stamp, voucher) = (None, None);
-                let write = Write { partition, request, settles: false, stamp, voucher, command };
-                self.links().ask_leader(partition, write).map(|answer| answer.reply)
-            };
+            let bar = |partition| self.write_partition(partition, Bar(licences.to_vec()));
             try_join_all(chosen.into_iter().map(bar)).await?;
             let after = self.frontier().await?;
             if after.has_owners_of(&before) {

@@ -19,6 +19,7 @@ mod licence;
 mod map;
 mod map_change;
 mod parcel;
+mod purged;
 mod record;
 mod released;
 mod roster;

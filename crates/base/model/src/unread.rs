@@ -71,6 +71,8 @@ pub struct UnreadChanges {
     pub recounts_all: bool,
     /// A member who has given up a watch. If they set it again, it starts anew.
     pub unwatched_by: Option<OwnedUserId>,
+    /// The last of the alerts that it purges, or 0.
+    pub purged_upto: u64,
 }
 
 impl UnreadChanges {
@@ -83,7 +85,7 @@ impl UnreadChanges {
 
     /// Whether earlier events may now count otherwise.
     pub fn amends(&self) -> bool {
-        self.recounts_all || !self.amended.is_empty()
+        self.recounts_all || self.purged_upto > 0 || !self.amended.is_empty()
     }
 }
 
@@ -232,8 +234,14 @@ impl Unread {
         user: &UserId,
         own_rules: Option<&CountingRules>,
     ) -> Option<Self> {
-        let UnreadChanges { raised, amended, thread_marks, recounts_all, unwatched_by } =
-            &commit.unread;
+        let UnreadChanges {
+            raised,
+            amended,
+            thread_marks,
+            recounts_all,
+            unwatched_by,
+            purged_upto,
+        } = &commit.unread;
         (!recounts_all && unwatched_by.as_deref() != Some(user)).then_some(())?;
         let rules = CountingRules::or_default(own_rules);
         let watched_after = self.watched_after.unwrap_or(u64::MAX);
@@ -244,6 +252,11 @@ impl Unread {
         };
         let before = std::mem::replace(&mut self.tally, commit.totals.tally).notifying;
         let gained = self.tally.notifying.checked_sub(before)?;
+        if *purged_upto > 0 {
+            let mut all =
+                [&mut self.main, &mut self.unlisted].into_iter().chain(self.threads.values_mut());
+            all.try_for_each(|backlog| backlog.read_upto(*purged_upto))?;
+        }
         for (was, is) in amended {
             match (urgency(was)?, urgency(is)?) {
                 (old, new) if old == new => {}

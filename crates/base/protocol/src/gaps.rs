@@ -27,6 +27,8 @@ pub struct ReadHoles {
     pub before: Cursor,
     pub backwards: bool,
     pub limit: u32,
+    /// Also those in purged history. No client is shown what fills them, but it can change state.
+    pub also_purged: bool,
 }
 request!(Query ReadHoles by room -> Vec<Hole>);
 

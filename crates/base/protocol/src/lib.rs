@@ -18,6 +18,7 @@ pub mod moving;
 pub mod next_release;
 pub mod notary;
 pub mod outgoing;
+pub mod purging;
 pub mod push;
 pub mod relations;
 mod request;

@@ -113,7 +113,8 @@ impl Viewer<'_> {
                 && event.kind == MEMBER
                 && event.state_key.as_deref() == Some(self.user.as_str())
         };
-        entry.audience.includes(self.user, after_commit, later.iter().any(is_join))
+        !event.is_purged()
+            && entry.audience.includes(self.user, after_commit, later.iter().any(is_join))
             || own_departure()
     }
 }

@@ -64,8 +64,14 @@ struct Page<'a> {
 pub async fn backfill(services: &Services, room: &RoomId, gap: Position) -> Result<()> {
     let (after, before, limit) =
         (Cursor::start_of(gap), Cursor::end_of(gap), PARENTS_A_REQUEST as u32);
-    let holes =
-        services.read(ReadHoles { room: room.into(), after, before, backwards: true, limit });
+    let holes = services.read(ReadHoles {
+        room: room.into(),
+        after,
+        before,
+        backwards: true,
+        limit,
+        also_purged: true,
+    });
     let events = Vec::from_iter(holes.await?.into_iter().map(|hole| hole.event));
     fetch_history(services, room, &events).await.map(drop)
 }

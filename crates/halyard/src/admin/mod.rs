@@ -13,6 +13,7 @@ mod lost;
 mod remote;
 mod reshaping;
 mod rolled_back;
+mod rooms;
 mod secret;
 mod split;
 mod status;
@@ -24,6 +25,7 @@ pub use calls::Force;
 use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Context, Result, bail};
+use chrono::DateTime;
 use halyard_cluster::admin::Request;
 
 use self::remote::Remote;
@@ -66,6 +68,9 @@ enum Command {
     /// Create, list, lock and deactivate accounts, reset passwords, and issue registration tokens
     #[command(subcommand)]
     Accounts(accounts::Command),
+    /// Purge a room, or its old history
+    #[command(subcommand)]
+    Rooms(rooms::Command),
     /// End an upgrade: let the nodes use their new format. The release before cannot run afterwards
     Finalize,
     #[cfg(next_release)]
@@ -94,6 +99,12 @@ enum Command {
         #[arg(long)]
         accept_lost_writes: bool,
     },
+}
+
+fn parse_time(text: &str) -> Result<u64, &'static str> {
+    let time = DateTime::parse_from_rfc3339(text.trim()).ok();
+    let time_ms = time.and_then(|time| time.timestamp_millis().try_into().ok());
+    time_ms.ok_or("write it with seconds and a time zone, as in 2027-01-08T13:05:00Z")
 }
 
 pub async fn run(Args { config, dir, command }: Args) -> Result<()> {
@@ -150,6 +161,7 @@ pub async fn run(Args { config, dir, command }: Args) -> Result<()> {
         }
         Command::Split(args) => split::run(&remote()?, args).await?,
         Command::Accounts(command) => accounts::run(&remote()?, command).await?,
+        Command::Rooms(command) => rooms::run(&remote()?, command).await?,
         Command::Finalize => upgrade::finalize(&remote()?).await?,
         #[cfg(next_release)]
         Command::Census => upgrade::census(&remote()?).await?,

@@ -5,6 +5,7 @@ pub mod cluster_key;
 mod media;
 mod places;
 pub mod plan;
+mod retention;
 pub mod secrets;
 mod template;
 
@@ -30,7 +31,7 @@ use serde::{
     de::{self, DeserializeOwned},
 };
 
-pub use self::{archive::Archive, media::Media};
+pub use self::{archive::Archive, media::Media, retention::Retention};
 
 /// `HALYARD__CLIENTS__OPEN_REGISTRATION=true` overrides `open_registration` under `[clients]`.
 const ENVIRONMENT_PREFIX: &str = "HALYARD";
@@ -48,6 +49,7 @@ pub struct Config {
     #[serde(default)]
     pub media: Media,
     pub archive: Option<Archive>,
+    pub retention: Option<Retention>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -12,7 +12,8 @@ use ruma::OwnedServerName;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Address, Archive, Clients, Cluster, Config, Federation, Media, Node, read_toml, secrets,
+    Address, Archive, Clients, Cluster, Config, Federation, Media, Node, Retention, read_toml,
+    secrets,
 };
 
 pub const SECRET_FILE: &str = "cluster.key";
@@ -33,6 +34,7 @@ pub struct Plan {
     #[serde(default)]
     pub media: Media,
     pub archive: Option<Archive>,
+    pub retention: Option<Retention>,
     pub nodes: Vec<Node>,
 }
 
@@ -46,6 +48,7 @@ impl Plan {
             federation: Federation::default(),
             media: Media::default(),
             archive: None,
+            retention: None,
             nodes: Vec::new(),
         }
     }
@@ -96,6 +99,7 @@ impl Plan {
             federation: self.federation.clone(),
             media: self.media.clone(),
             archive: self.archive.clone(),
+            retention: self.retention,
         }
     }
 

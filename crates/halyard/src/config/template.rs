@@ -22,6 +22,11 @@ const ARCHIVE_EXAMPLE: &str = r#"# [archive]
 # folder = "/mnt/backups/halyard"
 # keep_days = 7
 "#;
+const RETENTION_EXAMPLE: &str = "# [retention]
+# default_days = 365
+# min_days = 1
+# max_days = 3650
+";
 
 impl Config {
     pub fn to_file(&self) -> String {
@@ -119,6 +124,8 @@ trusted_proxies = {trusted_proxies}
 # Continuous backup, to a folder that all log and store nodes share, or to a bucket under
 # [archive.s3], which has the keys of [media.s3].
 {archive}
+# Deletes messages once they are older than their room asks for, within these bounds.
+{retention}
 [federation]
 # Certificate authorities to trust besides the system's, in PEM.
 {ca_file}
@@ -153,6 +160,9 @@ notaries = {notaries}
                 optional("public_url", &clients.public_url, "\"https://matrix.example.org\""),
             archive = self.archive.as_ref().map_or(ARCHIVE_EXAMPLE.into(), |archive| {
                 table(&BTreeMap::from([("archive", archive)]))
+            }),
+            retention = self.retention.map_or(RETENTION_EXAMPLE.into(), |retention| {
+                table(&BTreeMap::from([("retention", retention)]))
             }),
             ca_file = optional("ca_file", &federation.ca_file, "\"ca.pem\""),
             notaries = value(&federation.notaries),

@@ -17,6 +17,7 @@ mod lost_history;
 mod moving;
 mod nodes;
 mod one_dead;
+mod purging;
 mod pushing;
 mod secrets;
 mod site;

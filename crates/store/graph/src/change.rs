@@ -80,7 +80,7 @@ impl Graph<'_> {
                 outgoing.push(node.clone());
                 change.departing.extend(self.departing_server(&node));
             }
-            if shown == Shown::Never {
+            if shown == Shown::Never || node.is_purged() {
                 continue;
             }
             let mut event = self.render(&node);

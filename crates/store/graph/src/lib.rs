@@ -27,6 +27,7 @@ mod outline;
 mod packed;
 mod past;
 mod pdu;
+mod purged;
 mod receive;
 mod redaction;
 mod resolver;

@@ -93,6 +93,7 @@ struct Frame {
 /// What makes a row readable without any other.
 #[derive(Debug, Serialize, Deserialize)]
 struct Own {
+    /// A purged message leaves them out, since its node has their numbers.
     auth_events: SmallVec<[EventHash; 4]>,
     sender: OwnedUserId,
     kind: String,
@@ -126,6 +127,18 @@ impl StoredNode {
         packed.map_or_else(|| Self::Whole(node.clone()), Self::Packed)
     }
 
+    /// As [`Self::of`], but as small as can be.
+    pub fn purged(node: &Arc<Node>, room: &RoomId, around: &impl Surroundings) -> Self {
+        let mut stored = Self::of(node, room);
+        let cited = node.auth.iter().map(|no| around.id_of(*no));
+        if let Self::Packed(packed) = &mut stored
+            && cited.eq(node.pdu.fields.auth_events.iter().cloned())
+        {
+            packed.own.iter_mut().for_each(|own| own.auth_events.clear());
+        }
+        stored
+    }
+
     /// Without what history will hold as `shown`, if that is a message as it was signed. Before
     /// history changes its copy, the node must be stored again by [`Self::of`].
     ///
@@ -156,16 +169,19 @@ impl StoredNode {
             Self::Packed(packed) => *packed,
         };
         let (id, prev_events) = (id.id(), ids_of(&frame.prev_events));
-        let (shown, auth_events);
+        let auth_events =
+            match own.as_ref().filter(|it| !it.auth_events.is_empty() || redacted_by != Some(no)) {
+                Some(own) => ids_of(&own.auth_events),
+                None => auth.iter().map(|no| around.id_of(*no)).collect(),
+            };
+        let shown;
         let parts = match &own {
             Some(own) => {
-                auth_events = ids_of(&own.auth_events);
                 let state_key = own.state_key.as_deref();
                 (&own.sender, &own.kind, state_key, own.origin_server_ts, &own.content)
             }
             None => {
                 shown = around.shown(&id);
-                auth_events = auth.iter().map(|no| around.id_of(*no)).collect();
                 (&shown.sender, &shown.kind, None, shown.origin_server_ts, &shown.content)
             }
         };

@@ -69,7 +69,11 @@ impl Graph<'_> {
         };
         let events = match walk {
             Walk::Event(id) => vec![self.served(id)?],
-            Walk::Backfill { from, limit } => self.ancestors(from, &[], *limit, 0),
+            Walk::Backfill { from, limit } => {
+                // The server would keep an empty copy for good, and another may have a whole one.
+                let all = self.ancestors(from, &[], *limit, 0).into_iter();
+                all.filter(|event| !event.is_purged()).collect()
+            }
             Walk::Missing { earliest, latest, limit, min_depth } => {
                 let children = latest.iter().filter_map(|id| self.find(id));
                 let parents =

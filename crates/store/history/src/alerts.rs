@@ -11,7 +11,7 @@ use std::{
     ops::RangeInclusive,
 };
 
-use halyard_model::{Alert, CommitNo};
+use halyard_model::{Added, Alert, CommitNo};
 use halyard_partition::{Rows, THIS_COMMIT, Table, TableNo, Txn};
 use ruma::{OwnedRoomId, RoomId};
 use serde::{Deserialize, Serialize};
@@ -36,6 +36,14 @@ const MOST_LABELS_AT_ONCE: usize = 256;
 pub struct Newest {
     pub any: u64,
     pub in_thread: u64,
+    purged: Added<u64, 5>,
+}
+
+impl Newest {
+    /// Everyone counts as having read up to here.
+    pub fn purged(&self) -> u64 {
+        self.purged.into_inner().unwrap_or(0)
+    }
 }
 
 /// It may be from after the horizon.
@@ -84,6 +92,13 @@ pub fn amend(txn: &mut Txn, room: &RoomId, was: &Alert, is: &Alert, newest: u64)
     }
 }
 
+/// Their labels stay, at a few bits each, and are never read.
+pub fn purge(txn: &mut Txn, room: &RoomId, numbers: RangeInclusive<u64>) {
+    NEWEST.put(txn, room, &Newest { purged: Added::new(*numbers.end()), ..newest(txn, room) });
+    WITHDRAWALS.put(txn, (room, THIS_COMMIT), &());
+    numbers.for_each(|number| ALERTS.delete(txn, (room, number)));
+}
+
 pub fn last_withdrawal(
     rows: &Rows,
     room: &RoomId,
@@ -95,9 +110,9 @@ pub fn last_withdrawal(
 }
 
 fn note_newest(txn: &mut Txn, room: &RoomId, alert: &Alert) {
-    let Newest { any, in_thread } = newest(txn, room);
+    let Newest { any, in_thread, purged } = newest(txn, room);
     let in_thread = if alert.thread.is_some() { in_thread.max(alert.number) } else { in_thread };
-    NEWEST.put(txn, room, &Newest { any: any.max(alert.number), in_thread });
+    NEWEST.put(txn, room, &Newest { any: any.max(alert.number), in_thread, purged });
 }
 
 fn labelled_upto(newest: u64) -> u64 {

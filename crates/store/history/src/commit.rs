@@ -18,7 +18,7 @@ use crate::{
     members::{self, Move},
     people,
     previews::{self, RedactedKeys},
-    rekeyed, state, timeline, totals, watches,
+    purging, rekeyed, state, timeline, totals, watches,
 };
 
 /// What one commit does to a room.
@@ -38,13 +38,15 @@ pub struct RoomChange {
 }
 
 /// Indexes `change` and publishes it. Call it at most once in a command.
+///
+/// Returns the late events that it has not stored, since they belong to what is [purged](purging).
 pub fn commit(
     txn: &mut Txn,
     server_name: &ServerName,
     room: &RoomId,
     change: RoomChange,
     memo: &mut HistoryMemo,
-) {
+) -> Vec<OwnedEventId> {
     let redacted_keys = RedactedKeys::of(&change);
     let RoomChange { mut timeline, gaps, gap, deltas, redacted, restated } = change;
     let before = memo.totals.unwrap_or_else(|| totals::at(txn, room, THIS_COMMIT));
@@ -54,7 +56,7 @@ pub fn commit(
     body.deltas = state::apply(txn, room, deltas);
     previews::follow(txn, server_name, room, &body.deltas);
     // Their audiences are differences from the state that the deltas lead to.
-    gaps::file(txn, server_name, room, &mut timeline, gaps);
+    let dropped = gaps::file(txn, server_name, room, &mut timeline, gaps);
     let encryption = totals::encryption();
     body.totals.encrypted |= body.deltas.iter().any(|delta| delta.key == encryption);
     let mut moves: Vec<_> = body.deltas.iter().filter_map(Move::of).collect();
@@ -117,6 +119,7 @@ pub fn commit(
         let users = moves.iter().map(|change| Hint::of(change.user.as_str()));
         publish(txn, before, body, users.chain(newcomers).collect());
     }
+    dropped
 }
 
 /// The body of a commit that changes nothing.
@@ -150,6 +153,9 @@ pub fn fill_body(rows: &Rows, commit: CommitNo, body: &mut RoomCommit) {
     body.timeline = timeline::of_commit(rows, &body.room, commit);
     body.deltas = state::deltas_of_commit(rows, &body.room, commit);
     body.sender = lone_sender(body).and_then(|user| member_event(rows, &body.room, user, commit));
+    if body.timeline.is_empty() && body.receipts.is_empty() {
+        purging::fill_if_purged(rows, commit, body);
+    }
 }
 
 fn lone_sender(body: &RoomCommit) -> Option<&UserId> {

@@ -1,8 +1,8 @@
-//! A commit's stored body repeats the earlier events that it changed, and those may be redacted later.
+//! A commit's stored body repeats the earlier events that it changed, and those may be redacted or purged later.
 
 use std::sync::Arc;
 
-use halyard_model::Commit;
+use halyard_model::{Commit, Event};
 use halyard_partition::Rows;
 
 use crate::events;
@@ -12,10 +12,10 @@ pub fn erase_redacted(rows: &Rows, body: &mut Commit) -> bool {
     let Commit::Room(body) = body else { return false };
     let (body, mut has_changed) = (Arc::make_mut(body), false);
     for event in &mut body.redacted {
-        if let Some(now) = events::find(rows, &body.room, &event.id) {
-            has_changed |= *event != now.shown.event;
-            *event = now.shown.event;
-        }
+        let stored = events::find(rows, &body.room, &event.id);
+        let now = stored.map_or_else(|| Event::purged(event.id.clone()), |it| it.shown.event);
+        has_changed |= *event != now;
+        *event = now;
     }
     has_changed
 }

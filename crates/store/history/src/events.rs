@@ -2,7 +2,7 @@
 //! row to change, and old bodies show it too.
 //!
 //! The room's graph builds a message's signed form from this copy. So a message's content changes
-//! only through [`RoomChange::redacted`](crate::RoomChange), and no row here is deleted.
+//! only through [`RoomChange::redacted`](crate::RoomChange), and its row goes only in a [purge](crate::purging).
 
 use std::sync::Arc;
 
@@ -103,6 +103,14 @@ impl Value {
 pub fn find(rows: &Rows, room: &RoomId, id: &EventId) -> Option<Stored> {
     let (written, value) = EVENTS.stamped(rows, (room, id))?;
     Some(value.into_stored(id.to_owned(), written))
+}
+
+pub fn is_stored(rows: &Rows, room: &RoomId, id: &EventId) -> bool {
+    EVENTS.contains(rows, (room, id))
+}
+
+pub fn delete(txn: &mut Txn, room: &RoomId, id: &EventId) {
+    EVENTS.delete(txn, (room, id));
 }
 
 /// An event that a commit has given to history, as it is held now.

@@ -47,19 +47,22 @@ use ruma::{EventId, OwnedEventId, RoomId, ServerName};
 use self::{readers::Rebase, slot::Slot};
 use crate::{
     events::{self, Place, Stored},
-    timeline,
+    purging, timeline,
 };
 
 type Slots<'a> = HashMap<&'a OwnedEventId, Slot>;
 
 /// Moves the late events of `timeline` into earlier gaps, and records what is still missing.
+/// Returns those that it drops, since their place is purged.
 pub fn file(
     txn: &mut Txn,
     server_name: &ServerName,
     room: &RoomId,
     timeline: &mut Vec<TimelineEvent>,
     GapChanges { late, missing, found, is_join }: GapChanges,
-) {
+) -> Vec<OwnedEventId> {
+    let floor = (!late.is_empty()).then(|| purging::floor(txn, room)).flatten().map(|it| it.place);
+    let mut dropped = Vec::new();
     let slots = choose_slots(txn, room, timeline, &late);
     for id in found.iter().chain(late.iter().map(|event| &event.id)) {
         holes::close(txn, room, id);
@@ -69,6 +72,12 @@ pub fn file(
         |shown: &mut TimelineEvent| shown.backfill && slots.contains_key(&shown.event.id);
     for mut shown in timeline.extract_if(.., has_slot) {
         let slot = slots[&shown.event.id];
+        if Some(Place { commit: slot.commit, index: slot.start }) < floor {
+            if !events::is_stored(txn, room, &shown.event.id) {
+                dropped.push(shown.event.id.clone());
+            }
+            continue;
+        }
         let rebase = rebases.entry(slot.commit);
         let rebase = rebase.or_insert_with(|| Rebase::onto(txn, server_name, room, slot.commit));
         shown.audience = rebase.apply(shown.audience);
@@ -89,6 +98,7 @@ pub fn file(
             }
         }
     }
+    dropped
 }
 
 /// The rule. A hidden event gets a slot too, so that its parents and children are kept apart.

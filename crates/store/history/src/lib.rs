@@ -23,6 +23,7 @@ pub mod next_release;
 mod old_alerts;
 mod people;
 mod previews;
+mod purging;
 mod receipts;
 mod rekeyed;
 mod relations;
@@ -35,7 +36,7 @@ mod watches;
 
 pub use commit::{RoomChange, commit, forget};
 pub use erased_users::{erase as erase_user, hide_erased};
-pub use events::stored_event;
+pub use events::{is_stored, stored_event};
 pub use finding::{have_changed, set_listed, setting};
 pub use gaps::{
     holes::{missing_depth, read as read_holes},
@@ -46,6 +47,7 @@ pub use members::{joined_from, servers};
 pub use memo::HistoryMemo;
 pub use people::SweepPeople;
 pub use previews::{RedactedKeys, end_preview, sparing_preview};
+pub use purging::{PurgeStep, purged_from, purged_upto, retention_setting};
 pub use receipts::set_moved as set_moved_receipt;
 pub use rekeyed::{note as note_rekeyed, rekeyed_since};
 pub use relations::check_relation;

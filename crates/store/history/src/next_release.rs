@@ -19,7 +19,7 @@ pub fn register(builder: &mut Builder) {
         Ok(None)
     });
     builder.migration(count_old.in_background(SINCE)).query(|view, TakeCensus| {
-        let rooms = Vec::from_iter(view.rooms().filter(|room| events_of(view, room) > 0));
+        let rooms = Vec::from_iter(view.rooms(None).filter(|room| events_of(view, room) > 0));
         Ok(Vec::from_iter(rooms.iter().map(|room| Census {
             events: events_of(view, room),
             counted: COUNTS.get(view, (room,)),

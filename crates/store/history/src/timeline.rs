@@ -15,6 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     annotations, erased_users,
     events::{self, Place, Stored},
+    purging::{self, purged_upto},
 };
 
 /// Runs of ids, by the index of each run's first.
@@ -131,28 +132,71 @@ pub fn drop_relation(txn: &mut Txn, room: &RoomId, stored: &Stored) {
     }
 }
 
+/// Takes an event that is being purged out of the indexes of relations.
+pub fn unlist(txn: &mut Txn, room: &RoomId, stored: &Stored) {
+    drop_relation(txn, room, stored);
+    let reply = (room, stored.place.commit, stored.place.index);
+    if REPLIES.contains(txn, reply) {
+        REPLIES.delete(txn, reply);
+    }
+}
+
+/// Deletes the runs that end between two places, both included.
+pub fn delete_runs(txn: &mut Txn, room: &RoomId, from: Place, upto: Place) {
+    let first_run = (room, from.commit, from.index.saturating_sub(IDS_PER_ROW as i64));
+    for run in Vec::from_iter(TIMELINE.range(txn, first_run..=(room, upto.commit, upto.index))) {
+        let key = run.key.clone();
+        if places(run).all(|(place, _)| place <= upto) {
+            TIMELINE.delete(txn, key);
+        }
+    }
+}
+
+fn places(
+    Row { key: (_, commit, first), value: Run { ids, .. }, .. }: Row<
+        (OwnedRoomId, CommitNo, i64),
+        Run,
+    >,
+) -> impl DoubleEndedIterator<Item = (Place, OwnedEventId)> {
+    let place = move |offset| Place { commit, index: first + offset as i64 };
+    ids.into_iter().enumerate().map(move |(offset, id)| (place(offset), id))
+}
+
+/// Empty if any of it has been purged.
 pub fn of_commit(rows: &Rows, room: &RoomId, commit: CommitNo) -> Vec<TimelineEvent> {
     // Point reads, which unlike a scan pass over the files that lack the row.
     let run = |first: i64| TIMELINE.get(rows, (room, commit, first));
     let ids = (0..).step_by(IDS_PER_ROW).map_while(run).flat_map(|run| run.ids);
-    ids.map(|id| events::indexed(rows, room, &id).shown).collect()
+    Option::from_iter(ids.map(|id| Some(events::find(rows, room, &id)?.shown))).unwrap_or_default()
 }
 
 pub fn read_activity(view: &View, ReadActivity { room, at }: ReadActivity) -> Result<Position> {
     let (room, at) = (&*room, view.commit_at(at));
-    let event = TIMELINE.range(view, (room, CommitNo(0))..=(room, at)).next_back();
-    let last = event.map(|row| row.key.1).max(crate::state::last_changed(view, room, at));
+    let last = last_upto(view, room, at)
+        .map(|(commit, _)| commit)
+        .max(crate::state::last_changed(view, room, at));
     Ok(last.and_then(|commit| view.position_of(commit)).unwrap_or_default())
 }
 
 /// The room's tally just after commit `at`.
 pub fn tally_at(rows: &Rows, room: &RoomId, at: CommitNo) -> Tally {
-    let last = TIMELINE.range(rows, (room, CommitNo(0))..=(room, at)).next_back();
-    last.map(|row| row.value.tally).unwrap_or_default()
+    last_upto(rows, room, at).map(|(_, tally)| tally).unwrap_or_default()
+}
+
+/// The last commit up to `at` that has or had events, and the tally after it. Of purged ones, only
+/// the floor is known.
+fn last_upto(rows: &Rows, room: &RoomId, at: CommitNo) -> Option<(CommitNo, Tally)> {
+    let floor = purging::floor(rows, room).map(|it| (it.place.commit.min(at), it.tally));
+    let last = TIMELINE.range(rows, (room, floor.unwrap_or_default().0)..=(room, at)).next_back();
+    last.map(|row| (row.key.1, row.value.tally)).or(floor)
 }
 
 /// The room's tally just before the event at `place`, which is not in a gap.
 pub fn tally_before(rows: &Rows, room: &RoomId, Place { commit, index }: Place) -> Tally {
+    let is_after = |floor: &purging::Floor| floor.place >= Place { commit, index: index - 1 };
+    if let Some(floor) = purging::floor(rows, room).filter(is_after) {
+        return floor.tally;
+    }
     let Some(previous) = (index as usize).checked_sub(1) else {
         return tally_at(rows, room, CommitNo(commit.0 - 1));
     };
@@ -163,32 +207,37 @@ pub fn tally_before(rows: &Rows, room: &RoomId, Place { commit, index }: Place) 
 
 /// Every event up to the horizon.
 pub fn newest_first(rows: &Rows, room: &RoomId) -> impl Iterator<Item = Stored> {
-    let runs = TIMELINE.range(rows, (room, CommitNo(0))..=(room, rows.upto())).rev();
+    let first = purged_upto(rows, room).min(rows.upto());
+    let runs = TIMELINE.range(rows, (room, first)..=(room, rows.upto())).rev();
     let ids = runs.flat_map(|run| run.value.ids.into_iter().rev());
-    ids.take_while(|_| rows.has_time()).map(move |id| events::indexed(rows, room, &id))
+    ids.take_while(|_| rows.has_time()).map_while(move |id| events::find(rows, room, &id))
 }
 
 /// Every event after `place`, oldest first.
 pub fn after(rows: &Rows, room: &RoomId, place: Place) -> impl Iterator<Item = Stored> {
     let first_run = (room, place.commit, place.index.saturating_sub(IDS_PER_ROW as i64));
     let runs = TIMELINE.range(rows, first_run..=(room, rows.upto(), i64::MAX));
-    let events = runs.flat_map(|run| run.value.ids).map(move |id| events::indexed(rows, room, &id));
-    events.filter(move |stored| stored.place > place)
+    let later = runs.flat_map(places).filter(move |(other, _)| *other > place);
+    later.map(move |(_, id)| events::indexed(rows, room, &id))
 }
 
 pub fn read_timeline(view: &View, query: ReadTimeline) -> Result<Page> {
     let (room, after, before) =
         (&query.room, place_of(view, query.after), place_of(view, query.before));
+    let floor = purging::floor(view, room).filter(|floor| after < floor.place.min(before));
+    let after = floor.map_or(after, |floor| floor.place.min(before));
     let first_run = (room, after.commit, after.index.saturating_sub(IDS_PER_ROW as i64));
     let ids = TIMELINE
         .range(view, first_run..(room, before.commit, before.index))
         .filter(|run| run.commit <= view.upto())
-        .flat_map(|Row { key: (_, commit, first), value: Run { ids, .. }, .. }| {
-            let place = move |offset| Place { commit, index: first + offset as i64 };
-            ids.into_iter().enumerate().map(move |(offset, id)| (place(offset), id))
-        })
+        .flat_map(places)
         .filter_map(|(place, id)| (after < place && place < before).then_some(id));
-    Ok(page(view, room, ids, query.backwards, query.limit))
+    let mut page = page(view, room, ids, query.backwards, query.limit);
+    if let Some(floor) = floor.filter(|_| query.backwards && !page.more) {
+        page.more = page.entries.len() >= query.limit as usize;
+        page.entries.extend((!page.more).then(|| floor.stub(view, query.before)));
+    }
+    Ok(page)
 }
 
 /// What relates to `parent` with the types that `query` names, strictly between two places.

@@ -65,6 +65,8 @@ impl Member<'_> {
         let (main_read, newest) = (mark.tally.notifying.min(last), alerts::newest(view, room));
         let threads_read = (newest.in_thread > 0).then(|| marks::thread(view, room, user, None));
         let threads_read = threads_read.filter(|read| *read < newest.in_thread).unwrap_or(last);
+        let [main_read, threads_read] =
+            [main_read, threads_read].map(|read| read.max(newest.purged().min(last)));
         let all_read = main_read.min(threads_read);
         if all_read == last || rules.is_none() && newest.any <= all_read {
             unread.main.add(main_read, last, Urgency::Notify);

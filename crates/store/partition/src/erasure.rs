@@ -32,7 +32,8 @@ pub(crate) type EraseInBody = fn(&Rows, &mut Commit) -> bool;
 pub(crate) const LATE_SWEEP: Table<(), ()> = Table::new(TableNo::LateSweep);
 
 impl Txn {
-    /// This commit deletes a copy of redacted text that should have gone [long ago](halyard_replica::LATE_AFTER).
+    /// Has each replica rewrite its rows at once: this commit ends a large purge, or deletes a copy of
+    /// redacted text that should have gone [long ago](halyard_replica::LATE_AFTER).
     pub fn note_late_erasure(&mut self) {
         LATE_SWEEP.put(self, (), &());
     }

@@ -49,6 +49,10 @@ impl RoomCache {
         slots.into_iter().for_each(|(key, slot)| entries.keep_slot(key, slot));
     }
 
+    pub fn forget_messages(&mut self) {
+        self.entries.get_mut().last_written = None;
+    }
+
     pub fn state_event(&self, no: EventNo) -> Option<Arc<Node>> {
         self.entries.borrow().state_events.get(&no).cloned()
     }

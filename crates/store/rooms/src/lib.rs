@@ -17,6 +17,7 @@ mod moving;
 mod nodes;
 mod order;
 mod pending;
+mod purging;
 mod queries;
 mod redacted_state;
 mod tables;
@@ -52,6 +53,7 @@ pub fn register(builder: &mut Builder, server: Server) {
     let moved_to = server.clone();
     builder.step(move |txn, room, step| moving::take(&moved_to, txn, room, step));
     builder.query(moving::find);
+    purging::register(builder, &server);
     builder
         .command(command(&server, commands::create_room))
         .import(command(&server, commands::import_room))

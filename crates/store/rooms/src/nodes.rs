@@ -83,6 +83,12 @@ pub fn write(
     }
 }
 
+/// Stores a purged message, also for readers who take this commit back.
+pub fn restate(txn: &mut Txn, room: &RoomId, purged: &Arc<Node>) {
+    let stored = StoredNode::purged(purged, room, &RoomRows { rows: txn, room });
+    NODES.restate(txn, (room, purged.no), &stored);
+}
+
 /// Whether each of these reads back as it was given, to the byte.
 pub fn read_back(rows: &RoomRows, nodes: &[Arc<Node>]) -> bool {
     nodes.iter().all(|node| get(rows, node.no, rows).signed() == node.signed())

@@ -6,7 +6,7 @@ use halyard_history::{HistoryMemo, RedactedKeys, RoomChange};
 use halyard_model::{Delta, Error, Membership, Result, TimelineEvent};
 use halyard_partition::Txn;
 use halyard_protocol::push::SetWatches;
-use ruma::{RoomId, RoomVersionId, UserId};
+use ruma::{OwnedEventId, RoomId, RoomVersionId, UserId};
 
 use crate::{
     cache::{CachedRows, RoomCache},
@@ -14,7 +14,7 @@ use crate::{
     gaps::background,
     hosted,
     inbox::{self, invites, receipts},
-    nodes, pending,
+    nodes, pending, purging,
     tables::{self, HEADS, RoomRows},
     traffic::Traffic,
     unsent, upgrades, waiting, withdrawal,
@@ -42,6 +42,11 @@ impl<'a> Turn<'a> {
 
     pub fn head(&self) -> Option<&Head> {
         self.new_head.as_ref().or(self.cache.as_ref().map(|cache| &cache.head))
+    }
+
+    /// Before their rows change behind the cache.
+    pub fn forget_messages(&mut self) {
+        self.cache.iter_mut().for_each(|cache| cache.forget_messages());
     }
 
     /// Here, because the room's history keeps the watches in its memo.
@@ -85,7 +90,8 @@ impl<'a> Turn<'a> {
         let mut graph = Graph::open(self.server, self.room, head, &storage)?;
         let reply = work(&mut graph)?;
         let known = graph.adopted.first().map_or(known, |first| known.min(first - 1));
-        if let Some((writes, change)) = graph.finish()? {
+        if let Some((mut writes, change)) = graph.finish()? {
+            purging::check_entries(self.server, self.txn, self.room, &change.deltas)?;
             unsent::redact(self.txn, self.room, &writes.head.version, &change.redacted);
             tables::write(self.txn, self.room, &cache.head, &writes);
             nodes::write(self.txn, self.room, cache, &writes.nodes, &change);
@@ -122,7 +128,8 @@ impl<'a> Turn<'a> {
             }
             let is_last_out = had_local_members && !has_local_members;
             let farewell = if is_last_out { change.outgoing.clone() } else { Vec::new() };
-            self.publish(change, is_federated, &mut cache.history);
+            let dropped = self.publish(change, is_federated, &mut cache.history);
+            purging::cut_down_late(self.txn, self.room, &mut writes, &dropped);
             let rows = RoomRows { rows: self.txn, room: self.room };
             debug_assert!(nodes::read_back(&rows, &writes.nodes));
             for invite in crossed {
@@ -224,7 +231,13 @@ impl<'a> Turn<'a> {
         Ok(())
     }
 
-    fn publish(&mut self, change: Change, is_federated: bool, memo: &mut HistoryMemo) {
+    /// Returns what [`halyard_history::commit`] does.
+    fn publish(
+        &mut self,
+        change: Change,
+        is_federated: bool,
+        memo: &mut HistoryMemo,
+    ) -> Vec<OwnedEventId> {
         let Change {
             timeline,
             gaps,
@@ -250,7 +263,7 @@ impl<'a> Turn<'a> {
         metrics::counter!("halyard_room_events_total").increment(timeline.len() as u64);
         let change = RoomChange { timeline, gaps, gap, deltas, redacted, restated };
         let (keys, events) = (RedactedKeys::of(&change), change.redacted.clone());
-        halyard_history::commit(self.txn, ours, self.room, change, memo);
+        let dropped = halyard_history::commit(self.txn, ours, self.room, change, memo);
         invites::erase_redacted(self.txn, self.room, &keys, &events);
 
         let mut destinations = departing;
@@ -264,6 +277,7 @@ impl<'a> Turn<'a> {
         for (server, events) in addressed {
             halyard_outgoing::send_pdus(self.txn, vec![server], events);
         }
+        dropped
     }
 
     /// An invite counts too, unless we have just made it: others encrypt for the invitee before it

@@ -9,7 +9,10 @@ use halyard_protocol::{
     errands::ReadIfRedacted,
     outgoing::{IsQueued, RedactedInQueue, Slots, owner},
 };
-use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, RoomId, RoomVersionId};
+use ruma::{
+    EventId, OwnedEventId, OwnedRoomId, OwnedServerName, RoomId, RoomVersionId,
+    room_version_rules::RoomVersionRules,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::{nodes::EVENT_NUMBERS, queries};
@@ -61,12 +64,16 @@ pub fn pass_on(txn: &mut Txn, room: &RoomId, server: OwnedServerName, events: Ve
 pub fn redact(txn: &mut Txn, room: &RoomId, version: &RoomVersionId, events: &[Arc<Event>]) {
     let Some(rules) = version.rules().filter(|_| !events.is_empty()) else { return };
     for event in events.iter().filter(|it| it.unsigned.redacted_because.is_some()) {
-        let stored = EVENT_NUMBERS.stamped(txn, (&event.id, room)).map(|(commit, _)| commit);
-        let passed_on = PASSED_ON.scan(txn, (room, &event.id)).map(|row| row.key.2);
-        for commit in Vec::from_iter(passed_on.chain(stored)) {
-            if let Some(redacted) = halyard_outgoing::redact_pdu(txn, commit, &event.id, &rules) {
-                txn.enqueue(&TellSenders(redacted));
-            }
+        prune(txn, room, &rules, &event.id);
+    }
+}
+
+pub fn prune(txn: &mut Txn, room: &RoomId, rules: &RoomVersionRules, event: &EventId) {
+    let stored = EVENT_NUMBERS.stamped(txn, (event, room)).map(|(commit, _)| commit);
+    let passed_on = PASSED_ON.scan(txn, (room, event)).map(|row| row.key.2);
+    for commit in Vec::from_iter(passed_on.chain(stored)) {
+        if let Some(redacted) = halyard_outgoing::redact_pdu(txn, commit, event, rules) {
+            txn.enqueue(&TellSenders(redacted));
         }
     }
 }

@@ -3,11 +3,10 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, Result};
-use chrono::DateTime;
 use halyard_archive::Moment;
 
 use super::{Backup, Source};
-use crate::config::Archive;
+use crate::{admin::parse_time, config::Archive};
 
 #[derive(clap::Args)]
 pub struct Choice {
@@ -20,12 +19,6 @@ pub struct Choice {
     /// Take its last moment up to this one, such as 2027-01-08T13:05:00Z or "2027-01-08 14:05:00+01:00"
     #[arg(long, value_name = "TIME", requires = "archive", value_parser = parse_time)]
     at: Option<u64>,
-}
-
-fn parse_time(text: &str) -> Result<u64, &'static str> {
-    let time = DateTime::parse_from_rfc3339(text.trim()).ok();
-    let time_ms = time.and_then(|time| time.timestamp_millis().try_into().ok());
-    time_ms.ok_or("write it with seconds and a time zone, as in 2027-01-08T13:05:00Z")
 }
 
 impl Choice {

@@ -165,6 +165,12 @@ impl History {
         self.record(unsigned_event(&self.rules, Some(&self.room), &draft, place), before)
     }
 
+    pub fn append_dated(&mut self, draft: Draft, ts: u64) -> OwnedEventId {
+        let parents = [self.last()];
+        let before = self.resolve(&parents);
+        self.record(self.make(&draft, &parents, &self.auth_events(&draft, &before), ts), before)
+    }
+
     pub fn add(&mut self, parents: &[&OwnedEventId], draft: Draft) -> OwnedEventId {
         self.add_claiming(parents, draft, self.resolve(parents.iter().copied()))
     }

@@ -10,7 +10,7 @@ use itertools::Itertools;
 use ruma::{EventId, OwnedEventId, OwnedRoomId, RoomId};
 
 use super::{listing, slot::Slot};
-use crate::timeline::place_of;
+use crate::{purging, timeline::place_of};
 
 type Holes = Table<(OwnedRoomId, CommitNo, i64, OwnedEventId), u64>;
 
@@ -115,6 +115,8 @@ pub fn missing_depth(rows: &Rows, room: &RoomId, event: Option<&EventId>) -> u64
 
 pub fn read(view: &View, query: ReadHoles) -> Result<Vec<Hole>> {
     let [after, before] = [query.after, query.before].map(|cursor| place_of(view, cursor));
+    let floor = purging::floor(view, &query.room).filter(|_| !query.also_purged);
+    let after = floor.map_or(after, |floor| floor.place.max(after));
     if after >= before {
         return Ok(Vec::new());
     }

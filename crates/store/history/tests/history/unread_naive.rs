@@ -8,7 +8,7 @@ use std::{
 };
 
 use futures::executor::block_on;
-use halyard_history::RoomChange;
+use halyard_history::{PurgeStep, RoomChange};
 use halyard_model::{
     Alert, Audience, Count, CountingRules, Event, Ignored, Position, THREADS_LISTED, TimelineEvent,
     Traits, Unread, Urgency, Visibility,
@@ -102,6 +102,8 @@ struct Play {
     room: Room,
     random: StdRng,
     said: Vec<Said>,
+    /// How many of those.
+    purged: usize,
     readers: Vec<Reader>,
     /// What `ruma` said of each kind of event.
     judged: HashMap<String, [Count; READERS]>,
@@ -128,6 +130,7 @@ impl Play {
             room,
             random: StdRng::seed_from_u64(1),
             said: Vec::new(),
+            purged: 0,
             readers,
             judged: HashMap::new(),
         }
@@ -164,7 +167,9 @@ impl Play {
     /// Mostly a recent event, and sometimes any.
     fn earlier(&mut self) -> usize {
         let reach = if self.random.random_bool(0.9) { 20 } else { usize::MAX };
-        self.said.len() - 1 - self.random.random_range(0..self.said.len().min(reach))
+        self.said.len()
+            - 1
+            - self.random.random_range(0..(self.said.len() - self.purged).min(reach))
     }
 
     fn say(&mut self) -> TimelineEvent {
@@ -242,6 +247,26 @@ impl Play {
                 self.room.commit(RoomChange { timeline, ..RoomChange::default() });
             }
         }
+        self.carry_counts(before);
+    }
+
+    /// Takes one step of a purge.
+    fn purge(&mut self) {
+        let (before, room) = (self.room.0.position(), room_id());
+        let step = self.room.0.transact(room.as_str(), |txn| {
+            let step = PurgeStep::next(txn, &room, |_, _| true);
+            let count = step.messages().count();
+            step.commit(txn, &room);
+            Ok(count)
+        });
+        for said in &mut self.said[self.purged..][..step.unwrap()] {
+            (said.counts, said.parent) = Default::default();
+            self.purged += 1;
+        }
+        self.carry_counts(before);
+    }
+
+    fn carry_counts(&mut self, before: Position) {
         let now = self.room.0.position();
         let Some(body) = (now > before).then(|| self.room.body(now)) else { return };
         for (Reader { rules, carried, store_reads, .. }, name) in
@@ -315,6 +340,22 @@ fn counts_of_a_hundred_thousand_events_are_those_of_each_members_push_rules() {
     assert_eq!(lurker.store_reads, 0);
     let loaded = play.room.0.bytes_read(RoomsOf { users: vec![user("ann")], counted: true });
     assert!(loaded < 2 * play.said.len(), "loading her reads {loaded} bytes");
+}
+
+#[test]
+fn what_is_purged_is_not_unread() {
+    let mut play = Play::new(rules_of);
+    while play.purged < 5_000 {
+        (0..4).for_each(|_| play.step());
+        if play.said.len() - play.purged > 140 {
+            play.purge();
+        }
+        let naive = play.naive_counts();
+        play.check_store(&naive);
+        for ((reader, name), counts) in play.readers.iter().zip(MEMBERS).zip(&naive.1) {
+            check(&reader.carried, counts, &format!("{name}'s, carried to {}", naive.0));
+        }
+    }
 }
 
 #[test]

@@ -62,6 +62,7 @@ const LISTED: &[(Whose, &[TableNo])] = {
                 Halves,
                 BarredLicences,
                 LateSweep,
+                CommitTimes,
                 HasStandings,
                 Retold,
                 OutgoingQueue,

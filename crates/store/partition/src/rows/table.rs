@@ -7,7 +7,7 @@ use std::{
 
 use bytes::{Bytes, BytesMut};
 use halyard_model::CommitNo;
-use ruma::{OwnedUserId, UserId};
+use ruma::{OwnedRoomId, OwnedUserId, RoomId, UserId};
 use serde::{Serialize, de::DeserializeOwned};
 
 use super::{
@@ -272,9 +272,9 @@ impl Rows {
         Some(Key::decode(&mut &key[1..]))
     }
 
-    #[cfg(next_release)]
-    pub fn rooms(&self) -> impl Iterator<Item = ruma::OwnedRoomId> {
-        let ids = std::iter::successors(self.next_owner(b'!', None), |id| {
+    /// The rooms that have a row in any table, in order.
+    pub fn rooms(&self, after: Option<&RoomId>) -> impl Iterator<Item = OwnedRoomId> {
+        let ids = std::iter::successors(self.next_owner(b'!', after.map(RoomId::as_str)), |id| {
             self.next_owner(b'!', Some(id))
         });
         ids.filter_map(|id| id.try_into().ok())

@@ -4,7 +4,7 @@
 //! a claimed state. Older history matters only down to a [presumed ancestor](Change::presumed).
 
 use halyard_graph::{Change, Server};
-use halyard_history::{read_holes, read_timeline};
+use halyard_history::{purged_from, read_holes, read_timeline};
 use halyard_model::{Cursor, Json, Result};
 use halyard_partition::{Builder, Job, Rows, Table, TableNo, Txn, View};
 use halyard_protocol::{
@@ -81,10 +81,17 @@ pub fn read_due(
     let (after, before) = (Cursor::START, Cursor::end_of(view.horizon.position));
     let first = ReadTimeline { room: room.clone(), after, before, backwards: false, limit: 1 };
     let first_join = read_timeline(view, first)?.entries.pop().map(|entry| entry.cursor.position);
+    let first_join = purged_from(view, &room).map_or(first_join, |first| view.position_of(first));
     let depth = read(server, view, &room, |graph| Ok(graph.missing_depth()))?.unwrap_or(0);
     let goal = presumed_from(view, &room, depth.saturating_sub(EVENTS_AN_ERRAND)).next();
-    let all =
-        ReadHoles { room: room.clone(), after, before, backwards: true, limit: MAX_HOLES_READ };
+    let all = ReadHoles {
+        room: room.clone(),
+        after,
+        before,
+        backwards: true,
+        limit: MAX_HOLES_READ,
+        also_purged: true,
+    };
     let mut holes = read_holes(view, all)?;
     holes.retain(|hole| {
         Some(hole.cursor.position) > first_join || goal.as_ref().is_some_and(|it| hole.depth > it.0)

@@ -7,6 +7,7 @@ use halyard_protocol::{
         AcknowledgeToDevice, CreateAccount, DeliverToDevice, Delivery, Login, SetAccountData,
     },
     history::SetReceipt,
+    purging::PurgeHistory,
     rooms::{CreateRoom, ReadGraph, Walk},
 };
 use ruma::{
@@ -77,6 +78,18 @@ fn writes_to_a_room_take_few_rows_and_bytes() {
         scene.partition.cost_of(|it| it.write(command).unwrap())
     }));
     at_most(costs.pop().unwrap(), 6, 1050, 10);
+}
+
+#[test]
+fn a_purged_message_leaves_a_third_of_its_bytes() {
+    let mut scene = own_room();
+    let commands = Vec::from_iter((0..100).map(|number| encrypted(&scene, number)));
+    let purge = PurgeHistory { room: scene.history.room.clone(), before_ms: u64::MAX };
+    let cost = scene.partition.cost_of(|it| {
+        commands.into_iter().for_each(|command| drop(it.write(command).unwrap()));
+        it.write(purge).unwrap();
+    });
+    assert!(cost.bytes_kept <= 100 * 430, "{cost:?}");
 }
 
 #[test]

@@ -34,7 +34,14 @@ impl Scene {
 
     pub fn holes(&self) -> Vec<OwnedEventId> {
         let (room, before) = (self.history.room.clone(), Cursor::end_of(self.partition.position()));
-        let query = ReadHoles { room, after: Cursor::START, before, backwards: false, limit: 100 };
+        let query = ReadHoles {
+            room,
+            after: Cursor::START,
+            before,
+            backwards: false,
+            limit: 100,
+            also_purged: false,
+        };
         self.partition.read(query).unwrap().into_iter().map(|hole| hole.event).collect()
     }
 }

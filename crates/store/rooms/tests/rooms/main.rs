@@ -11,6 +11,7 @@ mod local;
 mod old_rooms;
 mod old_versions;
 mod originals;
+mod purging;
 mod random_gaps;
 mod random_keys;
 mod readers;
@@ -53,12 +54,7 @@ impl Scene {
     fn outside(version: RoomVersionId) -> Self {
         let mut history = History::new(version, ADMIN);
         history.append(member(BOB, BOB, "join"));
-        let partition = MemoryPartition::new(|builder| {
-            let server = local_server(StandardResolver);
-            halyard_history::register(builder, &server.identity.server_name);
-            halyard_outgoing::register(builder);
-            halyard_rooms::register(builder, server);
-        });
+        let partition = MemoryPartition::new(register);
         Self { history, partition, seen: Position(0) }
     }
 
@@ -106,6 +102,13 @@ impl Scene {
     fn send(&mut self, draft: Draft) -> Result<OwnedEventId> {
         self.partition.write(self.command(draft))
     }
+}
+
+fn register(builder: &mut halyard_partition::Builder) {
+    let server = local_server(StandardResolver);
+    halyard_history::register(builder, &server.identity.server_name);
+    halyard_outgoing::register(builder);
+    halyard_rooms::register(builder, server);
 }
 
 fn message(sender: &str, body: &str) -> Draft {

@@ -128,7 +128,10 @@ impl Play {
 
     fn holes(&self, after: Cursor, before: Cursor) -> Vec<Hole> {
         let (room, backwards, limit) = (self.scene.history.room.clone(), false, u32::MAX);
-        self.scene.partition.read(ReadHoles { room, after, before, backwards, limit }).unwrap()
+        self.scene
+            .partition
+            .read(ReadHoles { room, after, before, backwards, limit, also_purged: false })
+            .unwrap()
     }
 
     fn read(&self, after: Cursor, before: Cursor, backwards: bool, limit: u32) -> Vec<Entry> {
@@ -163,20 +166,25 @@ impl Play {
     }
 }
 
+fn after_three_visits(seed: u64) -> Play {
+    let mut play = Play::new(seed);
+    let first_fork = play.scene.history.events.len() - 1;
+    for stays in [false, false, true] {
+        let left = play.scene.history.last();
+        for _ in 0..play.rng.random_range(0..35) {
+            play.grow(first_fork);
+        }
+        play.prefer_tip_after(&left);
+        play.visit(stays);
+    }
+    play
+}
+
 #[test]
 fn parents_precede_children_and_no_client_skips_anything_in_whatever_order_history_comes() {
     let seeds = std::env::var("HALYARD_SEEDS").map_or(60, |seeds| seeds.parse().unwrap());
     for seed in 0..seeds {
-        let mut play = Play::new(seed);
-        let first_fork = play.scene.history.events.len() - 1;
-        for stays in [false, false, true] {
-            let left = play.scene.history.last();
-            for _ in 0..play.rng.random_range(0..35) {
-                play.grow(first_fork);
-            }
-            play.prefer_tip_after(&left);
-            play.visit(stays);
-        }
+        let mut play = after_three_visits(seed);
 
         let pager = |backwards, at| Pager { backwards, at, seen: Vec::new() };
         let mut paging = vec![pager(true, play.end()), pager(true, play.end())];
@@ -221,4 +229,40 @@ fn parents_precede_children_and_no_client_skips_anything_in_whatever_order_histo
             assert_eq!(seen, Vec::from_iter(due), "seed {seed}, backwards: {backwards}");
         }
     }
+}
+
+#[test]
+fn nothing_is_fetched_or_listed_below_a_purge_in_whatever_order_history_comes() {
+    let seeds = std::env::var("HALYARD_SEEDS").map_or(40, |seeds| seeds.parse().unwrap());
+    let mut purged = 0;
+    for seed in 0..seeds {
+        let (mut play, mut gone) = (after_three_visits(seed), HashSet::new());
+        let listed = |play: &Play| {
+            let all = play.read(Cursor::START, play.end(), false, u32::MAX);
+            HashSet::<_>::from_iter(all.into_iter().map(|entry| entry.event.event.id.clone()))
+        };
+        for _ in 0..60 {
+            let any = play.scene.history.events.choose(&mut play.rng).unwrap().clone();
+            let hole = play.holes(Cursor::START, play.end()).choose(&mut play.rng).cloned();
+            let before = listed(&play);
+            match (play.rng.random_range(0..12), hole) {
+                (0, _) => {
+                    let moment: Moment = play.scene.history.signed(&any).pdu.parse().unwrap();
+                    play.scene.purge_before(moment.origin_server_ts);
+                    gone.extend(&before - &listed(&play));
+                }
+                (1..6, Some(hole)) => play.page_from(&hole.event, Source::Backfill),
+                (6, Some(hole)) => play.page_from(&hole.event, Source::Transaction),
+                _ => play.page_from(&any, Source::Backfill),
+            }
+            assert!(listed(&play).is_disjoint(&gone), "seed {seed}");
+            assert!(gone.iter().all(|id| !play.lacks(id)), "seed {seed}");
+            let oldest = play.read(Cursor::START, play.end(), true, u32::MAX).pop();
+            if let Some(stub) = oldest.filter(|it| it.event.event.is_purged()) {
+                assert!(play.holes(Cursor::START, stub.cursor).is_empty(), "seed {seed}");
+            }
+        }
+        purged += gone.len() as u64;
+    }
+    assert!(purged > 10 * seeds);
 }

@@ -1,0 +1,110 @@
+//! What an operator can have purged, and the hourly round that applies their policy.
+//!
+//! A purge that has begun needs nobody to wait for it. These functions wait only to say how it ended.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use halyard_cluster::Cluster;
+use halyard_model::{CommitNo, PartitionId, Result};
+use halyard_protocol::{
+    Command,
+    accounts::{DeleteAlias, ListAliases, ResolveAlias},
+    finding::SetListed,
+    purging::{FindExpired, NoteTime, Policy, Progress, PurgeHistory, PurgeRoom, ReadPurge},
+    tasks::Duty,
+};
+use halyard_runner::{in_shifts, persist};
+use ruma::{OwnedRoomId, RoomId};
+use tokio::time::sleep;
+
+const DUTY: Duty = Duty::by_partition("retention");
+const LONGEST_PAUSE: Duration = Duration::from_hours(1);
+const ASK_EVERY: Duration = Duration::from_millis(200);
+
+/// Returns what went meanwhile.
+pub async fn purge_history(cluster: &Cluster, purge: PurgeHistory) -> Result<Progress> {
+    carry_out(cluster, &purge.room.clone(), purge).await
+}
+
+/// Also deletes its aliases, and takes it out of the directory. It is safe to call again.
+pub async fn purge_room(cluster: &Cluster, room: OwnedRoomId) -> Result<Progress> {
+    let purged = carry_out(cluster, &room, PurgeRoom { room: room.clone() }).await?;
+    cluster.write(SetListed { room: room.clone(), is_listed: false }).await?;
+    let log = cluster.frontier().await?;
+    for alias in cluster.read_all(&log, ListAliases { room: room.clone() }).await?.concat() {
+        let named = cluster.read(&log, ResolveAlias { alias: alias.clone() }).await?;
+        if let Some((room, user)) = named.filter(|(named, _)| *named == room) {
+            cluster.write(DeleteAlias { alias, user, room, moderates: true }).await?;
+        }
+    }
+    Ok(purged)
+}
+
+async fn carry_out(cluster: &Cluster, room: &RoomId, purge: impl Command) -> Result<Progress> {
+    let read = || async {
+        cluster.read(&*cluster.frontier().await?, ReadPurge { room: room.into() }).await
+    };
+    let before = read().await?;
+    cluster.write(purge).await?;
+    loop {
+        let now = persist(read).await;
+        if !now.is_under_way {
+            let messages = now.messages.saturating_sub(before.messages);
+            return Ok(Progress { messages, bytes: now.bytes.saturating_sub(before.bytes), ..now });
+        }
+        sleep(ASK_EVERY).await;
+    }
+}
+
+/// Without a policy, a round only notes the time, for the sake of later purges.
+pub fn apply_retention(cluster: Cluster, policy: Option<Policy>) {
+    cluster.network().clone().spawn(async move {
+        let rounds = |slot| make_rounds(&cluster, PartitionId(slot), policy);
+        let shift = |slots: Vec<_>| async { drop(join_all(slots.into_iter().map(rounds)).await) };
+        in_shifts(cluster.clone(), DUTY, shift).await;
+    });
+}
+
+async fn make_rounds(cluster: &Cluster, partition: PartitionId, policy: Option<Policy>) {
+    let pause = policy.map_or(LONGEST_PAUSE, |it| Duration::from_millis(it.min_ms / 24));
+    let mut noted = CommitNo(0);
+    loop {
+        if let Some(policy) = policy {
+            purge_expired(cluster, partition, policy).await;
+        }
+        sleep(pause.clamp(Duration::from_secs(1), LONGEST_PAUSE)).await;
+        noted = persist(|| note_time(cluster, partition, noted)).await;
+    }
+}
+
+/// Unless the partition has been idle since the commit `noted`. Returns its last commit.
+async fn note_time(cluster: &Cluster, partition: PartitionId, noted: CommitNo) -> Result<CommitNo> {
+    let last = || async {
+        let log = cluster.frontier().await?;
+        Ok(log.partitions.get(usize::from(partition.0)).map_or(noted, |it| it.commit))
+    };
+    if last().await? != noted {
+        cluster.write_partition(partition, NoteTime).await?;
+    }
+    last().await
+}
+
+/// One room at a time.
+async fn purge_expired(cluster: &Cluster, partition: PartitionId, policy: Policy) {
+    let mut next = Some(None);
+    while let Some(after) = next {
+        let find = || async {
+            let query = FindExpired { policy, after: after.clone() };
+            cluster.read_partition(&*cluster.frontier().await?, partition, query).await
+        };
+        let page = persist(find).await;
+        for purge in page.purges {
+            let room = purge.room.clone();
+            if let Err(error) = purge_history(cluster, purge).await {
+                tracing::warn!(%room, %error, "expired history stays until the next round");
+            }
+        }
+        next = page.next.map(Some);
+    }
+}

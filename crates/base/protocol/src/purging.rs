@@ -1,0 +1,145 @@
+//! Deleting old history, by an operator's word or by a policy. `halyard_history` says how.
+
+use halyard_model::Event;
+use ruma::OwnedRoomId;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use crate::{Owned, PARTITION_ITSELF, request};
+
+/// Purges a room's timeline up to its first event from `before_ms` or later. The room goes on with
+/// that by itself, whatever crashes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PurgeHistory {
+    pub room: OwnedRoomId,
+    pub before_ms: u64,
+}
+request!(Command PurgeHistory by room -> () {
+    const GIVES_WAY: bool = true;
+});
+
+/// Blocks a room, even an unknown one, has our users leave it, and purges all its history.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PurgeRoom {
+    pub room: OwnedRoomId,
+}
+request!(Command PurgeRoom by room -> ());
+
+/// Lets our users into a room again. Refused while its purge is under way.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct UnblockRoom {
+    pub room: OwnedRoomId,
+}
+request!(Command UnblockRoom by room -> ());
+
+/// The next step of the room's purge, if one is under way.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ContinuePurge {
+    pub room: OwnedRoomId,
+}
+request!(Command ContinuePurge by room -> () {
+    const GIVES_WAY: bool = true;
+});
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadPurge {
+    pub room: OwnedRoomId,
+}
+request!(Query ReadPurge by room -> Progress);
+
+/// What all of a room's purges have deleted so far. Part of the disk format.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Progress {
+    pub is_under_way: bool,
+    pub messages: u64,
+    /// Of their content.
+    pub bytes: u64,
+}
+
+/// Has a partition note that its commits so far were made by now. That bounds the age of their
+/// events, whatever their authors claim.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NoteTime;
+request!(Command NoteTime -> () {
+    const GIVES_WAY: bool = true;
+});
+
+impl Owned for NoteTime {
+    fn owner(&self) -> &str {
+        PARTITION_ITSELF
+    }
+}
+
+/// Looks at a page of a partition's rooms, for history that has outlived its lifetime.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindExpired {
+    pub policy: Policy,
+    pub after: Option<OwnedRoomId>,
+}
+request!(Query FindExpired -> Expired {
+    fn is_long(&self) -> bool {
+        true
+    }
+});
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Expired {
+    pub purges: Vec<PurgeHistory>,
+    /// Where to go on, unless the page was the last.
+    pub next: Option<OwnedRoomId>,
+}
+
+pub const RETENTION: &str = "m.room.retention";
+
+/// How long the operator lets messages live.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Policy {
+    pub default_ms: Option<u64>,
+    pub min_ms: u64,
+    pub max_ms: Option<u64>,
+}
+
+impl Policy {
+    /// In a room with this [`RETENTION`] event, as [MSC1763] has it. `None` is for ever.
+    ///
+    /// [MSC1763]: https://github.com/matrix-org/matrix-spec-proposals/pull/1763
+    pub fn lifetime_ms(&self, setting: Option<&Event>) -> Option<u64> {
+        let content: Value = setting.and_then(|it| it.content.parse().ok()).unwrap_or_default();
+        let [least, most] = ["min_lifetime", "max_lifetime"].map(|key| content[key].as_u64());
+        let wanted = most.or(self.default_ms).map(|it| it.max(least.unwrap_or(0)).max(self.min_ms));
+        wanted.into_iter().chain(self.max_ms).min()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use halyard_model::{Json, TimelineEvent};
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn a_room_chooses_within_the_policy_and_nonsense_deletes_nothing_sooner() {
+        let open = Policy { default_ms: None, min_ms: 10, max_ms: None };
+        let bounded = Policy { default_ms: Some(50), max_ms: Some(100), ..open };
+        for (content, lifetimes) in [
+            (json!({}), [None, Some(50)]),
+            (json!({"max_lifetime": 20}), [Some(20), Some(20)]),
+            (json!({"max_lifetime": 0}), [Some(10), Some(10)]),
+            (json!({"max_lifetime": 500}), [Some(500), Some(100)]),
+            (json!({"min_lifetime": 70}), [None, Some(70)]),
+            (json!({"min_lifetime": 30, "max_lifetime": 20}), [Some(30), Some(30)]),
+            (json!({"max_lifetime": "20"}), [None, Some(50)]),
+            (json!({"max_lifetime": -1}), [None, Some(50)]),
+        ] {
+            let event =
+                Event { content: Json::of(&content), ..Event::clone(&TimelineEvent::stub().event) };
+            assert_eq!(
+                [open, bounded].map(|it| it.lifetime_ms(Some(&event))),
+                lifetimes,
+                "{content}"
+            );
+        }
+        assert_eq!(Policy { default_ms: None, ..bounded }.lifetime_ms(None), Some(100));
+    }
+}

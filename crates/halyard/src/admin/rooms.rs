@@ -1,0 +1,92 @@
+//! `halyard admin rooms`: purges a room, or its old history.
+
+use anyhow::{Context, Result, ensure};
+use halyard_cluster::Cluster;
+use halyard_model::now_ms;
+use halyard_protocol::{
+    accounts::ResolveAlias,
+    purging::{Progress, PurgeHistory, UnblockRoom},
+    rooms::ReadRoomVersion,
+};
+use halyard_room_api::{purge_history, purge_room};
+use ruma::{OwnedRoomId, OwnedRoomOrAliasId};
+
+use super::{parse_time, remote::Remote};
+
+const DAY_MS: u64 = 24 * 3600 * 1000;
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// Delete a room's old messages. Its state and members stay
+    #[command(group = clap::ArgGroup::new("age").required(true))]
+    PurgeHistory {
+        #[command(flatten)]
+        target: Target,
+        /// Keep the messages of the last so many days
+        #[arg(long, group = "age", value_name = "DAYS")]
+        keep_days: Option<u32>,
+        /// Delete those from before this time, such as 2027-01-08T13:05:00Z
+        #[arg(long, group = "age", value_name = "TIME", value_parser = parse_time)]
+        before: Option<u64>,
+    },
+    /// Have this server's users leave a room, block it, and delete its messages and aliases
+    Purge(Target),
+    /// Let this server's users into a purged room again
+    Unblock { room: OwnedRoomId },
+}
+
+#[derive(clap::Args)]
+pub struct Target {
+    /// Its id, or an alias on this server. Put it in single quotes
+    room: OwnedRoomOrAliasId,
+    /// Go ahead, although this cannot be undone
+    #[arg(long)]
+    for_good: bool,
+}
+
+impl Target {
+    async fn confirmed(self, cluster: &Cluster) -> Result<OwnedRoomId> {
+        ensure!(self.for_good, "this cannot be undone. Add --for-good");
+        let alias = match OwnedRoomId::try_from(self.room) {
+            Ok(room) => return Ok(room),
+            Err(alias) => alias,
+        };
+        let log = cluster.frontier().await?;
+        let named = cluster.read(&log, ResolveAlias { alias: alias.clone() }).await?;
+        Ok(named
+            .with_context(|| format!("this server has no alias {alias}. Give the room's id"))?
+            .0)
+    }
+}
+
+pub async fn run(Remote { config, network }: &Remote, command: Command) -> Result<()> {
+    let cluster = &Cluster::visit(network.clone(), config.log_addresses()).await?;
+    match command {
+        Command::PurgeHistory { target, keep_days, before } => {
+            let kept_from = keep_days.map(|days| now_ms().saturating_sub(u64::from(days) * DAY_MS));
+            let before_ms = before.or(kept_from).expect("one is required");
+            ensure!(before_ms <= now_ms(), "that time has not come yet");
+            let room = target.confirmed(cluster).await?;
+            report(purge_history(cluster, PurgeHistory { room, before_ms }).await?);
+        }
+        Command::Purge(target) => {
+            let room = target.confirmed(cluster).await?;
+            let purged = purge_room(cluster, room.clone()).await?;
+            let version = ReadRoomVersion { room: room.clone() };
+            match cluster.read(&*cluster.frontier().await?, version).await? {
+                Some(_) => report(purged),
+                None => println!("This server has never been in that room."),
+            }
+            println!("{room} is blocked.");
+        }
+        Command::Unblock { room } => {
+            cluster.write(UnblockRoom { room: room.clone() }).await?;
+            println!("{room} is not blocked.");
+        }
+    }
+    Ok(())
+}
+
+fn report(Progress { messages, bytes, .. }: Progress) {
+    println!("Purged {messages} messages, with {bytes} bytes of content.");
+}

@@ -1,0 +1,161 @@
+//! The commands and the policy of `docs/retention.md`.
+
+use std::{fs, path::Path};
+
+use anyhow::Result;
+use futures::future::try_join_all;
+use halyard_sim::{Device, Dialect, escape};
+use rand::distr::{Alphanumeric, SampleString};
+use serde_json::{Value, json};
+
+use crate::{
+    load::Load,
+    site::{Site, assert_refused, eventually},
+    splits::{HURRY, split_to},
+};
+
+const NODE: [&str; 1] = ["node-1"];
+
+async fn messages(device: &Device, room: &str) -> Result<Vec<Value>> {
+    let page = device.get(&format!("/rooms/{}/messages?dir=b&limit=50", escape(room))).await?;
+    let events = page["chunk"].as_array().into_iter().flatten();
+    Ok(events.filter_map(|event| event["content"].get("body").cloned()).collect())
+}
+
+fn bytes_under(path: &Path) -> u64 {
+    let entries = fs::read_dir(path).into_iter().flatten().flatten();
+    entries.map(|it| it.metadata().map_or(0, |it| it.len()) + bytes_under(&it.path())).sum()
+}
+
+#[tokio::test]
+async fn a_token_from_before_a_purge_gets_exact_state_and_a_limited_timeline() -> Result<()> {
+    let mut site = Site::of(&NODE).await?;
+    let (ann, bob) =
+        (site.homeserver.register("ann").await?, site.homeserver.register("bob").await?);
+    let room = ann.create_room(json!({"preset": "public_chat", "room_alias_name": "hall"})).await?;
+    bob.join(&room).await?;
+    let mut away = [Dialect::StateAfter, Dialect::Sliding].map(|it| bob.syncer(it, false));
+    try_join_all(away.iter_mut().map(|it| it.sync())).await?;
+    let path = |rest: &str| format!("/rooms/{}/{rest}", escape(&room));
+    let topic = ann.put(&path("state/m.room.topic/"), json!({"topic": "stays"})).await?;
+    let send = async || ann.put(&path("send/m.room.message/1"), json!({"body": "secret"})).await;
+    let (sent, mut present) = (send().await?, away.clone());
+    try_join_all(present.iter_mut().map(|it| it.sync())).await?;
+
+    let purge = "rooms purge-history #hall:halyard.test";
+    assert_refused(site.admin(&format!("{purge} --keep-days 0")).await, "--for-good");
+    assert_refused(site.admin(&format!("{purge} --before 2999-01-01T00:00:00Z")).await, "not come");
+    assert_refused(
+        site.admin("rooms purge-history !no:x --keep-days 0 --for-good").await,
+        "not know",
+    );
+    let said = site.admin(&format!("{purge} --keep-days 1 --for-good")).await?;
+    assert!(said.starts_with("Purged 0 messages"), "{said}");
+    let said = site.admin(&format!("{purge} --keep-days 0 --for-good")).await?;
+    assert!(said.starts_with("Purged 1 messages"), "{said}");
+    assert_eq!(send().await?, sent);
+    ann.say(&room, "later").await?;
+
+    for cache in ["warm", "cold"] {
+        for (syncers, is_limited) in [(&away, true), (&present, false)] {
+            for mut syncer in syncers.clone() {
+                let response = syncer.sync().await?;
+                let joined = &response["rooms"]["join"][&room];
+                assert_eq!(
+                    joined["timeline"]["limited"] == true,
+                    is_limited,
+                    "{cache}: {response}"
+                );
+                let text = response.to_string();
+                assert!(
+                    text.contains("later") && !text.contains("secret") && !text.contains("purged")
+                );
+                let state = &syncer.view.rooms[room.as_str()].state;
+                assert_eq!(
+                    state[&("m.room.topic".into(), String::new())].event_id,
+                    topic["event_id"]
+                );
+                if syncer.view.dialect != Dialect::Sliding {
+                    assert_eq!(joined["unread_notifications"]["notification_count"], 1, "{cache}");
+                }
+            }
+        }
+        assert_eq!(messages(&bob, &room).await?, ["later"]);
+        site.kill(&NODE).await?;
+        site.start(&NODE)?;
+        site.settle().await?;
+    }
+
+    site.admin("rooms purge #hall:halyard.test --for-good").await?;
+    let response = present[0].sync().await?;
+    assert!(
+        response["rooms"]["leave"][&room].is_object() && !response.to_string().contains("later")
+    );
+    assert!(bob.join(&room).await.is_err());
+    assert_refused(site.admin("rooms purge #hall:halyard.test --for-good").await, "no alias");
+    site.admin(&format!("rooms unblock {room}")).await.map(drop)
+}
+
+#[tokio::test]
+async fn only_a_policy_lets_a_room_have_its_messages_expire() -> Result<()> {
+    let mut site = Site::of(&NODE).await?;
+    let ann = site.homeserver.register("ann").await?;
+    let brief = json!({"type": "m.room.retention", "content": {"max_lifetime": 1}});
+    let brief = ann.create_room(json!({"initial_state": [brief]})).await?;
+    let lasting = ann.create_room(json!({})).await?;
+    try_join_all([&brief, &lasting].map(|room| ann.say(room, "hello"))).await?;
+    site.kill(&NODE).await?;
+    site.start(&NODE)?;
+    site.settle().await?;
+    assert_eq!(messages(&ann, &brief).await?, ["hello"]);
+
+    let (file, key) = (site.config(NODE[0]), "[retention]\nmin_days = 0.00001\n");
+    let config = fs::read_to_string(&file)?;
+    fs::write(&file, format!("{config}\n{key}default_days = 0"))?;
+    assert_refused(site.admin("status").await, "above 0");
+    fs::write(&file, format!("{config}\n{key}max_days = 30"))?;
+    site.kill(&NODE).await?;
+    site.start(&NODE)?;
+    site.settle().await?;
+    ann.say(&brief, "again").await?;
+    eventually("both expire", async || Ok(messages(&ann, &brief).await?.is_empty())).await?;
+    assert_eq!(messages(&ann, &lasting).await?, ["hello"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_purge_outlives_a_crash_and_a_split_and_frees_the_space() -> Result<()> {
+    let mut site = Site::planned(&NODE).await?;
+    site.environment.insert("FAILPOINTS", HURRY.into());
+    site.start(&NODE)?;
+    site.settle().await?;
+    let (ann, mut load) =
+        (site.homeserver.register("ann").await?, Load::new(&site.homeserver).await?);
+    let room = ann.create_room(json!({})).await?;
+    for _ in 0..300 {
+        let text = Alphanumeric.sample_string(&mut rand::rng(), 60_000);
+        ann.say(&room, &text).await?;
+    }
+    // That puts all rows in files.
+    split_to(&site, 8).await?;
+    site.stop(NODE[0]).await?;
+    let rows = site.data(NODE[0]).join("db/rows");
+    assert!(bytes_under(&rows) > 12 << 20);
+
+    site.environment.insert("FAILPOINTS", "purge.step=3*off->panic".into());
+    site.start(&NODE)?;
+    site.settle().await?;
+    let command = format!("rooms purge-history {room} --keep-days 0 --for-good");
+    let has_stopped = async || Ok(fs::read_to_string(site.path("log"))?.contains("purge.step"));
+    tokio::select! {
+        said = site.admin(&command) => panic!("it ended with {said:?}"),
+        stopped = eventually("the purge is cut short", has_stopped) => stopped?,
+    }
+    site.kill(&NODE).await?;
+    site.environment.insert("FAILPOINTS", format!("{HURRY};purge.step=sleep(200)").into());
+    site.start(&NODE)?;
+    site.settle().await?;
+    load.during(split_to(&site, 16)).await?;
+    eventually("all is purged", async || Ok(messages(&ann, &room).await?.is_empty())).await?;
+    eventually("the space is free", async || Ok(bytes_under(&rows) < 6 << 20)).await
+}

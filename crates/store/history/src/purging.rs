@@ -1,0 +1,135 @@
+//! Deletes the oldest part of a room's timeline, a step at a time.
+//!
+//! The place of the last event that went is the room's *floor*, and only rises. A step is one commit,
+//! which deletes what it passes, so nothing is ever hidden but still stored. Up to the floor:
+//!
+//! - no event is listed, relates to another or is unread;
+//! - messages have no row, and a late event that belongs there gets none;
+//! - state events and deltas stay, so that any token still gets exact state;
+//! - holes stay, since the graph tells a replay from news by them, but no client has one filled.
+//!
+//! Like a redaction, a purge shows at every horizon. Whoever reads back to the floor meets a
+//! [stub](TimelineEvent::stub).
+
+use std::sync::Arc;
+
+use halyard_model::{CommitNo, Cursor, Event, RoomCommit, StateKey, Tally, TimelineEvent};
+use halyard_partition::{Rows, Table, TableNo, Txn, View};
+use halyard_protocol::{history::Entry, purging::RETENTION};
+use ruma::{OwnedRoomId, RoomId};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    alerts, commit,
+    events::{self, Place, Stored},
+    state, timeline,
+};
+
+const FLOORS: Table<OwnedRoomId, Floor> = Table::new(TableNo::Floors);
+
+/// A step holds up the room's other commands for a few milliseconds.
+const EVENTS_A_STEP: usize = 128;
+const BYTES_A_STEP: usize = 1 << 20;
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Floor {
+    pub place: Place,
+    /// The room's, just after that place.
+    pub tally: Tally,
+    /// The commit with which the timeline once began.
+    first: CommitNo,
+}
+
+pub fn floor(rows: &Rows, room: &RoomId) -> Option<Floor> {
+    FLOORS.get(rows, room)
+}
+
+/// The commit of the last event that was purged, or 0. A scan that starts there passes over no
+/// deleted rows.
+pub fn purged_upto(rows: &Rows, room: &RoomId) -> CommitNo {
+    floor(rows, room).map_or(CommitNo(0), |floor| floor.place.commit)
+}
+
+/// The commit of the first event that was purged.
+pub fn purged_from(rows: &Rows, room: &RoomId) -> Option<CommitNo> {
+    Some(floor(rows, room)?.first)
+}
+
+pub fn retention_setting(rows: &Rows, room: &RoomId) -> Option<Arc<Event>> {
+    state::event_at(rows, room, &StateKey::new(RETENTION, ""), rows.upto())
+}
+
+impl Floor {
+    /// For a range that ends at `before` and reaches below the floor.
+    pub fn stub(self, view: &View, before: Cursor) -> Entry {
+        let last = Cursor { index: before.index.saturating_sub(1), ..before };
+        let position = view.position_of(self.place.commit);
+        let own = position.map_or(last, |position| Cursor { position, index: self.place.index });
+        Entry { cursor: own.min(last), event: TimelineEvent::stub(), gap: true, erased: None }
+    }
+}
+
+/// For a body that was rebuilt without events. A worker that lags may ask for one that had some.
+pub fn fill_if_purged(rows: &Rows, commit: CommitNo, body: &mut RoomCommit) {
+    if floor(rows, &body.room).is_some_and(|floor| floor.place >= Place { commit, index: 0 }) {
+        (body.timeline, body.gap) = (vec![TimelineEvent::stub()], true);
+        body.unread.recounts_all = true;
+    }
+}
+
+/// The timeline from its start, for as long as `is_old` holds of each event's commit and date.
+fn oldest(
+    rows: &Rows,
+    room: &RoomId,
+    is_old: impl Fn(CommitNo, u64) -> bool,
+) -> impl Iterator<Item = Stored> {
+    let start = floor(rows, room).map_or(Place { commit: CommitNo(0), index: 0 }, |it| it.place);
+    timeline::after(rows, room, start)
+        .take_while(move |it| is_old(it.place.commit, it.shown.event.origin_server_ts))
+}
+
+/// The events that one commit purges.
+pub struct PurgeStep(Vec<Stored>);
+
+impl PurgeStep {
+    pub fn is_due(rows: &Rows, room: &RoomId, is_old: impl Fn(CommitNo, u64) -> bool) -> bool {
+        oldest(rows, room, is_old).next().is_some()
+    }
+
+    pub fn next(rows: &Rows, room: &RoomId, is_old: impl Fn(CommitNo, u64) -> bool) -> Self {
+        let mut bytes = 0;
+        let fits = |it: &Stored| {
+            let before = bytes;
+            bytes += it.shown.event.bytes();
+            before < BYTES_A_STEP
+        };
+        Self(oldest(rows, room, is_old).take(EVENTS_A_STEP).take_while(fits).collect())
+    }
+
+    /// Those that will have no row. Their nodes must cease to share it first.
+    pub fn messages(&self) -> impl Iterator<Item = &Event> {
+        self.0.iter().map(|it| &*it.shown.event).filter(|event| event.state_key.is_none())
+    }
+
+    pub fn commit(self, txn: &mut Txn, room: &RoomId) {
+        let Some(last) = self.0.last() else { return };
+        let (from, earlier) = (self.0[0].place, floor(txn, room));
+        let (was, first) =
+            earlier.map_or((Tally::default(), from.commit), |it| (it.tally, it.first));
+        let last_live = self.0.iter().rfind(|it| it.place.index >= 0);
+        let floor = Floor { place: last.place, tally: last_live.map_or(was, |it| it.tally), first };
+        self.0.iter().for_each(|stored| timeline::unlist(txn, room, stored));
+        self.messages().for_each(|message| events::delete(txn, room, &message.id));
+        timeline::delete_runs(txn, room, from, floor.place);
+        FLOORS.put(txn, room, &floor);
+
+        let mut body = commit::empty_body(txn, room);
+        // A cache that drops this event's commit drops all earlier ones too.
+        body.redacted.push(Event::purged(last_live.unwrap_or(last).shown.event.id.clone()));
+        if floor.tally.notifying > was.notifying {
+            alerts::purge(txn, room, was.notifying + 1..=floor.tally.notifying);
+            body.unread.purged_upto = floor.tally.notifying;
+        }
+        commit::publish(txn, body.totals, body, Vec::new());
+    }
+}

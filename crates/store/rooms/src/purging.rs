@@ -1,0 +1,230 @@
+//! Carries a room's purge through to its end.
+//!
+//! Each step is one commit, which holds its deletions, the progress, and the job that asks for the
+//! next step. So a purge goes on after a crash, and follows its room through a split. A step:
+//!
+//! 1. if the room is *blocked*, has some of our users leave, and does no more until all have;
+//! 2. [purges](halyard_history::PurgeStep) the oldest events of the timeline, and cuts down their
+//!    [nodes](Node::purged) and the copies that other servers are still owed;
+//! 3. does the same to old messages that were never listed, such as rejected ones.
+
+mod age;
+
+use std::{sync::Arc, time::Duration};
+
+use halyard_graph::{EventNo, Head, Node, Server, Writes};
+use halyard_history::PurgeStep;
+use halyard_model::{CommitNo, Delta, Error, Json, MEMBER, Membership, Result, now_ms};
+use halyard_partition::{Builder, Job, Rows, Table, TableNo, Txn, View};
+use halyard_protocol::{
+    purging::{
+        ContinuePurge, Expired, FindExpired, Progress, PurgeHistory, PurgeRoom, ReadPurge,
+        UnblockRoom,
+    },
+    rooms::Draft,
+};
+use ruma::{OwnedEventId, OwnedRoomId, RoomId, UserId};
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use crate::{
+    command, nodes,
+    tables::{HEADS, RoomRows},
+    turn::{Turn, unknown_room},
+    unsent,
+};
+
+const PURGES: Table<OwnedRoomId, Purge> = Table::new(TableNo::Purges);
+/// None of our users may join, knock or be invited.
+const BLOCKED: Table<OwnedRoomId, ()> = Table::new(TableNo::BlockedRooms);
+
+const LEAVES_A_STEP: usize = 256;
+const NODES_A_STEP: usize = 256;
+const ROOMS_A_PAGE: usize = 256;
+/// A purge of so much does not wait days for the replicas to rewrite their files.
+const BYTES_FREED_AT_ONCE: u64 = 16 << 20;
+
+#[derive(Clone, Copy, Default, PartialEq, Serialize, Deserialize)]
+struct Purge {
+    progress: Progress,
+    /// The goal of the one under way, and the bytes that it has deleted.
+    before_ms: u64,
+    bytes: u64,
+    /// No node up to this one is a message that was never listed, and is still to be purged.
+    swept: EventNo,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct GoOnPurging(OwnedRoomId);
+
+impl Job for GoOnPurging {
+    const NAME: &'static str = "GoOnPurging";
+    const RUNS_APART: bool = true;
+    const MERGES: bool = true;
+    const DELAY: Duration = Duration::from_millis(20);
+}
+
+pub fn register(builder: &mut Builder, server: &Arc<Server>) {
+    builder
+        .slow_command(command(server, purge_history))
+        .slow_command(command(server, purge_room))
+        .slow_command(command(server, go_on))
+        .command(unblock)
+        .command(age::note_time)
+        .quick_query(|view, ReadPurge { room }| Ok(progress(view, &room)))
+        .query(find_expired)
+        .job(|cluster, GoOnPurging(room)| async move {
+            fail::fail_point!("purge.step");
+            cluster.write(ContinuePurge { room }).await
+        });
+}
+
+fn progress(rows: &Rows, room: &RoomId) -> Progress {
+    PURGES.get(rows, room).unwrap_or_default().progress
+}
+
+fn find_expired(view: &View, FindExpired { policy, after }: FindExpired) -> Result<Expired> {
+    let rooms = Vec::from_iter(view.rooms(after.as_deref()).take(ROOMS_A_PAGE));
+    let due = |room: &OwnedRoomId| {
+        let setting = halyard_history::retention_setting(view, room);
+        let before_ms = now_ms().checked_sub(policy.lifetime_ms(setting.as_deref())?)?;
+        PurgeStep::is_due(view, room, age::is_before(view, before_ms))
+            .then(|| PurgeHistory { room: room.clone(), before_ms })
+    };
+    let next = rooms.get(ROOMS_A_PAGE - 1).cloned();
+    Ok(Expired { purges: rooms.iter().filter_map(due).collect(), next })
+}
+
+fn purge_history(server: &Server, txn: &mut Txn, command: PurgeHistory) -> Result<()> {
+    step(server, txn, &command.room, command.before_ms.min(now_ms() + 1))
+}
+
+fn purge_room(server: &Server, txn: &mut Txn, PurgeRoom { room }: PurgeRoom) -> Result<()> {
+    BLOCKED.put(txn, &room, &());
+    if HEADS.contains(txn, (&room,)) { step(server, txn, &room, u64::MAX) } else { Ok(()) }
+}
+
+fn go_on(server: &Server, txn: &mut Txn, ContinuePurge { room }: ContinuePurge) -> Result<()> {
+    if progress(txn, &room).is_under_way { step(server, txn, &room, 0) } else { Ok(()) }
+}
+
+fn unblock(txn: &mut Txn, UnblockRoom { room }: UnblockRoom) -> Result<()> {
+    if BLOCKED.contains(txn, &room) && progress(txn, &room).is_under_way {
+        return Err(Error::refused(409, "M_UNKNOWN", "The room is still being purged"));
+    }
+    BLOCKED.delete(txn, &room);
+    Ok(())
+}
+
+/// Refuses a change that lets a user of ours into a blocked room.
+pub fn check_entries(server: &Server, rows: &Rows, room: &RoomId, deltas: &[Delta]) -> Result<()> {
+    let enters = |delta: &Delta| {
+        let membership = delta.new.as_ref().and_then(|new| new.membership);
+        matches!(membership, Some(Membership::Join | Membership::Invite | Membership::Knock))
+            && <&UserId>::try_from(&*delta.key.key)
+                .is_ok_and(|user| server.identity.is_ours(user.server_name()))
+    };
+    match deltas.iter().any(enters) && BLOCKED.contains(rows, room) {
+        true => Err(Error::forbidden("The server's operator has blocked this room")),
+        false => Ok(()),
+    }
+}
+
+/// Raises the goal to `before_ms`, and takes a step towards it.
+fn step(server: &Server, txn: &mut Txn, room: &RoomId, before_ms: u64) -> Result<()> {
+    let was = PURGES.get(txn, room).unwrap_or_default();
+    let mut purge = Purge { before_ms: before_ms.max(was.before_ms), ..was };
+    let mut turn = Turn::new(server, txn, room);
+    let head = turn.head().cloned().ok_or_else(unknown_room)?;
+    let has_evicted = BLOCKED.contains(turn.txn, room) && evict(&mut turn)?;
+    turn.forget_messages();
+    drop(turn);
+
+    purge.progress.is_under_way = has_evicted || delete_oldest(txn, room, &head, &mut purge);
+    if purge.progress.is_under_way {
+        txn.enqueue(&GoOnPurging(room.into()));
+    } else {
+        if purge.bytes >= BYTES_FREED_AT_ONCE {
+            txn.note_late_erasure();
+        }
+        (purge.before_ms, purge.bytes) = (0, 0);
+    }
+    if purge != was {
+        PURGES.put(txn, room, &purge);
+    }
+    Ok(())
+}
+
+/// Returns whether anyone left.
+fn evict(turn: &mut Turn) -> Result<bool> {
+    let content = Json::of(&json!({"membership": "leave"}));
+    turn.run(|graph| {
+        let mut has_left = false;
+        for sender in graph.next_to_leave(LEAVES_A_STEP) {
+            let (kind, state_key) = (MEMBER.into(), Some(sender.to_string()));
+            let draft = Draft { sender, kind, state_key, content: content.clone() };
+            if graph.prepare(&draft, &[], now_ms()).is_ok() {
+                graph.send(&draft, &[], None, now_ms())?;
+                has_left = true;
+            }
+        }
+        Ok(has_left)
+    })
+}
+
+/// Returns whether more is left to do.
+fn delete_oldest(txn: &mut Txn, room: &RoomId, head: &Head, purge: &mut Purge) -> bool {
+    let is_old = age::is_before(txn, purge.before_ms);
+    let step = PurgeStep::next(txn, room, is_old);
+    for message in step.messages() {
+        let no = nodes::EVENT_NUMBERS.get(txn, (&message.id, room));
+        let rows = RoomRows { rows: txn, room };
+        let node = nodes::get(&rows, no.expect("a listed event has a node"), &rows);
+        cut_down(txn, room, head, &node);
+        let bytes = message.content.as_str().len() as u64;
+        purge.bytes += bytes;
+        purge.progress.bytes += bytes;
+        purge.progress.messages += 1;
+    }
+    step.commit(txn, room);
+    sweep_unlisted(txn, room, head, purge, is_old) | PurgeStep::is_due(txn, room, is_old)
+}
+
+/// Returns whether more is left to do.
+fn sweep_unlisted(
+    txn: &mut Txn,
+    room: &RoomId,
+    head: &Head,
+    purge: &mut Purge,
+    is_old: impl Fn(CommitNo, u64) -> bool,
+) -> bool {
+    let floor = halyard_history::purged_upto(txn, room);
+    for no in (purge.swept + 1..=head.last_event()).take(NODES_A_STEP) {
+        let rows = RoomRows { rows: txn, room };
+        let node = nodes::get(&rows, no, &rows);
+        let (came, _) = nodes::EVENT_NUMBERS.stamped(txn, (node.id(), room)).unwrap_or_default();
+        if came > floor && !is_old(came, node.written_ms()) {
+            return false;
+        }
+        if node.may_be_purged() && !halyard_history::is_stored(txn, room, node.id()) {
+            cut_down(txn, room, head, &node);
+        }
+        purge.swept = no;
+    }
+    purge.swept < head.last_event()
+}
+
+/// For late events that history has `dropped`, since they belong to what is purged.
+pub fn cut_down_late(txn: &mut Txn, room: &RoomId, writes: &mut Writes, dropped: &[OwnedEventId]) {
+    for node in writes.nodes.iter_mut().filter(|it| !it.is_state() && dropped.contains(it.id())) {
+        *node = cut_down(txn, room, &writes.head, node);
+    }
+}
+
+fn cut_down(txn: &mut Txn, room: &RoomId, head: &Head, node: &Node) -> Arc<Node> {
+    let rules = head.version.rules().expect("a room has a known version");
+    let purged = node.purged(&rules);
+    unsent::prune(txn, room, &rules, node.id());
+    nodes::restate(txn, room, &purged);
+    purged
+}
