@@ -1,14 +1,16 @@
 //! The `halyard` command.
 
-use std::{path::PathBuf, process::ExitCode};
+use std::{path::PathBuf, process::ExitCode, sync::Arc};
 
 use anyhow::Result;
 use clap::{Parser, Subcommand};
 use halyard::{
     admin,
     config::{Config, plan::Plan, secrets},
-    demo, local, node, process, threads,
+    demo, local, node, process,
+    threads::Threads,
 };
+use halyard_model::Role;
 use tokio::runtime::Runtime;
 
 #[global_allocator]
@@ -73,11 +75,12 @@ pub fn main() -> ExitCode {
 fn start(cli: Cli) -> Result<ExitCode> {
     // The simulator times others, and must hold nothing back itself.
     let is_simulator = matches!(cli.command, Command::Sim(_));
-    let runtime = if is_simulator { Runtime::new() } else { threads::runtime() };
-    runtime?.block_on(run(cli))
+    let threads = Threads::new();
+    let runtime = if is_simulator { Runtime::new() } else { threads.runtime() };
+    runtime?.block_on(run(cli, threads))
 }
 
-async fn run(cli: Cli) -> Result<ExitCode> {
+async fn run(cli: Cli, threads: Arc<Threads>) -> Result<ExitCode> {
     process::start_logging(cli.log_format)?;
     if !matches!(cli.command, Command::Sim(_)) {
         process::keep_new_files_private();
@@ -94,7 +97,12 @@ async fn run(cli: Cli) -> Result<ExitCode> {
                 println!("{}", file.display());
             }
         }
-        Command::Node { config } => node::run(Config::load(&config)?).await?,
+        Command::Node { config } => {
+            let config = Config::load(&config)?;
+            // A worker's bursts are long, and its reports would count a resting thread as busy.
+            let _rest = (!config.node.has(Role::Sync)).then(|| threads.let_rest()).transpose()?;
+            node::run(config).await?;
+        }
     }
     Ok(ExitCode::SUCCESS)
 }

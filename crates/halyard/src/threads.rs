@@ -5,6 +5,11 @@
 //! stealing and moving cache lines. Here a thread that wakes beside another waits until the burst has
 //! lasted [`SOLO`], or has ended. Tokio wakes no third meanwhile. A node that is never idle has all
 //! its threads at once.
+//!
+//! That still wakes a second thread for nothing, which matters where bursts are a few tasks long. Such
+//! nodes also let their spare threads [rest](resting).
+
+mod resting;
 
 use std::{
     io,
@@ -18,26 +23,20 @@ use tokio::runtime::{Builder, Handle, Runtime};
 /// Also the longest that this holds a ready task while a thread is free.
 const SOLO: Duration = Duration::from_millis(4);
 
-struct Threads {
+/// Those of one runtime.
+pub struct Threads {
+    solo: Duration,
     state: Mutex<State>,
     idle: Condvar,
 }
 
 struct State {
-    /// With those that wait here.
+    /// With those that wait here, and those that rest.
     asleep: usize,
+    resting: usize,
     burst_began: Instant,
-}
-
-pub fn runtime() -> io::Result<Runtime> {
-    taking_turns(&mut Builder::new_multi_thread(), SOLO).enable_all().build()
-}
-
-fn taking_turns(builder: &mut Builder, solo: Duration) -> &mut Builder {
-    let state = Mutex::new(State { asleep: 0, burst_began: Instant::now() });
-    let waking = Arc::new(Threads { state, idle: Condvar::new() });
-    let sleeping = waking.clone();
-    builder.on_thread_unpark(move || waking.wake(solo)).on_thread_park(move || sleeping.sleep())
+    /// When a thread last began to work.
+    last_woken: Instant,
 }
 
 fn count() -> usize {
@@ -45,20 +44,41 @@ fn count() -> usize {
 }
 
 impl Threads {
-    fn wake(&self, solo: Duration) {
+    pub fn new() -> Arc<Self> {
+        Self::with_solo(SOLO)
+    }
+
+    fn with_solo(solo: Duration) -> Arc<Self> {
+        let now = Instant::now();
+        let state = Mutex::new(State { asleep: 0, resting: 0, burst_began: now, last_woken: now });
+        Arc::new(Self { solo, state, idle: Condvar::new() })
+    }
+
+    pub fn runtime(self: &Arc<Self>) -> io::Result<Runtime> {
+        self.taking_turns(&mut Builder::new_multi_thread()).enable_all().build()
+    }
+
+    fn taking_turns<'a>(self: &Arc<Self>, builder: &'a mut Builder) -> &'a mut Builder {
+        let (waking, sleeping) = (self.clone(), self.clone());
+        builder
+            .on_thread_unpark(move || waking.wake())
+            .on_thread_park(move || sleeping.sleep(&mut sleeping.state.lock()))
+    }
+
+    fn wake(&self) {
         let (all, mut state) = (count(), self.state.lock());
-        let due = state.burst_began + solo;
+        let due = state.burst_began + self.solo;
         self.idle.wait_while_until(&mut state, |state| state.asleep < all, due);
+        state.last_woken = Instant::now();
         if state.asleep == all {
-            state.burst_began = Instant::now();
+            state.burst_began = state.last_woken;
         }
         state.asleep -= 1;
     }
 
-    fn sleep(&self) {
-        let (all, mut state) = (count(), self.state.lock());
+    fn sleep(&self, state: &mut State) {
         state.asleep += 1;
-        if state.asleep == all {
+        if state.asleep == count() {
             self.idle.notify_one();
         }
     }
@@ -72,11 +92,12 @@ mod tests {
 
     use super::*;
 
-    const THREADS: usize = 4;
+    pub const THREADS: usize = 4;
 
-    fn idle_runtime(solo: Duration) -> Runtime {
+    pub fn idle_runtime(threads: &Arc<Threads>) -> Runtime {
         let mut builder = Builder::new_multi_thread();
-        let runtime = taking_turns(&mut builder, solo).worker_threads(THREADS).build().unwrap();
+        threads.taking_turns(&mut builder).worker_threads(THREADS).enable_time();
+        let runtime = builder.build().unwrap();
         let metrics = runtime.metrics();
         while (0..THREADS).any(|nth| metrics.worker_park_unpark_count(nth).is_multiple_of(2)) {
             thread::yield_now();
@@ -86,7 +107,7 @@ mod tests {
 
     #[test]
     fn a_short_burst_stays_on_one_thread() {
-        let runtime = idle_runtime(Duration::from_secs(600));
+        let runtime = idle_runtime(&Threads::with_solo(Duration::from_secs(600)));
         let step = || async {
             thread::sleep(Duration::from_millis(1));
             thread::current().id()
@@ -101,7 +122,8 @@ mod tests {
 
     #[test]
     fn a_long_one_gets_every_thread() {
-        let (runtime, all_at_once) = (idle_runtime(SOLO), Arc::new(Barrier::new(THREADS)));
+        let (runtime, all_at_once) =
+            (idle_runtime(&Threads::new()), Arc::new(Barrier::new(THREADS)));
         let tasks = std::iter::repeat_n(all_at_once, THREADS)
             .map(|barrier| runtime.spawn(async move { barrier.wait().is_leader() }));
         let leaders = runtime.block_on(try_join_all(tasks)).unwrap();
