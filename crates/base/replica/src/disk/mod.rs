@@ -36,7 +36,7 @@ use std::{
 };
 
 use fjall::{
-    CompressionType, Database, Keyspace, KeyspaceCreateOptions, OwnedWriteBatch, PersistMode,
+    CompressionType, Database, Keyspace, KeyspaceCreateOptions, OwnedWriteBatch, PersistMode, Slice,
 };
 use lsm_tree::{AbstractTree, SeqNo};
 use serde::{Serialize, de::DeserializeOwned};
@@ -359,16 +359,21 @@ impl Disk {
         &self,
         group: GroupId,
         beats: Option<halyard_schedule::Beats>,
-        batch: OwnedWriteBatch,
+        entries: Vec<(Slice, Slice)>,
         done: impl FnOnce(io::Result<()>) + Send + 'static,
     ) {
         self.0.throttle.note_write();
-        self.0.writer.submit_entries(group, beats, batch, Box::new(done));
+        self.0.writer.submit_entries(group, beats, entries, Box::new(done));
     }
 
     /// For a write that a crash may undo. It costs no wake-up, and goes with the next of any other.
     pub(crate) fn submit_unhurried(&self, batch: OwnedWriteBatch) {
         self.0.writer.submit_unhurried(batch);
+    }
+
+    /// The same for one row, which also shares that write's batch.
+    pub(crate) fn put_unhurried(&self, key: &[u8], value: &impl Serialize) {
+        self.0.writer.put_unhurried(key.into(), encode(value).into());
     }
 
     pub(crate) async fn put(&self, key: &[u8], value: &impl Serialize) -> io::Result<()> {

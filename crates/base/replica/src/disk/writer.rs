@@ -6,6 +6,7 @@
 //! half of a batch, because a finishing flush advances fjall's visible sequence number too.
 
 use std::{
+    collections::BTreeMap,
     io,
     sync::{Arc, mpsc},
     thread::{self, JoinHandle},
@@ -27,6 +28,8 @@ type Done = Box<dyn FnOnce(io::Result<()>) + Send>;
 enum Job {
     /// With `Done`, it and every earlier write are synced.
     Write(OwnedWriteBatch, Option<Done>),
+    /// The same for entries and other frequent rows. Those of a round share one batch, and a sync's.
+    Put(Vec<(Slice, Slice)>, Option<Done>),
     /// Gives each key that still exists the value that it has. No other write can come between.
     WriteAgain(Vec<Slice>),
     Stop,
@@ -74,11 +77,11 @@ impl Writer {
         &self,
         group: GroupId,
         beats: Option<Beats>,
-        batch: OwnedWriteBatch,
+        entries: Vec<(Slice, Slice)>,
         done: Done,
     ) {
         // Sent first, so that the round which takes this arrival also finds the write.
-        self.send(Job::Write(batch, Some(done)));
+        self.send(Job::Put(entries, Some(done)));
         if beats.is_none_or(|beats| self.company.lock().arrive(group, beats, Instant::now())) {
             self.wake();
         }
@@ -86,6 +89,10 @@ impl Writer {
 
     pub fn submit_unhurried(&self, batch: OwnedWriteBatch) {
         self.send(Job::Write(batch, None));
+    }
+
+    pub fn put_unhurried(&self, key: Slice, value: Slice) {
+        self.send(Job::Put(vec![(key, value)], None));
     }
 
     pub fn submit_again(&self, keys: Vec<Slice>) {
@@ -141,9 +148,17 @@ impl Rounds {
             // Gathered first, so that a steady stream of writes cannot put off the sync.
             let jobs: Vec<Job> = queue.try_iter().collect();
             is_idle = jobs.is_empty();
-            let mut synced = Vec::new();
+            // By key, since a batch may write each only once.
+            let (mut rows, mut synced) = (BTreeMap::new(), Vec::new());
             for job in jobs {
+                if !matches!(job, Job::Put(..)) {
+                    self.put(std::mem::take(&mut rows), None);
+                }
                 match job {
+                    Job::Put(more, done) => {
+                        rows.extend(more);
+                        synced.extend(done);
+                    }
                     Job::Write(batch, done) => {
                         // An empty batch never reaches the journal.
                         if !batch.is_empty() {
@@ -155,14 +170,18 @@ impl Rounds {
                     Job::Stop => stopping = true,
                 }
             }
+            if synced.is_empty() {
+                self.put(rows, None);
+            } else {
+                let started = Instant::now();
+                self.sync(rows);
+                sync_seconds.record(started.elapsed());
+            }
             if self.health.status().is_ok() {
                 let snapshot = Arc::new(self.db.snapshot());
                 *self.snapshot.write() = snapshot;
             }
             if !synced.is_empty() {
-                let started = Instant::now();
-                self.sync();
-                sync_seconds.record(started.elapsed());
                 synced.into_iter().for_each(|done| done(self.health.status()));
                 self.runway.keep_ahead();
             }
@@ -189,9 +208,17 @@ impl Rounds {
         self.commit(batch);
     }
 
-    fn sync(&mut self) {
+    fn put(&mut self, rows: BTreeMap<Slice, Slice>, durability: Option<PersistMode>) {
+        let mut batch = self.db.batch().durability(durability);
+        rows.into_iter().for_each(|(key, value)| batch.insert(&self.raft, key, value));
+        if !batch.is_empty() || durability.is_some() {
+            self.commit(batch);
+        }
+    }
+
+    fn sync(&mut self, last_rows: BTreeMap<Slice, Slice>) {
         fail::fail_point!(&format!("sync {}", self.health.config.dir.display()));
-        self.commit(self.db.batch().durability(Some(PersistMode::SyncData)));
+        self.put(last_rows, Some(PersistMode::SyncData));
         self.attempt(|| Ok(self.syncs.record()?));
     }
 

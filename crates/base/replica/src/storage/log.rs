@@ -241,11 +241,10 @@ impl RaftLogStorage<Types> for Log {
     where
         I: IntoIterator<Item = Entry> + Send,
     {
-        let mut batch = self.disk.batch();
-        let mut end = 0;
+        let (mut rows, mut end) = (Vec::new(), 0);
         for entry in entries {
             let key = entry_key(self.group, entry.log_id.index);
-            batch.insert(self.disk.raft(), key, encode(&entry));
+            rows.push((key.into(), encode(&entry).into()));
             end = entry.log_id.index + 1;
             let mut tail = self.tail.lock();
             tail.note(&entry);
@@ -254,7 +253,7 @@ impl RaftLogStorage<Types> for Log {
             tail.recent.push_back(entry);
         }
         let tail = self.tail.clone();
-        self.disk.submit_entries(self.group, self.pace.beats(), batch, move |result| {
+        self.disk.submit_entries(self.group, self.pace.beats(), rows, move |result| {
             if result.is_ok() {
                 let mut tail = tail.lock();
                 tail.written = tail.written.max(end);

@@ -81,9 +81,7 @@ impl Rows {
         let rows = batch.into_writes().chain([(RESERVED.into(), Some(encode(applied).into()))]);
         let entries = applied.last.next_index();
         self.tree().write(rows, entries).await?;
-        let mut batch = self.disk.batch();
-        batch.insert(self.disk.raft(), Kind::Applied.key(self.group), encode(&entries));
-        self.disk.submit_unhurried(batch);
+        self.disk.put_unhurried(&Kind::Applied.key(self.group), &entries);
         Ok(())
     }
 
