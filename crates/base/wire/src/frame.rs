@@ -5,11 +5,14 @@
 //! in the next, so a busy connection makes few system calls and an idle one adds no delay.
 
 use std::{
+    cell::Cell,
+    ops::Deref,
     sync::{Arc, LazyLock},
     time::Duration,
 };
 
 use bytes::{Buf, BytesMut};
+use halyard_schedule::Beats;
 use parking_lot::Mutex;
 use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
@@ -23,6 +26,7 @@ use tokio_util::codec::{Decoder, LengthDelimitedCodec};
 use crate::{
     WireError,
     congestion::{Congestion, Stamp},
+    intake::Intake,
 };
 
 /// A call is one frame. This is above all that a request or another server's answer can hold.
@@ -31,7 +35,7 @@ const MAX_FRAME_BYTES: usize = 512 << 20;
 const QUEUED_PARTS: usize = 4;
 /// A connection takes no further call or reply while this much waits to be written.
 const MAX_QUEUED_BYTES: usize = 64 << 20;
-const BUFFER_BYTES: usize = 32 << 10;
+pub const BUFFER_BYTES: usize = 32 << 10;
 const LENGTH_BYTES: usize = size_of::<u32>();
 
 #[derive(Serialize, Deserialize)]
@@ -77,7 +81,28 @@ pub enum Header {
     },
 }
 
-pub fn encode(header: &Header, body: &impl Serialize) -> Result<Vec<u8>, WireError> {
+/// One encoded frame. Its buffer serves the thread's next, which so need not grow step by step.
+pub struct Frame(Vec<u8>);
+
+thread_local!(static SPARE_BUFFER: Cell<Vec<u8>> = const { Cell::new(Vec::new()) });
+
+impl Deref for Frame {
+    type Target = [u8];
+
+    fn deref(&self) -> &[u8] {
+        &self.0
+    }
+}
+
+impl Drop for Frame {
+    fn drop(&mut self) {
+        if self.0.capacity() <= 4 * BUFFER_BYTES {
+            _ = SPARE_BUFFER.try_with(|spare| spare.set(std::mem::take(&mut self.0)));
+        }
+    }
+}
+
+pub fn encode(header: &Header, body: &impl Serialize) -> Result<Frame, WireError> {
     encode_within(header, body, MAX_FRAME_BYTES)
 }
 
@@ -86,9 +111,9 @@ pub fn encode_within(
     header: &Header,
     body: &impl Serialize,
     limit: usize,
-) -> Result<Vec<u8>, WireError> {
-    let mut frame = Vec::with_capacity(256);
-    frame.extend([0; LENGTH_BYTES]);
+) -> Result<Frame, WireError> {
+    let mut frame = SPARE_BUFFER.try_with(Cell::take).unwrap_or_default();
+    frame.resize(LENGTH_BYTES, 0);
     let capped = Capped { bytes: frame, most: limit.saturating_add(LENGTH_BYTES) };
     let mut frame =
         postcard::serialize_with_flavor(&(header, body), capped).map_err(|error| match error {
@@ -97,7 +122,7 @@ pub fn encode_within(
         })?;
     let length = (frame.len() - LENGTH_BYTES) as u32;
     frame[..LENGTH_BYTES].copy_from_slice(&length.to_be_bytes());
-    Ok(frame)
+    Ok(Frame(frame))
 }
 
 struct Capped {
@@ -144,9 +169,17 @@ struct Queue {
     is_hurried: bool,
     /// A ping is unanswered, so a further packet would only queue behind it.
     awaits_pong: bool,
+    /// The other end's.
+    intake: Intake,
+    /// While all the frames are calls that await a beat, [when they leave](crate::intake).
+    departure: Option<Instant>,
 }
 
 impl Queue {
+    fn has_gathered(&self) -> bool {
+        self.is_hurried || self.departure.is_some()
+    }
+
     /// How long after the last write the next is due. `None` until the peer is heard again.
     fn gap(&self) -> Option<Duration> {
         if self.is_hurried || self.congestion.is_urgent {
@@ -172,6 +205,8 @@ impl Outbox {
             congestion,
             is_hurried: false,
             awaits_pong: false,
+            intake: Intake::default(),
+            departure: None,
         };
         let (filled, released) = (Notify::new(), Notify::new());
         Self {
@@ -184,6 +219,11 @@ impl Outbox {
 
     pub fn push(&self, frame: &[u8]) -> Result<(), WireError> {
         self.push_within(frame, MAX_QUEUED_BYTES)
+    }
+
+    /// With `beats`, it need only arrive in time for the next.
+    pub fn push_call(&self, frame: &[u8], beats: Option<Beats>) -> Result<(), WireError> {
+        self.enqueue(frame, MAX_QUEUED_BYTES, beats)
     }
 
     /// Waits until the socket has taken most earlier parts.
@@ -228,9 +268,10 @@ impl Outbox {
     /// Takes in the stamp of a packet from the other end.
     pub fn hear(&self, stamp: Stamp) {
         let mut queue = self.queue.lock();
+        let was_in_gap = queue.gap() != Some(Duration::ZERO);
         queue.congestion.hear(stamp);
-        queue.awaits_pong = false;
-        if !queue.frames.is_empty() {
+        (queue.awaits_pong, queue.intake) = (false, stamp.intake);
+        if was_in_gap && !queue.frames.is_empty() {
             self.released.notify_one();
         }
     }
@@ -245,56 +286,76 @@ impl Outbox {
     }
 
     pub fn push_within(&self, frame: &[u8], bound: usize) -> Result<(), WireError> {
-        let queued = &mut self.queue.lock().frames;
-        if queued.len() > bound {
+        self.enqueue(frame, bound, None)
+    }
+
+    fn enqueue(&self, frame: &[u8], bound: usize, beats: Option<Beats>) -> Result<(), WireError> {
+        let Queue { frames, congestion, intake, departure, .. } = &mut *self.queue.lock();
+        if frames.len() > bound {
             return Err(WireError::Overloaded);
         }
-        if queued.is_empty() {
+        let beats = beats.filter(|_| frames.len() + frame.len() < BUFFER_BYTES);
+        if frames.is_empty() {
+            let at = beats.and_then(|beats| intake.departure(beats, congestion.round_trip()?));
+            *departure = at.map(Instant::from_std).filter(|at| *at > Instant::now());
             self.filled.notify_one();
+        } else if beats.is_none() && departure.take().is_some() {
+            self.released.notify_one();
         }
-        queued.extend_from_slice(frame);
+        frames.extend_from_slice(frame);
         Ok(())
     }
 
-    /// Returns only when the socket fails.
-    pub async fn drain_into(&self, mut socket: impl AsyncWrite + Unpin) -> Result<(), WireError> {
+    /// Returns only when the socket fails. `intake` gives this node's.
+    pub async fn drain_into(
+        &self,
+        mut socket: impl AsyncWrite + Unpin,
+        intake: impl Fn() -> Intake,
+    ) -> Result<(), WireError> {
         static CONNECTIONS: LazyLock<Arc<()>> = LazyLock::new(Arc::default);
         let connections = CONNECTIONS.clone();
         let sent = metrics::counter!("halyard_wire_sent_bytes_total");
+        let packets = metrics::counter!("halyard_wire_sent_packets_total");
         let (mut writing, mut written) = (Vec::new(), Instant::now());
         loop {
             self.filled.notified().await;
-            self.wait_out_gap(written).await;
+            self.wait_until_due(written).await;
             // Tasks that are ready to run get to add their frames to this write.
-            if !self.queue.lock().is_hurried {
+            if !self.queue.lock().has_gathered() {
                 tokio::task::yield_now().await;
             }
             let (stamp, parts) = {
-                let mut queue = self.queue.lock();
+                let (intake, mut queue) = (intake(), self.queue.lock());
                 std::mem::swap(&mut writing, &mut queue.frames);
-                queue.is_hurried = false;
+                (queue.is_hurried, queue.departure) = (false, None);
                 let open = Arc::strong_count(&connections) as u32;
-                (queue.congestion.stamp(open), std::mem::take(&mut queue.parts))
+                (queue.congestion.stamp(open, intake), std::mem::take(&mut queue.parts))
             };
             let stamp = encode(&Header::Stamp(stamp), &())?;
+            sent.increment((stamp.len() + writing.len()) as u64);
+            packets.increment(1);
             socket.write_all_buf(&mut Buf::chain(&stamp[..], &writing[..])).await?;
             socket.flush().await?;
             written = Instant::now();
-            self.room_for_parts.add_permits(parts);
-            sent.increment((stamp.len() + writing.len()) as u64);
+            if parts > 0 {
+                self.room_for_parts.add_permits(parts);
+            }
             writing.clear();
             writing.shrink_to(4 * BUFFER_BYTES);
         }
     }
 
-    async fn wait_out_gap(&self, written: Instant) {
+    async fn wait_until_due(&self, written: Instant) {
         loop {
-            let gap = self.queue.lock().gap();
-            match gap {
+            let (gap, departure) = {
+                let queue = self.queue.lock();
+                (queue.gap(), queue.departure.unwrap_or(written))
+            };
+            match gap.map(|gap| departure.max(written + gap)) {
                 None => self.released.notified().await,
-                Some(gap) if written.elapsed() >= gap => return,
-                Some(gap) => {
-                    if timeout_at(written + gap, self.released.notified()).await.is_err() {
+                Some(due) if due <= Instant::now() => return,
+                Some(due) => {
+                    if timeout_at(due, self.released.notified()).await.is_err() && due > departure {
                         metrics::counter!("halyard_wire_held_packets_total").increment(1);
                     }
                 }

@@ -33,7 +33,7 @@ proptest! {
         cut: prop::sample::Index,
     ) {
         let frame = |(id, body): &(u64, _)| encode(&Header::Call { id: *id, method: 1 }, body);
-        let mut stream: Vec<u8> = sent.iter().flat_map(|call| frame(call).unwrap()).collect();
+        let mut stream: Vec<u8> = sent.iter().flat_map(|call| frame(call).unwrap().to_vec()).collect();
         for (length, bytes) in noise {
             stream.extend(length.to_be_bytes().into_iter().chain(bytes));
         }

@@ -1,6 +1,6 @@
 //! Serves one connection that another node opened.
 
-use std::{sync::Arc, time::Duration};
+use std::{pin::pin, sync::Arc, time::Duration};
 
 use futures::FutureExt;
 use rustc_hash::FxHashMap;
@@ -8,7 +8,7 @@ use tokio::{
     io::AsyncRead,
     net::TcpStream,
     task::{AbortHandle, JoinSet},
-    time::{Instant, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
@@ -36,7 +36,7 @@ pub async fn serve(
     let exchange = async {
         tokio::select! {
             ended = dispatch(Inbox::new(reading), outbox, lines, handlers, dialogues) => ended,
-            ended = outbox.drain_into(writing) => ended,
+            ended = outbox.drain_into(writing, || handlers.intake()) => ended,
         }
     };
     tokio::select! {
@@ -64,9 +64,15 @@ async fn dispatch(
     dialogues: &Dialogues,
 ) -> Result<(), WireError> {
     let (mut last_pong, mut questions) = (Instant::now(), Questions::default());
+    // A caller closes an idle connection first, unless its machine has vanished.
+    let mut vanished = pin!(sleep(2 * IDLE_LIMIT));
     loop {
-        // A caller closes an idle connection first, unless its machine has vanished.
-        timeout(2 * IDLE_LIMIT, inbox.receive_bytes()).await.map_err(|_| WireError::Silent)??;
+        tokio::select! {
+            biased;
+            received = inbox.receive_bytes() => received?,
+            () = &mut vanished => return Err(WireError::Silent),
+        }
+        vanished.as_mut().reset(Instant::now() + 2 * IDLE_LIMIT);
         while let Some((header, body)) = inbox.next_frame()? {
             match header {
                 Header::Call { id, method } | Header::Question { id, method } => {

@@ -13,6 +13,7 @@ mod fuzz;
 mod greeting;
 mod handlers;
 mod inbound;
+mod intake;
 mod line;
 mod message;
 mod network;

@@ -123,8 +123,10 @@ impl Network {
             self.0.handlers.answer_locally(message).map(tokio::spawn).map(Started::Local)
         } else {
             let connection = self.connection(address, message.lane());
+            let beats = || self.0.schedule.beats(tokio::time::Instant::now().into_std());
+            let beats = M::AWAITS_BEAT.then(beats).flatten();
             connection
-                .send(method_of::<M>(), M::IS_QUESTION, &message, patience)
+                .send(method_of::<M>(), M::IS_QUESTION, &message, patience, beats)
                 .map(Started::Remote)
         };
         async move {
@@ -163,8 +165,13 @@ impl Network {
         self.on(move |Forward { address, lane, patience, method, body }| {
             let network = Self(shared.upgrade().expect("a network outlives its calls' dispatch"));
             metrics::counter!("halyard_wire_forwarded_calls_total").increment(1);
-            let sent =
-                network.connection(&address, lane).send(method, false, &Verbatim(&body), patience);
+            let sent = network.connection(&address, lane).send(
+                method,
+                false,
+                &Verbatim(&body),
+                patience,
+                None,
+            );
             async { Ok(sent?.encoded_reply().await?.freeze()) }
         });
     }
@@ -237,7 +244,10 @@ impl Shared {
 
     /// When the connection ends its calls fail, and the next call opens a new one.
     async fn maintain(self: Arc<Self>, address: String, lane: Lane, connection: Arc<Connection>) {
-        let ended = self.closed.run_until_cancelled(connection.run(&address, &self.terms)).await;
+        let ended = self
+            .closed
+            .run_until_cancelled(connection.run(&address, &self.terms, &self.schedule))
+            .await;
         self.connections(lane).write().remove(&address);
         let Some(Err(error)) = ended else {
             return connection.close(WireError::Disconnected("closed by this node".into()));

@@ -14,18 +14,20 @@ use std::{
 };
 
 use bytes::BytesMut;
+use halyard_schedule::{Beats, Schedule};
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
 use tokio::{
     io::AsyncRead,
     sync::{Notify, oneshot},
-    time::{sleep, timeout},
+    time::{Instant, sleep_until, timeout},
 };
 
 use crate::{
     Lane, Message, Terms, WireError,
     frame::{Header, Inbox, Outbox, encode},
+    intake::Intake,
     line::{Dialogue, Line, Lines, Listener, Said},
     reply, tls,
 };
@@ -128,6 +130,7 @@ impl Connection {
         is_question: bool,
         message: &impl Serialize,
         patience: Duration,
+        beats: Option<Beats>,
     ) -> Result<Pending, WireError> {
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
         let header =
@@ -135,7 +138,7 @@ impl Connection {
         let frame = encode(&header, message)?;
         let reply = self.expect_reply(id, patience)?;
         let pending = Pending { connection: self, id, is_open_question: is_question, reply };
-        pending.connection.outbox.push(&frame)?;
+        pending.connection.outbox.push_call(&frame, beats)?;
         Ok(pending)
     }
 
@@ -171,7 +174,12 @@ impl Connection {
     }
 
     /// Carries calls until the connection fails or has long been idle.
-    pub async fn run(&self, address: &str, terms: &Terms) -> Result<(), WireError> {
+    pub async fn run(
+        &self,
+        address: &str,
+        terms: &Terms,
+        schedule: &Schedule,
+    ) -> Result<(), WireError> {
         let exchange = async {
             let (stream, lapse) = tls::connect(address, terms).await?;
             let (reading, writing) = tokio::io::split(stream);
@@ -180,13 +188,13 @@ impl Connection {
                 biased;
                 ended = lapse.wait() => ended,
                 ended = self.receive(Inbox::new(reading)) => ended,
-                ended = self.outbox.drain_into(writing) => ended,
+                ended = self.outbox.drain_into(writing, Intake::default) => ended,
             }
         };
         tokio::select! {
             biased;
             ended = exchange => ended,
-            ended = self.watch_silence() => ended,
+            ended = self.watch_silence(schedule) => ended,
         }
     }
 
@@ -246,10 +254,12 @@ impl Connection {
         }
     }
 
-    async fn watch_silence(&self) -> Result<(), WireError> {
+    async fn watch_silence(&self, schedule: &Schedule) -> Result<(), WireError> {
         while timeout(IDLE_LIMIT, self.in_use.notified()).await.is_ok() || self.lines.are_open() {
             loop {
-                sleep(TICK).await;
+                // All connections tick together, so a node with many wakes no more often.
+                let soonest = (Instant::now() + TICK / 2).into_std();
+                sleep_until(schedule.next_multiple(TICK, soonest).into()).await;
                 if !self.count_silence()? {
                     break;
                 }

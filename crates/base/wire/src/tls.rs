@@ -16,14 +16,22 @@ use rustls::{
     version::TLS13,
 };
 use serde::{Deserialize, Serialize};
-use tokio::net::TcpStream;
+use tokio::{io::BufReader, net::TcpStream};
 use tokio_rustls::{LazyConfigAcceptor, TlsConnector, client, server};
 
-use crate::{Terms, greeting::agree_on_format, terms::Lapse};
+use crate::{Terms, frame::BUFFER_BYTES, greeting::agree_on_format, terms::Lapse};
 
 const CERTIFIED_NAME: &str = "node.halyard.invalid";
 /// The DER that makes a 32-byte Ed25519 seed a PKCS#8 key (RFC 8410, section 7).
 const PKCS8_PREFIX: &[u8] = b"\x30\x2e\x02\x01\x00\x30\x05\x06\x03\x2b\x65\x70\x04\x22\x04\x20";
+
+/// By itself rustls reads 4 KiB at a time, which makes several system calls of one append.
+type Socket = BufReader<TcpStream>;
+
+fn prepare(socket: TcpStream) -> io::Result<Socket> {
+    socket.set_nodelay(true)?;
+    Ok(BufReader::with_capacity(BUFFER_BYTES / 2, socket))
+}
 
 /// Certificates are judged at one fixed moment, so that a wrong clock cannot cut a node off.
 #[derive(Debug)]
@@ -78,9 +86,8 @@ impl Key {
         Ok(Self { id, connector: Arc::new(client).into(), server: Arc::new(server) })
     }
 
-    async fn connect(&self, address: &str) -> io::Result<client::TlsStream<TcpStream>> {
-        let socket = TcpStream::connect(address).await?;
-        socket.set_nodelay(true)?;
+    async fn connect(&self, address: &str) -> io::Result<client::TlsStream<Socket>> {
+        let socket = prepare(TcpStream::connect(address).await?)?;
         let name = ServerName::try_from(CERTIFIED_NAME).expect("the name is a valid DNS name");
         self.connector.connect(name, socket).await.map_err(explain)
     }
@@ -89,7 +96,7 @@ impl Key {
 pub async fn connect(
     address: &str,
     terms: &Terms,
-) -> io::Result<(client::TlsStream<TcpStream>, Lapse)> {
+) -> io::Result<(client::TlsStream<Socket>, Lapse)> {
     let mut keys = terms.keys().into_iter();
     let (mut stream, secret) = loop {
         let key = keys.next().expect("a node has a secret");
@@ -105,8 +112,8 @@ pub async fn connect(
 pub async fn accept(
     socket: TcpStream,
     terms: &Terms,
-) -> io::Result<(server::TlsStream<TcpStream>, Lapse)> {
-    socket.set_nodelay(true)?;
+) -> io::Result<(server::TlsStream<Socket>, Lapse)> {
+    let socket = prepare(socket)?;
     let begun = LazyConfigAcceptor::new(Acceptor::default(), socket).await.map_err(explain)?;
     let (keys, named) = (terms.keys(), begun.client_hello().alpn().and_then(|mut it| it.next()));
     let key = keys.iter().find(|key| named == Some(&key.id.0)).unwrap_or(&keys[0]);
