@@ -142,7 +142,6 @@ pub fn new_request_id() -> u128 {
 impl<C: Command> Message for Write<C> {
     const NAME: &'static str = C::NAME;
     const LANE: Lane = C::LANE;
-    const AWAITS_BEAT: bool = matches!(C::LANE, Lane::Quick);
     /// Sent only once every commit that the command made or read has a position.
     type Reply = Result<C::Reply, Declined>;
 }

@@ -10,8 +10,6 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 use tokio::time::Instant;
 
-use crate::intake::Intake;
-
 /// A busy machine's ordinary delay, which slows nothing.
 const TOLERATED: Duration = Duration::from_millis(25);
 /// The queue settles where the gaps fit the machine, so a larger factor makes it shorter.
@@ -33,7 +31,6 @@ pub struct Stamp {
     is_urgent: bool,
     /// How many that end has open.
     connections: u32,
-    pub intake: Intake,
 }
 
 pub struct Congestion {
@@ -56,11 +53,11 @@ impl Congestion {
         Self { is_urgent, began, to_echo: None, distance, last_trips, measured: began, connections }
     }
 
-    pub fn stamp(&mut self, connections: u32, intake: Intake) -> Stamp {
+    pub fn stamp(&mut self, connections: u32) -> Stamp {
         self.connections[0] = connections;
         let recent = self.to_echo.take().filter(|(_, came)| came.elapsed() < FORGOTTEN_AFTER);
         let echo = recent.map(|(sent, came)| sent.saturating_add(came.elapsed()));
-        Stamp { sent: self.began.elapsed(), echo, is_urgent: self.is_urgent, connections, intake }
+        Stamp { sent: self.began.elapsed(), echo, is_urgent: self.is_urgent, connections }
     }
 
     pub fn hear(&mut self, stamp: Stamp) {
@@ -109,11 +106,11 @@ mod tests {
     async fn gap_with(callees_connections: u32, calls: &[(u64, u64)]) -> u128 {
         let (mut caller, mut callee) = (Congestion::new(false), Congestion::new(false));
         for &(queued, answering) in calls {
-            let call = caller.stamp(1, Intake::default());
+            let call = caller.stamp(1);
             advance(Duration::from_millis(queued)).await;
             callee.hear(call);
             advance(Duration::from_millis(answering)).await;
-            caller.hear(callee.stamp(callees_connections, Intake::default()));
+            caller.hear(callee.stamp(callees_connections));
         }
         caller.gap().as_millis()
     }

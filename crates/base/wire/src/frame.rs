@@ -12,7 +12,6 @@ use std::{
 };
 
 use bytes::{Buf, BytesMut};
-use halyard_schedule::Beats;
 use parking_lot::Mutex;
 use postcard::ser_flavors::Flavor;
 use serde::{Deserialize, Serialize};
@@ -26,7 +25,6 @@ use tokio_util::codec::{Decoder, LengthDelimitedCodec};
 use crate::{
     WireError,
     congestion::{Congestion, Stamp},
-    intake::Intake,
 };
 
 /// A call is one frame. This is above all that a request or another server's answer can hold.
@@ -169,17 +167,9 @@ struct Queue {
     is_hurried: bool,
     /// A ping is unanswered, so a further packet would only queue behind it.
     awaits_pong: bool,
-    /// The other end's.
-    intake: Intake,
-    /// While all the frames are calls that await a beat, [when they leave](crate::intake).
-    departure: Option<Instant>,
 }
 
 impl Queue {
-    fn has_gathered(&self) -> bool {
-        self.is_hurried || self.departure.is_some()
-    }
-
     /// How long after the last write the next is due. `None` until the peer is heard again.
     fn gap(&self) -> Option<Duration> {
         if self.is_hurried || self.congestion.is_urgent {
@@ -205,8 +195,6 @@ impl Outbox {
             congestion,
             is_hurried: false,
             awaits_pong: false,
-            intake: Intake::default(),
-            departure: None,
         };
         let (filled, released) = (Notify::new(), Notify::new());
         Self {
@@ -219,11 +207,6 @@ impl Outbox {
 
     pub fn push(&self, frame: &[u8]) -> Result<(), WireError> {
         self.push_within(frame, MAX_QUEUED_BYTES)
-    }
-
-    /// With `beats`, it need only arrive in time for the next.
-    pub fn push_call(&self, frame: &[u8], beats: Option<Beats>) -> Result<(), WireError> {
-        self.enqueue(frame, MAX_QUEUED_BYTES, beats)
     }
 
     /// Waits until the socket has taken most earlier parts.
@@ -268,10 +251,9 @@ impl Outbox {
     /// Takes in the stamp of a packet from the other end.
     pub fn hear(&self, stamp: Stamp) {
         let mut queue = self.queue.lock();
-        let was_in_gap = queue.gap() != Some(Duration::ZERO);
         queue.congestion.hear(stamp);
-        (queue.awaits_pong, queue.intake) = (false, stamp.intake);
-        if was_in_gap && !queue.frames.is_empty() {
+        queue.awaits_pong = false;
+        if !queue.frames.is_empty() {
             self.released.notify_one();
         }
     }
@@ -286,32 +268,19 @@ impl Outbox {
     }
 
     pub fn push_within(&self, frame: &[u8], bound: usize) -> Result<(), WireError> {
-        self.enqueue(frame, bound, None)
-    }
-
-    fn enqueue(&self, frame: &[u8], bound: usize, beats: Option<Beats>) -> Result<(), WireError> {
-        let Queue { frames, congestion, intake, departure, .. } = &mut *self.queue.lock();
-        if frames.len() > bound {
+        let queued = &mut self.queue.lock().frames;
+        if queued.len() > bound {
             return Err(WireError::Overloaded);
         }
-        let beats = beats.filter(|_| frames.len() + frame.len() < BUFFER_BYTES);
-        if frames.is_empty() {
-            let at = beats.and_then(|beats| intake.departure(beats, congestion.round_trip()?));
-            *departure = at.map(Instant::from_std).filter(|at| *at > Instant::now());
+        if queued.is_empty() {
             self.filled.notify_one();
-        } else if beats.is_none() && departure.take().is_some() {
-            self.released.notify_one();
         }
-        frames.extend_from_slice(frame);
+        queued.extend_from_slice(frame);
         Ok(())
     }
 
-    /// Returns only when the socket fails. `intake` gives this node's.
-    pub async fn drain_into(
-        &self,
-        mut socket: impl AsyncWrite + Unpin,
-        intake: impl Fn() -> Intake,
-    ) -> Result<(), WireError> {
+    /// Returns only when the socket fails.
+    pub async fn drain_into(&self, mut socket: impl AsyncWrite + Unpin) -> Result<(), WireError> {
         static CONNECTIONS: LazyLock<Arc<()>> = LazyLock::new(Arc::default);
         let connections = CONNECTIONS.clone();
         let sent = metrics::counter!("halyard_wire_sent_bytes_total");
@@ -319,43 +288,38 @@ impl Outbox {
         let (mut writing, mut written) = (Vec::new(), Instant::now());
         loop {
             self.filled.notified().await;
-            self.wait_until_due(written).await;
+            self.wait_out_gap(written).await;
             // Tasks that are ready to run get to add their frames to this write.
-            if !self.queue.lock().has_gathered() {
+            if !self.queue.lock().is_hurried {
                 tokio::task::yield_now().await;
             }
             let (stamp, parts) = {
-                let (intake, mut queue) = (intake(), self.queue.lock());
+                let mut queue = self.queue.lock();
                 std::mem::swap(&mut writing, &mut queue.frames);
-                (queue.is_hurried, queue.departure) = (false, None);
+                queue.is_hurried = false;
                 let open = Arc::strong_count(&connections) as u32;
-                (queue.congestion.stamp(open, intake), std::mem::take(&mut queue.parts))
+                (queue.congestion.stamp(open), std::mem::take(&mut queue.parts))
             };
             let stamp = encode(&Header::Stamp(stamp), &())?;
-            sent.increment((stamp.len() + writing.len()) as u64);
-            packets.increment(1);
             socket.write_all_buf(&mut Buf::chain(&stamp[..], &writing[..])).await?;
             socket.flush().await?;
             written = Instant::now();
-            if parts > 0 {
-                self.room_for_parts.add_permits(parts);
-            }
+            self.room_for_parts.add_permits(parts);
+            sent.increment((stamp.len() + writing.len()) as u64);
+            packets.increment(1);
             writing.clear();
             writing.shrink_to(4 * BUFFER_BYTES);
         }
     }
 
-    async fn wait_until_due(&self, written: Instant) {
+    async fn wait_out_gap(&self, written: Instant) {
         loop {
-            let (gap, departure) = {
-                let queue = self.queue.lock();
-                (queue.gap(), queue.departure.unwrap_or(written))
-            };
-            match gap.map(|gap| departure.max(written + gap)) {
+            let gap = self.queue.lock().gap();
+            match gap {
                 None => self.released.notified().await,
-                Some(due) if due <= Instant::now() => return,
-                Some(due) => {
-                    if timeout_at(due, self.released.notified()).await.is_err() && due > departure {
+                Some(gap) if written.elapsed() >= gap => return,
+                Some(gap) => {
+                    if timeout_at(written + gap, self.released.notified()).await.is_err() {
                         metrics::counter!("halyard_wire_held_packets_total").increment(1);
                     }
                 }

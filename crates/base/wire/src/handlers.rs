@@ -3,16 +3,10 @@
 use std::{any::Any, sync::Arc};
 
 use futures::{FutureExt, future::BoxFuture};
-use parking_lot::{Mutex, RwLock};
+use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
-use tokio::time::Instant;
 
-use crate::{
-    Message, WireError,
-    frame::Outbox,
-    intake::{Intake, IntakeMeter},
-    reply,
-};
+use crate::{Message, WireError, frame::Outbox, reply};
 
 /// Any closure from a message to a future of its reply.
 pub trait Handler<M: Message>: Fn(M) -> Self::Future + Send + Sync + 'static {
@@ -31,17 +25,12 @@ where
 pub type Answer = BoxFuture<'static, Result<(), WireError>>;
 
 trait Route: Any + Send + Sync {
-    fn awaits_beat(&self) -> bool;
     fn answer(&self, id: u64, body: &[u8], outbox: Arc<Outbox>) -> Result<Answer, WireError>;
 }
 
 struct Typed<M: Message>(Box<dyn Fn(M) -> BoxFuture<'static, M::Reply> + Send + Sync>);
 
 impl<M: Message> Route for Typed<M> {
-    fn awaits_beat(&self) -> bool {
-        M::AWAITS_BEAT
-    }
-
     fn answer(&self, id: u64, body: &[u8], outbox: Arc<Outbox>) -> Result<Answer, WireError> {
         let reply = self.0(postcard::from_bytes(body)?);
         Ok(async move { reply::send(&outbox, id, reply.await).await }.boxed())
@@ -53,20 +42,17 @@ pub fn method_of<M: Message>() -> u64 {
 }
 
 #[derive(Default)]
-pub struct Handlers {
-    routes: RwLock<FxHashMap<u64, Arc<dyn Route>>>,
-    meter: Mutex<IntakeMeter>,
-}
+pub struct Handlers(RwLock<FxHashMap<u64, Arc<dyn Route>>>);
 
 impl Handlers {
     pub fn insert<M: Message>(&self, handler: impl Handler<M>) {
         let route = Typed::<M>(Box::new(move |message| handler(message).boxed()));
-        let replaced = self.routes.write().insert(method_of::<M>(), Arc::new(route));
+        let replaced = self.0.write().insert(method_of::<M>(), Arc::new(route));
         assert!(replaced.is_none(), "two handlers are named {}", M::NAME);
     }
 
     pub fn clear(&self) {
-        let routes = std::mem::take(&mut *self.routes.write());
+        let routes = std::mem::take(&mut *self.0.write());
         drop(routes);
     }
 
@@ -77,15 +63,7 @@ impl Handlers {
         body: &[u8],
         outbox: Arc<Outbox>,
     ) -> Result<Answer, WireError> {
-        let route = self.route(method)?;
-        if route.awaits_beat() {
-            self.meter.lock().note_call(Instant::now().into_std());
-        }
-        route.answer(id, body, outbox)
-    }
-
-    pub fn intake(&self) -> Intake {
-        self.meter.lock().intake()
+        self.route(method)?.answer(id, body, outbox)
     }
 
     pub fn answer_locally<M: Message>(
@@ -98,6 +76,6 @@ impl Handlers {
     }
 
     fn route(&self, method: u64) -> Result<Arc<dyn Route>, WireError> {
-        self.routes.read().get(&method).cloned().ok_or(WireError::Unhandled)
+        self.0.read().get(&method).cloned().ok_or(WireError::Unhandled)
     }
 }

@@ -36,7 +36,7 @@ pub async fn serve(
     let exchange = async {
         tokio::select! {
             ended = dispatch(Inbox::new(reading), outbox, lines, handlers, dialogues) => ended,
-            ended = outbox.drain_into(writing, || handlers.intake()) => ended,
+            ended = outbox.drain_into(writing) => ended,
         }
     };
     tokio::select! {

@@ -13,7 +13,6 @@ mod fuzz;
 mod greeting;
 mod handlers;
 mod inbound;
-mod intake;
 mod line;
 mod message;
 mod network;

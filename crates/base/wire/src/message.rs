@@ -8,8 +8,6 @@ pub trait Message: Serialize + DeserializeOwned + Send + 'static {
     const LANE: Lane = Lane::Quick;
     /// Whether it only reads, so that work on it may stop once its caller has gone.
     const IS_QUESTION: bool = false;
-    /// Whether it can have no effect before the callee's next beat, and so need not arrive long before.
-    const AWAITS_BEAT: bool = false;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 
     /// For a message whose size depends on what it asks.

@@ -123,10 +123,8 @@ impl Network {
             self.0.handlers.answer_locally(message).map(tokio::spawn).map(Started::Local)
         } else {
             let connection = self.connection(address, message.lane());
-            let beats = || self.0.schedule.beats(tokio::time::Instant::now().into_std());
-            let beats = M::AWAITS_BEAT.then(beats).flatten();
             connection
-                .send(method_of::<M>(), M::IS_QUESTION, &message, patience, beats)
+                .send(method_of::<M>(), M::IS_QUESTION, &message, patience)
                 .map(Started::Remote)
         };
         async move {
@@ -165,13 +163,8 @@ impl Network {
         self.on(move |Forward { address, lane, patience, method, body }| {
             let network = Self(shared.upgrade().expect("a network outlives its calls' dispatch"));
             metrics::counter!("halyard_wire_forwarded_calls_total").increment(1);
-            let sent = network.connection(&address, lane).send(
-                method,
-                false,
-                &Verbatim(&body),
-                patience,
-                None,
-            );
+            let sent =
+                network.connection(&address, lane).send(method, false, &Verbatim(&body), patience);
             async { Ok(sent?.encoded_reply().await?.freeze()) }
         });
     }

@@ -14,7 +14,7 @@ use std::{
 };
 
 use bytes::BytesMut;
-use halyard_schedule::{Beats, Schedule};
+use halyard_schedule::Schedule;
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
 use serde::Serialize;
@@ -27,7 +27,6 @@ use tokio::{
 use crate::{
     Lane, Message, Terms, WireError,
     frame::{Header, Inbox, Outbox, encode},
-    intake::Intake,
     line::{Dialogue, Line, Lines, Listener, Said},
     reply, tls,
 };
@@ -130,7 +129,6 @@ impl Connection {
         is_question: bool,
         message: &impl Serialize,
         patience: Duration,
-        beats: Option<Beats>,
     ) -> Result<Pending, WireError> {
         let id = self.next_id.fetch_add(1, Ordering::Relaxed);
         let header =
@@ -138,7 +136,7 @@ impl Connection {
         let frame = encode(&header, message)?;
         let reply = self.expect_reply(id, patience)?;
         let pending = Pending { connection: self, id, is_open_question: is_question, reply };
-        pending.connection.outbox.push_call(&frame, beats)?;
+        pending.connection.outbox.push(&frame)?;
         Ok(pending)
     }
 
@@ -188,7 +186,7 @@ impl Connection {
                 biased;
                 ended = lapse.wait() => ended,
                 ended = self.receive(Inbox::new(reading)) => ended,
-                ended = self.outbox.drain_into(writing, Intake::default) => ended,
+                ended = self.outbox.drain_into(writing) => ended,
             }
         };
         tokio::select! {
