@@ -3,9 +3,10 @@
 use std::{convert::identity, time::Duration};
 
 use anyhow::{Result, ensure};
+use halyard_cluster::next_tick;
 use halyard_status::Monitor;
 use halyard_wire::Network;
-use tokio::{task::spawn_blocking, time::sleep};
+use tokio::{task::spawn_blocking, time::sleep_until};
 
 use crate::config::{Config, cluster_key::ClusterKey};
 
@@ -16,7 +17,7 @@ pub async fn follow(config: Config, mut held: ClusterKey, network: Network, moni
     let mut complaint = None;
     loop {
         metrics::gauge!("halyard_cluster_secrets").set(held.admitting.len() as f64);
-        sleep(READ_EVERY).await;
+        sleep_until(next_tick(&network, READ_EVERY)).await;
         match read(&config, &held).await {
             Ok(key) => {
                 if key != held {

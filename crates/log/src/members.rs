@@ -13,6 +13,7 @@ use std::{
 };
 
 use futures::future::join_all;
+use halyard_cluster::next_tick;
 use halyard_model::{ClusterMap, Role};
 use halyard_replica::{Group, Member, Members};
 use halyard_wire::{Lane, Message, Network};
@@ -20,7 +21,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::watch,
-    time::{sleep, timeout},
+    time::{sleep_until, timeout},
 };
 
 use crate::machine::LogMachine;
@@ -86,7 +87,7 @@ pub fn follow(
                     let members = relocated(listed.clone(), &moved);
                     *finder.in_use.lock() = all(&members).cloned().collect();
                     group.set_members(members);
-                    sleep(LOOK_EVERY).await;
+                    sleep_until(next_tick(&finder.network, LOOK_EVERY)).await;
                     finder.note(all(&of(&configured)).chain(&moved).cloned());
                     moved = finder.find_moved(&listed, group.is_ready()).await;
                 }

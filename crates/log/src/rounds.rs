@@ -9,20 +9,20 @@ use futures::{
     StreamExt,
     stream::{FuturesOrdered, FuturesUnordered},
 };
-use halyard_cluster::{Exchange, TO_QUORUM};
+use halyard_cluster::{Exchange, TO_QUORUM, next_tick};
 use halyard_exchange::{Answer, Down, Duty, Mark, Source, SourceKind, Up};
 use halyard_protocol::Declined;
 use halyard_wire::{Line, Network};
-use tokio::{sync::mpsc, time::timeout};
+use tokio::{sync::mpsc, time::timeout_at};
 
 use crate::leader::Leader;
 
 /// Only a detour through a follower waits for this.
-const LOOK_FOR_LEADER_EVERY: Duration = Duration::from_millis(250);
+const LOOK_FOR_LEADER_EVERY: Duration = Duration::from_millis(200);
 
 pub fn serve(network: &Network, leader: Arc<Leader>) {
     let exchange = Exchange::start(network, Duty::Log, leader.tail.clone());
-    network.spawn(point_at_leader(network.address().to_owned(), leader.clone(), exchange));
+    network.spawn(point_at_leader(network.clone(), leader.clone(), exchange));
     let spawning = network.clone();
     network.on_line(&TO_QUORUM, move |line| {
         // The hub bounds its unanswered asks.
@@ -32,8 +32,8 @@ pub fn serve(network: &Network, leader: Arc<Leader>) {
     });
 }
 
-async fn point_at_leader(own_address: String, leader: Arc<Leader>, exchange: Exchange) {
-    let mut changes = leader.group.leadership();
+async fn point_at_leader(network: Network, leader: Arc<Leader>, exchange: Exchange) {
+    let (own_address, mut changes) = (network.address().to_owned(), leader.group.leadership());
     loop {
         let source = match changes.borrow_and_update().is_some() {
             true => Some((own_address.clone(), SourceKind::Quorum)),
@@ -42,7 +42,9 @@ async fn point_at_leader(own_address: String, leader: Arc<Leader>, exchange: Exc
         let source = source.filter(|(at, kind)| *kind == SourceKind::Quorum || *at != own_address);
         let source = source.map(|(address, kind)| Source { address, kind, is_spare: false });
         exchange.tell(|hub| hub.set_sources(source.into_iter().collect()));
-        if let Ok(Err(_closed)) = timeout(LOOK_FOR_LEADER_EVERY, changes.changed()).await {
+        if let Ok(Err(_closed)) =
+            timeout_at(next_tick(&network, LOOK_FOR_LEADER_EVERY), changes.changed()).await
+        {
             return;
         }
     }

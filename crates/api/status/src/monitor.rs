@@ -6,13 +6,13 @@ use std::{
 };
 
 use halyard_answer::Tokens;
-use halyard_cluster::{Cluster, Feed};
+use halyard_cluster::{Cluster, Feed, next_tick};
 use halyard_replica::{GroupId, Host, Phase, Status};
 use halyard_wire::{Message, Network};
 use metrics::{gauge, histogram};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::{task::spawn_blocking, time::sleep};
+use tokio::{task::spawn_blocking, time::sleep_until};
 
 use crate::{
     recorder::RECORDER,
@@ -110,6 +110,7 @@ impl Monitor {
 
     /// Times a fence once a second: how long this node takes to learn of what the log has ordered.
     pub fn watch_feed(&self, feed: Feed) {
+        let network = self.0.network.clone();
         self.0.network.spawn(async move {
             loop {
                 let asked = Instant::now();
@@ -118,7 +119,7 @@ impl Monitor {
                 if fresh.is_ok() {
                     histogram!("halyard_feed_lag_seconds").record(asked.elapsed());
                 }
-                sleep(SAMPLE_EVERY).await;
+                sleep_until(next_tick(&network, SAMPLE_EVERY)).await;
             }
         });
     }
@@ -162,9 +163,9 @@ impl Shared {
 
 async fn keep_sampling(shared: Arc<Shared>) {
     for sample in 1.. {
-        let shared = shared.clone();
-        off_thread(move || shared.sample(sample % SAMPLES_A_WINDOW == 0)).await;
-        sleep(SAMPLE_EVERY).await;
+        let sampling = shared.clone();
+        off_thread(move || sampling.sample(sample % SAMPLES_A_WINDOW == 0)).await;
+        sleep_until(next_tick(&shared.network, SAMPLE_EVERY)).await;
     }
 }
 

@@ -14,12 +14,13 @@ use halyard_model::{Format, PartitionId};
 use halyard_wire::{Lane, Message};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
     Batcher,
     calls::{GetFrontier, Heard, Heartbeat, Leading, Licensing, MapNews, Report, Summon},
     links::Links,
+    next_tick,
     shards::DelayMeter,
 };
 
@@ -73,7 +74,8 @@ impl Heartbeats {
     }
 
     pub fn report_delay(&self) {
-        self.links.network.spawn(self.delay.get_or_init(Arc::default).clone().run());
+        let network = &self.links.network;
+        network.spawn(self.delay.get_or_init(Arc::default).clone().run(network.clone()));
     }
 
     /// Returns once the map has this node at its address, and reports until the network closes.
@@ -107,7 +109,7 @@ impl Heartbeats {
     async fn keep_reporting(self: Arc<Self>) {
         loop {
             let heard = self.be_heard("this node's heartbeat is not reaching the log");
-            tokio::join!(heard, sleep(HEARTBEAT_EVERY));
+            tokio::join!(heard, sleep_until(next_tick(&self.links.network, HEARTBEAT_EVERY)));
         }
     }
 

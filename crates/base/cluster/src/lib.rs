@@ -21,6 +21,7 @@ mod route;
 pub mod shards;
 mod sharing;
 mod stamps;
+mod ticks;
 pub mod topology;
 pub mod zones;
 
@@ -32,3 +33,4 @@ pub use feed::{Batch, Feed, Subscription, Update};
 pub use halyard_schedule::LONGEST_PERIOD;
 pub use links::Seeds;
 pub use stamps::{current as current_stamp, stamped};
+pub use ticks::next_tick;

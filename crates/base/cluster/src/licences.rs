@@ -36,12 +36,13 @@ use halyard_protocol::{
     licences::{Bar, CatchUp, Voucher},
     new_request_id,
 };
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep_until, timeout};
 
 use crate::{
     Batcher, Cluster,
     calls::{GetFrontier, Licensing},
     links::Links,
+    next_tick,
 };
 
 #[cfg(test)]
@@ -205,7 +206,7 @@ impl Cluster {
     async fn tend_licences(self) {
         let retire_others = async {
             loop {
-                sleep(TEND_EVERY).await;
+                sleep_until(next_tick(self.network(), TEND_EVERY)).await;
                 let orphans = self.orphans();
                 if !orphans.is_empty() && self.bar(&orphans, async || None).await.is_ok() {
                     self.licensing().retired.extend(orphans);
@@ -214,7 +215,7 @@ impl Cluster {
         };
         let retire_own = async {
             loop {
-                sleep(TEND_EVERY).await;
+                sleep_until(next_tick(self.network(), TEND_EVERY)).await;
                 let map = self.map();
                 let Licensing { wanted, retired } = &mut *self.licensing();
                 let is_given_up = |licence: &Licence| {

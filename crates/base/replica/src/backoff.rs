@@ -5,16 +5,11 @@
 //! longer silences before it campaigns. So does one whose node limps, since it may be the one that
 //! was not listening. Either votes for others as before.
 
-use std::{convert::Infallible, io, time::Duration};
+use std::{convert::Infallible, io, sync::atomic::Ordering::Relaxed, time::Duration};
 
-use openraft::{Instant, ServerState, async_runtime::WatchReceiver};
+use openraft::{ServerState, async_runtime::WatchReceiver};
 
-use crate::{
-    campaign::LEASE,
-    pace::{Pulse, TICK},
-    plan::LIMPING,
-    types::Raft,
-};
+use crate::{campaign::LEASE, pace::TICK, plan::LIMPING, replica::Replica, types::Raft};
 
 /// A failover with a split vote, and the handover back, are not slowed.
 const FREE_TERMS: u32 = 3;
@@ -23,20 +18,24 @@ const MOST_DOUBLINGS: u32 = 3;
 const FORGIVEN_AFTER: Duration = Duration::from_secs(1);
 const LIMPING_PATIENCE: Duration = TICK.saturating_mul(3);
 
-pub async fn hold_back_hasty_elections(raft: &Raft, pulse: &Pulse) -> io::Result<Infallible> {
-    let mut backoff = Backoff::default();
+pub async fn hold_back_hasty_elections(replica: &Replica, raft: &Raft) -> io::Result<Infallible> {
+    let (mut backoff, pulse) = (Backoff::default(), &replica.pulse);
     loop {
-        let (term, is_heard, leads) = {
+        let (term, leads) = {
             let metrics = raft.metrics();
             let now = metrics.borrow_watched();
-            let is_heard = now.last_leader_contact.is_some_and(|at| at.elapsed() < 2 * TICK);
-            (now.current_term, is_heard, now.state == ServerState::Leader)
+            (now.current_term, now.state == ServerState::Leader)
         };
+        let is_heard = replica.leaders_silence(raft).is_some_and(|silence| silence < 2 * TICK);
         // A leader whose handover failed must be free to campaign.
         let is_limping = !leads && pulse.limp() >= LIMPING;
         let may_campaign = backoff.tick(term, is_heard || leads, is_limping);
-        if may_campaign != raft.runtime_config().is_elect_enabled() {
-            raft.runtime_config().elect(may_campaign);
+        replica.may_campaign.store(may_campaign, Relaxed);
+        // Raft's own timer knows nothing of roll calls.
+        let has_timer =
+            may_campaign && replica.quiet_silence(raft).is_none_or(|it| it >= 2 * LEASE);
+        if has_timer != raft.runtime_config().is_elect_enabled() {
+            raft.runtime_config().elect(has_timer);
         }
         pulse.ticks(1).await;
     }

@@ -3,15 +3,12 @@
 //! openraft waits out a whole election timeout on top of the lease, although the leader takes no
 //! writes by then. A campaign starts with a pre-vote, so an early one cannot depose a live leader.
 
-use std::{convert::Infallible, io, time::Duration};
+use std::{convert::Infallible, io, sync::atomic::Ordering::Relaxed, time::Duration};
 
-use openraft::{Instant, async_runtime::WatchReceiver};
+use openraft::async_runtime::WatchReceiver;
 use tokio::time::sleep;
 
-use crate::{
-    pace::{Pulse, TICK},
-    types::Raft,
-};
+use crate::{pace::TICK, replica::Replica, types::Raft};
 
 /// For this long after hearing from its leader, a follower votes for nobody else.
 pub const LEASE: Duration = Duration::from_millis(350);
@@ -21,17 +18,21 @@ const STAGGER: Duration = Duration::from_millis(50);
 /// The other followers may have heard from the leader a little later.
 const FIRST_CAMPAIGN: Duration = Duration::from_millis(370);
 
-pub async fn campaign_when_leader_is_silent(raft: &Raft, pulse: &Pulse) -> io::Result<Infallible> {
+pub async fn campaign_when_leader_is_silent(
+    replica: &Replica,
+    raft: &Raft,
+) -> io::Result<Infallible> {
     loop {
-        let Some(watch) = Watch::of(raft).filter(|watch| watch.until_campaign() <= TICK) else {
-            pulse.ticks(1).await;
+        let Some(watch) = Watch::of(replica, raft).filter(|watch| watch.until_campaign() <= TICK)
+        else {
+            replica.pulse.ticks(1).await;
             continue;
         };
         let wait = watch.until_campaign();
         sleep(wait).await;
         // Later on, openraft's own slower retries leave each round time to finish.
         let is_due = |now: Watch| (watch.silence + wait..2 * LEASE).contains(&now.silence);
-        if Watch::of(raft).is_some_and(is_due) && raft.runtime_config().is_elect_enabled() {
+        if Watch::of(replica, raft).is_some_and(is_due) && replica.may_campaign.load(Relaxed) {
             raft.trigger().elect(true).await.map_err(io::Error::other)?;
         }
     }
@@ -46,13 +47,14 @@ struct Watch {
 }
 
 impl Watch {
-    fn of(raft: &Raft) -> Option<Self> {
+    fn of(replica: &Replica, raft: &Raft) -> Option<Self> {
+        let silence = replica.leaders_silence(raft)?;
         let metrics = raft.metrics();
         let now = metrics.borrow_watched();
         let followers =
             || now.membership_config.voter_ids().filter(|id| Some(*id) != now.current_leader);
         Some(Self {
-            silence: now.last_leader_contact?.elapsed(),
+            silence,
             rank: followers().position(|id| id == now.id)? as u32,
             followers: followers().count() as u32,
         })

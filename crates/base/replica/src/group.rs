@@ -149,6 +149,12 @@ impl<M: Machine> Group<M> {
         self.0.replica.is_ready()
     }
 
+    /// Whether the group is idle, and keeps in touch without Raft's heartbeats.
+    pub fn is_quiet(&self) -> bool {
+        let replica = &self.0.replica;
+        replica.raft.load().as_ref().is_some_and(|raft| replica.quiet_silence(raft).is_some())
+    }
+
     /// Resolves while no node holds any of the group, and this replica has no leave to found it.
     pub async fn until_empty(&self) {
         self.0.replica.reach(Phase::Empty).await;

@@ -25,6 +25,7 @@ use crate::{
     net::{self, Probe, Refusal, Transfers},
     pace::Pulse,
     proposals::{Applier, Proposals},
+    quiet::{Roll, call_rolls},
     recovery::{
         Report, Reports,
         grants::Grant,
@@ -63,6 +64,7 @@ pub struct Replicas {
     /// The bytes of entries taken since the disk was exhausted.
     pub overdrawn: AtomicUsize,
     pub transfers: Transfers,
+    roll: Roll,
 }
 
 enum Found<'a> {
@@ -87,6 +89,7 @@ impl Host {
             holders: OnceLock::new(),
             overdrawn,
             transfers: Transfers::default(),
+            roll: call_rolls(&network),
         };
         let replicas = Arc::new(replicas);
         network.spawn(replicas.pulse.clone().run());
@@ -135,8 +138,12 @@ impl Host {
         let mut forced = forced.lock();
         replica.allegiance.lock().invited_to = forced.remove(&group);
         open.write().insert(group, Arc::downgrade(&replica));
-        let run =
-            starting::Run { host: Arc::downgrade(&self.0), slot, proposals: proposals.clone() };
+        let run = starting::Run {
+            roll: self.0.roll.clone(),
+            host: Arc::downgrade(&self.0),
+            slot,
+            proposals: proposals.clone(),
+        };
         network.spawn(starting::run(StopGuard(replica.clone()), machine, run));
         Ok(Group::new(self.clone(), replica, proposals))
     }

@@ -14,7 +14,7 @@ use futures::{
     stream::{FuturesOrdered, FuturesUnordered},
 };
 use openraft::{
-    ChangeMembers, Instant, ServerState, async_runtime::WatchReceiver, impls::ProgressResponder,
+    ChangeMembers, ServerState, async_runtime::WatchReceiver, impls::ProgressResponder,
     raft::WriteOption,
 };
 use parking_lot::Mutex;
@@ -27,9 +27,10 @@ use tokio::{
 use crate::{
     ballot::SLOW_SYNC,
     machine::Machine,
-    pace::{CRIPPLING, Pulse},
+    pace::CRIPPLING,
     plan::{FAILING, LIMPING, Step, must_go, next_step},
     proposals::Proposals,
+    quiet::renew_lease,
     recovery::Reports,
     replica::{Phase, Replica},
     standing::{self, ANSWERS_WITHIN, Probations},
@@ -113,6 +114,7 @@ async fn take_proposals<M: Machine>(
     let leads = || raft.server_metrics().borrow_watched().state == ServerState::Leader;
     while leads() && !is_leaving.load(Relaxed) {
         replica.opening.send_replace(None);
+        renew_lease(replica, raft).await;
         // Once this is applied, so is everything that any earlier leadership will ever commit.
         let opened = raft.client_write(Proposal::opening()).await;
         let (Ok(opening), false) = (opened, is_leaving.load(Relaxed)) else {
@@ -126,20 +128,10 @@ async fn take_proposals<M: Machine>(
         let (_run, proposed) = proposals.begin(leader_id.term, index);
         replica.opening.send_replace(Some(index));
         tokio::select! {
-            () = forward(raft, opening.log_id, proposed) => {}
+            () = forward(replica, raft, opening.log_id, proposed) => {}
             () = replica.reopen.notified() => {}
-            () = quorum_silence(raft, &replica.pulse) => {}
+            () = quorum_silence(replica, raft) => {}
             () = until_deposed(raft, leader_id.term) => return,
-        }
-    }
-}
-
-/// Raft leaves out each follower that has just answered an append.
-pub async fn send_heartbeats(replica: &Replica, raft: &Raft) -> io::Result<Infallible> {
-    loop {
-        replica.pulse.ticks(1).await;
-        if raft.is_leader() {
-            raft.trigger().heartbeat().await.map_err(io::Error::other)?;
         }
     }
 }
@@ -172,7 +164,12 @@ async fn until_deposed(raft: &Raft, term: u64) {
 }
 
 /// Ends when Raft refuses a proposal, or when the queue is closed and all have been applied.
-async fn forward(raft: &Raft, opening: LogId, mut proposed: mpsc::UnboundedReceiver<Proposal>) {
+async fn forward(
+    replica: &Replica,
+    raft: &Raft,
+    opening: LogId,
+    mut proposed: mpsc::UnboundedReceiver<Proposal>,
+) {
     let mut in_flight = FuturesOrdered::new();
     let (mut gathered, mut is_open) = (Vec::new(), true);
     loop {
@@ -185,6 +182,7 @@ async fn forward(raft: &Raft, opening: LogId, mut proposed: mpsc::UnboundedRecei
                 let earlier = gathered.drain(..).map(|proposal| (proposal, None));
                 let writes: Vec<_> = earlier.chain([(last, Some(responder))]).collect();
                 let in_this_term = WriteOption::default().with_leader(opening.leader_id);
+                renew_lease(replica, raft).await;
                 if raft.write_many(writes).with_option(in_this_term).await.is_err() {
                     return;
                 }
@@ -200,12 +198,10 @@ async fn forward(raft: &Raft, opening: LogId, mut proposed: mpsc::UnboundedRecei
     }
 }
 
-async fn quorum_silence(raft: &Raft, pulse: &Pulse) {
+async fn quorum_silence(replica: &Replica, raft: &Raft) {
     loop {
-        pulse.ticks(1).await;
-        let acked = raft.metrics().borrow_watched().last_quorum_acked;
-        let is_silent = acked.is_none_or(|at| at.into_inner().elapsed() > QUORUM_SILENCE);
-        if is_silent && raft.voter_ids().count() > 1 {
+        replica.pulse.ticks(1).await;
+        if replica.quorums_silence(raft) > QUORUM_SILENCE && raft.voter_ids().count() > 1 {
             return;
         }
     }
@@ -325,7 +321,7 @@ pub async fn reaches_majority(replica: &Replica, raft: &Raft, term: Option<u64>)
 }
 
 /// Whether there is surely nothing to do, which spares a healthy group all probes.
-fn is_settled(replica: &Replica, raft: &Raft) -> bool {
+pub fn is_settled(replica: &Replica, raft: &Raft) -> bool {
     if !replica.can_lead() || replica.pulse.limp() >= LIMPING || replica.doubts.now().is_some() {
         return false;
     }

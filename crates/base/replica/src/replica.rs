@@ -29,6 +29,7 @@ use crate::{
     net::Incoming,
     pace::{Pace, Pulse},
     proposals::unpack,
+    quiet::Quiet,
     recovery::{
         Doubted, Office, Report, Reports, State,
         grants::Grant,
@@ -138,6 +139,11 @@ pub struct Replica {
     /// Ends a leadership, so that a new one starts from the applied rows.
     pub reopen: Notify,
     pub pace: Pace,
+    /// See [`muting`](crate::muting).
+    pub is_muted: watch::Sender<bool>,
+    pub quiet: Arc<Mutex<Quiet>>,
+    /// As far as [`backoff`](crate::backoff) is concerned.
+    pub may_campaign: AtomicBool,
     pub closing: CancellationToken,
     pub stop: CancellationToken,
 }
@@ -185,6 +191,9 @@ impl Replica {
             exhausted: Arc::default(),
             opening: watch::Sender::new(None),
             reopen: Notify::new(),
+            is_muted: watch::Sender::default(),
+            quiet: Arc::default(),
+            may_campaign: AtomicBool::new(true),
             closing: CancellationToken::new(),
             stop: CancellationToken::new(),
         }
@@ -251,11 +260,10 @@ impl Replica {
         let stored = stored_report(&self.disk, Some(&self.storage))?;
         // Raft says that it leads until its disk has taken the vote of a later term.
         let is_elected = elected_in.is_some_and(|term| term >= self.storage.term());
-        let contact =
-            raft.as_ref().and_then(|it| it.metrics().borrow_watched().last_leader_contact);
+        let silence = raft.as_ref().and_then(|raft| self.leaders_silence(raft));
         Ok(Report {
             state,
-            is_led: has_quorum || contact.is_some_and(|at| at.elapsed() < LEASE),
+            is_led: has_quorum || silence.is_some_and(|silence| silence < LEASE),
             office: match (has_quorum, is_elected) {
                 (true, _) => Office::Leading,
                 (false, true) => Office::Elected,
@@ -386,7 +394,27 @@ impl Replica {
         within: Duration,
     ) -> bool {
         let acked = metrics.heartbeat.as_ref().and_then(|acks| *acks.get(id)?);
-        *id == self.storage.id || acked.is_some_and(|at| at.elapsed() < within)
+        let silences = [acked.map(|at| at.elapsed()), self.quiet.lock().since_answer(metrics, id)];
+        *id == self.storage.id || silences.into_iter().flatten().any(|silence| silence < within)
+    }
+
+    /// See [`Quiet::silence`].
+    pub fn quiet_silence(&self, raft: &Raft) -> Option<Duration> {
+        let metrics = raft.metrics();
+        let now = metrics.borrow_watched();
+        self.quiet.lock().silence(&now)
+    }
+
+    /// For a leader: how long ago a quorum was last known to follow it.
+    pub fn quorums_silence(&self, raft: &Raft) -> Duration {
+        let acked = raft.metrics().borrow_watched().last_quorum_acked;
+        self.quiet_silence(raft).or(acked.map(|at| at.elapsed())).unwrap_or(Duration::MAX)
+    }
+
+    /// For a follower: how long ago it heard from its leader.
+    pub fn leaders_silence(&self, raft: &Raft) -> Option<Duration> {
+        let contact = raft.metrics().borrow_watched().last_leader_contact?;
+        Some(self.quiet_silence(raft).unwrap_or_else(|| contact.elapsed()))
     }
 
     pub fn admits(&self, term: u64) -> bool {

@@ -28,11 +28,13 @@ use crate::{
     campaign::{LEASE, campaign_when_leader_is_silent},
     generation::Generation,
     host::Replicas,
-    leading::{lead, send_heartbeats},
+    leading::lead,
     machine::Machine,
+    muting::mute_without_quorum,
     net::Peers,
     pace::TICK,
     proposals::Proposals,
+    quiet::{Roll, send_heartbeats},
     rebuilds::Rebuilds,
     recovery::{Action, Input, State},
     replica::{Phase, Replica, StopGuard},
@@ -58,8 +60,6 @@ fn raft_config(replica: &Replica) -> Config {
         heartbeat_interval: TICK.as_millis() as u64,
         heartbeat_min_interval: Some(30),
         enable_pre_vote: Some(true),
-        // A leader that can send but not hear falls silent, so that its followers elect another.
-        quorum_loss_probe_interval: Some(3 * max),
         // Until it has caught up.
         enable_elect: false,
         enable_leader_restore: Some(false),
@@ -79,6 +79,7 @@ fn raft_config(replica: &Replica) -> Config {
 /// What outlasts one run of Raft.
 pub struct Run<M: Machine> {
     pub host: Weak<Replicas>,
+    pub roll: Roll,
     pub slot: MachineSlot,
     pub proposals: Arc<Proposals<M>>,
 }
@@ -160,7 +161,7 @@ fn enter(replica: &Replica, state: State) {
 async fn serve<M: Machine>(
     replica: &Arc<Replica>,
     mut machine: StateMachine,
-    Run { host, proposals, .. }: &Run<M>,
+    Run { host, roll, proposals, .. }: &Run<M>,
 ) -> io::Result<Infallible> {
     let storage = &replica.storage;
     let had_seed = storage.has_seed()?;
@@ -190,15 +191,16 @@ async fn serve<M: Machine>(
             campaign_as_peers_are_born(replica, &raft, term).await?;
         }
         tokio::try_join!(
-            campaign_when_leader_is_silent(&raft, &replica.pulse),
-            hold_back_hasty_elections(&raft, &replica.pulse),
+            campaign_when_leader_is_silent(replica, &raft),
+            hold_back_hasty_elections(replica, &raft),
             note_lineages(replica)
         )
     };
     let (heartbeats, purging) =
-        (send_heartbeats(replica, &raft), purge_old_entries(replica, &raft, &rebuilds));
+        (send_heartbeats(replica, &raft, roll), purge_old_entries(replica, &raft, &rebuilds));
     let pledging = pledge_while_a_peer_is_silent(replica);
-    let (never, ..) = tokio::try_join!(leading, following, heartbeats, purging, pledging)?;
+    let muting = mute_without_quorum(replica, &raft);
+    let (never, ..) = tokio::try_join!(muting, leading, following, heartbeats, purging, pledging)?;
     Ok(never)
 }
 

@@ -12,6 +12,7 @@ use std::{
 use halyard_cluster::{
     admin::{Request, Status},
     calls::{Heard, Heartbeat, Licensing, Summon},
+    next_tick,
     shards::ShardMap,
 };
 use halyard_model::{ClusterMap, Error, Licence, MapChange, Record, Role};
@@ -20,7 +21,7 @@ use halyard_replica::Leadership;
 use halyard_wire::Network;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use tokio::time::{sleep, timeout};
+use tokio::time::{sleep_until, timeout, timeout_at};
 
 use super::{
     absence::Absences,
@@ -109,7 +110,7 @@ impl Keeper {
         Ok(Status { frontier, log_leader, partition_leaders })
     }
 
-    pub async fn run(self: Arc<Self>) {
+    pub async fn run(self: Arc<Self>, network: Network) {
         let mut changes = self.leader.group.leadership();
         loop {
             let leadership = *changes.borrow_and_update();
@@ -118,7 +119,7 @@ impl Keeper {
             {
                 tracing::debug!(?declined, "the map was not changed");
             }
-            match timeout(TICK, changes.changed()).await {
+            match timeout_at(next_tick(&network, TICK), changes.changed()).await {
                 Ok(Ok(())) => *self.liveness.lock() = Liveness::default(),
                 Ok(Err(_closed)) => return,
                 Err(_elapsed) => self.tick(),
@@ -139,7 +140,7 @@ impl Keeper {
     /// One at a time, so that a large cluster which starts whole is no crowd.
     pub async fn summon_the_silent(self: Arc<Self>, network: Network) {
         for turn in 0_usize.. {
-            sleep(TICK).await;
+            sleep_until(next_tick(&network, TICK)).await;
             let map = self.map();
             let down = map.nodes.values().filter(|node| !node.live).collect_vec();
             if self.leader.leadership().is_ok() && !down.is_empty() {

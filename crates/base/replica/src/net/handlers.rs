@@ -14,10 +14,11 @@ use openraft::{
 
 use super::{
     Append, Appended, AskFingerprint, AskFounding, AskMark, AskVote, Deposit, Dismiss, EnterTerm,
-    HasRoom, LargeAppend, ListPartitions, Nudge, Probe, Recall, Refusal, Rehearse, TakeOver, To,
-    snapshots,
+    HasRoom, LargeAppend, ListPartitions, Nudge, Probe, Recall, Refusal, Rehearse, RollCall,
+    StillLeads, TakeOver, To, snapshots,
 };
 use crate::{
+    campaign::LEASE,
     disk::Space,
     host::Replicas,
     leading::{Fitness, fitness},
@@ -57,6 +58,9 @@ pub fn register(network: &Network, host: &Weak<Replicas>) {
     on(network, host, rehearse);
     on(network, host, append);
     on(network, host, |host, LargeAppend(large)| append(host, large));
+    on(network, host, |host, RollCall(claims)| async move {
+        Ok(claims.into_iter().map(|claim| answer_roll_call(&host, claim).is_some()).collect())
+    });
     on(network, host, vote);
     on(network, host, take_over);
     on(network, host, |host, AskFounding(probe)| async move {
@@ -222,11 +226,26 @@ async fn append(
     Ok((appended.into(), HasRoom(replica.disk.space() < Space::Exhausted)))
 }
 
+/// Anything out of the ordinary is left to Raft's own heartbeat, which follows a refusal.
+fn answer_roll_call(host: &Replicas, StillLeads { to, vote, last }: StillLeads) -> Option<()> {
+    let (replica, raft) = running(host, to).ok()?;
+    let metrics = raft.metrics();
+    let own = metrics.borrow_watched();
+    let agrees = (own.vote, own.last_applied) == (vote, last);
+    drop(own);
+    let is_well = replica.is_ready() && replica.disk.space() < Space::Exhausted;
+    (agrees && is_well && replica.admits(vote.leader_id.term))
+        .then(|| replica.quiet.lock().note_call(vote))
+}
+
 async fn vote(host: Arc<Replicas>, ask: AskVote) -> Result<VoteResponse<Types>, Refusal> {
     let (replica, raft) = running(&host, ask.to)?;
     let candidate = ask.request.vote;
     ensure_not_shunned(&replica, &candidate)?;
     if ask.is_pre_vote {
+        if replica.quiet_silence(&raft).is_some_and(|silence| silence < LEASE) {
+            return Err(Refusal::Quiet);
+        }
         replica.storage.log.ballot.until_free_to_answer().await;
     }
     let is_behind = ask.request.last_log_id < replica.state().floor();

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::{
     handlers::register,
-    peer::Peers,
+    peer::{Peers, SILENCE},
     snapshots::{Incoming, Transfers, tidy},
 };
 use crate::{
@@ -51,6 +51,8 @@ pub enum Refusal {
     Busy,
     #[error("the replica failed: {0}")]
     Failed(String),
+    #[error("the group is quiet, and has a leader")]
+    Quiet,
 }
 
 impl From<io::Error> for Refusal {
@@ -60,9 +62,9 @@ impl From<io::Error> for Refusal {
 }
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct To {
-    group: GroupId,
-    replica: ReplicaId,
+pub struct To {
+    pub group: GroupId,
+    pub replica: ReplicaId,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -116,6 +118,18 @@ pub struct ListPartitions;
 
 #[derive(Serialize, Deserialize)]
 struct Append(To, AppendEntriesRequest<Types>, Cue);
+
+/// Stands in for the heartbeats of [quiet](crate::quiet) groups. Each follower says whether it agrees.
+#[derive(Serialize, Deserialize)]
+pub struct RollCall(pub Vec<StillLeads>);
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct StillLeads {
+    pub to: To,
+    pub vote: Vote,
+    /// Of the entries, all of which are applied.
+    pub last: Option<LogId>,
+}
 
 /// In the other lane, so that heartbeats do not queue behind it.
 #[derive(Serialize, Deserialize)]
@@ -213,6 +227,7 @@ messages! {
     ListPartitions: "replica.list_partitions", Urgent -> Vec<GroupId>;
     Append: "replica.append", Urgent -> (Appended, HasRoom);
     LargeAppend: "replica.large_append", Bulk -> (Appended, HasRoom);
+    RollCall: "replica.roll_call", Urgent -> Vec<bool>;
     AskVote: "replica.vote", Urgent -> VoteResponse<Types>;
     TakeOver: "replica.take_over", Urgent -> TransferLeaderResponse<Types>;
     AskFounding: "replica.founding", Urgent -> Option<Founding>;

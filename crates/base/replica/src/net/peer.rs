@@ -34,7 +34,7 @@ const LARGE_APPEND_BYTES: usize = 128 << 10;
 const SMALL_CALL_TIMEOUT: Duration = Duration::from_secs(1);
 const DATA_CALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// A call with data is given up sooner if the node does not even answer pings for this long.
-const SILENCE: Duration = Duration::from_secs(1);
+pub const SILENCE: Duration = Duration::from_secs(1);
 
 #[derive(Clone)]
 pub struct Peers {
@@ -45,6 +45,7 @@ pub struct Peers {
     allegiance: Arc<Mutex<Allegiance>>,
     bond: Arc<Mutex<Option<Bond>>>,
     exhausted: Arc<Mutex<BTreeSet<ReplicaId>>>,
+    is_muted: watch::Receiver<bool>,
     ballot: Ballot,
     pace: Pace,
     pulse: Arc<Pulse>,
@@ -63,6 +64,7 @@ impl Peers {
             allegiance,
             bond: replica.bond.clone(),
             exhausted: replica.exhausted.clone(),
+            is_muted: replica.is_muted.subscribe(),
             ballot: replica.storage.log.ballot.clone(),
             pace,
             pulse: replica.pulse.clone(),
@@ -104,6 +106,12 @@ impl Peer {
         reply.map_err(unreachable)
     }
 
+    async fn until_unmuted(&self) {
+        if *self.peers.is_muted.borrow() {
+            drop(self.peers.is_muted.clone().wait_for(|is_muted| !is_muted).await);
+        }
+    }
+
     fn ensure_not_shunned(&self) -> Result<(), Unreachable<Types>> {
         let is_shunned = shuns(&self.peers.bond, self.to.replica);
         (!is_shunned).then_some(()).ok_or_else(|| unreachable(Refusal::Shunned))
@@ -136,6 +144,7 @@ impl Peer {
     ) -> Result<SnapshotResponse<Types>, Unreachable<Types>> {
         let mut is_first = true;
         loop {
+            self.until_unmuted().await;
             let (leader, is_first) = (self.peers.own.clone(), std::mem::take(&mut is_first));
             let take = TakeSnapshot { to: self.to, vote, leader, least, is_first };
             let response = self.call(take, DATA_CALL_TIMEOUT).await?;
@@ -155,6 +164,7 @@ impl RaftNetworkV2<Types> for Peer {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Answer {
+        self.until_unmuted().await;
         let bytes: usize = request.entries.iter().map(entry_bytes).sum();
         let append = Append(self.to, request, self.peers.pace.cue(&self.peers.pulse));
         let (appended, HasRoom(has_room)) = match bytes {

@@ -16,7 +16,7 @@ use crate::{
 
 /// Longer than most faults of a network, because a pledge has its price.
 const SILENCE: Duration = Duration::from_secs(15);
-const INTERVAL: Duration = Duration::from_secs(1);
+const TICKS_BETWEEN_ROUNDS: u32 = 10;
 /// The shunned peer may be the leader, or needed for a quorum as soon as it is back.
 const INTERVAL_WHILE_BOUND: Duration = Duration::from_millis(50);
 
@@ -33,7 +33,10 @@ pub async fn pledge_while_a_peer_is_silent(replica: &Replica) -> io::Result<Infa
         }
         if !matches!(errand, Errand::Withdraw { .. }) {
             let is_bound = replica.bond.lock().is_some();
-            sleep(if is_bound { INTERVAL_WHILE_BOUND } else { INTERVAL }).await;
+            match is_bound {
+                true => sleep(INTERVAL_WHILE_BOUND).await,
+                false => replica.pulse.ticks(TICKS_BETWEEN_ROUNDS).await,
+            }
         }
     }
 }

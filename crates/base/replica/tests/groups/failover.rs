@@ -15,7 +15,7 @@ use crate::{
 };
 
 /// Prints the time that it took.
-fn write_without_node_0(cluster: &mut Cluster, fault: &str, since: Instant) {
+pub fn write_without_node_0(cluster: &mut Cluster, fault: &str, since: Instant) {
     cluster.write_through(&[1, 2], 1, 100);
     println!("{fault}: writes resumed after {} ms", since.elapsed().as_millis());
 }

@@ -7,6 +7,7 @@ mod disks;
 mod failover;
 mod fuzz;
 mod members;
+mod quiet;
 mod rebuilds;
 mod register;
 mod rivals;
