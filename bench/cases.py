@@ -113,4 +113,5 @@ CASES: dict[str, Workload | Script] = {
     "store-outage": Script(),
     "log-outage": Script(),
     "pushers": Script(),
+    "bridge": Script(),
 }

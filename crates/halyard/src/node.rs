@@ -4,6 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use halyard_account_api::import::Importer;
+use halyard_bridges::Bridges;
 use halyard_cluster::{Cluster, Feed};
 use halyard_http::{GuessLimiter, Limiter, Services, Settings};
 use halyard_identity::Identity;
@@ -175,6 +176,7 @@ impl Node {
         if let Some(host) = host(Role::Store) {
             let mut store = halyard_partition::Store::builder();
             halyard_accounts::register(&mut store, &config.server_name);
+            halyard_bridge_queues::register(&mut store);
             halyard_history::register(&mut store, &config.server_name);
             halyard_outgoing::register(&mut store);
             halyard_rooms::register(&mut store, server);
@@ -223,10 +225,12 @@ impl Node {
             true => Limiter::new(burst, Duration::from_millis(interval_ms)),
             false => Limiter::unlimited(),
         };
+        let worker = Worker::start(cluster.clone(), feed.clone(), worker_config);
         Ok(Arc::new(Services {
             server_name,
             identity: self.identity.clone(),
-            worker: Worker::start(cluster.clone(), feed.clone(), worker_config),
+            bridges: Bridges::start(cluster.clone(), feed.clone(), worker.clone()),
+            worker,
             cluster,
             feed,
             peers,

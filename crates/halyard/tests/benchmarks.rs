@@ -52,6 +52,7 @@ scripted_cases! {
     store_outage,
     log_outage,
     pushers,
+    bridge,
     crowded_merge,
 }
 

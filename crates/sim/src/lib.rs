@@ -14,6 +14,7 @@
 //! | `client`, `remote`, `launch` | A device, a remote server, and the server under test |
 
 mod balancer;
+mod bridge;
 mod cases;
 mod checks;
 mod cli;
@@ -32,6 +33,7 @@ mod stamp;
 mod tcp;
 mod workload;
 
+pub use bridge::{Bridge, Manner};
 pub use cli::{Args, run};
 pub use client::{Device, Dialect, HeldEvent, RoomView, Section, Syncer, View, sliding};
 pub use homeserver::{Homeserver, Refusal, Reply, escape};

@@ -3,8 +3,10 @@
 //! A new room's alias is claimed before the room is made, on another partition. It counts only once
 //! the room exists, so a creation that fails halfway leaves the name free.
 
-use halyard_http::{ApiResult, Client, Ctx, Open, Routes, Services, Signed};
-use halyard_model::{Error, HISTORY_VISIBILITY, Json, Result, StateKey, Visibility};
+use std::sync::Arc;
+
+use halyard_http::{ApiResult, Client, Ctx, Open, Routes, Services, Signed, not_in};
+use halyard_model::{Error, Event, HISTORY_VISIBILITY, Json, Result, StateKey, Visibility};
 use halyard_protocol::{
     accounts::{CreateAlias, DeleteAlias, ListAliases, ResolveAlias},
     history::{ReadServers, ReadState, RoomOf},
@@ -41,12 +43,30 @@ pub async fn resolve_alias(
     Ok((answer.room_id, answer.servers))
 }
 
+/// The same, but a bridge is asked to make an alias of ours that is unknown.
+pub async fn resolve_or_provide_alias(
+    services: &Services,
+    alias: &RoomAliasId,
+) -> Result<(OwnedRoomId, Vec<OwnedServerName>)> {
+    let resolved = resolve_alias(services, alias).await;
+    let is_unknown = alias.server_name() == services.server_name
+        && resolved.as_ref().is_err_and(Error::is_refusal);
+    match is_unknown && services.bridges.provide_alias(alias).await? {
+        true => resolve_local(services, alias).await,
+        false => resolved,
+    }
+}
+
+fn no_such_alias() -> Error {
+    Error::not_found("There is no such alias")
+}
+
 async fn resolve_local(
     services: &Services,
     alias: &RoomAliasId,
 ) -> Result<(OwnedRoomId, Vec<OwnedServerName>)> {
     let Some((room, true)) = look_up(services, alias).await? else {
-        return Err(Error::not_found("There is no such alias"));
+        return Err(no_such_alias());
     };
     let mut servers = services.read(ReadServers { room: room.clone() }).await?;
     servers.sort_by_key(|server| *server != services.server_name);
@@ -99,14 +119,19 @@ pub async fn moderates(services: &Services, user: &UserId, room: &RoomId) -> Res
 
 async fn create(
     ctx: Ctx,
-    Client { user, body, .. }: Client<create_alias::v3::Request>,
+    Client { mut user, bridge, body, .. }: Client<create_alias::v3::Request>,
 ) -> ApiResult<create_alias::v3::Response> {
     let (alias, room) = (body.room_alias, body.room_id);
     if alias.server_name() != ctx.server_name {
         let message = format!("An alias made here must end in :{}", ctx.server_name);
         return Err(Error::invalid_param(message).into());
     }
-    ctx.require_joined(&room, &user).await?;
+    ctx.bridges.check_alias(bridge.as_deref(), &alias).await?;
+    if !ctx.worker.is_joined(&user, &room).await? {
+        // A bridge may name any room. Its creator then stands as the alias's maker.
+        let create = setting(&ctx, &room, "m.room.create").await?.filter(|_| bridge.is_some());
+        user = create.ok_or_else(|| not_in(&room))?.sender.clone();
+    }
     claim_alias(&ctx, &alias, &room, &user).await?;
     Ok(create_alias::v3::Response::new())
 }
@@ -116,7 +141,7 @@ async fn get(
     Open { address, body }: Open<get_alias::v3::Request>,
 ) -> ApiResult<get_alias::v3::Response> {
     remote::pace_stranger(&ctx, address, body.room_alias.server_name())?;
-    let (room, servers) = resolve_alias(&ctx, &body.room_alias).await?;
+    let (room, servers) = resolve_or_provide_alias(&ctx, &body.room_alias).await?;
     Ok(get_alias::v3::Response::new(room, servers))
 }
 
@@ -124,17 +149,21 @@ async fn answer_server(
     ctx: Ctx,
     Signed { body, .. }: Signed<query_directory::v1::Request>,
 ) -> ApiResult<query_directory::v1::Response> {
-    let (room, servers) = resolve_local(&ctx, &body.room_alias).await?;
+    if body.room_alias.server_name() != ctx.server_name {
+        return Err(no_such_alias().into());
+    }
+    let (room, servers) = resolve_or_provide_alias(&ctx, &body.room_alias).await?;
     Ok(query_directory::v1::Response::new(room, servers))
 }
 
 async fn delete(
     ctx: Ctx,
-    Client { user, body, .. }: Client<delete_alias::v3::Request>,
+    Client { user, bridge, body, .. }: Client<delete_alias::v3::Request>,
 ) -> ApiResult<delete_alias::v3::Response> {
     let alias = body.room_alias;
     let (room, _) = resolve_local(&ctx, &alias).await?;
-    let moderates = moderates(&ctx, &user, &room).await?;
+    ctx.bridges.check_alias(bridge.as_deref(), &alias).await?;
+    let moderates = bridge.is_some() || moderates(&ctx, &user, &room).await?;
     ctx.cluster.write(DeleteAlias { alias, user, room, moderates }).await?;
     Ok(delete_alias::v3::Response::new())
 }
@@ -151,9 +180,13 @@ async fn list(
 }
 
 async fn is_world_readable(services: &Services, room: &RoomId) -> Result<bool> {
-    let (frontier, keys) = (services.feed.current(), vec![StateKey::new(HISTORY_VISIBILITY, "")]);
+    let setting = setting(services, room, HISTORY_VISIBILITY).await?;
+    Ok(Visibility::set_by(setting.as_deref()) == Visibility::WorldReadable)
+}
+
+async fn setting(services: &Services, room: &RoomId, kind: &str) -> Result<Option<Arc<Event>>> {
+    let (frontier, keys) = (services.feed.current(), vec![StateKey::new(kind, "")]);
     let (room, at) = (room.to_owned(), frontier.position);
     let query = ReadState { room, at, non_members: false, members: false, keys, deleted: false };
-    let setting = services.cluster.read(&frontier, query).await?.events.pop();
-    Ok(Visibility::set_by(setting.as_deref()) == Visibility::WorldReadable)
+    Ok(services.cluster.read(&frontier, query).await?.events.pop())
 }

@@ -2,7 +2,10 @@
 
 use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes};
 use halyard_model::{Error, Json};
-use halyard_protocol::accounts::{KeyName, SigningKeys, UploadSignatures, UploadSigningKeys};
+use halyard_protocol::{
+    accounts::{KeyName, SigningKeys, UploadSignatures, UploadSigningKeys},
+    bridges::UploadSigningKeysForBridge,
+};
 use ruma::api::client::keys::{upload_signatures, upload_signing_keys};
 use serde_json::{Value, json};
 
@@ -14,13 +17,17 @@ pub fn routes() -> Routes {
 
 async fn upload_keys(
     ctx: Ctx,
-    Client { user, body, .. }: Client<upload_signing_keys::v3::Request>,
+    Client { user, bridge, body, .. }: Client<upload_signing_keys::v3::Request>,
 ) -> ApiResult<upload_signing_keys::v3::Response> {
     let keys = SigningKeys {
         master: body.master_key.as_ref().map(Json::from),
         self_signing: body.self_signing_key.as_ref().map(Json::from),
         user_signing: body.user_signing_key.as_ref().map(Json::from),
     };
+    if bridge.is_some() {
+        ctx.cluster.write(UploadSigningKeysForBridge { user, keys }).await?;
+        return Ok(upload_signing_keys::v3::Response::new());
+    }
     let upload = UploadSigningKeys { user, keys, checked: None };
     if !ctx.cluster.write(upload.clone()).await? {
         let checked = Some(require_password(&ctx, &upload.user, body.auth.as_ref()).await?);

@@ -1,14 +1,18 @@
-//! Listing, renaming and deleting a user's own devices.
+//! Listing, renaming and deleting a user's own devices. A bridge can also make one, and needs no password.
 
-use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes};
-use halyard_model::{Error, Result};
-use halyard_protocol::accounts::{DeleteDevices, DeviceInfo, Devices, ListDevices, RenameDevice};
+use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes, WithStatus};
+use halyard_model::{Error, Life, Result, Session};
+use halyard_protocol::{
+    accounts::{DeleteDevices, DeviceInfo, Devices, ListDevices, RenameDevice},
+    bridges::StartSessionForBridge,
+};
+use http::StatusCode;
 use ruma::api::client::device::{
     delete_device, delete_devices, get_device, get_devices, update_device,
 };
 use serde_json::{Value, json};
 
-use crate::reauthentication::require_password;
+use crate::{reauthentication::require_password, sessions::new_login};
 
 const MAX_NAME_BYTES: usize = 255;
 
@@ -55,19 +59,30 @@ async fn get(
 
 async fn rename(
     ctx: Ctx,
-    Client { user, body, .. }: Client<update_device::v3::Request>,
-) -> ApiResult<update_device::v3::Response> {
+    Client { user, bridge, body, .. }: Client<update_device::v3::Request>,
+) -> ApiResult<WithStatus<update_device::v3::Response>> {
     let (device, display_name) = (body.device_id, body.display_name);
     check_name(display_name.as_deref())?;
+    if bridge.is_some() {
+        let (mut login, _) =
+            new_login(&user, Some(device.clone()), display_name.clone(), Life(rand::random()))?;
+        login.session = Session::without_token(device.clone(), rand::random());
+        if ctx.cluster.write(StartSessionForBridge { user: user.clone(), login }).await? {
+            return Ok(WithStatus(StatusCode::CREATED, update_device::v3::Response::new()));
+        }
+    }
     ctx.cluster.write(RenameDevice { user, device, display_name }).await?;
-    Ok(update_device::v3::Response::new())
+    Ok(WithStatus(StatusCode::OK, update_device::v3::Response::new()))
 }
 
 async fn delete_one(
     ctx: Ctx,
-    Client { user, body, .. }: Client<delete_device::v3::Request>,
+    Client { user, bridge, body, .. }: Client<delete_device::v3::Request>,
 ) -> ApiResult<delete_device::v3::Response> {
-    let checked = Some(require_password(&ctx, &user, body.auth.as_ref()).await?);
+    let checked = match bridge {
+        Some(_) => None,
+        None => Some(require_password(&ctx, &user, body.auth.as_ref()).await?),
+    };
     let devices = Devices::These(vec![body.device_id]);
     ctx.cluster.write(DeleteDevices { user, checked, devices }).await?;
     Ok(delete_device::v3::Response::new())
@@ -75,9 +90,12 @@ async fn delete_one(
 
 async fn delete_several(
     ctx: Ctx,
-    Client { user, body, .. }: Client<delete_devices::v3::Request>,
+    Client { user, bridge, body, .. }: Client<delete_devices::v3::Request>,
 ) -> ApiResult<delete_devices::v3::Response> {
-    let checked = Some(require_password(&ctx, &user, body.auth.as_ref()).await?);
+    let checked = match bridge {
+        Some(_) => None,
+        None => Some(require_password(&ctx, &user, body.auth.as_ref()).await?),
+    };
     ctx.cluster
         .write(DeleteDevices { user, checked, devices: Devices::These(body.devices) })
         .await?;

@@ -38,7 +38,7 @@ fn pre_keys(keys: BTreeMap<OwnedOneTimeKeyId, Raw<OneTimeKey>>) -> Vec<PreKey> {
 
 async fn upload(
     ctx: Ctx,
-    Client { user, device, body }: Client<upload_keys::v3::Request>,
+    Client { user, device, body, .. }: Client<upload_keys::v3::Request>,
 ) -> ApiResult<upload_keys::v3::Response> {
     let command = UploadKeys {
         user,

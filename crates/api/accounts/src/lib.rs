@@ -8,6 +8,7 @@ mod account_data;
 pub mod admin;
 mod aliases;
 mod backup;
+mod bridges;
 mod cross_signing;
 mod devices;
 mod edus;
@@ -24,7 +25,7 @@ mod sessions;
 mod switched_off;
 mod to_device;
 
-pub use aliases::{claim_alias, moderates, resolve_alias};
+pub use aliases::{claim_alias, moderates, resolve_alias, resolve_or_provide_alias};
 pub use edus::receive_edus;
 use futures::{StreamExt, TryStreamExt, stream};
 use halyard_http::{Routes, Services};
@@ -43,6 +44,7 @@ pub fn routes() -> Routes {
         account_data::routes(),
         aliases::routes(),
         backup::routes(),
+        bridges::routes(),
         cross_signing::routes(),
         devices::routes(),
         key_claims::routes(),

@@ -1,11 +1,11 @@
 //! Making accounts. Unless registration is open, it takes a token that an operator made.
 
 use futures::future::OptionFuture;
-use halyard_http::{ApiResult, Ctx, Open, Routes, Services};
+use halyard_http::{ApiResult, Ctx, Open, Routes, Services, WithToken};
 use halyard_model::{Error, Membership, Result, now_ms};
 use halyard_protocol::accounts::{
-    CreateAccount, FindRegistrationToken, IsAdmitted, ReadCredentials, RefundRegistrationToken,
-    SpendRegistrationToken, name_in_use,
+    CreateAccount, FindRegistrationToken, IsAdmitted, Login, ReadCredentials,
+    RefundRegistrationToken, SpendRegistrationToken, name_in_use,
 };
 use ruma::{
     OwnedUserId, ServerName, UserId,
@@ -41,10 +41,13 @@ pub fn token_hash(token: &str) -> String {
 
 async fn register(
     ctx: Ctx,
-    Open { address, body }: Open<register::v3::Request>,
+    WithToken(token, Open { address, body }): WithToken<Open<register::v3::Request>>,
 ) -> ApiResult<register::v3::Response> {
     if body.kind != register::RegistrationKind::User {
         return Err(Error::forbidden("Guest accounts are not offered").into());
+    }
+    if matches!(body.login_type, Some(register::LoginType::ApplicationService)) {
+        return Ok(register_for_bridge(&ctx, &token?, body).await?);
     }
     ctx.login_limiter.check_address(address)?;
     if !is_retry(&ctx, &body).await? {
@@ -72,12 +75,7 @@ async fn register(
             return Err(challenge(AuthType::RegistrationToken, Some(failure)));
         }
     }
-    let mut response = register::v3::Response::new(user.clone());
-    let login = (!body.inhibit_login).then_some(login);
-    if let Some(login) = &login {
-        response.device_id = Some(login.session.device.clone());
-        response.access_token = Some(token);
-    }
+    let (login, response) = answer(&user, (!body.inhibit_login).then_some((login, token)));
     let created =
         ctx.cluster.write(CreateAccount { user: user.clone(), password_hash, login }).await;
     if let Some(token) = registration_token
@@ -87,6 +85,41 @@ async fn register(
         ctx.cluster.write(refund).await.map_err(Error::in_doubt)?;
     }
     created.map_err(|error| if registration_token.is_some() { error.in_doubt() } else { error })?;
+    Ok(response)
+}
+
+fn answer(
+    user: &UserId,
+    login: Option<(Login, String)>,
+) -> (Option<Login>, register::v3::Response) {
+    let ((login, token), mut response) = (login.unzip(), register::v3::Response::new(user.into()));
+    response.device_id = login.as_ref().map(|login| login.session.device.clone());
+    response.access_token = token;
+    (login, response)
+}
+
+/// The name is taken as it is, since other networks' names have capitals and further signs.
+async fn register_for_bridge(
+    services: &Services,
+    token: &str,
+    request: register::v3::Request,
+) -> Result<register::v3::Response> {
+    let bridge = services.bridges.authenticate(token).await?;
+    let name = request.username.unwrap_or_default();
+    let user = UserId::parse(format!("@{name}:{}", services.server_name)).ok();
+    let invalid = || Error::refused(400, "M_INVALID_USERNAME", "`username` is no user's name");
+    let user = user
+        .filter(|it| it.localpart() == name && it.validate_historical().is_ok())
+        .ok_or_else(invalid)?;
+    services.bridges.check_user(Some(&bridge), &user).await?;
+    let login = new_login(
+        &user,
+        request.device_id,
+        request.initial_device_display_name,
+        Default::default(),
+    )?;
+    let (login, response) = answer(&user, (!request.inhibit_login).then_some(login));
+    services.cluster.write(CreateAccount { user, password_hash: None, login }).await?;
     Ok(response)
 }
 
@@ -136,6 +169,7 @@ async fn find_token(services: &Services, token_hash: Option<String>) -> Result<b
 
 async fn free_user_id(services: &Services, name: &str) -> Result<OwnedUserId> {
     let user = new_user_id(name, &services.server_name)?;
+    services.bridges.check_user(None, &user).await?;
     if services.read(ReadCredentials { user: user.clone() }).await?.is_some()
         || has_ever_joined(services, &user).await?
     {

@@ -1,11 +1,14 @@
 //! Logging in and out, and changing a password.
 
-use halyard_http::{ApiResult, Client, Ctx, Extract, Incoming, Open, Routes, Services};
+use halyard_http::{ApiResult, Client, Ctx, Extract, Incoming, Open, Routes, Services, WithToken};
 use halyard_identity::RESERVED_KEY;
 use halyard_model::{AccessToken, Error, Life, Result, Session, now_ms};
-use halyard_protocol::accounts::{
-    CheckedPassword, DeleteDevices, Devices, Login, ReadCredentials, ReadLife, SetPassword,
-    StartSession,
+use halyard_protocol::{
+    accounts::{
+        CheckedPassword, DeleteDevices, Devices, Login, ReadCredentials, ReadLife, SetPassword,
+        StartSession,
+    },
+    bridges::StartSessionForBridge,
 };
 use ruma::{
     DeviceId, OwnedDeviceId, OwnedUserId, UserId,
@@ -107,7 +110,8 @@ async fn get_login_types(
     _: Open<get_login_types::v3::Request>,
 ) -> ApiResult<get_login_types::v3::Response> {
     let password = get_login_types::v3::LoginType::Password(Default::default());
-    Ok(get_login_types::v3::Response::new(vec![password]))
+    let bridge = get_login_types::v3::LoginType::ApplicationService(Default::default());
+    Ok(get_login_types::v3::Response::new(vec![password, bridge]))
 }
 
 /// A login that names its type. `ruma` panics on one that does not.
@@ -128,11 +132,17 @@ impl Extract for TypedLogin {
 
 async fn log_in(
     ctx: Ctx,
-    TypedLogin(Open { address, body }): TypedLogin,
+    WithToken(token, TypedLogin(Open { address, body })): WithToken<TypedLogin>,
 ) -> ApiResult<login::v3::Response> {
+    if let login::v3::LoginInfo::ApplicationService(given) = &body.login_info {
+        let user = bridged_user(&ctx, &token?, given).await?;
+        return start_session(&ctx, user, None, body).await;
+    }
     ctx.login_limiter.check_address(address)?;
-    let login::v3::LoginInfo::Password(given) = body.login_info else {
-        return Err(Error::refused(400, "M_UNKNOWN", "Only m.login.password is offered").into());
+    let login::v3::LoginInfo::Password(given) = &body.login_info else {
+        return Err(
+            Error::refused(400, "M_UNKNOWN", "People log in only with m.login.password").into()
+        );
     };
     #[expect(deprecated, reason = "bots and scripts still send the `user` field")]
     let user = match (&given.identifier, &given.user) {
@@ -147,6 +157,38 @@ async fn log_in(
     let checked = check_password(&ctx, &user, &given.password).await?.ok_or_else(wrong)?;
     // Only guesses are paced, since a whole office may log in from one address.
     ctx.login_limiter.refund_address(address);
+    start_session(&ctx, user, Some(checked), body).await
+}
+
+async fn bridged_user(
+    services: &Services,
+    token: &str,
+    given: &login::v3::ApplicationService,
+) -> Result<OwnedUserId> {
+    let bridge = services.bridges.authenticate(token).await?;
+    #[expect(deprecated, reason = "bridges still send the `user` field")]
+    let name = match (&given.identifier, &given.user) {
+        (Some(UserIdentifier::Matrix(identifier)), _) => &identifier.user,
+        (None, Some(name)) => name,
+        _ => return Err(Error::bad_json("The login names no user")),
+    };
+    let id = if name.starts_with('@') {
+        name.clone()
+    } else {
+        format!("@{name}:{}", services.server_name)
+    };
+    let outside =
+        || Error::refused(403, "M_EXCLUSIVE", "The user is not in this bridge's namespaces");
+    UserId::parse(id).ok().filter(|user| bridge.has_user(user)).ok_or_else(outside)
+}
+
+/// Only a bridge has no password `checked`.
+async fn start_session(
+    ctx: &Services,
+    user: OwnedUserId,
+    checked: Option<CheckedPassword>,
+    body: login::v3::Request,
+) -> ApiResult<login::v3::Response> {
     let may_replace_token = body.device_id.is_some();
     let life = match body.device_id.clone() {
         Some(device) => {
@@ -157,7 +199,12 @@ async fn log_in(
     };
     let (login, token) = new_login(&user, body.device_id, body.initial_device_display_name, life)?;
     let device = login.session.device.clone();
-    ctx.cluster.write(StartSession { user: user.clone(), checked, login }).await?;
+    match checked {
+        Some(checked) => {
+            ctx.cluster.write(StartSession { user: user.clone(), checked, login }).await?
+        }
+        None => _ = ctx.cluster.write(StartSessionForBridge { user: user.clone(), login }).await?,
+    }
     if may_replace_token {
         ctx.cluster.enforce_logouts(user.as_str()).await?;
     }
@@ -187,13 +234,13 @@ async fn whoami(
     Client { user, device, .. }: Client<whoami::v3::Request>,
 ) -> ApiResult<whoami::v3::Response> {
     let mut response = whoami::v3::Response::new(user, false);
-    response.device_id = Some(device);
+    response.device_id = Some(device).filter(|device| *device != "");
     Ok(response)
 }
 
 async fn change_password(
     ctx: Ctx,
-    Client { user, device, body }: Client<change_password::v3::Request>,
+    Client { user, device, body, .. }: Client<change_password::v3::Request>,
 ) -> ApiResult<change_password::v3::Response> {
     let checked = require_password(&ctx, &user, body.auth.as_ref()).await;
     // A client that retries takes a refusal of its old password to mean that the first attempt took effect.

@@ -129,7 +129,9 @@ fn parts(messages: DirectDeviceMessages) -> Vec<DirectDeviceMessages> {
 
 async fn send(
     ctx: Ctx,
-    Repeatable(life, Sender(Client { user, device, body })): Repeatable<Sender<send::v3::Request>>,
+    Repeatable(life, Sender(Client { user, device, body, .. })): Repeatable<
+        Sender<send::v3::Request>,
+    >,
 ) -> ApiResult<send::v3::Response> {
     let kind = body.event_type.to_string();
     check(&kind, &body.messages)?;

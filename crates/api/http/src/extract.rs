@@ -2,11 +2,14 @@
 
 use std::{
     any::TypeId,
+    borrow::Cow,
     collections::BTreeMap,
     net::{IpAddr, Ipv4Addr},
+    sync::Arc,
 };
 
 use bytes::Bytes;
+use halyard_bridges::Registration;
 use halyard_budget::{Party, contain};
 use halyard_identity::{MAX_NESTING, RESERVED_KEY, breaks_parsers, nests_too_deeply};
 use halyard_model::{AccessToken, Error, Life, Result};
@@ -31,7 +34,10 @@ use serde_json::{
     value::{RawValue, to_raw_value},
 };
 
-use crate::{ApiResult, PeerAddress, Services, Settings, body::Charge, interactive_auth};
+use crate::{
+    ApiResult, Limiter, PeerAddress, Services, Settings, body::Charge, bridged::token_text_in,
+    interactive_auth,
+};
 
 /// A request whose body has been read.
 #[derive(Clone)]
@@ -93,7 +99,7 @@ impl Incoming {
         })
     }
 
-    fn decode_from_client<R: IncomingRequest + 'static>(mut self) -> Result<R> {
+    pub(crate) fn decode_from_client<R: IncomingRequest + 'static>(mut self) -> Result<R> {
         check_client_json(self.request.body())?;
         if interactive_auth::is_asked_by::<R>()
             && let Some(body) = with_current_auth(self.request.body())
@@ -162,15 +168,22 @@ fn json_error(error: &serde_json::Error) -> Error {
 
 /// From the `Authorization` header or the `access_token` parameter.
 pub fn access_token(authorization: Option<&[u8]>, query: &str) -> Result<AccessToken> {
+    AccessToken::parse(&token_text(authorization, query)?)
+}
+
+pub(crate) fn token_text<'a>(
+    authorization: Option<&'a [u8]>,
+    query: &'a str,
+) -> Result<Cow<'a, str>> {
     let missing = |message| Error::refused(401, "M_MISSING_TOKEN", message);
     let Some(header) = authorization else {
         let mut parameters = form_urlencoded::parse(query.as_bytes());
         let (_, token) = (parameters.find(|(name, _)| name == "access_token"))
             .ok_or_else(|| missing("This request needs an access token"))?;
-        return AccessToken::parse(&token);
+        return Ok(token);
     };
     match str::from_utf8(header).ok().and_then(|header| header.split_once(' ')) {
-        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => AccessToken::parse(token),
+        Some((scheme, token)) if scheme.eq_ignore_ascii_case("bearer") => Ok(token.into()),
         _ => Err(missing("The Authorization header must hold a Bearer token")),
     }
 }
@@ -196,10 +209,12 @@ impl<R: IncomingRequest + Send + 'static> Extract for Open<R> {
     }
 }
 
-/// A request from a logged-in device.
+/// A request from a logged-in device, or from a bridge as one of its users.
 pub struct Client<R> {
     pub user: OwnedUserId,
+    /// Empty if a bridge has named none.
     pub device: OwnedDeviceId,
+    pub bridge: Option<Arc<Registration>>,
     pub body: R,
 }
 
@@ -208,7 +223,9 @@ impl<R: IncomingRequest + Send + 'static> Extract for Client<R> {
     const IS_ORDERED: bool = true;
 
     async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {
-        let token = incoming.access_token()?;
+        let Ok(token) = incoming.access_token() else {
+            return Box::pin(Self::of_bridge(services, incoming)).await;
+        };
         incoming.admit::<R>(Party::named(token.hash)).await?;
         let logouts =
             [TypeId::of::<logout::v3::Request>(), TypeId::of::<logout_all::v3::Request>()];
@@ -244,17 +261,26 @@ async fn authenticate_logout(
 }
 
 impl<R: IncomingRequest + 'static> Client<R> {
-    pub(crate) async fn of(
+    pub(crate) fn of(
         services: &Services,
         sender: Device,
         incoming: Incoming,
+    ) -> impl Future<Output = Result<Self>> {
+        Self::with_share(services, sender, None, Some(&services.write_limiter), incoming)
+    }
+
+    pub(crate) async fn with_share(
+        services: &Services,
+        Device { user, device }: Device,
+        bridge: Option<Arc<Registration>>,
+        rate: Option<&Limiter>,
+        incoming: Incoming,
     ) -> Result<Self> {
-        let Device { user, device } = sender;
-        incoming.take_share(user.as_str(), Some(&services.write_limiter)).await?;
+        incoming.take_share(user.as_str(), rate).await?;
         if matches!(incoming.access(), halyard_budget::Access::Write) {
             services.cluster.note_writer((&user, &device));
         }
-        Ok(Self { user, device, body: incoming.decode_from_client()? })
+        Ok(Self { user, device, bridge, body: incoming.decode_from_client()? })
     }
 }
 
@@ -278,6 +304,14 @@ impl<E: Extract> Extract for Repeatable<E> {
     const IS_ORDERED: bool = E::IS_ORDERED;
 
     async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {
-        Ok(Self(incoming.access_token()?.life, E::extract(services, incoming).await?))
+        let token = incoming
+            .access_token()
+            .map_err(|_| token_text_in(incoming.request.headers(), incoming.request.uri()));
+        let request = E::extract(services, incoming).await?;
+        let life = match token {
+            Ok(token) => token.life,
+            Err(text) => Box::pin(services.bridges.life_of(&text?)).await?,
+        };
+        Ok(Self(life, request))
     }
 }

@@ -6,6 +6,7 @@
 mod admin;
 mod admission;
 mod body;
+mod bridged;
 mod choice;
 mod error;
 mod extract;
@@ -21,6 +22,7 @@ mod tally;
 
 pub use admin::admin_post;
 pub use body::read as read_body;
+pub use bridged::{WithFields, WithToken};
 pub use choice::check_choice;
 pub use error::{ApiError, ApiResult, Refusal};
 pub use extract::{
@@ -29,7 +31,7 @@ pub use extract::{
 pub use limiter::{GuessLimiter, Limiter, client_of};
 pub use message::{Proof, Speaker};
 pub use ordering::Connection;
-pub use routes::{JsonReply, PeerAddress, Reply, Routes, SpeltOut};
+pub use routes::{JsonReply, PeerAddress, Reply, Routes, SpeltOut, WithStatus};
 pub use services::{Ctx, Services, Settings, not_in};
 pub use shortcuts::{Call, Plain, Shortcuts};
 pub use signed::Signed;

@@ -19,7 +19,9 @@ impl Extract for Speaker {
     type Request = Request;
 
     async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {
-        let token = incoming.access_token()?;
+        let Ok(token) = incoming.access_token() else {
+            return Ok(Self(Box::pin(Client::of_bridge(services, incoming)).await?, Proof(None)));
+        };
         incoming.admit::<Request>(Party::named(token.hash)).await?;
         let room = incoming.path_args.first().and_then(|room| <&RoomId>::try_from(&**room).ok());
         let vouched = room.and_then(|room| services.worker.vouch(&token, room));

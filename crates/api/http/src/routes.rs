@@ -58,6 +58,15 @@ impl<T: OutgoingResponse> Reply for SpeltOut<T> {
     }
 }
 
+/// With another status than 200.
+pub struct WithStatus<R>(pub http::StatusCode, pub R);
+
+impl<R: Reply> Reply for WithStatus<R> {
+    fn into_reply(self) -> ApiResult<Response> {
+        Ok((self.0, self.1.into_reply()?).into_response())
+    }
+}
+
 pub struct JsonReply<T>(pub T);
 
 impl<T: Serialize> Reply for JsonReply<T> {

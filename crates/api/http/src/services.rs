@@ -2,6 +2,7 @@
 
 use std::{net::IpAddr, sync::Arc};
 
+use halyard_bridges::Bridges;
 use halyard_cluster::{Cluster, Feed};
 use halyard_identity::Identity;
 use halyard_model::{Error, Result};
@@ -23,6 +24,7 @@ pub struct Services {
     pub feed: Feed,
     pub worker: Worker,
     pub peers: Peers,
+    pub bridges: Arc<Bridges>,
     pub settings: Settings,
     /// Paces each user's writes.
     pub write_limiter: Limiter,
@@ -56,6 +58,18 @@ impl Services {
     /// For a [`crate::Client`]'s request, which has already passed the fence.
     pub async fn require_joined(&self, room: &RoomId, user: &UserId) -> Result<()> {
         self.worker.is_joined(user, room).await?.then_some(()).ok_or_else(|| not_in(room))
+    }
+
+    /// Reads something of a local user's account. If there is none, a bridge may first make it.
+    pub async fn read_of_user<T, Q: Query<Reply = Option<T>> + Owned>(
+        &self,
+        user: &UserId,
+        query: Q,
+    ) -> Result<Option<T>> {
+        if let Some(found) = self.read(query.clone()).await? {
+            return Ok(Some(found));
+        }
+        if self.bridges.provide_user(user).await? { self.read(query).await } else { Ok(None) }
     }
 
     /// Answers `query` as of everything committed before this call.

@@ -63,9 +63,17 @@ pub fn route(ctx: Ctx, media: &'static Media) -> Router {
 
 async fn upload(ctx: &Ctx, media: &Media, head: Parts, body: &mut Body) -> Result<MediaId> {
     let header = |name| head.headers.get(name).map(HeaderValue::as_bytes);
-    let token = access_token(header(AUTHORIZATION), head.uri.query().unwrap_or_default())?;
-    let user = ctx.worker.authenticate(token).await?.user;
-    ctx.write_limiter.check(user.as_str())?;
+    let (user, is_limited) =
+        match access_token(header(AUTHORIZATION), head.uri.query().unwrap_or_default()) {
+            Ok(token) => (ctx.worker.authenticate(token).await?.user, true),
+            Err(_) => {
+                let acting = ctx.authenticate_bridge(&head.headers, &head.uri).await?;
+                (acting.token.user.clone(), acting.is_rate_limited())
+            }
+        };
+    if is_limited {
+        ctx.write_limiter.check(user.as_str())?;
+    }
     let store = media.own_store()?;
     let Query(Parameters { filename }) =
         Query::try_from_uri(&head.uri).map_err(Error::invalid_param)?;
@@ -73,8 +81,8 @@ async fn upload(ctx: &Ctx, media: &Media, head: Parts, body: &mut Body) -> Resul
 
     let _permit = media.uploaders.take(user.as_str()).await?;
     let (file, _share) = intake::read(body, media.limits.file_bytes, &UPLOADS).await?;
-    let (bytes, quota_bytes) =
-        (LEAST_COUNTED_BYTES.max(file.len() as u64), media.limits.account_bytes);
+    let bytes = LEAST_COUNTED_BYTES.max(file.len() as u64);
+    let quota_bytes = if is_limited { media.limits.account_bytes } else { u64::MAX };
     // A count, even for a moment, tells a starting node that the folder was made and is away.
     store.ensure_present().await?;
     // Counted first, so that a crash in between costs the account a file's worth, and stores nothing

@@ -28,7 +28,7 @@ async fn list(ctx: Ctx, request: Client<get::Request>) -> ApiResult<JsonReply<Va
 }
 
 async fn set(ctx: Ctx, request: Client<set::Request>) -> ApiResult<set::Response> {
-    let Client { user, device, body } = request;
+    let Client { user, device, body, .. } = request;
     let post = match body.action {
         PusherAction::Post(post) => post,
         PusherAction::Delete(ids) => {

@@ -23,7 +23,7 @@ use crate::{membership::MemberChange, new_room::NewRoom, send::invitee};
 const REDRAWS: usize = 32;
 
 pub async fn create_room(ctx: Ctx, request: Client<Request>) -> ApiResult<Response> {
-    let Client { user, body, .. } = request;
+    let Client { user, bridge, body, .. } = request;
     let new_room = NewRoom::new(&body, &user)?;
     let (room, create) = create_event(&ctx, &new_room)?;
     let alias = new_room.alias(&ctx.server_name)?;
@@ -45,6 +45,7 @@ pub async fn create_room(ctx: Ctx, request: Client<Request>) -> ApiResult<Respon
 
     // The alias goes first: if it is taken, no room may be left behind.
     if let Some(alias) = &alias {
+        ctx.bridges.check_alias(bridge.as_deref(), alias).await?;
         claim_alias(&ctx, alias, &room, &user).await.map_err(|error| match error {
             Error::Refused { status: 409, message, .. } => {
                 Error::refused(400, "M_ROOM_IN_USE", message)

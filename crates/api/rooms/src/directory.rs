@@ -6,11 +6,12 @@ use futures::future::join_all;
 use halyard_account_api::{ask_server, moderates};
 use halyard_http::{ApiResult, Client, Ctx, Open, Routes, Services, check_choice};
 use halyard_model::{Error, Result};
-use halyard_protocol::finding::{DescribeRoom, Rank, ReadDirectory, SetListed};
+use halyard_protocol::finding::{DescribeRoom, Rank, ReadDirectory, SetListed, SetListedOnNetwork};
 use ruma::{
     RoomId,
     api::{
         client::{
+            appservice::set_room_visibility::v3 as on_network,
             directory::{
                 get_public_rooms::v3 as all, get_public_rooms_filtered::v3 as filtered,
                 get_room_visibility::v3 as get, set_room_visibility::v3 as set,
@@ -28,7 +29,12 @@ use crate::{people::search_term, summary::with_true_alias};
 const LARGEST_PAGE: u32 = 100;
 
 pub fn routes() -> Routes {
-    Routes::new().ruma(get_visibility).ruma(set_visibility).ruma(list).ruma(search)
+    Routes::new()
+        .ruma(get_visibility)
+        .ruma(set_visibility)
+        .ruma(set_on_network)
+        .ruma(list)
+        .ruma(search)
 }
 
 pub async fn is_listed(services: &Services, room: &RoomId) -> Result<bool> {
@@ -53,6 +59,24 @@ async fn set_visibility(ctx: Ctx, request: Client<set::Request>) -> ApiResult<se
     }
     ctx.cluster.write(SetListed { room, is_listed }).await?;
     Ok(set::Response::new())
+}
+
+async fn set_on_network(
+    ctx: Ctx,
+    request: Client<on_network::Request>,
+) -> ApiResult<on_network::Response> {
+    let Client {
+        bridge,
+        body: on_network::Request { room_id: room, network_id, visibility, .. },
+        ..
+    } = request;
+    let bridge = bridge.ok_or_else(|| Error::forbidden("Only a bridge has networks"))?;
+    is_listed(&ctx, &room).await?;
+    check_choice("visibility", Some(&visibility), &["public", "private"])?;
+    let (network, is_listed) =
+        (format!("{}|{network_id}", bridge.id), visibility == Visibility::Public);
+    ctx.cluster.write(SetListedOnNetwork { room, network, is_listed }).await?;
+    Ok(on_network::Response::new())
 }
 
 async fn list(ctx: Ctx, Open { address, body }: Open<all::Request>) -> ApiResult<all::Response> {
@@ -84,17 +108,29 @@ async fn page(services: &Services, request: filtered::Request) -> Result<filtere
         response.chunk = answer.chunk;
         return Ok(response);
     }
-    if matches!(request.room_network, RoomNetwork::ThirdParty(_)) {
-        return Ok(response);
+    let mut bridges = Vec::new();
+    if request.room_network != RoomNetwork::Matrix {
+        bridges.extend(services.bridges.registry().await?.all().map(|bridge| bridge.id.clone()));
     }
+    let network = match request.room_network {
+        RoomNetwork::ThirdParty(network) => Some(network),
+        _ => None,
+    };
 
     let since = request.since.as_deref().filter(|since| !since.is_empty());
     let (backwards, from) = since.map(parse_token).transpose()?.unzip();
     let (backwards, is_first) = (backwards.unwrap_or(false), from.is_none());
     let term = search_term(request.filter.generic_search_term.as_deref().unwrap_or(""))?;
     let room_types = request.filter.room_types.iter().map(|it| it.as_str().map(Into::into));
-    let query =
-        ReadDirectory { from, backwards, limit: limit + 1, term, room_types: room_types.collect() };
+    let query = ReadDirectory {
+        from,
+        backwards,
+        limit: limit + 1,
+        term,
+        room_types: room_types.collect(),
+        bridges,
+        network,
+    };
     let parts = services.cluster.read_all(&*services.feed.fresh().await?, query.clone()).await?;
     response.total_room_count_estimate = Some(parts.iter().map(|it| it.total).sum::<u32>().into());
 

@@ -64,7 +64,8 @@ pub async fn locate(
     match OwnedRoomId::try_from(name) {
         Ok(room) => Ok((room, via)),
         Err(alias) => {
-            let (room, servers) = halyard_account_api::resolve_alias(ctx, &alias).await?;
+            let (room, servers) =
+                halyard_account_api::resolve_or_provide_alias(ctx, &alias).await?;
             via.extend(servers);
             Ok((room, via))
         }

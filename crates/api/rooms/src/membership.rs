@@ -80,7 +80,7 @@ impl<'a> MemberChange<'a> {
 }
 
 pub async fn profile_of(services: &Services, user: &UserId) -> Result<Profile> {
-    let profile = services.read(ReadProfile { user: user.to_owned() }).await?;
+    let profile = services.read_of_user(user, ReadProfile { user: user.to_owned() }).await?;
     profile.ok_or_else(|| Error::not_found(format!("There is no user {user}")))
 }
 

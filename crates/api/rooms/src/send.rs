@@ -36,13 +36,14 @@ async fn send_message(
     message: AsWritten<Repeatable<Speaker>>,
 ) -> ApiResult<message::Response> {
     let AsWritten { mut path_args, request } = message;
-    let Repeatable(life, Speaker(Client { user, device, body }, proof)) = request;
+    let Repeatable(life, Speaker(Client { user, device, bridge, body }, proof)) = request;
     let kind = path_args.swap_remove(1);
     let content = (&body.body).into();
     let draft = Draft { sender: user, kind, state_key: None, content };
     let transaction =
         Some(Transaction { device: life.of(&device).into_owned(), id: body.txn_id.to_string() });
-    let event = SendEvent { transaction, ..plain_send(&body.room_id, draft) };
+    let timestamp = bridge.and(body.timestamp).map(|it| it.get().into());
+    let event = SendEvent { transaction, timestamp, ..plain_send(&body.room_id, draft) };
     #[cfg(next_release)]
     let event = event.with_worker(ctx.cluster.format(), ctx.cluster.network().address());
     Ok(message::Response::new(as_member(event, |event| proof.write(&ctx, event)).await?))
@@ -52,7 +53,7 @@ async fn redact(
     ctx: Ctx,
     request: Repeatable<Client<redact::Request>>,
 ) -> ApiResult<redact::Response> {
-    let Repeatable(life, Client { user, device, body }) = request;
+    let Repeatable(life, Client { user, device, body, .. }) = request;
     let mut content = json!({ "redacts": body.event_id });
     if let Some(reason) = body.reason {
         content["reason"] = reason.into();
@@ -66,7 +67,8 @@ async fn redact(
 }
 
 async fn send_state(ctx: Ctx, request: Client<state::Request>) -> ApiResult<state::Response> {
-    let Client { user, body, .. } = request;
+    let Client { user, bridge, body, .. } = request;
+    let timestamp = bridge.and(body.timestamp).map(|it| it.get().into());
     let draft = Draft {
         sender: user.clone(),
         kind: body.event_type.to_string(),
@@ -88,7 +90,10 @@ async fn send_state(ctx: Ctx, request: Client<state::Request>) -> ApiResult<stat
         Some(user) if !ctx.is_local(user) => {
             halyard_federation::invite(&ctx, &body.room_id, draft).await?
         }
-        _ => send_as_member(&ctx, plain_send(&body.room_id, draft)).await?,
+        _ => {
+            send_as_member(&ctx, SendEvent { timestamp, ..plain_send(&body.room_id, draft) })
+                .await?
+        }
     };
     Ok(state::Response::new(event))
 }

@@ -22,7 +22,7 @@ const DEFAULT_THREADS: u32 = 20;
 const MOST_THREADS: u32 = 100;
 
 pub async fn list(ctx: Ctx, request: Repeatable<Client<Request>>) -> ApiResult<Response> {
-    let Repeatable(life, Client { user, device, body }) = request;
+    let Repeatable(life, Client { user, device, body, .. }) = request;
     let limit = body.limit.map_or(DEFAULT_THREADS, |it| it.try_into().unwrap_or(MOST_THREADS));
     check_choice("include", Some(&body.include), &["all", "participated"])?;
     if limit == 0 {

@@ -50,7 +50,7 @@ async fn messages(
     ctx: Ctx,
     request: Repeatable<Client<messages::Request>>,
 ) -> ApiResult<messages::Response> {
-    let Repeatable(life, Client { user, device, body }) = request;
+    let Repeatable(life, Client { user, device, body, .. }) = request;
     let mut reader = Reader::open(ctx, body.room_id, user).await?.on_device(&device, life);
     let limit = page_size(body.filter.limit.map_or(body.limit, |limit| limit.min(body.limit)));
     let (from, to) = (body.from.as_deref(), body.to.as_deref());
@@ -84,7 +84,7 @@ async fn event(
     ctx: Ctx,
     request: Repeatable<Client<event::Request>>,
 ) -> ApiResult<event::Response> {
-    let Repeatable(life, Client { user, device, body }) = request;
+    let Repeatable(life, Client { user, device, body, .. }) = request;
     let mut reader = Reader::open(ctx, body.room_id, user).await?.on_device(&device, life);
     let entry = reader.fetch_event(&body.event_id).await?;
     Ok(event::Response::new(render(&reader, &[entry]).await?.remove(0)))
@@ -94,7 +94,7 @@ async fn context(
     ctx: Ctx,
     request: Repeatable<Client<context::Request>>,
 ) -> ApiResult<SpeltOut<context::Response>> {
-    let Repeatable(life, Client { user, device, body }) = request;
+    let Repeatable(life, Client { user, device, body, .. }) = request;
     let mut reader = Reader::open(ctx, body.room_id, user).await?.on_device(&device, life);
     reader.reach().await?;
     let centre = reader.fetch_event(&body.event_id).await?;
@@ -158,7 +158,7 @@ macro_rules! relations_endpoint {
             Recursion(depth, request): Recursion<AsWritten<Repeatable<Client<$endpoint::Request>>>>,
         ) -> ApiResult<$endpoint::Response> {
             let AsWritten { path_args, request: Repeatable(life, request) } = request;
-            let Client { user, device, body } = request;
+            let Client { user, device, body, .. } = request;
             let [rel_type, event_type] = [2, 3].map(|at| path_args.get(at).cloned());
             let mut reader = Reader::open(ctx, body.room_id, user).await?.on_device(&device, life);
             let parent_cursor = reader.fetch_event(&body.event_id).await?.cursor;

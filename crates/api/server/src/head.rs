@@ -3,7 +3,7 @@
 use std::mem::MaybeUninit;
 
 use halyard_http::{Call, Plain, Shortcuts};
-use halyard_model::{Error, Result};
+use halyard_model::{AccessToken, Error, Result};
 use httparse::{Request, Status};
 
 use crate::{sliding, sync::SyncRequest};
@@ -90,14 +90,17 @@ fn classify(request: &Request, head: &[u8]) -> Head<'static> {
             *length <= sliding::LARGEST_USUAL_BODY && headers.all("expect").count() == 0
         })
         .map(|length| length as u32);
+    let other = Head::Other(body_length.and_then(|body| body.checked_add(head.len() as u64)));
     if sliding_body.is_none() && (!is_sync || request.method != Some("GET")) {
-        return Head::Other(body_length.and_then(|body| body.checked_add(head.len() as u64)));
+        return other;
     }
     // The body of a `/sync` is never read, so nothing after it could be told from it.
     let closes = request.version != Some(1)
         || (sliding_body.is_none() && body_length != Some(0))
         || headers.lists("connection", "close");
-    Head::Sync(SyncRequest::new(head, query, headers, closes, sliding_body), head.len())
+    let request = SyncRequest::new(head, query, headers, closes, sliding_body);
+    let may_be_a_bridge = request.asked.as_ref().is_err_and(|it| *it == AccessToken::foreign());
+    if may_be_a_bridge { other } else { Head::Sync(request, head.len()) }
 }
 
 /// The path and the query. A proxy may put a scheme and a host before them.

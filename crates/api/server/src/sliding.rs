@@ -6,12 +6,12 @@ use axum::{
     Router,
     extract::Request,
     response::{IntoResponse, Response},
-    routing::post,
+    routing::{get, post},
 };
-use halyard_http::{ApiError, Connection, Ctx, read_body};
+use halyard_http::{ApiError, Connection, Ctx, access_token, read_body};
 use halyard_model::Result;
 use halyard_worker::SlidingRequest;
-use http::{HeaderValue, header};
+use http::{HeaderValue, Method, header};
 use quick_cache::{Weighter, sync::Cache};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
@@ -72,7 +72,8 @@ impl Bodies {
     }
 }
 
-/// For a body that is large, comes in chunks, or waits to be asked for.
+/// For a body that is large, comes in chunks, or waits to be asked for. A bridge's syncs of either
+/// kind also come this way.
 pub fn route(ctx: Ctx, draining: CancellationToken) -> Router {
     let serve = move |request: Request| async move {
         let arrived = Instant::now();
@@ -81,16 +82,21 @@ pub fn route(ctx: Ctx, draining: CancellationToken) -> Router {
             Err(error) => ApiError::from(error).into_refusal(arrived).await.into_response(),
         }
     };
-    Router::new().route(PATH, post(serve))
+    let router = Router::new().route(PATH, post(serve.clone()));
+    SyncRequest::PATHS.iter().fold(router, |router, path| router.route(path, get(serve.clone())))
 }
 
 async fn answer(ctx: &Ctx, draining: &CancellationToken, request: Request) -> Result<Response> {
     let (parts, body) = request.into_parts();
     let (body, charge) = read_body(ctx, &parts, body, LARGEST_BODY).await?;
     let authorization = parts.headers.get(header::AUTHORIZATION).map(HeaderValue::as_bytes);
-    let mut asked =
-        Asked::parse(parts.uri.query().unwrap_or_default(), authorization, false, true)?;
-    asked.params.sliding = Some(Arc::new(SlidingRequest::parse(&body)?));
+    let (query, slides) = (parts.uri.query().unwrap_or_default(), parts.method == Method::POST);
+    let access = match access_token(authorization, query) {
+        Ok(access) => access,
+        Err(_) => ctx.authenticate_bridge(&parts.headers, &parts.uri).await?.token,
+    };
+    let mut asked = Asked::parse(query, access, false, slides)?;
+    asked.params.sliding = slides.then(|| SlidingRequest::parse(&body)).transpose()?.map(Arc::new);
     // A poll may park for minutes, and what is left of its body is small.
     drop((body, charge));
     let connection = parts.extensions.get::<Connection>().copied();

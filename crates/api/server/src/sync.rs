@@ -48,7 +48,8 @@ impl SyncRequest {
     ) -> Self {
         let authorization = headers.all("authorization").next();
         let (gzip, slides) = (headers.lists("accept-encoding", "gzip"), body_length.is_some());
-        let asked = Asked::parse(query, authorization, gzip, slides);
+        let asked =
+            access_token(authorization, query).and_then(|it| Asked::parse(query, it, gzip, slides));
         let token = parameters(query).rfind(|parameter| parameter.name() == token_name(slides));
         let pattern = token.and_then(|token| Pattern::of(head, token.place_in(head)));
         Self { asked, closes, body_length, body_hash: 0, pattern }
@@ -72,13 +73,7 @@ fn token_name(slides: bool) -> &'static str {
 }
 
 impl Asked {
-    pub fn parse(
-        query: &str,
-        authorization: Option<&[u8]>,
-        gzip: bool,
-        slides: bool,
-    ) -> Result<Self> {
-        let access = access_token(authorization, query)?;
+    pub fn parse(query: &str, access: AccessToken, gzip: bool, slides: bool) -> Result<Self> {
         let (mut params, mut timeout_ms) = (SyncParams { gzip, ..SyncParams::default() }, 0);
         for parameter in parameters(query) {
             match &*parameter.name() {
@@ -161,7 +156,9 @@ mod tests {
     fn long_polls_that_begin_together_end_over_the_last_quarter_of_their_time() {
         let timeout = |ms: u64| {
             let query = format!("timeout={ms}&access_token=hly_0_0_QGE6Yg");
-            Asked::parse(&query, None, false, false).unwrap().timeout()
+            Asked::parse(&query, access_token(None, &query).unwrap(), false, false)
+                .unwrap()
+                .timeout()
         };
         assert_eq!(timeout(9999), Duration::from_millis(9999));
         let mut by_second = [0; 41];

@@ -25,6 +25,11 @@ const FOREIGN: [u8; 8] = *b"foreign.";
 pub struct Life(pub u64);
 
 impl Life {
+    /// Keeps a bridge's transaction ids apart from those of others who act as the same user.
+    pub fn of_bridge(id: &str) -> Self {
+        Self(xxhash_rust::xxh3::xxh3_64(id.as_bytes()))
+    }
+
     /// Makes a name that is unique to a device unique to this life of it.
     pub fn scope(self, name: &str) -> String {
         if self.0 == 0 { name.to_owned() } else { format!("{name}-{:x}", self.0) }
@@ -102,7 +107,7 @@ impl AccessToken {
     }
 
     /// For a token that Halyard cannot have made, such as one of the server that had our name before.
-    pub(crate) fn foreign() -> Error {
+    pub fn foreign() -> Error {
         Error::refused(
             401,
             "M_UNKNOWN_TOKEN",

@@ -71,3 +71,21 @@ pub struct Session {
     pub device: OwnedDeviceId,
     pub token_hash: [u8; 32],
 }
+
+/// No token hashes to anything that starts with these.
+const NO_TOKEN: &[u8; 16] = b"it has no token.";
+
+impl Session {
+    /// Stands for a token's hash when a bridge acts as a user and names no device.
+    pub const OF_NO_DEVICE: [u8; 32] = *b"a bridge that names no device...";
+
+    /// For a device that only a bridge can act as.
+    pub fn without_token(device: OwnedDeviceId, random: u128) -> Self {
+        let token_hash = [*NO_TOKEN, random.to_le_bytes()].concat().try_into();
+        Self { device, token_hash: token_hash.expect("each half has 16 bytes") }
+    }
+
+    pub fn has_token(token_hash: &[u8; 32]) -> bool {
+        !token_hash.starts_with(NO_TOKEN)
+    }
+}

@@ -97,7 +97,8 @@ pub struct CommitRecord {
     pub recorded: CommitNo,
     pub room: Option<Hint>,
     /// Local users whose account, or whose own membership of the room, this commit changes.
-    /// Remote users who are new to the room are here too, with the room itself.
+    /// Remote users who are new to the room are here too, with the room itself. So is each bridge
+    /// that the commit concerns.
     pub users: Vec<Hint>,
     /// An access token of that account may have ceased to work.
     pub changes_sessions: bool,

@@ -25,6 +25,15 @@ pub struct SetListed {
 }
 request!(Command SetListed by room -> ());
 
+/// The same for the directory of a bridge's network, which is named `bridge|network`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetListedOnNetwork {
+    pub room: OwnedRoomId,
+    pub network: String,
+    pub is_listed: bool,
+}
+request!(Command SetListedOnNetwork by room -> ());
+
 /// `None` unless one of our users is joined, since our state may otherwise be stale.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DescribeRoom {
@@ -66,6 +75,10 @@ pub struct ReadDirectory {
     pub term: String,
     /// Empty means any.
     pub room_types: Vec<Option<String>>,
+    /// The bridges whose networks count too.
+    pub bridges: Vec<String>,
+    /// Only this one of those, and not our own directory.
+    pub network: Option<String>,
 }
 request!(Query ReadDirectory -> Directory {
     fn is_long(&self) -> bool {

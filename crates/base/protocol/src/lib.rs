@@ -4,6 +4,7 @@
 //! of a position. Nothing here names the event graph's logic, so the sync side can depend on it.
 
 pub mod accounts;
+pub mod bridges;
 pub mod erased_users;
 pub mod errands;
 pub mod finding;

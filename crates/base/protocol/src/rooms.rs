@@ -63,6 +63,8 @@ pub struct SendEvent {
     /// For a join: those of [`ReadAllowedRooms`] that the sender is joined to. The store alone
     /// sets `join_authorised_via_users_server`.
     pub member_of: Vec<OwnedRoomId>,
+    /// A bridge may date the event.
+    pub timestamp: Option<u64>,
     #[cfg(next_release)]
     pub worker: crate::next_release::Worker,
 }
@@ -75,6 +77,7 @@ impl SendEvent {
             transaction: None,
             target_is: Vec::new(),
             member_of: Vec::new(),
+            timestamp: None,
             #[cfg(next_release)]
             worker: Default::default(),
         }

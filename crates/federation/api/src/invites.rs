@@ -147,7 +147,7 @@ pub async fn receive(ctx: Ctx, request: Signed<Invitation>) -> ApiResult<v2::Res
         }
         _ => return Err(Error::invalid_param("This is not your invite to a user of ours").into()),
     };
-    let account = ctx.read(ReadCredentials { user: user.clone() }).await?;
+    let account = ctx.read_of_user(&user, ReadCredentials { user: user.clone() }).await?;
     if account.is_none_or(|account| account.deactivated) {
         return Err(Error::forbidden(format!("There is no user {user}")).into());
     }

@@ -6,6 +6,7 @@
 mod account_list;
 mod accounts;
 mod backup;
+mod bridges;
 mod calls;
 mod force;
 mod former_keys;
@@ -71,6 +72,9 @@ enum Command {
     /// Purge a room, or its old history
     #[command(subcommand)]
     Rooms(rooms::Command),
+    /// Add, list and remove bridges and other application services
+    #[command(subcommand)]
+    Bridges(bridges::Command),
     /// End an upgrade: let the nodes use their new format. The release before cannot run afterwards
     Finalize,
     #[cfg(next_release)]
@@ -162,6 +166,7 @@ pub async fn run(Args { config, dir, command }: Args) -> Result<()> {
         Command::Split(args) => split::run(&remote()?, args).await?,
         Command::Accounts(command) => accounts::run(&remote()?, command).await?,
         Command::Rooms(command) => rooms::run(&remote()?, command).await?,
+        Command::Bridges(command) => bridges::run(&remote()?, command).await?,
         Command::Finalize => upgrade::finalize(&remote()?).await?,
         #[cfg(next_release)]
         Command::Census => upgrade::census(&remote()?).await?,

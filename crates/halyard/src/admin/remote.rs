@@ -6,7 +6,10 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use futures::future::join_all;
-use halyard_cluster::admin::{self, Request};
+use halyard_cluster::{
+    Cluster,
+    admin::{self, Request},
+};
 use halyard_log::recovery::Peek;
 use halyard_model::{ClusterMap, Frontier, Placement, Role};
 use halyard_replica::{GroupId, Status};
@@ -45,6 +48,10 @@ impl Remote {
         let reply = timeout(CALL_TIMEOUT, self.network.call(address, message)).await;
         let reply = reply.with_context(|| format!("{address} does not answer"))?;
         reply.with_context(|| address.to_owned())
+    }
+
+    pub async fn cluster(&self) -> Result<Cluster> {
+        Ok(Cluster::visit(self.network.clone(), self.config.log_addresses()).await?)
     }
 
     pub async fn ask_log(&self, request: Request) -> Result<Arc<Frontier>> {

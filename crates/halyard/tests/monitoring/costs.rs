@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use halyard_sim::{Dialect, Method, escape};
+use halyard_sim::{Bridge, Dialect, Method, escape};
 use serde_json::json;
 use tokio::time::{sleep, timeout};
 
@@ -100,5 +100,22 @@ async fn requests_are_counted_by_endpoint_and_status_whichever_way_they_go() -> 
         let line = format!("halyard_requests_total{{{labels}}} {count}\n");
         assert!(scrape.contains(&line), "no {line} in {scrape}");
     }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_bridges_messages_read_neither_its_registration_nor_its_users_account() -> Result<()> {
+    const READS: [&str; 2] = ["ReadRegistry", "ReadSessionForBridge"];
+    let stage = Stage::new(&[]).await?;
+    let bridge = Bridge::add(&stage.server, "irc", json!({})).await?;
+    bridge.bot.join(&stage.room).await?;
+    bridge.events_until(&bridge.bot.say(&stage.room, "first").await?).await?;
+    assert!(count_queries(&stage, &READS[1..]).await? > 0);
+    let before = count_queries(&stage, &READS).await?;
+    for _ in 0..40 {
+        bridge.events_until(&bridge.bot.say(&stage.room, "further").await?).await?;
+    }
+    // A worker that has just started may list its couriers again.
+    assert!(count_queries(&stage, &READS).await? < before + 4);
     Ok(())
 }

@@ -5,6 +5,7 @@
 //! server, which their comment links to.
 
 mod between_tokens;
+mod bridges;
 mod crashes;
 mod deltas;
 mod device_lists;

@@ -4,6 +4,7 @@
 
 mod backlog;
 mod beyond_memory;
+mod bridge;
 mod crowded_merge;
 mod huge_room;
 mod mass_ban;
@@ -72,6 +73,8 @@ enum Case {
     LogOutage,
     /// Ten messages a second are pushed to each of a room's 200 members
     Pushers,
+    /// A bridge's 100,000 users write 20,000 messages a second, and it is sent each
+    Bridge,
     /// 20,000 joins reach 3,000 polling devices on two workers, of which one may die
     CrowdedMerge,
 }
@@ -135,6 +138,7 @@ pub async fn run(args: &Args) -> Result<Figures> {
         Case::JoinFlood => newcomers::busy_room(args).await,
         Case::StoreOutage => outage::of_stores(args).await,
         Case::LogOutage => outage::of_the_log(args).await,
+        Case::Bridge => bridge::run(args).await,
         Case::Pushers => pushers::run(args).await,
         Case::CrowdedMerge => crowded_merge::run(args).await,
         Case::Backlog => backlog::run(args).await,

@@ -243,12 +243,17 @@ impl Launched {
 
     /// Waits until `halyard admin status` shows nothing amiss.
     pub async fn settle(&self) -> Result<()> {
-        let mut status = tokio::process::Command::from(self.halyard());
-        status.args(["admin", "--dir"]).arg(self.data_dir());
-        status.args(["status", "--wait", &PATIENCE.as_secs().to_string()]);
-        let told = status.kill_on_drop(true).output().await?;
-        ensure!(told.status.success(), "the server did not settle: {told:?}\n{}", self.log_tail());
-        Ok(())
+        let told = self.admin(&["status", "--wait", &PATIENCE.as_secs().to_string()]).await;
+        told.map(drop).with_context(|| format!("the server did not settle\n{}", self.log_tail()))
+    }
+
+    /// Runs `halyard admin`, and returns what it prints.
+    pub async fn admin(&self, arguments: &[&str]) -> Result<String> {
+        let mut admin = tokio::process::Command::from(self.halyard());
+        admin.args(["admin", "--dir"]).arg(self.data_dir()).args(arguments);
+        let told = admin.kill_on_drop(true).output().await?;
+        ensure!(told.status.success(), "{told:?}");
+        Ok(String::from_utf8(told.stdout)?)
     }
 
     /// The wrapper may swap in another build, which only its own `admin` can talk to.

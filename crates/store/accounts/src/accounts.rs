@@ -1,12 +1,12 @@
 //! An account's life, from registration to deactivation, and the summary that a worker loads.
 
-use halyard_model::{Error, Position, Result, Session};
+use halyard_model::{AccountChange, Error, Position, Result, Session};
 use halyard_partition::{Builder, Rows, Txn, View};
 use halyard_protocol::{
     At,
     accounts::{
         Account, AccountStatus, CheckedPassword, CreateAccount, Credentials, Deactivate,
-        DeactivateAsOperator, DeviceStatus, Devices, ImportAccount, Likeness, LoadAccounts,
+        DeactivateAsOperator, DeviceStatus, Devices, ImportAccount, Likeness, LoadAccounts, Login,
         Profile, ProfileField, ReadCredentials, ReadLikenesses, ReadProfile, SetLocked,
         SetPassword, SetProfile, StampProfile, StartSession, name_in_use,
     },
@@ -29,7 +29,10 @@ pub fn register(builder: &mut Builder) {
     builder
         .command(create)
         .import(import)
-        .command(start_session)
+        .command(|txn, StartSession { user, checked, login }| {
+            require_unchanged(txn, &user, Some(checked))?;
+            start_session(txn, &user, login)
+        })
         .command(set_password)
         .command(set_profile)
         .command(|txn, StampProfile { .. }| txn.in_order(&[PROFILE_KEY]))
@@ -138,16 +141,15 @@ fn import(txn: &mut Txn, command: ImportAccount) -> Result<()> {
     }
 }
 
-fn start_session(txn: &mut Txn, command: StartSession) -> Result<()> {
-    require_unchanged(txn, &command.user, Some(command.checked))?;
-    if LOCKED.contains(txn, &command.user) {
+pub fn start_session(txn: &mut Txn, user: &UserId, login: Login) -> Result<()> {
+    if LOCKED.contains(txn, user) {
         return Err(Error::locked());
     }
-    devices::in_order(txn, &command.login.session.device)?;
-    let mut others = devices::all(txn, &command.user);
-    others.retain(|device| *device != command.login.session.device);
+    devices::in_order(txn, &login.session.device)?;
+    let mut others = devices::all(txn, user);
+    others.retain(|device| *device != login.session.device);
     devices::check_count(others.len() + 1)?;
-    devices::log_in(txn, &command.user, command.login);
+    devices::log_in(txn, user, login);
     Ok(())
 }
 
@@ -179,6 +181,8 @@ fn deactivate(txn: &mut Txn, user: OwnedUserId) -> Result<()> {
     let credentials = Credentials { password_hash: None, deactivated: true };
     ACCOUNTS.put(txn, &user, &AccountRow { credentials, profile: Profile::default() });
     devices::delete(txn, &user, Devices::All)?;
+    // That of a bridge which names no device.
+    txn.publish_account(&user, AccountChange::SessionEnded("".into()));
     SIGNING_KEYS.delete(txn, &user);
     txn.enqueue(&LeaveRooms { user });
     Ok(())

@@ -38,10 +38,19 @@ fn parse_signing_key(json: &Json, owner: &UserId, usage: &str) -> Result<(Signed
 }
 
 fn upload_keys(txn: &mut Txn, command: UploadSigningKeys) -> Result<bool> {
-    let UploadSigningKeys { user, keys: uploaded, checked } = command;
-    txn.await_jobs();
+    let UploadSigningKeys { user, keys, checked } = command;
     let reauthenticated = checked.is_some();
     require_unchanged(txn, &user, checked)?;
+    store_keys(txn, user, keys, reauthenticated)
+}
+
+pub fn store_keys(
+    txn: &mut Txn,
+    user: ruma::OwnedUserId,
+    uploaded: SigningKeys,
+    reauthenticated: bool,
+) -> Result<bool> {
+    txn.await_jobs();
     txn.in_order(&["signing keys"])?;
     let stored = SIGNING_KEYS.get(txn, &user).unwrap_or_default();
     let if_new = |uploaded: Option<Json>, stored: &Option<Json>, usage| -> Result<_> {

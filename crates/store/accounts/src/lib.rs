@@ -17,6 +17,7 @@ mod cross_signing;
 mod device_keys;
 mod devices;
 mod erasing;
+mod for_bridges;
 mod inbox;
 mod introductions;
 mod migrations;
@@ -36,6 +37,7 @@ mod watches;
 mod whereabouts;
 
 pub use announcements::{AnnounceKeys, AnnounceProfile, LeaveRooms};
+pub use for_bridges::{all_aliases, has_token, room_of_alias, to_device_message};
 use halyard_model::{Error, Result};
 use halyard_partition::Builder;
 pub use introductions::{IntroduceDevices, ResendDevices};
@@ -54,6 +56,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     device_keys::register(builder);
     devices::register(builder);
     erasing::register(builder);
+    for_bridges::register(builder);
     inbox::register(builder);
     introductions::register(builder, server_name);
     profile_sync::register(builder);

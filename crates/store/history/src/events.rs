@@ -113,6 +113,10 @@ pub fn delete(txn: &mut Txn, room: &RoomId, id: &EventId) {
     EVENTS.delete(txn, (room, id));
 }
 
+pub fn event_if_held(rows: &Rows, room: &RoomId, id: &EventId) -> Option<Arc<Event>> {
+    Some(find(rows, room, id)?.shown.event)
+}
+
 /// An event that a commit has given to history, as it is held now.
 pub fn stored_event(rows: &Rows, room: &RoomId, id: &EventId) -> Arc<Event> {
     indexed(rows, room, id).shown.event

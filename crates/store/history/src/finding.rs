@@ -1,13 +1,18 @@
 //! The room directory, room summaries and the search for members. All read current state, so a
 //! commit has no index to keep for them.
 
-use std::{cmp::Reverse, collections::BTreeMap, iter::successors, sync::Arc};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeMap, BTreeSet},
+    iter::successors,
+    sync::Arc,
+};
 
 use halyard_model::{CommitNo, Event, Json, Membership, Result, StateKey};
 use halyard_partition::{Rows, Table, TableNo, Txn, View};
 use halyard_protocol::finding::{
     DescribeRoom, Description, Directory, Rank, ReadBans, ReadDirectory, SearchMembers, SetListed,
-    folded, shown_join_rule,
+    SetListedOnNetwork, folded, shown_join_rule,
 };
 use halyard_protocol::rooms::Settings;
 use halyard_rules::Entry;
@@ -22,6 +27,8 @@ use crate::{events, members, state, totals};
 
 /// Keyed by text, so that a partition's rooms lie together.
 const LISTED: Table<(String,), ()> = Table::new(TableNo::ListedRooms).undoable();
+/// By room and network.
+const ON_NETWORKS: Table<(String, String), ()> = Table::new(TableNo::RoomsOnNetworks).undoable();
 
 const MOST_CHILDREN: usize = 1000;
 /// Of a name or topic in a summary.
@@ -34,6 +41,29 @@ pub fn set_listed(txn: &mut Txn, SetListed { room, is_listed }: SetListed) -> Re
         false => LISTED.delete(txn, (room.as_str(),)),
     }
     Ok(())
+}
+
+pub fn set_listed_on_network(txn: &mut Txn, command: SetListedOnNetwork) -> Result<()> {
+    let SetListedOnNetwork { room, network, is_listed } = command;
+    txn.in_order(&["listed", &network])?;
+    match is_listed {
+        true => ON_NETWORKS.put(txn, (room.as_str(), &network), &()),
+        false => ON_NETWORKS.delete(txn, (room.as_str(), &network)),
+    }
+    Ok(())
+}
+
+fn listed_rooms(
+    view: &View,
+    ReadDirectory { bridges, network, .. }: &ReadDirectory,
+) -> BTreeSet<String> {
+    let is_wanted = |name: &String| {
+        let is_of = |bridge: &String| name.split('|').next() == Some(bridge);
+        network.as_ref().is_none_or(|only| only == name) && bridges.iter().any(is_of)
+    };
+    let bridged = ON_NETWORKS.scan(view, ()).filter(|row| is_wanted(&row.key.1));
+    let own = LISTED.scan(view, ()).take_while(|_| network.is_none());
+    own.map(|row| row.key.0).chain(bridged.map(|row| row.key.0)).collect()
 }
 
 pub fn describe(view: &View, ours: &ServerName, query: DescribeRoom) -> Option<Description> {
@@ -50,7 +80,8 @@ pub fn describe(view: &View, ours: &ServerName, query: DescribeRoom) -> Option<D
 }
 
 pub fn read_directory(view: &View, ours: &ServerName, query: ReadDirectory) -> Directory {
-    let rooms = LISTED.scan(view, ()).filter_map(|row| OwnedRoomId::try_from(row.key.0).ok());
+    let rooms =
+        listed_rooms(view, &query).into_iter().filter_map(|it| OwnedRoomId::try_from(it).ok());
     let rooms = rooms.filter(|room| is_resident(view, ours, room));
     let mut ranks: Vec<Rank> = rooms.map(|room| (Reverse(joined(view, &room)), room)).collect();
     let total = ranks.len() as u32;

@@ -36,14 +36,14 @@ mod watches;
 
 pub use commit::{RoomChange, commit, forget};
 pub use erased_users::{erase as erase_user, hide_erased};
-pub use events::{is_stored, stored_event};
+pub use events::{event_if_held, is_stored, stored_event};
 pub use finding::{have_changed, set_listed, setting};
 pub use gaps::{
     holes::{missing_depth, read as read_holes},
     migration::{Refiling, first_live_event, record_hole},
 };
 use halyard_partition::Builder;
-pub use members::{joined_from, servers};
+pub use members::{count_joined, joined_from, servers};
 pub use memo::HistoryMemo;
 pub use people::SweepPeople;
 pub use previews::{RedactedKeys, end_preview, sparing_preview};
@@ -81,6 +81,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
         .slow_command(erased_users::erase)
         .quick_query(erased_users::read)
         .command(finding::set_listed)
+        .command(finding::set_listed_on_network)
         .query(move |view, query| Ok(finding::read_directory(view, &listing, query)))
         .query(finding::search_members)
         .query(finding::read_bans)

@@ -150,6 +150,13 @@ pub fn present_from(
     PRESENT.range(rows, (room, arrival)..=(room, u64::MAX)).map(|row| (row.key.1, row.value))
 }
 
+pub fn count_joined(rows: &Rows, room: &RoomId, counts: impl Fn(&UserId) -> bool) -> usize {
+    let present = present_from(rows, room, 0).filter(|(_, user)| counts(user));
+    present
+        .filter(|(_, user)| state::membership(rows, room, user) == Some(Membership::Join))
+        .count()
+}
+
 /// The servers that have a joined member, ours included.
 pub fn servers(rows: &Rows, room: &RoomId) -> Vec<OwnedServerName> {
     SERVERS.get(rows, room).unwrap_or_default()

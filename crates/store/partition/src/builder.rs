@@ -1,6 +1,11 @@
 //! Where store crates register their commands, queries and jobs.
 
-use std::{any::Any, collections::HashMap, sync::Arc, time::Duration};
+use std::{
+    any::Any,
+    collections::HashMap,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use futures::{FutureExt, future::BoxFuture};
 use halyard_cluster::{Cluster, stamped};
@@ -42,6 +47,7 @@ pub(crate) type Decide<C> = Arc<dyn Fn(&mut Txn, C) -> Result<<C as Command>::Re
 pub(crate) type DecideImport<C> = Arc<dyn Fn(&mut Txn, C) -> Result<()> + Send + Sync>;
 pub(crate) type Answer<Q> = Arc<dyn Fn(&View, Q) -> Result<<Q as Query>::Reply> + Send + Sync>;
 type RunJob = Box<dyn Fn(Cluster, Stamp, &[u8]) -> BoxFuture<'static, Result<()>> + Send + Sync>;
+type Consume = Box<dyn Fn(&mut Txn) -> Result<()> + Send + Sync>;
 type FillRoom = fn(&Rows, CommitNo, &mut RoomCommit);
 type FillAccount = fn(&Rows, &mut AccountCommit);
 
@@ -52,6 +58,7 @@ pub struct Builder {
     pub(crate) merging_jobs: Vec<&'static str>,
     pub(crate) jobs_of_partitions: Vec<&'static str>,
     pub(crate) owners_in_values: Vec<OwnerInValue>,
+    consume: Arc<OnceLock<Consume>>,
     fill_room: Option<FillRoom>,
     fill_account: Option<FillAccount>,
     pub(crate) erase_in_bodies: Vec<EraseInBody>,
@@ -69,7 +76,20 @@ impl Builder {
         decide: impl Fn(&mut Txn, C) -> Result<C::Reply> + Send + Sync + 'static,
     ) -> &mut Self {
         self.mounts.push(serve_command::<C>);
+        let consume = self.consume.clone();
+        let decide = move |txn: &mut Txn, command| {
+            let reply = decide(txn, command)?;
+            consume.get().map_or(Ok(()), |consume| consume(txn)).map(|()| reply)
+        };
         self.register::<Decide<C>>(C::NAME, Arc::new(decide))
+    }
+
+    /// `consume` ends each command that succeeds, and may add to its commit. Imports pass it by.
+    pub fn consume_commits(
+        &mut self,
+        consume: impl Fn(&mut Txn) -> Result<()> + Send + Sync + 'static,
+    ) {
+        assert!(self.consume.set(Box::new(consume)).is_ok(), "commits have one consumer");
     }
 
     /// As [`Self::command`].

@@ -201,6 +201,19 @@ impl Txn {
         self.body = Commit::Room(Arc::new(body));
     }
 
+    pub fn owner(&self) -> &str {
+        &self.owner
+    }
+
+    pub fn body(&self) -> &Commit {
+        &self.body
+    }
+
+    /// Has this commit's record list `hint` among its users, for a reader of the log who watches for it.
+    pub fn name_in_record(&mut self, hint: Hint) {
+        self.notice.users.push(hint);
+    }
+
     /// Says in the log that this commit queued something for other homeservers.
     pub fn mark_outgoing(&mut self) {
         self.notice.outgoing = true;

@@ -136,7 +136,7 @@ impl Room {
         self.clock += 1;
         let transaction = Some(Transaction { device: "D".into(), id: self.clock.to_string() });
         let room = self.start.room.clone();
-        let command = SendEvent { room, draft, transaction, target_is: vec![], member_of: vec![] };
+        let command = SendEvent { transaction, ..SendEvent::new(room, draft) };
         let started = Instant::now();
         self.partition.write(command).unwrap();
         started.elapsed()

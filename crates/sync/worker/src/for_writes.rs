@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use halyard_model::{Membership, Position, Result};
+use halyard_model::{Era, Hint, Membership, Position, Result};
 use halyard_protocol::{
     history::{ReadEvent, RoomOf},
     writers::Seat,
@@ -16,6 +16,16 @@ use ruma::{EventId, RoomId, UserId};
 use crate::{Backend, Worker, cache::room::Room};
 
 impl<B: Backend> Worker<B> {
+    pub async fn pass_fence(&self) -> Result<()> {
+        self.0.pass_fence().await
+    }
+
+    /// Whether all that was read of a user's sessions as of `position` still holds.
+    pub fn has_kept_sessions(&self, user: Hint, era: Era, position: Position) -> bool {
+        let directory = self.0.directory.read();
+        directory.routed.era() == era && !directory.writers.is_named_after(user, position)
+    }
+
     pub async fn is_joined(&self, user: &UserId, room: &RoomId) -> Result<bool> {
         let frontier = self.0.published.now().clone();
         let here = self.0.directory.read().user(user);

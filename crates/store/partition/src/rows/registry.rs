@@ -58,6 +58,7 @@ pub enum TableNo {
     Arrivals = 35,
     HasStandings = 36,
     ThreadReplies = 37,
+    RoomsOnNetworks = 679,
     ListedRooms = 38,
     ThreadMarks = 48,
     AlertExceptions = 49,
@@ -172,6 +173,17 @@ pub enum TableNo {
     FollowedUpgrades = 427,
     AccountWatches = 385,
     FailingPushers = 386,
+
+    // store/bridges
+    BridgeRegistry = 670,
+    BridgeRegistryCopy = 671,
+    BridgeRegistryEdition = 672,
+    BridgeFollowers = 673,
+    BridgedAliasesTold = 674,
+    BridgedAliases = 675,
+    BridgeQueue = 676,
+    BridgeQueueStarts = 677,
+    BridgeTransactions = 678,
 
     // store/outgoing
     OutgoingQueue = 176,

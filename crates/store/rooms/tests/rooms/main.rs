@@ -96,7 +96,7 @@ impl Scene {
 
     fn command(&self, draft: Draft) -> SendEvent {
         let room = self.history.room.clone();
-        SendEvent { room, draft, transaction: None, target_is: Vec::new(), member_of: Vec::new() }
+        SendEvent::new(room, draft)
     }
 
     fn send(&mut self, draft: Draft) -> Result<OwnedEventId> {

@@ -108,6 +108,12 @@ impl Account {
         token_hash: &[u8; 32],
         if_locked: IfLocked,
     ) -> Result<&mut DeviceState> {
+        if *token_hash == Session::OF_NO_DEVICE && self.session(token_hash).is_none() {
+            // It gets no to-device message, so it does not matter whose its tag is.
+            let session = Session { device: "".into(), token_hash: *token_hash };
+            let nobody = ruma::user_id!("@nobody:halyard.invalid");
+            self.take_in(nobody, Position(0), &AccountChange::SessionStarted(session));
+        }
         let is_refused = self.is_locked && matches!(if_locked, IfLocked::Refuse);
         let device = self.session(token_hash).ok_or_else(|| AccessToken::refusal(token_hash))?;
         if is_refused { Err(Error::locked()) } else { Ok(device) }

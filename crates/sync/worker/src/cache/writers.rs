@@ -67,6 +67,11 @@ impl Writers {
         passes.find(|(token, _)| *token == wanted).map(|(_, device)| device.clone())
     }
 
+    /// Whether a record after `position` may have ended a pass or a seat of the user.
+    pub fn is_named_after(&self, user: Hint, position: Position) -> bool {
+        self.named[user.0 as usize % NAMED_BUCKETS] > position
+    }
+
     pub fn has_seat(&self, seat: &Seat) -> bool {
         let held = self.shards.get(&seat.user.shard());
         held.and_then(|held| held.seats.get(&(seat.user, seat.room))) == Some(&seat.both)
@@ -109,7 +114,7 @@ impl Writers {
     }
 
     fn add(&mut self, as_of: Position, user: Hint, add: impl FnOnce(&mut Held)) {
-        if self.named[user.0 as usize % NAMED_BUCKETS] <= as_of {
+        if !self.is_named_after(user, as_of) {
             self.change(user, add);
         }
         while self.bytes > BYTES_MAX

@@ -1,0 +1,89 @@
+//! HTTP requests to a bridge. Its address is the operator's choice, so it may be a private one.
+
+use std::{fmt, sync::OnceLock, time::Duration};
+
+use halyard_protocol::bridges::Registration;
+use reqwest::{Client, Method, RequestBuilder, Url, header::CONTENT_TYPE, redirect::Policy};
+
+const CONNECTED_WITHIN: Duration = Duration::from_secs(5);
+const LARGEST_ANSWER: usize = 1 << 20;
+
+#[derive(Debug)]
+pub enum Failure {
+    NoUrl,
+    TimedOut,
+    Unreachable(String),
+    Status(u16, String),
+}
+
+impl fmt::Display for Failure {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        match self {
+            Self::NoUrl => write!(f, "The bridge's registration has no `url`"),
+            Self::TimedOut => write!(f, "The bridge did not answer in time"),
+            Self::Unreachable(cause) => write!(f, "The bridge cannot be reached: {cause}"),
+            Self::Status(status, _) => write!(f, "The bridge answered with status {status}"),
+        }
+    }
+}
+
+impl From<reqwest::Error> for Failure {
+    fn from(error: reqwest::Error) -> Self {
+        match error.is_timeout() {
+            true => Self::TimedOut,
+            false => {
+                Self::Unreachable(anyhow::Error::new(error.without_url()).root_cause().to_string())
+            }
+        }
+    }
+}
+
+/// Made on first use, since that reads the system's certificates.
+#[derive(Default)]
+pub struct Caller(OnceLock<reqwest::Result<Client>>);
+
+pub struct Call<'a> {
+    pub method: Method,
+    /// What follows `/_matrix/app/v1`.
+    pub path: &'a [&'a str],
+    pub query: &'a [(String, String)],
+    pub json: Option<Vec<u8>>,
+    pub timeout: Duration,
+}
+
+impl Caller {
+    pub async fn call(&self, bridge: &Registration, call: Call<'_>) -> Result<Vec<u8>, Failure> {
+        let (mut response, mut body) = (self.request(bridge, call)?.send().await?, Vec::new());
+        while body.len() < LARGEST_ANSWER
+            && let Some(chunk) = response.chunk().await?
+        {
+            body.extend(chunk);
+        }
+        match response.status() {
+            status if status.is_success() => Ok(body),
+            status => Err(Failure::Status(status.as_u16(), String::from_utf8_lossy(&body).into())),
+        }
+    }
+
+    fn request(&self, bridge: &Registration, call: Call) -> Result<RequestBuilder, Failure> {
+        let mut url =
+            bridge.url.as_ref().and_then(|it| Url::parse(it).ok()).ok_or(Failure::NoUrl)?;
+        let path = ["_matrix", "app", "v1"].iter().chain(call.path);
+        url.path_segments_mut().map_err(|()| Failure::NoUrl)?.pop_if_empty().extend(path);
+        let client = self.0.get_or_init(|| {
+            let client =
+                Client::builder().user_agent(concat!("Halyard/", env!("CARGO_PKG_VERSION")));
+            client.connect_timeout(CONNECTED_WITHIN).redirect(Policy::none()).no_proxy().build()
+        });
+        let client = client.as_ref().map_err(|error| Failure::Unreachable(error.to_string()))?;
+        let request = client
+            .request(call.method, url)
+            .query(call.query)
+            .bearer_auth(&bridge.hs_token)
+            .timeout(call.timeout);
+        Ok(match call.json {
+            Some(json) => request.header(CONTENT_TYPE, "application/json").body(json),
+            None => request,
+        })
+    }
+}

@@ -1,0 +1,211 @@
+//! Sends one bridge its queues, as one stream in the order of the log.
+//!
+//! A bridge knows a repeat only by the transaction's id, and many remember only the last. So each
+//! transaction is stored before it is sent, and only after the one before was taken. What is stored
+//! is its id and where it begins. It ends at the position of the commit that stores it, or earlier
+//! if it is full by then:
+//!
+//! ```text
+//! the log:   e1  e2  [begin A]  e3  [begin B]  e4  e5  [begin C]
+//! A: e1 e2           B: e3          C: e4 e5
+//! ```
+//!
+//! | Invariant | Because |
+//! |---|---|
+//! | Every worker builds the same items for one id | Its range is stored, and so is each item's size |
+//! | Only the newest transaction is ever repeated | Storing the next one is the record that it was taken |
+//! | Two couriers at once skip and reorder nothing | Only one can store the next. The other reads it |
+//! | An item is deleted only once it was taken | Queues are trimmed up to the stored beginning |
+//!
+//! Each attempt reads its items anew, so nothing waits in memory, and nothing redacted is sent.
+
+mod body;
+mod gather;
+mod heard;
+mod typing;
+mod upkeep;
+
+use std::{convert::Infallible, time::Duration};
+
+use halyard_cluster::stamped;
+use halyard_model::{Cursor, Error, Frontier, PartitionId, Position, Result};
+use halyard_protocol::{
+    At, Command, Stamp,
+    bridges::{
+        BeginTransaction, BridgeNo, REGISTRY, ReadRegistry, ReadTransaction, Registration,
+        Transaction,
+    },
+    tasks::{Slot, TaskId},
+};
+use halyard_runner::{RETRY_PAUSE, Tasks, back_off};
+use reqwest::Method;
+use tokio::{
+    sync::{Notify, watch},
+    time::{Instant, sleep, timeout},
+};
+
+use self::heard::Heard;
+use crate::{Bridges, calls::Call};
+
+const TAKEN_WITHIN: Duration = Duration::from_secs(60);
+/// People wait for a bridge that has come back.
+const LONGEST_PAUSE: Duration = Duration::from_secs(5);
+/// If nothing follows a transaction, an empty one records after this long that it was taken.
+const RECORDED_WITHIN: Duration = Duration::from_secs(1);
+
+impl Tasks for Bridges {
+    type Id = BridgeNo;
+
+    async fn list(&self, log: &Frontier, on: PartitionId, slots: &[Slot]) -> Result<Vec<BridgeNo>> {
+        if on != log.map.partition_of(REGISTRY) {
+            return Ok(Vec::new());
+        }
+        let registry = self.cluster.read(log, ReadRegistry).await?;
+        let numbers = registry.bridges.iter().map(|bridge| bridge.number);
+        Ok(numbers.filter(|number| slots.contains(&number.slot(&log.map))).collect())
+    }
+
+    async fn run(&self, number: &BridgeNo, changed: &Notify) {
+        loop {
+            tokio::select! {
+                () = changed.notified() => {}
+                outcome = self.serve(*number) => {
+                    let Err(error) = outcome else { return };
+                    tracing::debug!(%error, "a bridge's courier goes back to what is stored");
+                    sleep(RETRY_PAUSE).await;
+                }
+            }
+        }
+    }
+}
+
+impl Bridges {
+    /// Returns if there is nobody to send to.
+    async fn serve(&self, number: BridgeNo) -> Result<()> {
+        let log = self.feed.fresh().await?;
+        let registry = self.cluster.read(&log, ReadRegistry).await?;
+        let Some(bridge) = registry.get(number) else { return Ok(()) };
+        if bridge.settled_in != Some(log.epoch) {
+            self.settle(&log, &registry, bridge).await?;
+        }
+        let Some(bridge) = bridge.registration.as_deref().filter(|it| it.url.is_some()) else {
+            return Ok(());
+        };
+        self.feed.fresh().await?;
+        let records = self.feed.subscribe();
+        let heard = watch::Sender::new(Heard::new(records.frontier().clone()));
+        if records.frontier().epoch != log.epoch {
+            return Err(Error::unavailable("the log is in another epoch"));
+        }
+        let courier =
+            Courier { bridges: self, number, bridge, heard, taken: watch::Sender::default() };
+        let Err(error) = tokio::try_join!(
+            courier.keep_delivering(),
+            courier.follow_log(records),
+            courier.follow_typing(),
+            courier.keep_trimming()
+        );
+        Err(error)
+    }
+
+    /// It is refused once the log has lost the history of `log`.
+    async fn write_within<C: Command>(&self, log: &Frontier, command: C) -> Result<C::Reply> {
+        stamped(Some(Stamp::of_job(log.position, log)), self.cluster.write(command)).await
+    }
+}
+
+struct Courier<'a> {
+    bridges: &'a Bridges,
+    number: BridgeNo,
+    bridge: &'a Registration,
+    heard: watch::Sender<Heard>,
+    /// The bridge is on record as having everything up to here.
+    taken: watch::Sender<Position>,
+}
+
+impl Courier<'_> {
+    fn log(&self) -> std::sync::Arc<Frontier> {
+        self.heard.borrow().log.clone()
+    }
+
+    async fn until(&self, is_so: impl FnMut(&Heard) -> bool) {
+        drop(self.heard.subscribe().wait_for(is_so).await);
+    }
+
+    async fn keep_delivering(&self) -> Result<Infallible> {
+        let mut current = self.resume().await?;
+        loop {
+            let after = current.value.after;
+            let is_whole = after == Cursor::end_of(after.position);
+            self.taken.send_replace(if is_whole {
+                after.position
+            } else {
+                after.position.previous()
+            });
+            let (end, had_any) = self.deliver(&current).await?;
+            let patience = if had_any { RECORDED_WITHIN } else { Duration::MAX };
+            _ = timeout(patience, self.until(|heard| heard.has_news_after(end))).await;
+            current = self.begin(Some(current.value.id), end).await?;
+        }
+    }
+
+    async fn resume(&self) -> Result<At<Transaction>> {
+        let (log, owner) = (self.log(), self.number.owner());
+        match self.bridges.cluster.read(&log, ReadTransaction { owner }).await? {
+            None => self.begin(None, Cursor::end_of(Position(0))).await,
+            Some(stored) if stored.value.epoch == log.epoch || stored.position <= log.inherited => {
+                Ok(stored)
+            }
+            // A new epoch gives out again the positions after its start.
+            Some(At { value, .. }) => {
+                self.begin(Some(value.id), value.after.min(Cursor::end_of(log.inherited))).await
+            }
+        }
+    }
+
+    async fn begin(&self, follows: Option<u64>, after: Cursor) -> Result<At<Transaction>> {
+        let (log, mut typing) = (self.log(), Vec::new());
+        self.heard.send_modify(|heard| (typing, heard.begun) = (heard.take_typing(), None));
+        // Random, so that neither a restore nor an earlier homeserver has used it.
+        let id = rand::random_range(1 << 40..1 << 53);
+        let value = Transaction { id, epoch: log.epoch, after, typing };
+        let (owner, bridge) = (self.number.owner(), self.number);
+        let begin = BeginTransaction { owner, bridge, follows, next: value.clone() };
+        if !self.bridges.write_within(&log, begin).await? {
+            return Err(Error::unavailable("another worker has begun the next transaction"));
+        }
+        // None came between the last one and ours, so the first such record is ours.
+        self.until(|heard| heard.begun.is_some()).await;
+        Ok(At { position: self.heard.borrow().begun.expect("it was waited for"), value })
+    }
+
+    /// Tries until the bridge has it. Returns where it ended, and whether it held anything.
+    async fn deliver(&self, transaction: &At<Transaction>) -> Result<(Cursor, bool)> {
+        let Transaction { id, after, typing, .. } = &transaction.value;
+        let (name, mut failing_since) = (&self.bridge.id, None);
+        loop {
+            let (items, end) = self.gather(*after, transaction.position).await?;
+            if self.heard.borrow().last_begun > transaction.position {
+                return Err(Error::unavailable("another worker has delivered this transaction"));
+            }
+            let count = items.len();
+            let Some(json) = body::render(items, typing) else { return Ok((end, count > 0)) };
+            let (path, json) = (&["transactions", &id.to_string()], Some(json));
+            let call = Call { method: Method::PUT, path, query: &[], json, timeout: TAKEN_WITHIN };
+            let sent = self.bridges.caller.call(self.bridge, call).await;
+            let outcome = if sent.is_ok() { "sent" } else { "failed" };
+            metrics::counter!("halyard_bridge_transactions_total", "bridge" => name.clone(), "outcome" => outcome).increment(1);
+            let Err(error) = sent else {
+                failing_since.inspect(|_| tracing::info!(bridge = name, "delivering again"));
+                return Ok((end, true));
+            };
+            let since = failing_since.get_or_insert_with(|| {
+                tracing::warn!(bridge = name, %error, "cannot deliver; will keep trying");
+                Instant::now()
+            });
+            sleep(back_off(since.elapsed()).min(LONGEST_PAUSE)).await;
+            let now = self.bridges.feed.fresh().await?.position;
+            self.until(|heard| heard.log.position >= now).await;
+        }
+    }
+}

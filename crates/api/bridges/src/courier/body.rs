@@ -1,0 +1,118 @@
+//! A transaction as JSON. The same items give the same bytes. No IO happens here.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use halyard_answer::{Shown, render_event};
+use halyard_model::{Event, Membership, Receipt};
+use halyard_protocol::bridges::{Item, Queued};
+use ruma::{OwnedDeviceId, OwnedRoomId, OwnedUserId, RoomId};
+use serde::Serialize;
+use serde_json::{
+    Value, json,
+    value::{RawValue, to_raw_value},
+};
+
+type ByDevice<T> = BTreeMap<OwnedUserId, BTreeMap<OwnedDeviceId, T>>;
+/// Its values stay as they were written.
+type Fields = BTreeMap<String, Box<RawValue>>;
+
+/// The unstable names are those of MSC4203 and MSC3202.
+#[derive(Default, Serialize)]
+struct Body {
+    events: Vec<Box<RawValue>>,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    ephemeral: Vec<Value>,
+    #[serde(rename = "de.sorunome.msc2409.ephemeral", skip_serializing_if = "Vec::is_empty")]
+    unstable_ephemeral: Vec<Value>,
+    #[serde(rename = "de.sorunome.msc2409.to_device", skip_serializing_if = "Vec::is_empty")]
+    to_device: Vec<Fields>,
+    #[serde(rename = "org.matrix.msc3202.device_lists", skip_serializing_if = "Option::is_none")]
+    device_lists: Option<DeviceLists>,
+    #[serde(rename = "org.matrix.msc3202.device_one_time_keys_count")]
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    one_time_keys: ByDevice<BTreeMap<String, u32>>,
+    #[serde(rename = "org.matrix.msc3202.device_unused_fallback_key_types")]
+    #[serde(skip_serializing_if = "BTreeMap::is_empty")]
+    fallback_keys: ByDevice<Vec<String>>,
+}
+
+#[derive(Default, Serialize)]
+struct DeviceLists {
+    changed: BTreeSet<OwnedUserId>,
+    /// Whoever comes back is listed as changed, so a bridge needs none.
+    left: [OwnedUserId; 0],
+}
+
+/// `None` if there is nothing to say.
+pub fn render(items: Vec<Queued>, typing: &[(OwnedRoomId, Vec<OwnedUserId>)]) -> Option<Vec<u8>> {
+    if typing.is_empty() && items.iter().all(|queued| queued.item.is_none()) {
+        return None;
+    }
+    let mut body = Body::default();
+    for item in items.into_iter().filter_map(|queued| queued.item) {
+        match item {
+            Item::Event(room, event) => body.events.push(room_event(&room, &event)),
+            Item::Tombstone(room, key, last) => {
+                body.events.push(Shown::tombstone(&key, &last).render_in(&room))
+            }
+            Item::Receipt(room, it) => body.ephemeral.push(receipt(&room, it)),
+            Item::KeysChanged(_, user) => {
+                _ = body.device_lists.get_or_insert_default().changed.insert(user)
+            }
+            Item::ToDevice(user, device, event) => {
+                let mut fields: Fields = event.parse().unwrap_or_default();
+                fields.extend([
+                    ("to_user_id".into(), raw(&user)),
+                    ("to_device_id".into(), raw(&device)),
+                ]);
+                body.to_device.push(fields);
+            }
+            Item::KeyCounts(user, device, counts) => {
+                body.one_time_keys
+                    .entry(user.clone())
+                    .or_default()
+                    .insert(device.clone(), counts.one_time);
+                body.fallback_keys.entry(user).or_default().insert(device, counts.unused_fallback);
+            }
+        }
+    }
+    for counts in body.one_time_keys.values_mut().flat_map(BTreeMap::values_mut) {
+        counts.entry("signed_curve25519".into()).or_default();
+    }
+    for (room, users) in typing {
+        body.ephemeral
+            .push(json!({ "type": "m.typing", "room_id": room, "content": { "user_ids": users } }));
+    }
+    body.unstable_ephemeral = body.ephemeral.clone();
+    Some(serde_json::to_vec(&body).expect("its keys are text"))
+}
+
+fn raw(value: &impl Serialize) -> Box<RawValue> {
+    to_raw_value(value).expect("its keys are text")
+}
+
+/// An invite or a knock from outside comes with what the other server has said of the room.
+fn room_event(room: &RoomId, event: &Event) -> Box<RawValue> {
+    let plain = render_event(event, Some(room), None);
+    let Some(state) = event.unsigned.stripped_state() else { return plain };
+    let parse = |json: &RawValue| serde_json::from_str::<Fields>(json.get()).expect("we wrote it");
+    let mut fields = parse(&plain);
+    let mut unsigned = parse(&fields["unsigned"]);
+    let name = if event.membership == Some(Membership::Knock) {
+        "knock_room_state"
+    } else {
+        "invite_room_state"
+    };
+    unsigned.insert(name.into(), state.to_raw());
+    fields.insert("unsigned".into(), raw(&unsigned));
+    raw(&fields)
+}
+
+fn receipt(room: &RoomId, Receipt { user, private, thread, event, ts }: Receipt) -> Value {
+    let mut details = json!({ "ts": ts });
+    if let Some(thread) = thread {
+        details["thread_id"] = thread.into();
+    }
+    let kind = if private { "m.read.private" } else { "m.read" };
+    json!({ "type": "m.receipt", "room_id": room, "content": { event: { kind: { user: details } } } })
+}

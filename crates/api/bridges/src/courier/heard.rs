@@ -1,0 +1,76 @@
+//! What the log's records tell a courier.
+
+use std::{collections::BTreeMap, sync::Arc};
+
+use halyard_cluster::{Subscription, Update};
+use halyard_model::{Cursor, Error, Frontier, PartitionId, Position, Record, Result};
+use ruma::{OwnedRoomId, OwnedUserId};
+
+use super::Courier;
+
+const TYPING_BYTES_A_TRANSACTION: usize = 32 << 10;
+
+pub struct Heard {
+    pub log: Arc<Frontier>,
+    /// For each partition: its queue has nothing after this.
+    pub queued: Vec<Position>,
+    /// Where a transaction was first begun, since this was last emptied.
+    pub begun: Option<Position>,
+    pub last_begun: Position,
+    /// The rooms whose typists have changed since the last transaction.
+    pub typing: BTreeMap<OwnedRoomId, Vec<OwnedUserId>>,
+}
+
+impl Heard {
+    pub fn new(log: Arc<Frontier>) -> Self {
+        let queued = vec![log.position; log.partitions.len()];
+        Self { log, queued, begun: None, last_begun: Position(0), typing: BTreeMap::new() }
+    }
+
+    pub fn queues_after(&self, cursor: Cursor) -> impl Iterator<Item = PartitionId> {
+        let all = (0..).map(PartitionId).zip(&self.queued);
+        all.filter(move |(_, last)| Cursor::end_of(**last) > cursor).map(|(id, _)| id)
+    }
+
+    pub fn has_news_after(&self, cursor: Cursor) -> bool {
+        !self.typing.is_empty() || self.queues_after(cursor).next().is_some()
+    }
+
+    pub fn take_typing(&mut self) -> Vec<(OwnedRoomId, Vec<OwnedUserId>)> {
+        let (mut taken, mut bytes) = (Vec::new(), 0);
+        while bytes < TYPING_BYTES_A_TRANSACTION
+            && let Some((room, users)) = self.typing.pop_first()
+        {
+            bytes += room.as_str().len() + users.iter().map(|it| it.as_str().len()).sum::<usize>();
+            taken.push((room, users));
+        }
+        taken
+    }
+}
+
+impl Courier<'_> {
+    pub(super) async fn follow_log(&self, mut records: Subscription) -> Result<()> {
+        let (queues, begins) = (self.number.queue_hint(), self.number.transaction_hints());
+        loop {
+            let Update::Batch(batch) = records.next().await else {
+                return Err(Error::unavailable("records were missed"));
+            };
+            self.heard.send_modify(|heard| {
+                // The child of a split takes a part of its parent's queue.
+                heard
+                    .queued
+                    .resize(batch.frontier_after.partitions.len(), batch.frontier_after.position);
+                for (position, record) in batch.positioned() {
+                    let Record::Commit(record) = record else { continue };
+                    if record.users.contains(&queues) {
+                        heard.queued[usize::from(record.partition.0)] = position;
+                    } else if record.room.is_none() && record.users[..] == begins {
+                        heard.begun.get_or_insert(position);
+                        heard.last_begun = position;
+                    }
+                }
+                heard.log = batch.frontier_after.clone();
+            });
+        }
+    }
+}

@@ -1,0 +1,42 @@
+//! [Application services](https://spec.matrix.org/v1.17/application-service-api/), or *bridges*.
+//!
+//! | Part | Does |
+//! |---|---|
+//! | [`parse_registration`] | Reads a bridge's file, which an operator then adds to the cluster's *registry* |
+//! | [`Bridges`] | On every worker: says whom a bridge's request acts as, guards namespaces, and asks bridges questions |
+//! | The *courier* | On one worker for each bridge: sends it what the partitions' queues hold, in the order of the log |
+//!
+//! `halyard-bridge-queues` keeps the registry and fills the queues.
+
+mod calls;
+mod courier;
+mod file;
+mod identities;
+mod lookups;
+
+use std::sync::Arc;
+
+use halyard_cluster::{Cluster, Feed};
+pub use halyard_protocol::bridges::Registration;
+use halyard_worker::Worker;
+
+pub use crate::{calls::Failure, file::parse_registration, identities::Acting, lookups::Sought};
+
+pub struct Bridges {
+    cluster: Cluster,
+    feed: Feed,
+    worker: Worker,
+    caller: calls::Caller,
+    known: identities::Known,
+}
+
+impl Bridges {
+    /// Its couriers run until the cluster's network closes.
+    pub fn start(cluster: Cluster, feed: Feed, worker: Worker) -> Arc<Self> {
+        let (caller, known) = Default::default();
+        let bridges =
+            Arc::new(Self { cluster: cluster.clone(), feed: feed.clone(), worker, caller, known });
+        halyard_runner::run_tasks(cluster, feed, bridges.clone());
+        bridges
+    }
+}

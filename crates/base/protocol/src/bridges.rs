@@ -1,0 +1,343 @@
+//! [Application services](https://spec.matrix.org/v1.17/application-service-api/), or *bridges*: who
+//! they are, and what they are owed. `halyard-bridges` explains the protocol.
+
+use std::sync::Arc;
+
+use halyard_model::{
+    ClusterMap, CommitNo, Cursor, Epoch, Event, Hint, Json, KeyCounts, Position, Receipt, Replaced,
+    StateKey,
+};
+use halyard_wire::Message;
+use regex::Regex;
+use ruma::{OwnedDeviceId, OwnedRoomAliasId, OwnedRoomId, OwnedUserId, UserId};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    At, Owned,
+    accounts::{Login, SigningKeys},
+    request,
+    tasks::{Duty, Slot, TaskId},
+};
+
+/// The owner of the [`Registry`]. It is spelt as an account, so that workers hear of a change as they
+/// hear of a logout.
+pub const REGISTRY: &str = "@bridges:halyard.invalid";
+
+/// A regular expression that must match at the start of an id.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+#[serde(try_from = "String", into = "String")]
+pub struct Pattern(Regex);
+
+impl TryFrom<String> for Pattern {
+    type Error = regex::Error;
+
+    fn try_from(text: String) -> Result<Self, regex::Error> {
+        Regex::new(&text).map(Self)
+    }
+}
+
+impl From<Pattern> for String {
+    fn from(pattern: Pattern) -> Self {
+        pattern.0.as_str().into()
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Namespace {
+    pub regex: Pattern,
+    pub exclusive: bool,
+}
+
+impl Namespace {
+    fn holds(&self, id: &str) -> bool {
+        self.regex.0.find(id).is_some_and(|found| found.start() == 0)
+    }
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Namespaces(pub Vec<Namespace>);
+
+impl Namespaces {
+    pub fn hold(&self, id: impl AsRef<str>) -> bool {
+        self.0.iter().any(|it| it.holds(id.as_ref()))
+    }
+
+    pub fn reserve(&self, id: impl AsRef<str>) -> bool {
+        self.0.iter().any(|it| it.exclusive && it.holds(id.as_ref()))
+    }
+}
+
+/// Part of the disk format.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Registration {
+    pub id: String,
+    /// Without a last slash. A bridge that has none is sent nothing.
+    pub url: Option<String>,
+    pub as_token_hash: [u8; 32],
+    pub hs_token: String,
+    pub sender: OwnedUserId,
+    pub users: Namespaces,
+    pub aliases: Namespaces,
+    pub rooms: Namespaces,
+    pub protocols: Vec<String>,
+    pub is_rate_limited: bool,
+    /// Typing, receipts and to-device messages.
+    pub wants_ephemeral: bool,
+    /// Device lists and key counts.
+    pub wants_keys: bool,
+}
+
+impl Registration {
+    pub fn has_user(&self, user: &UserId) -> bool {
+        user == self.sender
+            || user.server_name() == self.sender.server_name() && self.users.hold(user)
+    }
+
+    pub fn reserves_user(&self, user: &UserId) -> bool {
+        user == self.sender || self.users.reserve(user)
+    }
+}
+
+/// Given out in turn, and never twice.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct BridgeNo(pub u32);
+
+impl BridgeNo {
+    /// In the record of each commit that adds to its queue.
+    pub fn queue_hint(self) -> Hint {
+        Hint(Hint::of(REGISTRY).0.wrapping_add(2 * self.0))
+    }
+
+    /// The record of each [`BeginTransaction`] names just these. No account's names one hint twice.
+    pub fn transaction_hints(self) -> [Hint; 2] {
+        [Hint(self.queue_hint().0.wrapping_add(1)); 2]
+    }
+
+    /// The owner of its [`Transaction`].
+    pub fn owner(self) -> String {
+        format!("bridge/{}", self.0)
+    }
+}
+
+impl Message for BridgeNo {
+    const NAME: &'static str = "bridges.BridgeChanged";
+    type Reply = halyard_model::Result<()>;
+}
+
+impl TaskId for BridgeNo {
+    const DUTY: Duty = Duty { name: "bridges", slots: |_| 64 };
+
+    fn slot(&self, map: &ClusterMap) -> Slot {
+        self.0 as Slot % (Self::DUTY.slots)(map)
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Bridge {
+    pub number: BridgeNo,
+    /// `None` once it is removed, until its queues are empty.
+    pub registration: Option<Arc<Registration>>,
+    /// The registry's version at its last change.
+    pub changed_in: u32,
+    /// In this epoch, that change has reached every partition.
+    pub settled_in: Option<Epoch>,
+}
+
+/// Part of the disk format.
+#[derive(Clone, Default, Serialize, Deserialize)]
+pub struct Registry {
+    pub version: u32,
+    pub bridges: Vec<Bridge>,
+}
+
+impl Registry {
+    pub fn numbered(&self) -> impl Iterator<Item = (BridgeNo, &Arc<Registration>)> {
+        self.bridges.iter().filter_map(|it| Some((it.number, it.registration.as_ref()?)))
+    }
+
+    pub fn all(&self) -> impl Iterator<Item = &Arc<Registration>> {
+        self.numbered().map(|(_, registration)| registration)
+    }
+
+    pub fn get(&self, number: BridgeNo) -> Option<&Bridge> {
+        self.bridges.iter().find(|it| it.number == number)
+    }
+}
+
+macro_rules! owned_by_registry {
+    ($($name:ident),*) => {$(
+        impl Owned for $name {
+            fn owner(&self) -> &str {
+                REGISTRY
+            }
+        }
+    )*};
+}
+owned_by_registry!(AddBridge, RemoveBridge, SettleBridge, ReadRegistry);
+
+/// One with the same id is replaced, and keeps its queue.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AddBridge(pub Arc<Registration>);
+request!(Command AddBridge -> BridgeNo);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct RemoveBridge(pub String);
+request!(Command RemoveBridge -> ());
+
+/// Does nothing if the bridge has changed again. A removed one is forgotten.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct SettleBridge {
+    pub bridge: BridgeNo,
+    pub changed_in: u32,
+    pub epoch: Epoch,
+}
+request!(Command SettleBridge -> ());
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReadRegistry;
+request!(Query ReadRegistry -> Arc<Registry>);
+
+/// Gives the partition of `queue` its own copy, unless that is newer.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct CopyRegistry {
+    pub queue: String,
+    pub epoch: Epoch,
+    pub registry: Arc<Registry>,
+}
+request!(Command CopyRegistry by queue -> ());
+
+/// A partition's aliases that are in a bridge's namespace, and whose rooms have not been told.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct FindBridgedAliases;
+request!(Query FindBridgedAliases in Bulk -> Vec<OwnedRoomAliasId>);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReviewBridgedAlias {
+    pub alias: OwnedRoomAliasId,
+}
+request!(Command ReviewBridgedAlias by alias -> () {
+    const AWAITS_JOBS: bool = true;
+});
+
+/// Tells a room that it has gained or lost such an alias. Part of the disk format.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct NoteBridgedAlias {
+    pub room: OwnedRoomId,
+    pub alias: OwnedRoomAliasId,
+    pub is_held: bool,
+}
+request!(Command NoteBridgedAlias by room -> ());
+
+/// Whether the bridge follows each of these rooms of one partition.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReadFollowed {
+    pub bridge: BridgeNo,
+    pub rooms: Vec<OwnedRoomId>,
+}
+request!(Query ReadFollowed -> Vec<bool>);
+
+/// One thing that a bridge is owed. As stored, `E` and `M` only name the event and the message.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Item<E = Arc<Event>, M = Json> {
+    Event(OwnedRoomId, E),
+    /// Resolution has deleted a key of the state.
+    Tombstone(OwnedRoomId, StateKey, Replaced),
+    Receipt(OwnedRoomId, Receipt),
+    /// With the room that tells of it, unless the user's account does.
+    KeysChanged(Option<OwnedRoomId>, OwnedUserId),
+    ToDevice(OwnedUserId, OwnedDeviceId, M),
+    KeyCounts(OwnedUserId, OwnedDeviceId, KeyCounts),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Queued {
+    pub cursor: Cursor,
+    /// Its size in a transaction, as it was when queued.
+    pub bytes: u32,
+    /// `None` if it has since been purged or acknowledged.
+    pub item: Option<Item>,
+}
+
+/// One partition's items in a range, up to the first with which they exceed `bytes`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReadBridgeQueue {
+    pub bridge: BridgeNo,
+    pub after: Cursor,
+    pub upto: Position,
+    pub bytes: u32,
+}
+request!(Query ReadBridgeQueue -> Vec<Queued>);
+
+/// A partition's commit at `upto`, if the queue has anything up to there.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct FindQueuedUpTo {
+    pub bridge: BridgeNo,
+    pub upto: Position,
+}
+request!(Query FindQueuedUpTo -> Option<CommitNo>);
+
+/// Deletes some of the items up to a commit, and says whether there may be more.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct TrimBridgeQueue {
+    pub queue: String,
+    pub bridge: BridgeNo,
+    pub upto: CommitNo,
+    /// The bridge has them.
+    pub are_taken: bool,
+}
+request!(Command TrimBridgeQueue by queue -> bool);
+
+/// A bridge's current transaction. It has taken all earlier ones. Part of the disk format.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Transaction {
+    pub id: u64,
+    pub epoch: Epoch,
+    pub after: Cursor,
+    pub typing: Vec<(OwnedRoomId, Vec<OwnedUserId>)>,
+}
+
+/// Replies false, and does nothing, unless `follows` is the current one's id.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct BeginTransaction {
+    pub owner: String,
+    pub bridge: BridgeNo,
+    pub follows: Option<u64>,
+    pub next: Transaction,
+}
+request!(Command BeginTransaction by owner -> bool);
+
+/// With the position of the commit that began it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReadTransaction {
+    pub owner: String,
+}
+request!(Query ReadTransaction by owner -> Option<At<Transaction>>);
+
+/// The hash under which a bridge acts as that user and device. Refused if it cannot.
+#[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct ReadSessionForBridge {
+    pub user: OwnedUserId,
+    pub device: Option<OwnedDeviceId>,
+}
+request!(Query ReadSessionForBridge by user -> [u8; 32]);
+
+/// A login without a password. Says whether the device is new. One [without a token] leaves a known
+/// device as it is.
+///
+/// [without a token]: halyard_model::Session::without_token
+#[derive(Clone, Serialize, Deserialize)]
+pub struct StartSessionForBridge {
+    pub user: OwnedUserId,
+    pub login: Login,
+}
+request!(Command StartSessionForBridge by user -> bool);
+
+/// Needs no password, also to replace an identity.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct UploadSigningKeysForBridge {
+    pub user: OwnedUserId,
+    pub keys: SigningKeys,
+}
+request!(Command UploadSigningKeysForBridge by user -> () {
+    const AWAITS_JOBS: bool = true;
+});

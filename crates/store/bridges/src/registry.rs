@@ -1,0 +1,136 @@
+//! The registry, which one partition owns, and the copy that every partition decides its commits by.
+
+use std::sync::Arc;
+
+use halyard_model::{AccountChange, Epoch, Error, Result};
+use halyard_partition::{Builder, Job, Rows, Table, TableNo, Txn};
+use halyard_protocol::bridges::{
+    AddBridge, Bridge, BridgeNo, CopyRegistry, REGISTRY, ReadRegistry, Registration, Registry,
+    RemoveBridge, SettleBridge,
+};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+
+const ORIGINAL: Table<String, Registry> = Table::new(TableNo::BridgeRegistry).undoable();
+/// Only the bridges that have a URL. Neither table has a row while there never was one.
+const COPY: Table<(), (Edition, Arc<Registry>)> = Table::new(TableNo::BridgeRegistryCopy);
+const EDITION: Table<(), Edition> = Table::new(TableNo::BridgeRegistryEdition);
+
+/// Partitions take a new edition one after another.
+const EDITIONS_KEPT: usize = 4;
+
+/// Names a registry. A new epoch may give out its versions again.
+pub type Edition = (Epoch, u32);
+
+#[derive(Clone, Serialize, Deserialize)]
+struct AnnounceBridge(BridgeNo);
+
+impl Job for AnnounceBridge {
+    const NAME: &'static str = "AnnounceBridge";
+}
+
+/// Spares each commit compiling the patterns.
+#[derive(Default)]
+pub struct Copies(Mutex<Vec<(Edition, Arc<Registry>)>>);
+
+impl Copies {
+    /// `None` if no bridge is sent anything.
+    pub fn of(&self, rows: &Rows) -> Option<(Edition, Arc<Registry>)> {
+        let (edition, mut known) = (EDITION.get(rows, ())?, self.0.lock());
+        let copy = known.iter().find(|it| it.0 == edition).cloned().or_else(|| {
+            known.insert(0, COPY.get(rows, ())?);
+            known.truncate(EDITIONS_KEPT);
+            known.first().cloned()
+        });
+        copy.filter(|(_, registry)| !registry.bridges.is_empty())
+    }
+}
+
+pub fn register(builder: &mut Builder) {
+    builder
+        .slow_command(add)
+        .slow_command(remove)
+        .slow_command(settle)
+        .command(copy)
+        .query(|view, ReadRegistry| Ok(Arc::new(read(view))))
+        .job(|cluster, AnnounceBridge(number)| halyard_runner::announce(cluster, number));
+}
+
+fn read(rows: &Rows) -> Registry {
+    ORIGINAL.get(rows, REGISTRY).unwrap_or_default()
+}
+
+fn write(txn: &mut Txn, registry: &Registry) {
+    ORIGINAL.put(txn, REGISTRY, registry);
+    let owner = REGISTRY.try_into().expect("it is spelt as an account");
+    txn.publish_account(owner, AccountChange::SessionEnded("".into()));
+}
+
+fn number_of(registry: &Registry, id: &str) -> Option<BridgeNo> {
+    registry.numbered().find(|(_, it)| it.id == id).map(|(number, _)| number)
+}
+
+fn add(txn: &mut Txn, AddBridge(new): AddBridge) -> Result<BridgeNo> {
+    let registry = read(txn);
+    let shares_token =
+        |it: &&Arc<Registration>| it.id != new.id && it.as_token_hash == new.as_token_hash;
+    if let Some(other) = registry.all().find(shares_token) {
+        return Err(Error::invalid_param(format!(
+            "as_token: the bridge {:?} has the same",
+            other.id
+        )));
+    }
+    let number = number_of(&registry, &new.id).unwrap_or(BridgeNo(registry.version + 1));
+    set(txn, registry, number, Some(new));
+    Ok(number)
+}
+
+fn remove(txn: &mut Txn, RemoveBridge(id): RemoveBridge) -> Result<()> {
+    let registry = read(txn);
+    let unknown = || Error::not_found(format!("no bridge has the id {id:?}"));
+    let number = number_of(&registry, &id).ok_or_else(unknown)?;
+    set(txn, registry, number, None);
+    Ok(())
+}
+
+fn set(
+    txn: &mut Txn,
+    mut registry: Registry,
+    number: BridgeNo,
+    registration: Option<Arc<Registration>>,
+) {
+    registry.version += 1;
+    registry.bridges.retain(|it| it.number != number);
+    registry.bridges.push(Bridge {
+        number,
+        registration,
+        changed_in: registry.version,
+        settled_in: None,
+    });
+    write(txn, &registry);
+    txn.enqueue(&AnnounceBridge(number));
+}
+
+fn settle(txn: &mut Txn, SettleBridge { bridge, changed_in, epoch }: SettleBridge) -> Result<()> {
+    txn.check_era()?;
+    let mut registry = read(txn);
+    let is_meant = |it: &&mut Bridge| (it.number, it.changed_in) == (bridge, changed_in);
+    if let Some(meant) = registry.bridges.iter_mut().find(is_meant) {
+        meant.settled_in = Some(epoch);
+        registry.bridges.retain(|it| it.registration.is_some() || it.number != bridge);
+        write(txn, &registry);
+    }
+    Ok(())
+}
+
+fn copy(txn: &mut Txn, CopyRegistry { epoch, mut registry, .. }: CopyRegistry) -> Result<()> {
+    txn.check_era()?;
+    let edition = (epoch, registry.version);
+    if EDITION.get(txn, ()).is_none_or(|held| held.0 != epoch || held.1 < registry.version) {
+        let has_url = |it: &Bridge| it.registration.as_ref().is_some_and(|it| it.url.is_some());
+        Arc::make_mut(&mut registry).bridges.retain(has_url);
+        COPY.put(txn, (), &(edition, registry));
+        EDITION.put(txn, (), &edition);
+    }
+    Ok(())
+}
