@@ -25,10 +25,22 @@ pub const MANY_USERS: usize = 32;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RoomsOf {
     pub users: Vec<OwnedUserId>,
-    /// Also count what is unread in each joined room, under the default rules, and name who
-    /// sent the invites that are open.
-    pub counted: bool,
+    /// Empty, or a position for each user. The reply then names who sent the open invites, and counts
+    /// what is unread, under the default rules, in the rooms that are [lively](MemberRoom::is_lively).
+    pub counted_after: Vec<Position>,
 }
+
+impl RoomsOf {
+    pub fn uncounted(users: Vec<OwnedUserId>) -> Self {
+        Self { users, counted_after: Vec::new() }
+    }
+
+    pub fn counted(each: impl IntoIterator<Item = (OwnedUserId, Position)>) -> Self {
+        let (users, counted_after) = each.into_iter().unzip();
+        Self { users, counted_after }
+    }
+}
+
 request!(Query RoomsOf -> Vec<Vec<MemberRoom>> {
     fn is_batch(&self) -> bool {
         self.users.len() > 1
@@ -101,6 +113,13 @@ pub struct MemberRoom {
 impl MemberRoom {
     pub fn membership(&self) -> Option<Membership> {
         self.memberships.last()?.value
+    }
+
+    /// Whether the user's counts will soon be needed, or would be by too many members at once.
+    pub fn is_lively(&self, after: Position) -> bool {
+        const MOST_COUNTED_ON_DEMAND: u32 = 300;
+        self.membership() == Some(Membership::Join)
+            && (self.latest.position > after || self.latest.value.joined > MOST_COUNTED_ON_DEMAND)
     }
 }
 

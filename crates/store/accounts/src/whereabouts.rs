@@ -40,7 +40,7 @@ impl Whereabouts {
         let is_known = |id: &PartitionId| id.0 < frontier.map.partition_count();
         let located = self.locate(user).await.filter(|located| located.iter().all(is_known));
         let partitions = located.unwrap_or_else(|| frontier.map.partition_ids().collect());
-        let query = RoomsOf { users: vec![user.to_owned()], counted: false };
+        let query = RoomsOf::uncounted(vec![user.to_owned()]);
         let ask = |id| self.cluster.read_partition(frontier, id, query.clone());
         let answers = try_join_all(partitions.into_iter().map(ask)).await?;
         Ok(answers.into_iter().flatten().flatten().collect())

@@ -234,7 +234,7 @@ pub fn rooms_of(view: &View, query: RoomsOf) -> Result<Vec<Vec<MemberRoom>>> {
     let mut known = HashMap::new();
     let mut latest =
         |room: &RoomId| known.entry(room.to_owned()).or_insert_with(|| latest(view, room)).clone();
-    let rooms = |user: &OwnedUserId| {
+    let rooms = |(nth, user): (usize, &OwnedUserId)| {
         if !HAS_STANDINGS.contains(view, user) {
             return Vec::new();
         }
@@ -243,15 +243,15 @@ pub fn rooms_of(view: &View, query: RoomsOf) -> Result<Vec<Vec<MemberRoom>>> {
             member_room(view, row.key.1, user, (row.commit, row.value), &mut latest)
         });
         let with_counts = |own: MemberRoom| {
+            let Some(after) = query.counted_after.get(nth) else { return own };
             let member = unread::Member { view, room: &own.room, user };
             let count = || member.count(None, THREADS_LISTED_UNASKED, own.latest.value.tally);
-            let unread = (query.counted && own.membership() == Some(Membership::Join)).then(count);
-            let inviters = if query.counted { inviters(view, user, &own) } else { Vec::new() };
+            let (unread, inviters) = (own.is_lively(*after).then(count), inviters(view, user, &own));
             MemberRoom { unread, inviters, ..own }
         };
         rooms.map(with_counts).collect()
     };
-    Ok(query.users.iter().take_while(|_| view.has_time()).map(rooms).collect())
+    Ok(query.users.iter().take_while(|_| view.has_time()).enumerate().map(rooms).collect())
 }
 
 fn inviters(view: &View, user: &UserId, own: &MemberRoom) -> Vec<At<OwnedUserId>> {

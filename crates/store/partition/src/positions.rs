@@ -1,7 +1,10 @@
 //! The recorded positions of a partition's commits, in rows of many, so that recording costs one
 //! write for each entry instead of two for each commit.
 
-use halyard_model::{CommitNo, Position};
+use std::sync::Arc;
+
+use halyard_model::{CommitNo, Era, Position};
+use quick_cache::sync::Cache;
 
 use crate::{Rows, Table, TableNo, ledger::Target};
 
@@ -11,6 +14,8 @@ const RUNS: Table<CommitNo, Vec<Position>> = Table::new(TableNo::PositionRuns);
 const RUN_STARTS: Table<(Position,), CommitNo> = Table::new(TableNo::PositionRunStarts);
 
 const RUN_LENGTH: u64 = 32;
+/// They take up to 3 MB.
+const RUNS_KEPT: usize = 8192;
 
 /// The first commit of the run that holds `commit`, and its place there.
 fn locate(commit: CommitNo) -> Option<(CommitNo, usize)> {
@@ -39,6 +44,31 @@ pub(crate) fn record(target: &mut impl Target, recorded: &mut CommitNo, mut new:
 pub(crate) fn of(rows: &Rows, commit: CommitNo) -> Option<Position> {
     let (first, place) = locate(commit)?;
     RUNS.get(rows, first)?.get(place).copied()
+}
+
+/// Whole runs that were read lately. Each event, membership and receipt in a reply needs its position.
+pub(crate) struct KnownRuns(Cache<(Era, CommitNo), Arc<[Position]>>);
+
+impl Default for KnownRuns {
+    fn default() -> Self {
+        Self(Cache::new(RUNS_KEPT))
+    }
+}
+
+impl KnownRuns {
+    /// As [`of`], for a reader in `era`.
+    pub fn of(&self, rows: &Rows, era: Era, commit: CommitNo) -> Option<Position> {
+        let (first, place) = locate(commit)?;
+        if let Some(run) = self.0.get(&(era, first)) {
+            return Some(run[place]);
+        }
+        let run = RUNS.get(rows, first)?;
+        // The era vouches for nothing after the reader's commit.
+        if run.len() as u64 == RUN_LENGTH && first.0 + RUN_LENGTH - 1 <= rows.upto().0 {
+            self.0.insert((era, first), run[..].into());
+        }
+        run.get(place).copied()
+    }
 }
 
 /// The newest commit whose recorded position is at or before `position`.

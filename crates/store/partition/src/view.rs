@@ -16,14 +16,17 @@ pub struct View {
     pub(crate) shard_index: ShardIndex,
 }
 
-/// The latest answers of [`View::commit_at`]. Each takes a scan, and the reads of a room that a
-/// worker begins to follow all name one position.
 #[derive(Clone)]
-pub(crate) struct Translations(Arc<Cache<(Era, Position), CommitNo>>);
+pub(crate) struct Translations {
+    /// The latest answers of [`View::commit_at`]. Each takes a scan, and the reads of a room that a
+    /// worker begins to follow all name one position.
+    commits: Arc<Cache<(Era, Position), CommitNo>>,
+    runs: Arc<positions::KnownRuns>,
+}
 
 impl Default for Translations {
     fn default() -> Self {
-        Self(Arc::new(Cache::new(1024)))
+        Self { commits: Arc::new(Cache::new(1024)), runs: Arc::default() }
     }
 }
 
@@ -57,7 +60,9 @@ impl View {
         let unrecorded = &self.horizon.ordered.unrecorded;
         Some(match unrecorded.binary_search_by_key(&commit, |(commit, _)| *commit) {
             Ok(found) => unrecorded[found].1,
-            Err(_) => positions::of(self, commit).expect("the log keeps unrecorded positions"),
+            Err(_) => {
+let recorded = self.translations.runs.of(self, self.horizon.era, commit);
+recorded.expect("the log keeps unrecorded positions") }
         })
     }
 
@@ -90,7 +95,7 @@ impl View {
     }
 
     fn recorded_commit_at(&self, position: Position) -> CommitNo {
-        let (Translations(known), key) = (&self.translations, (self.horizon.era, position));
+        let (known, key) = (&self.translations.commits, (self.horizon.era, position));
         known.get(&key).unwrap_or_else(|| {
             let commit = positions::commit_at(self, position);
             if !self.is_cut_short() {

@@ -5,7 +5,7 @@ use std::{pin::Pin, sync::Arc};
 use futures::{Stream, stream};
 use halyard_answer::{Body, DeviceLists, Since, Tokens};
 use halyard_cluster::{Cluster, Feed, Update};
-use halyard_model::{AccessToken, Frontier, PartitionId, Result, Roster, Session};
+use halyard_model::{AccessToken, Frontier, PartitionId, Position, Result, Roster, Session};
 use halyard_protocol::{
     history::{LocateMember, MemberRoom},
     writers::Pass,
@@ -171,7 +171,7 @@ impl<B: Backend> Worker<B> {
         is_wanted: impl FnMut(&PartitionId) -> bool,
     ) -> Result<Vec<MemberRoom>> {
         self.0.pass_fence().await?;
-        let rooms = load::rooms_of(&self.0, user, is_wanted).await?.value;
+        let rooms = load::rooms_of(&self.0, user, Position(u64::MAX), is_wanted).await?.value;
         Ok(rooms.into_iter().map(|room| room.value).collect())
     }
 
@@ -186,7 +186,7 @@ impl<B: Backend> Worker<B> {
         let (from, to) = (tokens.parse_sync(from)?, tokens.parse_sync(to)?);
         let lists = reloading(|| async {
             let (user, frontier) = shared.fenced(user).await?;
-            shared.follow_rooms(&user);
+            shared.follow_rooms(&user, from.position);
             let since = attempt::since(&from, &frontier)?;
             let upto = attempt::since(&to, &frontier)?.position().unwrap_or(frontier.position);
             let after = since.position().unwrap_or_default();

@@ -67,7 +67,7 @@ proptest! {
             prop_assert_eq!(heroes.iter().filter(is_present).count(), (joined + invited).min(6));
             prop_assert!(heroes.iter().all(|hero| events.contains(hero)));
 
-            let rooms = room.0.read_at(*at, RoomsOf { users: USERS.map(user).to_vec(), counted: false })?;
+            let rooms = room.0.read_at(*at, RoomsOf::uncounted(USERS.map(user).to_vec()))?;
             for (name, rooms) in USERS.iter().zip(rooms) {
                 let listed = rooms.first().and_then(|room| room.memberships.last()?.value);
                 let held = model.get(&StateKey::member(user(name)));
@@ -173,7 +173,7 @@ fn a_load_names_who_sent_each_open_invite() {
         let event = member(sender, "ann", membership);
         room.send([halyard_model::Event { sender: user(sender), ..event }]);
     }
-    let rooms = room.0.read(RoomsOf { users: vec![user("ann")], counted: true }).unwrap();
+    let rooms = room.0.read(RoomsOf::counted([(user("ann"), Default::default())])).unwrap();
     assert!(rooms[0][0].inviters.iter().map(|it| &it.value).eq(&["cara", "dan"].map(user)));
 }
 

@@ -313,6 +313,6 @@ fn each_reply_counts_in_its_thread_however_many_follow_and_a_load_reads_none_of_
     }
     room.send((5050..10_050).map(reply));
     assert_eq!(room.unread("bob"), (10_049, 0));
-    let loaded = room.0.bytes_read(RoomsOf { users: vec![user("bob")], counted: true });
+    let loaded = room.0.bytes_read(RoomsOf::counted([(user("bob"), Default::default())]));
     assert!(loaded < 5000, "a load reads {loaded} bytes");
 }

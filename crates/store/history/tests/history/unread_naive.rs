@@ -338,7 +338,7 @@ fn counts_of_a_hundred_thousand_events_are_those_of_each_members_push_rules() {
             && lurker.carried.unlisted.count.notifications > 10_000
     );
     assert_eq!(lurker.store_reads, 0);
-    let loaded = play.room.0.bytes_read(RoomsOf { users: vec![user("ann")], counted: true });
+    let loaded = play.room.0.bytes_read(RoomsOf::counted([(user("ann"), Default::default())]));
     assert!(loaded < 2 * play.said.len(), "loading her reads {loaded} bytes");
 }
 

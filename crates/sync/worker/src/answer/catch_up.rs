@@ -41,8 +41,8 @@ impl<B: Backend> Poll<'_, B> {
         let (shared, fenced) = (self.shared, self.shared.published.now().clone());
         let _on_its_way = matches!(self.token, Ok(Some(_))).then(budget::device_returns);
         let upto = fenced.position;
-        user.with_account(upto, |account| self.check_in(account, &fenced, quiet_upto)).await??;
-        shared.follow_rooms(user);
+        let own = user.with_account(upto, |account| self.check_in(account, &fenced, quiet_upto));
+        shared.follow_rooms(user, own.await??.since.position().unwrap_or_default());
         // An answer from before the load would leave the device's next poll to the store as well.
         let followed = user.with_rooms(upto, |rooms| rooms.followed_upto).await?;
         let known_from = followed.max(user.loaded_at().unwrap_or_default());

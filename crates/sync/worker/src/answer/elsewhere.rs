@@ -270,7 +270,7 @@ impl<B: Backend> Elsewhere<'_, B> {
         let newest = if newest.has_owners_of(self.frontier) { &*newest } else { self.frontier };
         let (mut found, mut places, mut weight) = (HashMap::<_, Vec<_>>::new(), 0.., 0);
         for users in users.chunks(USERS_PER_READ) {
-            let query = RoomsOf { users: users.to_vec(), counted: false };
+            let query = RoomsOf::uncounted(users.to_vec());
             let replies = self.shared.backend.read(newest, partition, query).await?;
             for (rooms, place) in replies.into_iter().zip(&mut places) {
                 for room in rooms.into_iter().filter(|room| room.latest.value.encrypted) {

@@ -18,8 +18,29 @@ use super::{
 };
 use crate::Wants;
 
-/// At 25,000 records/s, a load of 100 ms finds one room in a hundred touched by another's record.
-const TOUCH_BUCKETS: usize = 1 << 18;
+/// At 20,000 rooms' records a second, a load of a second takes one room in a hundred for touched.
+const TOUCH_BUCKETS: usize = 1 << 17;
+
+/// The newest record among the rooms whose hints fall in one bucket.
+#[derive(Clone, Copy)]
+struct Touch {
+    room: Hint,
+    position: Position,
+    /// The newest of any other room there.
+    of_others: Position,
+}
+
+impl Touch {
+    /// A position after which the room has had no record.
+    fn bound_for(self, room: Hint) -> Position {
+        if room == self.room { self.position } else { self.of_others }
+    }
+
+    fn then(self, room: Hint, position: Position) -> Self {
+        let of_others = if room == self.room { self.of_others } else { self.position };
+        Self { room, position, of_others }
+    }
+}
 
 pub struct Directory {
     /// Every record up to here has been routed.
@@ -32,8 +53,7 @@ pub struct Directory {
     /// Rooms whose company may have to be read.
     pub strangers: Vec<Weak<Room>>,
     aging: Arc<Aging<Room>>,
-    /// The newest record of any room whose hint falls in each bucket.
-    touched: Box<[Position]>,
+    touched: Box<[Touch]>,
 }
 
 /// What was read about a room before following it.
@@ -45,7 +65,8 @@ pub struct Known {
 
 impl Directory {
     pub fn new(routed: Arc<Frontier>, wants: Wants, aging: Arc<Aging<Room>>) -> Self {
-        let touched = vec![routed.position; TOUCH_BUCKETS].into();
+        let start = Touch { room: Hint(0), position: routed.position, of_others: routed.position };
+        let touched = vec![start; TOUCH_BUCKETS].into();
         let (users, rooms) = (ByHint(<_>::default(), wants.clone()), ByHint(<_>::default(), wants));
         let (rosters, writers) = (Rosters::new(routed.clone()), Writers::new(routed.position));
         let typists = Typists::new(routed.position);
@@ -72,7 +93,8 @@ impl Directory {
 
     /// Notes a commit, and returns the rooms that it may belong to.
     pub fn touch(&mut self, hint: Hint, position: Position) -> Few<Arc<Room>> {
-        self.touched[hint.0 as usize % TOUCH_BUCKETS] = position;
+        let last = &mut self.touched[hint.0 as usize % TOUCH_BUCKETS];
+        *last = last.then(hint, position);
         self.rooms.get(hint).into()
     }
 
@@ -98,7 +120,8 @@ impl Directory {
         place: u32,
         known: Known,
     ) -> (Arc<Room>, Position) {
-        let touched = self.touched[Hint::of(id.as_str()).0 as usize % TOUCH_BUCKETS];
+        let hint = Hint::of(id.as_str());
+        let touched = self.touched[hint.0 as usize % TOUCH_BUCKETS].bound_for(hint);
         let is_current = touched <= known.as_of;
         let changed = if is_current { known.latest.position } else { touched };
         let typing = self.typists.watch(id);

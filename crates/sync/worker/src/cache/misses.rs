@@ -1,6 +1,6 @@
 //! The users whom the cache lacks, queued for each partition that knows of them.
 
-use halyard_model::{Error, PartitionId, Result};
+use halyard_model::{Error, PartitionId, Position, Result};
 use halyard_protocol::{At, accounts::Account, history::MemberRoom};
 use ruma::OwnedUserId;
 use tokio::{
@@ -11,13 +11,16 @@ use tokio::{
 pub const BUSY: Error = Error::Overloaded { retry_after_ms: 1000 };
 const MOST_WAITING: usize = 1 << 16;
 
+/// A user, and the position that picks the rooms in which to count.
+type CountedAfter = (OwnedUserId, Position);
+
 /// One partition's queues.
 pub struct Misses {
-    pub accounts: Batches<Option<Account>>,
-    pub rooms: Batches<Vec<MemberRoom>>,
+    pub accounts: Batches<OwnedUserId, Option<Account>>,
+    pub rooms: Batches<CountedAfter, Vec<MemberRoom>>,
 }
 
-pub struct Unserved(pub PartitionId, pub Waiting<Option<Account>>, pub Waiting<Vec<MemberRoom>>);
+pub struct Unserved(pub PartitionId, pub Waiting<OwnedUserId, Option<Account>>, pub Waiting<CountedAfter, Vec<MemberRoom>>);
 
 impl Misses {
     pub fn new(partition: PartitionId) -> (Self, Unserved) {
@@ -27,24 +30,24 @@ impl Misses {
 }
 
 /// Gives a `T` for each user.
-pub struct Batches<T>(mpsc::Sender<Asked<T>>);
+pub struct Batches<U, T>(mpsc::Sender<Asked<U, T>>);
 
-pub struct Waiting<T>(pub mpsc::Receiver<Asked<T>>);
+pub struct Waiting<U, T>(pub mpsc::Receiver<Asked<U, T>>);
 
-pub struct Asked<T> {
-    pub user: OwnedUserId,
+pub struct Asked<U, T> {
+    pub user: U,
     pub since: Instant,
     pub reply: oneshot::Sender<Result<At<T>>>,
 }
 
-impl<T> Batches<T> {
-    pub fn new() -> (Self, Waiting<T>) {
+impl<U, T> Batches<U, T> {
+    pub fn new() -> (Self, Waiting<U, T>) {
         let (queue, waiting) = mpsc::channel(MOST_WAITING);
         (Self(queue), Waiting(waiting))
     }
 
     /// The reply is as of a position that includes every record routed before this call.
-    pub async fn ask(&self, user: OwnedUserId) -> Result<At<T>> {
+    pub async fn ask(&self, user: U) -> Result<At<T>> {
         let (reply, replied) = oneshot::channel();
         self.0.try_send(Asked { user, since: Instant::now(), reply }).map_err(|_| BUSY)?;
         replied.await.map_err(|_| Error::unavailable("this node is stopping"))?

@@ -214,6 +214,10 @@ impl Room {
         }
     }
 
+    pub fn lacks_count(&self, user: &User) -> bool {
+        self.state.lock().followers.get(&user.serial).is_some_and(|it| it.counted.is_none())
+    }
+
     pub fn note_count(&self, user: &User, counted: Counted) {
         if let Some(follower) = self.state.lock().followers.get_mut(&user.serial)
             && follower.counted.as_ref().is_none_or(|known| known.position <= counted.position)

@@ -121,6 +121,11 @@ impl User {
         }
     }
 
+    /// Whether anyone holds the user but the directory and the caller.
+    pub fn has_request(self: &Arc<Self>) -> bool {
+        Arc::strong_count(self) > 2
+    }
+
     pub fn follows_rooms(&self) -> bool {
         self.follows_rooms.load(SeqCst)
     }

@@ -131,8 +131,7 @@ async fn sweep_users<B>(shared: &Shared<B>, aged: Position) {
     for user in users {
         shards.insert(Shard::of(&user.id));
         let has_sessions = user.trim(aged);
-        // Only the directory and this loop hold a user who has no request under way.
-        let is_unused = Arc::strong_count(&user) <= 2;
+        let is_unused = !user.has_request();
         if is_unused && (!has_sessions || user.last_used.load(Relaxed) + idle_sweeps <= sweep) {
             user.retire(&shared.directory, Halt::Reload);
         }

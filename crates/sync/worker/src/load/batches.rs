@@ -8,7 +8,6 @@ use std::{sync::Arc, time::Duration};
 
 use halyard_model::{ClusterMap, Error, PartitionId, Result};
 use halyard_protocol::{At, Query, history::MANY_USERS};
-use ruma::OwnedUserId;
 use tokio::time::{Instant, sleep};
 
 use crate::{Backend, cache::misses::Waiting, shared::Shared};
@@ -20,12 +19,12 @@ const SLOW: Duration = Duration::from_millis(400);
 /// same stores all over again.
 pub const PATIENCE: Duration = Duration::from_secs(25);
 
-impl<T> Waiting<T> {
+impl<U: Clone, T> Waiting<U, T> {
     pub async fn serve<B: Backend, Q: Query<Reply = Vec<T>>>(
         self,
         shared: Arc<Shared<B>>,
         partition: PartitionId,
-        query: impl Fn(&ClusterMap, Vec<OwnedUserId>) -> (PartitionId, Q) + Copy,
+        query: impl Fn(&ClusterMap, Vec<U>) -> (PartitionId, Q) + Copy,
     ) {
         let shared = &*shared;
         let read = move |users| async move {
@@ -40,7 +39,7 @@ impl<T> Waiting<T> {
     async fn in_batches<F: Future<Output = Result<At<Vec<T>>>>>(
         mut self,
         partition: PartitionId,
-        read: impl Fn(Vec<OwnedUserId>) -> F,
+        read: impl Fn(Vec<U>) -> F,
     ) {
         let mut size = MANY_USERS;
         while let Some(first) = self.0.recv().await {
@@ -94,6 +93,7 @@ pub async fn pause_after_failure() {
 mod tests {
     use futures::future::join_all;
     use halyard_model::Position;
+    use ruma::OwnedUserId;
 
     use super::*;
     use crate::cache::misses::Batches;

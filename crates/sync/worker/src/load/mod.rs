@@ -2,6 +2,7 @@
 
 mod batches;
 mod company;
+mod counts;
 mod filters;
 mod rosters;
 mod users;
@@ -27,5 +28,6 @@ pub fn start<B: Backend>(shared: &Arc<Shared<B>>, (mut unserved, opened_shards):
     });
     shared.backend.run(writers::read_ahead(shared.clone(), opened_shards));
     shared.backend.run(company::read_ahead(shared.clone()));
+    shared.backend.run(counts::read_ahead(shared.clone()));
     shared.backend.run(fetch_missing(shared.clone()));
 }

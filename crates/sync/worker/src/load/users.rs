@@ -12,6 +12,7 @@ use halyard_protocol::{
     history::{MemberRoom, RoomsOf},
 };
 use ruma::{OwnedRoomId, OwnedUserId, UserId};
+use tokio::time::Instant;
 
 use crate::{
     Backend,
@@ -52,9 +53,12 @@ impl<B: Backend> Shared<B> {
         Ok(user)
     }
 
-    pub fn follow_rooms(self: &Arc<Self>, user: &Arc<User>) {
+    /// For a device that holds everything up to `since`. Rooms that have changed neither after that
+    /// nor lately are [counted later](super::counts).
+    pub fn follow_rooms(self: &Arc<Self>, user: &Arc<User>, since: Position) {
         if user.subscribe_to_rooms() {
-            tokio::spawn(rooms(self.clone(), user.clone()));
+            let counted_after = since.min(Position(self.lately.load(Relaxed)));
+            tokio::spawn(rooms(self.clone(), user.clone(), counted_after));
         }
     }
 
@@ -82,7 +86,7 @@ impl Unserved {
             users.truncate(users.iter().take_while(is_there).count());
             (partition, LoadAccounts { users })
         }));
-        let rooms_here = move |_: &_, users| (id, RoomsOf { users, counted: true });
+        let rooms_here = move |_: &_, users| (id, RoomsOf::counted(users));
         backend.run(rooms.serve(shared.clone(), id, rooms_here));
     }
 }
@@ -102,10 +106,15 @@ async fn account<B>(shared: Arc<Shared<B>>, user: Arc<User>) {
     }
 }
 
-async fn rooms<B>(shared: Arc<Shared<B>>, user: Arc<User>) {
+async fn rooms<B>(shared: Arc<Shared<B>>, user: Arc<User>, counted_after: Position) {
     metrics::counter!("halyard_sync_loads_total", "part" => "rooms").increment(1);
-    match rooms_of(&shared, &user.id, |_| true).await {
-        Ok(rooms) => user.load_rooms(&shared.directory, rooms),
+    match rooms_of(&shared, &user.id, counted_after, |_| true).await {
+        Ok(rooms) => {
+            user.load_rooms(&shared.directory, rooms);
+            if counted_after > Position(0) {
+                shared.uncounted.lock().push_back((Instant::now(), Arc::downgrade(&user)));
+            }
+        }
         Err(error) => give_up(&shared, &user, error),
     }
 }
@@ -115,11 +124,12 @@ async fn rooms<B>(shared: Arc<Shared<B>>, user: Arc<User>) {
 pub async fn rooms_of<B>(
     shared: &Shared<B>,
     user: &UserId,
+    counted_after: Position,
     mut is_wanted: impl FnMut(&PartitionId) -> bool,
 ) -> Result<At<Vec<At<MemberRoom>>>> {
     loop {
         let (frontier, partitions) = shared.partitions_of(user).await?;
-        let ask = |id: PartitionId| shared.misses(id).rooms.ask(user.to_owned());
+        let ask = |id: PartitionId| shared.misses(id).rooms.ask((user.to_owned(), counted_after));
         let replies = try_join_all(partitions.into_iter().filter(&mut is_wanted).map(ask)).await?;
         // A partition that was split meanwhile has answered for only some of its rooms.
         if shared.directory.read().routed.map.partition_count() == frontier.map.partition_count() {

@@ -78,7 +78,13 @@ impl History {
             here.into_iter().filter_map(|room| self.member_room(room, user, now)).collect()
         };
         dispatch! {
-            RoomsOf: |query| query.users.iter().map(rooms_of).collect(),
+            RoomsOf: |query| {
+                let mut all: Vec<Vec<MemberRoom>> = query.users.iter().map(rooms_of).collect();
+                for (rooms, after) in all.iter_mut().zip(&query.counted_after) {
+                    rooms.iter_mut().filter(|it| !it.is_lively(*after)).for_each(|it| it.unread = None);
+                }
+                all
+            },
             ReadRoster: |_| {
                 let mut roster = Roster::default();
                 let deltas = here().flat_map(|body| &body.deltas);
