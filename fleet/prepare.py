@@ -165,7 +165,7 @@ def shape(workload: Table) -> list[Any]:
 
     population, servers = workload["population"], workload["remotes"].get("servers")
     rooms = [[*map(it.get, ROOM_KEYS), of_forks(it.get("forks"))] for it in workload["rooms"]]
-    people = [*map(population.get, POPULATION_KEYS), len(population["clients"])]
+    people = [*map(population.get, POPULATION_KEYS), population["clients"]]
     return [*people, servers, rooms, workload.get("age_s", 0)]
 
 

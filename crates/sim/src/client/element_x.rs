@@ -102,11 +102,18 @@ impl RoomList {
         let Response { lists } = serde_json::from_str(response).context("the list has no count")?;
         let is_short = self.range < lists.all_rooms.count;
         if is_short {
-            let wider = (self.range / RANGE_STEP + 1) * RANGE_STEP;
-            self.body = self.body.replacen(&Self::range(self.range), &Self::range(wider), 1);
-            self.range = wider;
+            self.widen((self.range / RANGE_STEP + 1) * RANGE_STEP);
         }
         Ok(is_short)
+    }
+
+    pub fn width(&self) -> usize {
+        self.range
+    }
+
+    pub fn widen(&mut self, width: usize) {
+        self.body = self.body.replacen(&Self::range(self.range), &Self::range(width), 1);
+        self.range = width;
     }
 }
 

@@ -2,16 +2,21 @@
 //!
 //! Nobody polls meanwhile, and the messages have no stamp, so a later run does not count them.
 
+use std::sync::Arc;
+
 use anyhow::Result;
+use rand::seq::SliceRandom;
 use serde_json::json;
 
 use super::{
+    poller::Poller,
+    saved::Bookmarks,
     threads,
     world::{World, each},
     writer::content_of,
 };
 use crate::{
-    checks::SignalKind,
+    checks::{Role, SignalKind},
     escape,
     stamp::{Mark, Stamp},
     workload::{Action, Write},
@@ -30,6 +35,20 @@ pub async fn age(world: &World) -> Result<()> {
         (*room.latest.lock(), *room.thread_root.lock()) = (None, None);
     }
     Ok(())
+}
+
+/// A world with a past has devices that have synced before. Audited ones must see all state
+/// themselves, so they make their initial syncs in each run.
+pub async fn sync_devices(world: &Arc<World>) -> Result<Bookmarks> {
+    let mut seats = world.seats();
+    seats.retain(|seat| seat.role == Role::Counted);
+    seats.shuffle(&mut rand::rng());
+    let syncs = seats.into_iter().map(async |seat| {
+        let access_token = seat.device.access_token.clone();
+        let pollers = tokio::spawn(Poller::start_all(world.clone(), seat)).await??;
+        Ok((access_token, pollers.into_iter().map(Poller::into_bookmark).collect()))
+    });
+    Ok(each(&world.plan, syncs).await?.into_iter().collect())
 }
 
 async fn perform(world: &World, write: Write) -> Result<()> {

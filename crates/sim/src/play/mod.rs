@@ -39,7 +39,7 @@ use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::Mutex;
 use poller::{Poller, Seat};
 use rand::seq::SliceRandom;
-use saved::SavedWorld;
+use saved::{Bookmarks, SavedWorld};
 use side::Side;
 use target::Target;
 use tokio::{
@@ -82,9 +82,15 @@ pub async fn save_world(plan: Plan, args: &RunArgs, file: &Path) -> Result<()> {
     say(began, "Making accounts");
     let world = Arc::new(World::register(plan, &name, homeserver).await?);
     let actors = side.make_rooms(&world, &barrier, |progress| say(began, progress)).await?;
+    let mut bookmarks = Bookmarks::new();
+    if world.plan.workload.age_s.0 > 0.0 {
+        say(began, "Giving the devices their tokens");
+        bookmarks = ageing::sync_devices(&world).await?;
+        barrier.meet("synced").await?;
+    }
     say(began, "Saving the world");
     let forked = actors.into_iter().map(Actor::saved).collect::<Result<_>>()?;
-    world.saved(side.keys.clone(), forked).write(file)
+    SavedWorld { bookmarks, ..world.saved(side.keys.clone(), forked) }.write(file)
 }
 
 async fn with_admin(target: &Target, args: &RunArgs) -> Result<Homeserver> {
@@ -116,6 +122,7 @@ pub async fn run(mut plan: Plan, args: &RunArgs) -> Result<Outcome> {
 
     let keys = saved.as_mut().map(|saved| std::mem::take(&mut saved.remote_keys));
     let forked = saved.as_mut().map(|saved| std::mem::take(&mut saved.forked));
+    let bookmarks = saved.as_mut().map(|saved| std::mem::take(&mut saved.bookmarks));
     let side = Side::start(&plan, keys).await?;
     let mut target = Target::open(plan.workload.target.get_ref(), &side).await?;
 
@@ -142,7 +149,8 @@ pub async fn run(mut plan: Plan, args: &RunArgs) -> Result<Outcome> {
         });
         let barrier = Barrier::new(&homeserver, &name, slice, roll.clone()).await?;
         let (played, target) = (world.clone(), &mut target);
-        let conductor = Conductor { world, forked, barrier, roll, target, side: &side, began };
+        let bookmarks = bookmarks.unwrap_or_default();
+        let conductor = Conductor { world, forked, bookmarks, barrier, roll, target, side: &side, began };
         if args.slice.is_none() {
             return conductor.conduct().await;
         }
@@ -181,6 +189,7 @@ struct Conductor<'a> {
     world: Arc<World>,
     /// `None` unless the world was saved.
     forked: Option<Vec<SavedRoom>>,
+    bookmarks: Bookmarks,
     barrier: Barrier,
     roll: Arc<Roll>,
     target: &'a mut Target,
@@ -295,11 +304,14 @@ impl Conductor<'_> {
     ) -> Result<(JoinSet<Result<()>>, Vec<oneshot::Sender<()>>)> {
         let world = &self.world;
         let mut seats = world.seats();
+        for seat in seats.iter_mut().filter(|seat| seat.role == Role::Counted) {
+            seat.bookmarks = self.bookmarks.get(&seat.device.access_token).cloned().unwrap_or_default();
+        }
         for Actor { index: room, cast, .. } in actors {
             for (nth, device) in cast.exposed.iter().enumerate() {
                 let (device, kind) = (device.clone(), world.plan.client_kind(room + nth));
                 let (role, inbox, rooms) = (Role::Exposed, Arc::default(), vec![*room]);
-                seats.push(Seat { device, kind, role, inbox, rooms });
+                seats.push(Seat { device, kind, role, inbox, rooms, bookmarks: Vec::new() });
             }
         }
         // Neighbours share rooms, and would all wait for the same stores.

@@ -6,7 +6,7 @@ use anyhow::{Context, Result, bail, ensure};
 use futures::future::try_join_all;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use serde::Deserialize;
+use serde::{Deserialize, Serialize};
 use serde_json::{json, value::RawValue};
 use tokio::{
     sync::oneshot,
@@ -52,6 +52,15 @@ pub struct Seat {
     pub role: Role,
     pub inbox: Arc<Mutex<Stream>>,
     pub rooms: Vec<usize>,
+    /// For each connection, unless the device begins with an initial sync.
+    pub bookmarks: Vec<Bookmark>,
+}
+
+/// Where an initial sync has left a connection.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Bookmark {
+    since: Option<String>,
+    list_width: usize,
 }
 
 impl Seat {
@@ -84,15 +93,15 @@ pub struct Poller {
 }
 
 impl Poller {
-    /// Makes the initial sync on each of the device's connections.
+    /// Makes the first sync on each of the device's connections.
     pub async fn start_all(world: Arc<World>, seat: Seat) -> Result<Vec<Self>> {
-        let start = |&carries| Self::start(world.clone(), &seat, carries);
-        let pollers = try_join_all(Carries::of(seat.kind).iter().map(start)).await?;
+        let start = |(nth, &carries)| Self::start(world.clone(), &seat, carries, seat.bookmarks.get(nth));
+        let pollers = try_join_all(Carries::of(seat.kind).iter().enumerate().map(start)).await?;
         world.stats.local().count(Counter::Devices, 1);
         Ok(pollers)
     }
 
-    async fn start(world: Arc<World>, seat: &Seat, carries: Carries) -> Result<Self> {
+    async fn start(world: Arc<World>, seat: &Seat, carries: Carries, bookmark: Option<&Bookmark>) -> Result<Self> {
         let (device, kind) = (seat.device.clone(), seat.kind);
         let mut follower =
             Follower::new(&device.user_id, kind, seat.role, carries, seat.inbox.clone());
@@ -116,11 +125,20 @@ impl Poller {
             room_list,
             since,
         };
+        if let Some(Bookmark { since, list_width }) = bookmark {
+            (poller.since, poller.follower.is_partial) = (since.clone(), false);
+            poller.room_list.iter_mut().for_each(|list| list.widen(*list_width));
+            ensure!(poller.sync(false).await? != Step::Refused, "a saved token was refused");
+        }
         while poller.since.is_none() || poller.follower.is_partial {
             ensure!(poller.sync(false).await? != Step::Refused, "a growing list was refused");
         }
         poller.path = sync_path(&poller.device, kind, INCREMENTAL_LIMIT);
         Ok(poller)
+    }
+
+    pub fn into_bookmark(self) -> Bookmark {
+        Bookmark { since: self.since, list_width: self.room_list.map_or(0, |list| list.width()) }
     }
 
     /// Polls until told to stop, then catches up and checks that nothing is missing.

@@ -2,12 +2,12 @@
 //! set up only once. Each run then plays on a fresh copy of that server's data.
 //! The remote servers' keys and their record of the forked rooms are saved too.
 
-use std::{fs, num::NonZeroUsize, path::Path};
+use std::{collections::HashMap, fs, num::NonZeroUsize, path::Path};
 
 use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
-use super::forks::SavedRoom;
+use super::{forks::SavedRoom, poller::Bookmark};
 use crate::{Device, Homeserver, cli::RunArgs, remote::SigningKey, workload::Plan};
 
 #[derive(Serialize, Deserialize)]
@@ -23,7 +23,12 @@ pub struct SavedWorld {
     /// Both are empty, except in the first slice.
     pub remote_keys: Vec<SigningKey>,
     pub forked: Vec<SavedRoom>,
+    #[serde(default)]
+    pub bookmarks: Bookmarks,
 }
+
+/// By access token.
+pub type Bookmarks = HashMap<String, Vec<Bookmark>>;
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Session {

@@ -193,6 +193,7 @@ impl World {
             room_ids: self.rooms.0.iter().map(|room| room.as_ref()?.id.get().cloned()).collect(),
             remote_keys,
             forked,
+            bookmarks: Default::default(),
             visitors: self.visitors.clone(),
             polls_by_shard: self.plan.population().polls_by_shard,
             block: self.plan.block.try_into().expect("a block holds an account"),
@@ -302,7 +303,8 @@ impl World {
             for (number, device) in self.plan.devices(account).zip(sessions) {
                 let role = if self.plan.is_audited(number) { Role::Audited } else { Role::Counted };
                 let (kind, device) = (self.plan.client_kind(number), device.clone());
-                seats.push(Seat { device, kind, role, inbox: inbox.clone(), rooms: rooms.clone() });
+                let (inbox, rooms, bookmarks) = (inbox.clone(), rooms.clone(), Vec::new());
+seats.push(Seat { device, kind, role, inbox, rooms, bookmarks });
             }
         }
         seats
