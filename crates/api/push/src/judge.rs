@@ -4,19 +4,11 @@ use std::sync::Arc;
 
 use halyard_answer::Settings;
 use halyard_budget::contain;
-use halyard_model::{AccountData, Event, MEMBER, StateKey};
+use halyard_model::{AccountData, Event, MEMBER};
 use halyard_protocol::push::Badge;
 use halyard_rules::{Effort, PUSH_RULES, PushRules, Subject, display_name};
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, UserId, push::Action};
 use serde_json::{Map, Value, json};
-
-/// The state that a [`Scene`] of this event needs, besides its user's member event.
-pub fn keys(event: &Event) -> Vec<StateKey> {
-    let kinds = ["m.room.create", "m.room.power_levels", "m.room.name", "m.room.canonical_alias"];
-    let mut keys = Vec::from(kinds.map(|kind| StateKey::new(kind, "")));
-    keys.push(StateKey::member(&*event.sender));
-    keys
-}
 
 /// `None` if that takes more than `effort`.
 pub fn notifications(scenes: &[Scene], effort: &Effort) -> Option<Vec<Notification>> {

@@ -2,10 +2,7 @@
 
 use std::{collections::HashSet, convert::identity, sync::Arc, time::Duration};
 
-use futures::{
-    FutureExt,
-    future::{try_join, try_join_all},
-};
+use futures::FutureExt;
 use halyard_answer::Viewer;
 use halyard_model::{
     Cursor, Epoch, Error, Frontier, Hint, Json, Membership, PartitionId, Position, Result, StateKey,
@@ -13,18 +10,18 @@ use halyard_model::{
 use halyard_protocol::{
     At,
     accounts::LoadAccounts,
-    history::{Entry, ReadChanges, ReadEvent, ReadState, ReadTimeline},
-    push::{AdvancePusher, Badge, DropPusher, NotePushFailing, PusherId, ReadPusher, StoredPusher},
+    history::{Entry, ReadEvent, ReadState, ReadTimeline},
+    push::{AdvancePusher, Badge, DropPusher, NotePushFailing, PusherId, ReadPusher, ReadSurroundings, ReadToPush, StoredPusher, Surroundings},
 };
 use halyard_rules::Effort;
-use ruma::OwnedRoomId;
+use ruma::{OwnedEventId, OwnedRoomId};
 use serde_json::Value;
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
     badge::{PAUSE_AFTER_FAILURE, Shares},
     judge::{self, Notification, Rules, Scene},
-    registry::{DueRooms, Span, Watcher},
+    registry::{Due, DueRooms, Span, Watcher},
     shared::{RETRY_PAUSE, Shared},
 };
 
@@ -52,6 +49,8 @@ struct Task<'a> {
     memberships_since: Position,
     /// Nor has their account.
     account_since: Position,
+    /// The pusher, if it has been read since then.
+    stored: Option<StoredPusher>,
     save_by: Option<Instant>,
     shares: Shares,
     /// What the gateway was last told, as far as this task knows.
@@ -101,6 +100,7 @@ impl<'a> Task<'a> {
             rooms: Vec::new(),
             memberships_since: noted,
             account_since: noted,
+            stored: None,
             save_by: (epoch != Some(log.epoch)).then(Instant::now),
             shares: Shares::default(),
             told: Badge::default(),
@@ -158,7 +158,7 @@ impl<'a> Task<'a> {
         due.rooms.0.into_iter().for_each(|(room, span)| rooms.add(room, span));
         let mut may_fall = due.account || !due.memberships.is_empty();
         if due.account {
-            self.account_since = frontier.position;
+            (self.account_since, self.stored) = (frontier.position, None);
         }
         if !due.memberships.is_empty() {
             self.memberships_since = frontier.position;
@@ -269,70 +269,67 @@ impl<'a> Task<'a> {
         let recall = &shared.recall;
         let place = shared.place_to_read(room.as_str()).await;
         let viewer = Viewer { user, memberships }.upto(frontier.position);
-        let state = |since, at, keys| {
+        let at = self.memberships_since;
+        let own_member = || {
             let query = ReadState {
                 room: room.clone(),
                 at,
                 non_members: false,
                 members: false,
-                keys,
+                keys: vec![StateKey::member(user)],
                 deleted: false,
             };
-            recall.read((frontier, since), room.as_str(), query, |state| state.events)
+            recall.read((frontier, at), room.as_str(), query, |state| state.events)
         };
-        let own_since = self.memberships_since;
-        let own_member = || state(own_since, own_since, vec![StateKey::member(user)]);
 
         let (mut events, mut next) = (Vec::new(), None);
         let joined = stay_after(viewer, after.position).map(Cursor::start_of);
         let before = Cursor::end_of(upto);
         if let Some(after) = joined.map(|it| it.max(after)).filter(|after| *after < before) {
-            let query = ReadTimeline {
+            let query = ReadToPush(ReadTimeline {
                 room: room.clone(),
                 after,
                 before,
                 backwards: false,
                 limit: EVENTS_A_PAGE,
-            };
-            let page = recall.read((frontier, upto), room.as_str(), query, identity).await?;
+            });
+            let (page, around) = &*recall.read((frontier, upto), room.as_str(), query, identity).await?;
             next = page.entries.last().filter(|_| page.more).map(|last| last.cursor);
-            let is_news = |entry: &&Entry| {
+            let is_news = |(entry, _): &(&Entry, _)| {
                 !entry.event.backfill
                     && viewer.membership_at(entry.cursor.position) == Some(Membership::Join)
                     && viewer.can_see(entry)
             };
-            let news = page.entries.iter().filter(is_news);
-            events.extend(news.map(|entry| (entry.cursor.position, entry.event.event.clone())));
+            let news = page.entries.iter().zip(around).filter(is_news);
+            events.extend(news.map(|(entry, around)| (entry.event.event.clone(), around.clone())));
         }
         let invite = viewer
             .memberships
             .last()
             .filter(|last| last.value == Some(Membership::Invite) && last.position > self.cursor);
         if let Some(invite) = invite.filter(|_| next.is_none()) {
-            events.extend(own_member().await?.iter().map(|event| (invite.position, event.clone())));
+            for event in own_member().await?.iter() {
+let (at, sender) = (invite.position, event.sender.clone());
+let query = ReadSurroundings { room: room.clone(), at, sender };
+let around = recall.read((frontier, upto), room.as_str(), query, identity).await?;
+events.push((event.clone(), Arc::unwrap_or_clone(around)));
+}
         }
-        events.retain(|(_, event)| {
+        events.retain(|(event, _)| {
             event.sender != *user && event.unsigned.redacted_because.is_none()
         });
         if events.is_empty() {
             return Ok((Vec::new(), next));
         }
 
-        let rooms_then = events.iter().map(|&(at, ref event)| {
-            let totals = ReadChanges { room: room.clone(), after: at, upto: at };
-            let totals = recall.read((frontier, at), room.as_str(), totals, |it| it.totals);
-            try_join(totals, state(upto, at, judge::keys(event)))
-        });
-        let (rules, own, rooms_then) =
-            futures::try_join!(self.rules(frontier), own_member(), try_join_all(rooms_then))?;
-        let scenes =
-            events.into_iter().zip(rooms_then).map(|((_, event), (totals, state))| Scene {
+        let (rules, own) = futures::try_join!(self.rules(frontier), own_member())?;
+        let scenes = events.into_iter().map(|(event, Surroundings { joined, state })| Scene {
                 event,
                 user: user.clone(),
                 room: room.clone(),
-                joined: totals.joined,
+                joined,
                 rules: rules.clone(),
-                state: own.iter().chain(&*state).cloned().collect(),
+                state: own.iter().chain(&state).cloned().collect(),
             });
         let scenes: Arc<[Scene]> = scenes.collect();
         bring_forward(&mut self.save_by, SAVE_SILENT_WITHIN);
@@ -354,10 +351,9 @@ impl<'a> Task<'a> {
         let (ctx, sending) = (&self.shared.ctx, &self.shared.sending);
         let (mut pause, mut awaited) = (RETRY_PAUSE, None);
         loop {
-            // Nothing waits between these reads and the call, so it heeds all that was acknowledged.
-            let (stored, is_redacted) =
-                futures::try_join!(self.current(), self.is_redacted(notification))?;
-            let Some(StoredPusher { pusher, is_locked, failing_for, .. }) = stored else {
+            // Nothing waits between this and the call, so it heeds all that was acknowledged.
+            let is_redacted = self.look_again(notification).await?;
+            let Some(StoredPusher { pusher, is_locked, failing_for, .. }) = self.stored.clone() else {
                 return Ok(false);
             };
             if is_locked || is_redacted {
@@ -408,13 +404,33 @@ impl<'a> Task<'a> {
     }
 
     /// If this is lost, giving up comes a little later, or the next success makes up for it.
-    async fn note_failing(&self, failing_for: Duration) {
+    async fn note_failing(&mut self, failing_for: Duration) {
+        self.stored = None;
         let note = NotePushFailing { id: self.id.clone(), since: self.since, failing_for };
         _ = self.shared.ctx.cluster.write(note).await;
     }
 
-    async fn is_redacted(&self, notification: &Notification) -> Result<bool> {
-        let Some((room, event)) = &notification.about else { return Ok(false) };
+    /// Brings the stored pusher up to date, and says whether the event has been redacted. Each is read
+    /// only if a record has named the account, or the room, since this round began.
+    async fn look_again(&mut self, Notification { about, .. }: &Notification) -> Result<bool> {
+        let fence = self.shared.ctx.feed.fresh().await?;
+        // The same batch of records has woken the registry.
+        tokio::task::yield_now().await;
+        let is_due = |what: &dyn Fn(&Due) -> bool| {
+            self.shared.registry.lock().may_be_due(self.watcher, &fence, what)
+        };
+        let about = about.as_ref().filter(|(room, _)| {
+            is_due(&|due| due.rooms.0.contains_key(&Hint::of(room.as_str())))
+        });
+        let known = self.stored.take().filter(|_| !is_due(&|due| due.account));
+        let stored = async { if known.is_some() { Ok(known) } else { self.current().await } };
+        let is_redacted;
+        (self.stored, is_redacted) = futures::try_join!(stored, self.is_redacted(about))?;
+        Ok(is_redacted)
+    }
+
+    async fn is_redacted(&self, about: Option<&(OwnedRoomId, OwnedEventId)>) -> Result<bool> {
+        let Some((room, event)) = about else { return Ok(false) };
         let query = ReadEvent { room: room.clone(), event: event.clone() };
         let found = self.shared.ctx.read(query).await?;
         Ok(found.is_some_and(|entry| entry.event.event.unsigned.redacted_because.is_some()))

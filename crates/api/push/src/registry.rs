@@ -113,6 +113,12 @@ impl Registry {
         (std::mem::take(&mut watcher.due.lock()), self.frontier.clone())
     }
 
+    /// Up to `fence`.
+    pub fn may_be_due(&self, watcher: &Watcher, fence: &Frontier, what: impl Fn(&Due) -> bool) -> bool {
+        let is_level = self.frontier.epoch == fence.epoch && self.frontier.position >= fence.position;
+        !is_level || what(&watcher.due.lock())
+    }
+
     pub fn take_in(&mut self, update: Update) {
         let batch = match update {
             Update::Batch(batch) => batch,

@@ -25,13 +25,15 @@ pub enum AccountChange {
     KeysChanged,
     /// An operator has locked the account, or unlocked it.
     Locked(bool),
+    /// A pusher was set or deleted.
+    Pushers,
 }
 
 impl AccountChange {
     pub fn bears_on_sessions(&self) -> bool {
         match self {
             Self::SessionStarted(_) | Self::SessionEnded(_) | Self::Locked(_) => true,
-            Self::Data(_) | Self::ToDevice(..) | Self::KeyCounts(..) | Self::KeysChanged => false,
+            Self::Data(_) | Self::ToDevice(..) | Self::KeyCounts(..) | Self::KeysChanged | Self::Pushers => false,
         }
     }
 }

@@ -3,7 +3,7 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use halyard_model::{AccountWatch, ClusterMap, CountingRules, Epoch, Hint, Json, Position, Watch};
+use halyard_model::{AccountWatch, ClusterMap, CountingRules, Epoch, Event, Hint, Json, Position, Watch};
 use halyard_wire::Message;
 use ruma::{OwnedDeviceId, OwnedRoomId, OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     At,
     accounts::Likeness,
+    history::{Page, ReadTimeline},
     request,
     tasks::{Duty, Slot, TaskId},
 };
@@ -135,6 +136,27 @@ impl TaskId for PusherId {
     fn slot(&self, _: &ClusterMap) -> Slot {
         push_slot(&self.user)
     }
+}
+
+/// A page of a timeline, and the surroundings of each of its events.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadToPush(pub ReadTimeline);
+request!(Query ReadToPush -> (Page, Vec<Surroundings>));
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadSurroundings {
+    pub room: OwnedRoomId,
+    pub at: Position,
+    pub sender: OwnedUserId,
+}
+request!(Query ReadSurroundings -> Surroundings);
+
+/// What rules and notifications need of an event's room, as it was then.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Surroundings {
+    pub joined: u32,
+    /// Its creation, power levels, name and alias, and the sender's member event.
+    pub state: Vec<Arc<Event>>,
 }
 
 /// A room's share of the `counts` in a member's notifications.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use halyard_model::{Error, Result};
+use halyard_model::{AccountChange, Error, Result};
 use halyard_partition::{Builder, Job, Table, TableNo, Txn, View};
 use halyard_protocol::push::{
     AdvancePusher, DropPusher, FindPushers, ListPushers, NotePushFailing, Pusher, PusherId,
@@ -63,6 +63,7 @@ fn set(txn: &mut Txn, SetPusher { id, pusher }: SetPusher) -> Result<()> {
         return Ok(());
     };
     devices::find(txn, &id.user, &pusher.device)?;
+    txn.publish_account(&id.user, AccountChange::Pushers);
     if let Some(Pusher { since, cursor, .. }) = PUSHERS.get(txn, key) {
         PUSHERS.put(txn, key, &Pusher { since, cursor, ..pusher });
         FAILING.delete(txn, key);
@@ -85,6 +86,7 @@ fn delete(txn: &mut Txn, id: PusherId) {
         CURSOR_EPOCHS.delete(txn, (&id.user, &id.app, &id.key));
         FAILING.delete(txn, (&id.user, &id.app, &id.key));
         PUSH_KEYS.delete(txn, (&id.app, &id.key, &id.user));
+        txn.publish_account(&id.user, AccountChange::Pushers);
         txn.enqueue(&AnnouncePusher(id));
     }
 }

@@ -24,6 +24,7 @@ mod old_alerts;
 mod people;
 mod previews;
 mod purging;
+mod pushing;
 mod receipts;
 mod rekeyed;
 mod relations;
@@ -93,6 +94,8 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
         .quick_query(members::room_of)
         .quick_query(members::read_heroes)
         .quick_query(members::read_servers)
+        .quick_query(pushing::read)
+        .quick_query(pushing::read_surroundings)
         .quick_query(receipts::read)
         .quick_query(state::read_state)
         .quick_query(state::read_present)

@@ -155,6 +155,7 @@ impl Account {
             }
             AccountChange::KeysChanged => self.keys_changed = position,
             AccountChange::Locked(is_locked) => self.is_locked = *is_locked,
+            AccountChange::Pushers => {}
         }
     }
 

@@ -330,6 +330,7 @@ impl History {
                 AccountChange::Data(_) => account.data_changed = position,
                 AccountChange::KeysChanged => account.keys_changed = position,
                 AccountChange::Locked(is_locked) => account.is_locked = *is_locked,
+            AccountChange::Pushers => {}
             }
         }
         let data = self.data(user, now).map(|data| data.value);
