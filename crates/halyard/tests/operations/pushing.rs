@@ -1,4 +1,4 @@
-//! Push across a recovery, with the sync node left running.
+//! Push on a cluster: across a recovery, with the sync node left running, and what it costs.
 
 use std::{
     collections::BTreeSet,
@@ -123,4 +123,29 @@ async fn so_is_one_that_waited_and_that_forcing_orders_again() -> Result<()> {
         Ok(())
     };
     timeout(PATIENCE, await_push).await?
+}
+
+#[tokio::test]
+async fn a_push_reads_its_event_and_its_badge_and_little_else() -> Result<()> {
+    const PUSHES: usize = 40;
+    const READS: [&str; 6] =
+        ["ReadToPush", "CountBadge", "ReadPusher", "ReadEvent", "ReadState", "ReadTimeline"];
+    let (site, mut taken) = site_with_gateway(Arc::default()).await?;
+    let (ann, bob) =
+        (site.homeserver.register("ann").await?, site.homeserver.register("bob").await?);
+    let room = bob.join(&ann.create_room(json!({ "preset": "public_chat" })).await?).await?;
+    set_pusher(&bob).await?;
+    for _ in 0..PUSHES {
+        let event = ann.say(&room, "hello").await?;
+        let pushed = timeout(PATIENCE, taken.recv()).await?.context("a push")?;
+        assert_eq!(pushed["notification"]["event_id"], event);
+    }
+    let metrics = site.metrics(NODES[1]).await?;
+    let is_counted = |line: &&str| {
+        line.contains("_count{") && READS.iter().any(|it| line.contains(&format!("Query.{it}\"")))
+    };
+    let counts = metrics.lines().filter(is_counted).filter_map(|line| line.rsplit(' ').next());
+    let reads = counts.map(str::parse::<usize>).sum::<Result<usize, _>>()?;
+    assert!((2 * PUSHES..3 * PUSHES).contains(&reads), "{reads} reads");
+    Ok(())
 }

@@ -316,3 +316,13 @@ fn each_reply_counts_in_its_thread_however_many_follow_and_a_load_reads_none_of_
     let loaded = room.0.bytes_read(RoomsOf::counted([(user("bob"), Default::default())]));
     assert!(loaded < 5000, "a load reads {loaded} bytes");
 }
+
+#[test]
+fn a_load_counts_a_room_only_if_it_has_changed_since_the_token() {
+    let mut room = Room::with(&["ann", "bob"]);
+    room.send([message("hello", "ann", json!({}))]);
+    let tokens = [room.0.position().previous(), room.0.position()];
+    let loaded = room.0.read(RoomsOf::counted(tokens.map(|it| (user("bob"), it)))).unwrap();
+    let counts = loaded.iter().map(|rooms| Some(rooms[0].unread.as_ref()?.total().notifications));
+    assert_eq!(Vec::from_iter(counts), [Some(1), None]);
+}

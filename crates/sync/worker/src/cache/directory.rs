@@ -193,3 +193,17 @@ impl<T> ByHint<T> {
         self.0.values().flatten()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_bucket_hides_no_rooms_record_and_one_busy_room_touches_no_other() {
+        let mut bucket = Touch { room: Hint(0), position: Position(1), of_others: Position(1) };
+        for (room, position, bounds) in [(1, 2, [1, 2, 1]), (1, 3, [1, 3, 1]), (2, 4, [3, 3, 4])] {
+            bucket = bucket.then(Hint(room), Position(position));
+            assert_eq!([0, 1, 2].map(|room| bucket.bound_for(Hint(room)).0), bounds);
+        }
+    }
+}

@@ -8,7 +8,7 @@ use halyard_model::StateKey;
 use serde_json::json;
 use tokio::time::sleep;
 
-use crate::{client::*, world::*};
+use crate::{client::*, counter::Counter, world::*};
 
 /// A name whose room and user are both on the partition of `owner`, or both off it.
 pub fn name_near(world: &World, owner: &str, is_near: bool) -> String {
@@ -200,4 +200,32 @@ async fn a_count_that_a_message_overtook_is_brought_forward_if_the_room_is_follo
     let unread = &answer["rooms"]["join"][room("r").as_str()]["unread_notifications"];
     assert_eq!(unread["notification_count"], 2);
     assert_eq!(count_reads(&world, "Query.CountUnread"), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_returning_devices_quiet_rooms_are_counted_when_they_speak_or_else_later() {
+    let world = World::new();
+    world.lock().history.counter = Some(Counter::new());
+    world.lock().read_ahead_delay = Some(Duration::from_millis(300));
+    let mut ann = Client::new(&world, "ann");
+    for name in ["changed", "large", "soon", "late"] {
+        world.send(name, [member("bob", "join"), member("ann", "join")]);
+        world.send(name, [message("bob", "first")]);
+    }
+    world.send("large", (0..300).map(|n| member(&format!("m{n}"), "join")));
+    ann.sync(&world.worker()).await;
+    world.send("changed", [member("cara", "join")]);
+
+    let worker = world.worker();
+    ann.sync(&worker).await;
+    ann.timeout = POLL;
+    for (name, pause, reads) in [("changed", 0, 0), ("large", 0, 0), ("soon", 0, 1), ("late", 25, 1)] {
+        let speak = async {
+            sleep(Duration::from_secs(pause)).await;
+            world.send(name, [message("bob", "second")]);
+        };
+        let (response, ()) = tokio::join!(ann.sync(&worker), speak);
+        assert_eq!(joined(&response, name)["unread_notifications"]["notification_count"], 2);
+        assert_eq!(count_reads(&world, "Query.CountUnread"), reads, "after {name}");
+    }
 }
