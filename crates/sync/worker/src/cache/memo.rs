@@ -146,14 +146,13 @@ impl Memo {
         self.0.weight()
     }
 
-    /// Of the entries up to a weight, drops those that have not been used since a call last passed
-    /// them, down to its resting size.
-    pub async fn shrink(&self, heaviest: usize) {
+    /// Drops what has not been used since the last call, down to its resting size.
+    pub async fn shrink(&self) {
         for (key, held) in self.0.iter() {
             if self.bytes() <= self.0.capacity() / RESTING_PART {
                 return;
             }
-            if held.weight <= heaviest && !held.is_used.swap(false, Relaxed) {
+            if !held.is_used.swap(false, Relaxed) {
                 self.0.remove(&key);
             }
             tokio::task::consume_budget().await;
@@ -209,13 +208,11 @@ mod tests {
         let memo = Memo::new(BYTES);
         (0..1000).for_each(|nth| memo.insert(Key::Sought(nth), Arc::new(nth), 10_000));
         let full = memo.bytes();
-        memo.shrink(10_000).await;
+        memo.shrink().await;
         assert_eq!(memo.bytes(), full, "all of it was just used");
         let in_use = || (0..1000).step_by(20).filter_map(|nth| memo.get::<u64>(&Key::Sought(nth)));
         assert_eq!(in_use().count(), 50);
-        memo.shrink(9999).await;
-        assert_eq!(memo.bytes(), full, "all of it is heavier");
-        memo.shrink(10_000).await;
+        memo.shrink().await;
         assert_eq!(in_use().count(), 50);
         assert!((BYTES / 17..=BYTES / RESTING_PART).contains(&memo.bytes()), "{}", memo.bytes());
     }

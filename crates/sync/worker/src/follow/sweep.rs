@@ -24,8 +24,7 @@ const SWEEP: Duration = Duration::from_secs(2);
 const SWEEPS_KEPT: usize = 15;
 /// Users hold little that ages, and visiting them all empties the processor's caches.
 const SWEEPS_PER_USER_SWEEP: u64 = 5;
-/// What is lighter is soon read again, and a crowd of first syncs would fill the memo with it.
-const LIGHT_READ: usize = 128 << 10;
+const MEMO_SWEEP: Duration = Duration::from_secs(30);
 /// A user with no request for five minutes is dropped.
 const IDLE_SWEEPS: u64 = 150;
 
@@ -82,9 +81,9 @@ async fn end_typing<B: Backend>(shared: &Shared<B>) {
 }
 
 async fn shrink_memo<B>(shared: &Shared<B>) {
-    for heaviest in std::iter::repeat_n(LIGHT_READ, SWEEPS_KEPT).chain([usize::MAX]).cycle() {
-        sleep(SWEEP).await;
-        shared.memo.shrink(heaviest).await;
+    loop {
+        sleep(MEMO_SWEEP).await;
+        shared.memo.shrink().await;
         metrics::gauge!("halyard_sync_memo_bytes").set(shared.memo.bytes() as f64);
     }
 }
