@@ -114,7 +114,8 @@ impl<'a> Task<'a> {
         Ok(true)
     }
 
-    /// Reads those of `partitions` again, and adds to `due` the ones that were not watched before.
+    /// Reads those of `partitions` again, and adds to `due` the rooms that were not watched before,
+    /// unless they have not changed since the cursor.
     async fn load_rooms(
         &mut self,
         log: &Frontier,
@@ -126,7 +127,7 @@ impl<'a> Task<'a> {
         let feed = &self.shared.ctx.feed;
         let is_due = |id| feed.current().map.ancestry(id).any(|id| partitions.contains(&id));
         let read = self.shared.ctx.worker.rooms_on(&self.id.user, |id| is_due(*id)).await?;
-        let known: HashSet<_> = self.rooms.iter().map(|it| it.hint).collect();
+        let known: HashSet<_> = self.rooms.iter().map(|it| it.room.clone()).collect();
         self.rooms.retain(|it| !is_due(log.map.partition_of(it.room.as_str())));
         self.rooms.extend(read.into_iter().map(|it| {
             let hint = Hint::of(it.room.as_str());
@@ -143,9 +144,21 @@ impl<'a> Task<'a> {
         };
         self.shares.set_rooms(self.rooms.iter().filter(is_joined).map(|it| &*it.room));
         let hints = self.rooms.iter().map(|it| it.hint);
-        let watched = hints.clone().chain([Hint::of(self.id.user.as_str())]).collect();
+        let watched = hints.chain([Hint::of(self.id.user.as_str())]).collect();
         self.shared.registry.lock().watch(self.watcher, watched);
-        hints.filter(|hint| !known.contains(hint)).for_each(|hint| due.add(hint, Span::ALL));
+        let mut new = Vec::from_iter(self.rooms.iter().filter(|it| !known.contains(&it.room)));
+        if new.len() > 1 {
+            // Only a read that follows the watching covers all that went unnoted.
+            let read = self.shared.ctx.worker.rooms_on(&self.id.user, |id| is_due(*id)).await?;
+            let quiet = read.iter().filter(|it| it.latest.position <= self.cursor);
+            let quiet: HashSet<_> = quiet.map(|it| &it.room).collect();
+            new.retain(|it| !quiet.contains(&it.room));
+        }
+        for room in new {
+            // This round ends before the watching began, so the next one reads it too.
+            due.add(room.hint, Span::ALL);
+            self.watcher.note(|due| due.rooms.add(room.hint, Span::ALL));
+        }
         Ok(())
     }
 

@@ -52,7 +52,7 @@ pub struct Watcher {
 }
 
 impl Watcher {
-    fn note(&self, change: impl FnOnce(&mut Due)) {
+    pub fn note(&self, change: impl FnOnce(&mut Due)) {
         change(&mut self.due.lock());
         self.wake.notify_one();
     }
@@ -90,7 +90,7 @@ impl Registry {
         }
     }
 
-    /// Each new hint is due, since its records up to now went unnoted. Returns how far that is.
+    /// Returns the position up to which the new hints' records went unnoted.
     pub fn watch(&mut self, watcher: &Arc<Watcher>, hints: HashSet<Hint>) -> Position {
         let mut known = watcher.hints.lock();
         for gone in known.difference(&hints) {
@@ -102,7 +102,6 @@ impl Registry {
         }
         for new in hints.difference(&known) {
             self.by_hint.entry(*new).or_default().push(watcher.clone());
-            watcher.note(|due| due.rooms.add(*new, Span::ALL));
         }
         *known = hints;
         self.frontier.position
