@@ -90,6 +90,12 @@ def stop(args: Namespace) -> int:
     return 0
 
 
+def copy_or_link(source: str, copy: str) -> None:
+    """The files of rows never change, so a play can share them with its world."""
+    is_of_rows = Path(source).parent.name in ("tables", "blobs")
+    os.link(source, copy) if is_of_rows else shutil.copy2(source, copy)
+
+
 class Part:
     """The stages. A subclass says what its kind of machine does in each."""
 
@@ -255,7 +261,7 @@ class NodePart(Part):
         if self.keeps_world and self.layout.spends_world:
             self.world.rename(self.node.data)
         elif self.keeps_world:
-            subprocess.run(["cp", "-a", "--reflink=auto", self.world, self.node.data], check=True)
+            shutil.copytree(self.world, self.node.data, copy_function=copy_or_link)
             # A cluster that knows itself for a copy announces every account's keys again, all
             # through the run. This one has lost no history.
             (self.node.data / "origin").unlink(missing_ok=True)

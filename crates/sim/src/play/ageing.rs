@@ -9,13 +9,14 @@ use rand::seq::SliceRandom;
 use serde_json::json;
 
 use super::{
-    poller::Poller,
+    poller::{Bookmark, Poller},
     saved::Bookmarks,
     threads,
     world::{World, each},
     writer::content_of,
 };
 use crate::{
+    Dialect,
     checks::{Role, SignalKind},
     escape,
     stamp::{Mark, Stamp},
@@ -45,6 +46,9 @@ pub async fn sync_devices(world: &Arc<World>) -> Result<Bookmarks> {
     seats.shuffle(&mut rand::rng());
     let syncs = seats.into_iter().map(async |seat| {
         let access_token = seat.device.access_token.clone();
+        if seat.kind.dialect != Dialect::Sliding {
+            return Ok((access_token, vec![Bookmark::of_sync(&seat.device).await?]));
+        }
         let pollers = tokio::spawn(Poller::start_all(world.clone(), seat)).await??;
         Ok((access_token, pollers.into_iter().map(Poller::into_bookmark).collect()))
     });

@@ -28,6 +28,7 @@ use crate::{
     homeserver::{PATIENCE, Way, escaped, is_transient, pause_after_refusal, retry_pause},
     report::{Counter, Transfer},
     stamp::Stamp,
+    text,
     workload::{ClientKind, Series},
 };
 
@@ -61,6 +62,15 @@ pub struct Seat {
 pub struct Bookmark {
     since: Option<String>,
     list_width: usize,
+}
+
+impl Bookmark {
+    /// A token of `/sync` does not depend on the filter, so no room need be read for it.
+    pub async fn of_sync(device: &Device) -> Result<Self> {
+        let path = format!("/sync?filter={}", escape(r#"{"room":{"rooms":[]}}"#));
+        let token = text(&device.get(&path).await?, "next_batch")?;
+        Ok(Self { since: Some(escape(&token)), list_width: 0 })
+    }
 }
 
 impl Seat {
