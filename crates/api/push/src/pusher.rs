@@ -11,7 +11,10 @@ use halyard_protocol::{
     At,
     accounts::LoadAccounts,
     history::{Entry, ReadEvent, ReadState, ReadTimeline},
-    push::{AdvancePusher, Badge, DropPusher, NotePushFailing, PusherId, ReadPusher, ReadSurroundings, ReadToPush, StoredPusher, Surroundings},
+    push::{
+        AdvancePusher, Badge, DropPusher, NotePushFailing, PusherId, ReadPusher, ReadSurroundings,
+        ReadToPush, StoredPusher, Surroundings,
+    },
 };
 use halyard_rules::Effort;
 use ruma::{OwnedEventId, OwnedRoomId};
@@ -306,7 +309,8 @@ impl<'a> Task<'a> {
                 backwards: false,
                 limit: EVENTS_A_PAGE,
             });
-            let (page, around) = &*recall.read((frontier, upto), room.as_str(), query, identity).await?;
+            let (page, around) =
+                &*recall.read((frontier, upto), room.as_str(), query, identity).await?;
             next = page.entries.last().filter(|_| page.more).map(|last| last.cursor);
             let is_news = |(entry, _): &(&Entry, _)| {
                 !entry.event.backfill
@@ -322,11 +326,11 @@ impl<'a> Task<'a> {
             .filter(|last| last.value == Some(Membership::Invite) && last.position > self.cursor);
         if let Some(invite) = invite.filter(|_| next.is_none()) {
             for event in own_member().await?.iter() {
-let (at, sender) = (invite.position, event.sender.clone());
-let query = ReadSurroundings { room: room.clone(), at, sender };
-let around = recall.read((frontier, upto), room.as_str(), query, identity).await?;
-events.push((event.clone(), Arc::unwrap_or_clone(around)));
-}
+                let (at, sender) = (invite.position, event.sender.clone());
+                let query = ReadSurroundings { room: room.clone(), at, sender };
+                let around = recall.read((frontier, upto), room.as_str(), query, identity).await?;
+                events.push((event.clone(), Arc::unwrap_or_clone(around)));
+            }
         }
         events.retain(|(event, _)| {
             event.sender != *user && event.unsigned.redacted_because.is_none()
@@ -337,13 +341,13 @@ events.push((event.clone(), Arc::unwrap_or_clone(around)));
 
         let (rules, own) = futures::try_join!(self.rules(frontier), own_member())?;
         let scenes = events.into_iter().map(|(event, Surroundings { joined, state })| Scene {
-                event,
-                user: user.clone(),
-                room: room.clone(),
-                joined,
-                rules: rules.clone(),
-                state: own.iter().chain(&state).cloned().collect(),
-            });
+            event,
+            user: user.clone(),
+            room: room.clone(),
+            joined,
+            rules: rules.clone(),
+            state: own.iter().chain(&state).cloned().collect(),
+        });
         let scenes: Arc<[Scene]> = scenes.collect();
         bring_forward(&mut self.save_by, SAVE_SILENT_WITHIN);
         drop(place);
@@ -366,7 +370,8 @@ events.push((event.clone(), Arc::unwrap_or_clone(around)));
         loop {
             // Nothing waits between this and the call, so it heeds all that was acknowledged.
             let is_redacted = self.look_again(notification).await?;
-            let Some(StoredPusher { pusher, is_locked, failing_for, .. }) = self.stored.clone() else {
+            let Some(StoredPusher { pusher, is_locked, failing_for, .. }) = self.stored.clone()
+            else {
                 return Ok(false);
             };
             if is_locked || is_redacted {
@@ -432,9 +437,9 @@ events.push((event.clone(), Arc::unwrap_or_clone(around)));
         let is_due = |what: &dyn Fn(&Due) -> bool| {
             self.shared.registry.lock().may_be_due(self.watcher, &fence, what)
         };
-        let about = about.as_ref().filter(|(room, _)| {
-            is_due(&|due| due.rooms.0.contains_key(&Hint::of(room.as_str())))
-        });
+        let about = about
+            .as_ref()
+            .filter(|(room, _)| is_due(&|due| due.rooms.0.contains_key(&Hint::of(room.as_str()))));
         let known = self.stored.take().filter(|_| !is_due(&|due| due.account));
         let stored = async { if known.is_some() { Ok(known) } else { self.current().await } };
         let is_redacted;

@@ -113,8 +113,14 @@ impl Registry {
     }
 
     /// Up to `fence`.
-    pub fn may_be_due(&self, watcher: &Watcher, fence: &Frontier, what: impl Fn(&Due) -> bool) -> bool {
-        let is_level = self.frontier.epoch == fence.epoch && self.frontier.position >= fence.position;
+    pub fn may_be_due(
+        &self,
+        watcher: &Watcher,
+        fence: &Frontier,
+        what: impl Fn(&Due) -> bool,
+    ) -> bool {
+        let is_level =
+            self.frontier.epoch == fence.epoch && self.frontier.position >= fence.position;
         !is_level || what(&watcher.due.lock())
     }
 

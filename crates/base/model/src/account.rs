@@ -33,7 +33,11 @@ impl AccountChange {
     pub fn bears_on_sessions(&self) -> bool {
         match self {
             Self::SessionStarted(_) | Self::SessionEnded(_) | Self::Locked(_) => true,
-            Self::Data(_) | Self::ToDevice(..) | Self::KeyCounts(..) | Self::KeysChanged | Self::Pushers => false,
+            Self::Data(_)
+            | Self::ToDevice(..)
+            | Self::KeyCounts(..)
+            | Self::KeysChanged
+            | Self::Pushers => false,
         }
     }
 }

@@ -25,19 +25,40 @@ pub const MANY_USERS: usize = 32;
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RoomsOf {
     pub users: Vec<OwnedUserId>,
-    /// Empty, or a position for each user. The reply then names who sent the open invites, and counts
-    /// what is unread, under the default rules, in the rooms that are [lively](MemberRoom::is_lively).
-    pub counted_after: Vec<Position>,
+    /// Empty, or one for each user. The reply then names who sent the open invites, and counts
+    /// what is unread, under the default rules.
+    pub counted: Vec<CountedRooms>,
+}
+
+/// The two parts of a user's joined rooms, for a device whose token is at this position.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum CountedRooms {
+    /// Those that have changed since, and those whose members are too many to be counted on demand.
+    Lively(Position),
+    Quiet(Position),
+}
+
+impl CountedRooms {
+    pub const ALL: Self = Self::Lively(Position(0));
+    pub const NONE: Self = Self::Quiet(Position(0));
+    const MOST_COUNTED_ON_DEMAND: u32 = 300;
+
+    pub fn includes(self, room: &MemberRoom) -> bool {
+        let (Self::Lively(token) | Self::Quiet(token)) = self;
+        let is_lively =
+            room.latest.position > token || room.latest.value.joined > Self::MOST_COUNTED_ON_DEMAND;
+        room.membership() == Some(Membership::Join) && is_lively == matches!(self, Self::Lively(_))
+    }
 }
 
 impl RoomsOf {
     pub fn uncounted(users: Vec<OwnedUserId>) -> Self {
-        Self { users, counted_after: Vec::new() }
+        Self { users, counted: Vec::new() }
     }
 
-    pub fn counted(each: impl IntoIterator<Item = (OwnedUserId, Position)>) -> Self {
-        let (users, counted_after) = each.into_iter().unzip();
-        Self { users, counted_after }
+    pub fn counted(each: impl IntoIterator<Item = (OwnedUserId, CountedRooms)>) -> Self {
+        let (users, counted) = each.into_iter().unzip();
+        Self { users, counted }
     }
 }
 
@@ -113,13 +134,6 @@ pub struct MemberRoom {
 impl MemberRoom {
     pub fn membership(&self) -> Option<Membership> {
         self.memberships.last()?.value
-    }
-
-    /// Whether the user's counts will soon be needed, or would be by too many members at once.
-    pub fn is_lively(&self, after: Position) -> bool {
-        const MOST_COUNTED_ON_DEMAND: u32 = 300;
-        self.membership() == Some(Membership::Join)
-            && (self.latest.position > after || self.latest.value.joined > MOST_COUNTED_ON_DEMAND)
     }
 }
 

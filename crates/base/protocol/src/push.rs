@@ -3,7 +3,9 @@
 
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use halyard_model::{AccountWatch, ClusterMap, CountingRules, Epoch, Event, Hint, Json, Position, Watch};
+use halyard_model::{
+    AccountWatch, ClusterMap, CountingRules, Epoch, Event, Hint, Json, Position, Watch,
+};
 use halyard_wire::Message;
 use ruma::{OwnedDeviceId, OwnedRoomId, OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};

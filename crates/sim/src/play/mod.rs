@@ -150,7 +150,8 @@ pub async fn run(mut plan: Plan, args: &RunArgs) -> Result<Outcome> {
         let barrier = Barrier::new(&homeserver, &name, slice, roll.clone()).await?;
         let (played, target) = (world.clone(), &mut target);
         let bookmarks = bookmarks.unwrap_or_default();
-        let conductor = Conductor { world, forked, bookmarks, barrier, roll, target, side: &side, began };
+        let conductor =
+            Conductor { world, forked, bookmarks, barrier, roll, target, side: &side, began };
         if args.slice.is_none() {
             return conductor.conduct().await;
         }
@@ -305,7 +306,8 @@ impl Conductor<'_> {
         let world = &self.world;
         let mut seats = world.seats();
         for seat in seats.iter_mut().filter(|seat| seat.role == Role::Counted) {
-            seat.bookmarks = self.bookmarks.get(&seat.device.access_token).cloned().unwrap_or_default();
+            seat.bookmarks =
+                self.bookmarks.get(&seat.device.access_token).cloned().unwrap_or_default();
         }
         for Actor { index: room, cast, .. } in actors {
             for (nth, device) in cast.exposed.iter().enumerate() {

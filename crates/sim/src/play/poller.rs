@@ -105,13 +105,19 @@ pub struct Poller {
 impl Poller {
     /// Makes the first sync on each of the device's connections.
     pub async fn start_all(world: Arc<World>, seat: Seat) -> Result<Vec<Self>> {
-        let start = |(nth, &carries)| Self::start(world.clone(), &seat, carries, seat.bookmarks.get(nth));
+        let start =
+            |(nth, &carries)| Self::start(world.clone(), &seat, carries, seat.bookmarks.get(nth));
         let pollers = try_join_all(Carries::of(seat.kind).iter().enumerate().map(start)).await?;
         world.stats.local().count(Counter::Devices, 1);
         Ok(pollers)
     }
 
-    async fn start(world: Arc<World>, seat: &Seat, carries: Carries, bookmark: Option<&Bookmark>) -> Result<Self> {
+    async fn start(
+        world: Arc<World>,
+        seat: &Seat,
+        carries: Carries,
+        bookmark: Option<&Bookmark>,
+    ) -> Result<Self> {
         let (device, kind) = (seat.device.clone(), seat.kind);
         let mut follower =
             Follower::new(&device.user_id, kind, seat.role, carries, seat.inbox.clone());

@@ -304,7 +304,7 @@ impl World {
                 let role = if self.plan.is_audited(number) { Role::Audited } else { Role::Counted };
                 let (kind, device) = (self.plan.client_kind(number), device.clone());
                 let (inbox, rooms, bookmarks) = (inbox.clone(), rooms.clone(), Vec::new());
-seats.push(Seat { device, kind, role, inbox, rooms, bookmarks });
+                seats.push(Seat { device, kind, role, inbox, rooms, bookmarks });
             }
         }
         seats

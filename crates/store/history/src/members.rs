@@ -243,10 +243,11 @@ pub fn rooms_of(view: &View, query: RoomsOf) -> Result<Vec<Vec<MemberRoom>>> {
             member_room(view, row.key.1, user, (row.commit, row.value), &mut latest)
         });
         let with_counts = |own: MemberRoom| {
-            let Some(after) = query.counted_after.get(nth) else { return own };
+            let Some(counted) = query.counted.get(nth) else { return own };
             let member = unread::Member { view, room: &own.room, user };
             let count = || member.count(None, THREADS_LISTED_UNASKED, own.latest.value.tally);
-            let (unread, inviters) = (own.is_lively(*after).then(count), inviters(view, user, &own));
+            let (unread, inviters) =
+                (counted.includes(&own).then(count), inviters(view, user, &own));
             MemberRoom { unread, inviters, ..own }
         };
         rooms.map(with_counts).collect()

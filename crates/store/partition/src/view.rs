@@ -61,8 +61,9 @@ impl View {
         Some(match unrecorded.binary_search_by_key(&commit, |(commit, _)| *commit) {
             Ok(found) => unrecorded[found].1,
             Err(_) => {
-let recorded = self.translations.runs.of(self, self.horizon.era, commit);
-recorded.expect("the log keeps unrecorded positions") }
+                let recorded = self.translations.runs.of(self, self.horizon.era, commit);
+                recorded.expect("the log keeps unrecorded positions")
+            }
         })
     }
 

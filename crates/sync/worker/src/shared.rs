@@ -1,14 +1,23 @@
 //! The state that a worker's tasks share.
 
-use std::{collections::VecDeque, sync::{Arc, Weak, atomic::{AtomicBool, AtomicU64}}};
+use std::{
+    collections::VecDeque,
+    sync::{
+        Arc, Weak,
+        atomic::{AtomicBool, AtomicU64},
+    },
+};
 
 use halyard_answer::Tokens;
 use halyard_budget::Turns;
-use halyard_model::{Epoch, Error, Frontier, PartitionId, PerPartition, Result, Shard};
+use halyard_model::{Epoch, Error, Frontier, PartitionId, PerPartition, Position, Result, Shard};
 use halyard_protocol::{Owned, Query};
 use metrics::{Counter, Gauge, Histogram, counter, gauge, histogram};
 use parking_lot::{Mutex, RwLock};
-use tokio::{sync::{Notify, Semaphore, mpsc}, time::Instant};
+use tokio::{
+    sync::{Notify, Semaphore, mpsc},
+    time::Instant,
+};
 
 use crate::{
     Backend,
@@ -89,8 +98,8 @@ pub struct Shared<B> {
     misses: PerPartition<Misses>,
     /// The other ends of `misses`, as they are made.
     unserved: mpsc::UnboundedSender<Unserved>,
-    /// The users whose loads may have left out counts, oldest first.
-    pub uncounted: Mutex<VecDeque<(Instant, Weak<User>)>>,
+    /// The users whose loads may have left out counts, oldest first, each with their token's position.
+    pub uncounted: Mutex<VecDeque<(Instant, Weak<User>, Position)>>,
     pub rosters_fetched: Notify,
     /// Those whose writers are to be read.
     pub opened_shards: mpsc::Sender<Shard>,

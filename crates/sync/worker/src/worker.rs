@@ -5,9 +5,9 @@ use std::{pin::Pin, sync::Arc};
 use futures::{Stream, stream};
 use halyard_answer::{Body, DeviceLists, Since, Tokens};
 use halyard_cluster::{Cluster, Feed, Update};
-use halyard_model::{AccessToken, Frontier, PartitionId, Position, Result, Roster, Session};
+use halyard_model::{AccessToken, Frontier, PartitionId, Result, Roster, Session};
 use halyard_protocol::{
-    history::{LocateMember, MemberRoom},
+    history::{CountedRooms, LocateMember, MemberRoom},
     writers::Pass,
 };
 use ruma::{OwnedDeviceId, OwnedUserId, UserId};
@@ -171,7 +171,7 @@ impl<B: Backend> Worker<B> {
         is_wanted: impl FnMut(&PartitionId) -> bool,
     ) -> Result<Vec<MemberRoom>> {
         self.0.pass_fence().await?;
-        let rooms = load::rooms_of(&self.0, user, Position(u64::MAX), is_wanted).await?.value;
+        let rooms = load::rooms_of(&self.0, user, CountedRooms::NONE, is_wanted).await?.value;
         Ok(rooms.into_iter().map(|room| room.value).collect())
     }
 

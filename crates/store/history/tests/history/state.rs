@@ -4,8 +4,8 @@ use halyard_history::RoomChange;
 use halyard_model::{Delta, Hint, Membership, Position, StateKey};
 use halyard_protocol::At;
 use halyard_protocol::history::{
-    Forget, NoteKeyChange, ReadChanges, ReadDeltas, ReadHeroes, ReadPresent, ReadServers,
-    ReadState, RoomsOf,
+    CountedRooms, Forget, NoteKeyChange, ReadChanges, ReadDeltas, ReadHeroes, ReadPresent,
+    ReadServers, ReadState, RoomsOf,
 };
 use proptest::prelude::*;
 use serde_json::json;
@@ -173,7 +173,7 @@ fn a_load_names_who_sent_each_open_invite() {
         let event = member(sender, "ann", membership);
         room.send([halyard_model::Event { sender: user(sender), ..event }]);
     }
-    let rooms = room.0.read(RoomsOf::counted([(user("ann"), Default::default())])).unwrap();
+    let rooms = room.0.read(RoomsOf::counted([(user("ann"), CountedRooms::ALL)])).unwrap();
     assert!(rooms[0][0].inviters.iter().map(|it| &it.value).eq(&["cara", "dan"].map(user)));
 }
 

@@ -4,7 +4,7 @@ use halyard_model::{
     TimelineEvent, Visibility,
 };
 use halyard_protocol::history::{
-    AdmitReader, Forget, ReadReceipts, RoomOf, RoomsOf, SetLateReceipt,
+    AdmitReader, CountedRooms, Forget, ReadReceipts, RoomOf, RoomsOf, SetLateReceipt,
 };
 use serde_json::json;
 
@@ -313,7 +313,7 @@ fn each_reply_counts_in_its_thread_however_many_follow_and_a_load_reads_none_of_
     }
     room.send((5050..10_050).map(reply));
     assert_eq!(room.unread("bob"), (10_049, 0));
-    let loaded = room.0.bytes_read(RoomsOf::counted([(user("bob"), Default::default())]));
+    let loaded = room.0.bytes_read(RoomsOf::counted([(user("bob"), CountedRooms::ALL)]));
     assert!(loaded < 5000, "a load reads {loaded} bytes");
 }
 
@@ -322,7 +322,10 @@ fn a_load_counts_a_room_only_if_it_has_changed_since_the_token() {
     let mut room = Room::with(&["ann", "bob"]);
     room.send([message("hello", "ann", json!({}))]);
     let tokens = [room.0.position().previous(), room.0.position()];
-    let loaded = room.0.read(RoomsOf::counted(tokens.map(|it| (user("bob"), it)))).unwrap();
+    let loaded = room
+        .0
+        .read(RoomsOf::counted(tokens.map(|it| (user("bob"), CountedRooms::Lively(it)))))
+        .unwrap();
     let counts = loaded.iter().map(|rooms| Some(rooms[0].unread.as_ref()?.total().notifications));
     assert_eq!(Vec::from_iter(counts), [Some(1), None]);
 }

@@ -14,7 +14,7 @@ use halyard_model::{
     Traits, Unread, Urgency, Visibility,
 };
 use halyard_partition::{Table, TableNo};
-use halyard_protocol::history::RoomsOf;
+use halyard_protocol::history::{CountedRooms, RoomsOf};
 use halyard_rules::{Counting, PushRules};
 use rand::prelude::*;
 use ruma::{
@@ -338,7 +338,7 @@ fn counts_of_a_hundred_thousand_events_are_those_of_each_members_push_rules() {
             && lurker.carried.unlisted.count.notifications > 10_000
     );
     assert_eq!(lurker.store_reads, 0);
-    let loaded = play.room.0.bytes_read(RoomsOf::counted([(user("ann"), Default::default())]));
+    let loaded = play.room.0.bytes_read(RoomsOf::counted([(user("ann"), CountedRooms::ALL)]));
     assert!(loaded < 2 * play.said.len(), "loading her reads {loaded} bytes");
 }
 

@@ -1,7 +1,11 @@
 //! The users whom the cache lacks, queued for each partition that knows of them.
 
-use halyard_model::{Error, PartitionId, Position, Result};
-use halyard_protocol::{At, accounts::Account, history::MemberRoom};
+use halyard_model::{Error, PartitionId, Result};
+use halyard_protocol::{
+    At,
+    accounts::Account,
+    history::{CountedRooms, MemberRoom},
+};
 use ruma::OwnedUserId;
 use tokio::{
     sync::{mpsc, oneshot},
@@ -11,16 +15,19 @@ use tokio::{
 pub const BUSY: Error = Error::Overloaded { retry_after_ms: 1000 };
 const MOST_WAITING: usize = 1 << 16;
 
-/// A user, and the position that picks the rooms in which to count.
-type CountedAfter = (OwnedUserId, Position);
+type Member = (OwnedUserId, CountedRooms);
 
 /// One partition's queues.
 pub struct Misses {
     pub accounts: Batches<OwnedUserId, Option<Account>>,
-    pub rooms: Batches<CountedAfter, Vec<MemberRoom>>,
+    pub rooms: Batches<Member, Vec<MemberRoom>>,
 }
 
-pub struct Unserved(pub PartitionId, pub Waiting<OwnedUserId, Option<Account>>, pub Waiting<CountedAfter, Vec<MemberRoom>>);
+pub struct Unserved(
+    pub PartitionId,
+    pub Waiting<OwnedUserId, Option<Account>>,
+    pub Waiting<Member, Vec<MemberRoom>>,
+);
 
 impl Misses {
     pub fn new(partition: PartitionId) -> (Self, Unserved) {

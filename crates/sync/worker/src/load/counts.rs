@@ -9,8 +9,8 @@ use std::{
 };
 
 use halyard_model::{PartitionId, Position, Result};
-use halyard_protocol::history::RoomsOf;
-use tokio::time::sleep;
+use halyard_protocol::history::{CountedRooms, RoomsOf};
+use tokio::time::{Instant, sleep};
 
 use crate::{
     Backend,
@@ -22,22 +22,30 @@ use crate::{
 const GRACE: Duration = Duration::from_secs(10);
 const USERS_AT_ONCE: usize = 8;
 const REST: Duration = Duration::from_millis(200);
+/// So it slows down when the stores are busy.
+const RESTS_A_READ: u32 = 8;
 
 pub async fn read_ahead<B: Backend>(shared: Arc<Shared<B>>) {
-    let next = || shared.uncounted.lock().pop_front_if(|(loaded, _)| loaded.elapsed() >= GRACE);
+    let next = || shared.uncounted.lock().pop_front_if(|(loaded, ..)| loaded.elapsed() >= GRACE);
     loop {
-        let due = std::iter::from_fn(next).filter_map(|(_, user)| user.upgrade());
-        let users = Vec::from_iter(due.filter(User::has_request).take(USERS_AT_ONCE));
+        let due =
+            std::iter::from_fn(next).filter_map(|(_, user, since)| Some((user.upgrade()?, since)));
+        let users = Vec::from_iter(due.filter(|(user, _)| user.has_request()).take(USERS_AT_ONCE));
         let mut by_partition = BTreeMap::<_, Vec<_>>::new();
-        for user in &users {
+        for (user, since) in &users {
             for partition in lacking(&shared, user).await {
-                by_partition.entry(partition).or_default().push(&**user);
+                by_partition
+                    .entry(partition)
+                    .or_default()
+                    .push((&**user, CountedRooms::Quiet(*since)));
             }
         }
         for (partition, users) in by_partition {
+            let started = Instant::now();
             if let Err(error) = read(&shared, partition, &users).await {
                 tracing::debug!(%error, "cannot read unread counts ahead");
             }
+            sleep(GRACE.min(started.elapsed() * RESTS_A_READ)).await;
         }
         let rest = if users.is_empty() { GRACE } else { REST };
         drop(users);
@@ -55,11 +63,15 @@ async fn lacking<B>(shared: &Shared<B>, user: &User) -> BTreeSet<PartitionId> {
     user.with_rooms(Position(0), partitions).await.unwrap_or_default()
 }
 
-async fn read<B: Backend>(shared: &Shared<B>, id: PartitionId, users: &[&User]) -> Result<()> {
+async fn read<B: Backend>(
+    shared: &Shared<B>,
+    id: PartitionId,
+    users: &[(&User, CountedRooms)],
+) -> Result<()> {
     let frontier = shared.published.now().clone();
-    let query = RoomsOf::counted(users.iter().map(|user| (user.id.clone(), Position(0))));
+    let query = RoomsOf::counted(users.iter().map(|(user, rooms)| (user.id.clone(), *rooms)));
     let replies = shared.backend.read_ahead(&frontier, id, query).await?;
-    for (user, rooms) in users.iter().zip(replies) {
+    for ((user, _), rooms) in users.iter().zip(replies) {
         for own in rooms {
             let room = shared.directory.read().room(&own.room);
             if let Some((room, unread)) = room.filter(|it| it.lacks_count(user)).zip(own.unread) {

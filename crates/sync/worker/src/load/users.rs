@@ -9,7 +9,7 @@ use halyard_model::{AccountData, Error, Frontier, PartitionId, Position, Result,
 use halyard_protocol::{
     At,
     accounts::{LoadAccounts, ReadAccountData},
-    history::{MemberRoom, RoomsOf},
+    history::{CountedRooms, MemberRoom, RoomsOf},
 };
 use ruma::{OwnedRoomId, OwnedUserId, UserId};
 use tokio::time::Instant;
@@ -53,12 +53,10 @@ impl<B: Backend> Shared<B> {
         Ok(user)
     }
 
-    /// For a device that holds everything up to `since`. Rooms that have changed neither after that
-    /// nor lately are [counted later](super::counts).
+    /// For a device that holds everything up to `since`. Quiet rooms are [counted later](super::counts).
     pub fn follow_rooms(self: &Arc<Self>, user: &Arc<User>, since: Position) {
         if user.subscribe_to_rooms() {
-            let counted_after = since.min(Position(self.lately.load(Relaxed)));
-            tokio::spawn(rooms(self.clone(), user.clone(), counted_after));
+            tokio::spawn(rooms(self.clone(), user.clone(), since));
         }
     }
 
@@ -106,13 +104,13 @@ async fn account<B>(shared: Arc<Shared<B>>, user: Arc<User>) {
     }
 }
 
-async fn rooms<B>(shared: Arc<Shared<B>>, user: Arc<User>, counted_after: Position) {
+async fn rooms<B>(shared: Arc<Shared<B>>, user: Arc<User>, since: Position) {
     metrics::counter!("halyard_sync_loads_total", "part" => "rooms").increment(1);
-    match rooms_of(&shared, &user.id, counted_after, |_| true).await {
+    match rooms_of(&shared, &user.id, CountedRooms::Lively(since), |_| true).await {
         Ok(rooms) => {
             user.load_rooms(&shared.directory, rooms);
-            if counted_after > Position(0) {
-                shared.uncounted.lock().push_back((Instant::now(), Arc::downgrade(&user)));
+            if since > Position(0) {
+                shared.uncounted.lock().push_back((Instant::now(), Arc::downgrade(&user), since));
             }
         }
         Err(error) => give_up(&shared, &user, error),
@@ -124,12 +122,12 @@ async fn rooms<B>(shared: Arc<Shared<B>>, user: Arc<User>, counted_after: Positi
 pub async fn rooms_of<B>(
     shared: &Shared<B>,
     user: &UserId,
-    counted_after: Position,
+    counted: CountedRooms,
     mut is_wanted: impl FnMut(&PartitionId) -> bool,
 ) -> Result<At<Vec<At<MemberRoom>>>> {
     loop {
         let (frontier, partitions) = shared.partitions_of(user).await?;
-        let ask = |id: PartitionId| shared.misses(id).rooms.ask((user.to_owned(), counted_after));
+        let ask = |id: PartitionId| shared.misses(id).rooms.ask((user.to_owned(), counted));
         let replies = try_join_all(partitions.into_iter().filter(&mut is_wanted).map(ask)).await?;
         // A partition that was split meanwhile has answered for only some of its rooms.
         if shared.directory.read().routed.map.partition_count() == frontier.map.partition_count() {

@@ -80,8 +80,8 @@ impl History {
         dispatch! {
             RoomsOf: |query| {
                 let mut all: Vec<Vec<MemberRoom>> = query.users.iter().map(rooms_of).collect();
-                for (rooms, after) in all.iter_mut().zip(&query.counted_after) {
-                    rooms.iter_mut().filter(|it| !it.is_lively(*after)).for_each(|it| it.unread = None);
+                for (rooms, counted) in all.iter_mut().zip(&query.counted) {
+                    rooms.iter_mut().filter(|it| !counted.includes(it)).for_each(|it| it.unread = None);
                 }
                 all
             },
@@ -330,7 +330,7 @@ impl History {
                 AccountChange::Data(_) => account.data_changed = position,
                 AccountChange::KeysChanged => account.keys_changed = position,
                 AccountChange::Locked(is_locked) => account.is_locked = *is_locked,
-            AccountChange::Pushers => {}
+                AccountChange::Pushers => {}
             }
         }
         let data = self.data(user, now).map(|data| data.value);

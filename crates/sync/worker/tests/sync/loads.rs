@@ -219,7 +219,9 @@ async fn a_returning_devices_quiet_rooms_are_counted_when_they_speak_or_else_lat
     let worker = world.worker();
     ann.sync(&worker).await;
     ann.timeout = POLL;
-    for (name, pause, reads) in [("changed", 0, 0), ("large", 0, 0), ("soon", 0, 1), ("late", 25, 1)] {
+    for (name, pause, reads) in
+        [("changed", 0, 0), ("large", 0, 0), ("soon", 0, 1), ("late", 25, 1)]
+    {
         let speak = async {
             sleep(Duration::from_secs(pause)).await;
             world.send(name, [message("bob", "second")]);
