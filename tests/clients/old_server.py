@@ -1,15 +1,18 @@
 """A Synapse that has been lived in, its peer, and the Halyard that takes its place."""
 
 import json
+import re
 import subprocess
+import time
 import uuid
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 
 from rigs.links import Link
 from rigs.synapse import Authority, start_postgres, start_synapse
-from servers import PASSWORD, POOL, Gateway, Halyard, User, escaped, eventually
+from servers import HERE, PASSWORD, POOL, Gateway, Halyard, User, escaped, eventually
 
 VERSIONS = ["1", "5", "6", "9", "12"]
 PICTURE = bytes(range(256)) * 300
@@ -31,7 +34,8 @@ class Synapse(Halyard):
         self.database = start_postgres(self.running) if database == "postgres" else sqlite
         where = {"name": self.name, "port": self.port, "directory": directory}
         how = {"peers": peers, "authority": self.authority, "database": self.database}
-        self.process = start_synapse(self.running, **where, **how, **settings)
+        self.launch = partial(start_synapse, self.running, **where, **how, **settings)
+        self.process = self.launch()
 
     def start_successor(self, directory: Path, peers: dict[str, str], *options: str) -> None:
         self.successor = Halyard(self.name)
@@ -50,6 +54,17 @@ class Synapse(Halyard):
         assert (run.returncode == 0) == succeeds
         return said
 
+    def follow_guide(self, step: int) -> str:
+        """Types that one of the guide's import commands, with our two paths."""
+        guide = (HERE.parents[1] / "docs/from-synapse.md").read_text()
+        words = re.findall(r"^ +(halyard admin .*)", guide, re.MULTILINE)[step].split()
+        ours = {
+            "halyard": self.binary,
+            "~/halyard": self.successor.directory,
+            "homeserver.yaml": self.config,
+        }
+        return subprocess.check_output([ours.get(word, word) for word in words], text=True)
+
     def shut_down(self) -> None:
         for link in self.for_clients, self.for_servers:
             link.cut_from_outside()
@@ -60,6 +75,17 @@ class Synapse(Halyard):
     def hand_over(self) -> None:
         for link in self.for_clients, self.for_servers:
             link.target, link.is_cut = self.successor.port.number, False
+
+    def hand_back(self) -> None:
+        keys = self.exchange("GET", "/_matrix/key/v2/server", None, None).json()["verify_keys"]
+        self.successor.stop()
+        expiry = {"expired_ts": time.time_ns() // 1_000_000}
+        self.process = self.launch(
+            old_signing_keys={name: key | expiry for name, key in keys.items()}
+        )
+        for link in self.for_clients, self.for_servers:
+            link.target = self.port.number
+        POOL.clear()
 
 
 def attempt(user: User, method: str, path: str, body: dict | None = None) -> dict:

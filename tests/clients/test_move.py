@@ -97,16 +97,17 @@ def moved(
         scene = first_days(home, away)
         scene.log_in, scene.gateway = log_in, gateway
         start_chat(scene)
-        home.copy()
+        home.follow_guide(0)
+        home.follow_guide(1)
         chat_on(scene)
-        home.copy()
+        home.follow_guide(1)
         scene.before = {user.id: view_of(user, scene) for user in scene.people}
 
         away.for_servers.cut_from_outside()
         scene.unsent = say(scene.ann, scene.never_paged, "Synapse never sent this")
         write_to(scene.ann, scene.far, "nor this")
         home.shut_down()
-        scene.report = home.copy("--last")
+        scene.report = home.follow_guide(2)
         home.hand_over()
         away.for_servers.is_cut = False
         scene.after = {user.id: view_of(user, scene) for user in scene.people}
@@ -212,3 +213,16 @@ def test_the_peer_gets_what_it_was_owed_and_talks_on(moved: Scene) -> None:
     # It checks events that Synapse signed, by the key that Halyard now publishes.
     far.call("POST", f"/join/#lobby:{moved.home.name}", {})
     assert far.state(moved.rooms["lobby"], "m.room.canonical_alias")
+
+
+def test_the_way_back_is_to_start_synapse_again(moved: Scene) -> None:
+    home, ann, far = moved.home, moved.ann, moved.far
+    home.hand_back()
+    room = moved.rooms["paged at once"]
+    assert history(ann, room) == moved.before[ann.id]["history of paged at once"]
+    arrives(far, room, say(ann, room, "from Synapse again"))
+    arrives(ann, room, say(far, room, "welcome back"))
+    # What Halyard sent here comes back from the peer, and is checked by the key that it signed with.
+    room = moved.rooms["9"]
+    arrives(ann, room, say(far, room, "you were saying?"))
+    assert {it for it, _ in history(ann, room)} == {it for it, _ in history(far, room)}

@@ -8,12 +8,15 @@ from pathlib import Path
 import psycopg2
 import pytest
 
-from old_server import Synapse, attempt, history, say, upload
+from old_server import Synapse, attempt, history, log_in_again, say, upload
 from rigs.generated import Generator, Size, token_of
 from rigs.synapse import Authority
 from servers import POOL, User, eventually
 
 SIZE = Size(events=6000, rooms=20, devices=40)
+SANCTIONS = ["locked = TRUE", "suspended = TRUE", "shadow_banned = TRUE", "approved = FALSE"]
+LOGIN_AFTER = dict.fromkeys(SANCTIONS, "M_USER_LOCKED")
+LOGIN_AFTER |= {"is_guest = 1": "M_FORBIDDEN", "deactivated = 1": "M_USER_DEACTIVATED"}
 
 
 @pytest.fixture
@@ -58,8 +61,9 @@ def test_an_import_that_is_killed_goes_on_and_brings_each_event_once(home: Synap
 
 def test_what_cannot_come_is_named(home: Synapse, tmp_path: Path) -> None:
     ann, bob = home.register("ann"), home.register("bob")
+    marked = {change: home.register("marked") for change in LOGIN_AFTER}
     room, deleted = ann.create_room(False), ann.create_room(False)
-    lost, kept = say(ann, room, "lost"), say(ann, room, "kept")
+    lost, mended, kept = (say(ann, room, body) for body in ["lost", "mended", "kept"])
     say(ann, deleted, "abuse")
     quarantined = upload(ann).split("/")[-1]
     assert "Stop Synapse" in home.copy("--last", succeeds=False)
@@ -78,16 +82,25 @@ def test_what_cannot_come_is_named(home: Synapse, tmp_path: Path) -> None:
         assert advice in home.copy(succeeds=False)
         sql(home, change, -by)
 
-    sql(home, "UPDATE event_json SET json = left(json, 99) WHERE event_id = %s", lost)
+    sql(home, "UPDATE event_json SET json = '!' || json WHERE event_id IN %s", (lost, mended))
     sql(home, "INSERT INTO account_data VALUES (%s, 'org.example', 1, '{')", bob.id)
     sql(home, "INSERT INTO user_threepids VALUES (%s, 'email', 'ann@a.test', 1, 1)", ann.id)
+    capital = f"@Old:{home.name}"
+    sql(
+        home,
+        "INSERT INTO users SELECT %s, password_hash FROM users WHERE name = %s",
+        capital,
+        bob.id,
+    )
     listed = home.copy("--dry-run", succeeds=False)
     assert all(it in listed for it in [lost, f"account_data, at {bob.id}", "1 email addresses"])
     home.hand_over()
     assert attempt(ann, "GET", "/account/whoami")["soft_logout"]
     assert lost in home.copy(succeeds=False)
 
-    sql(home, "UPDATE users SET shadow_banned = TRUE WHERE name = %s", bob.id)
+    sql(home, "UPDATE event_json SET json = substr(json, 2) WHERE event_id = %s", mended)
+    for change, user in marked.items():
+        sql(home, f"UPDATE users SET {change} WHERE name = %s", user.id)
     sql(home, "UPDATE local_media_repository SET quarantined_by = 'an admin'")
     sql(
         home,
@@ -97,8 +110,11 @@ def test_what_cannot_come_is_named(home: Synapse, tmp_path: Path) -> None:
     assert f"{room}: it has" in home.copy("--last", succeeds=False)
     assert f"{deleted} was deleted" in home.copy("--last", "--accept-damage")
 
-    assert {event for event, _ in history(ann, room)} & {lost, kept} == {kept}
+    assert [it for it, _ in history(ann, room) if it in (lost, mended, kept)] == [kept, mended]
     assert (ann.call("GET", "/joined_rooms")["joined_rooms"], history(ann, deleted)) == ([room], [])
-    assert attempt(bob, "GET", "/account/whoami")["errcode"] == "M_USER_LOCKED"
+    for change, user in marked.items():
+        assert log_in_again(user)["errcode"] == LOGIN_AFTER[change]
+        assert "errcode" in attempt(user, "GET", "/account/whoami")
+    assert log_in_again(User(home, capital, None))["user_id"] == capital
     file = f"{home.url}/_matrix/client/v1/media/download/{home.name}/{quarantined}"
     assert POOL.request("GET", f"{file}?access_token={ann.token}").status == 404

@@ -91,7 +91,9 @@ pub async fn copy(pass: &Arc<Pass>) -> Result<()> {
         state_groups: StateGroups::default(),
     });
     let mut gone = HashSet::from_iter(pass.target.moved("!").await?);
-    let rooms = list(pass, &mut gone).await?;
+    let mut rooms = list(pass, &mut gone).await?;
+    // A room's events go one after another, so those that are likely to have many begin first.
+    rooms.sort_by_key(|room| room.span.start() - room.span.end());
     pass.report.advance("rooms", 0, rooms.len());
     pass.for_each(ROOMS_AT_ONCE, rooms, |pass, room| {
         let common = common.clone();
@@ -198,6 +200,8 @@ impl Room {
             let notes =
                 vec![(LOWEST.into(), Some(*span.start())), (HIGHEST.into(), Some(*span.end()))];
             match unsent.last_mut() {
+                // The next pass reads the same span again, in case it has been mended.
+                _ if history.lacks_events => {}
                 Some(last) => last.1.extend(notes),
                 None => unsent.push((RoomStep::Events(self.version.clone(), Vec::new()), notes)),
             }

@@ -69,7 +69,9 @@ impl Media {
     ) -> Result<()> {
         let path = media_store::path(&MediaId::parse(id.into())?, None);
         let label = Label::new(content_type.map(str::as_bytes), name);
-        self.own_store()?.put(&path, &label, bytes.into()).await
+        let store = self.own_store()?;
+        store.put(&path, &label, bytes.into()).await?;
+        store.give_to_owner(&path)
     }
 
     /// Deletes such a file, of which nobody has had a thumbnail made.

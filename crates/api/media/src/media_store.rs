@@ -3,7 +3,12 @@
 //! An object is one line of JSON with the file's label, length and checksum, and then the file. So
 //! one write stores it whole, and a copy of the objects needs nothing from the cluster.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    os::unix::fs::{MetadataExt, chown},
+    path::PathBuf,
+    sync::Arc,
+    time::Duration,
+};
 
 use bytes::Bytes;
 use crc32fast::Hasher;
@@ -160,6 +165,19 @@ impl MediaStore {
         let line = serde_json::to_string(&heading).expect("a label is text") + "\n";
         let object = PutPayload::from_iter([line.into(), bytes]);
         self.objects().await?.put(&path, object).await.map(drop).map_err(failed)
+    }
+
+    /// For a file that an operator has stored. If that was root, the server could add none beside it.
+    pub fn give_to_owner(&self, path: &Path) -> Result<()> {
+        let Some(folder) = self.folder() else { return Ok(()) };
+        let (file, wanted) =
+            (folder.join(path.as_ref()), folder.join("files").metadata().map_err(failed)?);
+        for made in file.ancestors().take(2) {
+            if made.metadata().map_err(failed)?.uid() == 0 && wanted.uid() != 0 {
+                chown(made, Some(wanted.uid()), Some(wanted.gid())).map_err(failed)?;
+            }
+        }
+        Ok(())
     }
 
     pub async fn delete(&self, path: &Path) -> Result<()> {

@@ -45,6 +45,8 @@ pub struct History<'a> {
     absent: HashSet<OwnedEventId>,
     last_placed: Option<(OwnedEventId, i64)>,
     batches: Batches<'a>,
+    /// Some could not be read.
+    pub lacks_events: bool,
 }
 
 impl<'a> History<'a> {
@@ -80,6 +82,7 @@ impl<'a> History<'a> {
             absent,
             last_placed: None,
             batches,
+            lacks_events: false,
         })
     }
 
@@ -93,6 +96,8 @@ impl<'a> History<'a> {
         let count = page.len();
         let mut events =
             event::read(self.pass, self.room, "stream_ordering", Parameter::Numbers(page)).await?;
+        self.lacks_events |= events.len() < count;
+        self.pass.report.brought("events", events.len());
         events.sort_unstable_by_key(|event| event.place);
         let here = HashSet::<_>::from_iter(events.iter().map(Event::id));
         let cited =
@@ -108,7 +113,6 @@ impl<'a> History<'a> {
         if self.held.len() > MOST_REMEMBERED {
             self.held.clear();
         }
-        self.pass.report.brought("events", count);
         let step = |events| {
             (RoomStep::Events(self.room.version.clone(), events), vec![(cut::NOTE.into(), None)])
         };
