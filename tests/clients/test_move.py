@@ -222,7 +222,7 @@ def test_the_way_back_is_to_start_synapse_again(moved: Scene) -> None:
     assert history(ann, room) == moved.before[ann.id]["history of paged at once"]
     arrives(far, room, say(ann, room, "from Synapse again"))
     arrives(ann, room, say(far, room, "welcome back"))
-    # What Halyard sent here comes back from the peer, and is checked by the key that it signed with.
+    # What Halyard sent here comes back from the peer, and is checked by its key.
     room = moved.rooms["9"]
     arrives(ann, room, say(far, room, "you were saying?"))
     assert {it for it, _ in history(ann, room)} == {it for it, _ in history(far, room)}

@@ -7,6 +7,7 @@ import contextlib
 import os
 import shutil
 import sqlite3
+import subprocess
 import sys
 import tempfile
 from collections.abc import Sequence
@@ -75,7 +76,21 @@ class Synapse(Server):
         where = {"name": self.name, "port": self.listen, "directory": self.directory}
         settings = {"database": {"name": "sqlite3", "args": {"database": database}}}
         how = {"peers": peers, "authority": authority, **settings}
-        await asyncio.to_thread(start_synapse, self.world.cleanup, **where, **how)
+        self.process = await asyncio.to_thread(start_synapse, self.world.cleanup, **where, **how)
+        self.peers = {name: f"https://{name}" for name in peers}
+
+    async def move(self) -> tuple[Halyard, str]:
+        """Stops it, and returns the Halyard that it has moved into, with the import's report."""
+        self.process.terminate()
+        await asyncio.to_thread(self.process.wait)
+        successor = Halyard(self.world)
+        successor.name = self.name
+        await successor.start("serve", self.peers, "--federation-ca", self.world.authority.file)
+        command = [HALYARD, "admin", "--dir", successor.directory / "data", "import-synapse"]
+        command += [self.directory / "homeserver.yaml", "--last"]
+        run = await asyncio.to_thread(subprocess.run, command, stdout=subprocess.PIPE, text=True)
+        assert run.returncode == 0, run.stdout
+        return successor, run.stdout
 
     async def verdict(self, event: str) -> str:
         """Waits for it, since Synapse answers a transaction before it has judged the events."""

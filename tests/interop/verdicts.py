@@ -2,6 +2,7 @@
 
 After each event both must agree on whether it is refused, hidden or shown, on the state before it,
 and on current state. At the end they must show each event with the same type and content.
+Then Synapse is moved into another Halyard, which must answer as it did.
 """
 
 from __future__ import annotations
@@ -240,9 +241,33 @@ class Room:
                 raise
             return set()
 
+    async def answers(self, reader: User) -> dict[object, object]:
+        answers = {(self.id, "current state"): (current := await reader.state(self.id))}
+        for id, verdict in self.verdicts.items():
+            is_hidden = verdict == "soft-failed" or self.events[id]["type"] == ALIASES
+            if is_hidden and id in current.values():
+                continue  # Both show it as state, but only Halyard also by its id.
+            shown = await reader.has(self.id, id)
+            answers[id, "how it reads"] = shown and (shown["type"], shown["content"])
+            if shown:
+                answers[id, "the state before"] = await self.state_before(reader.server, id)
+        return answers
+
     def agree(self, what: str, ours: object, theirs: object) -> None:
         if ours != theirs:
             raise Disagreement(f"on {what}: Halyard has {ours}, and Synapse {theirs}")
+
+
+async def check_move(world: World, reader: User, rooms: list[Room]) -> None:
+    before = [await room.answers(reader) for room in rooms]
+    reader.server, report = await reader.server.move()
+    world.links[1].target = reader.server.port
+    differing = [
+        (room.id, difference(await room.answers(reader), answers))
+        for room, answers in zip(rooms, before, strict=True)
+    ]
+    differing = "\n".join(f"{room}: {changes}" for room, changes in differing if changes)
+    assert not differing, f"after the move, and before it:\n{differing}\n{report}"
 
 
 async def main(arguments: argparse.Namespace) -> None:
@@ -250,10 +275,10 @@ async def main(arguments: argparse.Namespace) -> None:
         hosts = [await Scripted.start(world) for _ in range(2)]
         servers = await world.halyard_and_synapse([host.name for host in hosts])
         readers = [await User.register(server, "reader") for server in servers]
-        verdicts, failed, permits = Counter(), [], asyncio.Semaphore(3)
+        verdicts, failed, rooms, permits = Counter(), [], [], asyncio.Semaphore(3)
 
         async def play(seed: int) -> None:
-            room = Room(seed, hosts, readers)
+            rooms.append(room := Room(seed, hosts, readers))
             try:
                 async with permits:
                     await room.open()
@@ -269,6 +294,8 @@ async def main(arguments: argparse.Namespace) -> None:
             verdicts.update(room.verdicts.values())
 
         await asyncio.gather(*map(play, range(arguments.first, arguments.first + arguments.seeds)))
+        if not failed:
+            await check_move(world, readers[1], rooms)
         for host in hosts:
             await host.runner.cleanup()
         print(f"verdicts: {arguments.seeds} histories, {dict(verdicts)}")
