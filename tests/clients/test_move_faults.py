@@ -107,8 +107,12 @@ def test_what_cannot_come_is_named(home: Synapse, tmp_path: Path) -> None:
         "SET session_replication_role = replica; DELETE FROM rooms WHERE room_id = %s",
         deleted,
     )
+    sql(home, "INSERT INTO blocked_rooms VALUES ('!spam:a.test', %s)", ann.id)
     assert f"{room}: it has" in home.copy("--last", succeeds=False)
-    assert f"{deleted} was deleted" in home.copy("--last", "--accept-damage")
+    report = home.copy("--last", "--accept-damage")
+    assert f"{deleted} was deleted" in report
+    assert "1 blocks on rooms\n" in report
+    assert f"{deleted}:" not in report
 
     assert [it for it, _ in history(ann, room) if it in (lost, mended, kept)] == [kept, mended]
     assert (ann.call("GET", "/joined_rooms")["joined_rooms"], history(ann, deleted)) == ([room], [])

@@ -104,7 +104,12 @@ pub async fn copy(pass: &Arc<Pass>) -> Result<()> {
         }
     })
     .await?;
-    pass.for_each(ROOMS_AT_ONCE, gone, cut::close).await
+    if pass.is_last {
+        pass.for_each(ROOMS_AT_ONCE, gone, cut::close).await?;
+        let sql = "SELECT room_id FROM blocked_rooms EXCEPT SELECT room_id FROM rooms";
+        pass.for_each(ROOMS_AT_ONCE, pass.database.rows(sql, &[]).await?, cut::block).await?;
+    }
+    Ok(())
 }
 
 /// Takes each of Synapse's rooms out of `gone`.

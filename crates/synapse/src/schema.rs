@@ -15,7 +15,7 @@ const RELEASE: &str = "1.167";
 const LEFT_BEHIND: [(&str, &str); 20] = [
     ("admins' rights", "users WHERE admin = 1"),
     ("bans that also hide their target's messages", "room_ban_redactions"),
-    ("blocks on rooms", "blocked_rooms"),
+    ("blocks on rooms that were not purged", "blocked_rooms JOIN rooms USING (room_id)"),
     ("copies of other servers' files", "remote_media_cache WHERE quarantined_by IS NULL"),
     ("dehydrated devices", "dehydrated_devices"),
     ("delayed events", "delayed_events"),

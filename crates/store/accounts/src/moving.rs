@@ -5,6 +5,7 @@ use halyard_partition::{Builder, Txn};
 use halyard_protocol::{
     accounts::{AccountStatus, Credentials, Login},
     moving::AccountPart,
+    new_request_id,
 };
 use ruma::UserId;
 
@@ -57,9 +58,10 @@ fn take(txn: &mut Txn, user: &UserId, part: AccountPart) -> Result<()> {
             let keys =
                 keys.map(|keys| SignedKey::parse(&keys).map(|it| it.to_json())).transpose()?;
             DEVICES.put(txn, (user, &device), &DeviceRow { display_name, last_login_ts: ts, keys });
-            // Tokens are hashed by another function, so none has this hash.
-            let of_nobody = || blake3::hash(format!("{user} {device}").as_bytes()).into();
-            let session = Session { token_hash: token_hash.unwrap_or_else(of_nobody), device };
+            let session = match token_hash {
+                Some(token_hash) => Session { device, token_hash },
+                None => Session::without_token(device, new_request_id()),
+            };
             devices::log_in(txn, user, Login { session, display_name: None, ts, life: Life(0) });
         }
         AccountPart::NoDevice(device) => {

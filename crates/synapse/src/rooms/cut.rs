@@ -7,6 +7,7 @@ use halyard_model::{Event, Json, MEMBER};
 use halyard_protocol::{
     history::ReadState,
     moving::{EVENTS_HELD, KEYS_RESOLVED_ANEW, Notes, ReadNotes, RoomStep},
+    purging::PurgeRoom,
 };
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, UserId};
 use serde_json::Value;
@@ -169,9 +170,17 @@ pub async fn close(pass: Arc<Pass>, room: String) -> Result<()> {
     let forgets = users.filter(|user| pass.is_local(user)).map(RoomStep::Forget);
     let steps = [RoomStep::Show(Vec::new())].into_iter().chain(forgets);
     let steps = Vec::from_iter(steps.map(|step| (step, vec![(NOTE.into(), None)])));
-    pass.report.changed(format!(
-        "{room} was deleted after it was copied. It is closed, and its events stay on disk"
-    ));
-    let closed = super::send(&pass, &mut pass.target.steps_for(&room), steps).await;
-    unless_refused(&pass, &room, closed)
+    pass.report
+        .changed(format!("{room} was deleted after it was copied. It is purged and blocked here"));
+    let closing = async {
+        super::send(&pass, &mut pass.target.steps_for(&room), steps).await?;
+        pass.target.write(PurgeRoom { room: room.as_str().try_into()? }).await
+    };
+    unless_refused(&pass, &room, closing.await)
+}
+
+/// For a room that Synapse has blocked and holds nothing of, since a block here purges too.
+pub async fn block(pass: Arc<Pass>, (room,): (OwnedRoomId,)) -> Result<()> {
+    pass.report.brought("blocks on rooms", 1);
+    pass.target.write(PurgeRoom { room }).await
 }
