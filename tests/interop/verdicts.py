@@ -243,14 +243,16 @@ class Room:
 
     async def answers(self, reader: User) -> dict[object, object]:
         answers = {(self.id, "current state"): (current := await reader.state(self.id))}
-        for id, verdict in self.verdicts.items():
+        as_state = set(current.values())
+        for id, verdict in reversed(self.verdicts.items()):
             is_hidden = verdict == "soft-failed" or self.events[id]["type"] == ALIASES
-            if is_hidden and id in current.values():
-                continue  # Both show it as state, but only Halyard also by its id.
+            if is_hidden and id in as_state:
+                continue  # Both show it in a later state, but only Halyard also by its id.
             shown = await reader.has(self.id, id)
             answers[id, "how it reads"] = shown and (shown["type"], shown["content"])
             if shown:
                 answers[id, "the state before"] = await self.state_before(reader.server, id)
+                as_state |= answers[id, "the state before"]
         return answers
 
     def agree(self, what: str, ours: object, theirs: object) -> None:

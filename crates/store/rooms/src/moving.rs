@@ -11,7 +11,7 @@ use halyard_protocol::{
 };
 use ruma::{OwnedRoomId, RoomId};
 
-use crate::{nodes, tables::RoomRows, turn::Turn, unsent};
+use crate::{tables::RoomRows, turn::Turn, unsent};
 
 /// The listed events of one step by their orderings, under the highest of those.
 const ORDERINGS: Table<(OwnedRoomId, i64), Vec<(i64, EventNo)>> =
@@ -79,11 +79,8 @@ pub fn find(view: &View, FindMoved { room, ordering }: FindMoved) -> Result<Opti
     let runs = ORDERINGS.range(view, (&room, ordering.saturating_add(1))..=(&room, i64::MAX));
     let later = runs.take(RUNS_SEARCHED).flat_map(|run| run.value).filter(|it| it.0 > ordering);
     let Some((_, no)) = later.min() else { return Ok(None) };
-    // If it has been purged, so has all before it.
-    if nodes::written(view, &room, no).is_none() {
-        return Ok(Some(Cursor::START));
-    }
     let event = RoomRows { rows: view, room: &room }.id_of(no);
     let entry = halyard_history::read_event(view, ReadEvent { room, event })?;
+    // If it has been purged, so has all before it.
     Ok(Some(entry.map_or(Cursor::START, |entry| entry.cursor)))
 }
