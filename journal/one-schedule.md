@@ -1,5 +1,7 @@
 # One schedule
 
+The period now [follows writers](pacing-by-writers.md), bodies take [three hops](stubs-and-three-hops.md), and idle groups go [quiet](quiet-groups.md).
+
 **Problem.** Of a message's 67 ms at Tern's peak, 35 were timers. The stores' beat of 16 ms drifted against the wave of 11 to 17, whose period
 was whatever its own steps added up to. A missed step lengthened the wave, and the load then had [two steady states](ten-minutes-of-the-peak.md),
 with medians of 37 and 58 ms. Three of the mechanisms asked how many cores the node had.
