@@ -23,6 +23,7 @@ from rigs.launch import Port, start_whole
 from rigs.synapse import Authority, start_postgres, start_synapse
 
 NAME = "halyard.test"
+RETURNING_AT_ONCE = 64
 FULL_SIZE = 2_000_000, 20_000, 50_000
 
 
@@ -57,6 +58,25 @@ def timed(what: str, command: list[str | Path]) -> float:
     return took
 
 
+def come_back(halyard: Port, devices: int) -> None:
+    """Every device syncs with a token of Synapse's, and gets its reset."""
+    retries = urllib3.Retry(100, status_forcelist=[429, 503])
+    pool = urllib3.PoolManager(maxsize=RETURNING_AT_ONCE, retries=retries, timeout=120)
+
+    def sync(nth: int) -> int:
+        token = token_of(f"user{nth // 2}", ["LAPTOP", "PHONE"][nth % 2])
+        headers = {"Authorization": f"Bearer {token}", "Accept-Encoding": "gzip"}
+        url = f"{halyard.url}/_matrix/client/v3/sync?since=s1{'_0' * 10}"
+        answer = pool.request("GET", url, headers=headers, decode_content=False)
+        assert answer.status == 200, answer.data
+        return len(answer.data)
+
+    began = time.monotonic()
+    with ThreadPoolExecutor(RETURNING_AT_ONCE) as threads:
+        mib = sum(threads.map(sync, range(devices))) >> 20
+    print(f"{devices} resets from one worker: {time.monotonic() - began:.1f} s, {mib} MiB")
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("halyard", type=Path)
@@ -76,8 +96,9 @@ def main() -> None:
         subprocess.run(update, check=True, capture_output=True)
         Generator(database, NAME).fill(size)
         data.parent.mkdir()
+        halyard = Port()
         start_whole(
-            cleanup, options.halyard, "cluster", name=NAME, port=Port(), data=data, peers={}
+            cleanup, options.halyard, "cluster", name=NAME, port=halyard, data=data, peers={}
         )
         command = [options.halyard, "admin", "--dir", data, "import-synapse", config]
         with ExitStack() as running:
@@ -88,6 +109,7 @@ def main() -> None:
             took = timed("The first pass", command)
         timed("The last pass", [*command, "--last"])
         print(f"{size.events / took:.0f} events/s, while Synapse took {talking.result()} messages")
+        come_back(halyard, size.devices)
 
 
 if __name__ == "__main__":

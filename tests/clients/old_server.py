@@ -10,6 +10,9 @@ from functools import partial
 from pathlib import Path
 from types import SimpleNamespace
 
+from signedjson.key import SigningKey, encode_verify_key_base64, generate_signing_key
+from signedjson.sign import sign_json
+
 from rigs.links import Link
 from rigs.synapse import Authority, start_postgres, start_synapse
 from servers import HERE, PASSWORD, POOL, Gateway, Halyard, User, escaped, eventually
@@ -234,7 +237,11 @@ def first_days(home: Synapse, away: Synapse) -> SimpleNamespace:
         join(ann, room, away)
         say(ann, room, "here we are")
     history(ann, rooms["paged at once"])
-    scene.never_paged = rooms.pop("never paged")
+    room = scene.never_paged = rooms.pop("never paged")
+    act(ann, "leave", room)
+    eventually("Ann has left", lambda: ann.id not in far.members(scene.never_paged))
+    say(far, room, "while we were away")
+    join(ann, room, away)
     for name in "invite", "declined invite", "invite taken later":
         rooms[name] = far.create_room(False, name=name, preset="private_chat", invite=[cara.id])
     act(cara, "leave", rooms["declined invite"])
@@ -270,6 +277,10 @@ def first_days(home: Synapse, away: Synapse) -> SimpleNamespace:
     fallback = {"signed_curve25519:F": {"key": "F", "fallback": True, "signatures": {}}}
     cara.call("POST", "/keys/upload", {"one_time_keys": keys, "fallback_keys": fallback})
     write_to(ann, dave, "taken before the move")
+    (_, anns), (bobs_master, _) = cross_sign(ann), cross_sign(bob)
+    [public] = bobs_master["keys"].values()
+    signed = {bob.id: {public: sign_json(bobs_master, ann.id, anns)}}
+    assert not ann.call("POST", "/keys/signatures/upload", signed)["failures"]
     return scene
 
 
@@ -327,6 +338,18 @@ def last_days(scene: SimpleNamespace) -> None:
         ["app_id", "app_display_name", "device_display_name", "lang", "pushkey"], "x"
     )
     bob.call("POST", "/pushers/set", {"kind": "http", "data": {"url": Gateway.URL}, **names})
+
+
+def cross_sign(user: User) -> tuple[dict, SigningKey]:
+    """Returns the public master key, and the secret one with which the user signs others."""
+    body, secrets = {}, []
+    for usage in "master", "self_signing", "user_signing":
+        secrets.append(secret := generate_signing_key(""))
+        secret.version = public = encode_verify_key_base64(secret.verify_key)
+        key = {"user_id": user.id, "usage": [usage], "keys": {f"ed25519:{public}": public}}
+        body[f"{usage}_key"] = sign_json(key, user.id, secrets[0])
+    user.call("POST", "/keys/device_signing/upload", body)
+    return body["master_key"], secret
 
 
 def upload(user: User) -> str:

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import psycopg2
 import pytest
+from pymacaroons import Macaroon
 
 from old_server import Synapse, attempt, history, log_in_again, say, upload
 from rigs.generated import Generator, Size, token_of
@@ -14,6 +15,8 @@ from rigs.synapse import Authority
 from servers import POOL, User, eventually
 
 SIZE = Size(events=6000, rooms=20, devices=40)
+# Of one device's messages, and of one backup's keys.
+MANY = 3000
 SANCTIONS = ["locked = TRUE", "suspended = TRUE", "shadow_banned = TRUE", "approved = FALSE"]
 LOGIN_AFTER = dict.fromkeys(SANCTIONS, "M_USER_LOCKED")
 LOGIN_AFTER |= {"is_guest = 1": "M_FORBIDDEN", "deactivated = 1": "M_USER_DEACTIVATED"}
@@ -46,13 +49,38 @@ def test_an_import_that_is_killed_goes_on_and_brings_each_event_once(home: Synap
     member = sql(home, joined, room)[0]
     user = User(home.successor, member, token_of(member[1:].split(":")[0], "PHONE"))
 
+    many = f"FROM generate_series(1, {MANY}) n"
+    message = "json_build_object('type', 'a', 'content', json_build_object('n', n))"
+    sql(home, f"INSERT INTO device_inbox SELECT %s, 'PHONE', n, {message} {many}", member)
+    sql(home, "INSERT INTO e2e_room_keys_versions VALUES (%s, 7, 'a', '{}', 0, 1)", member)
+    key = "%s, '!r' || n %% 3 || ':a', n, 7, 0, 0, TRUE, '{}'"
+    sql(home, f"INSERT INTO e2e_room_keys SELECT {key} {many}", member)
+    old_token = (
+        Macaroon(home.name, "key", "secret")
+        .add_first_party_caveat(f"user_id = {member}")
+        .serialize()
+    )
+    sql(home, "UPDATE access_tokens SET token = %s WHERE token = %s", old_token, user.token)
+    user.token = old_token
+
     with subprocess.Popen(home.import_command()) as importer:
         rooms = lambda: attempt(user, "GET", "/joined_rooms").get("joined_rooms", [])
         eventually("the largest room has begun", lambda: room in rooms())
         importer.kill()
     assert attempt(user, "PUT", f"/rooms/{room}/send/org.example/early", {}).keys() >= {"errcode"}
 
+    sql(home, "DELETE FROM device_inbox WHERE stream_id <= 100")
+    sql(home, "DELETE FROM e2e_room_keys WHERE room_id = '!r0:a'")
+    sql(home, "UPDATE e2e_room_keys_versions SET etag = 2")
     assert f"{SIZE.rooms} rooms agree" in home.copy("--last")
+    backed_up = user.call("GET", "/room_keys/keys?version=7")["rooms"].values()
+    assert [len(it["sessions"]) for it in backed_up] == [MANY // 3] * 2
+    received, path = [], '/sync?filter={"room":{"rooms":[]}}'
+    answer = user.call("GET", path)
+    while events := answer.get("to_device", {}).get("events"):
+        received += [event["content"]["n"] for event in events]
+        answer = user.call("GET", f"{path}&since={answer['next_batch']}")
+    assert received == list(range(101, MANY + 1))
     newest_first = "SELECT event_id FROM events WHERE room_id = %s ORDER BY stream_ordering DESC"
     assert [event for event, _ in history(user, room)] == sql(home, newest_first, room)
     say(user, room, "it is writable")
@@ -62,7 +90,7 @@ def test_an_import_that_is_killed_goes_on_and_brings_each_event_once(home: Synap
 def test_what_cannot_come_is_named(home: Synapse, tmp_path: Path) -> None:
     ann, bob = home.register("ann"), home.register("bob")
     marked = {change: home.register("marked") for change in LOGIN_AFTER}
-    room, deleted = ann.create_room(False), ann.create_room(False)
+    room, deleted, reset = (ann.create_room(False) for _ in range(3))
     lost, mended, kept = (say(ann, room, body) for body in ["lost", "mended", "kept"])
     say(ann, deleted, "abuse")
     quarantined = upload(ann).split("/")[-1]
@@ -107,15 +135,23 @@ def test_what_cannot_come_is_named(home: Synapse, tmp_path: Path) -> None:
         "SET session_replication_role = replica; DELETE FROM rooms WHERE room_id = %s",
         deleted,
     )
+    sql(
+        home,
+        "DELETE FROM current_state_events WHERE room_id = %s AND type = 'm.room.join_rules'",
+        reset,
+    )
     sql(home, "INSERT INTO blocked_rooms VALUES ('!spam:a.test', %s)", ann.id)
     assert f"{room}: it has" in home.copy("--last", succeeds=False)
     report = home.copy("--last", "--accept-damage")
     assert f"{deleted} was deleted" in report
     assert "1 blocks on rooms\n" in report
     assert f"{deleted}:" not in report
+    assert f"{reset}: its tips resolve to another state here, in 1 keys" in report
+    assert ann.state(reset, "m.room.join_rules") == {"join_rule": "public"}
 
     assert [it for it, _ in history(ann, room) if it in (lost, mended, kept)] == [kept, mended]
-    assert (ann.call("GET", "/joined_rooms")["joined_rooms"], history(ann, deleted)) == ([room], [])
+    assert set(ann.call("GET", "/joined_rooms")["joined_rooms"]) == {room, reset}
+    assert not history(ann, deleted)
     for change, user in marked.items():
         assert log_in_again(user)["errcode"] == LOGIN_AFTER[change]
         assert "errcode" in attempt(user, "GET", "/account/whoami")

@@ -1,0 +1,53 @@
+# Moving in from Synapse
+
+## The problem
+
+Only names and password hashes could be imported. In a trial, 8 of a user's 19 rooms came back by joining them again, and her files, sessions and
+key backup were gone. A server with history must move with all of it, and may stop for a minute at most.
+
+## Where the data goes in
+
+Only the chosen way was built. The others were ruled out by reading our code.
+
+| Way | Verdict |
+|---|---|
+| Write a backup, and restore it | The fastest, since nothing is replicated twice. But a backup is one position, so a second pass would need a second kind of writer, and the stop would last as long as the restore |
+| Send the events as another server would | It reuses all that judges events. But it checks signatures by keys that may be lost, and soft-fails by today's order. Any other verdict changes who may read an event |
+| **Commands to the running cluster, on Synapse's word** | Chosen. Replication, splits and the archive need nothing new, and the cluster's own rows say how far the move has come |
+
+## What changed since the last pass
+
+Synapse has a stream for events and one for receipts, but none for claimed one-time keys, logouts or deleted files. Triggers or logical
+replication would write to its database. So events go by stream, and everything in an account is read again and compared by digest. That reading is
+what the last pass mostly pays for, with the comparison of every room.
+
+A snapshot for each pass would hold back PostgreSQL's vacuum for hours. None is needed, since Synapse stores one room's events in the order of their
+numbers: a span for each room misses nothing, where one position for the server would miss a slow transaction.
+
+## The order of history
+
+Synapse syncs in the order of arrival and pages by depth. We have one order. By depth, `/messages` agrees event for event, and backfill needs no
+gaps. The price is that a receipt for the short side of a split leaves the long side unread.
+
+## Events in a commit
+
+One commit for each event would keep everything exact, at two million commits. But a stay is recorded only between commits, so a user who joined and
+left within one would lose the shared history before it. `rooms/batches.rs` has the four places at which a commit must end. Otherwise it holds 256 KiB.
+
+## What the tests found
+
+- Synapse shows a former member of a world-readable room less than it shows a stranger. We show both all of it.
+- A soft-failed state event that a later event took into its state can be read here by its id. Synapse shows it only as state. In 48 random
+  histories of all versions, with 2,172 events, nothing else differed.
+- Our rule for an erased user needs the moment of erasure, which Synapse does not keep. Taking the move's would have uncovered their messages to
+  everyone who had joined since. So such an erasure goes by Synapse's rule, of who was joined at the event.
+- The first version noted a room's span although an event in it was damaged, so mending the row changed nothing.
+
+## Tokens
+
+Synapse's access tokens name their user, so they need no table and no further read. They leave out the server's name, which a process
+therefore keeps in one static value. One without a session always gets a soft logout: we cannot tell one that was logged out from one that was
+left behind, and a wrong hard logout destroys keys.
+
+A sliding sync that is refused with `M_UNKNOWN_POS` starts again, and is never told of a room that its user was kicked from meanwhile. So Synapse's
+`pos` gets the reset too. Clients also keep its pagination tokens, for which each commit keeps a list of its events' numbers.
