@@ -180,6 +180,8 @@ impl Node {
             halyard_history::register(&mut store, &config.server_name);
             halyard_outgoing::register(&mut store);
             halyard_rooms::register(&mut store, server);
+            let disk = host.disk().clone();
+            halyard_accounts::register_quota(&mut store, move || disk.spare_bytes());
             store.start(host, &cluster);
         }
         if node.has(Role::Relay) || node.has(Role::Sync) {
@@ -234,6 +236,7 @@ impl Node {
             cluster,
             feed,
             peers,
+            quotas: Default::default(),
             write_limiter: limiter(500, 20),
             login_limiter: limiter(30, 5000),
             guess_limiter: GuessLimiter::new(limiter),

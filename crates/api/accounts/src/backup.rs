@@ -2,7 +2,9 @@
 
 use std::collections::BTreeMap;
 
-use halyard_http::{ApiError, ApiResult, Client, Ctx, JsonReply, Routes};
+use bytes::Bytes;
+use futures::{Stream, stream::try_unfold};
+use halyard_http::{ApiError, ApiResult, Client, Ctx, JsonReply, JsonStream, Routes};
 use halyard_model::{Error, Json, Result};
 use halyard_protocol::accounts::{
     AddBackupKeys, Backup, BackupKey, BackupScope, CreateBackup, DeleteBackup, DeleteBackupKeys,
@@ -12,7 +14,7 @@ use http::StatusCode;
 use ruma::{
     OwnedRoomId, OwnedUserId,
     api::client::backup::{
-        BackupAlgorithm, KeyBackupData, RoomKeyBackup, add_backup_keys, add_backup_keys_for_room,
+        BackupAlgorithm, KeyBackupData, add_backup_keys, add_backup_keys_for_room,
         add_backup_keys_for_session, create_backup_version, delete_backup_keys,
         delete_backup_keys_for_room, delete_backup_keys_for_session, delete_backup_version,
         get_backup_info, get_backup_keys, get_backup_keys_for_room, get_backup_keys_for_session,
@@ -164,34 +166,54 @@ async fn add_for_session(
     add(ctx, user, &body.version, vec![(body.room_id, sessions)]).await
 }
 
+/// The keys of a whole backup or of one room, however many, sent as they are read.
 async fn read(
     ctx: Ctx,
     user: OwnedUserId,
-    version: &str,
+    version: u64,
     scope: BackupScope,
-) -> Result<Vec<BackupKey>> {
-    ctx.read(ReadBackupKeys { user, version: number(version)?, scope }).await
+) -> ApiResult<JsonStream<impl Stream<Item = Result<Bytes>>>> {
+    let names_rooms = matches!(scope, BackupScope::All);
+    let query = ReadBackupKeys { user, version, scope, after: None };
+    let first = ctx.read(query.clone()).await?;
+    let pieces = try_unfold(Some((ctx, query, first)), move |next| async move {
+        let Some((ctx, mut query, page)) = next else { return Ok(None) };
+        let mut text = String::new();
+        if query.after.is_none() {
+            text += if names_rooms { r#"{"rooms":{"# } else { r#"{"sessions":{"# };
+        }
+        if page.is_empty() {
+            text += if names_rooms && query.after.is_some() { "}}}}" } else { "}}" };
+            return Ok(Some((text.into(), None)));
+        }
+        for BackupKey { room, session, data } in page {
+            let opening = || format!(r#"{}:{{"sessions":{{"#, json!(room));
+            match &query.after {
+                Some((last, _)) if *last == room => text += ",",
+                Some(_) => text.extend(["}},", &opening()]),
+                None => text.extend(names_rooms.then(opening)),
+            }
+            text.extend([Json::of(&session).as_str(), ":", data.as_str()]);
+            query.after = Some((room, session));
+        }
+        let page = ctx.read_page(query.clone()).await?;
+        Ok(Some((text.into(), Some((ctx, query, page)))))
+    });
+    Ok(JsonStream(pieces))
 }
 
 async fn get_all(
     ctx: Ctx,
     Client { user, body, .. }: Client<get_backup_keys::v3::Request>,
-) -> ApiResult<get_backup_keys::v3::Response> {
-    let mut rooms = BTreeMap::new();
-    for key in read(ctx, user, &body.version, BackupScope::All).await? {
-        let room = rooms.entry(key.room).or_insert_with(|| RoomKeyBackup::new(Sessions::new()));
-        room.sessions.insert(key.session, Raw::from(&key.data));
-    }
-    Ok(get_backup_keys::v3::Response::new(rooms))
+) -> ApiResult<impl halyard_http::Reply> {
+    read(ctx, user, number(&body.version)?, BackupScope::All).await
 }
 
 async fn get_for_room(
     ctx: Ctx,
     Client { user, body, .. }: Client<get_backup_keys_for_room::v3::Request>,
-) -> ApiResult<get_backup_keys_for_room::v3::Response> {
-    let keys = read(ctx, user, &body.version, BackupScope::Room(body.room_id)).await?;
-    let sessions = keys.into_iter().map(|key| (key.session, Raw::from(&key.data)));
-    Ok(get_backup_keys_for_room::v3::Response::new(sessions.collect()))
+) -> ApiResult<impl halyard_http::Reply> {
+    read(ctx, user, number(&body.version)?, BackupScope::Room(body.room_id)).await
 }
 
 async fn get_for_session(
@@ -199,7 +221,8 @@ async fn get_for_session(
     Client { user, body, .. }: Client<get_backup_keys_for_session::v3::Request>,
 ) -> ApiResult<get_backup_keys_for_session::v3::Response> {
     let scope = BackupScope::Session(body.room_id, body.session_id);
-    let key = read(ctx, user, &body.version, scope).await?.pop();
+    let query = ReadBackupKeys { user, version: number(&body.version)?, scope, after: None };
+    let key = ctx.read(query).await?.pop();
     let key = key.ok_or_else(|| Error::not_found("The backup has no key for that session"))?;
     Ok(get_backup_keys_for_session::v3::Response::new(Raw::from(&key.data)))
 }

@@ -277,6 +277,7 @@ impl<R: IncomingRequest + 'static> Client<R> {
         incoming: Incoming,
     ) -> Result<Self> {
         incoming.take_share(user.as_str(), rate).await?;
+        services.quotas.charge::<R>(&services.cluster, &user, incoming.request.body())?;
         if matches!(incoming.access(), halyard_budget::Access::Write) {
             services.cluster.note_writer((&user, &device));
         }

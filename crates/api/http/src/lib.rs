@@ -14,10 +14,12 @@ mod interactive_auth;
 mod limiter;
 mod message;
 mod ordering;
+mod quota;
 mod routes;
 mod services;
 mod shortcuts;
 mod signed;
+mod streamed;
 mod tally;
 
 pub use admin::admin_post;
@@ -35,4 +37,5 @@ pub use routes::{JsonReply, PeerAddress, Reply, Routes, SpeltOut, WithStatus};
 pub use services::{Ctx, Services, Settings, not_in};
 pub use shortcuts::{Call, Plain, Shortcuts};
 pub use signed::Signed;
+pub use streamed::{JsonStream, MaybeStreamed, fill_in, whole_or_deferred};
 pub use tally::{Tally, count_routed};

@@ -26,6 +26,7 @@ pub struct Services {
     pub peers: Peers,
     pub bridges: Arc<Bridges>,
     pub settings: Settings,
+    pub quotas: crate::quota::Quotas,
     /// Paces each user's writes.
     pub write_limiter: Limiter,
     /// Paces logins and registrations by client address.

@@ -11,6 +11,7 @@ use halyard_model::{
 };
 use halyard_protocol::{
     Owned, Query,
+    deferred::Deferring,
     history::{Entry, MemberRoom, ReadEvent, ReadState, RoomOf, State},
     moving::FindMoved,
 };
@@ -165,7 +166,10 @@ impl Reader {
         };
         let room = self.room.clone();
         let query = ReadState { room, at, non_members, members, keys, deleted: true };
-        let mut state = self.read(query).await?;
+        let mut state = match halyard_budget::deferring_tag() {
+            Some(tag) => Box::pin(self.read(Deferring { tag, query })).await?,
+            None => self.read(query).await?,
+        };
         // A room that is world-readable now may not have been when its state was set.
         if !self.is_joined() && self.viewer().last_stay_end().is_none_or(|end| end < at) {
             state.events = state.events.into_iter().map(Event::without_prev_content).collect();

@@ -1,7 +1,9 @@
 //! Reading a room's state and members, and a user's list of rooms.
 
 use halyard_answer::Shown;
-use halyard_http::{ApiResult, Client, Ctx, Routes, check_choice, not_in};
+use halyard_http::{
+    ApiResult, Client, Ctx, MaybeStreamed, Routes, check_choice, not_in, whole_or_deferred,
+};
 use halyard_model::{Error, Event, Membership, StateKey};
 use ruma::{
     api::client::{
@@ -39,11 +41,15 @@ pub fn paths_without_state_key() -> impl Iterator<Item = String> {
     })
 }
 
-async fn all_state(ctx: Ctx, request: Client<all::Request>) -> ApiResult<all::Response> {
+async fn all_state(
+    ctx: Ctx,
+    request: Client<all::Request>,
+) -> ApiResult<MaybeStreamed<all::Response>> {
     let Client { user, body, .. } = request;
     let reader = Reader::open(ctx, body.room_id, user).await?;
-    let events = reader.state(None, Select::All).await?;
-    Ok(all::Response::new(events.iter().map(|event| reader.render(event)).collect()))
+    let (events, tag) = whole_or_deferred(|| reader.state(None, Select::All)).await?;
+    let response = all::Response::new(events.iter().map(|event| reader.render(event)).collect());
+    Ok(MaybeStreamed(reader.ctx, tag, response))
 }
 
 async fn one_state(ctx: Ctx, request: Client<one::Request>) -> ApiResult<one::Response> {
@@ -59,7 +65,10 @@ async fn one_state(ctx: Ctx, request: Client<one::Request>) -> ApiResult<one::Re
     }))
 }
 
-async fn members(ctx: Ctx, request: Client<members::Request>) -> ApiResult<members::Response> {
+async fn members(
+    ctx: Ctx,
+    request: Client<members::Request>,
+) -> ApiResult<MaybeStreamed<members::Response>> {
     let Client { user, body, .. } = request;
     let memberships = ["join", "invite", "knock", "leave", "ban"];
     check_choice("membership", body.membership.as_ref(), &memberships)?;
@@ -75,13 +84,14 @@ async fn members(ctx: Ctx, request: Client<members::Request>) -> ApiResult<membe
             || is.is_some_and(|is| event.membership == is)
             || is_not.is_some_and(|is_not| event.membership != is_not)
     };
-    let state = reader.state_and_deleted(at, Select::Members).await?;
+    let (state, tag) = whole_or_deferred(|| reader.state_and_deleted(at, Select::Members)).await?;
     let events = state.events.iter().filter(|event| wanted(event)).map(|it| reader.render(it));
     // Clients keep a member whom the list merely omits.
     let tombstones = (state.deleted.iter().map(|(key, last)| Shown::tombstone(key, last)))
         .filter(|tombstone| wanted(&tombstone.event))
         .map(|tombstone| Raw::from_json(tombstone.render_in(&reader.room)));
-    Ok(members::Response::new(events.chain(tombstones).collect()))
+    let response = members::Response::new(events.chain(tombstones).collect());
+    Ok(MaybeStreamed(reader.ctx, tag, response))
 }
 
 async fn joined_members(ctx: Ctx, request: Client<joined::Request>) -> ApiResult<joined::Response> {

@@ -3,7 +3,8 @@
 use halyard_answer::{EventFilter, PageToken};
 use halyard_federation::ask_authors;
 use halyard_http::{
-    ApiResult, Client, Ctx, Extract, Incoming, Repeatable, Routes, Services, SpeltOut,
+    ApiResult, Client, Ctx, Extract, Incoming, MaybeStreamed, Repeatable, Routes, Services,
+    SpeltOut, whole_or_deferred,
 };
 use halyard_model::{Cursor, Result};
 use halyard_protocol::history::{Entry, RECURSION_DEPTH};
@@ -93,7 +94,7 @@ async fn event(
 async fn context(
     ctx: Ctx,
     request: Repeatable<Client<context::Request>>,
-) -> ApiResult<SpeltOut<context::Response>> {
+) -> ApiResult<MaybeStreamed<SpeltOut<context::Response>>> {
     let Repeatable(life, Client { user, device, body, .. }) = request;
     let mut reader = Reader::open(ctx, body.room_id, user).await?.on_device(&device, life);
     reader.reach().await?;
@@ -117,7 +118,7 @@ async fn context(
     let shown = [&earlier.entries[..], std::slice::from_ref(&centre), &later.entries].concat();
     let is_lazy = !body.filter.lazy_load_options.is_disabled();
     let extent = if is_lazy { Extent::NonMembersAndSenders } else { Extent::All };
-    let state = page_state::read(&reader, &shown, extent).await?;
+    let (state, tag) = whole_or_deferred(|| page_state::read(&reader, &shown, extent)).await?;
     let bundles = Bundles::read(&reader, &shown).await?;
 
     let mut response = context::Response::new();
@@ -133,7 +134,8 @@ async fn context(
             response.state.push(reader.render(event));
         }
     }
-    Ok(SpeltOut(response, r#"{"events_before":[], "events_after":[], "state":[]}"#))
+    let response = SpeltOut(response, r#"{"events_before":[], "events_after":[], "state":[]}"#);
+    Ok(MaybeStreamed(reader.ctx.clone(), tag, response))
 }
 
 /// A request with the depth that its answer must name. `ruma` takes `recurse=false` for its absence.

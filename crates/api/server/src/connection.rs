@@ -22,6 +22,7 @@ use crate::{
     sliding::Bodies,
     slow::{SlowReaders, unshared},
     socket::{Sent, Socket},
+    streamed,
     sync::SyncRequest,
 };
 
@@ -125,7 +126,7 @@ async fn answer_sync(
     alarm: &mut Alarm<'_>,
 ) -> Option<Response> {
     let arrived = Instant::now();
-    let refusing = match &request.asked {
+    let error = match &request.asked {
         Ok(asked) => {
             let patience = pin!(alarm.after(asked.timeout()));
             tokio::select! {
@@ -135,14 +136,39 @@ async fn answer_sync(
                         server.tally(request).count(StatusCode::OK);
                         return Some(Response::ok(body, server.closes_after(request)));
                     }
-                    Err(error) => refusal(error, arrived),
+                    Err(error) => error,
                 },
                 () = socket.hung_up() => return None,
             }
         }
-        Err(error) => refusal(error.clone(), arrived),
+        Err(error) => error.clone(),
     };
-    let refusal = refusing.await;
+    Box::pin(stream_or_refuse(server, socket, request, error, arrived)).await
+}
+
+/// `None` if the connection is to end.
+async fn stream_or_refuse(
+    server: &Server,
+    socket: &mut Socket,
+    request: &SyncRequest,
+    mut error: Error,
+    arrived: Instant,
+) -> Option<Response> {
+    if let Ok(asked) = &request.asked
+        && error == budget::must_stream()
+    {
+        match streamed::answer(&server.ctx, asked).await {
+            Ok(pieces) => {
+                server.tally(request).count(StatusCode::OK);
+                if let Err(error) = streamed::send(server, socket, pieces).await {
+                    tracing::debug!(%error, "a streamed sync was cut short");
+                }
+                return None;
+            }
+            Err(again) => error = again,
+        }
+    }
+    let refusal = refusal(error, arrived).await;
     server.tally(request).count(refusal.status);
     Some(Response::refusal(refusal, server.closes_after(request)))
 }

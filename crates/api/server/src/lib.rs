@@ -18,6 +18,7 @@ mod sliding;
 mod slow;
 mod socket;
 mod spare;
+mod streamed;
 mod sync;
 mod well_known;
 

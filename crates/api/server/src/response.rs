@@ -7,6 +7,8 @@ use halyard_http::Refusal;
 use halyard_worker::Body;
 use http::StatusCode;
 
+pub const JSON_HEADERS: &str = "\r\ncontent-type: application/json\r\n\
+    access-control-allow-origin: *\r\ncache-control: no-store\r\n";
 const HEAD_CAPACITY: usize = 256;
 const LONGEST_COPIED_BODY: usize = 8 << 10;
 
@@ -42,8 +44,8 @@ impl Response {
             self.status.as_str(),
             " ",
             self.status.canonical_reason().unwrap_or_default(),
-            "\r\ncontent-type: application/json\r\naccess-control-allow-origin: *\r\n\
-             cache-control: no-store\r\ncontent-length: ",
+            JSON_HEADERS,
+            "content-length: ",
             digits.format(length),
             if self.body.gzip { "\r\ncontent-encoding: gzip" } else { "" },
             if self.closes { "\r\nconnection: close" } else { "" },

@@ -4,6 +4,7 @@ use std::{pin::pin, sync::Arc, time::Duration};
 
 use axum::{
     Router,
+    body::Body,
     extract::Request,
     response::{IntoResponse, Response},
     routing::{get, post},
@@ -107,6 +108,11 @@ async fn answer(ctx: &Ctx, draining: &CancellationToken, request: Request) -> Re
     };
     let patience =
         async { _ = draining.run_until_cancelled(timeout(asked.timeout(), hung_up)).await };
-    let body = asked.answer(ctx, pin!(patience)).await?;
-    Ok(([(header::CONTENT_TYPE, "application/json")], body.pieces.concat()).into_response())
+    let body = match asked.answer(ctx, pin!(patience)).await {
+        Err(error) if error == halyard_budget::must_stream() => {
+            Body::from_stream(Box::pin(crate::streamed::answer(ctx, &asked)).await?)
+        }
+        body => body?.pieces.concat().into(),
+    };
+    Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response())
 }

@@ -129,7 +129,11 @@ impl Socket {
         let mut start = BytesMut::new();
         let rest = response.encode(&mut start);
         let pieces = std::iter::once(&start[sent..]).chain(rest.iter().map(|piece| &piece[..]));
-        let mut slices: Vec<_> = pieces.map(IoSlice::new).collect();
+        self.write_all(Vec::from_iter(pieces)).await
+    }
+
+    pub async fn write_all(&mut self, pieces: impl IntoIterator<Item = &[u8]>) -> io::Result<()> {
+        let mut slices: Vec<_> = pieces.into_iter().map(IoSlice::new).collect();
         let mut rest = &mut slices[..];
         while !rest.is_empty() {
             let written = poll_fn(|cx| self.poll_write(cx, rest)).await?;

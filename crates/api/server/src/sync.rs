@@ -29,6 +29,7 @@ pub struct SyncRequest {
     pattern: Option<Pattern>,
 }
 
+#[derive(Clone)]
 pub struct Asked {
     pub access: AccessToken,
     pub params: SyncParams,

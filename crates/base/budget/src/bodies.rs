@@ -41,7 +41,11 @@ impl BodyShare {
         }
         let mut ledger = LEDGER.lock();
         let held = ledger.by_sender.get(&self.sender).copied().unwrap_or(0);
-        if ledger.total + more > BUDGET_BYTES || (held > self.bytes && held + more > SHARE_BYTES) {
+        // Each sender leaves as much free as it holds, so that no few can take it all.
+        let left_free = (held + more).min(SHARE_BYTES);
+        if ledger.total + more + left_free > BUDGET_BYTES
+            || (held > self.bytes && held + more > SHARE_BYTES)
+        {
             return Err(Error::Overloaded { retry_after_ms: 1000 });
         }
         ledger.by_sender.insert(self.sender, held + more);
@@ -59,5 +63,20 @@ impl Drop for BodyShare {
         {
             ledger.by_sender.insert(self.sender, held - self.bytes);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn two_senders_who_take_all_that_they_can_leave_room_for_a_large_body() {
+        let [_first, _second, third] = ["ann", "bob", "cy"].map(|name| {
+            let mut share = BodyShare::new(Party::named(name));
+            (1..=512).for_each(|mib| _ = share.raise_to(mib << 20));
+            share
+        });
+        assert_eq!(third.bytes, 32 << 20);
     }
 }

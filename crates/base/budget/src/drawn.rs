@@ -1,4 +1,6 @@
 //! What one request holds of the budget for answers. No party can hold all of that.
+//!
+//! Its first bytes come from a budget of their own, so that huge answers hold up only each other.
 
 use std::sync::Arc;
 
@@ -10,12 +12,16 @@ use tokio::{
 
 use crate::{Budget, Party, Share, overloaded, party::Present, tab::PATIENCE};
 
+/// Enough for the longest page of history.
+const FIRST_BYTES: usize = 24 << 20;
 const HUGE_BYTES: usize = 32 << 20;
 
-static ANSWERS: Budget = Budget::new(512 << 20, PATIENCE);
+static FIRST: Budget = Budget::new(256 << 20, PATIENCE);
+static FURTHER: Budget = Budget::new(512 << 20, PATIENCE);
 
 pub struct Drawn {
-    share: Share<'static>,
+    first: Share<'static>,
+    further: Share<'static>,
     large: Option<OwnedSemaphorePermit>,
     huge: Option<OwnedSemaphorePermit>,
     party: Option<Present>,
@@ -23,23 +29,31 @@ pub struct Drawn {
 
 impl Drawn {
     pub fn nothing() -> Self {
-        Self { share: ANSWERS.share(), large: None, huge: None, party: None }
+        Self {
+            first: FIRST.share(),
+            further: FURTHER.share(),
+            large: None,
+            huge: None,
+            party: None,
+        }
     }
 
     pub async fn raise_to(&mut self, party: Option<Party>, bytes: usize) -> Result<()> {
         // Whoever has the overdraft must not wait for anyone, because they may be waiting for it.
-        if let Some(party) = party.filter(|_| !self.share.is_overdrawn()) {
+        if let Some(party) = party.filter(|_| !self.further.is_overdrawn()) {
             let allotment = self.party.get_or_insert_with(|| Present::new(party)).allotment();
             take(&mut self.large, &allotment.large_answers).await?;
             if bytes > HUGE_BYTES {
                 take(&mut self.huge, &allotment.huge_answer).await?;
             }
         }
-        self.share.raise_to(bytes).await
+        self.first.raise_to(bytes.min(FIRST_BYTES)).await?;
+        self.further.raise_to(bytes.saturating_sub(FIRST_BYTES)).await
     }
 
     pub fn lower_to(&mut self, bytes: usize) {
-        self.share.lower_to(bytes);
+        self.first.lower_to(bytes.min(FIRST_BYTES));
+        self.further.lower_to(bytes.saturating_sub(FIRST_BYTES));
         self.huge.take_if(|_| bytes <= HUGE_BYTES);
         if bytes == 0 {
             (self.large, self.party) = (None, None);
@@ -53,4 +67,27 @@ async fn take(held: &mut Option<OwnedSemaphorePermit>, from: &Arc<Semaphore>) ->
         *held = taken.map_err(|_| overloaded())?.ok();
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn two_parties_who_draw_all_that_they_can_do_not_hold_up_a_page_of_history() {
+        for (name, nth) in ["ann", "bob"].into_iter().cycle().zip(0..32) {
+            tokio::spawn(async move {
+                let mut drawn = Drawn::nothing();
+                for mib in 1..=if nth < 2 { 2048 } else { 32 } {
+                    _ = drawn.raise_to(Some(Party::named(name)), mib << 20).await;
+                }
+                std::future::pending::<()>().await;
+            });
+        }
+        tokio::time::sleep(PATIENCE / 2).await;
+        let drawn = Drawn::nothing().raise_to(Some(Party::named("cy")), FIRST_BYTES).now_or_never();
+        assert_eq!(drawn, Some(Ok(())));
+    }
 }

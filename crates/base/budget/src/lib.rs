@@ -18,6 +18,7 @@ mod queue;
 mod ranks;
 mod requeue;
 mod returning;
+mod streaming;
 mod tab;
 mod throttle;
 mod turns;
@@ -32,9 +33,10 @@ pub use json::{check_tree_of_event, parsed_size};
 pub use panics::{abort_on_other_panics, contain, uncontained};
 pub use party::Party;
 pub use requeue::{requeue, work_so_far};
+pub use streaming::{deferring, deferring_tag, must_stream};
 pub use tab::{
-    LARGEST_ANSWER_BYTES, answer_for, charge, charged, give_way, gives_way, has_tab,
-    is_taking_turns, leave_gate, memory_for, note, on_a_tab, reading, refund, release, reserve,
+    answer_for, charge, charged, give_way, gives_way, has_tab, is_taking_turns, largest_answer,
+    leave_gate, may_stream, memory_for, note, on_a_tab, reading, refund, release, reserve,
     step_aside, take_turns, too_large, with_tab,
 };
 pub use throttle::Throttle;

@@ -21,13 +21,16 @@ use tokio::{
 use crate::{
     Party, Turns,
     admission::Admitted,
+    deferring_tag,
     drawn::Drawn,
-    requeue,
+    must_stream, requeue,
     turns::{InLine, Turn},
 };
 
 /// As stored. Building it takes half of a node with 4 GiB.
-pub const LARGEST_ANSWER_BYTES: usize = 512 << 20;
+const LARGEST_ANSWER_BYTES: usize = 512 << 20;
+/// The same, for one that could be streamed instead.
+const LARGEST_UNSTREAMED_BYTES: usize = 128 << 20;
 /// As received, as decoded, as rendered and as sent.
 const COPIES: usize = 4;
 const FREE_BYTES: usize = 1 << 20;
@@ -55,6 +58,7 @@ struct Tab {
     party: Cell<Option<Party>>,
     admitted: Cell<Option<Box<Admitted>>>,
     gives_way: Cell<bool>,
+    may_stream: Cell<bool>,
     in_line: RefCell<Option<Box<InLine>>>,
 }
 
@@ -133,7 +137,7 @@ pub fn note(bytes: usize) -> Result<()> {
         tab.charged.update(|charged| charged + bytes);
         tab.charged.get().saturating_sub(tab.reserved.get())
     });
-    if taken.unwrap_or(0) > memory_for(LARGEST_ANSWER_BYTES) { Err(too_large()) } else { Ok(()) }
+    if taken.unwrap_or(0) > memory_for(largest_answer()) { Err(too_large()) } else { Ok(()) }
 }
 
 /// Waits until the request may take `bytes` more. They stay on its tab even if this fails.
@@ -271,11 +275,27 @@ pub fn leave_gate() {
 /// The request holds nothing any more.
 pub fn release() {
     leave_gate();
-    _ = TAB.try_with(|tab| (tab.in_line.take(), tab.has_bulk.take()));
+    _ = TAB.try_with(|tab| (tab.in_line.take(), tab.has_bulk.take(), tab.may_stream.take()));
     refund(usize::MAX);
 }
 
+/// Until the request is [released](release), it is stopped with [`must_stream`] once it is large.
+pub fn may_stream(may: bool) {
+    _ = TAB.try_with(|tab| tab.may_stream.set(may && deferring_tag().is_none()));
+}
+
+/// In stored bytes.
+pub fn largest_answer() -> usize {
+    match TAB.try_with(|tab| tab.may_stream.get()) {
+        Ok(true) => LARGEST_UNSTREAMED_BYTES,
+        _ => LARGEST_ANSWER_BYTES,
+    }
+}
+
 pub fn too_large() -> Error {
+    if largest_answer() < LARGEST_ANSWER_BYTES {
+        return must_stream();
+    }
     let most = LARGEST_ANSWER_BYTES >> 20;
     Error::too_large(format!("The answer would be over {most} MiB; ask for less at once"))
 }

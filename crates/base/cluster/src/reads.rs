@@ -4,7 +4,7 @@
 //! not suffice, the caller sets more memory aside and asks again. Each allowance is many times the
 //! last, so the attempts that were cut short add little to a large read.
 
-use halyard_budget::{self as budget, LARGEST_ANSWER_BYTES, memory_for};
+use halyard_budget::{self as budget, largest_answer, memory_for};
 use halyard_model::{Error, Frontier, PartitionId, Result};
 use halyard_protocol::{Allowance, Measured, Query, Read};
 
@@ -45,8 +45,8 @@ pub async fn read<Q: Query>(
         loop {
             match outcome {
                 Ok(reply) => return Ok(reply),
-                Err(needed) if needed > LARGEST_ANSWER_BYTES => return Err(budget::too_large()),
-                Err(needed) => bytes = needed.max(bytes * GROWTH).min(LARGEST_ANSWER_BYTES),
+                Err(needed) if needed > largest_answer() => return Err(budget::too_large()),
+                Err(needed) => bytes = needed.max(bytes * GROWTH).min(largest_answer()),
             }
             let again = budget::reserve(
                 memory_for(bytes),

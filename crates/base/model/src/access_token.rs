@@ -44,6 +44,7 @@ impl Life {
     }
 }
 
+#[derive(Clone)]
 pub struct AccessToken {
     pub user: OwnedUserId,
     pub hash: [u8; 32],

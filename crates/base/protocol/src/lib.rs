@@ -5,6 +5,7 @@
 
 pub mod accounts;
 pub mod bridges;
+pub mod deferred;
 pub mod erased_users;
 pub mod errands;
 pub mod finding;

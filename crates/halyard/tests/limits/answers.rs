@@ -1,8 +1,10 @@
 //! Large answers, and requests that are much work.
 
+use std::collections::HashSet;
+
 use anyhow::{Context, Result};
 use futures::{StreamExt, TryStreamExt, stream};
-use halyard_sim::{Device, Dialect, Launch, Launched, Method, Remotes, Topology, escape};
+use halyard_sim::{Device, Dialect, Launch, Launched, Method, Remotes, Topology, escape, sliding};
 use serde_json::{Value, json};
 
 use crate::serve_under;
@@ -62,6 +64,54 @@ async fn state_of_138_mb_reaches_an_initial_sync_on_a_cluster() -> Result<()> {
     syncer.check_state(&room).await?;
     let state = syncer.view.rooms[&room].state.keys();
     assert_eq!(state.filter(|(kind, _)| kind == "big").count(), LARGE_EVENTS);
+    Ok(())
+}
+
+/// Every event of this type in `answer`, wherever it is.
+fn events_in<'a>(answer: &'a Value, kind: &str) -> Vec<&'a Value> {
+    match answer {
+        event if event["type"] == kind => vec![event],
+        Value::Object(fields) => fields.values().flat_map(|it| events_in(it, kind)).collect(),
+        Value::Array(items) => items.iter().flat_map(|it| events_in(it, kind)).collect(),
+        _ => Vec::new(),
+    }
+}
+
+#[tokio::test]
+async fn each_streamed_answer_has_its_contents_and_takes_little_memory() -> Result<()> {
+    let server = cluster().await?;
+    let ann = server.homeserver.register("ann").await?.via(0);
+    let room = ann.create_room(json!({"name": "x".repeat(300)})).await?;
+    let since = ann.get("/sync").await?["next_batch"].as_str().context("no token")?.to_owned();
+    let filler = "x".repeat(EVENT_BYTES);
+    let content = |key: &str| json!({"a": filler, "key": key, "like": {"tag": 1, "room": room}});
+    ann.set_state(&room, "big", "0", content("earlier")).await?;
+    let set = async |key: String| ann.set_state(&room, "big", &key, content(&key)).await;
+    repeat(LARGE_EVENTS, async |n| set(n.to_string()).await).await?;
+    let (last, ann) = (ann.say(&room, &filler).await?, ann.via(1));
+
+    let is_whole = |answer: Value| {
+        let events = events_in(&answer, "big");
+        let key = |event: &Value| event["state_key"].as_str().unwrap_or_default().to_owned();
+        HashSet::<_>::from_iter(events.iter().map(|it| key(it))).len() == LARGE_EVENTS
+            && events.iter().all(|it| it["content"] == content(&key(it)))
+            && events.iter().any(|it| it["unsigned"]["prev_content"] == content("earlier"))
+            && events_in(&answer, "m.room.message").iter().all(|it| it["content"]["body"] == filler)
+    };
+    let of_room = |rest: &str| format!("/rooms/{}/{rest}", escape(&room));
+    let context = of_room(&format!("context/{}", escape(&last)));
+    for path in [format!("/sync?since={since}"), of_room("state"), context] {
+        assert!(is_whole(ann.get(&path).await?), "{path}");
+    }
+    let list = json!({"ranges": [[0, 0]], "timeline_limit": 2, "required_state": [["*", "*"]]});
+    assert!(is_whole(ann.post(sliding::PATH, json!({"lists": {"all": list}})).await?));
+
+    let worker = server.nodes()?.into_iter().find(|it| it.name == "sync-2").context("no worker")?;
+    let status = std::fs::read_to_string(format!("/proc/{}/status", worker.pid))?;
+    let peak = status.lines().find_map(|it| it.strip_prefix("VmHWM:")?.trim().strip_suffix(" kB"));
+    let peak_bytes = 1024 * peak.context("no peak")?.parse::<usize>()?;
+    eprintln!("The worker's peak: {} MiB", peak_bytes >> 20);
+    assert!(peak_bytes < 2 * LARGE_EVENTS * EVENT_BYTES, "{peak_bytes}");
     Ok(())
 }
 

@@ -47,9 +47,15 @@ pub fn register(builder: &mut Builder) {
         .slow_command(in_order(add_keys))
         .slow_command(in_order(delete_keys))
         .query(|view, ReadBackup { user, version }| find(view, &user, version))
-        .quick_query(|view, ReadBackupKeys { user, version, scope }| {
+        .quick_query(|view, ReadBackupKeys { user, version, scope, after }| {
             find(view, &user, Some(version))?;
-            Ok(keys_in(view, &user, version, scope).collect())
+            let bytes = |key: &BackupKey| {
+                key.room.as_str().len() + key.session.len() + key.data.as_str().len()
+            };
+            Ok(halyard_protocol::deferred::page_of(
+                keys_in(view, &user, version, scope, after),
+                bytes,
+            ))
         });
 }
 
@@ -85,12 +91,16 @@ fn keys_in<'a>(
     user: &'a UserId,
     version: u64,
     scope: BackupScope,
+    after: Option<(ruma::OwnedRoomId, String)>,
 ) -> impl Iterator<Item = BackupKey> {
+    let last = after.map(|(room, session)| (user.to_owned(), version, room, session));
     let found: Box<dyn Iterator<Item = _>> = match scope {
-        BackupScope::All => Box::new(BACKUP_KEYS.scan(rows, (user, version))),
-        BackupScope::Room(room) => Box::new(BACKUP_KEYS.scan(rows, (user, version, room))),
+        BackupScope::All => Box::new(BACKUP_KEYS.scan_after(rows, (user, version), last)),
+        BackupScope::Room(room) => {
+            Box::new(BACKUP_KEYS.scan_after(rows, (user, version, room), last))
+        }
         BackupScope::Session(room, id) => {
-            Box::new(BACKUP_KEYS.scan(rows, (user, version, room, id)))
+            Box::new(BACKUP_KEYS.scan_after(rows, (user, version, room, id), last))
         }
     };
     found.map(|row| BackupKey { room: row.key.2, session: row.key.3, data: row.value })
@@ -182,7 +192,8 @@ fn delete_keys(txn: &mut Txn, command: DeleteBackupKeys) -> Result<(Backup, bool
 
 /// Returns how many keys went, and whether those were all.
 fn delete_some(txn: &mut Txn, user: &UserId, version: u64, scope: BackupScope) -> (u64, bool) {
-    let (mut keys, mut bytes, mut chosen) = (keys_in(txn, user, version, scope), 0, Vec::new());
+    let (mut keys, mut bytes, mut chosen) =
+        (keys_in(txn, user, version, scope, None), 0, Vec::new());
     while bytes < DELETED_BYTES_A_COMMIT
         && let Some(BackupKey { room, session, data }) = keys.next()
     {

@@ -27,6 +27,7 @@ mod oversight;
 mod pre_keys;
 mod profile_sync;
 mod pushers;
+mod quota;
 mod registration_tokens;
 mod retelling;
 mod room_settings;
@@ -42,6 +43,7 @@ use halyard_model::{Error, Result};
 use halyard_partition::Builder;
 pub use introductions::{IntroduceDevices, ResendDevices};
 pub use profile_sync::{note_newcomers, note_returned};
+pub use quota::register as register_quota;
 pub use room_settings::FollowUpgrade;
 use ruma::ServerName;
 

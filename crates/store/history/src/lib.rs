@@ -8,6 +8,7 @@ mod alerts;
 mod annotations;
 mod commit;
 mod counter;
+mod deferring;
 mod erased_users;
 mod erasure;
 mod events;
@@ -30,6 +31,7 @@ mod rekeyed;
 mod relations;
 mod roster;
 mod state;
+mod thinning;
 mod timeline;
 mod totals;
 mod unread;
@@ -63,6 +65,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     let catching_up = ours.clone();
     migrations::register(builder);
     annotations::register(builder);
+    deferring::register(builder);
     #[cfg(next_release)]
     next_release::register(builder);
     people::register(builder, &ours);

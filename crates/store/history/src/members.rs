@@ -18,7 +18,7 @@ use halyard_protocol::{
 use ruma::{OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, ServerName, UserId};
 use serde::{Deserialize, Serialize};
 
-use crate::{events, hide_erased, state, totals, unread};
+use crate::{events, hide_erased, state, thinning::thin, totals, unread};
 
 /// Remote users are here too: their key changes must find their rooms.
 const STANDINGS: Table<(OwnedUserId, OwnedRoomId), Standing> = Table::new(TableNo::Standings);
@@ -47,6 +47,7 @@ struct Standing {
 impl Standing {
     fn read((written, mut standing): (CommitNo, Self)) -> Self {
         standing.changes.last_mut().expect("a standing starts with a change").0 = written;
+        thin(&mut standing.changes);
         standing
     }
 }

@@ -12,7 +12,7 @@ use itertools::Itertools;
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, UserId};
 use serde::{Deserialize, Serialize};
 
-use crate::{alerts, events, hide_erased, members::is_present, totals};
+use crate::{alerts, deferring::defer, events, hide_erased, members::is_present, totals};
 
 /// By whether the key is a member's, so that reading the rest never passes over the members.
 const STATE: Versioned<(OwnedRoomId, bool, String, String), Slot> = Versioned::new(TableNo::State);
@@ -171,18 +171,28 @@ fn deltas<'a>(
 }
 
 /// Leaves out each delta that a later one repeats in key and memberships, without reading its event.
-fn folded(view: &View, room: &RoomId, after: CommitNo, upto: CommitNo) -> Vec<At<Delta>> {
+fn folded(
+    view: &View,
+    room: &RoomId,
+    after: CommitNo,
+    upto: CommitNo,
+    tag: Option<u64>,
+) -> Vec<At<Delta>> {
     /// Of the deltas of one key that have been passed, going back.
     struct Later {
         /// What the oldest of them replaced, which is what the delta before it brought.
         replaced: Option<Membership>,
         moves: Vec<[Option<Membership>; 2]>,
     }
+    let with_event = |stored: StoredDelta| {
+        let Delta { key, old, new } = stored.with_event(view, room);
+        Delta { key, old, new: new.map(|new| defer(view, room, new, tag)) }
+    };
     let (mut by_key, mut kept) = (HashMap::<StateKey, Later>::new(), Vec::new());
     for (commit, stored) in deltas(view, room, after, upto).rev().take_while(|_| view.has_time()) {
         let old = stored.old.as_ref().and_then(|old| old.membership);
         let Some(later) = by_key.get_mut(&stored.key) else {
-            let last = stored.with_event(view, room);
+            let last = with_event(stored);
             let moves = vec![[old, last.new.as_ref().and_then(|new| new.membership)]];
             by_key.insert(last.key.clone(), Later { replaced: old, moves });
             kept.extend(view.at((commit, last)));
@@ -191,7 +201,7 @@ fn folded(view: &View, room: &RoomId, after: CommitNo, upto: CommitNo) -> Vec<At
         let moved = [old, std::mem::replace(&mut later.replaced, old)];
         if !later.moves.contains(&moved) {
             later.moves.push(moved);
-            kept.extend(view.at((commit, stored.with_event(view, room))));
+            kept.extend(view.at((commit, with_event(stored))));
         }
     }
     kept.reverse();
@@ -231,6 +241,11 @@ pub fn between(
 }
 
 pub fn read_changes(view: &View, query: ReadChanges) -> Result<Changes> {
+    changes(view, query, None)
+}
+
+/// With a tag, contents are [deferred](defer).
+pub fn changes(view: &View, query: ReadChanges, tag: Option<u64>) -> Result<Changes> {
     let (room, after, upto) =
         (&query.room, view.commit_at(query.after), view.commit_at(query.upto));
     let newest_first = KEY_CHANGES.range(view, between(room, after, upto)).rev();
@@ -239,7 +254,7 @@ pub fn read_changes(view: &View, query: ReadChanges) -> Result<Changes> {
         last_of_each.filter_map(|row| view.at((row.commit, row.value))).collect_vec();
     key_changes.reverse();
     Ok(Changes {
-        deltas: folded(view, room, after, upto),
+        deltas: folded(view, room, after, upto, tag),
         key_changes,
         withdrawal: alerts::last_withdrawal(view, room, after, upto)
             .and_then(|it| view.position_of(it)),
@@ -257,12 +272,17 @@ pub fn read_present(
 }
 
 pub fn read_state(view: &View, query: ReadState) -> Result<State> {
+    state(view, query, None)
+}
+
+/// With a tag, contents are [deferred](defer), but for those of the keys that are named.
+pub fn state(view: &View, query: ReadState, tag: Option<u64>) -> Result<State> {
     let (room, at) = (&*query.room, view.commit_at(query.at));
     let is_whole = |members| if members { query.members } else { query.non_members };
     let whole =
         [false, true].into_iter().filter(|members| is_whole(*members)).flat_map(|members| {
             let rows = STATE.scan_at(view, (room, members), at);
-            rows.map(|row| (StateKey::new(row.key.2, row.key.3), row.value))
+            rows.map(|row| (StateKey::new(row.key.2, row.key.3), row.value, tag))
         });
     let named = query
         .keys
@@ -270,13 +290,14 @@ pub fn read_state(view: &View, query: ReadState) -> Result<State> {
         .take_while(|_| view.has_time())
         .filter(|key| !is_whole(key.is_member()))
         .unique();
-    let named = named
-        .filter_map(|key| Some((key.clone(), STATE.stamped_at(view, row_key(room, key), at)?.1)));
+    let named = named.filter_map(|key| {
+        Some((key.clone(), STATE.stamped_at(view, row_key(room, key), at)?.1, None))
+    });
 
     let mut state = State::default();
-    for (key, slot) in whole.chain(named) {
+    for (key, slot, tag) in whole.chain(named) {
         if !slot.deleted {
-            state.events.push(events::event(view, room, &slot.event.id));
+            state.events.push(defer(view, room, events::event(view, room, &slot.event.id), tag));
         } else if query.deleted {
             state.deleted.push((key, slot.event));
         }

@@ -134,7 +134,7 @@ impl Filter {
     }
 
     /// Whether events can be sent just as they were rendered for everyone.
-    pub(crate) fn keeps_events_whole(&self) -> bool {
+    pub fn keeps_events_whole(&self) -> bool {
         self.styles.asked == Style::PLAIN
     }
 

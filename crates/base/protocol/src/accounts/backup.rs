@@ -77,11 +77,13 @@ pub enum BackupScope {
     Session(OwnedRoomId, String),
 }
 
+/// A page of keys, by room and then by session. It is empty after the last.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadBackupKeys {
     pub user: OwnedUserId,
     pub version: u64,
     pub scope: BackupScope,
+    pub after: Option<(OwnedRoomId, String)>,
 }
 request!(Query ReadBackupKeys in Bulk by user -> Vec<BackupKey>);
 

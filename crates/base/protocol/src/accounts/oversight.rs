@@ -83,3 +83,11 @@ pub struct RefundUpload {
     pub bytes: u64,
 }
 request!(Command RefundUpload by user -> ());
+
+/// Adds to what the account has lately written, and says whether that is within its quota.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CountWrites {
+    pub user: OwnedUserId,
+    pub bytes: u32,
+}
+request!(Command CountWrites by user -> bool);

@@ -4,7 +4,7 @@ use std::{
     fs, io,
     os::unix::fs::MetadataExt,
     path::Path,
-    sync::atomic::{AtomicU8, Ordering},
+    sync::atomic::{AtomicU8, AtomicU64, Ordering},
     time::Instant,
 };
 
@@ -39,6 +39,7 @@ pub struct Health {
     pub directory: Directory,
     failure: watch::Sender<Option<String>>,
     space: AtomicU8,
+    spare_bytes: AtomicU64,
     pub stalls: Mutex<Stalls>,
 }
 
@@ -53,8 +54,8 @@ impl Drop for Held<'_> {
 
 impl Health {
     pub fn new(config: DiskConfig, directory: Directory) -> Self {
-        let (failure, space, stalls) = Default::default();
-        Self { config, directory, failure, space, stalls }
+        let (failure, space, spare_bytes, stalls) = Default::default();
+        Self { config, directory, failure, space, spare_bytes, stalls }
     }
 
     /// For reads on this thread.
@@ -120,6 +121,10 @@ impl Health {
             [self.space.load(Ordering::Relaxed) as usize]
     }
 
+    pub fn spare_bytes(&self) -> u64 {
+        self.spare_bytes.load(Ordering::Relaxed)
+    }
+
     pub fn measure_space(&self) {
         fail::fail_point!(&format!("measure {}", self.config.dir.display()));
         let (free, size) = match self.free_and_total_bytes() {
@@ -132,6 +137,7 @@ impl Health {
             reserve if free < reserve => Space::Low,
             _ => Space::Enough,
         };
+        self.spare_bytes.store(free.saturating_sub(reserve(size)), Ordering::Relaxed);
         metrics::gauge!("halyard_disk_free_bytes").set(free as f64);
         if self.space.swap(space as u8, Ordering::Relaxed) != space as u8 {
             match space {

@@ -233,6 +233,11 @@ impl Disk {
         self.0.health.failed().await
     }
 
+    /// How much more it could take when it was last measured.
+    pub fn spare_bytes(&self) -> u64 {
+        self.0.health.spare_bytes()
+    }
+
     /// Whether proposals are refused for lack of space.
     pub fn is_full(&self) -> bool {
         self.space() != Space::Enough

@@ -37,7 +37,8 @@ fn a_key_is_replaced_only_by_a_better_one() {
     assert_eq!(add(&mut store, version, key("s2", false, 0)), (1, 2, 3));
 
     let scope = BackupScope::Session(ruma::owned_room_id!("!room"), "s".into());
-    let found = store.read(ReadBackupKeys { user: ann(), version, scope: scope.clone() });
+    let found =
+        store.read(ReadBackupKeys { after: None, user: ann(), version, scope: scope.clone() });
     assert_eq!(found, Ok(vec![key("s", true, 9)]));
     assert_eq!(store.write(DeleteBackupKeys { user: ann(), version, scope }).unwrap().0.count, 1);
 }

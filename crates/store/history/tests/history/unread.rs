@@ -118,15 +118,19 @@ fn a_receipt_that_is_overwritten_after_the_horizon_is_read_as_it_was_or_not_at_a
     assert!(matches!(read(before, at[0], at[1]), Err(Error::Overloaded { .. })));
 }
 
-/// A known issue.
 #[test]
-fn each_repeat_of_an_invite_adds_to_every_load_of_the_invitees_rooms() {
-    let mut room = Room::with(&["ann"]);
-    for number in 0..500 {
-        room.send([member(&format!("invite{number}"), "bob", "invite")]);
+fn loading_a_user_costs_no_more_after_ten_times_as_many_changes_of_membership() {
+    for cycle in [&["invite"][..], &["invite", "leave"], &["invite", "join", "leave"]] {
+        let mut room = Room::with(&["ann"]);
+        let mut changes = cycle.iter().cycle().enumerate();
+        let [few, many] = [600, 5400].map(|count| {
+            for (number, membership) in changes.by_ref().take(count) {
+                room.send([member(&format!("change{number}"), "bob", membership)]);
+            }
+            room.0.bytes_read(RoomOf { room: room_id(), user: user("bob") })
+        });
+        assert!(many < 2 * few, "{cycle:?}: {few} bytes, and then {many}");
     }
-    let own = room.0.read(RoomOf { room: room_id(), user: user("bob") }).unwrap().unwrap();
-    assert_eq!(own.memberships.len(), 500);
 }
 
 #[test]

@@ -170,6 +170,7 @@ pub enum TableNo {
     Retold = 173,
     Copies = 175,
     ErasedAccounts = 426,
+    WrittenBytes = 659,
     FollowedUpgrades = 427,
     AccountWatches = 385,
     FailingPushers = 386,

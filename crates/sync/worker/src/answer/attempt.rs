@@ -145,6 +145,7 @@ impl<B: Backend> Poll<'_, B> {
             Some(filter) => filter,
             None => Box::pin(self.look_up_filter(user, &frontier)).await?,
         };
+        budget::may_stream(filter.filter.keeps_events_whole());
         if let Some(sliding) = &self.sliding {
             return Box::pin(self.slide(sliding, user, &frontier, own, messages)).await;
         }

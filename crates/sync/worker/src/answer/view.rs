@@ -7,13 +7,14 @@ use halyard_answer::{
     Few, ITEMS_PER_BLOCK, LONG_LIST, List, OUTLINE, Placed, RoomSource, Selection, Shown,
     StateList, Step, Stretch, UserList, Viewer, is_present,
 };
-use halyard_budget::take_turns;
+use halyard_budget::{deferring_tag, take_turns};
 use halyard_model::{
     AccountData, CountingRules, Cursor, Error, Frontier, MEMBER, Membership, Position, Receipt,
     Result, RoomTotals, StateKey, THREADS_LISTED, THREADS_LISTED_UNASKED, Unread,
 };
 use halyard_protocol::{
     At, Owned, Query,
+    deferred::{Deferrable, Deferring},
     history::{
         CountUnread, HEROES_KEPT, ReadActivity, ReadChanges, ReadEvent, ReadHeroes, ReadPresent,
         ReadReceipts, ReadState, ReadTimeline, RoomOf,
@@ -112,8 +113,10 @@ impl<'a, B: Backend> View<'a, B> {
         self.recent().map_or(Versions::at(at), |recent| recent.versions(at))
     }
 
+    /// Placeholders are of one answer, and so are never shared.
     fn key(&self, fact: Fact) -> Option<Key> {
-        let Glance { room, recent, .. } = self.followed.as_ref()?;
+        let Glance { room, recent, .. } =
+            self.followed.as_ref().filter(|_| deferring_tag().is_none())?;
         Some(Key::Room { serial: room.serial, redacted: recent.redacted, fact })
     }
 
@@ -121,6 +124,13 @@ impl<'a, B: Backend> View<'a, B> {
     /// Each query names its own range.
     async fn read<Q: Query + Owned>(&self, query: Q) -> Result<Q::Reply> {
         self.shared.read(&*self.shared.newest(self.frontier.epoch)?, query).await
+    }
+
+    async fn read_events<Q: Deferrable>(&self, query: Q) -> Result<Q::Reply> {
+        match deferring_tag() {
+            Some(tag) => Box::pin(self.read(Deferring { tag, query })).await,
+            None => self.read(query).await,
+        }
     }
 
     fn remembered<T: Any + Send + Sync, Reading: Future<Output = Result<(Arc<T>, usize)>>>(
@@ -138,7 +148,8 @@ impl<'a, B: Backend> View<'a, B> {
 
     async fn past(&self, after: Position, upto: Position) -> Result<Arc<Past>> {
         let read = || async move {
-            let past = Past::new(self.read(ReadChanges { room: self.room(), after, upto }).await?);
+            let past =
+                Past::new(self.read_events(ReadChanges { room: self.room(), after, upto }).await?);
             let weight = past.weight();
             Ok((Arc::new(past), weight))
         };
@@ -175,7 +186,7 @@ impl<'a, B: Backend> View<'a, B> {
     }
 
     async fn read_state(&self, query: ReadState) -> Result<(Arc<StateList>, usize)> {
-        let state = self.read(query).await?;
+        let state = self.read_events(query).await?;
         let deleted = state.deleted.iter().map(|(key, last)| Shown::tombstone(key, last));
         let events: Vec<_> = deleted.chain(state.events.into_iter().map(Shown::new)).collect();
         let weight = events.iter().map(|shown| shown.weight()).sum();
@@ -322,8 +333,9 @@ impl<B: Backend> RoomSource for View<'_, B> {
         let wide = after.min(Cursor::end_of(self.widened(after.position, before.position)));
         let read = || async move {
             let (room, after, limit) = (self.room(), wide, limit as u32);
-            let page =
-                self.read(ReadTimeline { room, after, before, backwards: true, limit }).await?;
+            let page = self
+                .read_events(ReadTimeline { room, after, before, backwards: true, limit })
+                .await?;
             let older = page.entries.last().filter(|_| page.more).map(|entry| entry.cursor);
             let events: Few<_> = page.entries.into_iter().map(Placed::new).collect();
             let weight = events.iter().map(|placed| placed.weight()).sum();

@@ -5,8 +5,9 @@ While a device is away, a room of its user's gains 560 MB of state. With `--cont
 
 import asyncio
 
-from common import CONTROL, healthy, run, running
 from promises.client import Device, open_session, sync_path
+
+from stress.common import CONTROL, healthy, resident_mib, run, running
 
 
 async def case():
@@ -22,7 +23,14 @@ async def case():
         reply = await ann.call("GET", sync_path(since), patience=120)
         if reply.status not in (200, 413):
             raise RuntimeError(reply)
-        return f"the sync gets {reply}" if reply.status == 413 else None
+        if reply.status == 413:
+            return f"the sync gets {reply}"
+        sections = reply.body["rooms"]["join"][room].values()
+        events = [event for section in sections for event in section.get("events", [])]
+        keys = {event["state_key"] for event in events if len(event["content"].get("pad", "")) == 62_500}
+        peak = resident_mib(cluster, "sync-1")
+        print(f"{len(keys)} keys, and the worker took {peak} MiB")
+        return None if len(keys) == 16 * (number + 1) and peak < 280 else f"{len(keys)} keys came, in {peak} MiB"
 
 
 run(case)
