@@ -19,7 +19,8 @@ A write costs a hash and an atomic addition, and each MiB one commit in the back
 
 Ending a sync at an earlier position is exact, but breaks Fresh. Rendering a room's state page by page would need a second copy of every rule: the old dialect,
 lazy loading, filters, sliding sync. Instead the answer is worked out by the same code from events whose contents are placeholders, which are filled in on the way out.
-Memory then follows the number of events and not their size. It is not flat: a million events are still too many.
+Memory then follows the number of events and not their size. An unoptimised worker that gave four answers of 138 MB peaked at 165 MiB, and stayed under 280 for one of 560 MB.
+It is not flat: a million events are still too many.
 
 ## Thinning memberships
 
