@@ -43,9 +43,13 @@ pub fn parse_registration(yaml: &str, ours: &ServerName) -> Result<(Registration
         serde_ignored::deserialize(tracked, |key| ignored.push(key.to_string().replace(".?", "")))
     });
     // The lines around a mistake may hold the tokens.
-    let file: File = file.map_err(|error| match track.path() {
-        key if key.iter().len() == 0 => anyhow!("{}", error.without_snippet()),
-        key => anyhow!("{key}: {}", error.without_snippet()),
+    let file: File = file.map_err(|error| {
+        let cause =
+            error.without_snippet().render_with_formatter(&serde_saphyr::UserMessageFormatter);
+        match track.path().to_string().trim_end_matches(['.', '?']) {
+            "" => anyhow!(cause),
+            key => anyhow!("{key}: {cause}"),
+        }
     })?;
 
     ensure!(

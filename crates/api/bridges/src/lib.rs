@@ -36,6 +36,11 @@ impl Bridges {
         let (caller, known) = Default::default();
         let bridges =
             Arc::new(Self { cluster: cluster.clone(), feed: feed.clone(), worker, caller, known });
+        // Ahead of need, so that the registry's partition need not be up for a registration.
+        let reading = bridges.clone();
+        cluster
+            .network()
+            .spawn(async move { drop(halyard_runner::persist(|| reading.registry()).await) });
         halyard_runner::run_tasks(cluster, feed, bridges.clone());
         bridges
     }

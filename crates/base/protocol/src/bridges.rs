@@ -29,10 +29,13 @@ pub const REGISTRY: &str = "@bridges:halyard.invalid";
 pub struct Pattern(Regex);
 
 impl TryFrom<String> for Pattern {
-    type Error = regex::Error;
+    type Error = String;
 
-    fn try_from(text: String) -> Result<Self, regex::Error> {
-        Regex::new(&text).map(Self)
+    fn try_from(text: String) -> Result<Self, String> {
+        // The earlier lines only draw the pattern.
+        let cause =
+            |error: regex::Error| error.to_string().lines().last().unwrap_or_default().into();
+        Regex::new(&text).map(Self).map_err(cause)
     }
 }
 

@@ -196,3 +196,25 @@ async fn a_bridge_hears_only_of_its_users_and_of_the_rooms_that_it_follows() -> 
     assert_eq!(events[1]["type"], "m.room.create");
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_brings_back_a_bridge_with_what_it_was_owed() -> Result<()> {
+    let (mut s, folder) = (Story::once().await?, tempfile::tempdir()?);
+    let (bridge, ivy) = with_ivy(&s, Value::Null).await?;
+    bridge.behave(Manner::Fails);
+    let mut sent = vec![s.olive.say(&s.room, "first").await?];
+    sent.push(s.olive.say(&s.room, "second").await?);
+    let backup = folder.path().join("backup").display().to_string();
+    s.server.admin(&["backup", &backup]).await?;
+    s.chatter(10).await?;
+    s.server.kill_all();
+    std::fs::remove_dir_all(s.server.data_dir().join("data"))?;
+    s.server.admin(&["restore", &backup]).await?;
+    s.server.restart().await?;
+
+    bridge.behave(Manner::Accepts);
+    bridge.bot.get(&format!("/account/whoami?{ivy}")).await?;
+    sent.push(s.olive.say(&s.room, "third").await?);
+    assert_eq!(messages(&bridge.events_until(&sent[2]).await?), sent);
+    Ok(())
+}

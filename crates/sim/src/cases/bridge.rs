@@ -2,20 +2,23 @@
 
 use std::{
     collections::HashSet,
+    ops::Range,
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
+use futures::future::try_join;
+use itertools::Itertools;
 use serde::Deserialize;
 use serde_json::{Value, json};
 use tokio::{task::JoinSet, time::sleep_until};
 
 use super::{
     Args, Figures,
-    stage::{Stage, all, room_path},
+    stage::{Stage, all, room_path, timed},
 };
 use crate::{
-    Bridge, Device, Topology,
+    Bridge, Device, Manner, Topology,
     client::{PREFIX, connection::Connection},
     text,
 };
@@ -25,9 +28,10 @@ const USERS_A_ROOM: usize = 25;
 /// Between a room's messages, which makes 20,000 a second in all.
 const INTERVAL: Duration = Duration::from_millis(200);
 const MESSAGES_A_ROOM: usize = 300;
-/// Each user's first message has a worker read their account, so one turn of all is not timed.
-const UNTIMED: usize = USERS_A_ROOM;
 const CONTENT_BYTES: usize = 200;
+
+/// A room's number, and a message's in that.
+type Place = (usize, usize);
 
 #[derive(Deserialize)]
 struct Transaction {
@@ -41,8 +45,7 @@ struct Event {
 
 #[derive(Deserialize)]
 struct Content {
-    /// The room's number, and the message's in that.
-    place: Option<(usize, usize)>,
+    place: Option<Place>,
 }
 
 pub async fn run(args: &Args) -> Result<Figures> {
@@ -53,47 +56,73 @@ pub async fn run(args: &Args) -> Result<Figures> {
     let count = args.scaled(USERS).div_ceil(USERS_A_ROOM);
     let rooms = all(count, |nth| fill_room(bridge, nth)).await?;
 
-    let (messages, mut figures) =
-        (UNTIMED + args.scaled(MESSAGES_A_ROOM * 10).min(MESSAGES_A_ROOM), Figures::default());
-    let start = Instant::now() + Duration::from_secs(1);
-    let due = move |room: usize, nth: usize| {
-        start + INTERVAL.mul_f64(nth as f64 + room as f64 / count as f64)
-    };
-    let speakers = rooms
-        .into_iter()
-        .enumerate()
-        .map(|(nth, (room, users))| talk(bridge.bot.via(nth), nth, room, users, messages, due));
-    let mut speakers = JoinSet::from_iter(speakers);
-    let talk = async {
-        let mut times = Vec::new();
-        while let Some(own) = speakers.join_next().await {
-            times.extend(own??);
-        }
-        Ok(times)
-    };
-    let listen = async {
-        let (mut next, mut ids, mut times, mut attempts) =
-            (vec![0; count], HashSet::new(), Vec::new(), 0);
-        while times.len() < count * (messages - UNTIMED) {
-            for attempt in bridge.attempts_after(attempts).await? {
-                attempts += 1;
+    let mut listener = Listener { bridge, next: vec![0; count], ids: HashSet::new(), attempts: 0 };
+    let mut figures = Figures::default();
+
+    // Each user speaks once while the bridge is away. The workers then know their accounts.
+    bridge.behave(Manner::Hangs);
+    let backlog = talk_in_all(bridge, &rooms, &Schedule::new(count, 0..USERS_A_ROOM)).await?.len();
+    bridge.behave(Manner::Accepts);
+    let (_, took) = timed(listener.hear(backlog)).await?;
+    figures.add("catching up, events/s", backlog as f64 / took.as_secs_f64());
+
+    let messages = args.scaled(MESSAGES_A_ROOM * 10).min(MESSAGES_A_ROOM);
+    let schedule = Schedule::new(count, USERS_A_ROOM..USERS_A_ROOM + messages);
+    let before = listener.attempts;
+    let both = try_join(talk_in_all(bridge, &rooms, &schedule), listener.hear(count * messages));
+    let (acknowledged, heard) = stage.with_usage(&mut figures, both).await?;
+    let seconds = schedule.start.elapsed().as_secs_f64();
+    figures.add("events/s", heard.len() as f64 / seconds);
+    figures.add("transactions/s", (listener.attempts - before) as f64 / seconds);
+    figures.spread("until acknowledged", acknowledged);
+    let delays = heard.into_iter().map(|(place, at)| at - schedule.due(place));
+    figures.spread("until the bridge has it", delays.collect());
+    Ok(figures)
+}
+
+#[derive(Clone)]
+struct Schedule {
+    start: Instant,
+    rooms: usize,
+    messages: Range<usize>,
+}
+
+impl Schedule {
+    fn new(rooms: usize, messages: Range<usize>) -> Self {
+        Self { start: Instant::now() + Duration::from_secs(1), rooms, messages }
+    }
+
+    fn due(&self, (room, nth): Place) -> Instant {
+        let turns = (nth - self.messages.start) as f64 + room as f64 / self.rooms as f64;
+        self.start + INTERVAL.mul_f64(turns)
+    }
+}
+
+struct Listener<'a> {
+    bridge: &'a Bridge,
+    /// Each room's next message.
+    next: Vec<usize>,
+    ids: HashSet<String>,
+    attempts: usize,
+}
+
+impl Listener<'_> {
+    async fn hear(&mut self, count: usize) -> Result<Vec<(Place, Instant)>> {
+        let mut heard = Vec::new();
+        while heard.len() < count {
+            for attempt in self.bridge.attempts_after(self.attempts).await? {
+                self.attempts += 1;
                 let Transaction { events } = serde_json::from_slice(&attempt.body)?;
-                let new = ids.insert(attempt.id).then_some(events).into_iter().flatten();
+                let new = self.ids.insert(attempt.id).then_some(events).into_iter().flatten();
                 for (room, nth) in new.filter_map(|event| event.content.place) {
-                    ensure!(nth == next[room], "message {nth} came in place of {}", next[room]);
-                    next[room] += 1;
-                    times.extend((nth >= UNTIMED).then(|| attempt.at - due(room, nth)));
+                    let due = std::mem::replace(&mut self.next[room], nth + 1);
+                    ensure!(nth == due, "message {nth} came in place of {due}");
+                    heard.push(((room, nth), attempt.at));
                 }
             }
         }
-        Ok((times, due(0, UNTIMED).elapsed()))
-    };
-    let both = futures::future::try_join(talk, listen);
-    let (acknowledged, (delivered, took)) = stage.with_usage(&mut figures, both).await?;
-    figures.add("events/s", delivered.len() as f64 / took.as_secs_f64());
-    figures.spread("until acknowledged", acknowledged);
-    figures.spread("until the bridge has it", delivered);
-    Ok(figures)
+        Ok(heard)
+    }
 }
 
 /// The room, and each member's parameter.
@@ -111,20 +140,29 @@ async fn fill_room(bridge: &Bridge, number: usize) -> Result<(String, Vec<String
     Ok((room, users))
 }
 
-/// How long after it was due each timed message was acknowledged.
+/// How long after it was due each message was acknowledged.
+async fn talk_in_all(
+    bridge: &Bridge,
+    rooms: &[(String, Vec<String>)],
+    schedule: &Schedule,
+) -> Result<Vec<Duration>> {
+    let each = rooms.iter().cloned().enumerate();
+    let speakers = each.map(|(nth, room)| talk(bridge.bot.via(nth), nth, room, schedule.clone()));
+    JoinSet::from_iter(speakers).join_all().await.into_iter().flatten_ok().collect()
+}
+
 async fn talk(
     bot: Device,
     number: usize,
-    room: String,
-    users: Vec<String>,
-    messages: usize,
-    due: impl Fn(usize, usize) -> Instant,
+    (room, users): (String, Vec<String>),
+    schedule: Schedule,
 ) -> Result<Vec<Duration>> {
     let address = bot.homeserver.address(bot.route);
     let (mut connection, mut times) =
         (Connection::open(&address, &bot.authorization(), false).await?, Vec::new());
-    for (nth, user) in (0..messages).zip(users.iter().cycle()) {
-        sleep_until(due(number, nth).into()).await;
+    for (nth, user) in schedule.messages.clone().zip(users.iter().cycle()) {
+        let due = schedule.due((number, nth));
+        sleep_until(due.into()).await;
         let path = room_path(&room, &format!("send/m.room.message/{nth}?{user}"));
         let content = json!({ "msgtype": "m.text", "body": "x".repeat(CONTENT_BYTES), "place": [number, nth] });
         let (answer, kept) =
@@ -133,7 +171,7 @@ async fn talk(
         if answer.status != 200 {
             bot.put(&path, content).await?;
         }
-        times.extend((nth >= UNTIMED).then(|| due(number, nth).elapsed()));
+        times.push(due.elapsed());
     }
     Ok(times)
 }

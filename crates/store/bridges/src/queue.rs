@@ -162,3 +162,58 @@ fn begin(
     }
     Ok(is_next)
 }
+
+#[cfg(test)]
+mod tests {
+    use halyard_partition::testing::MemoryPartition;
+    use ruma::OwnedRoomId;
+
+    use super::*;
+
+    const BRIDGE: BridgeNo = BridgeNo(1);
+
+    fn queue_event(partition: &mut MemoryPartition, number: usize) {
+        let room = OwnedRoomId::try_from(format!("!{number:043}")).unwrap();
+        let item = Item::Event(room.clone(), format!("${number:043}").try_into().unwrap());
+        let queue = |txn: &mut Txn| {
+            push(txn, BRIDGE, vec![Owed { item, bytes: 1000 }]);
+            Ok(())
+        };
+        partition.transact(room.as_str(), queue).unwrap();
+    }
+
+    fn cursors(partition: &MemoryPartition) -> Vec<Cursor> {
+        let (after, upto) = (Cursor::START, partition.position());
+        let page = partition.read(ReadBridgeQueue { bridge: BRIDGE, after, upto, bytes: u32::MAX });
+        page.unwrap().into_iter().map(|queued| queued.cursor).collect()
+    }
+
+    #[test]
+    fn a_split_leaves_each_item_in_one_half_and_in_its_place() {
+        let mut parent = MemoryPartition::new(register);
+        (0..40).for_each(|number| queue_event(&mut parent, number));
+        let before = cursors(&parent);
+        let mut halves = [parent.split(register), parent];
+        for _ in 0..2 {
+            assert!(halves.iter().all(|half| !cursors(half).is_empty()));
+            let mut after = Vec::from_iter(halves.iter().flat_map(cursors));
+            after.sort_unstable();
+            assert_eq!(after, before);
+            halves.iter_mut().for_each(MemoryPartition::shed);
+        }
+    }
+
+    #[test]
+    fn an_event_takes_one_small_row_until_it_is_trimmed() {
+        let mut partition = MemoryPartition::new(register);
+        let cost = partition.cost_of(|partition| queue_event(partition, 0));
+        assert!((100..=130).contains(&cost.bytes_kept), "{}", cost.bytes_kept);
+        (1..=TRIMMED_A_COMMIT).for_each(|number| queue_event(&mut partition, number));
+        let taken = FindQueuedUpTo { bridge: BRIDGE, upto: partition.position() };
+        queue_event(&mut partition, 0);
+        let (last, upto) = (cursors(&partition).pop(), partition.read(taken).unwrap().unwrap());
+        let trim = TrimBridgeQueue { queue: "queue".into(), bridge: BRIDGE, upto, are_taken: true };
+        while partition.write(trim.clone()).unwrap() {}
+        assert_eq!(cursors(&partition), last.as_slice());
+    }
+}

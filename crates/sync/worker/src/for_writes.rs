@@ -23,7 +23,9 @@ impl<B: Backend> Worker<B> {
     /// Whether all that was read of a user's sessions as of `position` still holds.
     pub fn has_kept_sessions(&self, user: Hint, era: Era, position: Position) -> bool {
         let directory = self.0.directory.read();
-        directory.routed.era() == era && !directory.writers.is_named_after(user, position)
+        let is_same_history =
+            directory.routed.era() == era || directory.routed.admits(era, position);
+        is_same_history && !directory.writers.is_named_after(user, position)
     }
 
     pub async fn is_joined(&self, user: &UserId, room: &RoomId) -> Result<bool> {
