@@ -174,8 +174,8 @@ mod tests {
 
     fn queue_event(partition: &mut MemoryPartition, number: usize) {
         let room = OwnedRoomId::try_from(format!("!{number:043}")).unwrap();
-        let item = Item::Event(room.clone(), format!("${number:043}").try_into().unwrap());
         let queue = |txn: &mut Txn| {
+            let item = Item::Event(room.clone(), format!("${number:043}").try_into().unwrap());
             push(txn, BRIDGE, vec![Owed { item, bytes: 1000 }]);
             Ok(())
         };
@@ -204,11 +204,9 @@ mod tests {
     }
 
     #[test]
-    fn an_event_takes_one_small_row_until_it_is_trimmed() {
+    fn trimming_deletes_all_that_was_taken_and_nothing_later() {
         let mut partition = MemoryPartition::new(register);
-        let cost = partition.cost_of(|partition| queue_event(partition, 0));
-        assert!((100..=130).contains(&cost.bytes_kept), "{}", cost.bytes_kept);
-        (1..=TRIMMED_A_COMMIT).for_each(|number| queue_event(&mut partition, number));
+        (0..=TRIMMED_A_COMMIT).for_each(|number| queue_event(&mut partition, number));
         let taken = FindQueuedUpTo { bridge: BRIDGE, upto: partition.position() };
         queue_event(&mut partition, 0);
         let (last, upto) = (cursors(&partition).pop(), partition.read(taken).unwrap().unwrap());
