@@ -19,7 +19,10 @@ const ROWS_A_LOOK: [usize; 2] = [4, 256];
 
 /// What a node's buffers share. A larger one makes fewer files to merge and to search.
 const NODE_BYTES: usize = 128 << 20;
-const MEAN_BYTES: [usize; 2] = [8 << 20, 12 << 20];
+const SHARE_BYTES_MIN: usize = 8 << 20;
+/// A small tree is merged cheaply anyway, so a buffer grows with its tree's files, within these.
+const WANTED_BYTES: [usize; 2] = [12 << 20, 32 << 20];
+const FILED_PER_BUFFERED: u64 = 4;
 
 /// How large one tree's buffer may grow. Each of a node's trees holds a sibling of the same one.
 #[derive(Default)]
@@ -27,11 +30,13 @@ pub struct Allotment {
     siblings: Arc<()>,
     /// Random, so that groups under equal load do not all flush at once.
     percent: usize,
+    /// What the tree's files take.
+    pub filed_bytes: u64,
 }
 
 impl Allotment {
     pub fn sibling(&self) -> Self {
-        let mut sibling = Self { siblings: self.siblings.clone(), percent: 0 };
+        let mut sibling = Self { siblings: self.siblings.clone(), ..Self::default() };
         sibling.draw_again();
         sibling
     }
@@ -42,7 +47,9 @@ impl Allotment {
 
     pub fn bytes(&self) -> usize {
         let share = NODE_BYTES / Arc::strong_count(&self.siblings);
-        share.clamp(MEAN_BYTES[0], MEAN_BYTES[1]) / 100 * self.percent
+        let wanted = (self.filed_bytes / FILED_PER_BUFFERED) as usize;
+        let wanted = wanted.clamp(WANTED_BYTES[0], WANTED_BYTES[1]);
+        wanted.min(share.max(SHARE_BYTES_MIN)) / 100 * self.percent
     }
 }
 
@@ -190,5 +197,24 @@ impl Iterator for Range {
 impl DoubleEndedIterator for Range {
     fn next_back(&mut self) -> Option<Self::Item> {
         self.step(1)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_buffer_grows_with_its_tree_as_far_as_the_nodes_other_trees_allow() {
+        let mib = |trees, filed_mib: u64| {
+            let node = Allotment::default();
+            let mut all = Vec::from_iter((0..trees).map(|_| node.sibling()));
+            (all[0].percent, all[0].filed_bytes) = (100, filed_mib << 20);
+            all[0].bytes().div_ceil(1 << 20)
+        };
+        assert_eq!(
+            [mib(3, 0), mib(3, 80), mib(3, 9000), mib(7, 9000), mib(40, 9000)],
+            [12, 20, 32, 16, 8]
+        );
     }
 }

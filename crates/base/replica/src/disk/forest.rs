@@ -9,7 +9,7 @@ use std::{
 
 use lsm_tree::{
     Cache, Config, DescriptorTable, KvSeparationOptions, SequenceNumberCounter,
-    config::HashRatioPolicy,
+    config::{HashRatioPolicy, PinningPolicy},
 };
 use parking_lot::Mutex;
 use rustc_hash::FxHashMap;
@@ -84,6 +84,8 @@ impl Forest {
             Config::new(&path, seqno, SequenceNumberCounter::default())
                 .use_cache(self.cache.clone())
                 .data_block_hash_ratio_policy(HashRatioPolicy::all(HASH_BUCKETS_PER_ROW))
+                // Nearly every read passes the first three levels, which stay small.
+                .filter_block_pinning_policy(PinningPolicy::new([true, true, true, false]))
                 .use_descriptor_table(Some(self.files.clone()))
                 .with_kv_separation(Some(large_values()))
         };

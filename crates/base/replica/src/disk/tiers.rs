@@ -23,7 +23,8 @@ pub const LAST: usize = 6;
 const RUNS_A_MERGE: [usize; 3] = [6, 4, 3];
 /// A level is full at this many runs.
 const LEVEL_RUNS_MAX: usize = 64;
-/// Gathered runs go straight into a last level that is at most this many times their size.
+/// Gathered runs go straight into a last level that is at most this many times their size, in
+/// bytes and in rows. A merge takes disk by the first, and time by the second.
 const STRAIGHT_IN_RATIO: u64 = 3;
 /// About what level 4 gathers.
 const DEEP_MERGE_BYTES: u128 = 360 << 20;
@@ -55,6 +56,7 @@ impl Step {
 struct Level {
     runs: usize,
     bytes: u64,
+    rows: u64,
 }
 
 #[derive(Debug, Default)]
@@ -64,7 +66,9 @@ impl Levels {
     pub fn of(lsm: &AnyTree) -> Self {
         let mut levels = Self::default();
         for (ours, level) in levels.0.iter_mut().zip(lsm.current_version().iter_levels()) {
-            *ours = Level { runs: level.run_count(), bytes: level.size() };
+            let tables = level.iter().flat_map(|run| run.iter());
+            let rows = tables.map(|table| table.metadata.item_count).sum();
+            *ours = Level { runs: level.run_count(), bytes: level.size(), rows };
         }
         levels
     }
@@ -72,9 +76,10 @@ impl Levels {
     /// A merge writes its files before it deletes the old ones. One that `has_room` denies is put
     /// off, which slows reads. The newest files alone are always merged, since the reserve holds them.
     pub fn next(&self, depth: Depth, has_room: impl Fn(u64) -> bool) -> Option<Step> {
+        let gathered = |from| self.gathered(from, &has_room);
         let steps = match depth {
-            Depth::Shallow => [self.passed(1), self.passed(3), self.gathered(0), self.gathered(2)],
-            Depth::Deep => [self.outgrown(), self.gathered(4), None, None],
+            Depth::Shallow => [self.passed(1), self.passed(3), gathered(0), gathered(2)],
+            Depth::Deep => [self.outgrown(), gathered(4), None, None],
         };
         steps.into_iter().flatten().find(|step| match *step {
             Step::Merge { from: 0, into } if into == LAST || self.0[into].runs == 0 => true,
@@ -100,11 +105,14 @@ impl Levels {
         can_pass.then_some(Step::Move { from, to: from + 1 })
     }
 
-    fn gathered(&self, from: usize) -> Option<Step> {
-        let Level { runs, bytes } = self.0[from];
-        let is_near = self.are_empty_below(from) && self.0[LAST].bytes <= STRAIGHT_IN_RATIO * bytes;
-        let into = if is_near { LAST } else { from + 1 };
-        (runs >= RUNS_A_MERGE[from / 2]).then_some(Step::Merge { from, into })
+    fn gathered(&self, from: usize, has_room: impl Fn(u64) -> bool) -> Option<Step> {
+        let (Level { runs, bytes, rows }, last) = (self.0[from], self.0[LAST]);
+        (runs >= RUNS_A_MERGE[from / 2]).then_some(())?;
+        let is_near = self.are_empty_below(from)
+            && last.bytes <= STRAIGHT_IN_RATIO * bytes
+            && last.rows <= STRAIGHT_IN_RATIO * rows
+            && (last.runs == 0 || has_room(bytes + last.bytes));
+        Some(Step::Merge { from, into: if is_near { LAST } else { from + 1 } })
     }
 
     /// At this size, rewriting level 5 for each merge into it has cost as much as merging it on.
@@ -143,8 +151,11 @@ mod tests {
     fn grow(flushes: u64, room: u64) -> (usize, u64) {
         let (mut levels, mut most_runs, mut merged) = (Levels::default(), 0, 0);
         for _ in 0..flushes {
-            levels.0[0] =
-                Level { runs: levels.0[0].runs + 1, bytes: levels.0[0].bytes + FLUSH_BYTES };
+            levels.0[0] = Level {
+                runs: levels.0[0].runs + 1,
+                bytes: levels.0[0].bytes + FLUSH_BYTES,
+                rows: 0,
+            };
             let next = |levels: &Levels| {
                 [Depth::Shallow, Depth::Deep]
                     .into_iter()
@@ -154,7 +165,7 @@ mod tests {
                 let (Step::Merge { from, into: to } | Step::Move { from, to }) = step;
                 assert!(levels.0[from + 1..to].iter().all(|level| level.runs == 0), "it overtakes");
                 let taken = std::mem::take(&mut levels.0[from]);
-                let Level { runs, bytes } = &mut levels.0[to];
+                let Level { runs, bytes, .. } = &mut levels.0[to];
                 *bytes += taken.bytes;
                 if let Step::Move { .. } = step {
                     assert_eq!(taken.runs, 1);
@@ -180,6 +191,20 @@ mod tests {
             let (runs, rewrites) = grow(flushes, u64::MAX);
             assert!(runs <= 12 && rewrites <= rewrites_max, "{flushes}: {runs}, {rewrites}");
         }
+    }
+
+    #[test]
+    fn new_rows_go_straight_in_only_with_room_and_if_the_old_ones_are_not_many_more() {
+        let into = |old_rows, has_room: bool| {
+            let mut levels = Levels::default();
+            levels.0[0] = Level { runs: RUNS_A_MERGE[0], bytes: FLUSH_BYTES, rows: 1000 };
+            levels.0[LAST] = Level { runs: 1, bytes: FLUSH_BYTES, rows: old_rows };
+            levels.next(Depth::Shallow, |_| has_room)
+        };
+        assert_eq!(
+            [into(3000, true), into(8000, true), into(3000, false)],
+            [LAST, 1, 1].map(|into| Some(Step::Merge { from: 0, into }))
+        );
     }
 
     #[test]

@@ -80,7 +80,7 @@ impl Tree {
     pub(super) fn open(
         name: String,
         config: impl Fn(SequenceNumberCounter) -> lsm_tree::Config,
-        allotment: Allotment,
+        mut allotment: Allotment,
         chores: Chores,
         health: Arc<Health>,
     ) -> lsm_tree::Result<Self> {
@@ -92,6 +92,7 @@ impl Tree {
         let path = lsm.tree_config().path.clone();
         seqno.set(lsm.get_highest_seqno().unwrap_or_default() + 1);
         let visible = Arc::new(Moment { seqno: seqno.get(), buffers: Vec::new() });
+        allotment.filed_bytes = lsm.disk_space();
         let writing = Writing {
             entries: 0,
             sealed_entries: 0,
@@ -208,6 +209,7 @@ impl Tree {
                 }
                 self.0.mirror.catch_up(lsm);
                 self.0.writing.lock().sealed.pop_back();
+                self.0.writing.lock().allotment.filed_bytes = lsm.disk_space();
                 tiers::in_order(lsm).map_or(Ok(()), |step| lsm.compact(step.strategy(), oldest))
             })?;
         }
