@@ -34,7 +34,9 @@ use serde::{
 };
 use serde_json::{json, value::RawValue};
 
-use crate::{MAX_EVENT_BYTES, canonical, has_lax_numbers, without_lax_numbers};
+use crate::{
+    MAX_EVENT_BYTES, canonical, has_lax_numbers, redaction::loses_only_content, without_lax_numbers,
+};
 
 /// The fields of an event, or of an object in one, each as canonical JSON.
 #[derive(Clone, Debug, Default)]
@@ -85,10 +87,7 @@ impl Object {
     }
 
     fn text_without(&self, left_out: &[&str]) -> Vec<u8> {
-        let fields = self.0.iter().filter(|(name, _)| !left_out.contains(&name.as_str()));
-        let mut text = Vec::with_capacity(1024);
-        serde_json::Serializer::new(&mut text).collect_map(fields).expect("its keys are strings");
-        text
+        text_of(self.0.iter().filter(|(name, _)| !left_out.contains(&name.as_str())))
     }
 
     /// Refuses the numbers that a room version does not have.
@@ -116,6 +115,13 @@ impl Object {
 
     /// What its signatures and its reference hash cover. Two copies are of one event if this is equal.
     pub fn signed_text(&self, rules: &RoomVersionRules) -> Result<Vec<u8>> {
+        if loses_only_content(self) {
+            let nothing: &RawValue = serde_json::from_str("{}").expect("that is JSON");
+            let fields = self.0.iter().filter(|(name, _)| *name != "signatures");
+            return Ok(text_of(
+                fields.map(|(name, value)| (name, if name == "content" { nothing } else { value })),
+            ));
+        }
         let pruned = crate::pruned(self, rules);
         let pruned = pruned.ok_or_else(|| Error::bad_json("an event needs a type"))?;
         Ok(pruned.text_without(&["signatures", "unsigned"]))
@@ -156,6 +162,12 @@ impl Object {
         self.get::<&str>("type").filter(|kind| *kind == MEMBER)?;
         self.child("content")
     }
+}
+
+fn text_of<'a>(fields: impl Iterator<Item = (&'a String, impl Serialize)>) -> Vec<u8> {
+    let mut text = Vec::with_capacity(1024);
+    serde_json::Serializer::new(&mut text).collect_map(fields).expect("its keys are strings");
+    text
 }
 
 pub(crate) fn sha256(text: &[u8]) -> Vec<u8> {

@@ -29,6 +29,18 @@ fn fields_in_force(kind: &str, rules: &RoomVersionRules) -> &'static [&'static s
     }
 }
 
+/// Whether every room version prunes just all of its content, as of nearly every message.
+pub(crate) fn loses_only_content(event: &Object) -> bool {
+    let is_usual = |name: &str, value: &str| match name {
+        "type" => matches!(value, r#""m.room.message""# | r#""m.room.encrypted""#),
+        "content" => value.starts_with('{'),
+        "auth_events" | "depth" | "hashes" | "origin_server_ts" | "prev_events" | "room_id"
+        | "sender" | "signatures" => true,
+        _ => false,
+    };
+    event.has("type") && event.0.iter().all(|(name, value)| is_usual(name, value.get()))
+}
+
 /// What is served of a redacted event. `None` unless it has a type.
 pub fn pruned(event: &Object, rules: &RoomVersionRules) -> Option<Object> {
     let names = |object: &Object| -> CanonicalJsonObject {
@@ -95,6 +107,35 @@ mod tests {
     use serde_json::{from_value, json};
 
     use super::*;
+
+    #[test]
+    fn a_message_is_signed_as_it_is_pruned_in_every_room_version() {
+        let usual = json!({
+            "auth_events": [], "content": { "body": "hi", "membership": "join" }, "depth": 1,
+            "hashes": {}, "origin_server_ts": 1, "prev_events": [], "room_id": "!r:t",
+            "sender": "@a:t", "signatures": {}, "type": "m.room.message",
+        });
+        for (name, value, is_usual) in [
+            ("type", json!("m.room.message"), true),
+            ("type", json!("m.room.encrypted"), true),
+            ("type", json!(MEMBER), false),
+            ("content", json!(7), false),
+            ("origin", json!("t"), false),
+        ] {
+            let mut event: Object = from_value(usual.clone()).unwrap();
+            event.set(name, &value);
+            assert_eq!(loses_only_content(&event), is_usual);
+            for version in 1..=12 {
+                let version = ruma::RoomVersionId::try_from(version.to_string()).unwrap();
+                let rules = version.rules().unwrap();
+                let expected = pruned(&event, &rules).map(|mut pruned| {
+                    pruned.remove("signatures");
+                    pruned.to_json().as_str().as_bytes().to_vec()
+                });
+                assert_eq!(event.signed_text(&rules).ok(), expected);
+            }
+        }
+    }
 
     #[test]
     fn only_what_is_in_force_remains_and_only_that_keeps_an_owed_event_whole() {
