@@ -7,10 +7,7 @@ use std::{
 };
 
 use openraft::{LogIdOptionExt, ReadPolicy, async_runtime::WatchReceiver};
-use tokio::{
-    sync::watch,
-    time::{Instant, sleep},
-};
+use tokio::{sync::watch, time::sleep};
 use tokio_util::sync::DropGuard;
 
 use crate::{
@@ -112,10 +109,10 @@ impl<M: Machine> Group<M> {
         self.0.replica.has_room()
     }
 
-    /// For a leader that has just proposed. It should gather further writes into one entry until
-    /// the instant returned, and followers may not learn of commits before then.
-    pub fn keep_to_beat(&self, writers: usize) -> Option<Instant> {
-        self.0.replica.pace.keep_to_beat(&self.0.replica.pulse, writers)
+    /// For a leader that has just proposed. While the cluster has beats, its next entry is expected
+    /// on the next one, and followers may not learn of commits before then.
+    pub fn keep_to_beat(&self) {
+        self.0.replica.pace.keep_to_beat(&self.0.replica.pulse);
     }
 
     /// For a group whose followers serve no reads. They learn of a commit with the next entry, if

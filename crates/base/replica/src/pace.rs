@@ -1,7 +1,7 @@
 //! How a busy group keeps to the cluster's [schedule](halyard_schedule).
 //!
 //! An entry costs its replicas eight messages and three syncs, however little it holds. So a leader
-//! with several writers waits for the next beat, and the news that an entry is committed waits to
+//! in a busy cluster waits for the next beat, and the news that an entry is committed waits to
 //! travel with the next entry. Such entries of all a node's groups share one sync.
 
 mod pulse;
@@ -42,10 +42,9 @@ pub struct Cue {
 type Request = AppendEntriesRequest<Types>;
 
 impl Pace {
-    pub fn keep_to_beat(&self, pulse: &Pulse, writers: usize) -> Option<Instant> {
-        let beats = pulse.schedule.beats_for(writers, Instant::now().into_std());
+    pub fn keep_to_beat(&self, pulse: &Pulse) {
+        let beats = pulse.schedule.beats(Instant::now().into_std());
         *self.0.lock() = beats.map(|it| NextEntry { at: it.next.into(), beats });
-        beats.map(|beats| beats.next.into())
     }
 
     pub fn hold_commit_notices(&self) {
@@ -112,7 +111,7 @@ mod tests {
             if is_paced {
                 let pulse = Pulse::new(Network::new(&[0; 32], "here").schedule().clone());
                 pulse.schedule.set_period(LONGEST_PERIOD);
-                pace.keep_to_beat(&pulse, 10);
+                pace.keep_to_beat(&pulse);
             }
             let requests = stream::iter([0, 1, 0].map(request)).chain(stream::pending());
             let sent = pace.merge_commit_notices(requests).map(|request| request.entries.len());

@@ -11,7 +11,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LONGEST_PERIOD, MANY_CALLERS, load::Writers};
+use crate::{LONGEST_PERIOD, load::Writers};
 
 const ALL_THE_TIME: f32 = u16::MAX as f32;
 const REPORTS_REMEMBERED: f32 = 16.0;
@@ -105,11 +105,6 @@ impl Schedule {
         (!period.is_zero()).then(|| Beats { next: self.next_multiple(period, now), period })
     }
 
-    /// `None` also if a group with so many writers makes its next entry at once.
-    pub fn beats_for(&self, writers: usize, now: Instant) -> Option<Beats> {
-        self.beats(now).filter(|_| writers >= MANY_CALLERS)
-    }
-
     /// When the shared clock next reads a multiple of `period`.
     pub fn next_multiple(&self, period: Duration, after: Instant) -> Instant {
         let into_period = self.micros(after) % period.as_micros() as u64;
@@ -164,9 +159,8 @@ mod tests {
             ahead.hear(early, now);
         }
         assert_eq!(ahead.micros(now), 171_000);
-        let entries = [&ahead, &behind].map(|it| it.beats_for(MANY_CALLERS, now).map(|it| it.next));
+        let entries = [&ahead, &behind].map(|it| it.beats(now).map(|it| it.next));
         assert_eq!(entries, [Some(now + 5 * MS), Some(now + 6 * MS)]);
-        assert!(ahead.beats_for(MANY_CALLERS - 1, now).is_none());
     }
 
     #[test]

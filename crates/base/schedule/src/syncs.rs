@@ -2,9 +2,16 @@
 //!
 //! This is a junction whose stragglers do not wait, since a sync costs far less than a round.
 
-use std::{hash::Hash, time::Instant};
+use std::{
+    hash::Hash,
+    time::{Duration, Instant},
+};
 
 use crate::{Beats, junction::Junction};
+
+/// An entry waits so long for the slot, but from a quarter to half of a period. Timers and links spread
+/// one beat's entries over some milliseconds, however short the period is.
+const PATIENCE: Duration = Duration::from_millis(5);
 
 pub struct Syncs<Group> {
     junction: Junction<Group>,
@@ -27,7 +34,8 @@ impl<Group: Eq + Hash> Syncs<Group> {
         self.junction.arrive(group, 1, beats, now);
         self.beats = Some(beats);
         let due = self.junction.due(*self.gathering_since.get_or_insert(now), beats);
-        let looks_soon = self.looks_at.is_some_and(|at| at <= now + beats.period / 4);
+        let patience = PATIENCE.clamp(beats.period / 4, beats.period / 2);
+        let looks_soon = self.looks_at.is_some_and(|at| at <= now + patience);
         due <= now || !looks_soon
     }
 

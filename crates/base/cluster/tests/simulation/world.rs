@@ -363,15 +363,19 @@ impl World {
         if store.proposed == store.last_commit || store.beat > Some(self.now) {
             return;
         }
-        let beats = store.schedule.beats_for(store.outbox.len(), self.began + self.now);
-        (store.proposed, store.beat) = (store.last_commit, beats.map(|it| it.next - self.began));
-        let (upto, beat, mut took) = (store.proposed, store.beat, self.shape.replication);
+        if store.beat.take().is_none()
+            && let Some(beats) = store.schedule.beats(self.began + self.now)
+        {
+            let beat = *store.beat.insert(beats.next - self.began);
+            return self.schedule(beat, Event::Wake(index));
+        }
+        store.proposed = store.last_commit;
+        let (upto, mut took) = (store.proposed, self.shape.replication);
         if !took.is_zero() {
             let is_slow = self.rng.random_bool(0.01);
             took = took.mul_f64(if is_slow { 3.0 } else { self.rng.random_range(0.7..1.3) });
         }
         self.schedule(self.now + took, Event::Replicated(index, upto));
-        beat.into_iter().for_each(|beat| self.schedule(beat, Event::Wake(index)));
     }
 
     fn read_feed(&mut self, index: usize) {

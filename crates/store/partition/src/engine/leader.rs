@@ -74,6 +74,29 @@ impl Outcome {
     }
 }
 
+/// While the cluster has beats, even a lone commit waits for one. It would get its position no sooner
+/// otherwise, and so the store's partitions share their syncs and packets however few commits each has.
+#[derive(Clone, Copy, PartialEq)]
+enum NextEntry {
+    Empty,
+    /// Until this beat, unless it grows bulky.
+    Gathering(Instant),
+    Due,
+}
+
+impl NextEntry {
+    fn is_due(self) -> bool {
+        self == Self::Due || matches!(self, Self::Gathering(beat) if beat <= Instant::now())
+    }
+
+    async fn beat(self) {
+        match self {
+            Self::Gathering(beat) => sleep_until(beat).await,
+            Self::Empty | Self::Due => std::future::pending().await,
+        }
+    }
+}
+
 pub(super) struct Leader<'a> {
     store: &'a Store,
     hosted: &'a Hosted,
@@ -88,8 +111,7 @@ pub(super) struct Leader<'a> {
     halves: Halves,
     /// Each gives `None` if its entry was lost or refused.
     replicating: FuturesOrdered<BoxFuture<'static, Option<Consequences>>>,
-    /// The next entry waits for this beat, unless it is bulky.
-    beat: Option<Instant>,
+    next_entry: NextEntry,
     outbox: Outbox,
     awaiting_position: VecDeque<(CommitNo, Owed)>,
     jobs: Jobs,
@@ -137,7 +159,7 @@ impl<'a> Leader<'a> {
             pipeline: resume_pipeline(store, hosted, &rows),
             halves: rows.halves().clone(),
             replicating: FuturesOrdered::new(),
-            beat: None,
+            next_entry: NextEntry::Empty,
             outbox,
             awaiting_position: owed.map(|owed| (head.commit, owed)).collect(),
             jobs: Jobs::default(),
@@ -183,7 +205,7 @@ impl<'a> Leader<'a> {
             Some((owner, deletions)) = self.jobs.finished() => self.commit_silently(owner, deletions),
             _ = self.sweeps.tick() => self.sweep_daily(),
             Some(task) = tasks.recv() => self.turns.push(task),
-            () = until(self.beat), if !self.pipeline.is_empty() => self.beat = None,
+            () = self.next_entry.beat() => self.next_entry = NextEntry::Due,
             () = std::future::ready(()), if has_work => {}
         }
         Ok(())
@@ -260,14 +282,20 @@ impl<'a> Leader<'a> {
     }
 
     fn may_propose(&self) -> bool {
-        let is_due = self.pipeline.is_bulky() || self.beat.is_none_or(|at| at <= Instant::now());
+        let is_due = self.pipeline.is_bulky() || self.next_entry.is_due();
         is_due && !self.pipeline.is_empty() && self.replicating.len() < ENTRIES_IN_FLIGHT
     }
 
     fn propose(&mut self) -> Result<(), Stumble> {
+        if self.next_entry == NextEntry::Empty && !self.pipeline.is_empty() {
+            let beats = self.store.0.cluster.network().schedule().beats(Instant::now().into_std());
+            self.next_entry =
+                beats.map_or(NextEntry::Due, |it| NextEntry::Gathering(it.next.into()));
+        }
         while self.may_propose() {
             let (entry, consequences) = self.pipeline.take_entry();
-            self.beat = self.hosted.group.keep_to_beat(self.hosted.writers());
+            self.next_entry = NextEntry::Empty;
+            self.hosted.group.keep_to_beat();
             let pending =
                 self.hosted.group.propose(self.leadership, entry).map_err(|error| match error {
                     ProposeError::NotLeader => "this node no longer leads",
@@ -338,13 +366,6 @@ pub(super) fn resume_pipeline(store: &Store, hosted: &Hosted, rows: &Rows) -> Pi
     pipeline.founding_rows = store.0.builder.migrations.founding_rows(rows.format());
     pipeline.founding_rows.push(undo::founding_row());
     pipeline
-}
-
-async fn until(instant: Option<Instant>) {
-    match instant {
-        Some(instant) => sleep_until(instant).await,
-        None => std::future::pending().await,
-    }
 }
 
 fn decide(task: Task, rows: Rows, pace: Pace, memo: Memo) -> Decided {
