@@ -51,3 +51,13 @@ left behind, and a wrong hard logout destroys keys.
 
 A sliding sync that is refused with `M_UNKNOWN_POS` starts again, and is never told of a room that its user was kicked from meanwhile. So Synapse's
 `pos` gets the reset too. Clients also keep its pagination tokens, for which each commit keeps a list of its events' numbers.
+
+## Speed
+
+On four cores, with 500,000 events, the first pass took 51 s. No function had over 6% of the profile, and PostgreSQL had 13%. But for the last 10 s only the
+largest room was left.
+
+| Tried | First pass | |
+|---|---|---|
+| Begin with the rooms whose span is widest | 51 s | No gain here. Kept, since nothing else stops the largest room from beginning last |
+| Longer pages for larger rooms | 46 s, with the same tail | Dropped. On busy stores a room seems to wait once for each commit, not for each page |
