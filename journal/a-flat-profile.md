@@ -4,7 +4,7 @@
 the rest on entries and packets. So we meant to batch commands on the beat.
 
 **Result. The goal is missed.** Batching commands did not pay. What was kept helps stores with many partitions, large trees or
-[many threads](one-thread-for-a-short-burst.md#spare-threads-rest), and leaves that figure about where it was.
+[many threads](one-thread-for-a-short-burst.md#spare-threads-rest), and should leave that figure about where it was. We did not play the sixth again.
 
 ## Where the time goes
 
@@ -58,11 +58,13 @@ at 1,700 commits a second and a period of 6 ms, on four busy cores:
 
 | | Before | Every entry on the beat |
 |---|---|---|
-| µs a commit | 1,067, 1,088, 1,053 | 933, 936 |
-| Entries a second | 1,471, 1,422, 1,454 | 1,109, 1,046 |
-| Syncs a second | 1,577, 1,482, 1,648 | 846, 888 |
-| p50, ms | 24, 25, 21 | 20, 24 |
-| p99, ms, which other work on the machine decided | 59, 129, 186 | 44, 299 |
+| µs a commit | 1,067, 1,088, 1,053 | 933, 936, 939 |
+| Entries a second | 1,471, 1,422, 1,454 | 1,109, 1,046, 1,095 |
+| Syncs a second | 1,577, 1,482, 1,648 | 846, 888, 967 |
+| p50, ms | 24, 25, 21 | 20, 24, 23 |
+| p99, ms, which other work on the machine decided | 59, 129, 186 | 44, 299, 57 |
+
+With three partitions a commit went from 732, 768 and 735 µs to 636, 682 and 698. The p50 stayed at 15 to 17 ms, and the p99 was 44, 39 and 367 against 189, 38 and 56.
 
 ## Also tried
 
