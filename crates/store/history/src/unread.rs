@@ -30,11 +30,12 @@ pub fn read(view: &View, query: CountUnread) -> Result<Unread> {
 pub fn read_badge(view: &View, CountBadge { room, user, rules }: CountBadge) -> Result<Badge> {
     let tally = totals::at(view, &room, view.upto()).tally;
     let member = Member { view, room: &room, user: &user };
-    let count = |rules: Option<&_>| member.count(rules, 0, tally).total().notifications;
-    let unread = count(rules.as_deref());
-    let mut for_calls = CountingRules::or_default(rules.as_deref()).clone();
-    for_calls.rules.iter_mut().for_each(|rule| rule.traits = rule.traits | Traits::CALL);
-    Ok(Badge { unread, missed_calls: if unread > 0 { count(Some(&for_calls)) } else { 0 } })
+    let mut missed_calls = 0;
+    let unread = member.count_and(rules.as_deref(), 0, tally, |index, notifying| {
+        let calls = index.numbers(Label::Trait(Traits::CALL), &span(notifying));
+        missed_calls = calls.intersection_len(notifying);
+    });
+    Ok(Badge { unread: unread.total().notifications, missed_calls })
 }
 
 #[derive(Clone, Copy)]
@@ -51,6 +52,17 @@ impl Member<'_> {
         rules: Option<&CountingRules>,
         threads_listed: usize,
         tally: Tally,
+    ) -> Unread {
+        self.count_and(rules, threads_listed, tally, |_, _| {})
+    }
+
+    /// Also shows `inspect` the alerts that count, unless all are plain.
+    fn count_and(
+        self,
+        rules: Option<&CountingRules>,
+        threads_listed: usize,
+        tally: Tally,
+        inspect: impl FnOnce(&Index, &Numbers),
     ) -> Unread {
         let (Self { view, room, user }, last) = (self, tally.notifying);
         let own_watches = || rules.into_iter().flat_map(CountingRules::watches);
@@ -84,6 +96,7 @@ impl Member<'_> {
 
         let verdicts =
             self.judge(index, CountingRules::or_default(rules), &watched, &main | &replies);
+        inspect(index, &verdicts.notifying);
         let newest_silenced = |all: &Numbers| (all - &verdicts.notifying).max().unwrap_or(0);
         unread.silenced_in_main = newest_silenced(&main);
         unread.silenced_in_threads = newest_silenced(&replies);
