@@ -51,7 +51,18 @@ One run on 32 cores, laid out as for `tern.toml`: 5 for stores and 12 for 24 wor
 That is twice the CPU of `tern.toml`, where the goal is 1.5 times. We had expected the workers to run out, and the stores did. A batch of loads took a second there.
 
 - The background read counted busy rooms again, and did not slow down. It now counts only what the load left out, and rests eight times as long as it reads.
-- Each partition held over 1 GiB, and the profile had signs of splits and of their rewrites. We did not confirm that.
+- Each partition held about 1 GiB, at which it is split and rewritten. We did not check whether any was.
+- A badge was counted twice, the second time for missed calls and never by subtraction. It now takes one pass.
 - The most frequent query was federation's `ReadQueue`, at 1,470 a second.
+
+We found no loop that repeats work, only too little spare CPU: 1.3 cores for 100,000 loads of over a millisecond each. Waiting does add work, since more rooms change meanwhile.
+A smaller play, of 8,400 devices on one store, showed where a store's time goes:
+
+| Share of samples, % | Deciding | Users' rooms | Accounts | Badges | Push's reads | Federation's queue |
+|---|---|---|---|---|---|---|
+| Steady, while quiet rooms are counted | 20 | 5 | | 5 | 5 | 3 |
+| After a restart | 6 | 25 | 22 | | | |
+
+A third of an account's load was the scan for its newest to-device message. That is now spared if the device has acknowledged the account's last one.
 
 Initial syncs took 2,700 s of the stores' CPU, which would have been nine minutes before each play. An aged world now keeps its devices' tokens, and a play starts in 34 s.

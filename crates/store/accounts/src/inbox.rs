@@ -97,7 +97,9 @@ fn stored<'a>(
 }
 
 pub fn newest(view: &View, user: &UserId, device: &DeviceId) -> u64 {
-    stored(view, user, device, 0, u64::MAX).next_back().map_or(0, |message| message.number)
+    // The range is empty, and so is not scanned, if the device has had the account's last message.
+    let last = MAIL_COUNTS.get(view, user).map_or(0, |counts| counts.messages);
+    stored(view, user, device, 0, last).next_back().map_or(0, |message| message.number)
 }
 
 pub fn clear(txn: &mut Txn, user: &UserId, device: &DeviceId) {
