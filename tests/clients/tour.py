@@ -105,6 +105,8 @@ class Tour:
 
         auth = password(self.owner.id)
         first, second, third = (self.call("POST /login", auth) for _ in range(3))
+        brief = self.call("POST /login", auth | {"refresh_token": True})
+        self.call("POST /refresh", {"refresh_token": brief["refresh_token"]})
         self.call("PUT /devices/{deviceId}", {"display_name": "Old"}, deviceId=first["device_id"])
         self.call("GET /devices/{deviceId}")
         self.call("GET /devices")

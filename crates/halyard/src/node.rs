@@ -195,7 +195,14 @@ impl Node {
                     media_folder::prepare(folder, &node.data_dir, &cluster, &feed).await;
                 }
                 let media = config.media.open().context("cannot open the store for media")?;
-                let services = self.start_worker(cluster.clone(), feed)?;
+                let (sign_on, site) = halyard_sign_on::open(
+                    &config.sign_on,
+                    config.clients.public_url.clone().map(String::from),
+                    halyard_http::Seal::of(&self.identity),
+                    halyard_http::sign_on::lasting_seal(&self.founding_secret),
+                )?;
+                let services = self.start_worker(cluster.clone(), feed, sign_on)?;
+                let site = site.map(|it| it.into_router(services.clone())).unwrap_or_default();
                 signing_key::keep_archived(&cluster, &services.feed, &services.peers).await;
                 halyard_push::start(services.clone());
                 let policy = config.retention.map(|it| it.policy());
@@ -204,7 +211,7 @@ impl Node {
                 let listener = halyard_server::listen(address)
                     .with_context(|| format!("cannot listen for clients on {address}"))?;
                 let serving =
-                    halyard_server::serve(listener, services, media, self.draining.clone());
+                    halyard_server::serve(listener, services, media, site, self.draining.clone());
                 network.spawn(self.serving_clients.track_future(serving));
             }
         }
@@ -213,7 +220,12 @@ impl Node {
         Ok(cluster)
     }
 
-    fn start_worker(&self, cluster: Cluster, feed: Feed) -> Result<Arc<Services>> {
+    fn start_worker(
+        &self,
+        cluster: Cluster,
+        feed: Feed,
+        sign_on: halyard_http::sign_on::SignOn,
+    ) -> Result<Arc<Services>> {
         let Config { server_name, clients, federation, .. } = self.config.clone();
         let settings = PeerSettings {
             peers: federation.peers,
@@ -232,6 +244,7 @@ impl Node {
             server_name,
             identity: self.identity.clone(),
             bridges: Bridges::start(cluster.clone(), feed.clone(), worker.clone()),
+            sign_on,
             worker,
             cluster,
             feed,

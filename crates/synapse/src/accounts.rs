@@ -2,6 +2,7 @@
 
 mod data;
 mod keys;
+mod sign_on;
 mod stores;
 
 use std::{collections::HashMap, sync::Arc};
@@ -93,6 +94,7 @@ async fn copy_batch(pass: Arc<Pass>, users: Vec<String>) -> Result<()> {
         }
     });
     try_join_all(Vec::from_iter(sending)).await?;
+    batch.link_external_ids().await?;
     if pass.is_last {
         batch.compare().await?;
     }
@@ -193,7 +195,7 @@ impl<'a> Batch<'a> {
 
     async fn add_devices(&mut self, signatures: &keys::Signatures) -> Result<()> {
         type Row = (OwnedUserId, OwnedDeviceId, Option<String>, Option<u64>, Option<Value>);
-        let tokens = self.tokens().await?;
+        let (tokens, mut refresh_tokens) = (self.tokens().await?, self.refresh_tokens().await?);
         for (user, device, display_name, seen, keys) in
             self.pass.database.rows::<Row>(DEVICES, &self.users).await?
         {
@@ -201,6 +203,8 @@ impl<'a> Batch<'a> {
             else {
                 continue;
             };
+            let hashes = refresh_tokens.remove(&(user.clone(), device.clone()));
+            let refreshes = hashes.map(|it| AccountPart::RefreshTokens(device.clone(), it));
             let part = AccountPart::Device {
                 device: device.clone(),
                 keys: keys.map(|keys| {
@@ -210,9 +214,10 @@ impl<'a> Batch<'a> {
                 display_name,
                 last_seen_ts: seen.unwrap_or(0),
             };
+            let parts = [part].into_iter().chain(refreshes).collect();
             self.pass
                 .report
-                .brought("devices", account.set(format!("{DEVICE}{device}"), vec![part]).into());
+                .brought("devices", account.set(format!("{DEVICE}{device}"), parts).into());
             account.devices.insert(device, 0);
         }
         for Account { notes, devices, unsent, .. } in self.accounts.values_mut() {

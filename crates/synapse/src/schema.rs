@@ -12,7 +12,7 @@ const SCHEMA: i64 = 96;
 const RELEASE: &str = "1.167";
 
 /// Each with the rows that are counted.
-const LEFT_BEHIND: [(&str, &str); 20] = [
+const LEFT_BEHIND: [(&str, &str); 18] = [
     ("admins' rights", "users WHERE admin = 1"),
     ("bans that also hide their target's messages", "room_ban_redactions"),
     ("blocks on rooms that were not purged", "blocked_rooms JOIN rooms USING (room_id)"),
@@ -25,11 +25,9 @@ const LEFT_BEHIND: [(&str, &str); 20] = [
     ("profiles' further fields", "profiles WHERE fields IS NOT NULL"),
     ("quarantined files", "local_media_repository WHERE quarantined_by IS NOT NULL"),
     ("quarantines of other servers' files", "remote_media_cache WHERE quarantined_by IS NOT NULL"),
-    ("refresh tokens", "refresh_tokens"),
     ("reports of events", "event_reports"),
     ("reports of rooms", "room_reports"),
     ("reports of users", "user_reports"),
-    ("single sign-on identities", "user_external_ids"),
     ("subscriptions to threads", "thread_subscriptions"),
     ("rooms in application services' directories", "appservice_room_list"),
     ("transactions owed to application services", "application_services_txns"),

@@ -63,9 +63,9 @@ impl Target {
         }
     }
 
-    pub async fn write<C: Command<Reply = ()>>(&self, command: C) -> Result<()> {
+    pub async fn write<C: Command>(&self, command: C) -> Result<()> {
         let command = &command;
-        self.call(|cluster| async move { cluster.write(command.clone()).await }).await
+        self.call(|cluster| async move { cluster.write(command.clone()).await.map(drop) }).await
     }
 
     /// Asks about each owner. A dry run gets no answers.

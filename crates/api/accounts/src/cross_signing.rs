@@ -1,6 +1,6 @@
 //! Uploading cross-signing keys and signatures. The account's partition checks them.
 
-use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes};
+use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes, WithToken, sign_on::Envelope};
 use halyard_model::{Error, Json};
 use halyard_protocol::{
     accounts::{KeyName, SigningKeys, UploadSignatures, UploadSigningKeys},
@@ -9,7 +9,7 @@ use halyard_protocol::{
 use ruma::api::client::keys::{upload_signatures, upload_signing_keys};
 use serde_json::{Value, json};
 
-use crate::reauthentication::require_password;
+use crate::reauthentication::{require_leave_to_reset, require_password};
 
 pub fn routes() -> Routes {
     Routes::new().ruma(upload_keys).ruma(upload_signatures)
@@ -17,7 +17,9 @@ pub fn routes() -> Routes {
 
 async fn upload_keys(
     ctx: Ctx,
-    Client { user, bridge, body, .. }: Client<upload_signing_keys::v3::Request>,
+    WithToken(token, Client { user, bridge, body, .. }): WithToken<
+        Client<upload_signing_keys::v3::Request>,
+    >,
 ) -> ApiResult<upload_signing_keys::v3::Response> {
     let keys = SigningKeys {
         master: body.master_key.as_ref().map(Json::from),
@@ -30,7 +32,11 @@ async fn upload_keys(
     }
     let upload = UploadSigningKeys { user, keys, checked: None };
     if !ctx.cluster.write(upload.clone()).await? {
-        let checked = Some(require_password(&ctx, &upload.user, body.auth.as_ref()).await?);
+        let is_of_oauth = Envelope::open(&token?).is_some_and(|it| it.is_of_oauth);
+        let checked = Some(match ctx.sign_on.account_page.as_ref().filter(|_| is_of_oauth) {
+            Some(page) => require_leave_to_reset(&ctx, &upload.user, page).await?,
+            None => require_password(&ctx, &upload.user, body.auth.as_ref()).await?,
+        });
         ctx.cluster.write(UploadSigningKeys { checked, ..upload }).await?;
     }
     Ok(upload_signing_keys::v3::Response::new())

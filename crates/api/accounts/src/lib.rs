@@ -12,13 +12,16 @@ mod bridges;
 mod cross_signing;
 mod devices;
 mod edus;
+pub mod external;
 pub mod import;
 mod key_claims;
 mod key_queries;
 mod passwords;
 mod profiles;
+pub mod proofs;
 mod push_rules;
 mod reauthentication;
+pub mod refreshing;
 mod registration;
 mod remote;
 mod sessions;
@@ -31,10 +34,14 @@ use futures::{StreamExt, TryStreamExt, stream};
 use halyard_http::{Routes, Services};
 use halyard_model::{Error, Result};
 use halyard_protocol::Command;
+pub use passwords::hash as hash_password;
 pub use reauthentication::require_password;
-pub use registration::token_hash as registration_token_hash;
+pub use registration::{
+    check_registration_possible, sign_up, token_hash as registration_token_hash,
+};
 pub use remote::ask as ask_server;
 use ruma::UserId;
+pub use sessions::{Warrant, prove_by_password, start_session};
 
 /// How many commands one request may have under way at once.
 const FAN_OUT: usize = 256;
@@ -51,6 +58,7 @@ pub fn routes() -> Routes {
         key_queries::routes(),
         profiles::routes(),
         push_rules::routes(),
+        refreshing::routes(),
         registration::routes(),
         sessions::routes(),
         switched_off::routes(),

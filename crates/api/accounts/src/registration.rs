@@ -1,10 +1,12 @@
 //! Making accounts. Unless registration is open, it takes a token that an operator made.
 
+use std::net::IpAddr;
+
 use futures::future::OptionFuture;
 use halyard_http::{ApiResult, Ctx, Open, Routes, Services, WithToken};
 use halyard_model::{Error, Membership, Result, now_ms};
 use halyard_protocol::accounts::{
-    CreateAccount, FindRegistrationToken, IsAdmitted, Login, ReadCredentials,
+    CheckedPassword, CreateAccount, FindRegistrationToken, IsAdmitted, Login, ReadCredentials,
     RefundRegistrationToken, SpendRegistrationToken, name_in_use,
 };
 use ruma::{
@@ -18,7 +20,11 @@ use ruma::{
     },
 };
 
-use crate::{passwords, reauthentication::challenge, sessions::new_login};
+use crate::{
+    passwords, proofs::Proof, reauthentication::challenge, refreshing::Tokens, sessions::new_login,
+};
+
+const BAD_TOKEN: &str = "The registration token is unknown, used up or expired";
 
 pub fn routes() -> Routes {
     Routes::new().ruma(register).ruma(check_availability).ruma(check_token)
@@ -65,37 +71,76 @@ async fn register(
         (false, Some(AuthData::RegistrationToken(given))) => Some(&given.token),
         (false, _) => return Err(challenge(AuthType::RegistrationToken, None)),
     };
+    let login = (!body.inhibit_login).then_some((login, token));
+    let (login, response) = answer(&ctx, &user, login, body.refresh_token);
+    match create(&ctx, user, body.password, registration_token.map(String::as_str), login).await {
+        Err(error) if error == Error::forbidden(BAD_TOKEN) => {
+            Err(challenge(AuthType::RegistrationToken, Some(BAD_TOKEN)))
+        }
+        created => Ok(created.map(|_| response)?),
+    }
+}
+
+/// Makes an account from a form that a stranger has filled in.
+pub async fn sign_up(
+    services: &Services,
+    address: IpAddr,
+    name: &str,
+    password: &str,
+    registration_token: &str,
+) -> Result<Proof> {
+    services.login_limiter.check_address(address)?;
+    let user = new_user_id(name, &services.server_name)?;
+    if !services.read(IsAdmitted { token_hash: token_hash(registration_token), user }).await? {
+        check_registration_possible(services).await?;
+    }
+    let user = free_user_id(services, name).await?;
+    let token = (!services.settings.open_registration).then_some(registration_token);
+    create(services, user, Some(password.to_owned()), token, None).await
+}
+
+async fn create(
+    services: &Services,
+    user: OwnedUserId,
+    password: Option<String>,
+    registration_token: Option<&str>,
+    login: Option<Login>,
+) -> Result<Proof> {
     // Before the token is spent, since a bad password is refused here.
-    let password_hash = OptionFuture::from(body.password.map(passwords::hash)).await.transpose()?;
+    let password_hash = OptionFuture::from(password.map(passwords::hash)).await.transpose()?;
     if let Some(token) = registration_token {
         let token_hash = token_hash(token);
         let spend = SpendRegistrationToken { token_hash, user: user.clone(), now_ts: now_ms() };
-        if !ctx.cluster.write(spend).await? {
-            let failure = "The registration token is unknown, used up or expired";
-            return Err(challenge(AuthType::RegistrationToken, Some(failure)));
+        if !services.cluster.write(spend).await? {
+            return Err(Error::forbidden(BAD_TOKEN));
         }
     }
-    let (login, response) = answer(&user, (!body.inhibit_login).then_some((login, token)));
+    let checked = CheckedPassword(password_hash.clone().unwrap_or_default());
     let created =
-        ctx.cluster.write(CreateAccount { user: user.clone(), password_hash, login }).await;
+        services.cluster.write(CreateAccount { user: user.clone(), password_hash, login }).await;
     if let Some(token) = registration_token
         && created.as_ref().is_err_and(Error::is_refusal)
     {
-        let refund = RefundRegistrationToken { token_hash: token_hash(token), user };
-        ctx.cluster.write(refund).await.map_err(Error::in_doubt)?;
+        let refund = RefundRegistrationToken { token_hash: token_hash(token), user: user.clone() };
+        services.cluster.write(refund).await.map_err(Error::in_doubt)?;
     }
     created.map_err(|error| if registration_token.is_some() { error.in_doubt() } else { error })?;
-    Ok(response)
+    Ok(Proof { user, checked })
 }
 
 fn answer(
+    services: &Services,
     user: &UserId,
     login: Option<(Login, String)>,
+    can_refresh: bool,
 ) -> (Option<Login>, register::v3::Response) {
-    let ((login, token), mut response) = (login.unzip(), register::v3::Response::new(user.into()));
-    response.device_id = login.as_ref().map(|login| login.session.device.clone());
-    response.access_token = token;
-    (login, response)
+    let mut response = register::v3::Response::new(user.into());
+    let Some((login, token)) = login else { return (None, response) };
+    let tokens = Tokens::legacy(services, user, &login.session.device, token, can_refresh);
+    response.device_id = Some(login.session.device.clone());
+    response.access_token = Some(tokens.access);
+    (response.refresh_token, response.expires_in) = (tokens.refresh, tokens.expires_in);
+    (Some(login), response)
 }
 
 /// The name is taken as it is, since other networks' names have capitals and further signs.
@@ -118,7 +163,8 @@ async fn register_for_bridge(
         request.initial_device_display_name,
         Default::default(),
     )?;
-    let (login, response) = answer(&user, (!request.inhibit_login).then_some(login));
+    let (login, response) =
+        answer(services, &user, (!request.inhibit_login).then_some(login), request.refresh_token);
     services.cluster.write(CreateAccount { user, password_hash: None, login }).await?;
     Ok(response)
 }
@@ -150,7 +196,7 @@ async fn is_retry(services: &Services, request: &register::v3::Request) -> Resul
     services.read(IsAdmitted { token_hash: token_hash(&given.token), user }).await
 }
 
-async fn check_registration_possible(services: &Services) -> Result<()> {
+pub async fn check_registration_possible(services: &Services) -> Result<()> {
     if services.settings.open_registration || find_token(services, None).await? {
         return Ok(());
     }
@@ -167,7 +213,7 @@ async fn find_token(services: &Services, token_hash: Option<String>) -> Result<b
     }
 }
 
-async fn free_user_id(services: &Services, name: &str) -> Result<OwnedUserId> {
+pub async fn free_user_id(services: &Services, name: &str) -> Result<OwnedUserId> {
     let user = new_user_id(name, &services.server_name)?;
     services.bridges.check_user(None, &user).await?;
     if services.read(ReadCredentials { user: user.clone() }).await?.is_some()

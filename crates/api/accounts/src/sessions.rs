@@ -1,14 +1,20 @@
 //! Logging in and out, and changing a password.
 
-use halyard_http::{ApiResult, Client, Ctx, Extract, Incoming, Open, Routes, Services, WithToken};
+use std::net::IpAddr;
+
+use halyard_http::{
+    ApiResult, Client, Ctx, Extract, Incoming, JsonReply, Open, Routes, Services, WithToken,
+    sign_on::Directory,
+};
 use halyard_identity::RESERVED_KEY;
 use halyard_model::{AccessToken, Error, Life, Result, Session, now_ms};
 use halyard_protocol::{
     accounts::{
         CheckedPassword, DeleteDevices, Devices, Login, ReadCredentials, ReadLife, SetPassword,
-        StartSession,
+        StartSession, name_in_use,
     },
     bridges::StartSessionForBridge,
+    sign_on::RedeemTicket,
 };
 use ruma::{
     DeviceId, OwnedDeviceId, OwnedUserId, UserId,
@@ -19,8 +25,15 @@ use ruma::{
     },
     serde::JsonObject,
 };
+use serde_json::{Value, json};
 
-use crate::{devices::check_name, passwords, reauthentication::require_password};
+use crate::{
+    devices::check_name,
+    external, passwords,
+    proofs::{Proof, Ticket},
+    reauthentication::require_password,
+    refreshing::Tokens,
+};
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -96,22 +109,81 @@ pub async fn check_password(
 ) -> Result<Option<CheckedPassword>> {
     let credentials = services.read(ReadCredentials { user: user.to_owned() }).await?;
     if credentials.as_ref().is_some_and(|credentials| credentials.deactivated) {
-        return Err(Error::refused(403, "M_USER_DEACTIVATED", "This account was deactivated"));
+        return Err(deactivated());
     }
     let hash = credentials.and_then(|credentials| credentials.password_hash);
-    let matches = passwords::verify(password.to_owned(), hash.clone()).await?;
-    let outcome = if matches { "right" } else { "wrong" };
+    let checked = match (&hash, &services.sign_on.directory) {
+        (None, Some(directory)) => {
+            check_in_directory(services, &**directory, user, password).await?
+        }
+        _ => {
+            let matches = passwords::verify(password.to_owned(), hash.clone()).await?;
+            hash.filter(|_| matches).map(CheckedPassword)
+        }
+    };
+    let outcome = if checked.is_some() { "right" } else { "wrong" };
     metrics::counter!("halyard_password_checks_total", "outcome" => outcome).increment(1);
-    Ok(hash.filter(|_| matches).map(CheckedPassword))
+    Ok(checked)
+}
+
+async fn check_in_directory(
+    services: &Services,
+    directory: &dyn Directory,
+    user: &UserId,
+    password: &str,
+) -> Result<Option<CheckedPassword>> {
+    let Some(person) = directory.check(user.localpart(), password).await? else { return Ok(None) };
+    let proof = match external::recognise(services, &person).await? {
+        Some(proof) => Ok(proof),
+        None => external::enrol(services, person, user.localpart()).await,
+    };
+    match proof {
+        Ok(proof) if proof.user == user => Ok(Some(proof.checked)),
+        Err(error) if error != name_in_use(user) => Err(error),
+        _ => Err(Error::forbidden(format!(
+            "Your entry in the directory is not linked to {user}. Ask the operator"
+        ))),
+    }
+}
+
+pub fn deactivated() -> Error {
+    Error::refused(403, "M_USER_DEACTIVATED", "This account was deactivated")
+}
+
+/// Checks a name and password as a stranger has typed them.
+pub async fn prove_by_password(
+    services: &Services,
+    address: IpAddr,
+    name: &str,
+    password: &str,
+) -> Result<Proof> {
+    services.login_limiter.check_address(address)?;
+    let wrong = || Error::forbidden("The user name or password is wrong");
+    let user = named_user(services, name).await?.ok_or_else(wrong)?;
+    services.guess_limiter.check_login(&user, address)?;
+    let checked = check_password(services, &user, password).await?.ok_or_else(wrong)?;
+    // Only guesses are paced, since a whole office may log in from one address.
+    services.login_limiter.refund_address(address);
+    Ok(Proof { user, checked })
 }
 
 async fn get_login_types(
-    _: Ctx,
+    ctx: Ctx,
     _: Open<get_login_types::v3::Request>,
-) -> ApiResult<get_login_types::v3::Response> {
-    let password = get_login_types::v3::LoginType::Password(Default::default());
-    let bridge = get_login_types::v3::LoginType::ApplicationService(Default::default());
-    Ok(get_login_types::v3::Response::new(vec![password, bridge]))
+) -> ApiResult<JsonReply<Value>> {
+    let mut flows = vec![
+        json!({ "type": "m.login.password" }),
+        json!({ "type": "m.login.application_service" }),
+    ];
+    let providers = &ctx.sign_on.providers;
+    if !providers.is_empty() {
+        let providers = providers.iter().map(|(id, name)| json!({ "id": id, "name": name }));
+        flows.push(
+            json!({ "type": "m.login.sso", "identity_providers": Value::from_iter(providers) }),
+        );
+        flows.push(json!({ "type": "m.login.token" }));
+    }
+    Ok(JsonReply(json!({ "flows": flows })))
 }
 
 /// A login that names its type. `ruma` panics on one that does not.
@@ -134,30 +206,39 @@ async fn log_in(
     ctx: Ctx,
     WithToken(token, TypedLogin(Open { address, body })): WithToken<TypedLogin>,
 ) -> ApiResult<login::v3::Response> {
-    if let login::v3::LoginInfo::ApplicationService(given) = &body.login_info {
-        let user = bridged_user(&ctx, &token?, given).await?;
-        return start_session(&ctx, user, None, body).await;
-    }
-    ctx.login_limiter.check_address(address)?;
-    let login::v3::LoginInfo::Password(given) = &body.login_info else {
-        return Err(
-            Error::refused(400, "M_UNKNOWN", "People log in only with m.login.password").into()
-        );
-    };
-    #[expect(deprecated, reason = "bots and scripts still send the `user` field")]
-    let user = match (&given.identifier, &given.user) {
-        (Some(identifier), _) => identified_user(&ctx, identifier).await?,
-        (None, Some(name)) => named_user(&ctx, name).await?,
-        (None, None) => return Err(Error::bad_json("The login names no user").into()),
-    };
-    let wrong = || Error::forbidden("The user name or password is wrong");
-    let user = user.ok_or_else(wrong)?;
     body.device_id.as_deref().map_or(Ok(()), check_device_id)?;
-    ctx.guess_limiter.check_login(&user, address)?;
-    let checked = check_password(&ctx, &user, &given.password).await?.ok_or_else(wrong)?;
-    // Only guesses are paced, since a whole office may log in from one address.
-    ctx.login_limiter.refund_address(address);
-    start_session(&ctx, user, Some(checked), body).await
+    let warrant = match &body.login_info {
+        login::v3::LoginInfo::ApplicationService(given) => {
+            Warrant::Bridge(bridged_user(&ctx, &token?, given).await?)
+        }
+        login::v3::LoginInfo::Password(given) => {
+            #[expect(deprecated, reason = "bots and scripts still send the `user` field")]
+            let name = match (&given.identifier, &given.user) {
+                (Some(UserIdentifier::Matrix(identifier)), _) => &identifier.user,
+                (Some(_), _) => return Err(Error::forbidden("Log in with a user name").into()),
+                (None, Some(name)) => name,
+                (None, None) => return Err(Error::bad_json("The login names no user").into()),
+            };
+            Warrant::Password(prove_by_password(&ctx, address, name, &given.password).await?)
+        }
+        login::v3::LoginInfo::Token(given) if !ctx.sign_on.providers.is_empty() => {
+            ctx.write_limiter.check_address(address)?;
+            let ticket = Ticket::of_login_token(&ctx, &given.token);
+            Warrant::Ticket(ticket.ok_or_else(|| Error::forbidden("The login token is not valid"))?)
+        }
+        _ => {
+            return Err(
+                Error::refused(400, "M_UNKNOWN", "This type of login is not offered").into()
+            );
+        }
+    };
+    let user = warrant.user().to_owned();
+    let (device, token) =
+        start_session(&ctx, warrant, body.device_id, body.initial_device_display_name).await?;
+    let tokens = Tokens::legacy(&ctx, &user, &device, token, body.refresh_token);
+    let mut response = login::v3::Response::new(user, tokens.access, device);
+    (response.refresh_token, response.expires_in) = (tokens.refresh, tokens.expires_in);
+    Ok(response)
 }
 
 async fn bridged_user(
@@ -182,33 +263,58 @@ async fn bridged_user(
     UserId::parse(id).ok().filter(|user| bridge.has_user(user)).ok_or_else(outside)
 }
 
-/// Only a bridge has no password `checked`.
-async fn start_session(
+/// What allows a session to start.
+pub enum Warrant {
+    Password(Proof),
+    Ticket(Ticket),
+    Bridge(OwnedUserId),
+}
+
+impl Warrant {
+    fn user(&self) -> &UserId {
+        match self {
+            Self::Password(proof) | Self::Ticket(Ticket { proof, .. }) => &proof.user,
+            Self::Bridge(user) => user,
+        }
+    }
+}
+
+/// The device, and its session's token.
+pub async fn start_session(
     ctx: &Services,
-    user: OwnedUserId,
-    checked: Option<CheckedPassword>,
-    body: login::v3::Request,
-) -> ApiResult<login::v3::Response> {
-    let may_replace_token = body.device_id.is_some();
-    let life = match body.device_id.clone() {
+    warrant: Warrant,
+    device: Option<OwnedDeviceId>,
+    display_name: Option<String>,
+) -> Result<(OwnedDeviceId, String)> {
+    let (owner, may_replace_token) = (warrant.user().to_owned(), device.is_some());
+    let life = match device.clone() {
         Some(device) => {
-            let known = ctx.read(ReadLife { user: user.clone(), device }).await?;
+            let known = ctx.read(ReadLife { user: owner.clone(), device }).await?;
             known.unwrap_or_else(|| Life(rand::random()))
         }
         None => Life::default(),
     };
-    let (login, token) = new_login(&user, body.device_id, body.initial_device_display_name, life)?;
+    let (login, token) = new_login(&owner, device, display_name, life)?;
     let device = login.session.device.clone();
-    match checked {
-        Some(checked) => {
-            ctx.cluster.write(StartSession { user: user.clone(), checked, login }).await?
+    match warrant {
+        Warrant::Password(Proof { user, checked }) => {
+            ctx.cluster.write(StartSession { user, checked, login }).await?
         }
-        None => _ = ctx.cluster.write(StartSessionForBridge { user: user.clone(), login }).await?,
+        Warrant::Ticket(ticket) if ticket.has_expired() => {
+            return Err(Error::forbidden("The code has expired"));
+        }
+        Warrant::Ticket(Ticket { proof: Proof { user, checked }, id: ticket, expires_ts }) => {
+            let start = StartSession { user: user.clone(), checked, login };
+            ctx.cluster.write(RedeemTicket { user, ticket, expires_ts, start }).await?
+        }
+        Warrant::Bridge(user) => {
+            _ = ctx.cluster.write(StartSessionForBridge { user, login }).await?
+        }
     }
     if may_replace_token {
-        ctx.cluster.enforce_logouts(user.as_str()).await?;
+        ctx.cluster.enforce_logouts(owner.as_str()).await?;
     }
-    Ok(login::v3::Response::new(user, token, device))
+    Ok((device, token))
 }
 
 async fn log_out(
@@ -247,7 +353,11 @@ async fn change_password(
     if checked.is_err() && body.auth.is_some() {
         ctx.cluster.enforce_logouts(user.as_str()).await?;
     }
-    let checked = Some(checked?);
+    // With a password of its own, the account would outlive its entry at the provider.
+    let checked = Some(checked?).filter(|checked| !checked.0.is_empty());
+    if checked.is_none() {
+        return Err(Error::forbidden("Your password is not kept by this server").into());
+    }
     let password_hash = passwords::hash(body.new_password).await?;
     let log_out =
         if body.logout_devices { Devices::AllBut(device) } else { Devices::These(Vec::new()) };

@@ -109,7 +109,12 @@ impl Bridges {
         }
         let query = ReadSessionForBridge { user, device: device.map(Into::into) };
         let hash = self.recall(&self.known.sessions, &query, &query).await?;
-        let token = AccessToken { user: query.user, hash, life: Life::of_bridge(&bridge.id) };
+        let token = AccessToken {
+            user: query.user,
+            hash,
+            life: Life::of_bridge(&bridge.id),
+            expires_ts: AccessToken::LASTING,
+        };
         Ok(Acting { bridge, token, device: query.device.unwrap_or_else(|| "".into()) })
     }
 

@@ -144,11 +144,7 @@ pub(crate) fn token_in(headers: &HeaderMap, uri: &Uri) -> Result<AccessToken> {
 }
 
 /// Each proxy adds whom it heard from. The client is the nearest of those that is no proxy of ours.
-pub(crate) fn client_address(
-    settings: &Settings,
-    headers: &HeaderMap,
-    extensions: &Extensions,
-) -> IpAddr {
+pub fn client_address(settings: &Settings, headers: &HeaderMap, extensions: &Extensions) -> IpAddr {
     let peer = extensions.get::<PeerAddress>();
     let mut nearest = peer.map_or(Ipv4Addr::LOCALHOST.into(), |peer| peer.0);
     let headers = headers.get_all("x-forwarded-for").iter().rev();
@@ -168,7 +164,7 @@ fn json_error(error: &serde_json::Error) -> Error {
 
 /// From the `Authorization` header or the `access_token` parameter.
 pub fn access_token(authorization: Option<&[u8]>, query: &str) -> Result<AccessToken> {
-    AccessToken::parse(&token_text(authorization, query)?)
+    crate::sign_on::parse_token(&token_text(authorization, query)?)
 }
 
 pub(crate) fn token_text<'a>(

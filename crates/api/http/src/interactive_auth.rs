@@ -9,11 +9,8 @@
 //!
 //! [spec]: https://spec.matrix.org/v1.16/client-server-api/#user-interactive-authentication-api
 
-use std::any::{TypeId, type_name};
+use std::any::TypeId;
 
-use aws_lc_rs::aead::{AES_256_GCM, Aad, NONCE_LEN, Nonce, RandomizedNonceKey};
-use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
-use halyard_identity::Identity;
 use halyard_model::{Error, Result};
 use ruma::{
     api::client::{
@@ -22,48 +19,65 @@ use ruma::{
         keys::upload_signing_keys,
     },
     serde::JsonObject,
-    signatures::KeyPair,
 };
 use serde_json::{Value, json};
 
-use crate::{ApiError, Incoming, check_client_json};
+use crate::{ApiError, Incoming, Seal, check_client_json};
 
 /// A longer request is not remembered, and its client must repeat it.
 const MOST_REMEMBERED_BYTES: usize = 8 << 10;
 /// A longer body is passed on unread, since its sender is not known yet.
 const MOST_READ_BYTES: usize = 64 << 10;
 
-pub fn is_asked_by<R: 'static>() -> bool {
-    [
-        TypeId::of::<change_password::v3::Request>(),
-        TypeId::of::<deactivate::v3::Request>(),
-        TypeId::of::<delete_device::v3::Request>(),
-        TypeId::of::<delete_devices::v3::Request>(),
-        TypeId::of::<register::v3::Request>(),
-        TypeId::of::<upload_signing_keys::v3::Request>(),
-    ]
-    .contains(&TypeId::of::<R>())
+/// Each endpoint that asks for it, the word that its sessions start with, and what it does.
+const ENDPOINTS: [(TypeId, &str, &str); 6] = [
+    (TypeId::of::<change_password::v3::Request>(), "password", "change your password"),
+    (TypeId::of::<deactivate::v3::Request>(), "deactivate", "close your account for good"),
+    (TypeId::of::<delete_device::v3::Request>(), "device", "sign one of your devices out"),
+    (TypeId::of::<delete_devices::v3::Request>(), "devices", "sign some of your devices out"),
+    (TypeId::of::<register::v3::Request>(), "register", "create an account"),
+    (TypeId::of::<upload_signing_keys::v3::Request>(), "keys", "reset your encryption identity"),
+];
+
+fn word_of<R: 'static>() -> Option<&'static str> {
+    ENDPOINTS.iter().find(|it| it.0 == TypeId::of::<R>()).map(|it| it.1)
 }
 
-pub struct AuthSession {
-    key: RandomizedNonceKey,
+pub fn is_asked_by<R: 'static>() -> bool {
+    word_of::<R>().is_some()
+}
+
+/// What a user allows by confirming this session in a browser. It is good for nothing else.
+pub fn aim_of_session(id: &str) -> Option<&'static str> {
+    let (word, _) = id.split_once('.')?;
+    ENDPOINTS.iter().find(|it| it.1 == word).map(|it| it.2)
+}
+
+pub struct AuthSession<'a> {
+    seal: &'a Seal,
+    word: &'static str,
+    /// The endpoint, its path's parameters and the access token.
+    purpose: String,
     /// The request but for `auth`, unless it is too long.
     fields: Option<JsonObject>,
     /// The id that the client sent, if it stands for just those fields.
     id: Option<String>,
 }
 
-impl AuthSession {
+impl<'a> AuthSession<'a> {
     /// Completes the request's body from the session that it names, if any.
-    pub fn resume<R>(identity: &Identity, incoming: &mut Incoming) -> Result<Self> {
-        let mut session = Self { key: key_for::<R>(identity, incoming), fields: None, id: None };
+    pub fn resume<R: 'static>(seal: &'a Seal, incoming: &mut Incoming) -> Result<Self> {
+        let word = word_of::<R>().unwrap_or_default();
+        let token = incoming.access_token().map(|token| token.hash).unwrap_or_default();
+        let purpose = json!([word, incoming.path_args, token]).to_string();
+        let mut session = Self { seal, word, purpose, fields: None, id: None };
         if incoming.request.body().len() > MOST_READ_BYTES {
             return Ok(session);
         }
         let parsed = check_client_json(incoming.request.body()).and_then(|()| incoming.json());
         // Decoding refuses it later, after the check of the access token.
         let Ok::<JsonObject, _>(mut fields) = parsed else { return Ok(session) };
-        let auth = fields.remove("auth").unwrap_or_default();
+        let mut auth = fields.remove("auth").unwrap_or_default();
         let id = auth["session"].as_str();
         let earlier = id.and_then(|id| session.open(id));
         if id.is_some() && !matches!(earlier, Some(Some(_))) && fields.is_empty() {
@@ -81,6 +95,10 @@ impl AuthSession {
         let fits = json!(fields).to_string().len() <= MOST_REMEMBERED_BYTES;
         session.fields = fits.then(|| fields.clone());
         session.id = id.filter(|_| earlier.as_ref() == Some(&session.fields)).map(Into::into);
+        // What a user has confirmed in a browser holds only for the request that they were asked about.
+        if let Some(auth) = auth.as_object_mut().filter(|_| session.id.is_none()) {
+            auth.remove("session");
+        }
         fields.insert("auth".into(), auth);
         *incoming.request.body_mut() = Value::from(fields).to_string().into();
         Ok(session)
@@ -97,25 +115,12 @@ impl AuthSession {
     }
 
     fn seal(&self) -> String {
-        let mut sealed = json!(self.fields).to_string().into_bytes();
-        let nonce = self.key.seal_in_place_append_tag(Aad::empty(), &mut sealed);
-        sealed.extend(nonce.expect("a short text can be encrypted").as_ref());
-        URL_SAFE_NO_PAD.encode(sealed)
+        format!("{}.{}", self.word, self.seal.close(&self.purpose, &json!(self.fields).to_string()))
     }
 
-    /// `None` for an id that was not made with this key.
+    /// `None` for an id that was not made for this purpose.
     fn open(&self, id: &str) -> Option<Option<JsonObject>> {
-        let mut bytes = URL_SAFE_NO_PAD.decode(id).ok()?;
-        let (sealed, nonce) = bytes.split_last_chunk_mut::<NONCE_LEN>()?;
-        let text = self.key.open_in_place(Nonce::from(&*nonce), Aad::empty(), sealed).ok()?;
-        serde_json::from_slice(text).ok()
+        let sealed = id.strip_prefix(self.word)?.strip_prefix('.')?;
+        serde_json::from_str(&self.seal.open::<String>(&self.purpose, sealed)?).ok()
     }
-}
-
-/// An Ed25519 signature is the same on every node. This one is secret, as all others are of JSON.
-fn key_for<R>(identity: &Identity, incoming: &Incoming) -> RandomizedNonceKey {
-    let secret = identity.key_pair().sign(type_name::<R>().as_bytes());
-    let token = incoming.access_token().map(|token| token.hash).unwrap_or_default();
-    let key = blake3::derive_key("halyard auth session 1", &[secret.as_bytes(), &token].concat());
-    RandomizedNonceKey::new(&AES_256_GCM, &key).expect("the key has 32 bytes")
 }

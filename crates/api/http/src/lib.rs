@@ -16,8 +16,10 @@ mod message;
 mod ordering;
 mod quota;
 mod routes;
+mod seal;
 mod services;
 mod shortcuts;
+pub mod sign_on;
 mod signed;
 mod streamed;
 mod tally;
@@ -29,11 +31,14 @@ pub use choice::check_choice;
 pub use error::{ApiError, ApiResult, Refusal};
 pub use extract::{
     Client, Extract, Incoming, Open, Repeatable, Sender, access_token, check_client_json,
+    client_address,
 };
+pub use interactive_auth::aim_of_session;
 pub use limiter::{GuessLimiter, Limiter, client_of};
 pub use message::{Proof, Speaker};
 pub use ordering::Connection;
 pub use routes::{JsonReply, PeerAddress, Reply, Routes, SpeltOut, WithStatus};
+pub use seal::Seal;
 pub use services::{Ctx, Services, Settings, not_in};
 pub use shortcuts::{Call, Plain, Shortcuts};
 pub use signed::Signed;

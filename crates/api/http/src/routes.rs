@@ -105,7 +105,8 @@ impl Routes {
     {
         let method = MethodFilter::try_from(X::Request::METHOD).expect("a standard method");
         let handle = move |ctx: Ctx, mut incoming: Incoming| async move {
-            let resume = || AuthSession::resume::<X::Request>(&ctx.identity, &mut incoming);
+            let resume =
+                || AuthSession::resume::<X::Request>(&ctx.sign_on.brief_seal, &mut incoming);
             let session = interactive_auth::is_asked_by::<X::Request>().then(resume).transpose()?;
             let handle = |extracted| async { handler(ctx.clone(), extracted).await?.into_reply() };
             let answer = match X::IS_ORDERED && X::Request::METHOD != http::Method::GET {

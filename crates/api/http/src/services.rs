@@ -25,6 +25,7 @@ pub struct Services {
     pub worker: Worker,
     pub peers: Peers,
     pub bridges: Arc<Bridges>,
+    pub sign_on: crate::sign_on::SignOn,
     pub settings: Settings,
     pub quotas: crate::quota::Quotas,
     /// Paces each user's writes.

@@ -22,7 +22,14 @@ pub async fn deactivate(
     Client { user, body, .. }: Client<deactivate::Request>,
 ) -> ApiResult<deactivate::Response> {
     let checked = require_password(&ctx, &user, body.auth.as_ref()).await?;
-    ctx.cluster.write(Deactivate { user: user.clone(), checked, erases: body.erase }).await?;
+    close_account(ctx, Deactivate { user, checked, erases: body.erase }).await?;
+    // The spec asks for "success" when there was nothing to unbind.
+    Ok(deactivate::Response::new(ThirdPartyIdRemovalStatus::Success))
+}
+
+pub async fn close_account(ctx: Ctx, command: Deactivate) -> Result<()> {
+    let user = command.user.clone();
+    ctx.cluster.write(command).await?;
     // The client need not wait for servers that are down.
     let network = ctx.cluster.network().clone();
     network.spawn(async move {
@@ -30,8 +37,7 @@ pub async fn deactivate(
             tracing::warn!(%error, "cannot list a deactivated account's invites");
         }
     });
-    // The spec asks for "success" when there was nothing to unbind.
-    Ok(deactivate::Response::new(ThirdPartyIdRemovalStatus::Success))
+    Ok(())
 }
 
 async fn end_invites_and_knocks(ctx: Ctx, user: OwnedUserId) -> Result<()> {

@@ -27,6 +27,7 @@ mod upgrade;
 
 use halyard_http::Routes;
 
+pub use deactivation::close_account;
 pub use import::{import_members, import_rooms};
 pub use new_room::DEFAULT_VERSION;
 pub use purging::{apply_retention, purge_history, purge_room};

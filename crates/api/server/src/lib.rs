@@ -47,7 +47,13 @@ fn routes() -> Routes {
         .merge(halyard_federation::routes())
 }
 
-fn router(routes: Routes, ctx: Ctx, media: &'static Media, draining: CancellationToken) -> Router {
+fn router(
+    routes: Routes,
+    ctx: Ctx,
+    media: &'static Media,
+    sign_on: Router,
+    draining: CancellationToken,
+) -> Router {
     let cors = CorsLayer::new()
         .allow_origin(Any)
         .allow_methods([Method::GET, Method::POST, Method::PUT, Method::DELETE, Method::OPTIONS])
@@ -67,6 +73,7 @@ fn router(routes: Routes, ctx: Ctx, media: &'static Media, draining: Cancellatio
         .merge(halyard_media::routes(media))
         .into_router(ctx.clone())
         .merge(halyard_media::upload_route(ctx.clone(), media))
+        .merge(sign_on)
         .merge(well_known::routes(ctx.clone()))
         .merge(sliding::route(ctx.clone(), draining))
         .merge(shards::route(ctx.clone()))

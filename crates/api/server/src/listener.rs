@@ -59,6 +59,7 @@ pub async fn serve(
     listener: TcpListener,
     ctx: Ctx,
     media: &'static Media,
+    sign_on: axum::Router,
     draining: CancellationToken,
 ) {
     ctx.cluster.report_serving_clients();
@@ -68,7 +69,7 @@ pub async fn serve(
     let routes = crate::routes();
     let server = Arc::new(Server {
         shortcuts: routes.shortcuts(),
-        router: crate::router(routes, ctx.clone(), media, draining.clone()),
+        router: crate::router(routes, ctx.clone(), media, sign_on, draining.clone()),
         syncs: Tally::new(&Method::GET, SyncRequest::PATHS[0]),
         sliding_syncs: Tally::new(&Method::POST, sliding::PATH),
         sliding_bodies: Default::default(),

@@ -49,9 +49,22 @@ pub struct AccessToken {
     pub user: OwnedUserId,
     pub hash: [u8; 32],
     pub life: Life,
+    pub expires_ts: u64,
 }
 
 impl AccessToken {
+    /// The `expires_ts` of a token that lasts as long as its session.
+    pub const LASTING: u64 = u64::MAX;
+
+    pub fn check_expiry(&self) -> Result<()> {
+        let has_expired = self.expires_ts != Self::LASTING && self.expires_ts <= crate::now_ms();
+        if has_expired { Err(Self::expired()) } else { Ok(()) }
+    }
+
+    pub fn expired() -> Error {
+        Error::refused(401, "M_UNKNOWN_TOKEN", "The access token has expired")
+    }
+
     /// The text to give the client.
     pub fn issue(user: &UserId, secret: u128) -> String {
         Self::issue_for(user, secret, Life::default())
@@ -96,7 +109,12 @@ impl AccessToken {
         let Some(fields) = text.strip_prefix("hly_") else {
             let user = SERVER_NAME.get().and_then(|ours| Self::user_of_foreign(text, ours));
             let user = user.ok_or_else(Self::foreign)?;
-            return Ok(Self { user, hash: Self::hash(text), life: Life::default() });
+            return Ok(Self {
+                user,
+                hash: Self::hash(text),
+                life: Life::default(),
+                expires_ts: Self::LASTING,
+            });
         };
         let user = || {
             let encoded = fields.splitn(3, '_').nth(2)?;
@@ -104,7 +122,7 @@ impl AccessToken {
         };
         let life = || u64::from_str_radix(text.split('_').nth(2)?.split_once('-')?.1, 16).ok();
         let (user, life) = (user().ok_or_else(Self::unknown)?, Life(life().unwrap_or(0)));
-        Ok(Self { user, hash: Self::hash(text), life })
+        Ok(Self { user, hash: Self::hash(text), life, expires_ts: Self::LASTING })
     }
 
     /// For a token that Halyard cannot have made, such as one of the server that had our name before.

@@ -40,7 +40,8 @@ impl Error {
     /// <https://spec.matrix.org/latest/client-server-api/#soft-logout>
     pub fn is_soft_logout(&self) -> bool {
         matches!(self, Self::Refused { status: 401, .. })
-            && [Self::locked(), crate::AccessToken::foreign()].contains(self)
+            && [Self::locked(), crate::AccessToken::foreign(), crate::AccessToken::expired()]
+                .contains(self)
     }
 
     /// From a partition that has been split, for a command whose owner it no longer has. No earlier

@@ -25,6 +25,7 @@ pub mod push;
 pub mod relations;
 mod request;
 pub mod rooms;
+pub mod sign_on;
 mod stamp;
 pub mod tasks;
 pub mod unchecked;

@@ -162,6 +162,8 @@ pub enum AccountPart {
         keys: Option<Json>,
     },
     NoDevice(OwnedDeviceId),
+    /// Their hashes. It follows the device's own part.
+    RefreshTokens(OwnedDeviceId, Vec<[u8; 32]>),
     PreKeys {
         device: OwnedDeviceId,
         one_time: Vec<PreKey>,

@@ -14,7 +14,10 @@ use halyard_account_api::{
     import::{Imported, ImportedDevice, Importer, MAX_BATCH},
 };
 use halyard_cluster::Cluster;
-use halyard_protocol::accounts::{DeactivateAsOperator, ListAccounts, ListedAccount, SetLocked};
+use halyard_protocol::{
+    accounts::{DeactivateAsOperator, ListAccounts, ListedAccount, ReadCredentials, SetLocked},
+    sign_on::{ExternalId, Link},
+};
 use itertools::Itertools;
 
 use super::{account_list::AccountList, remote::Remote};
@@ -39,6 +42,16 @@ pub enum Command {
         /// One JSON object on each line
         #[arg(long)]
         json: bool,
+    },
+    /// Let someone at a provider, or in the directory, log in to an account that exists
+    Link {
+        name: String,
+        /// The `id` of one of [[sign_on.providers]], or ldap
+        #[arg(long)]
+        provider: String,
+        /// Their `sub` at the provider, or their entry's `id_attribute`
+        #[arg(long, allow_hyphen_values = true)]
+        subject: String,
     },
     /// Refuse an account's logins and requests. It keeps its devices, keys and rooms
     Lock { name: String },
@@ -78,6 +91,20 @@ pub async fn run(remote: &Remote, command: Command) -> Result<()> {
             println!("{user} has a new password, and all of their devices are logged out.");
         }
         Command::List { json } => list(&cluster, json).await?,
+        Command::Link { name, provider, subject } => {
+            let (user, sign_on) = (importer.user_id(&name)?, &config.sign_on);
+            let is_directory = provider == halyard_sign_on::LDAP && sign_on.ldap.is_some();
+            let is_known = is_directory || sign_on.providers.iter().any(|it| it.id == provider);
+            ensure!(is_known, "[sign_on] has no provider {provider:?}");
+            let account = ReadCredentials { user: user.clone() };
+            cluster
+                .read(&*cluster.frontier().await?, account)
+                .await?
+                .with_context(|| format!("{user} has no account"))?;
+            let id = ExternalId::new(&provider, &subject);
+            let user = cluster.write(Link { id, user, replaces: true }).await?;
+            println!("{subject} of {provider} logs in as {user}.");
+        }
         Command::Lock { name } => {
             let user = importer.user_id(&name)?;
             cluster.write(SetLocked { user: user.clone(), is_locked: true }).await?;

@@ -45,6 +45,8 @@ pub struct Config {
     #[serde(default)]
     pub clients: Clients,
     #[serde(default)]
+    pub sign_on: halyard_sign_on::Settings,
+    #[serde(default)]
     pub federation: Federation,
     #[serde(default)]
     pub media: Media,
@@ -233,12 +235,17 @@ impl Config {
         }
         let checked = config.node.check().and(config.media.check());
         let checked = checked.and(config.archive.iter().try_for_each(Archive::check));
+        let checked = checked.and(config.sign_on.check(config.clients.public_url.is_some()));
         checked.with_context(|| format!("{} has a mistake", path.display()))?;
         ensure!(!config.cluster.log.is_empty(), "{}: [cluster.log] lists no node", path.display());
         let folder = path.parent().unwrap_or(Path::new(""));
         let Cluster { secret_file, signing_key_file, .. } = &mut config.cluster;
         let paths = [&mut config.node.data_dir, secret_file, signing_key_file];
-        for path in paths.into_iter().chain(&mut config.federation.ca_file) {
+        for path in paths
+            .into_iter()
+            .chain(&mut config.federation.ca_file)
+            .chain(config.sign_on.paths_mut())
+        {
             *path = folder.join(&*path);
         }
         places::start_paths_from(folder, &mut config.media.folder, &mut config.media.s3);

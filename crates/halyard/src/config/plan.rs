@@ -30,6 +30,8 @@ pub struct Plan {
     #[serde(default)]
     pub clients: Clients,
     #[serde(default)]
+    pub sign_on: halyard_sign_on::Settings,
+    #[serde(default)]
     pub federation: Federation,
     #[serde(default)]
     pub media: Media,
@@ -49,6 +51,7 @@ impl Plan {
             media: Media::default(),
             archive: None,
             retention: None,
+            sign_on: Default::default(),
             nodes: Vec::new(),
         }
     }
@@ -100,6 +103,7 @@ impl Plan {
             media: self.media.clone(),
             archive: self.archive.clone(),
             retention: self.retention,
+            sign_on: self.sign_on.clone(),
         }
     }
 
@@ -139,6 +143,7 @@ impl Plan {
             bail!("{} cannot reach {} at {}, which is loopback", far.name, near.name, near.address);
         }
         self.media.check()?;
+        self.sign_on.check(self.clients.public_url.is_some())?;
         self.archive.iter().try_for_each(Archive::check)?;
         let machines = far.iter().filter(|node| node.has(Role::Sync)).map(|it| it.address.0.host());
         ensure!(

@@ -22,6 +22,10 @@ const ARCHIVE_EXAMPLE: &str = r#"# [archive]
 # folder = "/mnt/backups/halyard"
 # keep_days = 7
 "#;
+const SIGN_ON_EXAMPLE: &str = "# [sign_on]
+# oauth = true
+# token_lifetime_s = 3600
+";
 const RETENTION_EXAMPLE: &str = "# [retention]
 # default_days = 365
 # min_days = 1
@@ -120,6 +124,8 @@ trusted_proxies = {trusted_proxies}
 # What /.well-known gives as the server's address, if that is not https:// and its name.
 {public_url}
 
+# The OAuth API. Providers go under [[sign_on.providers]], and a directory under [sign_on.ldap].
+{sign_on}
 {media}
 # Continuous backup, to a folder that all log and store nodes share, or to a bucket under
 # [archive.s3], which has the keys of [media.s3].
@@ -158,6 +164,10 @@ notaries = {notaries}
             trusted_proxies = value(&clients.trusted_proxies),
             public_url =
                 optional("public_url", &clients.public_url, "\"https://matrix.example.org\""),
+            sign_on = match self.sign_on == Default::default() {
+                true => SIGN_ON_EXAMPLE.into(),
+                false => table(&BTreeMap::from([("sign_on", &self.sign_on)])),
+            },
             archive = self.archive.as_ref().map_or(ARCHIVE_EXAMPLE.into(), |archive| {
                 table(&BTreeMap::from([("archive", archive)]))
             }),

@@ -88,13 +88,13 @@ pub fn require_unchanged(
     checked: Option<CheckedPassword>,
 ) -> Result<()> {
     let Some(CheckedPassword(hash)) = checked else { return Ok(()) };
-    if active(rows, user)?.credentials.password_hash != Some(hash) {
+    if active(rows, user)?.credentials.password_hash.unwrap_or_default() != hash {
         return Err(Error::forbidden("The password has just been changed"));
     }
     Ok(())
 }
 
-fn create(
+pub fn create(
     txn: &mut Txn,
     CreateAccount { user, password_hash, login }: CreateAccount,
 ) -> Result<()> {

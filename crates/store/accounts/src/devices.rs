@@ -10,7 +10,7 @@ use ruma::{DeviceId, OwnedDeviceId, UserId};
 
 use crate::{
     accounts::require_unchanged,
-    device_keys, inbox, pre_keys, pushers,
+    device_keys, inbox, pre_keys, pushers, sign_on,
     tables::{DEVICE_LISTS, DEVICES, DeviceRow, KEY_COUNTS, LIVES, LOCKED, SESSIONS},
 };
 
@@ -96,6 +96,7 @@ pub fn log_in(txn: &mut Txn, user: &UserId, login: Login) {
     };
     DEVICES.put(txn, (user, &session.device), &row);
     SESSIONS.put(txn, (user, &session.device), session.token_hash);
+    sign_on::forget_refreshes(txn, user, &session.device);
     if life != Life::default() {
         LIVES.put(txn, (user, &session.device), &life);
     }
@@ -139,6 +140,7 @@ pub fn remove(txn: &mut Txn, user: &UserId, device: OwnedDeviceId) {
     SESSIONS.delete(txn, (user, &device));
     LIVES.delete(txn, (user, &device));
     KEY_COUNTS.delete(txn, (user, &device));
+    sign_on::forget_refreshes(txn, user, &device);
     pre_keys::clear(txn, user, &device);
     inbox::clear(txn, user, &device);
     pushers::clear(txn, user, &device);

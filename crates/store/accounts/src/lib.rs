@@ -31,6 +31,7 @@ mod quota;
 mod registration_tokens;
 mod retelling;
 mod room_settings;
+mod sign_on;
 mod signed;
 mod tables;
 mod upgrades;
@@ -70,6 +71,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     registration_tokens::register(builder);
     retelling::register(builder, server_name);
     room_settings::register(builder, server_name);
+    sign_on::register(builder);
     upgrades::register(builder);
     watches::register(builder, server_name);
 }

@@ -11,6 +11,7 @@ use ruma::UserId;
 
 use crate::{
     account_data, backup, devices, inbox, pre_keys,
+    sign_on::{REFRESHES, Refreshes},
     signed::SignedKey,
     tables::{
         ACCOUNTS, AccountRow, BACKUP_KEYS, BACKUPS, DEVICES, DeviceRow, ERASED, FILTERS,
@@ -63,6 +64,9 @@ fn take(txn: &mut Txn, user: &UserId, part: AccountPart) -> Result<()> {
                 None => Session::without_token(device, new_request_id()),
             };
             devices::log_in(txn, user, Login { session, display_name: None, ts, life: Life(0) });
+        }
+        AccountPart::RefreshTokens(device, hashes) => {
+            REFRESHES.put(txn, (user, &device), &Refreshes::Foreign(hashes));
         }
         AccountPart::NoDevice(device) => {
             let mut others = devices::all(txn, user);

@@ -27,6 +27,7 @@ impl Worker {
     /// `None` unless the licence, the session and its user's seat in `room` are all known as of one
     /// position. Only the fence can then tell whether the token is good.
     pub fn vouch(&self, token: &AccessToken, room: &RoomId) -> Option<(Device, Voucher)> {
+        token.check_expiry().ok()?;
         let backend = &self.0.backend;
         let licence = backend.cluster.licence().filter(|_| !backend.is_stalled())?;
         let seat = Seat::new(&token.user, room);

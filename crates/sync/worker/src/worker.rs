@@ -107,6 +107,7 @@ impl<B: Backend> Worker<B> {
         token: AccessToken,
         if_locked: IfLocked,
     ) -> Result<Device> {
+        token.check_expiry()?;
         self.0.pass_fence().await?;
         let known = self.0.directory.read().writers.device(&token);
         let device = match known {

@@ -62,7 +62,8 @@ pub struct Credentials {
 }
 
 /// The hash that a password was checked against. Checking takes a while, so a command that
-/// carries this is refused if the password has changed since.
+/// carries this is refused if the password has changed since. It is empty for an account without
+/// a password, whose owner has logged in another way.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct CheckedPassword(pub String);
 

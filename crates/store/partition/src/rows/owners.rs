@@ -39,6 +39,8 @@ const LISTED: &[(Whose, &[TableNo])] = {
                 RegistrationTokens,
                 Admitted,
                 Sharers,
+                ExternalIds,
+                Decisions,
                 ServerKeys,
                 MissedPayloads,
                 KeyDocuments,

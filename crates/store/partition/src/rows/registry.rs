@@ -174,6 +174,11 @@ pub enum TableNo {
     FollowedUpgrades = 427,
     AccountWatches = 385,
     FailingPushers = 386,
+    Refreshes = 680,
+    SpentTickets = 681,
+    ExternalIds = 682,
+    AccountsMadeFor = 683,
+    Decisions = 684,
 
     // store/bridges
     BridgeRegistry = 670,

@@ -95,6 +95,7 @@ impl<'a, B: Backend> Poll<'a, B> {
         mut patience: Pin<&mut impl Future<Output = ()>>,
     ) -> impl Future<Output = Result<Body>> {
         async move {
+            self.access.check_expiry()?;
             loop {
                 let user = self.shared.user(&self.access.user)?;
                 match self.answer(&user, patience.as_mut()).await {

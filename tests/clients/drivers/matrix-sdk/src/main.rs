@@ -2,6 +2,8 @@
 
 #![recursion_limit = "256"]
 
+mod oauth;
+
 use anyhow::{Context, Result, bail};
 use matrix_sdk::{
     Client, RoomMemberships, SlidingSyncList, SlidingSyncMode,
@@ -24,6 +26,14 @@ async fn obey(client: &Client, sliding: Option<&SyncService>, command: Value) ->
     let text = |field: &str| command[field].as_str().context("a field is missing");
     if text("op")? == "cross_sign" {
         return Ok(json!(client.encryption().bootstrap_cross_signing(None).await?));
+    }
+    match (text("op")?, sliding) {
+        ("token", _) => return Ok(json!(client.access_token())),
+        ("revoke", Some(service)) => {
+            service.stop().await;
+            return oauth::revoke(client).await;
+        }
+        _ => {}
     }
     let id = RoomId::parse(text("room")?)?;
     Ok(match (text("op")?, client.get_room(&id)) {
@@ -96,6 +106,9 @@ async fn keep_syncing(client: &Client, sliding: Option<&SyncService>, dialect: &
     while matches!(states.next_now(), State::Running | State::Offline) {
         states.next().await;
     }
+    if dialect == "oauth" && matches!(states.get(), State::Idle) {
+        std::future::pending::<()>().await;
+    }
     bail!("the sync service has stopped: {:?}", states.get())
 }
 
@@ -108,11 +121,15 @@ async fn main() -> Result<()> {
     let client = Client::builder()
         .homeserver_url(url)
         .sliding_sync_version_builder(VersionBuilder::DiscoverNative)
+        .handle_refresh_tokens()
         .with_enable_share_history_on_invite(true);
     let client = client.build().await?;
-    let session = client.matrix_auth().login_username(user, password).await?;
+    match dialect.as_str() {
+        "oauth" => oauth::log_in(&client, user).await?,
+        _ => drop(client.matrix_auth().login_username(user, password).await?),
+    }
     let sliding = match dialect.as_str() {
-        "sliding" => Some(SyncService::builder(client.clone()).build().await?),
+        "sliding" | "oauth" => Some(SyncService::builder(client.clone()).build().await?),
         // As Element X waits out a server that is away.
         "patient-sliding" => {
             Some(SyncService::builder(client.clone()).with_offline_mode().build().await?)
@@ -120,7 +137,7 @@ async fn main() -> Result<()> {
         "window" => None,
         _ => client.sync_once(SyncSettings::default()).await.map(|_| None)?,
     };
-    println!("{}", json!({ "device": session.device_id, "token": session.access_token }));
+    println!("{}", json!({ "device": client.device_id(), "token": client.access_token() }));
     tokio::select! {
         ended = keep_syncing(&client, sliding.as_ref(), dialect) => ended,
         ended = serve(&client, sliding.as_ref()) => ended,

@@ -1,0 +1,54 @@
+//! The accounts of people who log in through a provider or the directory.
+//!
+//! Only a link leads to an account that exists. It is made with the account, by an import, or by an
+//! operator. The name that a provider gives is no more than a wish for a new account's.
+
+use halyard_http::{Services, sign_on::Person};
+use halyard_model::{Error, Result};
+use halyard_protocol::{
+    accounts::{CheckedPassword, ReadCredentials},
+    sign_on::{CreateAccountFor, Link, ReadLink},
+};
+use ruma::OwnedUserId;
+
+use crate::{
+    proofs::Proof,
+    registration::{free_user_id, new_user_id},
+    sessions::deactivated,
+};
+
+const MAX_DISPLAY_NAME_BYTES: usize = 256;
+
+/// `None` if they have no account yet.
+pub async fn recognise(services: &Services, person: &Person) -> Result<Option<Proof>> {
+    match services.read(ReadLink { id: person.id.clone() }).await? {
+        Some(user) => prove(services, user).await.map(Some),
+        None => Ok(None),
+    }
+}
+
+/// Makes their account. It is refused if the name is another's.
+pub async fn enrol(services: &Services, person: Person, name: &str) -> Result<Proof> {
+    let user = new_user_id(name, &services.server_name)?;
+    // Of an account that exists, only its store can say whether an earlier attempt made it.
+    if services.read(ReadCredentials { user: user.clone() }).await?.is_none() {
+        free_user_id(services, name).await?;
+    }
+    let Person { id, display_name } = person;
+    let display_name = display_name.filter(|it| (1..=MAX_DISPLAY_NAME_BYTES).contains(&it.len()));
+    services
+        .cluster
+        .write(CreateAccountFor { user: user.clone(), id: id.clone(), display_name })
+        .await?;
+    prove(services, services.cluster.write(Link { id, user, replaces: false }).await?).await
+}
+
+async fn prove(services: &Services, user: OwnedUserId) -> Result<Proof> {
+    let credentials = services.read(ReadCredentials { user: user.clone() }).await?;
+    let credentials =
+        credentials.ok_or_else(|| Error::forbidden(format!("{user} has no account")))?;
+    if credentials.deactivated {
+        return Err(deactivated());
+    }
+    Ok(Proof { user, checked: CheckedPassword(credentials.password_hash.unwrap_or_default()) })
+}

@@ -1,0 +1,106 @@
+//! How what a user did in a browser reaches their client: as a [`Ticket`] that the browser hands over,
+//! or as a decision on a [`Topic`], which waits in a store until the client asks.
+
+use halyard_http::Services;
+use halyard_model::{Result, now_ms};
+use halyard_protocol::{
+    accounts::CheckedPassword,
+    sign_on::{CheckProof, LeaveDecision, ReadDecision},
+};
+use ruma::{OwnedUserId, UserId};
+use serde::{Deserialize, Serialize};
+
+const TICKET_LIFETIME_MS: u64 = 5 * 60_000;
+const SHELVES: u128 = 256;
+
+/// Someone has shown that the account is theirs. A new password makes it void.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Proof {
+    pub user: OwnedUserId,
+    pub checked: CheckedPassword,
+}
+
+impl Proof {
+    /// Refuses it if the account has since been locked or closed, or has got a new password.
+    pub async fn check(&self, services: &Services) -> Result<()> {
+        services.read(CheckProof { user: self.user.clone(), checked: self.checked.clone() }).await
+    }
+}
+
+/// A proof that can start one session.
+#[derive(Serialize, Deserialize)]
+pub struct Ticket {
+    pub proof: Proof,
+    pub(crate) id: u128,
+    pub(crate) expires_ts: u64,
+}
+
+impl Ticket {
+    pub fn new(proof: Proof) -> Self {
+        Self { proof, id: rand::random(), expires_ts: now_ms() + TICKET_LIFETIME_MS }
+    }
+
+    pub(crate) fn has_expired(&self) -> bool {
+        self.expires_ts <= now_ms()
+    }
+
+    /// For `m.login.token`.
+    pub fn to_login_token(&self, services: &Services) -> String {
+        services.sign_on.brief_seal.close("login token", self)
+    }
+
+    pub(crate) fn of_login_token(services: &Services, text: &str) -> Option<Self> {
+        services.sign_on.brief_seal.open("login token", text)
+    }
+}
+
+#[derive(Clone, Copy)]
+pub enum Topic<'a> {
+    /// Whether the device that shows this code may log in.
+    UserCode(&'a str),
+    /// Whether the request of this session of user-interactive authentication may go ahead.
+    Request(&'a UserId, &'a str),
+    CrossSigningReset(&'a UserId),
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Decision {
+    Allowed(Ticket),
+    Denied,
+}
+
+impl Topic<'_> {
+    fn place(self, services: &Services) -> ReadDecision {
+        let topic = services.sign_on.brief_seal.digest(&match self {
+            Self::UserCode(code) => format!("code {code}"),
+            Self::Request(user, session) => format!("request {user} {session}"),
+            Self::CrossSigningReset(user) => format!("reset {user}"),
+        });
+        ReadDecision { shelf: format!("decisions/{}", topic % SHELVES), topic }
+    }
+
+    pub async fn decide(self, services: &Services, decision: Decision) -> Result<()> {
+        let ReadDecision { shelf, topic } = self.place(services);
+        let sealed = services.sign_on.brief_seal.close(topic.to_le_bytes(), &decision);
+        let (now_ts, replaces) = (now_ms(), !matches!(self, Self::UserCode(_)));
+        let expires_ts = now_ts + TICKET_LIFETIME_MS;
+        services
+            .cluster
+            .write(LeaveDecision { shelf, topic, sealed, now_ts, expires_ts, replaces })
+            .await
+    }
+
+    pub async fn decision(self, services: &Services) -> Result<Option<Decision>> {
+        let place = self.place(services);
+        let (purpose, sealed) = (place.topic.to_le_bytes(), services.read(place).await?);
+        Ok(sealed.and_then(|sealed| services.sign_on.brief_seal.open(purpose, &sealed)))
+    }
+
+    /// `None` unless it has been allowed in the last few minutes.
+    pub(crate) async fn approval(self, services: &Services) -> Result<Option<CheckedPassword>> {
+        Ok(match self.decision(services).await? {
+            Some(Decision::Allowed(ticket)) if !ticket.has_expired() => Some(ticket.proof.checked),
+            _ => None,
+        })
+    }
+}

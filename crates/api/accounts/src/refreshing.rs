@@ -1,0 +1,126 @@
+//! Refresh tokens, for `/refresh` and for OAuth.
+//!
+//! A refresh token is `hlr_<sealed>`. It holds its session's own token, from which each refresh makes
+//! a new [`Envelope`], and its [`Lineage`], by which the store tells whether it is spent.
+
+use halyard_http::{
+    ApiResult, Ctx, Open, Routes, Services,
+    sign_on::{Envelope, parse_token},
+};
+use halyard_model::{AccessToken, Result, now_ms};
+use halyard_protocol::sign_on::{Lineage, Refresh, RefreshForeign, Revoke};
+use ruma::{DeviceId, OwnedDeviceId, UserId, api::client::session::refresh_token};
+use serde::{Deserialize, Serialize};
+use std::time::Duration;
+
+/// Tells OAuth's clients apart. `None` stands for the legacy API.
+pub type ClientTag = Option<u128>;
+
+/// What a client is given.
+pub struct Tokens {
+    pub access: String,
+    pub refresh: Option<String>,
+    pub expires_in: Option<Duration>,
+}
+
+#[derive(Serialize, Deserialize)]
+struct RefreshToken {
+    token: String,
+    device: OwnedDeviceId,
+    client: ClientTag,
+    lineage: Lineage,
+}
+
+pub(crate) fn routes() -> Routes {
+    Routes::new().ruma(refresh_legacy)
+}
+
+impl Tokens {
+    /// The first of a new session, whose own token is `token`.
+    pub fn expiring(
+        services: &Services,
+        user: &UserId,
+        device: &DeviceId,
+        token: String,
+        client: ClientTag,
+    ) -> Self {
+        RefreshToken { token, device: device.to_owned(), client, lineage: Lineage::default() }
+            .next(services, user)
+    }
+
+    /// In the legacy API a token expires only if its client has said that it can refresh.
+    pub(crate) fn legacy(
+        services: &Services,
+        user: &UserId,
+        device: &DeviceId,
+        token: String,
+        can_refresh: bool,
+    ) -> Self {
+        match can_refresh {
+            true => Self::expiring(services, user, device, token, None),
+            false => Self { access: token, refresh: None, expires_in: None },
+        }
+    }
+}
+
+impl RefreshToken {
+    fn open(services: &Services, text: &str) -> Option<Self> {
+        services.sign_on.lasting_seal.open("refresh", text.strip_prefix("hlr_")?)
+    }
+
+    fn next(mut self, services: &Services, user: &UserId) -> Tokens {
+        let (seal, lifetime) = (services.sign_on.lasting_seal, services.sign_on.token_lifetime);
+        self.lineage = self.lineage.child(rand::random());
+        let refresh = Some(format!("hlr_{}", seal.close("refresh", &self)));
+        let expires_ts = now_ms() + lifetime.as_millis() as u64;
+        let envelope =
+            Envelope { token: self.token, expires_ts, is_of_oauth: self.client.is_some() };
+        Tokens { access: envelope.close(seal, user), refresh, expires_in: Some(lifetime) }
+    }
+}
+
+async fn refresh_legacy(
+    ctx: Ctx,
+    Open { address, body }: Open<refresh_token::v3::Request>,
+) -> ApiResult<refresh_token::v3::Response> {
+    let tokens = if body.refresh_token.starts_with("syr_") {
+        ctx.write_limiter.check_address(address)?;
+        refresh_foreign(&ctx, &body.refresh_token).await?
+    } else {
+        refresh(&ctx, &body.refresh_token, None).await?
+    };
+    let mut response = refresh_token::v3::Response::new(tokens.access);
+    (response.refresh_token, response.expires_in_ms) = (tokens.refresh, tokens.expires_in);
+    Ok(response)
+}
+
+pub async fn refresh(services: &Services, text: &str, client: ClientTag) -> Result<Tokens> {
+    let given = RefreshToken::open(services, text).filter(|given| given.client == client);
+    let given = given.ok_or_else(AccessToken::unknown)?;
+    let AccessToken { user, hash: token_hash, .. } = AccessToken::parse(&given.token)?;
+    let (device, lineage) = (given.device.clone(), given.lineage);
+    // By session, so that an ended one's token cannot use up its user's allowance.
+    services.write_limiter.check(&blake3::Hash::from(token_hash).to_hex())?;
+    services.cluster.write(Refresh { user: user.clone(), device, token_hash, lineage }).await?;
+    Ok(given.next(services, &user))
+}
+
+/// The new session's token follows from Synapse's refresh token, so that a late repeat of the
+/// request does not replace it.
+async fn refresh_foreign(services: &Services, text: &str) -> Result<Tokens> {
+    let user =
+        AccessToken::user_of_foreign(&text.replacen("syr_", "syt_", 1), &services.server_name);
+    let user = user.ok_or_else(AccessToken::foreign)?;
+    let token = AccessToken::issue(&user, services.sign_on.lasting_seal.digest(text));
+    let (refresh_hash, token_hash) = (AccessToken::hash(text), AccessToken::hash(&token));
+    let command = RefreshForeign { user: user.clone(), refresh_hash, token_hash, ts: now_ms() };
+    let device = services.cluster.write(command).await?;
+    Ok(Tokens::expiring(services, &user, &device, token, None))
+}
+
+/// Ends the session of an access token or a refresh token. Any other text is passed over.
+pub async fn revoke(services: &Services, text: &str) -> Result<()> {
+    let own = RefreshToken::open(services, text).map(|given| given.token);
+    let Ok(token) = parse_token(own.as_deref().unwrap_or(text)) else { return Ok(()) };
+    services.cluster.write(Revoke { user: token.user, token_hash: token.hash }).await
+}

@@ -1,0 +1,82 @@
+//! What every endpoint needs of sign-on: its settings, and access tokens that expire.
+//!
+//! A session has one token for all its life. A client that can refresh never sees that one, but gets
+//! it in an [`Envelope`] with a date: `hly_<shard>_.<sealed>`. So stores and workers know a session by
+//! the same hash however often it is refreshed, and expiry is judged from the text alone.
+
+use std::{sync::OnceLock, time::Duration};
+
+use futures::future::BoxFuture;
+use halyard_model::{AccessToken, Result, Shard};
+use halyard_protocol::sign_on::ExternalId;
+use ruma::UserId;
+use serde::{Deserialize, Serialize};
+
+use crate::Seal;
+
+/// A process is one node, and so has one secret.
+static LASTING_SEAL: OnceLock<Seal> = OnceLock::new();
+
+pub struct SignOn {
+    /// For what proves who someone is. That lasts minutes, and ends with the signing key.
+    pub brief_seal: Seal,
+    /// For what must outlast a change of keys. Nothing under it may be worth forging.
+    pub lasting_seal: &'static Seal,
+    pub token_lifetime: Duration,
+    /// The id and name of each OpenID Connect provider.
+    pub providers: Vec<(String, String)>,
+    pub directory: Option<Box<dyn Directory>>,
+    /// The address of the account page, if the OAuth API is on.
+    pub account_page: Option<String>,
+}
+
+/// Checks the passwords that we do not keep.
+pub trait Directory: Send + Sync {
+    /// `None` if the name or the password is wrong.
+    fn check<'a>(
+        &'a self,
+        name: &'a str,
+        password: &'a str,
+    ) -> BoxFuture<'a, Result<Option<Person>>>;
+}
+
+/// Someone whom a provider or the directory has vouched for.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Person {
+    pub id: ExternalId,
+    pub display_name: Option<String>,
+}
+
+/// From now on envelopes can be opened.
+pub fn lasting_seal(founding_secret: &[u8]) -> &'static Seal {
+    LASTING_SEAL.get_or_init(|| Seal::new(founding_secret))
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Envelope {
+    pub token: String,
+    pub expires_ts: u64,
+    pub is_of_oauth: bool,
+}
+
+impl Envelope {
+    pub fn close(&self, seal: &Seal, user: &UserId) -> String {
+        format!("hly_{}_.{}", Shard::of(user), seal.close("access", self))
+    }
+
+    /// Also one that has expired.
+    pub fn open(text: &str) -> Option<Self> {
+        let sealed = text.strip_prefix("hly_")?.split_once('_')?.1.strip_prefix('.')?;
+        LASTING_SEAL.get()?.open("access", sealed)
+    }
+}
+
+/// With or without an envelope.
+pub fn parse_token(text: &str) -> Result<AccessToken> {
+    match Envelope::open(text) {
+        Some(Envelope { token, expires_ts, .. }) => {
+            Ok(AccessToken { expires_ts, ..AccessToken::parse(&token)? })
+        }
+        None => AccessToken::parse(text),
+    }
+}

@@ -1,0 +1,116 @@
+//! Checks a password by finding its user's entry in an LDAP directory, and binding as that.
+
+use std::time::Duration;
+
+use anyhow::Context;
+use base64::{Engine, engine::general_purpose::STANDARD};
+use futures::{FutureExt, future::BoxFuture};
+use halyard_http::sign_on::{Directory, Person};
+use halyard_model::{Error, Result};
+use halyard_protocol::sign_on::ExternalId;
+use ldap3::{LdapConnAsync, LdapConnSettings, Scope, SearchEntry, ldap_escape};
+use tokio::{sync::Semaphore, time::timeout};
+use url::Url;
+
+use crate::settings::{self, is_loopback, read_secret};
+
+/// Stands for the directory where a provider's id would.
+pub const PROVIDER_ID: &str = "ldap";
+const PATIENCE: Duration = Duration::from_secs(10);
+const CONNECTIONS_MAX: usize = 32;
+const INVALID_CREDENTIALS: u32 = 49;
+
+pub struct Ldap {
+    settings: settings::Ldap,
+    url: Url,
+    bind_password: Option<String>,
+    connections: Semaphore,
+}
+
+impl Ldap {
+    pub fn open(settings: &settings::Ldap) -> anyhow::Result<Self> {
+        Ok(Self {
+            settings: settings.clone(),
+            url: settings.url.parse()?,
+            bind_password: read_secret(
+                "bind_password_file",
+                settings.bind_password_file.as_deref(),
+            )?,
+            connections: Semaphore::new(CONNECTIONS_MAX),
+        })
+    }
+
+    async fn ask(&self, name: &str, password: &str) -> anyhow::Result<Option<Person>> {
+        let settings::Ldap {
+            base,
+            bind_dn,
+            filter,
+            user_attribute,
+            name_attribute,
+            id_attribute,
+            ..
+        } = &self.settings;
+        let _connection = self.connections.acquire().await?;
+        let starts_tls = self.url.scheme() == "ldap" && !is_loopback(&self.url);
+        let options = LdapConnSettings::new().set_starttls(starts_tls);
+        let connecting = LdapConnAsync::from_url_with_settings(options, &self.url);
+        let (connection, mut ldap) = connecting.await.context("cannot connect to `url`")?;
+        tokio::spawn(timeout(PATIENCE, connection.drive()));
+        if let Some((dn, password)) = bind_dn.as_ref().zip(self.bind_password.as_ref()) {
+            let bound = ldap.simple_bind(dn, password).await?;
+            bound.success().context("`bind_dn` or `bind_password_file` is refused")?;
+        }
+        let filter = format!("(&{filter}({user_attribute}={}))", ldap_escape(name));
+        let found = ldap
+            .search(
+                base,
+                Scope::Subtree,
+                &filter,
+                vec![id_attribute.clone(), name_attribute.clone()],
+            )
+            .await?;
+        let (mut entries, _) = found.success().context("cannot search `base`")?;
+        entries.retain(|entry| !entry.is_ref() && !entry.is_intermediate());
+        let Ok([entry]) = <[_; 1]>::try_from(entries) else { return Ok(None) };
+        let entry = halyard_budget::contain("directory", || SearchEntry::construct(entry))?;
+        let bound = ldap.simple_bind(&entry.dn, password).await?;
+        drop(ldap.unbind().await);
+        if bound.rc == INVALID_CREDENTIALS {
+            return Ok(None);
+        }
+        bound.success()?;
+        let id = value_of(&entry, id_attribute).context("an entry lacks `id_attribute`")?;
+        Ok(Some(Person {
+            id: ExternalId::new(PROVIDER_ID, &id),
+            display_name: value_of(&entry, name_attribute),
+        }))
+    }
+}
+
+/// What is no text is given in Base64, as `ldapsearch` prints it.
+fn value_of(entry: &SearchEntry, attribute: &str) -> Option<String> {
+    let text = entry.attrs.iter().find(|(name, _)| name.eq_ignore_ascii_case(attribute));
+    let bytes = entry.bin_attrs.iter().find(|(name, _)| name.eq_ignore_ascii_case(attribute));
+    text.and_then(|it| it.1.first().cloned()).or_else(|| Some(STANDARD.encode(bytes?.1.first()?)))
+}
+
+impl Directory for Ldap {
+    fn check<'a>(
+        &'a self,
+        name: &'a str,
+        password: &'a str,
+    ) -> BoxFuture<'a, Result<Option<Person>>> {
+        async move {
+            // A bind without a password succeeds, as nobody.
+            if password.is_empty() {
+                return Ok(None);
+            }
+            let answer = timeout(PATIENCE, self.ask(name, password)).await;
+            answer.context("`url` does not answer").flatten().map_err(|error| {
+                tracing::warn!("[sign_on.ldap]: {error:#}");
+                Error::unavailable("the directory cannot be asked")
+            })
+        }
+        .boxed()
+    }
+}

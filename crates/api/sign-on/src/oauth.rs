@@ -1,0 +1,131 @@
+//! Discovery, scopes, and the endpoints that give and revoke tokens.
+//! <https://spec.matrix.org/v1.18/client-server-api/#oauth-20-api>
+
+use axum::response::Response;
+use halyard_account_api::{
+    Warrant,
+    proofs::Ticket,
+    refreshing::{self, Tokens},
+    start_session,
+};
+use halyard_model::{Error, Result};
+use ruma::OwnedDeviceId;
+use serde::{Deserialize, Serialize};
+use serde_json::json;
+
+use crate::{
+    account,
+    clients::Client,
+    code_grant, device_grant,
+    visit::{Visit, answer, refusal},
+};
+
+pub const CODE_GRANT: &str = "authorization_code";
+pub const DEVICE_GRANT: &str = "urn:ietf:params:oauth:grant-type:device_code";
+pub const GRANTS: [&str; 3] = [CODE_GRANT, DEVICE_GRANT, "refresh_token"];
+/// Released clients still use the second.
+const SCOPE_PREFIXES: [&str; 2] = ["urn:matrix:client:", "urn:matrix:org.matrix.msc2967.client:"];
+
+/// The whole API, as one device.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Scope {
+    prefix: String,
+    device: OwnedDeviceId,
+}
+
+impl Scope {
+    /// Whatever else is asked for is not granted.
+    pub fn parse(text: &str) -> Result<Self> {
+        let parts = text.split(' ').filter_map(|token| {
+            SCOPE_PREFIXES.into_iter().find_map(|it| Some((it, token.strip_prefix(it)?)))
+        });
+        let devices =
+            parts.clone().filter_map(|(it, rest)| Some((it, rest.strip_prefix("device:")?)));
+        let is_id =
+            |id: &str| (1..=255).contains(&id.len()) && id.bytes().all(|it| it.is_ascii_graphic());
+        match Vec::from_iter(devices)[..] {
+            [(prefix, id)] if is_id(id) && parts.clone().any(|(_, rest)| rest == "api:*") => {
+                Ok(Self { prefix: prefix.into(), device: id.into() })
+            }
+            _ => Err(refusal("invalid_scope", "The scope must name the whole API and one device")),
+        }
+    }
+}
+
+pub async fn metadata(Visit { site, .. }: Visit) -> Result<Response> {
+    answer(json!({
+        "issuer": format!("{}/", site.public_url),
+        "authorization_endpoint": site.url("authorize"),
+        "device_authorization_endpoint": site.url("device"),
+        "registration_endpoint": site.url("register"),
+        "revocation_endpoint": site.url("revoke"),
+        "token_endpoint": site.url("token"),
+        "account_management_uri": site.url("account"),
+        "account_management_actions_supported": account::ACTIONS,
+        "code_challenge_methods_supported": ["S256"],
+        "grant_types_supported": GRANTS,
+        "prompt_values_supported": ["create", "login", "consent"],
+        "response_modes_supported": ["query", "fragment"],
+        "response_types_supported": ["code"],
+        "token_endpoint_auth_methods_supported": ["none"],
+        "revocation_endpoint_auth_methods_supported": ["none"],
+    }))
+}
+
+pub async fn token(visit: Visit) -> Result<Response> {
+    #[derive(Deserialize)]
+    struct Request {
+        grant_type: String,
+        client_id: String,
+        #[serde(default)]
+        refresh_token: String,
+    }
+    let request: Request = visit.form()?;
+    let client = Client::open(&visit, &request.client_id, &request.grant_type)?;
+    let granted = match request.grant_type.as_str() {
+        CODE_GRANT => Some(code_grant::redeem(&visit, &client)?),
+        DEVICE_GRANT => Some(device_grant::redeem(&visit, &client).await?),
+        _ => None,
+    };
+    let mut body = json!({ "token_type": "Bearer" });
+    let tokens = match granted {
+        Some((ticket, Scope { prefix, device })) => {
+            body["scope"] = format!("{prefix}api:* {prefix}device:{device}").into();
+            log_in(&visit, client, ticket, device).await
+        }
+        None => refreshing::refresh(&visit.ctx, &request.refresh_token, Some(client.tag)).await,
+    };
+    let tokens = tokens.map_err(|error| match error {
+        // After a 4xx the client would delete its keys, although a lock can be taken back.
+        _ if error == Error::locked() => Error::unavailable("the account is locked"),
+        Error::Refused { status: 400..500, message, .. } => refusal("invalid_grant", message),
+        other => other.in_doubt(),
+    })?;
+    body["access_token"] = tokens.access.into();
+    body["refresh_token"] = tokens.refresh.into();
+    body["expires_in"] = tokens.expires_in.map(|it| it.as_secs()).into();
+    answer(body)
+}
+
+async fn log_in(
+    visit: &Visit,
+    client: Client,
+    ticket: Ticket,
+    device: OwnedDeviceId,
+) -> Result<Tokens> {
+    let (ctx, user) = (&visit.ctx, ticket.proof.user.clone());
+    ctx.write_limiter.check_address(visit.address)?;
+    let (device, token) =
+        start_session(ctx, Warrant::Ticket(ticket), Some(device), Some(client.name)).await?;
+    Ok(Tokens::expiring(ctx, &user, &device, token, Some(client.tag)))
+}
+
+pub async fn revoke(visit: Visit) -> Result<Response> {
+    #[derive(Deserialize)]
+    struct Request {
+        token: String,
+    }
+    visit.ctx.write_limiter.check_address(visit.address)?;
+    refreshing::revoke(&visit.ctx, &visit.form::<Request>()?.token).await?;
+    answer(json!({}))
+}

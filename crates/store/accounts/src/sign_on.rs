@@ -1,0 +1,141 @@
+//! Refresh tokens, spent tickets, links to providers, and decisions made in a browser.
+
+use halyard_model::{AccessToken, Error, Life, Result, Session};
+use halyard_partition::{Builder, Table, TableNo, Txn};
+use halyard_protocol::{
+    accounts::{CreateAccount, Devices, Login},
+    sign_on::{
+        CheckProof, CreateAccountFor, ExternalId, LeaveDecision, Lineage, Link, ReadDecision,
+        ReadLink, RedeemTicket, Refresh, RefreshForeign, Revoke,
+    },
+};
+use ruma::{DeviceId, OwnedDeviceId as Device, OwnedUserId as User, UserId};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    accounts, devices,
+    tables::{ACCOUNTS, LOCKED, SESSIONS},
+};
+
+/// A spent ticket is remembered for this long after its end, since workers' clocks differ.
+const CLOCK_SLACK_MS: u64 = 24 * 3_600_000;
+const CLEARED_A_COMMIT: usize = 64;
+
+pub const REFRESHES: Table<(User, Device), Refreshes> = Table::new(TableNo::Refreshes);
+/// By the time at which they expire.
+const SPENT_TICKETS: Table<(User, u64, u128), ()> = Table::new(TableNo::SpentTickets);
+const LINKS: Table<String, User> = Table::new(TableNo::ExternalIds).undoable();
+const MADE_FOR: Table<User, ExternalId> = Table::new(TableNo::AccountsMadeFor);
+/// Each with the time at which it expires.
+const DECISIONS: Table<(String, u128), (u64, String)> = Table::new(TableNo::Decisions).undoable();
+
+/// No row means that the session has never been refreshed.
+#[derive(PartialEq, Serialize, Deserialize)]
+pub enum Refreshes {
+    LastUsed(Lineage),
+    /// The hashes of Synapse's refresh tokens. They work until one of ours has been used.
+    Foreign(Vec<[u8; 32]>),
+}
+
+pub fn register(builder: &mut Builder) {
+    builder
+        .command(refresh)
+        .command(refresh_foreign)
+        .command(|txn, Revoke { user, token_hash }| {
+            let mut found = devices::all(txn, &user);
+            found.retain(|device| SESSIONS.get(txn, (&user, device)) == Some(token_hash));
+            devices::delete(txn, &user, Devices::These(found))
+        })
+        .command(redeem)
+        .command(create_account)
+        .command(|txn, Link { id, user, replaces }| {
+            let id = id.as_ref().to_owned();
+            if let Some(known) = LINKS.get(txn, &id).filter(|known| !replaces || *known == user) {
+                return Ok(known);
+            }
+            LINKS.put(txn, &id, &user);
+            Ok(user)
+        })
+        .command(leave_decision)
+        .quick_query(|view, CheckProof { user, checked }| {
+            accounts::require_unchanged(view, &user, Some(checked))?;
+            if LOCKED.contains(view, &user) { Err(Error::locked()) } else { Ok(()) }
+        })
+        .quick_query(|view, ReadLink { id }| Ok(LINKS.get(view, id.as_ref().to_owned())))
+        .quick_query(|view, ReadDecision { shelf, topic }| {
+            Ok(DECISIONS.get(view, (shelf, topic)).map(|(_, sealed)| sealed))
+        });
+}
+
+/// For when the device's session is replaced or ended.
+pub fn forget_refreshes(txn: &mut Txn, user: &UserId, device: &DeviceId) {
+    if REFRESHES.contains(txn, (user, device)) {
+        REFRESHES.delete(txn, (user, device));
+    }
+}
+
+fn refresh(txn: &mut Txn, Refresh { user, device, token_hash, lineage }: Refresh) -> Result<()> {
+    let key = (&user, &device);
+    let is_spent = matches!(REFRESHES.get(txn, key), Some(Refreshes::LastUsed(used)) if !lineage.may_follow(used));
+    if is_spent || SESSIONS.get(txn, key) != Some(token_hash) {
+        return Err(AccessToken::unknown());
+    }
+    if LOCKED.contains(txn, &user) {
+        return Err(Error::locked());
+    }
+    REFRESHES.put(txn, key, &Refreshes::LastUsed(lineage));
+    Ok(())
+}
+
+fn refresh_foreign(txn: &mut Txn, command: RefreshForeign) -> Result<Device> {
+    let RefreshForeign { user, refresh_hash, token_hash, ts } = command;
+    let row = REFRESHES
+        .scan(txn, (&user,))
+        .find(|row| matches!(&row.value, Refreshes::Foreign(all) if all.contains(&refresh_hash)))
+        .ok_or_else(AccessToken::foreign)?;
+    let device = row.key.1;
+    let session = Session { device: device.clone(), token_hash };
+    accounts::start_session(txn, &user, Login { session, display_name: None, ts, life: Life(0) })?;
+    REFRESHES.put(txn, (&user, &device), &row.value);
+    Ok(device)
+}
+
+fn redeem(txn: &mut Txn, command: RedeemTicket) -> Result<()> {
+    let RedeemTicket { user, ticket, expires_ts, start } = command;
+    accounts::require_unchanged(txn, &user, Some(start.checked))?;
+    if SPENT_TICKETS.contains(txn, (&user, expires_ts, ticket)) {
+        return Err(Error::forbidden("The code has been used before"));
+    }
+    let spent = SPENT_TICKETS.scan(txn, (&user,)).map(|row| row.key).take(CLEARED_A_COMMIT);
+    for key in Vec::from_iter(spent.take_while(|key| key.1 + CLOCK_SLACK_MS < start.login.ts)) {
+        SPENT_TICKETS.delete(txn, key);
+    }
+    SPENT_TICKETS.put(txn, (&user, expires_ts, ticket), &());
+    accounts::start_session(txn, &user, start.login)
+}
+
+fn create_account(txn: &mut Txn, command: CreateAccountFor) -> Result<()> {
+    let CreateAccountFor { user, id, display_name } = command;
+    if MADE_FOR.get(txn, &user).as_ref() == Some(&id) {
+        return Ok(());
+    }
+    accounts::create(txn, CreateAccount { user: user.clone(), password_hash: None, login: None })?;
+    MADE_FOR.put(txn, &user, &id);
+    let mut account = accounts::active(txn, &user)?;
+    account.profile.displayname = display_name.or(account.profile.displayname);
+    ACCOUNTS.put(txn, &user, &account);
+    Ok(())
+}
+
+fn leave_decision(txn: &mut Txn, command: LeaveDecision) -> Result<()> {
+    let LeaveDecision { shelf, topic, sealed, now_ts, expires_ts, replaces } = command;
+    if !replaces && DECISIONS.get(txn, (&shelf, topic)).is_some_and(|(end, _)| now_ts < end) {
+        return Err(Error::forbidden("This has been answered already"));
+    }
+    let expired = DECISIONS.scan(txn, (&shelf,)).filter(|row| row.value.0 <= now_ts);
+    for row in Vec::from_iter(expired.take(CLEARED_A_COMMIT)) {
+        DECISIONS.delete(txn, row.key);
+    }
+    DECISIONS.put(txn, (&shelf, topic), &(expires_ts, sealed));
+    Ok(())
+}
