@@ -3,7 +3,7 @@
 FROM rust:1.95-bookworm AS build
 WORKDIR /src
 COPY . .
-RUN cargo build --profile dist --locked -p halyard
+RUN rustup component add llvm-tools && deploy/build-binary
 
 FROM debian:bookworm-slim
 RUN apt-get update \
