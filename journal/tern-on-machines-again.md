@@ -7,3 +7,30 @@ So only they can say whether the whole peak now fits, which role fills first, an
 
 The smallest cluster that answers it gives each node the target's load: a quarter of Tern on 30 machines. All 120 follow once that holds,
 since only they have the whole feed and 72 workers writing to 30 stores.
+
+## A quarter on 30 machines
+
+`2140817`, an ordinary release build, on 3 log nodes, 2 relays, 7 stores and 18 workers of one core each. Traffic goes through a tunnel on that core,
+and such machines vary by a factor of two. These are single runs. A bare long poll on nine of the first run's workers took half a core at 4,500 answers a
+second, spread evenly, and 0.6 at 14,000.
+
+**The first run measured its simulators.** With 18 of one core, each passing requests to 17 others, they were 78% busy at the peak, and up to 11 s late.
+Half the peak had a p50 of 42 ms and a p99 of 92, where 120 machines had given 87 and 200. Prompt broke 1,706 times, all at the whole peak.
+The second run gave each two simulators a machine of four cores.
+
+| | p50, p99, ms | Slowest write, s | Prompt broke |
+|---|---|---|---|
+| Three quarters of the peak | 49, 128 | 0.4 | |
+| The peak, for two minutes | 52, 259 and 49, 352 | 8.5 | |
+| The merge | 51, 1,180 | 11 | 3 times |
+| 50,000 polls wake, the last in 1.8 s | 54, 664 | 7.4 | 5 times |
+| The log's leader, a store and a relay die | 56 to 69, 461 to 643 | 0.6, 1.6 and 2.0 | |
+| Two workers die, and all poll again in 2.9 s | 98, 713 | 38 | |
+| Everything restarts, and all poll again in 54 s | | 68 | 30 times |
+
+So the peak is carried, which it was not before, and the median is where it must be. Stores were half busy, and relays a quarter. **The tail is the workers'.**
+
+- A worker's machine was 67% busy: 27 points ours, about 22 the tunnel's, and 7 stolen by the host. At 4,300 responses a second one made
+  21,000 context switches, and its tunnel sent 5,500 messages for 50 bursts. The tunnel pre-empts the worker at nearly every write.
+- At any moment the host held back one or two of the 18, by 20 to 55%, for 5 to 40 s. Such a machine had no idle time, while its worker
+  used 0.3 of a core and mostly read a delay of 6 to 30 ms. We infer that the queue was outside the process, where the dealer does not look.
