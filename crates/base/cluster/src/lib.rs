@@ -9,6 +9,7 @@ mod bodies;
 mod bulk;
 pub mod calls;
 mod cluster;
+mod cores;
 mod exchange;
 mod feed;
 mod heartbeats;
