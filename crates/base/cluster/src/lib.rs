@@ -9,7 +9,6 @@ mod bodies;
 mod bulk;
 pub mod calls;
 mod cluster;
-mod cores;
 mod exchange;
 mod feed;
 mod heartbeats;

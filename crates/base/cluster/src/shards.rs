@@ -19,7 +19,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep_until};
 
-use crate::{cores, next_tick};
+use crate::next_tick;
 
 /// It divides no other period, so probes do not keep meeting the same work.
 const PROBE_EVERY: Duration = Duration::from_millis(47);
@@ -49,7 +49,7 @@ impl Message for GetShards {
 pub struct Strain {
     /// How long its work waited for a thread.
     pub delay: Duration,
-    /// For what share of the time its threads worked, or its cores did for anyone, if that is more.
+    /// For what share of the time its threads worked.
     pub busy: f32,
 }
 
@@ -59,27 +59,9 @@ pub struct Strain {
 pub struct DelayMeter {
     /// The sum of the probes' delays, and their number.
     probes: Mutex<(Duration, u32)>,
-    last_read: Mutex<Option<Reading>>,
+    /// When it was last read, and for how long an average thread had worked by then.
+    last_read: Mutex<Option<(Instant, Duration)>>,
     is_idle: AtomicBool,
-}
-
-#[derive(Clone, Copy)]
-struct Reading {
-    at: Instant,
-    threads_worked: Duration,
-    /// An idle worker does not ask.
-    cores_idled: Option<Duration>,
-}
-
-impl Reading {
-    /// The shares of the time for which the threads, and the cores, were busy.
-    fn busy_since(self, before: Self) -> (f32, f32) {
-        let span = (self.at - before.at).max(PROBE_EVERY);
-        let share = |now: Duration, before| now.saturating_sub(before).div_duration_f32(span);
-        let idled = self.cores_idled.zip(before.cores_idled);
-        let cores = idled.map_or(0.0, |(now, before)| 1.0 - share(now, before));
-        (share(self.threads_worked, before.threads_worked), cores)
-    }
 }
 
 impl DelayMeter {
@@ -102,16 +84,11 @@ impl DelayMeter {
         let (sum, count) = std::mem::take(&mut *self.probes.lock());
         let delay = sum.checked_div(count).unwrap_or(PROBE_EVERY);
         metrics::gauge!("halyard_sync_queueing_seconds").set(delay);
-        let now = Reading {
-            at: Instant::now(),
-            threads_worked: halyard_budget::work_so_far(),
-            cores_idled: if self.is_idle.load(Relaxed) { None } else { cores::idle_so_far() },
-        };
-        let before = self.last_read.lock().replace(now);
-        let (threads, cores) = before.map(|before| now.busy_since(before)).unwrap_or_default();
-        self.is_idle.store(threads < IDLE, Relaxed);
-        let busy = threads.max(cores);
-        metrics::gauge!("halyard_sync_busy").set(busy);
+        let (now, worked) = (Instant::now(), halyard_budget::work_so_far());
+        let busy = self.last_read.lock().replace((now, worked)).map_or(0.0, |(then, before)| {
+            worked.saturating_sub(before).div_duration_f32((now - then).max(PROBE_EVERY))
+        });
+        self.is_idle.store(busy < IDLE, Relaxed);
         Strain { delay, busy }
     }
 }
