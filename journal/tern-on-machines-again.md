@@ -34,3 +34,15 @@ So the peak is carried, which it was not before, and the median is where it must
   21,000 context switches, and its tunnel sent 5,500 messages for 50 bursts. The tunnel pre-empts the worker at nearly every write.
 - At any moment the host held back one or two of the 18, by 20 to 55%, for 5 to 40 s. Such a machine had no idle time, while its worker
   used 0.3 of a core and mostly read a delay of 6 to 30 ms. We infer that the queue was outside the process, where the dealer does not look.
+
+**The next question** is whether the tail goes once a worker reports how busy its core is, whoever uses it. No host holds back a process on our own machine.
+
+**It does not.** The two alternated on 30 other machines, at the peak for 75 s each. Every promise was kept.
+
+| A worker reports the time busy of | p50, p99, ms | Shards moved | Workers' machines busy |
+|---|---|---|---|
+| **Its threads** | 53, 142 and 51, 127 | 77 and 166 | 59 and 58% |
+| Its core | 61, 171 and 60, 264 | 319 and 781 | 58 and 62% |
+
+The period grew, which cost 8 ms and saved nothing, and the dealer chased spells that end by themselves. The trial is kept as the commit "Have a worker report how
+busy its cores are", and was taken back. These hosts stole half as much from the workers as the second run's, so that run's worst case was not met again.

@@ -166,6 +166,9 @@ pub async fn run(mut plan: Plan, args: &RunArgs) -> Result<Outcome> {
         let unsaid = target.log_tail().filter(|tail| !error.to_string().contains(tail));
         unsaid.inspect(|tail| eprintln!("The end of the server's log:\n{tail}"));
     })?;
+    if let Err(error) = target.close().await {
+        eprintln!("After the run: {error:#}");
+    }
     if args.slice.is_some() {
         return Ok(own);
     }

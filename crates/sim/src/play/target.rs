@@ -79,6 +79,12 @@ impl Target {
         self.launched.as_ref().map(Launched::log_tail).filter(|tail| !tail.is_empty())
     }
 
+    /// Lets a server that we started end by itself, so that a profiler in it writes what it has.
+    pub async fn close(self) -> Result<()> {
+        let Some(launched) = self.launched else { return Ok(()) };
+        launched.terminate().await
+    }
+
     /// Kills with SIGKILL. `cluster up` restarts single nodes; after killing all, we restart it.
     pub async fn strike(&mut self, Fault { kill: victim, share, .. }: Fault) -> Result<()> {
         let launched = self.launched.as_mut().expect("faults are refused for a running server");
