@@ -36,6 +36,8 @@ became of each decision.
 | [Zones](zones.md) | Groups are spread over zones, in trios, by bytes and load | Stands |
 | [Two releases in one cluster](two-releases-in-one-cluster.md) | Greetings carry the cluster's format, and the founding secret stays as a name | Stands |
 | [One schedule](one-schedule.md) | One beat for entries, syncs and asks, a standing fence, and parcels only where wanted | Stands |
+| [Pacing by writers](pacing-by-writers.md) | The period follows the devices that write, and the number of nodes | Stands |
+| [Stubs, and three hops for a body](stubs-and-three-hops.md) | Bodies go from relay to relay, and a worker gets a stub for a commit that it does not want | Stands |
 
 ## Replicas, disks and recovery
 
@@ -59,6 +61,7 @@ became of each decision.
 | [Going on with one machine dead](going-on-with-one-dead.md) | The log grants partitions a new generation, and its own replicas leave pledges | Stands |
 | [Judging leaders by progress](judging-leaders-by-progress.md) | One figure for timer, links and disk, and a probation | Stands |
 | [The archive, and copies made of files](the-archive.md) | Raft entries after a daily base of files. Rebuilds copy files too | Stands |
+| [Quiet groups, and an idle node's wake-ups](quiet-groups.md) | Idle groups share one roll call for each pair of nodes | Stands |
 
 ## Writes and stores
 
@@ -86,6 +89,9 @@ became of each decision.
 | [Storing content once](content-once.md) | A node is packed if it rebuilds to its signed bytes | Stands |
 | [Reads that wait for the disk](reads-that-wait.md) | Commands leave the async threads while reads wait for the disk | Stands |
 | [No fence before a message](no-fence-before-a-message.md) | Workers hold licences, and a logout has each catch up or bars it | Stands |
+| [A store's flat profile](a-flat-profile.md) | Commands leave at once, every entry waits for the beat, and buffers grow with their trees | Stands |
+| [Purging up to a floor](purging-up-to-a-floor.md) | What a purge deletes, and how sync learns of it | Stands |
+| [Moving in from Synapse](moving-in-from-synapse.md) | How Synapse's rooms and sessions come in | Stands |
 
 ## Sync
 
@@ -150,6 +156,9 @@ became of each decision.
 | [Push](push.md) | A cursor for each pusher, off a message's path | Stands |
 | [Badges, and giving up without a clock](badges-and-giving-up.md) | A pusher keeps each room's share of the badge, and adds up its pauses | Stands |
 | [Delays that end with the overload](delays-that-end-with-the-overload.md) | Short delays in a brief stall, and a cap while devices return | Stands |
+| [Bounding what one account can cost](bounding-one-account.md) | A quota, streamed contents and thinned memberships | Stands |
+| [One background runner](one-background-runner.md) | Pushers, errands and the sender share one runner | Stands |
+| [A queue for each bridge](a-queue-for-each-bridge.md) | Each commit queues a pointer for each bridge that wants it | Stands |
 
 ## Testing
 
@@ -188,6 +197,7 @@ These hold measurements and findings, for the builds that they name. [Performanc
 | [Tern on 120 machines](tern-on-120-machines.md) | Release 0.2.0 on 120 and 240 machines, its trials, and what bounds it |
 | [The figures of 0.1.0](figures-of-0.1.0.md) | Every measurement behind that release |
 | [Ten minutes of the peak](ten-minutes-of-the-peak.md) | A sixth of Tern on one machine, in three runs from before [the schedule](one-schedule.md) |
+| [Tern on machines, without the fence](tern-on-machines-again.md) | What bounds Tern on one-core machines now | Stands |
 
 ## Bugs
 
