@@ -52,8 +52,7 @@ impl Incoming {
     }
 
     fn unless_abandoned(&self, has_waited: bool) -> Result<()> {
-        let connection = self.request.extensions().get::<Connection>();
-        match has_waited && connection.is_some_and(|connection| connection.has_ended()) {
+        match has_waited && self.connection.is_some_and(Connection::has_ended) {
             true => Err(overloaded()),
             false => Ok(()),
         }

@@ -35,8 +35,8 @@ use serde_json::{
 };
 
 use crate::{
-    ApiResult, Limiter, PeerAddress, Services, Settings, body::Charge, bridged::token_text_in,
-    interactive_auth,
+    ApiResult, Connection, Limiter, PeerAddress, Services, Settings, body::Charge,
+    bridged::token_text_in, interactive_auth,
 };
 
 /// A request whose body has been read.
@@ -44,6 +44,8 @@ use crate::{
 pub struct Incoming {
     pub request: http::Request<Bytes>,
     pub path_args: Vec<String>,
+    pub(crate) connection: Option<Connection>,
+    token: Result<AccessToken>,
     /// It is being handled again, and has been admitted already.
     pub(crate) is_repeat: bool,
     /// What its body could grow into.
@@ -66,9 +68,11 @@ impl Incoming {
     pub(crate) fn new(
         request: http::Request<Bytes>,
         path_args: Vec<String>,
+        token: Result<AccessToken>,
         cost: &Charge,
     ) -> Self {
-        Self { request, path_args, is_repeat: false, parsed_bytes: cost.bytes }
+        let connection = request.extensions().get().copied();
+        Self { request, path_args, connection, token, is_repeat: false, parsed_bytes: cost.bytes }
     }
 
     /// Some clients send no body at all where every field is optional.
@@ -110,7 +114,7 @@ impl Incoming {
     }
 
     pub(crate) fn access_token(&self) -> Result<AccessToken> {
-        token_in(self.request.headers(), self.request.uri())
+        self.token.clone()
     }
 }
 

@@ -37,6 +37,13 @@ impl Connection {
 
     /// Also true if so much has been sent behind the request that a hang-up could not be seen.
     fn may_have_ended(self) -> bool {
+        self.peek(&mut [0]) != Err(Errno::EAGAIN) && self.ends_or_is_full()
+    }
+
+    /// Apart, so that a usual request touches none of this much stack.
+    #[cold]
+    #[inline(never)]
+    fn ends_or_is_full(self) -> bool {
         let mut unread = [0; MAY_HIDE_THE_END_BYTES];
         match self.peek(&mut unread) {
             Ok(MAY_HIDE_THE_END_BYTES) => true,
@@ -75,8 +82,7 @@ pub(crate) async fn handle_in_order<X: Extract, R, Handling: Future<Output = Api
     mut incoming: Incoming,
     handle: impl Fn(X) -> Handling,
 ) -> ApiResult<R> {
-    let connection = incoming.request.extensions().get::<Connection>().copied();
-    let arrived = Instant::now();
+    let (connection, arrived) = (incoming.connection, Instant::now());
     let may_have_left = || arrived.elapsed() > SURELY_WAITING;
     for _ in 0..MAX_ROUNDS {
         // A stamp from after a long wait at the gate would outrank what the client sent meanwhile.

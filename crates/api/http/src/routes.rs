@@ -9,8 +9,9 @@ use axum::{
     response::{IntoResponse, Response},
     routing::{MethodFilter, on},
 };
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use halyard_model::Error;
+use http_body_util::BodyExt;
 use ruma::api::{Metadata, OutgoingResponse, OutgoingResponseExt, path_builder::PathBuilder};
 use serde::Serialize;
 use serde_json::value::RawValue;
@@ -19,6 +20,7 @@ use tokio::time::Instant;
 use crate::{
     ApiError, ApiResult, Ctx, Extract, Incoming, Shortcuts, Tally,
     body::{self, Charge},
+    extract::token_in,
     interactive_auth::{self, AuthSession},
     ordering::handle_in_order,
     shortcuts::{Shortcut, is_frequent},
@@ -29,11 +31,24 @@ use crate::{
 pub struct PeerAddress(pub IpAddr);
 
 /// What a handler returns: the endpoint's `ruma` response, or a [`JsonReply`].
-pub trait Reply {
+pub trait Reply: Send {
+    /// It is always `{}`.
+    const IS_EMPTY: bool = false;
+
     fn into_reply(self) -> ApiResult<Response>;
 }
 
-impl<T: OutgoingResponse> Reply for T {
+async fn body_of<R: Reply>(reply: R) -> ApiResult<Bytes> {
+    if R::IS_EMPTY {
+        return Ok(Bytes::from_static(b"{}"));
+    }
+    let body = reply.into_reply()?.into_body();
+    Ok(body.collect().await.map_err(cannot_encode)?.to_bytes())
+}
+
+impl<T: OutgoingResponse + Send> Reply for T {
+    const IS_EMPTY: bool = size_of::<T>() == 0;
+
     fn into_reply(self) -> ApiResult<Response> {
         let response = self.try_into_http_response::<BytesMut>().map_err(cannot_encode)?;
         Ok(response.map(|body| Body::from(body.freeze())))
@@ -48,7 +63,7 @@ fn cannot_encode(error: impl ToString) -> Error {
 /// empty. The spec makes them optional, but stock clients read them without looking.
 pub struct SpeltOut<T>(pub T, pub &'static str);
 
-impl<T: OutgoingResponse> Reply for SpeltOut<T> {
+impl<T: OutgoingResponse + Send> Reply for SpeltOut<T> {
     fn into_reply(self) -> ApiResult<Response> {
         let response = self.0.try_into_http_response::<Vec<u8>>().map_err(cannot_encode)?;
         let parse = serde_json::from_slice::<BTreeMap<&str, &RawValue>>;
@@ -69,7 +84,7 @@ impl<R: Reply> Reply for WithStatus<R> {
 
 pub struct JsonReply<T>(pub T);
 
-impl<T: Serialize> Reply for JsonReply<T> {
+impl<T: Serialize + Send> Reply for JsonReply<T> {
     fn into_reply(self) -> ApiResult<Response> {
         Ok(axum::Json(self.0).into_response())
     }
@@ -108,7 +123,7 @@ impl Routes {
             let resume =
                 || AuthSession::resume::<X::Request>(&ctx.sign_on.brief_seal, &mut incoming);
             let session = interactive_auth::is_asked_by::<X::Request>().then(resume).transpose()?;
-            let handle = |extracted| async { handler(ctx.clone(), extracted).await?.into_reply() };
+            let handle = |extracted| handler(ctx.clone(), extracted);
             let answer = match X::IS_ORDERED && X::Request::METHOD != http::Method::GET {
                 true => handle_in_order(&ctx, incoming, handle).await,
                 false => async { handle(X::extract(&ctx, incoming).await?).await }.await,
@@ -125,14 +140,16 @@ impl Routes {
                 path: path.to_owned(),
                 body_limit: X::BODY_LIMIT,
                 tally: Arc::new(Tally::new(&X::Request::METHOD, path)),
-                handle: Arc::new(move |ctx, incoming| Box::pin(handle(ctx, incoming))),
+                handle: Arc::new(move |ctx, incoming| {
+                    Box::pin(async move { body_of(handle(ctx, incoming).await?).await })
+                }),
             });
         }
         let serve = move |State(ctx): State<Ctx>, request: Request| async move {
             let arrived = Instant::now();
             let answer = async {
                 let (incoming, _charge) = read(&ctx, request, X::BODY_LIMIT).await?;
-                handle(ctx, incoming).await
+                handle(ctx, incoming).await?.into_reply()
             };
             match answer.await {
                 Ok(response) => response,
@@ -170,6 +187,7 @@ async fn read(ctx: &Ctx, request: Request, limit: usize) -> ApiResult<(Incoming,
         .await
         .map_err(|error| Error::invalid_param(error.body_text()))?;
     let (body, charge) = body::read(ctx, &parts, body, limit).await?;
+    let token = token_in(&parts.headers, &parts.uri);
     let request = http::Request::from_parts(parts, body);
-    Ok((Incoming::new(request, path_args, &charge), charge))
+    Ok((Incoming::new(request, path_args, token, &charge), charge))
 }

@@ -4,20 +4,18 @@
 
 use std::{any::TypeId, pin::Pin, sync::Arc};
 
-use axum::response::Response;
 use bytes::Bytes;
-use halyard_model::Error;
-use http::{HeaderValue, Method, StatusCode, Uri, header::AUTHORIZATION};
-use http_body_util::BodyExt;
+use http::{Method, StatusCode, header::AUTHORIZATION};
 use percent_encoding::percent_decode_str;
 use ruma::api::client::{message::send_message_event, to_device::send_event_to_device};
 use tokio::time::Instant;
 
 use crate::{
-    ApiResult, Connection, Ctx, Incoming, Refusal, Tally, admission::is_signal, body::Charge,
+    ApiResult, Connection, Ctx, Incoming, Refusal, Tally, access_token, admission::is_signal,
+    body::Charge,
 };
 
-pub(crate) type Handling = Pin<Box<dyn Future<Output = ApiResult<Response>> + Send>>;
+pub(crate) type Handling = Pin<Box<dyn Future<Output = ApiResult<Bytes>> + Send>>;
 
 pub(crate) fn is_frequent<R: 'static>() -> bool {
     let messages = [
@@ -63,7 +61,7 @@ impl Shortcuts {
 
     /// `None` also for a malformed request, which the router then refuses.
     pub fn find(&self, plain: &Plain) -> Option<Box<Call<'_>>> {
-        let path = plain.target.split('?').next()?;
+        let (path, query) = plain.target.split_once('?').unwrap_or((plain.target, ""));
         let matchit::Match { value: shortcut, params } = self.0.at(path).ok()?;
         if shortcut.method != plain.method || plain.body.len() > shortcut.body_limit {
             return None;
@@ -72,16 +70,18 @@ impl Shortcuts {
         let path_args = params.iter().map(decode).collect::<Option<_>>()?;
         let charge = Charge::for_ordinary(plain.body)?;
 
-        let authorization = plain.authorization.unwrap_or_default();
-        let mut bytes = Bytes::from([plain.target.as_bytes(), authorization, plain.body].concat());
-        let uri = Uri::from_maybe_shared(bytes.split_to(plain.target.len())).ok()?;
-        let token = HeaderValue::from_maybe_shared(bytes.split_to(authorization.len())).ok()?;
-        let mut request = http::Request::new(bytes);
-        (*request.method_mut(), *request.uri_mut()) = (shortcut.method.clone(), uri);
-        if plain.authorization.is_some() {
-            request.headers_mut().insert(AUTHORIZATION, token);
+        // Of the target, these handlers read only its arguments and its query.
+        let mut request = http::Request::new(Bytes::copy_from_slice(plain.body));
+        *request.method_mut() = shortcut.method.clone();
+        if !query.is_empty() {
+            *request.uri_mut() = plain.target.parse().ok()?;
         }
-        let incoming = Incoming::new(request, path_args, &charge);
+        let token = access_token(plain.authorization, query);
+        if let (Err(_), Some(header)) = (&token, plain.authorization) {
+            // It may be a bridge's.
+            request.headers_mut().insert(AUTHORIZATION, header.try_into().ok()?);
+        }
+        let incoming = Incoming::new(request, path_args, token, &charge);
         Some(Box::new(Call { shortcut, incoming }))
     }
 }
@@ -94,12 +94,8 @@ impl Call<'_> {
         connection: Connection,
     ) -> Result<Bytes, Refusal> {
         let (arrived, shortcut) = (Instant::now(), self.shortcut);
-        self.incoming.request.extensions_mut().insert(connection);
-        let answering = async {
-            let body = (shortcut.handle)(ctx.clone(), self.incoming).await?.into_body();
-            ApiResult::Ok(body.collect().await.map_err(Error::unavailable)?.to_bytes())
-        };
-        let answer = match answering.await {
+        self.incoming.connection = Some(connection);
+        let answer = match (shortcut.handle)(ctx.clone(), self.incoming).await {
             Ok(body) => Ok(body),
             Err(error) => Err(Box::pin(error.into_refusal(arrived)).await),
         };

@@ -14,6 +14,7 @@ use ruma::{
         typing::create_typing_event::v3::{self as typing, Typing},
     },
 };
+use serde::{Deserialize, de::IgnoredAny};
 use serde_json::{Value, json};
 
 const LONGEST_TYPING: Duration = Duration::from_secs(120);
@@ -32,8 +33,14 @@ impl Extract for TypingNotice {
     const IS_ORDERED: bool = true;
 
     async fn extract(services: &Services, mut incoming: Incoming) -> ApiResult<Self> {
-        if let Ok(mut notice @ Value::Object(_)) = serde_json::from_slice(incoming.request.body())
-            && notice["timeout"].is_null()
+        #[derive(Deserialize)]
+        struct Outline {
+            typing: bool,
+            timeout: Option<IgnoredAny>,
+        }
+
+        if let Ok(Outline { typing: true, timeout: None }) = incoming.json()
+            && let Ok(mut notice @ Value::Object(_)) = incoming.json()
         {
             notice["timeout"] = DEFAULT_TYPING_MS.into();
             *incoming.request.body_mut() = notice.to_string().into();

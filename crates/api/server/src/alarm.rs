@@ -15,7 +15,7 @@ use tokio::{
 
 /// Waits this long end together, on a grid, so that thousands of them seldom wake the machine.
 const LONG_WAIT: Duration = Duration::from_secs(5);
-const GRID_NS: u64 = 25_000_000;
+const GRID_NS: u64 = 100_000_000;
 
 /// Tells connections that the node is stopping. Asking takes no lock.
 pub struct Drain {
@@ -107,7 +107,7 @@ mod tests {
     async fn long_waits_end_on_the_grid_and_never_early() {
         let (drain, timer) = (Drain::new(), pin!(sleep(Duration::MAX)));
         let mut alarm = Alarm::new(&drain, timer).await;
-        for (wait_ms, ends_at_ms) in [(30, 30), (10_000, 10_050), (10_001, 20_075)] {
+        for (wait_ms, ends_at_ms) in [(30, 30), (10_000, 10_100), (10_001, 20_200)] {
             alarm.after(Duration::from_millis(wait_ms)).await;
             assert_eq!(drain.grid_start.elapsed(), Duration::from_millis(ends_at_ms));
         }

@@ -3,7 +3,7 @@
 //! We read each request's head. A sync or a frequent write is answered here. `hyper` is set up for
 //! each other request, because its buffers are many times the size of all else that a parked poll holds.
 
-use std::{io, pin::pin, time::Duration};
+use std::{future::poll_fn, io, pin::pin, sync::Arc, time::Duration};
 
 use axum::Router;
 use halyard_budget as budget;
@@ -17,6 +17,7 @@ use crate::{
     alarm::{Alarm, Drain},
     head::{self, Head},
     holders::Holders,
+    pickup::{Pickup, next_pickup},
     response::{Response, plain},
     routed,
     sliding::Bodies,
@@ -41,9 +42,17 @@ pub struct Server {
     /// Leaves out trusted proxies, whose connections are many clients'.
     pub holders: Mutex<Holders>,
     pub sliding_bodies: Bodies,
+    pub pickup: Arc<Pickup>,
 }
 
 impl Server {
+    /// `None` while requests are read as they come.
+    pub fn next_pickup(&self) -> Option<Instant> {
+        let now = self.ctx.worker.is_in_bursts().then(Instant::now)?;
+        let beats = self.ctx.cluster.network().schedule().beats(now.into_std())?;
+        next_pickup(now, beats.next.into(), beats.period)
+    }
+
     fn tally(&self, request: &SyncRequest) -> &Tally {
         if request.body_length.is_some() { &self.sliding_syncs } else { &self.syncs }
     }
@@ -62,13 +71,17 @@ pub async fn converse(server: &Server, socket: &mut Socket, peer: PeerAddress) -
     loop {
         next_sync(server, socket, &peer, &mut alarm, &mut last).await?;
         let Some(request) = &last else { return Ok(()) };
-        let Some(response) = answer_sync(server, socket, request, &mut alarm).await else {
-            return Ok(());
-        };
-        last.take_if(|last| !(response.status.is_success() && last.may_be_repeated()));
-        if !respond(server, socket, response).await? {
-            return Ok(());
+        // A block, or the task would keep room for the response while the poll is parked.
+        {
+            let Some(response) = answer_sync(server, socket, request, &mut alarm).await else {
+                return Ok(());
+            };
+            last.take_if(|last| !(response.status.is_success() && last.may_be_repeated()));
+            if !respond(server, socket, response).await? {
+                return Ok(());
+            }
         }
+        server.ctx.worker.give_way().await;
     }
 }
 
@@ -176,16 +189,16 @@ async fn stream_or_refuse(
 /// Returns whether another request may follow.
 async fn respond(server: &Server, socket: &mut Socket, response: Response) -> io::Result<bool> {
     let closes = response.closes;
-    server.ctx.worker.join_burst().await;
-    match socket.send_at_once(&response)? {
+    let sent = match server.ctx.worker.count_response() {
+        true => socket.send_in_batch(&response).await?,
+        false => socket.send_at_once(&response)?,
+    };
+    match sent {
         Sent::All => drop(response),
         Sent::Only(bytes) => Box::pin(send_rest(server, socket, response, bytes)).await?,
     }
     budget::release();
-    if server.ctx.worker.is_in_bursts() {
-        socket.delay_next_ack();
-    }
-    server.ctx.worker.give_way().await;
+    socket.leave_to(server.next_pickup().map(|_| &server.pickup))?;
     Ok(!closes)
 }
 
@@ -202,9 +215,7 @@ async fn answer_frequent(
         Ok(body) => Response::ok(plain(body), closes),
         Err(refusal) => Response::refusal(refusal, closes),
     };
-    server.ctx.worker.join_burst().await;
-    socket.send(&response).await?;
-    Ok(!closes)
+    respond(server, socket, response).await
 }
 
 /// Consumes the request's head, and any body that it has.
@@ -235,7 +246,11 @@ async fn read_head<'a>(
     let mut seen = 0;
     loop {
         if socket.unread().len() == seen {
-            socket.receive().await?;
+            poll_fn(|cx| {
+                last.iter().for_each(SyncRequest::prefetch);
+                socket.poll_receive(cx)
+            })
+            .await?;
         }
         if seen == 0
             && let Some(length) = last.as_mut().and_then(|last| last.repeat(socket.unread()))

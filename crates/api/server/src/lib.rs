@@ -5,10 +5,12 @@
 
 mod about;
 mod alarm;
+mod batch;
 mod connection;
 mod head;
 mod holders;
 mod listener;
+mod pickup;
 mod query;
 mod repeat;
 mod response;

@@ -1,9 +1,10 @@
 //! Accepts connections, up to a limit, until the node drains.
 
 use std::{
+    future::poll_fn,
     io,
     net::{IpAddr, SocketAddr},
-    pin::pin,
+    pin::{Pin, pin},
     sync::Arc,
     time::Duration,
 };
@@ -12,6 +13,7 @@ use halyard_budget::with_tab;
 use halyard_http::{ApiError, Ctx, PeerAddress, Tally, client_of};
 use halyard_media::Media;
 use halyard_model::Error;
+use halyard_worker::prefetch;
 use http::Method;
 use nix::sys::{
     resource::{Resource, getrlimit},
@@ -26,6 +28,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use crate::{
     alarm::Drain,
     connection::{Server, converse},
+    pickup::Pickup,
     sliding,
     slow::SlowReaders,
     socket::Socket,
@@ -44,19 +47,21 @@ const SLOW_READERS_BYTES: u32 = 512 << 20;
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 const REFUSAL_RETRY_MS: u64 = 5000;
 
-pub fn listen(address: SocketAddr) -> io::Result<TcpListener> {
+pub struct Listener(TcpListener, Arc<Pickup>);
+
+pub fn listen(address: SocketAddr) -> io::Result<Listener> {
     let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
     socket.set_reuseaddr(true)?;
     #[cfg(target_os = "linux")]
     socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MOST_UNSENT_BYTES)?;
     socket.bind(address)?;
-    socket.listen(BACKLOG)
+    Ok(Listener(socket.listen(BACKLOG)?, Pickup::new()?))
 }
 
 /// Once `draining` is cancelled, it stops accepting, answers every parked poll, and returns when
 /// the requests under way have been answered.
 pub async fn serve(
-    listener: TcpListener,
+    Listener(listener, pickup): Listener,
     ctx: Ctx,
     media: &'static Media,
     sign_on: axum::Router,
@@ -77,7 +82,10 @@ pub async fn serve(
         slow_readers,
         ctx,
         drain: Drain::new(),
+        pickup,
     });
+    let picking = server.clone();
+    let pickups = tokio::spawn(async move { picking.pickup.run(|| picking.next_pickup()).await });
     let files = getrlimit(Resource::RLIMIT_NOFILE).map_or(usize::MAX, |(soft, _)| soft as usize);
     let reserved = RESERVED_FILES.min(files / 2);
     let (connections, refusals) = (TaskTracker::new(), TaskTracker::new());
@@ -87,15 +95,17 @@ pub async fn serve(
         Some(displaced) => displaced < reserved / 8 && server.displace_for(peer),
     };
     while let Some(accepted) = draining.run_until_cancelled(listener.accept()).await {
-        match accepted {
-            Ok((stream, peer)) if has_room_for(peer.ip()) => {
-                let server = server.clone();
-                let (mut socket, peer) = (Socket::new(stream), PeerAddress(peer.ip()));
+        match accepted.and_then(|(stream, peer)| Ok((Socket::new(stream)?, peer))) {
+            Ok((mut socket, peer)) if has_room_for(peer.ip()) => {
+                let (server, peer) = (server.clone(), PeerAddress(peer.ip()));
                 if let Some(holder) = server.holder(peer) {
                     server.holders.lock().add(holder, socket.connection().0);
                 }
                 connections.spawn(async move {
-                    if let Err(error) = with_tab(pin!(converse(&server, &mut socket, peer))).await {
+                    let ended =
+                        with_tab(pin!(prefetched(pin!(converse(&server, &mut socket, peer)))))
+                            .await;
+                    if let Err(error) = ended {
                         tracing::debug!(%error, "a client's connection ended");
                     }
                     if let Some(holder) = server.holder(peer) {
@@ -103,11 +113,11 @@ pub async fn serve(
                     }
                 });
             }
-            Ok((stream, _)) => {
+            Ok((mut socket, _)) => {
                 let full = Error::Overloaded { retry_after_ms: REFUSAL_RETRY_MS };
                 let refusal = ApiError::from(full).into_refusal(Instant::now()).await;
                 if refusals.len() < reserved / 4 {
-                    refusals.spawn(async { Socket::new(stream).refuse(refusal).await });
+                    refusals.spawn(async move { socket.refuse(refusal).await });
                 }
             }
             Err(error) => {
@@ -117,9 +127,19 @@ pub async fn serve(
         }
     }
     drop(listener);
+    // A request that has arrived is under way too.
+    server.pickup.wake_readers();
     server.drain.begin();
     connections.close();
     connections.wait().await;
+    pickups.abort();
+}
+
+fn prefetched<F: Future>(mut task: Pin<&mut F>) -> impl Future<Output = F::Output> {
+    poll_fn(move |cx| {
+        prefetch(&*task);
+        task.as_mut().poll(cx)
+    })
 }
 
 impl Server {

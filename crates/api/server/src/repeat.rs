@@ -25,6 +25,10 @@ impl Pattern {
             .then(|| Self([&(before.len() as u16).to_le_bytes(), before, after].concat().into()))
     }
 
+    pub fn prefetch(&self) {
+        halyard_worker::prefetch(&*self.0);
+    }
+
     /// If `received` starts with such a head: its token, and its length.
     pub fn find<'a>(&self, received: &'a [u8]) -> Option<(&'a str, usize)> {
         let (gap, head) = self.0.split_first_chunk()?;

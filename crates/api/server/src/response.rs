@@ -33,10 +33,17 @@ impl Response {
         Self { status, retry_after_s, body: plain(body.to_string().into()), closes }
     }
 
+    fn length(&self) -> usize {
+        self.body.pieces.iter().map(Bytes::len).sum()
+    }
+
+    pub fn is_short(&self) -> bool {
+        self.length() <= LONGEST_COPIED_BODY
+    }
+
     /// Writes the head and a short body, or writes the head and returns the pieces of a long body.
     pub fn encode(&self, head: &mut BytesMut) -> &[Bytes] {
-        let length: usize = self.body.pieces.iter().map(Bytes::len).sum();
-        let is_short = length <= LONGEST_COPIED_BODY;
+        let (length, is_short) = (self.length(), self.is_short());
         head.reserve(HEAD_CAPACITY + if is_short { length } else { 0 });
         let mut digits = itoa::Buffer::new();
         let parts = [

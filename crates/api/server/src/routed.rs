@@ -71,7 +71,7 @@ impl AsyncRead for Lent<'_> {
         self.wants_next = self.unsent == 0;
         let room = self.unsent.min(buffer.remaining() as u64) as usize;
         if room > 0 && self.socket.unread().is_empty() {
-            ready!(self.socket.poll_receive(cx, room))?;
+            ready!(self.socket.poll_receive_more(cx, room))?;
         }
         let length = room.min(self.socket.unread().len());
         buffer.put_slice(&self.socket.unread()[..length]);

@@ -2,22 +2,31 @@
 
 use std::{
     future::poll_fn,
-    io::{self, IoSlice},
-    os::fd::AsRawFd,
-    pin::{Pin, pin},
+    io::{self, IoSlice, Write},
+    net::{Shutdown, TcpStream},
+    os::fd::{AsFd, AsRawFd, RawFd},
+    pin::Pin,
+    sync::Arc,
     task::{Context, Poll, ready},
     time::Duration,
 };
 
 use bytes::{Buf, BytesMut};
+use halyard_budget::requeue;
 use halyard_http::{Connection, Refusal};
+use socket2::SockRef;
 use tokio::{
-    io::{AsyncReadExt, AsyncWrite, AsyncWriteExt},
-    net::TcpStream,
+    io::unix::AsyncFd,
+    task::coop::poll_proceed,
     time::{Sleep, sleep, timeout},
 };
 
-use crate::{response::Response, spare};
+use crate::{
+    batch,
+    pickup::{Pickup, Place},
+    response::Response,
+    spare,
+};
 
 /// A client that takes no bytes for this long is dropped, with its hold on the response.
 const WRITE_PATIENCE: Duration = Duration::from_secs(60);
@@ -27,9 +36,17 @@ const MOST_PIPELINED_BYTES: usize = 16 << 10;
 const BYTES_PER_READ: usize = 4 << 10;
 
 pub struct Socket {
+    /// First, so that it is dropped before the stream is closed.
+    watcher: Watcher,
     stream: TcpStream,
     unread: BytesMut,
     stalled: Option<Pin<Box<Sleep>>>,
+}
+
+/// Who says that the socket is ready.
+enum Watcher {
+    Runtime(AsyncFd<RawFd>),
+    Pickup(Place),
 }
 
 pub enum Sent {
@@ -39,10 +56,24 @@ pub enum Sent {
 }
 
 impl Socket {
-    pub fn new(stream: TcpStream) -> Self {
+    pub fn new(stream: tokio::net::TcpStream) -> io::Result<Self> {
+        let stream = stream.into_std()?;
         // It fails only on a connection that has already ended.
         let _ = stream.set_nodelay(true);
-        Self { stream, unread: BytesMut::new(), stalled: None }
+        let watcher = Watcher::Runtime(watch(&stream)?);
+        Ok(Self { watcher, stream, unread: BytesMut::new(), stalled: None })
+    }
+
+    /// What arrives from now on waits for a pickup, or with `None` is read at once.
+    pub fn leave_to(&mut self, pickup: Option<&Arc<Pickup>>) -> io::Result<()> {
+        self.watcher = match (&self.watcher, pickup) {
+            (Watcher::Runtime(_), Some(pickup)) => {
+                Watcher::Pickup(pickup.add(self.stream.as_raw_fd())?)
+            }
+            (Watcher::Pickup(_), None) => Watcher::Runtime(watch(&self.stream)?),
+            _ => return Ok(()),
+        };
+        Ok(())
     }
 
     pub fn connection(&self) -> Connection {
@@ -50,9 +81,9 @@ impl Socket {
     }
 
     /// The kernel then acknowledges the next poll on its own tick, together with others.
-    pub fn delay_next_ack(&self) {
+    fn delay_next_ack(&self) {
         #[cfg(target_os = "linux")]
-        let _ = self.stream.set_quickack(false);
+        let _ = SockRef::from(&self.stream).set_tcp_quickack(false);
     }
 
     /// What has been received and not yet consumed.
@@ -68,41 +99,61 @@ impl Socket {
     }
 
     /// Adds to the unread bytes, and fails if the stream has ended. Safe to cancel.
-    pub fn receive(&mut self) -> impl Future<Output = io::Result<()>> {
-        poll_fn(|cx| self.poll_receive(cx, BYTES_PER_READ))
+    pub fn poll_receive(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
+        match self.unread.is_empty() {
+            true => self.poll_read(cx, BYTES_PER_READ),
+            false => self.poll_receive_more(cx, BYTES_PER_READ),
+        }
     }
 
     /// Until this many bytes are unread.
     pub async fn receive_until(&mut self, length: usize) -> io::Result<()> {
         while let Some(lacking @ 1..) = length.checked_sub(self.unread.len()) {
-            poll_fn(|cx| self.poll_receive(cx, lacking)).await?;
+            poll_fn(|cx| self.poll_receive_more(cx, lacking)).await?;
         }
         Ok(())
     }
 
-    pub fn poll_receive(&mut self, cx: &mut Context<'_>, room: usize) -> Poll<io::Result<()>> {
-        ready!(self.stream.poll_read_ready(cx))?;
-        if self.unread.is_empty() {
-            self.unread = spare::take();
+    /// For the rest of a request, which waits for no pickup.
+    pub fn poll_receive_more(&mut self, cx: &mut Context<'_>, room: usize) -> Poll<io::Result<()>> {
+        if let read @ Poll::Ready(_) = self.poll_read(cx, room) {
+            return read;
         }
-        self.unread.reserve(room);
-        let read = pin!(self.stream.read_buf(&mut self.unread)).poll(cx);
-        self.consume(0);
-        let has_ended = ready!(read)? == 0;
-        Poll::Ready(if has_ended { Err(io::ErrorKind::UnexpectedEof.into()) } else { Ok(()) })
+        self.leave_to(None)?;
+        self.poll_read(cx, room)
+    }
+
+    fn poll_read(&mut self, cx: &mut Context<'_>, room: usize) -> Poll<io::Result<()>> {
+        let mut read = || read_into(&self.stream, &mut self.unread, room);
+        match &self.watcher {
+            Watcher::Pickup(place) => {
+                // A client that never stops sending must not keep the thread.
+                let turn = ready!(poll_proceed(cx));
+                place.poll_read(cx, read).map_ok(|()| turn.made_progress())
+            }
+            Watcher::Runtime(socket) => loop {
+                let mut readiness = ready!(socket.poll_read_ready(cx))?;
+                if let Ok(read) = readiness.try_io(|_| read()) {
+                    if !read? {
+                        readiness.clear_ready();
+                    }
+                    return Poll::Ready(Ok(()));
+                }
+            },
+        }
     }
 
     /// Sets aside what the client sends meanwhile, because the end of the stream comes after that.
     pub async fn hung_up(&mut self) {
         while self.unread.len() < MOST_PIPELINED_BYTES {
-            if self.receive().await.is_err() {
+            if poll_fn(|cx| self.poll_receive(cx)).await.is_err() {
                 return;
             }
         }
         std::future::pending().await
     }
 
-    pub async fn send(&mut self, response: &Response) -> io::Result<()> {
+    async fn send(&mut self, response: &Response) -> io::Result<()> {
         match self.send_at_once(response)? {
             Sent::All => Ok(()),
             Sent::Only(bytes) => Box::pin(self.send_after(response, bytes)).await,
@@ -113,7 +164,7 @@ impl Socket {
     pub fn send_at_once(&mut self, response: &Response) -> io::Result<Sent> {
         let mut start = spare::take();
         let sent = match response.encode(&mut start) {
-            [] => match self.stream.try_write(&start) {
+            [] => match self.stream.write(&start) {
                 Ok(bytes) if bytes == start.len() => Sent::All,
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => Sent::Only(0),
                 written => Sent::Only(written?),
@@ -122,6 +173,18 @@ impl Socket {
         };
         spare::give_back(start);
         Ok(sent)
+    }
+
+    /// The same, together with the responses of the other tasks that are ready.
+    pub async fn send_in_batch(&mut self, response: &Response) -> io::Result<Sent> {
+        self.delay_next_ack();
+        if !response.is_short() {
+            return Ok(Sent::Only(0));
+        }
+        let ticket = batch::join(self.stream.as_fd(), |out| _ = response.encode(out));
+        requeue().await;
+        let (sent, length) = ticket.send()?;
+        Ok(if sent == length { Sent::All } else { Sent::Only(sent) })
     }
 
     /// Sends all but the first `sent` bytes.
@@ -146,8 +209,11 @@ impl Socket {
     pub async fn refuse(&mut self, refusal: Refusal) -> io::Result<()> {
         let refusing = async {
             self.send(&Response::refusal(refusal, true)).await?;
-            self.stream.shutdown().await?;
-            tokio::io::copy(&mut self.stream, &mut tokio::io::sink()).await.map(drop)
+            self.stream.shutdown(Shutdown::Write)?;
+            while poll_fn(|cx| self.poll_receive_more(cx, BYTES_PER_READ)).await.is_ok() {
+                self.consume(self.unread.len());
+            }
+            Ok(())
         };
         timeout(REFUSAL_TIMEOUT, refusing).await?
     }
@@ -157,18 +223,147 @@ impl Socket {
         cx: &mut Context<'_>,
         slices: &[IoSlice<'_>],
     ) -> Poll<io::Result<usize>> {
-        let stream = Pin::new(&mut self.stream);
-        let written = match slices {
-            // `send` skips the kernel's file layer, which `writev` goes through.
-            [bytes] => stream.poll_write(cx, bytes),
-            slices => stream.poll_write_vectored(cx, slices),
-        };
-        if let Poll::Ready(written) = written {
+        if let Poll::Ready(written) = self.poll_write_patiently(cx, slices) {
             self.stalled = None;
             return Poll::Ready(written);
         }
         let stalled = self.stalled.get_or_insert_with(|| Box::pin(sleep(WRITE_PATIENCE)));
         ready!(stalled.as_mut().poll(cx));
         Poll::Ready(Err(io::ErrorKind::TimedOut.into()))
+    }
+
+    fn poll_write_patiently(
+        &mut self,
+        cx: &mut Context<'_>,
+        slices: &[IoSlice<'_>],
+    ) -> Poll<io::Result<usize>> {
+        let write = |mut stream: &TcpStream| match slices {
+            // `send` skips the kernel's file layer, which `writev` goes through.
+            [bytes] => stream.write(bytes),
+            slices => stream.write_vectored(slices),
+        };
+        loop {
+            match &self.watcher {
+                Watcher::Pickup(_) => match write(&self.stream) {
+                    Err(error) if error.kind() == io::ErrorKind::WouldBlock => {
+                        self.leave_to(None)?
+                    }
+                    written => return Poll::Ready(written),
+                },
+                Watcher::Runtime(socket) => {
+                    let mut readiness = ready!(socket.poll_write_ready(cx))?;
+                    if let Ok(written) = readiness.try_io(|_| write(&self.stream)) {
+                        return Poll::Ready(written);
+                    }
+                }
+            }
+        }
+    }
+}
+
+fn watch(stream: &TcpStream) -> io::Result<AsyncFd<RawFd>> {
+    // SAFETY: a `Socket` drops its watcher before its stream.
+    #[expect(unsafe_code, reason = "the stream outlasts several watchers")]
+    Ok(unsafe { AsyncFd::register(stream.as_raw_fd()) }?)
+}
+
+/// Returns whether the buffer is full, so that the socket may hold more.
+fn read_into(stream: &TcpStream, unread: &mut BytesMut, room: usize) -> io::Result<bool> {
+    if unread.is_empty() {
+        *unread = spare::take();
+    }
+    unread.reserve(room);
+    let read = SockRef::from(stream).recv(unread.spare_capacity_mut());
+    match read {
+        // SAFETY: the kernel has just written that many.
+        #[expect(unsafe_code, reason = "zeroing the buffer first would empty the nearest cache")]
+        Ok(bytes @ 1..) => unsafe { unread.set_len(unread.len() + bytes) },
+        _ if unread.is_empty() => spare::give_back(std::mem::take(unread)),
+        _ => {}
+    }
+    match read? {
+        0 => Err(io::ErrorKind::UnexpectedEof.into()),
+        _ => Ok(unread.len() == unread.capacity()),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::poll;
+    use tokio::{
+        io::{AsyncReadExt, AsyncWriteExt},
+        net::{TcpListener, TcpStream},
+        task::yield_now,
+    };
+
+    use super::*;
+    use crate::response::plain;
+
+    async fn left_to_a_pickup() -> (TcpStream, Socket, Arc<Pickup>) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+        let mut socket = Socket::new(listener.accept().await.unwrap().0).unwrap();
+        let pickup = Pickup::new().unwrap();
+        socket.leave_to(Some(&pickup)).unwrap();
+        (client, socket, pickup)
+    }
+
+    async fn until_it_has_arrived(socket: &Socket) {
+        while socket.stream.peek(&mut [0]).is_err() {
+            yield_now().await;
+        }
+        yield_now().await;
+    }
+
+    #[tokio::test]
+    async fn only_the_start_of_a_request_waits_for_a_pickup() {
+        let (mut client, mut socket, pickup) = left_to_a_pickup().await;
+        client.write_all(b"head").await.unwrap();
+        until_it_has_arrived(&socket).await;
+        assert!(poll!(poll_fn(|cx| socket.poll_receive(cx))).is_pending());
+        pickup.wake_readers();
+        poll_fn(|cx| socket.poll_receive(cx)).await.unwrap();
+        assert_eq!(socket.unread(), b"head");
+
+        let body = vec![7; 8 << 20];
+        tokio::try_join!(client.write_all(&body), socket.receive_until(4 + body.len())).unwrap();
+        assert!(socket.unread()[4..] == body);
+    }
+
+    #[tokio::test]
+    async fn a_long_response_waits_for_no_pickup() {
+        let (mut client, mut socket, _pickup) = left_to_a_pickup().await;
+        let (body, mut received) = (vec![7; 32 << 20], Vec::new());
+        let response = Response::ok(plain(body.clone().into()), true);
+        let sending = async move { socket.send(&response).await };
+        tokio::try_join!(sending, client.read_to_end(&mut received)).unwrap();
+        assert!(received.ends_with(&body));
+    }
+
+    #[tokio::test]
+    async fn one_pickup_shows_both_a_request_and_the_hang_up_behind_it() {
+        let (mut client, mut socket, pickup) = left_to_a_pickup().await;
+        client.write_all(b"last").await.unwrap();
+        drop(client);
+        while !socket.connection().has_ended() {
+            yield_now().await;
+        }
+        pickup.wake_readers();
+        socket.hung_up().await;
+        assert_eq!(socket.unread(), b"last");
+    }
+
+    #[tokio::test]
+    async fn no_byte_is_missed_as_a_socket_changes_hands_on_a_worker_that_is_quiet_again() {
+        let (mut client, mut socket, pickup) = left_to_a_pickup().await;
+        let quiet = pickup.clone();
+        tokio::spawn(async move { quiet.run(|| None).await });
+        for byte in 0..100 {
+            client.write_all(&[byte]).await.unwrap();
+            socket.leave_to((byte % 5 < 3).then_some(&pickup)).unwrap();
+            poll_fn(|cx| socket.poll_receive(cx)).await.unwrap();
+            assert_eq!(socket.unread(), [byte]);
+            socket.consume(1);
+        }
     }
 }

@@ -6,7 +6,7 @@ use std::{pin::Pin, str::FromStr, time::Duration};
 use halyard_budget::{self as budget, Access, Claim, Party};
 use halyard_http::{ApiResult, Client, Ctx, access_token};
 use halyard_model::{AccessToken, Error, Result};
-use halyard_worker::{Body, SyncParams};
+use halyard_worker::{Body, SyncParams, prefetch};
 use ruma::api::client::keys::get_key_changes::v3 as key_changes;
 
 use crate::{
@@ -60,6 +60,15 @@ impl SyncRequest {
         self.pattern.is_some()
     }
 
+    /// What [`Self::repeat`] and the next answer will read first.
+    pub fn prefetch(&self) {
+        if let (Some(pattern), Ok(Asked { access, params, .. })) = (&self.pattern, &self.asked) {
+            pattern.prefetch();
+            prefetch(access.user.as_str());
+            params.since.as_deref().inspect(|since| prefetch(*since));
+        }
+    }
+
     /// Becomes the request that `received` starts with, if their heads differ only in the token.
     /// Returns the length of that head.
     pub fn repeat(&mut self, received: &[u8]) -> Option<usize> {
@@ -111,8 +120,7 @@ impl Asked {
                 let device = Party::named(self.access.hash);
                 budget::admit(Claim { party: device, work: 1, gives_way: true }, Access::Read)
                     .await?;
-                let token = AccessToken { user: self.access.user.clone(), ..self.access };
-                ctx.worker.authenticate(token).await?;
+                ctx.worker.authenticate(self.access.clone()).await?;
                 budget::take_share(party, Access::Read).await
             };
             Box::pin(admitting).await?;

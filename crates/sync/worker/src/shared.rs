@@ -65,7 +65,7 @@ impl Config {
         Self {
             tokens,
             most_users: 250_000,
-            recent_bytes: 256 << 20,
+            recent_bytes: 128 << 20,
             memo_bytes: 512 << 20,
             has_short_way: true,
         }

@@ -135,9 +135,10 @@ impl<B: Backend> Worker<B> {
         Ok(device)
     }
 
-    /// For a response to wait on before it is written.
-    pub async fn join_burst(&self) {
-        self.0.bursts.join().await;
+    /// For a response that is ready to be written. Returns [`Self::is_in_bursts`].
+    pub fn count_response(&self) -> bool {
+        self.0.bursts.count_response();
+        self.is_in_bursts()
     }
 
     /// Whether it is so busy that every lone packet counts.

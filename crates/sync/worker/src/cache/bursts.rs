@@ -8,7 +8,6 @@ use std::{
     time::Duration,
 };
 
-use halyard_budget::requeue;
 use halyard_cluster::LONGEST_PERIOD;
 use parking_lot::Mutex;
 use tokio::{
@@ -53,13 +52,8 @@ impl Bursts {
         self.is_busy.load(Relaxed)
     }
 
-    /// For a response that is ready to be written.
-    pub async fn join(&self) {
+    pub fn count_response(&self) {
         self.responses.fetch_add(1, Relaxed);
-        if self.is_busy() {
-            // So that the burst's answers are all made first, and then all written.
-            requeue().await;
-        }
     }
 
     /// Waits until `due`, or for a burst that begins shortly before it.
@@ -85,7 +79,7 @@ mod tests {
     async fn after_a_period_of(responses: usize) -> Bursts {
         let bursts = Bursts::new();
         for _ in 0..responses {
-            bursts.join().await;
+            bursts.count_response();
         }
         sleep(PERIOD).await;
         bursts.begin();

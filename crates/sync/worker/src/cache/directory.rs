@@ -16,7 +16,7 @@ use super::{
     aging::Aging, counting::Counted, recent::Recent, room::Room, rosters::Rosters, typing::Typists,
     user::User, writers::Writers,
 };
-use crate::Wants;
+use crate::{Wants, prefetch};
 
 /// At 20,000 rooms' records a second, a load of a second takes one room in a hundred for touched.
 const TOUCH_BUCKETS: usize = 1 << 17;
@@ -84,7 +84,8 @@ impl Directory {
     }
 
     pub fn user(&self, id: &UserId) -> Option<Arc<User>> {
-        self.users.get(Hint::of(id.as_str())).iter().find(|user| user.id == id).cloned()
+        let alike = self.users.get(Hint::of(id.as_str())).iter();
+        alike.inspect(|user| prefetch::<User>(user)).find(|user| user.id == id).cloned()
     }
 
     pub fn room(&self, id: &RoomId) -> Option<Arc<Room>> {

@@ -28,6 +28,10 @@ pub const SMALL_ITEM: usize = 200;
 /// Few, so that the state of the largest room fits in one.
 const SHARDS: usize = 2;
 const TYPICAL_WEIGHT: u64 = 4096;
+/// Entries up to this size may fill one part in so many, because their bytes count so many times. They
+/// lie scattered among what lasts, so the process never gets their pages back.
+const SMALL_BYTES: u64 = 256 << 10;
+const SMALL_PART: u64 = 4;
 /// It keeps one part in so many of its size, even if nobody asks for it.
 const RESTING_PART: u64 = 16;
 
@@ -50,7 +54,7 @@ pub enum Key {
     Sought(u64),
     /// No fact, but the labels of the user with this serial. The value says as of when.
     Labels(u64),
-    /// An inline filter has no owner.
+    /// Only a stored filter has an owner.
     Filter {
         owner: Option<Arc<str>>,
         name: Option<Box<str>>,
@@ -107,6 +111,12 @@ struct Entry {
     is_used: AtomicBool,
 }
 
+impl Entry {
+    fn bytes(&self) -> u64 {
+        256 + self.weight as u64
+    }
+}
+
 fn held(value: Arc<impl Any + Send + Sync>, weight: usize) -> Held {
     Arc::new(Entry { value, weight, is_used: AtomicBool::new(true) })
 }
@@ -116,7 +126,7 @@ struct ByWeight;
 
 impl Weighter<Key, Held> for ByWeight {
     fn weight(&self, _: &Key, held: &Held) -> u64 {
-        256 + held.weight as u64
+        held.bytes() + (SMALL_PART - 1) * held.bytes().min(SMALL_BYTES)
     }
 }
 
@@ -143,17 +153,19 @@ impl Memo {
     }
 
     pub fn bytes(&self) -> u64 {
-        self.0.weight()
+        self.0.iter().map(|(_, held)| held.bytes()).sum()
     }
 
     /// Drops what has not been used since the last call, down to its resting size.
     pub async fn shrink(&self) {
+        let mut bytes = self.bytes();
         for (key, held) in self.0.iter() {
-            if self.bytes() <= self.0.capacity() / RESTING_PART {
+            if bytes <= self.0.capacity() / RESTING_PART {
                 return;
             }
             if !held.is_used.swap(false, Relaxed) {
                 self.0.remove(&key);
+                bytes = bytes.saturating_sub(held.bytes());
             }
             tokio::task::consume_budget().await;
         }
@@ -202,9 +214,22 @@ fn typed<T: Any + Send + Sync>(held: Held) -> Arc<T> {
 mod tests {
     use super::*;
 
+    #[test]
+    fn small_entries_fill_only_a_part_of_it_and_large_ones_all() {
+        let filled_mib = |weight: usize| {
+            let memo = Memo::new(512 << 20);
+            let count = (1 << 30) / weight as u64;
+            (0..count).for_each(|nth| memo.insert(Key::Sought(nth), Arc::new(nth), weight));
+            memo.bytes() >> 20
+        };
+        assert!((120..=128).contains(&filled_mib(10_000)));
+        assert!(filled_mib(8 << 20) > 400);
+        assert!(filled_mib(200 << 20) >= 200);
+    }
+
     #[tokio::test]
     async fn it_shrinks_to_its_resting_size_and_keeps_what_is_in_use() {
-        const BYTES: u64 = 16 << 20;
+        const BYTES: u64 = 64 << 20;
         let memo = Memo::new(BYTES);
         (0..1000).for_each(|nth| memo.insert(Key::Sought(nth), Arc::new(nth), 10_000));
         let full = memo.bytes();

@@ -22,7 +22,13 @@ impl NamedFilter {
         user: &User,
         name: Option<&str>,
     ) -> Result<Arc<Self>> {
-        let id = name.filter(|name| !name.starts_with('{'));
+        let key = |owner| Key::Filter { owner, name: name.map(Box::from) };
+        // Most ids hold their filter, which is then one for all users.
+        if let Some(common) = shared.memo.get(&key(None)) {
+            return Ok(common);
+        }
+        let unpacked = name.and_then(unpack_filter);
+        let id = name.filter(|name| !name.starts_with('{') && unpacked.is_none());
         let parse = |json: &str| {
             let names = json.matches([',', '.', '*']).count();
             let weight = size_of::<Self>() + 4 * json.len() + NAME_WEIGHT * names;
@@ -30,10 +36,8 @@ impl NamedFilter {
             Ok((Arc::new(Self { name: name.map(Box::from), filter, weight }), weight))
         };
         let read = || async {
-            let Some(id) = id else { return parse(name.unwrap_or("{}")) };
-            if let Some(filter) = unpack_filter(id) {
-                return parse(filter.as_str());
-            }
+            let json = unpacked.as_ref().map(|filter| filter.as_str()).or(name);
+            let Some(id) = id else { return parse(json.unwrap_or("{}")) };
             let query = ReadFilter { user: user.id.clone(), id: id.to_owned() };
             let stored = shared.read(frontier, query).await?;
             parse(
@@ -44,7 +48,6 @@ impl NamedFilter {
                     .as_str(),
             )
         };
-        let key = Key::Filter { owner: id.map(|_| user.name.clone()), name: name.map(Box::from) };
-        shared.memo.get_or_read(Some(key), read).await
+        shared.memo.get_or_read(Some(key(id.map(|_| user.name.clone()))), read).await
     }
 }
