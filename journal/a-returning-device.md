@@ -66,3 +66,19 @@ A smaller play, of 8,400 devices on one store, showed where a store's time goes:
 A third of an account's load was the scan for its newest to-device message. That is now spared if the device has acknowledged the account's last one.
 
 Initial syncs took 2,700 s of the stores' CPU, which would have been nine minutes before each play. An aged world now keeps its devices' tokens, and a play starts in 34 s.
+
+## The same, with nine cores for the stores
+
+One run after those changes, with 9 stores, and 18 workers on 9 cores. No partition was split. Layout and code both changed, so neither's gain is known.
+
+| Phase | p50, p99, ms | Slowest delivery, s | Cores in all |
+|---|---|---|---|
+| From 60 to 100 s | 28, 59 | 0.12 | 9.5: stores 4.0, workers 5.2 |
+| The log's leader, a store or a relay dies | 30 to 32, 62 to 344 | 0.6 | 9.5 to 10 |
+| Two workers die | 46, 2,671 | 7.1 | 13 |
+| Everything restarts | 11,862, 64,487 | 93 | 14.7: stores 8.3 |
+
+The p99 is met. The CPU is still twice `tern.toml`'s, a dead worker's devices wait 6.8 s against a goal of 2, and after the restart 73 s against 60.
+**Prompt broke 44 times after the restart**, which we did not trace. All other promises were kept.
+
+Counts on demand were then the most frequent query, at 5,000 a second, and still 3,400 in the second minute of the peak. So putting them off moves much of a restart's work, and does not save it.
