@@ -14,6 +14,7 @@
 //! |---|---|
 //! | Every worker builds the same items for one id | Its range is stored, and so is each item's size |
 //! | Only the newest transaction is ever repeated | Storing the next one is the record that it was taken |
+//! | A courier that was paused or cut off sends nothing old | It sends only what the log has just shown to be the newest |
 //! | Two couriers at once skip and reorder nothing | Only one can store the next. The other reads it |
 //! | An item is deleted only once it was taken | Queues are trimmed up to the stored beginning |
 //!
@@ -52,6 +53,9 @@ const TAKEN_WITHIN: Duration = Duration::from_secs(60);
 const LONGEST_PAUSE: Duration = Duration::from_secs(5);
 /// If nothing follows a transaction, an empty one records after this long that it was taken.
 const RECORDED_WITHIN: Duration = Duration::from_secs(1);
+/// For how long after asking the log a courier trusts that its transaction is the newest. A silent
+/// worker is replaced much later.
+const NEWEST_FOR: Duration = Duration::from_secs(1);
 
 impl Tasks for Bridges {
     type Id = BridgeNo;
@@ -133,7 +137,7 @@ impl Courier<'_> {
     }
 
     async fn keep_delivering(&self) -> Result<Infallible> {
-        let mut current = self.resume().await?;
+        let (mut current, mut newest_at) = (self.resume().await?, None);
         loop {
             let after = current.value.after;
             let is_whole = after == Cursor::end_of(after.position);
@@ -142,9 +146,10 @@ impl Courier<'_> {
             } else {
                 after.position.previous()
             });
-            let (end, had_any) = self.deliver(&current).await?;
+            let (end, had_any) = self.deliver(&current, newest_at).await?;
             let patience = if had_any { RECORDED_WITHIN } else { Duration::MAX };
             _ = timeout(patience, self.until(|heard| heard.has_news_after(end))).await;
+            newest_at = Some(Instant::now());
             current = self.begin(Some(current.value.id), end).await?;
         }
     }
@@ -179,17 +184,33 @@ impl Courier<'_> {
         Ok(At { position: self.heard.borrow().begun.expect("it was waited for"), value })
     }
 
+    /// Returns a moment before which every record has been heard.
+    async fn catch_up(&self) -> Result<Instant> {
+        let asked = Instant::now();
+        let position = self.bridges.feed.fresh().await?.position;
+        self.until(|heard| heard.log.position >= position).await;
+        Ok(asked)
+    }
+
     /// Tries until the bridge has it. Returns where it ended, and whether it held anything.
-    async fn deliver(&self, transaction: &At<Transaction>) -> Result<(Cursor, bool)> {
+    async fn deliver(
+        &self,
+        transaction: &At<Transaction>,
+        mut newest_at: Option<Instant>,
+    ) -> Result<(Cursor, bool)> {
         let Transaction { id, after, typing, .. } = &transaction.value;
         let (name, mut failing_since) = (&self.bridge.id, None);
         loop {
             let (items, end) = self.gather(*after, transaction.position).await?;
+            let count = items.len();
+            let json = body::render(items, typing);
+            while newest_at.is_none_or(|at| at.elapsed() > NEWEST_FOR) {
+                newest_at = Some(self.catch_up().await?);
+            }
             if self.heard.borrow().last_begun > transaction.position {
                 return Err(Error::unavailable("another worker has delivered this transaction"));
             }
-            let count = items.len();
-            let Some(json) = body::render(items, typing) else { return Ok((end, count > 0)) };
+            let Some(json) = json else { return Ok((end, count > 0)) };
             let (path, json) = (&["transactions", &id.to_string()], Some(json));
             let call = Call { method: Method::PUT, path, query: &[], json, timeout: TAKEN_WITHIN };
             let sent = self.bridges.caller.call(self.bridge, call).await;
@@ -204,8 +225,7 @@ impl Courier<'_> {
                 Instant::now()
             });
             sleep(back_off(since.elapsed()).min(LONGEST_PAUSE)).await;
-            let now = self.bridges.feed.fresh().await?.position;
-            self.until(|heard| heard.log.position >= now).await;
+            newest_at = Some(self.catch_up().await?);
         }
     }
 }
