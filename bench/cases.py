@@ -114,4 +114,5 @@ CASES: dict[str, Workload | Script] = {
     "log-outage": Script(),
     "pushers": Script(),
     "bridge": Script(),
+    "many-servers": Script(),
 }

@@ -40,6 +40,7 @@ scripted_cases! {
     old_tokens,
     backlog,
     huge_room,
+    many_servers,
     slow_readers,
     beyond_memory,
     overload,

@@ -7,6 +7,7 @@ mod beyond_memory;
 mod bridge;
 mod crowded_merge;
 mod huge_room;
+mod many_servers;
 mod mass_ban;
 mod mixed_transactions;
 mod neighbours;
@@ -49,6 +50,8 @@ enum Case {
     Backlog,
     /// Local users join a remote room of 8,000 members
     HugeRoom,
+    /// A room has 2,000 servers, of which half are dead or slow
+    ManyServers,
     /// 100 devices stop reading a response that carries 20,000 joins
     SlowReaders,
     /// 20,000 messages of 8 KB are written and read while no file stays cached
@@ -143,6 +146,7 @@ pub async fn run(args: &Args) -> Result<Figures> {
         Case::CrowdedMerge => crowded_merge::run(args).await,
         Case::Backlog => backlog::run(args).await,
         Case::HugeRoom => huge_room::run(args).await,
+        Case::ManyServers => many_servers::run(args).await,
         Case::SlowReaders => slow_readers::run(args).await,
         Case::Overload => overload::run(args).await,
         Case::Neighbours => neighbours::run(args).await,

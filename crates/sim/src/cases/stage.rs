@@ -28,7 +28,15 @@ impl Stage {
     }
 
     pub async fn with_flags(args: &Args, topology: Topology, flags: Vec<String>) -> Result<Self> {
-        let remotes = Remotes::start(&["remote.test"]).await?;
+        Self::among(args, topology, flags, Remotes::start(&["remote.test"]).await?).await
+    }
+
+    pub async fn among(
+        args: &Args,
+        topology: Topology,
+        flags: Vec<String>,
+        remotes: Remotes,
+    ) -> Result<Self> {
         let mut launch = Launch::new(std::env::current_exe()?, topology);
         launch.wrapper.clone_from(&args.wrapper);
         launch.flags = flags;

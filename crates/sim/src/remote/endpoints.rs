@@ -13,8 +13,9 @@ use axum::{
     Json, Router,
     body::Bytes,
     extract::{DefaultBodyLimit, Query, State},
-    response::IntoResponse,
+    response::{IntoResponse, Response},
 };
+use futures::future::BoxFuture;
 use http::{HeaderMap, Method, StatusCode, Uri};
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -46,6 +47,22 @@ pub fn router(server: RemoteServer) -> Router {
 async fn handle(
     State(server): State<RemoteServer>,
     Query(query): Query<Vec<(String, String)>>,
+    method: Method,
+    uri: Uri,
+    headers: HeaderMap,
+    body: Bytes,
+) -> Response {
+    match server.0.diversion.get() {
+        Some(divert) if uri.path().starts_with("/_matrix/federation/v1/send/") => {
+            divert(body).await
+        }
+        _ => respond(server, query, method, uri, headers, body).await.into_response(),
+    }
+}
+
+async fn respond(
+    server: RemoteServer,
+    query: Vec<(String, String)>,
     method: Method,
     uri: Uri,
     headers: HeaderMap,
@@ -86,6 +103,14 @@ impl RemoteServer {
     /// While offline, the server answers every request with 503.
     pub fn set_offline(&self, offline: bool) {
         self.0.offline.store(offline, Relaxed);
+    }
+
+    /// Leaves every transaction to `answer`, unverified. Only the first call counts.
+    pub fn divert_transactions(
+        &self,
+        answer: impl Fn(Bytes) -> BoxFuture<'static, Response> + Send + Sync + 'static,
+    ) {
+        self.0.diversion.get_or_init(|| Box::new(answer));
     }
 
     /// Meanwhile it answers requests for its keys with 404.

@@ -4,12 +4,14 @@ use std::{
     collections::{HashMap, VecDeque},
     net::SocketAddr,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, AtomicUsize},
     },
 };
 
 use anyhow::{Context, Result, bail, ensure};
+use axum::{body::Bytes, response::Response};
+use futures::future::BoxFuture;
 use http::Method;
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -44,7 +46,11 @@ pub(super) struct Inner {
     pub received_edus: Mutex<VecDeque<Value>>,
     pub canned: Mutex<HashMap<String, Value>>,
     pub holds: Mutex<Vec<(String, Hold)>>,
+    pub diversion: OnceLock<Diversion>,
 }
+
+/// Answers a transaction, given its body.
+type Diversion = Box<dyn Fn(Bytes) -> BoxFuture<'static, Response> + Send + Sync>;
 
 /// Is handed what an answer waits for.
 pub(super) type Hold = tokio::sync::oneshot::Sender<tokio::sync::oneshot::Sender<()>>;
@@ -85,6 +91,7 @@ impl RemoteServer {
             received_edus: Mutex::default(),
             canned: Mutex::default(),
             holds: Mutex::default(),
+            diversion: OnceLock::new(),
         })))
     }
 
