@@ -4,6 +4,8 @@
 //! hash onto a few [`Slots`], and each slot is served by one sync node, so the number of nodes that
 //! read a queue does not grow with the cluster.
 
+use std::collections::HashMap;
+
 use halyard_model::{ClusterMap, CommitNo, Hint, Json, Node, PartitionId};
 use halyard_wire::Message;
 use ruma::{
@@ -141,7 +143,8 @@ request!(Query ReadQueue in Bulk -> QueuePage);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Addressees {
     Slots(Slots),
-    One(OwnedServerName),
+    /// Each of these servers, in the rows after its own place.
+    Behind(HashMap<OwnedServerName, CommitNo>),
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]

@@ -9,18 +9,19 @@
 mod scout;
 
 use std::{
-    cell::OnceCell,
     collections::{HashMap, VecDeque},
+    sync::Arc,
 };
 
-use halyard_model::{CommitNo, Hint, Json, PartitionId};
-use halyard_protocol::outgoing::{Parcel, Payload, QueueCursor, QueuePage};
+use halyard_model::{CommitNo, Hint, PartitionId};
+use halyard_protocol::outgoing::{Payload, QueueCursor};
 use itertools::Itertools;
-use ruma::OwnedServerName;
-use serde::Deserialize;
-use serde_json::Value;
 
 use self::scout::Scout;
+use crate::{
+    convoy::Page,
+    pool::{Owed, Shared},
+};
 
 const MAX_PDUS: usize = 50;
 const MAX_EDUS: usize = 100;
@@ -59,38 +60,17 @@ struct Held {
     owed: Owed,
     partition: PartitionId,
     commit: CommitNo,
-    /// Worked out only once there is more than one transaction holds.
-    room: OnceCell<Option<Hint>>,
 }
 
 impl Held {
-    fn new(owed: Owed, partition: PartitionId, commit: CommitNo) -> Self {
-        Self { owed, partition, commit, room: OnceCell::new() }
-    }
-
     fn bytes(&self) -> usize {
-        self.owed.payload.json().as_str().len()
+        self.owed.shared.bytes()
     }
 
     /// Payloads with the same answer keep their order. A receipt follows its room's events.
     fn line(&self) -> (PartitionId, Option<Hint>) {
-        let room = || {
-            let json: Value = self.owed.payload.json().parse().ok()?;
-            match json["edu_type"].as_str() {
-                Some("m.receipt") => {
-                    json["content"].as_object()?.keys().next().map(|it| Hint::of(it))
-                }
-                _ => json["room_id"].as_str().map(Hint::of),
-            }
-        };
-        (self.partition, *self.room.get_or_init(room))
+        (self.partition, self.owed.shared.room())
     }
-}
-
-#[derive(Clone)]
-pub struct Owed {
-    pub payload: Payload,
-    pub queued_at_ms: u64,
 }
 
 /// A copy of some of the head of the backlog.
@@ -165,7 +145,7 @@ impl Backlog {
             self.lanes.entry(partition).or_default().rows.push_back((commit, row.len()));
         }
         for owed in row {
-            let held = Held::new(owed, partition, commit);
+            let held = Held { owed, partition, commit };
             self.held_bytes += held.bytes();
             self.held.push_back(held);
         }
@@ -188,8 +168,8 @@ impl Backlog {
         behind.filter_map(|(partition, lane)| Some((*partition, next(lane)?))).collect()
     }
 
-    /// Takes a page that was read for this destination alone, as [`wanted`](Self::wanted) asked.
-    pub fn catch_up(&mut self, partition: PartitionId, after: CommitNo, page: QueuePage) {
+    /// Takes a page that was read as [`wanted`](Self::wanted) asked.
+    pub fn catch_up(&mut self, partition: PartitionId, after: CommitNo, page: Page) {
         if let Some(lane) = self.lanes.get(&partition)
             && (after > lane.taken
                 || !self.has_room_for(lane) && self.unscouted(lane) == Some(after))
@@ -204,11 +184,11 @@ impl Backlog {
         }
         lane.taken = page.upto;
         lane.changed = true;
-        for (commit, parcels) in page.rows {
+        for (commit, row) in page.rows {
             let lane = self.lanes.entry(partition).or_default();
             match lane.scout.early.remove(&commit) {
                 Some(owed) => lane.rows.push_back((commit, owed)),
-                None => self.hold(partition, commit, parcels.iter().flat_map(unpack).collect()),
+                None => self.hold(partition, commit, row),
             }
         }
         self.lanes.entry(partition).or_default().pass_delivered_rows();
@@ -230,7 +210,7 @@ impl Backlog {
         }
         let fitting = || places.iter().map(|place| &self.held[*place].owed);
         let queued_at_ms = fitting().map(|owed| owed.queued_at_ms).max();
-        payloads.extend(fitting().map(|owed| owed.payload.clone()));
+        payloads.extend(fitting().map(|owed| owed.shared.payload.clone()));
         let held = places.len();
         (!payloads.is_empty()).then_some(Transaction {
             payloads,
@@ -245,7 +225,8 @@ impl Backlog {
     fn fitting(&self, places: impl Iterator<Item = usize>, mut edus: usize) -> Vec<usize> {
         let (mut pdus, mut bytes) = (0, 0);
         let fitting = places.take_while(|place| {
-            let (payload, full) = (&self.held[*place].owed.payload, bytes >= MAX_TRANSACTION_BYTES);
+            let (payload, full) =
+                (&self.held[*place].owed.shared.payload, bytes >= MAX_TRANSACTION_BYTES);
             bytes += payload.json().as_str().len();
             match payload {
                 Payload::Pdu(_) => pdus += 1,
@@ -257,19 +238,12 @@ impl Backlog {
     }
 
     /// Puts a redacted event in the place of its original, which has the same signatures.
-    pub fn redact(&mut self, redacted: &Json) {
-        #[derive(Deserialize, PartialEq)]
-        struct Signed {
-            signatures: Value,
-        }
-
-        let Ok(wanted) = redacted.parse::<Signed>() else { return };
+    pub fn redact(&mut self, redacted: &Arc<Shared>) {
+        let Some(wanted) = redacted.signatures() else { return };
         for held in &mut self.held {
-            if let Payload::Pdu(pdu) = &mut held.owed.payload
-                && pdu.parse().is_ok_and(|signed: Signed| signed == wanted)
-            {
-                self.held_bytes = self.held_bytes + redacted.as_str().len() - pdu.as_str().len();
-                *pdu = redacted.clone();
+            if held.owed.shared.signatures() == Some(wanted) {
+                self.held_bytes = self.held_bytes + redacted.bytes() - held.bytes();
+                held.owed.shared = redacted.clone();
             }
         }
     }
@@ -279,7 +253,7 @@ impl Backlog {
         let durable = transaction.payloads.len() - transaction.held;
         for (payload, place) in transaction.payloads[durable..].iter_mut().zip(&transaction.places)
         {
-            *payload = self.held[*place].owed.payload.clone();
+            *payload = self.held[*place].owed.shared.payload.clone();
         }
     }
 
@@ -310,22 +284,6 @@ impl Backlog {
         lane.changed = false;
         Some((lane.cursor, std::mem::take(&mut lane.passed)))
     }
-}
-
-/// Splits a row among the servers that it names.
-pub fn by_destination(parcels: Vec<Parcel>) -> HashMap<OwnedServerName, Vec<Owed>> {
-    let mut rows = HashMap::<_, Vec<_>>::new();
-    for parcel in &parcels {
-        for server in parcel.destinations.iter().unique() {
-            rows.entry(server.clone()).or_default().extend(unpack(parcel));
-        }
-    }
-    rows
-}
-
-fn unpack(parcel: &Parcel) -> impl Iterator<Item = Owed> {
-    let queued_at_ms = parcel.queued_at_ms;
-    parcel.payloads.iter().map(move |payload| Owed { payload: payload.clone(), queued_at_ms })
 }
 
 #[cfg(test)]

@@ -10,17 +10,17 @@ use std::{
 };
 
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
-use halyard_model::{CommitNo, Frontier, PartitionId, Result};
+use halyard_model::{CommitNo, PartitionId, Result};
 use halyard_peers::{Receipt, now_ms};
 use halyard_protocol::{
     errands::ReadIfRedacted,
-    outgoing::{Addressees, ForgetMissed, Missed, NoteMissed, Payload, ReadMissed, ReadQueue},
+    outgoing::{ForgetMissed, Missed, NoteMissed, Payload, ReadMissed},
 };
 use halyard_runner::{RETRY_PAUSE, back_off, persist};
 use parking_lot::Mutex;
 use ruma::OwnedServerName;
 use tokio::{
-    sync::Notify,
+    sync::{Notify, oneshot},
     time::{Instant, sleep, sleep_until, timeout},
 };
 
@@ -28,6 +28,8 @@ use crate::{
     Sender,
     aside::Aside,
     backlog::{Backlog, Transaction},
+    convoy::Want,
+    queue::Wants,
 };
 
 /// What a server has not taken by this age is set aside, which takes less room.
@@ -42,10 +44,6 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 const UNVERIFIED_TRIES: usize = 10;
 /// How long a transaction waits to learn whether anything is set aside that should go first.
 const ASIDE_READ_WITHIN: Duration = Duration::from_secs(2);
-
-/// Transactions that are not full start at least this far apart. Each costs a signature and a
-/// request, and a near peer answers too soon for anything to gather meanwhile.
-const PACE: Duration = Duration::from_millis(50);
 
 pub struct Destination {
     server: OwnedServerName,
@@ -92,9 +90,9 @@ impl Destination {
         self.backlog.lock()
     }
 
-    pub async fn serve(self: Arc<Self>, sender: Sender, first: Arc<Frontier>) {
+    pub async fn serve(self: Arc<Self>, sender: Sender, wants: Arc<[Wants]>) {
         tokio::select! {
-            () = self.keep_catching_up(&sender, &first) => {}
+            () = self.keep_catching_up(&wants) => {}
             () = self.keep_delivering(&sender) => {}
             () = self.retired.notified() => {}
         }
@@ -142,21 +140,21 @@ impl Destination {
                 }
             }
             if !is_full && self.backlog().wanted().is_empty() {
-                sleep_until(started + PACE).await;
+                sender.pace.rest(started).await;
             }
         }
     }
 
     /// Reads on in each partition in which the backlog is behind. One that does not answer holds up
     /// neither the others nor what is ready to send.
-    async fn keep_catching_up(&self, sender: &Sender, first: &Frontier) {
+    async fn keep_catching_up(&self, wants: &[Wants]) {
         let (mut reads, mut reading) = (FuturesUnordered::new(), HashSet::new());
         loop {
             let wanted = Some(self.backlog()).filter(|it| !it.stalled).map(|it| it.wanted());
             for (partition, after) in wanted.into_iter().flatten().filter(|it| reading.insert(it.0))
             {
                 reads.push(async move {
-                    if !self.catch_up(sender, first, partition, after).await.unwrap_or(false) {
+                    if self.catch_up(wants, partition, after).await.is_none() {
                         sleep(RETRY_PAUSE).await;
                     }
                     partition
@@ -169,22 +167,19 @@ impl Destination {
         }
     }
 
-    /// Reads one page, and says whether that got any further.
+    /// Takes one page. `None` if that got no further.
     async fn catch_up(
         &self,
-        sender: &Sender,
-        first: &Frontier,
+        wants: &[Wants],
         partition: PartitionId,
         after: CommitNo,
-    ) -> Result<bool> {
-        let read = ReadQueue { after, addressed_to: Addressees::One(self.server.clone()) };
-        let page =
-            sender.cluster.read_partition(&*sender.frontier_like(first)?, partition, read).await?;
-        let is_further = page.upto > after;
-        if is_further {
-            self.update(|backlog| backlog.catch_up(partition, after, page));
-        }
-        Ok(is_further)
+    ) -> Option<()> {
+        let (reply, page) = oneshot::channel();
+        let want = Want { server: self.server.clone(), after, reply };
+        wants[usize::from(partition.0)].send(want).ok()?;
+        let page = page.await.ok().filter(|page| page.upto > after)?;
+        self.update(|backlog| backlog.catch_up(partition, after, page));
+        Some(())
     }
 
     /// `None` if the server fails, and this is not to be tried again.
@@ -298,6 +293,7 @@ impl Destination {
     ) -> Result<Outcome> {
         let send = |id, payloads| sender.peers.send_transaction(&self.server, id, payloads);
         for _ in 0..tries {
+            sender.pace.take_turn().await;
             let (error, is_final) = match send(id, payloads).await? {
                 Receipt::Taken => return Ok(Outcome::Done),
                 Receipt::Refused(error) => (error, true),

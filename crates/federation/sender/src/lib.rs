@@ -8,10 +8,13 @@
 
 mod aside;
 mod backlog;
+mod convoy;
 mod destination;
 mod erasure;
 mod losses;
 mod nudges;
+mod pace;
+mod pool;
 mod queue;
 mod shift;
 
@@ -25,7 +28,7 @@ use halyard_runner::in_shifts;
 use parking_lot::RwLock;
 use tokio::sync::Semaphore;
 
-use crate::shift::Shift;
+use crate::{pace::Pace, pool::Pool, shift::Shift};
 
 /// A user can address any name, and each that fails would be held in memory for days.
 const STRANGERS_RETRIED: usize = 128;
@@ -35,6 +38,8 @@ struct Sender {
     cluster: Cluster,
     feed: Feed,
     peers: Peers,
+    pace: Arc<Pace>,
+    pool: Arc<Pool>,
     /// Absent while this node serves no slot.
     shift: Arc<RwLock<Option<Arc<Shift>>>>,
     /// A place for each failing server that we have never heard from.
@@ -44,7 +49,15 @@ struct Sender {
 /// Runs until the cluster's network closes.
 pub fn start(cluster: Cluster, feed: Feed, peers: Peers) {
     let strangers = Arc::new(Semaphore::new(STRANGERS_RETRIED));
-    let sender = Sender { cluster, feed, peers, shift: Arc::default(), strangers };
+    let sender = Sender {
+        cluster,
+        feed,
+        peers,
+        pace: Arc::default(),
+        pool: Arc::default(),
+        shift: Arc::default(),
+        strangers,
+    };
     nudges::start(&sender);
     let cluster = sender.cluster.clone();
     cluster.network().spawn(in_shifts(cluster.clone(), SENDING, move |slots| {

@@ -19,7 +19,7 @@ use tokio::{
     time::{Instant, timeout},
 };
 
-use crate::Sender;
+use crate::{Sender, pool::Shared};
 
 const HEARD_AT_MOST_EVERY: Duration = Duration::from_secs(1);
 const SERVERS_REMEMBERED: usize = 4096;
@@ -61,6 +61,7 @@ pub fn start(sender: &Sender) {
     let shift = sender.shift.clone();
     network.on::<RedactedInQueue>(move |RedactedInQueue { destinations, pdu }| {
         if let Some(shift) = &*shift.read() {
+            let pdu = Shared::new(Payload::Pdu(pdu));
             let held = destinations.iter().filter_map(|server| shift.find(server));
             held.for_each(|destination| destination.backlog().redact(&pdu));
         }

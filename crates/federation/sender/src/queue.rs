@@ -18,11 +18,19 @@ use halyard_protocol::{
 };
 use halyard_runner::persist;
 use tokio::{
-    sync::Notify,
+    sync::{Notify, mpsc, oneshot},
     time::{Instant, sleep, sleep_until},
 };
 
-use crate::{Sender, backlog::by_destination, shift::Shift};
+use crate::{
+    Sender,
+    convoy::{self, Page, Want},
+    shift::Shift,
+};
+
+/// Where the servers that are behind in a queue ask for its pages. Each asks for one at a time.
+pub type Wants = mpsc::UnboundedSender<Want<oneshot::Sender<Page>>>;
+type Wanted = mpsc::UnboundedReceiver<Want<oneshot::Sender<Page>>>;
 
 /// A new owner repeats about this much.
 const SAVE_EVERY: Duration = Duration::from_secs(2);
@@ -59,7 +67,7 @@ impl<'a> Queue<'a> {
     }
 
     /// Never returns.
-    pub async fn follow(&self) {
+    pub async fn follow(&self, wanted: Wanted) {
         let read = ReadProgress { slots: self.shift.slots };
         let stored = persist(|| async {
             self.sender
@@ -75,6 +83,7 @@ impl<'a> Queue<'a> {
         tokio::join!(
             crate::erasure::keep_erasing(self.sender, self.partition, self.shift.slots),
             self.keep_reading(),
+            self.keep_catching_up(wanted),
             self.keep_saving(stored.scanned),
             self.keep_reminding()
         );
@@ -118,13 +127,30 @@ impl<'a> Queue<'a> {
         }
         let read = ReadQueue { after, addressed_to: Addressees::Slots(self.shift.slots) };
         let page = self.sender.cluster.read_partition(&frontier, self.partition, read).await?;
-        for (commit, parcels) in page.rows {
-            for (server, row) in by_destination(parcels) {
-                self.shift.update(&server, |backlog| backlog.offer(self.partition, commit, row));
-            }
+        for (server, rows) in self.sender.pool.by_destination(page.rows) {
+            self.shift.update(&server, |backlog| {
+                rows.into_iter()
+                    .for_each(|(commit, row)| backlog.offer(self.partition, commit, row));
+            });
         }
         self.scanned.store(page.upto.0, Ordering::Release);
         Ok(page.upto < end)
+    }
+
+    async fn keep_catching_up(&self, mut wanted: Wanted) {
+        let mut waiting = Vec::new();
+        while !waiting.is_empty() || wanted.recv_many(&mut waiting, 1).await > 0 {
+            waiting.extend(std::iter::from_fn(|| wanted.try_recv().ok()));
+            let page = persist(|| async {
+                let (frontier, read) = (self.frontier()?, convoy::next_read(&waiting));
+                self.sender.cluster.read_partition(&frontier, self.partition, read).await
+            });
+            let page = page.await;
+            for (reply, page) in convoy::hand_out(&mut waiting, page, &self.sender.pool) {
+                // The destination may have been retired.
+                let _ = reply.send(page);
+            }
+        }
     }
 
     async fn keep_saving(&self, mut saved: CommitNo) {

@@ -51,6 +51,9 @@ impl Shift {
         let _ending = Ending(sender);
         let queues = first.map.partition_ids();
         let queues: Vec<_> = queues.map(|id| Queue::new(sender, &shift, id)).collect();
+        let (wants, wanted): (Vec<_>, Vec<_>) =
+            queues.iter().map(|_| mpsc::unbounded_channel()).unzip();
+        let wants: Arc<[_]> = wants.into();
         let (typing, typed) = mpsc::channel(TYPING_WAITING);
         let (last_loss, losses) = watch::channel(None);
 
@@ -80,7 +83,7 @@ impl Shift {
             let mut tasks = JoinSet::new();
             while let Some(destination) = arrivals.recv().await {
                 while tasks.try_join_next().is_some() {}
-                tasks.spawn(destination.serve(sender.clone(), first.clone()));
+                tasks.spawn(destination.serve(sender.clone(), wants.clone()));
             }
         };
         let forget_the_idle = async {
@@ -89,7 +92,7 @@ impl Shift {
                 shift.sweep();
             }
         };
-        let read_queues = join_all(queues.iter().map(Queue::follow));
+        let read_queues = join_all(queues.iter().zip(wanted).map(|(queue, it)| queue.follow(it)));
         let send_typing = nudges::send_typing(sender, typed);
         let repair = losses::start_jobs(sender, &first.map, losses);
         tokio::select! {

@@ -157,7 +157,10 @@ mod tests {
             };
             let goes_on = store.transact(ann.as_str(), play).unwrap();
             assert!(!goes_on || second < 200);
-            let read = ReadQueue { after, addressed_to: Addressees::One(far.clone()) };
+            let read = ReadQueue {
+                after,
+                addressed_to: Addressees::Behind([(far.clone(), after)].into()),
+            };
             let page = store.read(read).unwrap();
             after = page.upto;
             let can_apply = |edu: &Json| !edu.as_str().contains(&UNSENT_STREAM_ID.to_string());

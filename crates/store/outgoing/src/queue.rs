@@ -25,6 +25,8 @@ const SCANNED: Table<u8, CommitNo> = Table::new(TableNo::OutgoingScanned);
 
 const ROWS_A_PAGE: usize = 2048;
 const BYTES_A_PAGE: usize = 256 << 10;
+/// In a room of thousands of servers, these are most of what a row costs to read.
+const NAMES_A_PAGE: usize = 100_000;
 
 /// Queues signed events, in canonical JSON. `destinations` does not hold our own name.
 pub fn send_pdus(txn: &mut Txn, destinations: Vec<OwnedServerName>, pdus: Vec<Json>) {
@@ -111,14 +113,17 @@ pub fn read_queue(view: &View, read: ReadQueue) -> Result<QueuePage> {
         return Ok(page);
     }
     let range = (Bound::Excluded((read.after,)), Bound::Included((page.upto,)));
-    let mut bytes = 0;
+    let (mut bytes, mut names) = (0, 0);
     for (count, row) in (1..).zip(QUEUE.range(view, range)) {
+        names += row.value.iter().map(|parcel| parcel.destinations.len()).sum::<usize>();
         let is_ours = view.keeps(row.commit, || owner(&row.value));
         let mut parcels = if is_ours { row.value } else { Vec::new() };
         parcels.retain_mut(|parcel| {
             parcel.destinations.retain(|destination| match &read.addressed_to {
                 Addressees::Slots(slots) => slots.serves(destination.as_str()),
-                Addressees::One(server) => server == destination,
+                Addressees::Behind(places) => {
+                    places.get(destination).is_some_and(|after| *after < row.key.0)
+                }
             });
             !parcel.destinations.is_empty()
         });
@@ -127,7 +132,7 @@ pub fn read_queue(view: &View, read: ReadQueue) -> Result<QueuePage> {
         if !parcels.is_empty() {
             page.rows.push((row.key.0, parcels));
         }
-        if count == ROWS_A_PAGE || bytes >= BYTES_A_PAGE {
+        if count == ROWS_A_PAGE || bytes >= BYTES_A_PAGE || names >= NAMES_A_PAGE {
             page.upto = row.key.0;
             break;
         }

@@ -6,10 +6,10 @@
 use std::collections::HashMap;
 
 use halyard_model::{CommitNo, Hint, PartitionId};
-use halyard_protocol::outgoing::QueuePage;
 use itertools::Itertools;
 
-use super::{Backlog, Held, Lane, MAX_BYTES_FOR_QUIET, MAX_HELD_BYTES, unpack};
+use super::{Backlog, Held, Lane, MAX_BYTES_FOR_QUIET, MAX_HELD_BYTES};
+use crate::convoy::Page;
 
 /// A room of which this much is held is not quiet.
 const MAX_BYTES_A_ROOM: usize = 64 << 10;
@@ -35,7 +35,7 @@ impl Backlog {
         Some(lane.scout.upto.max(lane.taken)).filter(|upto| has_room && *upto < lane.cursor.newest)
     }
 
-    pub(super) fn scout(&mut self, partition: PartitionId, page: QueuePage) {
+    pub(super) fn scout(&mut self, partition: PartitionId, page: Page) {
         let Lane { cursor, taken, scout, changed, .. } = self.lanes.entry(partition).or_default();
         let mut bytes = HashMap::<_, usize>::new();
         for held in self.held.iter().filter(|held| held.partition == partition) {
@@ -43,10 +43,9 @@ impl Backlog {
         }
         scout.left.retain(|_, last| *last > *taken);
         (scout.upto, *changed) = (page.upto, true);
-        for (commit, parcels) in page.rows {
+        for (commit, row) in page.rows {
             cursor.newest = cursor.newest.max(commit);
-            let row = parcels.iter().flat_map(unpack);
-            let row = row.map(|owed| Held::new(owed, partition, commit)).collect_vec();
+            let row = row.into_iter().map(|owed| Held { owed, partition, commit }).collect_vec();
             let rooms = || row.iter().map(|held| held.line().1);
             let is_busy = |room| {
                 scout.left.contains_key(&room) || bytes.get(&room) >= Some(&MAX_BYTES_A_ROOM)

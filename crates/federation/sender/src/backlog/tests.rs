@@ -3,12 +3,18 @@
 use halyard_model::Json;
 use halyard_partition::testing::MemoryPartition;
 use halyard_protocol::outgoing::{
-    Addressees, Progress, ReadProgress, ReadQueue, SaveProgress, Slots,
+    Addressees, Progress, QueuePage, ReadProgress, ReadQueue, SaveProgress, Slots,
 };
 use proptest::prelude::*;
+use ruma::OwnedServerName;
+use serde::Deserialize;
 use serde_json::json;
 
 use super::*;
+use crate::{
+    convoy::{self, Want},
+    pool::Pool,
+};
 
 const PARTITION: PartitionId = PartitionId(0);
 const SERVERS: usize = 3;
@@ -19,6 +25,7 @@ fn server(index: usize) -> OwnedServerName {
 
 struct World {
     partition: MemoryPartition,
+    pool: Pool,
     /// For each server, the numbers of the payloads that it is owed, and those that it got.
     owed: [Vec<usize>; SERVERS],
     got: [Vec<usize>; SERVERS],
@@ -39,7 +46,13 @@ struct Node {
 impl World {
     fn new() -> Self {
         let partition = MemoryPartition::new(halyard_outgoing::register);
-        Self { partition, owed: Default::default(), got: Default::default(), rooms: Vec::new() }
+        Self {
+            partition,
+            pool: Pool::default(),
+            owed: Default::default(),
+            got: Default::default(),
+            rooms: Vec::new(),
+        }
     }
 
     fn queue(&mut self, to: &[usize], room: u8, count: usize, bytes: usize) {
@@ -80,12 +93,29 @@ impl World {
 
     fn scan(&self, node: &mut Node) -> bool {
         let page = self.page(node.scanned, Addressees::Slots(Slots::ALL));
-        for (commit, parcels) in page.rows {
-            for (server, row) in by_destination(parcels) {
-                node.backlogs.entry(server).or_default().offer(PARTITION, commit, row);
-            }
+        for (server, rows) in self.pool.by_destination(page.rows) {
+            let backlog = node.backlogs.entry(server).or_default();
+            rows.into_iter().for_each(|(commit, row)| backlog.offer(PARTITION, commit, row));
         }
         std::mem::replace(&mut node.scanned, page.upto) < page.upto
+    }
+
+    /// Makes a read if this server wants one, and takes along all others that it serves.
+    fn catch_up(&self, node: &mut Node, index: usize) -> bool {
+        let (first, backlogs) = (server(index), &mut node.backlogs);
+        if backlogs[&first].wanted().is_empty() {
+            return false;
+        }
+        let wants = backlogs.iter_mut().filter_map(|(server, backlog)| {
+            let (_, after) = backlog.wanted().pop().filter(|_| !backlog.stalled)?;
+            Some(Want { server: server.clone(), after, reply: (backlog, after) })
+        });
+        let mut waiting = wants.sorted_by_key(|want| want.server != first).collect_vec();
+        let page = self.partition.read(convoy::next_read(&waiting)).unwrap();
+        for ((backlog, after), page) in convoy::hand_out(&mut waiting, page, &self.pool) {
+            backlog.catch_up(PARTITION, after, page);
+        }
+        true
     }
 
     fn deliver(&mut self, node: &mut Node, index: usize, pages: usize) -> bool {
@@ -93,9 +123,11 @@ impl World {
         backlog.stalled = false;
         let behind = backlog.wanted().pop();
         for _ in 0..pages {
-            let Some((_, after)) = backlog.wanted().pop() else { break };
-            backlog.catch_up(PARTITION, after, self.page(after, Addressees::One(server(index))));
+            if !self.catch_up(node, index) {
+                break;
+            }
         }
+        let backlog = node.backlogs.entry(server(index)).or_default();
         let Some(transaction) = backlog.next(usize::MAX) else { return behind.is_some() };
         assert!(transaction.payloads.len() <= MAX_PDUS);
         let number = |payload: &Payload| payload.json().parse::<Numbered>().unwrap().n;
@@ -201,12 +233,12 @@ fn a_server_that_takes_nothing_holds_little_memory_and_keeps_its_rows() {
 #[test]
 fn a_transaction_that_is_repeated_has_lost_what_was_redacted_meanwhile() {
     let event = |signature, body| Json::of(&json!({ "signatures": signature, "body": body }));
-    let owed = |pdu| Owed { payload: Payload::Pdu(pdu), queued_at_ms: 0 };
+    let owed = |pdu| Owed { shared: Shared::new(Payload::Pdu(pdu)), queued_at_ms: 0 };
     let mut backlog = Backlog::default();
     backlog.offer_fleeting(Payload::Edu(Json::empty_object()));
     backlog.offer(PARTITION, CommitNo(1), vec![owed(event(1, "hello")), owed(event(2, "secret"))]);
     let mut transaction = backlog.next(usize::MAX).unwrap();
-    backlog.redact(&event(2, ""));
+    backlog.redact(&Shared::new(Payload::Pdu(event(2, ""))));
     backlog.refresh(&mut transaction);
     assert_eq!(transaction.payloads[1..], [event(1, "hello"), event(2, "")].map(Payload::Pdu));
     backlog.delivered(transaction);
@@ -216,7 +248,7 @@ fn a_transaction_that_is_repeated_has_lost_what_was_redacted_meanwhile() {
 #[test]
 fn a_rooms_backlog_holds_up_neither_its_neighbour_nor_another_partition() {
     let event = |room, n| Payload::Pdu(Json::of(&json!({ "room_id": room, "n": n })));
-    let row = |payload| vec![Owed { payload, queued_at_ms: 0 }];
+    let row = |payload| vec![Owed { shared: Shared::new(payload), queued_at_ms: 0 }];
     let mut backlog = Backlog::default();
     (1..=500).for_each(|n| backlog.offer(PARTITION, CommitNo(n), row(event("!busy", n))));
     backlog.offer(PARTITION, CommitNo(501), row(event("!near", 0)));
@@ -247,4 +279,43 @@ fn a_quiet_room_passes_a_backlog_that_is_far_larger_than_the_head() {
     world.drain(&mut node);
     assert_eq!(world.by_room(world.got[0].iter()), world.by_room(world.owed[0].iter()));
     assert!(world.page(CommitNo(0), Addressees::Slots(Slots::ALL)).rows.is_empty());
+}
+
+#[test]
+fn two_thousand_servers_that_are_behind_share_their_reads_and_one_copy_of_each_event() {
+    let (mut world, servers, events) = (World::new(), 2000, 100);
+    let mut node = world.start();
+    for n in 0..events {
+        // They fail at ten different places.
+        for index in (n..servers).step_by(10) {
+            node.backlogs.entry(server(index)).or_default().stalled = true;
+        }
+        let send = world.partition.transact("room", |txn| {
+            let pdu = Json::of(&json!({ "room_id": "!wide", "n": n }));
+            halyard_outgoing::send_pdus(txn, (0..servers).map(server).collect(), vec![pdu]);
+            Ok(())
+        });
+        send.unwrap();
+        world.scan(&mut node);
+    }
+    // One returns by itself, and then the rest together.
+    for returning in [0..1, 1..servers] {
+        let mut reads = 0;
+        for index in returning.clone() {
+            node.backlogs.entry(server(index)).or_default().stalled = false;
+        }
+        for index in returning {
+            while world.catch_up(&mut node, index) {
+                reads += 1;
+            }
+        }
+        assert!((2..=4).contains(&reads), "{reads} reads");
+    }
+    let copies = |backlog: &Backlog| {
+        backlog.held.iter().map(|it| Arc::as_ptr(&it.owed.shared)).collect_vec()
+    };
+    assert_eq!(
+        node.backlogs.values().map(copies).all_equal_value().ok().map(|it| it.len()),
+        Some(events)
+    );
 }

@@ -31,7 +31,8 @@ impl Scene {
 
     /// The events that have been queued for a server.
     pub fn sent_to(&self, server: &str) -> Vec<Value> {
-        let addressed_to = Addressees::One(server.try_into().unwrap());
+        let addressed_to =
+            Addressees::Behind([(server.try_into().unwrap(), Default::default())].into());
         let page = self.partition.read(ReadQueue { after: CommitNo(0), addressed_to }).unwrap();
         let payloads = page
             .rows
