@@ -40,11 +40,15 @@ def load(uri):
     return DRAFT202012.create_resource({**contents, "$id": uri})
 
 
+def unversioned(path: str) -> str:
+    return re.sub("^/v[13]/", "/", path.strip())
+
+
 def operations(spec: Path, *patterns: str) -> dict[str, str]:
     """Where the spec describes each endpoint of these files."""
     files = (file for each in patterns for file in (spec.resolve() / "data/api").glob(each))
     return {
-        f"{method.upper()} {path.strip()}": f"{uri}#/paths/{path.replace('/', '~1')}/{method}"
+        f"{method.upper()} {unversioned(path)}": f"{uri}#/paths/{path.replace('/', '~1')}/{method}"
         for uri in map(Path.as_uri, files)
         for path, methods in load(uri).contents["paths"].items()
         for method in methods

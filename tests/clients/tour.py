@@ -70,6 +70,7 @@ class Tour:
         self.media()
         self.finding()
         self.pushers()
+        self.calling()
         for dialect in ("", "use_state_after", "org.matrix.msc4222.use_state_after"):
             query = f"since={start}&filter={LAZY_SYNC}" + (dialect and f"&{dialect}=true")
             end = self.sync(f"after this tour {dialect}".strip(), query)
@@ -117,6 +118,17 @@ class Tour:
         self.call("POST /logout/all", token=self.register("brief")[1])
         user, token = self.register("gone")
         self.call("POST /account/deactivate", {"auth": password(user)}, token=token)
+
+    def calling(self) -> None:
+        self.call("POST /user/{userId}/openid/request_token")
+        self.call("GET /v1/rtc/transports")
+        schedule = "PUT /rooms/{roomId}/delayed_event/{eventType}/{txnId}"
+        for end in ("cancel", "send"):
+            body = {"delay_ms": 3_600_000, "content": {}}
+            self.ids["delayId"] = self.call(schedule, body, eventType="org.test")["delay_id"]
+            for action in ("restart", end):
+                self.call("POST /v1/delayed_events/{delayId}/" + action)
+            self.call("GET /v1/delayed_events/{delayId}")
 
     def media(self) -> None:
         for path in ("/v1/media/config", "/_matrix/media/v3/config"):

@@ -205,6 +205,7 @@ impl Node {
                 let site = site.map(|it| it.into_router(services.clone())).unwrap_or_default();
                 signing_key::keep_archived(&cluster, &services.feed, &services.peers).await;
                 halyard_push::start(services.clone());
+                halyard_room_api::send_delayed_events(services.clone());
                 let policy = config.retention.map(|it| it.policy());
                 halyard_room_api::apply_retention(cluster.clone(), policy);
                 self.vitals.services.get_or_init(|| services.clone());
@@ -258,6 +259,7 @@ impl Node {
                 open_registration: clients.open_registration,
                 trusted_proxies: clients.trusted_proxies,
                 public_url: clients.public_url.map(|url| url.0),
+                calls: self.config.calls.open()?,
             },
         }))
     }

@@ -28,10 +28,19 @@ const noteMembers = (room) =>
 client.on(ClientEvent.Sync, () => client.getRooms().forEach(noteMembers));
 await client.startClient({ lazyLoadMembers: true });
 
+const callIn = (room) => client.matrixRTC.getRoomSession(client.getRoom(room));
+
 await serve(
   { device: deviceId, token: accessToken },
   {
     join: async ({ room }) => void (await client.joinRoom(room)),
+    join_call: async ({ room }) => {
+      const transports = await client._unstable_getRTCTransports();
+      const pace = { delayedLeaveEventDelayMs: 4000, delayedLeaveEventRestartMs: 500 };
+      callIn(room).joinRoomSession(transports, undefined, pace);
+      return transports;
+    },
+    call_members: ({ room }) => callIn(room).memberships.map((member) => member.deviceId),
     send: async ({ room, body }) => {
       // The library encrypts without waiting for a key query that its last sync set off. A person
       // is slower than that query and a test is not. This asks for nothing that it hadn't queued.

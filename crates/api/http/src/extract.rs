@@ -162,7 +162,7 @@ pub fn client_address(settings: &Settings, headers: &HeaderMap, extensions: &Ext
     nearest
 }
 
-fn json_error(error: &serde_json::Error) -> Error {
+pub(crate) fn json_error(error: &serde_json::Error) -> Error {
     if error.is_data() { Error::bad_json(error) } else { Error::refused(400, "M_NOT_JSON", error) }
 }
 

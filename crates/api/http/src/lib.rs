@@ -7,7 +7,9 @@ mod admin;
 mod admission;
 mod body;
 mod bridged;
+pub mod calls;
 mod choice;
+mod endpoint;
 mod error;
 mod extract;
 mod interactive_auth;
@@ -28,6 +30,7 @@ pub use admin::admin_post;
 pub use body::read as read_body;
 pub use bridged::{WithFields, WithToken};
 pub use choice::check_choice;
+pub use endpoint::{Undecoded, parameters};
 pub use error::{ApiError, ApiResult, Refusal};
 pub use extract::{
     Client, Extract, Incoming, Open, Repeatable, Sender, access_token, check_client_json,

@@ -41,6 +41,12 @@ impl Extract for Speaker {
 }
 
 impl Proof {
+    /// For a request that is not sent to its room now.
+    pub async fn check(self, services: &Services) -> Result<()> {
+        let Some((_, token)) = self.0 else { return Ok(()) };
+        services.worker.authenticate(token).await.map(drop)
+    }
+
     /// `command` must be for the room that the request named.
     pub async fn write<C: Command>(self, services: &Services, command: C) -> Result<C::Reply> {
         let Some((voucher, token)) = self.0 else { return services.cluster.write(command).await };

@@ -44,6 +44,7 @@ pub struct Settings {
     pub trusted_proxies: Vec<IpNetwork>,
     /// What `/.well-known` gives as this server's address.
     pub public_url: Option<http::Uri>,
+    pub calls: crate::calls::Calls,
 }
 
 impl Settings {

@@ -4,6 +4,7 @@ mod as_written;
 mod canonical_alias;
 mod create;
 mod deactivation;
+mod delayed;
 mod directory;
 mod ephemeral;
 mod gaps;
@@ -28,6 +29,7 @@ mod upgrade;
 use halyard_http::Routes;
 
 pub use deactivation::close_account;
+pub use delayed::send_delayed_events;
 pub use import::{import_members, import_rooms};
 pub use new_room::DEFAULT_VERSION;
 pub use purging::{apply_retention, purge_history, purge_room};
@@ -41,6 +43,7 @@ pub fn routes() -> Routes {
         .ruma(summary::get)
         .ruma(threads::list)
         .ruma(upgrade::upgrade)
+        .merge(delayed::routes())
         .merge(directory::routes())
         .merge(ephemeral::routes())
         .merge(hierarchy::routes())

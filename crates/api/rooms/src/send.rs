@@ -1,7 +1,7 @@
 //! Sending messages, state and redactions.
 
 use halyard_cluster::{current_stamp, stamped};
-use halyard_http::{ApiResult, Client, Ctx, Repeatable, Routes, Speaker};
+use halyard_http::{ApiResult, Client, Ctx, JsonReply, Repeatable, Routes, Speaker};
 use halyard_model::{Error, Json, MEMBER, Membership, Result, StateKey, Transaction};
 use halyard_protocol::{
     Disorder, Stamp,
@@ -9,11 +9,8 @@ use halyard_protocol::{
     rooms::{Draft, SendEvent},
 };
 use ruma::{
-    UserId,
-    api::client::{
-        message::send_message_event::v3 as message, redact::redact_event::v3 as redact,
-        state::send_state_event::v3 as state,
-    },
+    RoomId, UserId,
+    api::client::{redact::redact_event::v3 as redact, state::send_state_event::v3 as state},
 };
 use serde::Deserialize;
 use serde_json::json;
@@ -21,6 +18,7 @@ use serde_json::json;
 use crate::{
     as_written::AsWritten,
     canonical_alias,
+    delayed::{MaybeDelayed, Taken, schedule},
     membership::{as_member, plain_send, send_as_member},
     reader::{Reader, Select},
     state::paths_without_state_key,
@@ -33,8 +31,8 @@ pub fn routes() -> Routes {
 
 async fn send_message(
     ctx: Ctx,
-    message: AsWritten<Repeatable<Speaker>>,
-) -> ApiResult<message::Response> {
+    MaybeDelayed(delay, message): MaybeDelayed<AsWritten<Repeatable<Speaker>>>,
+) -> ApiResult<JsonReply<Taken>> {
     let AsWritten { mut path_args, request } = message;
     let Repeatable(life, Speaker(Client { user, device, bridge, body }, proof)) = request;
     let kind = path_args.swap_remove(1);
@@ -42,11 +40,16 @@ async fn send_message(
     let draft = Draft { sender: user, kind, state_key: None, content };
     let transaction =
         Some(Transaction { device: life.of(&device).into_owned(), id: body.txn_id.to_string() });
+    if let Some(delay_ms) = delay {
+        // Boxed, or every message's future would be as large.
+        Box::pin(proof.check(&ctx)).await?;
+        return Box::pin(schedule(&ctx, body.room_id, draft, transaction, delay_ms)).await;
+    }
     let timestamp = bridge.and(body.timestamp).map(|it| it.get().into());
     let event = SendEvent { transaction, timestamp, ..plain_send(&body.room_id, draft) };
     #[cfg(next_release)]
     let event = event.with_worker(ctx.cluster.format(), ctx.cluster.network().address());
-    Ok(message::Response::new(as_member(event, |event| proof.write(&ctx, event)).await?))
+    Ok(JsonReply(Taken::EventId(as_member(event, |event| proof.write(&ctx, event)).await?)))
 }
 
 async fn redact(
@@ -66,7 +69,10 @@ async fn redact(
     Ok(redact::Response::new(send_as_member(&ctx, event).await?))
 }
 
-async fn send_state(ctx: Ctx, request: Client<state::Request>) -> ApiResult<state::Response> {
+async fn send_state(
+    ctx: Ctx,
+    MaybeDelayed(delay, request): MaybeDelayed<Client<state::Request>>,
+) -> ApiResult<JsonReply<Taken>> {
     let Client { user, bridge, body, .. } = request;
     let timestamp = bridge.and(body.timestamp).map(|it| it.get().into());
     let draft = Draft {
@@ -75,13 +81,10 @@ async fn send_state(ctx: Ctx, request: Client<state::Request>) -> ApiResult<stat
         state_key: Some(body.state_key),
         content: (&body.body).into(),
     };
-    if draft.kind == "m.room.canonical_alias" {
-        let reader = Reader::open(ctx.clone(), body.room_id.clone(), user).await?;
-        let key = Select::Keys(vec![StateKey::new(&draft.kind, "")]);
-        let current = reader.state(None, key).await?.pop();
-        let current = current.as_ref().map(|event| &event.content);
-        canonical_alias::check(&ctx, &body.room_id, current, &draft.content).await?;
+    if let Some(delay_ms) = delay {
+        return schedule(&ctx, body.room_id, draft, None, delay_ms).await;
     }
+    check_alias(&ctx, &body.room_id, &draft).await?;
     let invitee = invitee(&draft)?;
     if is_own_join(&draft) {
         follow_profile(&ctx, &draft.sender).await?;
@@ -95,7 +98,19 @@ async fn send_state(ctx: Ctx, request: Client<state::Request>) -> ApiResult<stat
                 .await?
         }
     };
-    Ok(state::Response::new(event))
+    Ok(JsonReply(Taken::EventId(event)))
+}
+
+/// Refuses a new canonical alias that does not name the room.
+pub async fn check_alias(ctx: &Ctx, room: &RoomId, draft: &Draft) -> Result<()> {
+    if draft.kind == "m.room.canonical_alias" && draft.state_key.is_some() {
+        let reader = Reader::open(ctx.clone(), room.to_owned(), draft.sender.clone()).await?;
+        let key = Select::Keys(vec![StateKey::new(&draft.kind, "")]);
+        let current = reader.state(None, key).await?.pop();
+        let current = current.as_ref().map(|event| &event.content);
+        canonical_alias::check(ctx, room, current, &draft.content).await?;
+    }
+    Ok(())
 }
 
 fn is_own_join(draft: &Draft) -> bool {

@@ -2,6 +2,7 @@
 
 use axum::{Router, routing::get};
 use halyard_http::{ApiResult, Client, Ctx, JsonReply, Open, Routes};
+use halyard_protocol::delayed::{MAX_DELAY_MS, MAX_SCHEDULED};
 use http::StatusCode;
 use ruma::api::client::discovery::{get_capabilities, get_supported_versions};
 use serde_json::{Map, Value, json};
@@ -26,7 +27,12 @@ pub fn health(ctx: Ctx) -> Router {
 async fn versions(_: Ctx, _: Open<get_supported_versions::Request>) -> ApiResult<JsonReply<Value>> {
     let stable = (1..=NEWEST_MINOR_VERSION).map(|minor| format!("v1.{minor}"));
     let versions: Vec<_> = ["r0.6.1".to_owned()].into_iter().chain(stable).collect();
-    let unstable = json!({"org.matrix.msc4222": true, "org.matrix.simplified_msc3575": true});
+    let unstable = json!({
+        "org.matrix.msc4140": true,
+        "org.matrix.msc4143": true,
+        "org.matrix.msc4222": true,
+        "org.matrix.simplified_msc3575": true,
+    });
     Ok(JsonReply(json!({ "versions": versions, "unstable_features": unstable })))
 }
 
@@ -40,6 +46,7 @@ async fn capabilities(
         .collect();
     Ok(JsonReply(json!({ "capabilities": {
         "m.room_versions": { "default": halyard_room_api::DEFAULT_VERSION, "available": available },
+        "m.delayed_events": { "max_delay_ms": MAX_DELAY_MS, "max_scheduled": MAX_SCHEDULED },
         "m.change_password": { "enabled": true },
         "m.3pid_changes": { "enabled": false },
         "m.profile_fields": { "enabled": true, "allowed": ["displayname", "avatar_url"] },

@@ -6,6 +6,7 @@
 mod about;
 mod alarm;
 mod batch;
+mod calls;
 mod connection;
 mod head;
 mod holders;
@@ -43,6 +44,7 @@ const SMALLEST_COMPRESSED_BYTES: u16 = 4096;
 fn routes() -> Routes {
     about::routes()
         .ruma(sync::key_changes)
+        .merge(calls::routes())
         .merge(halyard_account_api::routes())
         .merge(halyard_push::routes())
         .merge(halyard_room_api::routes())

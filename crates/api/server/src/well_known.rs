@@ -8,12 +8,12 @@ use serde_json::{Value, json};
 use tokio::time::Instant;
 
 pub fn routes(ctx: Ctx) -> Router {
-    let serve = |document: fn(&Uri) -> Option<Value>| {
+    let serve = |document: fn(&Ctx, &Uri) -> Option<Value>| {
         let ctx = ctx.clone();
         get(move |headers: HeaderMap| async move {
             let unknown =
                 Error::not_found("The operator has set no `public_url` that answers this");
-            match public_url(&ctx, &headers).as_ref().and_then(document) {
+            match public_url(&ctx, &headers).and_then(|url| document(&ctx, &url)) {
                 Some(document) => Json(document).into_response(),
                 None => ApiError::from(unknown).into_refusal(Instant::now()).await.into_response(),
             }
@@ -34,12 +34,17 @@ fn public_url(ctx: &Ctx, headers: &HeaderMap) -> Option<Uri> {
     ctx.settings.public_url.clone().or_else(by_name)
 }
 
-fn for_clients(url: &Uri) -> Option<Value> {
-    Some(json!({ "m.homeserver": { "base_url": url.to_string().trim_end_matches('/') } }))
+fn for_clients(ctx: &Ctx, url: &Uri) -> Option<Value> {
+    let mut document =
+        json!({ "m.homeserver": { "base_url": url.to_string().trim_end_matches('/') } });
+    if let transports @ [_, ..] = &ctx.settings.calls.transports[..] {
+        document["org.matrix.msc4143.rtc_foci"] = json!(transports);
+    }
+    Some(document)
 }
 
 /// Federation has no plain HTTP, and no prefix to its paths.
-fn for_servers(url: &Uri) -> Option<Value> {
+fn for_servers(_: &Ctx, url: &Uri) -> Option<Value> {
     let host = url.host().filter(|_| url.scheme_str() == Some("https") && url.path() == "/")?;
     Some(json!({ "m.server": format!("{host}:{}", url.port_u16().unwrap_or(443)) }))
 }

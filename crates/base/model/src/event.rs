@@ -140,3 +140,16 @@ pub struct Transaction {
     pub device: OwnedDeviceId,
     pub id: String,
 }
+
+impl Transaction {
+    /// Stands for the server, as the sender of delayed events. No life of a device ends like this.
+    const DELAYED: &str = "\0delayed";
+
+    pub fn of_delayed(delay_id: String) -> Self {
+        Self { device: Self::DELAYED.into(), id: delay_id }
+    }
+
+    pub fn is_delayed(&self) -> bool {
+        self.device == Self::DELAYED
+    }
+}

@@ -6,6 +6,7 @@
 pub mod accounts;
 pub mod bridges;
 pub mod deferred;
+pub mod delayed;
 pub mod erased_users;
 pub mod errands;
 pub mod finding;

@@ -1,6 +1,7 @@
 //! One node's configuration: a TOML file, with overrides from the environment.
 
 mod archive;
+mod calls;
 pub mod cluster_key;
 mod media;
 mod places;
@@ -31,7 +32,7 @@ use serde::{
     de::{self, DeserializeOwned},
 };
 
-pub use self::{archive::Archive, media::Media, retention::Retention};
+pub use self::{archive::Archive, calls::Calls, media::Media, retention::Retention};
 
 /// `HALYARD__CLIENTS__OPEN_REGISTRATION=true` overrides `open_registration` under `[clients]`.
 const ENVIRONMENT_PREFIX: &str = "HALYARD";
@@ -46,6 +47,8 @@ pub struct Config {
     pub clients: Clients,
     #[serde(default)]
     pub sign_on: halyard_sign_on::Settings,
+    #[serde(default)]
+    pub calls: Calls,
     #[serde(default)]
     pub federation: Federation,
     #[serde(default)]
@@ -236,6 +239,7 @@ impl Config {
         let checked = config.node.check().and(config.media.check());
         let checked = checked.and(config.archive.iter().try_for_each(Archive::check));
         let checked = checked.and(config.sign_on.check(config.clients.public_url.is_some()));
+        let checked = checked.and(config.calls.check());
         checked.with_context(|| format!("{} has a mistake", path.display()))?;
         ensure!(!config.cluster.log.is_empty(), "{}: [cluster.log] lists no node", path.display());
         let folder = path.parent().unwrap_or(Path::new(""));
@@ -245,6 +249,7 @@ impl Config {
             .into_iter()
             .chain(&mut config.federation.ca_file)
             .chain(config.sign_on.paths_mut())
+            .chain(&mut config.calls.turn_secret_file)
         {
             *path = folder.join(&*path);
         }

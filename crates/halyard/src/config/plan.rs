@@ -12,8 +12,8 @@ use ruma::OwnedServerName;
 use serde::{Deserialize, Serialize};
 
 use super::{
-    Address, Archive, Clients, Cluster, Config, Federation, Media, Node, Retention, read_toml,
-    secrets,
+    Address, Archive, Calls, Clients, Cluster, Config, Federation, Media, Node, Retention,
+    read_toml, secrets,
 };
 
 pub const SECRET_FILE: &str = "cluster.key";
@@ -31,6 +31,8 @@ pub struct Plan {
     pub clients: Clients,
     #[serde(default)]
     pub sign_on: halyard_sign_on::Settings,
+    #[serde(default)]
+    pub calls: Calls,
     #[serde(default)]
     pub federation: Federation,
     #[serde(default)]
@@ -52,6 +54,7 @@ impl Plan {
             archive: None,
             retention: None,
             sign_on: Default::default(),
+            calls: Calls::default(),
             nodes: Vec::new(),
         }
     }
@@ -104,6 +107,7 @@ impl Plan {
             archive: self.archive.clone(),
             retention: self.retention,
             sign_on: self.sign_on.clone(),
+            calls: self.calls.clone(),
         }
     }
 
@@ -143,6 +147,7 @@ impl Plan {
             bail!("{} cannot reach {} at {}, which is loopback", far.name, near.name, near.address);
         }
         self.media.check()?;
+        self.calls.check()?;
         self.sign_on.check(self.clients.public_url.is_some())?;
         self.archive.iter().try_for_each(Archive::check)?;
         let machines = far.iter().filter(|node| node.has(Role::Sync)).map(|it| it.address.0.host());

@@ -26,6 +26,11 @@ const SIGN_ON_EXAMPLE: &str = "# [sign_on]
 # oauth = true
 # token_lifetime_s = 3600
 ";
+const CALLS_EXAMPLE: &str = r#"# [calls]
+# turn_uris = ["turn:turn.example.org"]
+# turn_secret_file = "/etc/halyard/turn.secret"
+# livekit_service_urls = ["https://rtc.example.org/livekit/jwt"]
+"#;
 const RETENTION_EXAMPLE: &str = "# [retention]
 # default_days = 365
 # min_days = 1
@@ -126,6 +131,8 @@ trusted_proxies = {trusted_proxies}
 
 # The OAuth API. Providers go under [[sign_on.providers]], and a directory under [sign_on.ldap].
 {sign_on}
+# The servers that carry calls' media.
+{calls}
 {media}
 # Continuous backup, to a folder that all log and store nodes share, or to a bucket under
 # [archive.s3], which has the keys of [media.s3].
@@ -167,6 +174,10 @@ notaries = {notaries}
             sign_on = match self.sign_on == Default::default() {
                 true => SIGN_ON_EXAMPLE.into(),
                 false => table(&BTreeMap::from([("sign_on", &self.sign_on)])),
+            },
+            calls = match self.calls == Default::default() {
+                true => CALLS_EXAMPLE.into(),
+                false => table(&BTreeMap::from([("calls", &self.calls)])),
             },
             archive = self.archive.as_ref().map_or(ARCHIVE_EXAMPLE.into(), |archive| {
                 table(&BTreeMap::from([("archive", archive)]))

@@ -15,7 +15,7 @@ use halyard_protocol::{
 use ruma::{OwnedUserId, UserId};
 
 use crate::{
-    AnnounceProfile, LeaveRooms, account_data, devices, erasing, inbox, oversight,
+    AnnounceProfile, LeaveRooms, account_data, delayed, devices, erasing, inbox, oversight,
     tables::{
         ACCOUNTS, AccountRow, ERASED, KEY_COUNTS, KEY_STREAMS, LOCKED, PROFILE_CHANGES, SESSIONS,
         SIGNING_KEYS,
@@ -184,6 +184,7 @@ fn deactivate(txn: &mut Txn, user: OwnedUserId) -> Result<()> {
     // That of a bridge which names no device.
     txn.publish_account(&user, AccountChange::SessionEnded("".into()));
     SIGNING_KEYS.delete(txn, &user);
+    delayed::clear(txn, &user);
     txn.enqueue(&LeaveRooms { user });
     Ok(())
 }

@@ -14,6 +14,7 @@ mod announcements;
 mod backup;
 mod copies;
 mod cross_signing;
+mod delayed;
 mod device_keys;
 mod devices;
 mod erasing;
@@ -56,6 +57,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     backup::register(builder);
     copies::register(builder);
     cross_signing::register(builder);
+    delayed::register(builder);
     device_keys::register(builder);
     devices::register(builder);
     erasing::register(builder);

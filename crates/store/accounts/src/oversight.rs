@@ -3,7 +3,8 @@
 use halyard_model::{AccountChange, Error, Result};
 use halyard_partition::{Builder, Rows, Txn, View};
 use halyard_protocol::accounts::{
-    AccountStatus, CountUpload, HasUploads, ListAccounts, ListedAccount, RefundUpload, SetLocked,
+    AccountStatus, CountUpload, HasUploads, ListAccounts, ListedAccount, MayAct, RefundUpload,
+    SetLocked,
 };
 use ruma::{OwnedUserId, UserId};
 
@@ -22,6 +23,9 @@ pub fn register(builder: &mut Builder) {
             let total = uploaded_bytes(txn, &user).saturating_sub(bytes);
             UPLOADED_BYTES.put(txn, &user, &total);
             Ok(())
+        })
+        .quick_query(|view, MayAct { user }| {
+            Ok(active(view, &user).is_ok() && !LOCKED.contains(view, &user))
         })
         .query(|view, HasUploads| {
             Ok(UPLOADED_BYTES.users(view, None).any(|user| uploaded_bytes(view, &user) > 0))

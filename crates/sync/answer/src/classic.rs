@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use halyard_model::{AccountData, Count, Cursor, Frontier, Json, KeyCounts, Receipt};
+use halyard_model::{AccountData, Count, Cursor, Frontier, Json, KeyCounts, Receipt, Transaction};
 use ruma::{OwnedEventId, RoomId};
 use serde::Serialize;
 use serde_json::{Value, value::RawValue};
@@ -199,7 +199,7 @@ impl Response<'_> {
         out: &mut Vec<u8>,
         room: &RoomId,
         shown: &Shown,
-        transaction: Option<&str>,
+        transaction: Option<&Transaction>,
     ) {
         let (filter, start) = (self.question.filter, out.len());
         shown.write(out, filter.wants_room_ids().then_some(room), transaction);

@@ -3,7 +3,9 @@
 use std::sync::{Arc, OnceLock};
 
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
-use halyard_model::{Event, Json, MemberExtra, Membership, Replaced, StateKey, Unsigned};
+use halyard_model::{
+    Event, Json, MemberExtra, Membership, Replaced, StateKey, Transaction, Unsigned,
+};
 use ruma::{DeviceId, RoomId, UserId};
 use serde_json::value::RawValue;
 
@@ -116,9 +118,9 @@ impl Shown {
     }
 
     /// [`Self::json`] with a transaction id in `unsigned`, which is its last member.
-    pub(crate) fn write_for_sender(&self, out: &mut Vec<u8>, transaction: &str) {
+    pub(crate) fn write_for_sender(&self, out: &mut Vec<u8>, transaction: &Transaction) {
         out.raw(self.json().strip_suffix(b"}}").expect("an event ends with `unsigned`"));
-        out.field("transaction_id").value(transaction);
+        write_transaction(out, transaction);
         out.raw("}}");
     }
 
@@ -126,7 +128,7 @@ impl Shown {
         &self,
         out: &mut Vec<u8>,
         room: Option<&RoomId>,
-        transaction: Option<&str>,
+        transaction: Option<&Transaction>,
     ) {
         write_event(out, &self.event, room, transaction, self.bundle.as_ref(), self.deleted);
     }
@@ -148,14 +150,24 @@ fn into_raw(event: &[u8]) -> Box<RawValue> {
     serde_json::from_slice(event).expect("an event is made of valid JSON")
 }
 
-/// The event's transaction id, if this very device sent it.
+/// The event's transaction id, if this very device sent it, or its user had it sent after a delay.
 pub(crate) fn own_transaction<'a>(
     event: &'a Event,
     user: &UserId,
     device: &DeviceId,
-) -> Option<&'a str> {
+) -> Option<&'a Transaction> {
     let transaction = event.unsigned.transaction.as_ref()?;
-    (event.sender == user && transaction.device == device).then_some(&transaction.id)
+    (event.sender == user && (transaction.device == device || transaction.is_delayed()))
+        .then_some(transaction)
+}
+
+fn write_transaction(out: &mut Vec<u8>, transaction: &Transaction) {
+    if transaction.is_delayed() {
+        out.field("delay_id").value(&transaction.id);
+        out.field("org.matrix.msc4140.delay_id").value(&transaction.id);
+    } else {
+        out.field("transaction_id").value(&transaction.id);
+    }
 }
 
 /// The little of a state event that someone outside the room is shown.
@@ -176,7 +188,7 @@ fn write_event(
     out: &mut Vec<u8>,
     event: &Event,
     room: Option<&RoomId>,
-    transaction: Option<&str>,
+    transaction: Option<&Transaction>,
     bundle: Option<&Json>,
     deleted: bool,
 ) {
@@ -207,8 +219,8 @@ fn write_event(
             if let Some(bundle) = bundle {
                 out.field("m.relations").raw(bundle.as_str());
             }
-            if let Some(id) = transaction {
-                out.field("transaction_id").value(id);
+            if let Some(transaction) = transaction {
+                write_transaction(out, transaction);
             }
             if deleted {
                 out.field("org.halyard.deleted").raw("true");

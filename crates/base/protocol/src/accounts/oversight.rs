@@ -91,3 +91,10 @@ pub struct CountWrites {
     pub bytes: u32,
 }
 request!(Command CountWrites by user -> bool);
+
+/// Whether the account exists, and is neither deactivated nor locked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MayAct {
+    pub user: OwnedUserId,
+}
+request!(Query MayAct by user -> bool);

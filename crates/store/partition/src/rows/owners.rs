@@ -48,7 +48,15 @@ const LISTED: &[(Whose, &[TableNo])] = {
         ),
         (
             Whose::Part(1),
-            &[MigrationCursors, Standings, Forgotten, Mentions, EventNumbers, AliasesByRoom],
+            &[
+                MigrationCursors,
+                Standings,
+                Forgotten,
+                Mentions,
+                EventNumbers,
+                AliasesByRoom,
+                PendingDelays,
+            ],
         ),
         (Whose::Part(2), &[PeopleByPhrase, PushKeys]),
         (Whose::Queue, &[Jobs]),
