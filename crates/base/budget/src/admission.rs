@@ -4,7 +4,7 @@
 
 use std::sync::LazyLock;
 
-use halyard_model::{Error, Result};
+use halyard_model::Result;
 use tokio::sync::OwnedSemaphorePermit;
 
 use crate::{Claim, Gate, Party, Pass, party::Present, returning::Returning, tab};
@@ -54,23 +54,23 @@ impl Access {
             Self::Read => &READS,
             Self::Write => &WRITES,
         };
-        gate.enter(claim).await.map_err(shorten_refusal)
+        gate.enter(claim).await
     }
 }
 
 /// Counts a device that has come with an old token, until the result is dropped.
 pub fn device_returns() -> impl Drop {
-    RETURNING.add()
+    RETURNING.add(&WRITES)
 }
 
-/// For a refusal by any gate, also a partition's. It is short while many [devices return](device_returns).
-pub fn shorten_refusal(refusal: Error) -> Error {
-    RETURNING.shorten(refusal)
+/// Whether a crowd of [devices is returning](device_returns), or has left a backlog of writes.
+pub fn writes_are_patient() -> bool {
+    WRITES.patience().is_some()
 }
 
-/// Whether writes are being held back, so that other work should slow down.
-pub fn writes_are_waiting() -> bool {
-    WRITES.has_waiters()
+/// Whether writes are queueing, so that other work should slow down.
+pub fn writes_are_late() -> bool {
+    WRITES.is_late()
 }
 
 /// Lets the request go on until [`leave_gate`](crate::leave_gate), and returns whether it had to wait.

@@ -55,8 +55,18 @@ impl Gate {
         Self(Mutex::new(Queue::new(Instant::now(), READS_TARGET)))
     }
 
-    pub(crate) fn has_waiters(&self) -> bool {
-        self.0.lock().has_waiters()
+    pub(crate) fn is_late(&self) -> bool {
+        self.0.lock().is_late(Instant::now())
+    }
+
+    /// For an overload that is known to end. Until its backlog has gone, ordinary writes wait for
+    /// this long instead of being refused. So they go in order, and as soon as there is room.
+    pub fn be_patient(&self, longest_wait: Duration) {
+        self.0.lock().be_patient(Instant::now(), longest_wait);
+    }
+
+    pub(crate) fn patience(&self) -> Option<Duration> {
+        self.0.lock().patience(Instant::now())
     }
 
     pub async fn enter(&self, claim: Claim) -> Result<Pass<'_>> {
@@ -121,7 +131,7 @@ struct Waiter<'a> {
 impl Waiter<'_> {
     async fn wait(mut self) -> Option<Started> {
         let began = Instant::now();
-        while began.elapsed() < LONGEST_WAIT {
+        while began.elapsed() < self.gate.patience().unwrap_or(LONGEST_WAIT) {
             match timeout(ROUND, &mut self.called).await {
                 Ok(called) => return called.ok(),
                 // Everything that is under way may hang.

@@ -1,7 +1,8 @@
 //! Who goes ahead, who waits and who is refused. No IO and no clock.
 //!
 //! A burst or the backlog of a failover waits. Once more is waiting than they would explain, this
-//! is overload: the queue is then kept short, so that a refusal is quick.
+//! is overload: the queue is then kept short, so that a refusal is quick. A *patient* queue has been
+//! told that the overload will end, and keeps ordinary writes waiting.
 
 use std::{collections::BTreeMap, time::Duration};
 
@@ -11,7 +12,7 @@ use tokio::time::Instant;
 use crate::{
     Claim,
     limit::{FLOOR, Limit},
-    ranks::Ranks,
+    ranks::{GIVING_WAY, Ranks},
 };
 
 /// The time that the queue may take to drain, which is more than a failover leaves behind.
@@ -23,6 +24,12 @@ const LARGEST_BACKLOG: usize = 32_768;
 const CALM: Duration = Duration::from_secs(1);
 /// The same in overload. It keeps the next batch ready, and is the longest that a refusal takes.
 const SHORT_BACKLOG: Duration = Duration::from_millis(40);
+/// Patience lasts for the first of these, and then until nothing waits, or for the second.
+const PATIENT_FOR: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(30)];
+/// Beside a crowd, writes are late however few they are, and fewer would only get less done.
+const PATIENT_FLOOR: usize = 256;
+/// Each holds a connection.
+const PATIENT_BACKLOG: usize = 8192;
 
 /// When a waiter is due, and a number of its own.
 pub type Place = (Instant, u64);
@@ -49,6 +56,8 @@ pub struct Queue<W> {
     waiting: BTreeMap<Place, (Claim, W)>,
     arrivals: u64,
     overloaded_until: Instant,
+    /// When it was last told to be patient, and the longest wait then.
+    patient: Option<(Instant, Duration)>,
 }
 
 impl<W> Queue<W> {
@@ -61,6 +70,7 @@ impl<W> Queue<W> {
             waiting: BTreeMap::new(),
             arrivals: 0,
             overloaded_until: now,
+            patient: None,
         }
     }
 
@@ -68,15 +78,17 @@ impl<W> Queue<W> {
     pub fn arrive(&mut self, now: Instant, claim: Claim, waiter: impl FnOnce() -> W) -> Arrival {
         self.age(now);
         let delay = self.ranks.charge(claim, claim.work.into());
+        let is_patient = self.patience(now).is_some();
         if self.waiting.is_empty() && self.has_room() {
             return Arrival::Started(self.start(now));
         }
         self.limit.note_held_back();
         self.arrivals += 1;
         let place = (now + delay, self.arrivals);
-        while self.waiting.len() >= self.most_waiting(now) {
+        let is_kept = is_patient && delay < GIVING_WAY;
+        while self.waiting.len() >= if is_kept { PATIENT_BACKLOG } else { self.most_waiting(now) } {
             self.overloaded_until = now + CALM;
-            match self.waiting.last_key_value() {
+            match self.waiting.last_key_value().filter(|_| !is_patient) {
                 Some((&last, _)) if place < last || self.waiting.len() > self.most_waiting(now) => {
                     self.withdraw(last);
                 }
@@ -91,11 +103,23 @@ impl<W> Queue<W> {
     }
 
     pub fn refusal(&mut self, now: Instant, claim: Claim) -> Error {
-        self.ranks.refuse(now, claim, self.limit.pace())
+        let is_patient = self.patience(now).is_some();
+        self.ranks.refuse(now, claim, self.limit.pace(), is_patient)
     }
 
-    pub fn has_waiters(&self) -> bool {
-        !self.waiting.is_empty()
+    pub fn be_patient(&mut self, now: Instant, longest_wait: Duration) {
+        self.patient = Some((now, longest_wait));
+    }
+
+    /// The longest wait, if it is patient.
+    pub fn patience(&mut self, now: Instant) -> Option<Duration> {
+        let lasts = PATIENT_FOR[usize::from(!self.waiting.is_empty())];
+        self.patient.take_if(|(told, _)| now >= *told + lasts);
+        self.patient.map(|(_, longest_wait)| longest_wait)
+    }
+
+    pub fn is_late(&self, now: Instant) -> bool {
+        !self.waiting.is_empty() || self.limit.is_getting_late(now)
     }
 
     /// Starts the next waiter, if there is room.
@@ -123,7 +147,8 @@ impl<W> Queue<W> {
     }
 
     fn has_room(&self) -> bool {
-        self.counted[0] + self.counted[1] < self.limit.value()
+        let least = if self.patient.is_some() { PATIENT_FLOOR } else { 0 };
+        self.counted[0] + self.counted[1] < self.limit.value().max(least)
     }
 
     fn most_waiting(&self, now: Instant) -> usize {

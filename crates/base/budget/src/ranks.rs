@@ -11,10 +11,12 @@ use crate::Claim;
 pub const ROUND: Duration = Duration::from_millis(500);
 const PARTY_BUCKETS: usize = 4096;
 const DELAY_PER_WORK: Duration = Duration::from_millis(1);
-const GIVING_WAY: Duration = Duration::from_millis(100);
+pub const GIVING_WAY: Duration = Duration::from_millis(100);
 const LONGEST_DELAY: Duration = Duration::from_secs(1);
 const SOONEST_RETURN: Duration = Duration::from_secs(1);
 const LATEST_RETURN: Duration = Duration::from_secs(30);
+/// In an overload that is known to end.
+const LATEST_PATIENT_RETURN: Duration = Duration::from_secs(4);
 /// An overload that is younger may be a stall, and then its pace says nothing about what follows.
 const YOUNG: Duration = Duration::from_secs(10);
 /// What any node keeps up when nothing hinders it.
@@ -59,13 +61,20 @@ impl Ranks {
 
     /// Gives each refusal the next free time, so that however many there are, they return more
     /// slowly than work gets done at this `pace`. Refusing them again would take the node's time.
-    pub fn refuse(&mut self, now: Instant, claim: Claim, pace: Duration) -> Error {
+    pub fn refuse(
+        &mut self,
+        now: Instant,
+        claim: Claim,
+        pace: Duration,
+        is_patient: bool,
+    ) -> Error {
         let going_on = self.overload.filter(|(_, last)| now < *last + LULL);
         let began = going_on.map_or(now, |(first, _)| first);
         self.overload = Some((began, now));
         let pace = if now < began + YOUNG { pace.min(UNHINDERED_PACE) } else { pace };
+        let latest = if is_patient { LATEST_PATIENT_RETURN } else { LATEST_RETURN };
         let last = &mut self.last_return[usize::from(claim.gives_way)];
-        *last = (*last + 4 * pace).clamp(now + SOONEST_RETURN, now + LATEST_RETURN);
+        *last = (*last + 4 * pace).clamp(now + SOONEST_RETURN, now + latest);
         let delay = (*last - now).mul_f64(rand::random_range(0.5..1.0));
         Error::Overloaded { retry_after_ms: delay.as_millis() as u64 }
     }

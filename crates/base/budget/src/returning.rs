@@ -1,78 +1,61 @@
-//! Keeps refusals short while a crowd of devices is coming back, after a restart or a worker's death.
+//! Tells when a crowd of devices is coming back, after a restart or a worker's death.
 //!
 //! To a gate that looks like a lasting overload, for which it spreads retries over half a minute.
-//! But this one ends when the devices are back, and then nobody should be left waiting.
+//! But this one ends when the devices are back, so gates are [patient](Gate::be_patient) meanwhile.
 
 use std::time::Duration;
 
-use halyard_model::Error;
 use parking_lot::Mutex;
 use tokio::time::Instant;
 
+use crate::Gate;
+
 /// So many at once are no usual comings and goings.
 const CROWD: usize = 32;
-const LONGEST_DELAY: Duration = Duration::from_millis(4500);
+/// Clients and proxies give a request at least half a minute.
+const LONGEST_WAIT: Duration = Duration::from_secs(20);
 /// A crowd that forms sooner after the last one is the same crowd.
 const LULL: Duration = Duration::from_secs(5);
-/// After that, the retries may be what keeps the devices from getting back.
+/// After that, it is a lasting overload after all.
 const LONGEST_RETURN: Duration = Duration::from_secs(60);
 
 pub(crate) struct Returning(Mutex<Devices>);
 
 struct Devices {
     count: usize,
-    /// When the latest crowd formed, and when it last thinned.
+    /// When the latest crowd formed, and when it was last seen.
     crowd: Option<(Instant, Instant)>,
 }
 
-impl Devices {
-    /// How long ago the crowd thinned.
-    fn calm_for(&self) -> Option<Duration> {
-        let (_, thinned) = self.crowd?;
-        Some(if self.count >= CROWD { Duration::ZERO } else { thinned.elapsed() })
-    }
-
-    /// It grows again if the overload outlasts the crowd.
-    fn longest_delay(&self) -> Option<Duration> {
-        self.crowd.filter(|(formed, _)| formed.elapsed() < LONGEST_RETURN)?;
-        Some(LONGEST_DELAY.max(self.calm_for()?))
-    }
-}
-
 /// The device is back when this is dropped.
-pub struct OnItsWay<'a>(&'a Returning);
+pub struct OnItsWay<'a>(&'a Returning, &'a Gate);
 
 impl Returning {
     pub const fn new() -> Self {
         Self(Mutex::new(Devices { count: 0, crowd: None }))
     }
 
-    pub fn add(&self) -> OnItsWay<'_> {
-        let mut devices = self.0.lock();
-        if devices.count + 1 == CROWD && devices.calm_for().is_none_or(|calm| calm >= LULL) {
-            devices.crowd = Some((Instant::now(), Instant::now()));
-        }
-        devices.count += 1;
-        OnItsWay(self)
+    pub fn add<'a>(&'a self, writes: &'a Gate) -> OnItsWay<'a> {
+        self.count(1, writes);
+        OnItsWay(self, writes)
     }
 
-    pub fn shorten(&self, refusal: Error) -> Error {
-        let Error::Overloaded { retry_after_ms } = refusal else { return refusal };
-        match self.0.lock().longest_delay().map(|longest| longest.as_millis() as u64) {
-            Some(longest) if retry_after_ms > longest => {
-                Error::Overloaded { retry_after_ms: rand::random_range(longest / 2..longest) }
+    fn count(&self, change: isize, writes: &Gate) {
+        let mut devices = self.0.lock();
+        devices.count = devices.count.strict_add_signed(change);
+        if devices.count >= CROWD {
+            let same = devices.crowd.filter(|(_, seen)| seen.elapsed() < LULL);
+            let formed = same.map_or_else(Instant::now, |(formed, _)| formed);
+            devices.crowd = Some((formed, Instant::now()));
+            if formed.elapsed() < LONGEST_RETURN {
+                writes.be_patient(LONGEST_WAIT);
             }
-            _ => refusal,
         }
     }
 }
 
 impl Drop for OnItsWay<'_> {
     fn drop(&mut self) {
-        let devices = &mut *self.0.0.lock();
-        if let (CROWD, Some((_, thinned))) = (devices.count, &mut devices.crowd) {
-            *thinned = Instant::now();
-        }
-        devices.count -= 1;
+        self.0.count(-1, self.1);
     }
 }

@@ -12,7 +12,7 @@ use tokio::time::Instant;
 use crate::{
     Claim,
     ranks::{ROUND, Ranks},
-    tab,
+    tab, writes_are_patient,
 };
 
 const FOLLOWERS: u32 = 16;
@@ -43,7 +43,8 @@ impl Throttle {
         let rank = full.ranks.charge(claim, claim.work.into());
         if full.to_refuse > 0 && now < full.refused_at + HEEDED_FOR && rank > full.spares {
             full.to_refuse -= 1;
-            let refusal = full.ranks.refuse(now, claim, 2 * ROUND / full.sent.max(1));
+            let pace = 2 * ROUND / full.sent.max(1);
+            let refusal = full.ranks.refuse(now, claim, pace, writes_are_patient());
             drop(partitions);
             tab::discount_pass();
             return Err(refusal);

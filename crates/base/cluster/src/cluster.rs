@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use halyard_budget::{aside_if_slow, shorten_refusal, step_aside};
+use halyard_budget::{aside_if_slow, step_aside, writes_are_patient};
 use halyard_exchange::{Mark, Partitions};
 use halyard_model::{
     ClusterMap, Commit, CommitNo, Error, Frontier, Node, Parcel, PartitionId, Record, ReignKind,
@@ -154,22 +154,22 @@ impl Cluster {
         voucher: Option<Voucher>,
     ) -> Result<Answer<C::Reply>> {
         let owning = || self.0.links.map.borrow().partition_of(command.owner());
-        self.0.throttle.check(owning(), || command.claim()).map_err(shorten_refusal)?;
+        self.0.throttle.check(owning(), || command.claim())?;
         self.refuse_after_loss().await?;
         let (request, stamp) = (halyard_protocol::new_request_id(), stamps::current());
         let attempt = |settles| {
             let links = &self.0.links;
             self.across_splits(move || {
                 let partition = owning();
-                let command = command.clone();
-                let write = Write { partition, request, settles, stamp, voucher, command };
+                let (command, is_patient) = (command.clone(), writes_are_patient());
+                let write =
+                    Write { partition, request, settles, is_patient, stamp, voucher, command };
                 links.ask_leader(partition, write)
             })
         };
         let mut answer = attempt(false).await;
         if answer.is_shed {
             self.0.throttle.note_refusal(owning(), command.claim());
-            answer.reply = answer.reply.map_err(shorten_refusal);
         }
         // A refusal, or a success that changed nothing, leaves no trace that would stop a stray.
         let may_be_overturned = match &answer.reply {

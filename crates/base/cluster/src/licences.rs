@@ -98,7 +98,15 @@ impl Cluster {
         command: C,
     ) -> Result<C::Reply> {
         let (request, stamp, voucher) = (new_request_id(), None, None);
-        let write = Write { partition, request, settles: false, stamp, voucher, command };
+        let write = Write {
+            partition,
+            request,
+            settles: false,
+            is_patient: false,
+            stamp,
+            voucher,
+            command,
+        };
         self.links().ask_leader(partition, write).await.reply
     }
 

@@ -41,7 +41,7 @@ pub enum CountedRooms {
 impl CountedRooms {
     pub const ALL: Self = Self::Lively(Position(0));
     pub const NONE: Self = Self::Quiet(Position(0));
-    const MOST_COUNTED_ON_DEMAND: u32 = 300;
+    const MOST_COUNTED_ON_DEMAND: u32 = 100;
 
     pub fn includes(self, room: &MemberRoom) -> bool {
         let (Self::Lively(token) | Self::Quiet(token)) = self;

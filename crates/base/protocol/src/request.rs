@@ -126,6 +126,8 @@ pub struct Write<C> {
     pub request: u128,
     /// Keep the reply even if nothing changes, because another attempt may still arrive.
     pub settles: bool,
+    /// A crowd is returning to its worker, so an overload will end, and it had better wait than be refused.
+    pub is_patient: bool,
     /// Without one, the command takes its turn whenever it arrives.
     pub stamp: Option<Stamp>,
     /// Present if its sender was checked without a fence.

@@ -40,9 +40,11 @@ impl Worker {
         Some((Device { user: token.user.clone(), device }, voucher))
     }
 
-    /// Has the user's seat read, so that their next message can be vouched for.
+    /// Has the user's seat read, so that their next message can be vouched for. Not beside a
+    /// crowd, when the stores are busy and whole shards are being read anyway.
     pub fn expect_messages(&self, user: OwnedUserId, room: OwnedRoomId) {
-        if !self.0.directory.read().writers.has_seat(&Seat::new(&user, &room)) {
+        let has_seat = self.0.directory.read().writers.has_seat(&Seat::new(&user, &room));
+        if !has_seat && !halyard_budget::writes_are_patient() {
             let worker = self.clone();
             self.0.backend.run(async move { drop(worker.read_seat(&user, &room).await) });
         }

@@ -60,18 +60,6 @@ impl Node {
         Ok(())
     }
 
-    /// Retries as it is told. Returns when its last wait ended, if it had one.
-    async fn insist(&self, claim: Claim) -> Option<Duration> {
-        let mut waited_until = None;
-        while let Err(Error::Overloaded { retry_after_ms }) =
-            self.call(claim).await.map_err(|refusal| self.returning.shorten(refusal))
-        {
-            sleep(Duration::from_millis(retry_after_ms)).await;
-            waited_until = Some(self.began.elapsed());
-        }
-        waited_until
-    }
-
     /// Starts each request at its time.
     async fn each<T>(
         &self,
@@ -218,40 +206,52 @@ async fn a_node_that_is_slow_for_a_moment_tells_short_delays_and_one_that_stays_
 }
 
 #[tokio::test(start_paused = true)]
-async fn no_write_still_waits_five_seconds_after_the_last_device_is_back() {
-    let (node, back_at) = (Node::behind(10 * MS), Cell::new(Duration::ZERO));
-    let (places, before) = (tokio::sync::Semaphore::new(16), 2000 * MS);
-    // Catch-ups pass no gate, and take most of the node.
-    let device = async |_| {
-        sleep(before).await;
-        let _on_its_way = node.returning.add();
-        let _place = places.acquire().await;
-        sleep_until(node.spend(20 * MS)).await;
-        back_at.set(node.began.elapsed());
-    };
-    let writes = node.each(0..30, 300, async |nth| node.insist(user(nth)).await);
-    let (waits, _) = tokio::join!(writes, join_all((0..500).map(device)));
-    assert!(back_at.get() > before + 10_000 * MS);
-    assert!(waits.iter().flatten().count() > 500, "the restart was an overload");
-    let last = waits.into_iter().flatten().max().unwrap();
-    assert!(last < back_at.get() + 5000 * MS, "{last:?}, {back_at:?}");
+async fn writes_wait_out_a_returning_crowd_and_then_take_all_the_nodes_time() {
+    for per_s in [300, 400, 600] {
+        let (node, back_at) = (Node::behind(10 * MS), Cell::new(Duration::ZERO));
+        let (places, before) = (tokio::sync::Semaphore::new(16), 2000 * MS);
+        // Catch-ups pass no gate, and take most of the node.
+        let device = async |_| {
+            sleep(before).await;
+            let _on_its_way = node.returning.add(&node.gate);
+            let _place = places.acquire().await;
+            sleep_until(node.spend(20 * MS)).await;
+            back_at.set(node.began.elapsed());
+        };
+        let write = async |nth| {
+            let began = Instant::now();
+            assert_eq!(node.call(user(nth)).await, Ok(()), "at {per_s} a second");
+            (began.elapsed() > 200 * MS).then(|| node.began.elapsed())
+        };
+        let (slow, _) =
+            tokio::join!(node.each(0..35, per_s, write), join_all((0..500).map(device)));
+        assert!((12..17).contains(&back_at.get().as_secs()), "{back_at:?}");
+        // The devices' ten seconds must come out of the time that writes leave.
+        let soonest = before + 10_000 * MS * CAPACITY / (CAPACITY - per_s);
+        let last = slow.into_iter().flatten().max().unwrap();
+        assert!(last < soonest + 1000 * MS, "{last:?}, {soonest:?}");
+    }
 }
 
 #[tokio::test(start_paused = true)]
-async fn an_overload_that_outlasts_a_restart_gets_long_delays_again() {
-    let (returning, long) = (Returning::new(), Error::Overloaded { retry_after_ms: 30_000 });
-    let is_shortened = || returning.shorten(long.clone()) != long;
-    let few: Vec<_> = (0..10).map(|_| returning.add()).collect();
-    assert!(!is_shortened());
-    drop((few, (0..100).map(|_| returning.add()).collect::<Vec<_>>()));
-    assert!(is_shortened());
-    sleep(30_000 * MS).await;
-    assert!(!is_shortened());
-
-    let _kept_out: Vec<_> = (0..100).map(|_| returning.add()).collect();
-    assert!(is_shortened());
-    sleep(60_000 * MS).await;
-    assert!(!is_shortened(), "the retries may be what keeps them out");
+async fn beside_a_crowd_signals_and_a_flooder_get_short_delays_and_a_lasting_overload_long_ones() {
+    let node = Node::behind(10 * MS);
+    let _crowd: Vec<_> = (0..100).map(|_| node.returning.add(&node.gate)).collect();
+    let longest_delay = async |seconds, per_s, claim: fn(u32) -> Claim| {
+        let told = async |nth| match node.call(claim(nth)).await {
+            Err(Error::Overloaded { retry_after_ms }) => retry_after_ms,
+            _ => 0,
+        };
+        node.each(seconds, per_s, told).await.into_iter().max().unwrap()
+    };
+    let delays = tokio::join!(
+        longest_delay(0..20, 1100, |nth| user(nth % 100)),
+        longest_delay(0..20, 300, |nth| Claim { gives_way: true, ..user(nth) }),
+        longest_delay(0..20, 10, |_| Claim { work: 100, ..user(0) }),
+        longest_delay(65..85, 2000, user),
+        node.each(0..85, 1, async |_| drop(node.returning.add(&node.gate))),
+    );
+    assert!(matches!(delays, (..=4000, 1..=4000, 1..=4000, 25_000.., _)), "{delays:?}");
 }
 
 /// A write through one of many workers to a partition.

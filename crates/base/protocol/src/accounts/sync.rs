@@ -4,7 +4,7 @@ use halyard_model::{AccountData, Json, KeyCounts, Position, Session, ToDeviceMes
 use ruma::{OwnedDeviceId, OwnedRoomId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
-use crate::{At, request};
+use crate::{At, history::MANY_USERS, request};
 
 /// What a worker keeps of each account, in the order asked for. All must be on one partition.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -12,8 +12,9 @@ pub struct LoadAccounts {
     pub users: Vec<OwnedUserId>,
 }
 request!(Query LoadAccounts -> Vec<Option<Account>> {
+    /// A few accounts are soon read, and a write may be waiting for one.
     fn is_batch(&self) -> bool {
-        self.users.len() > 1
+        self.users.len() >= MANY_USERS
     }
 });
 

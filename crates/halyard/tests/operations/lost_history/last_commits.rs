@@ -34,7 +34,15 @@ async fn write_once(site: &Site, user: &str, kind: &str) -> Result<bool> {
     let content = Json::of(&json!({ "request": request.to_string() }));
     let data = AccountData { room: None, kind: kind.into(), content };
     let command = SetAccountData { user: user.try_into()?, data };
-    let write = Write { partition, request, settles: false, stamp: None, voucher: None, command };
+    let write = Write {
+        partition,
+        request,
+        settles: false,
+        is_patient: false,
+        stamp: None,
+        voucher: None,
+        command,
+    };
     let network = Config::load(&site.config(LOGS[0]))?.network("operator")?;
     Ok(matches!(timeout(PATIENCE, network.call(address, write)).await?, Ok(Ok(_))))
 }

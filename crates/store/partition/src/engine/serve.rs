@@ -28,6 +28,8 @@ use crate::{
 };
 
 const QUICK_QUERY: Duration = Duration::from_millis(1);
+/// A worker gives a command up after ten seconds.
+const LONGEST_PATIENT_WAIT: Duration = Duration::from_secs(8);
 /// As built and as encoded.
 const REPLY_COPIES: usize = 2;
 
@@ -56,6 +58,9 @@ pub(crate) fn serve_command<C: Command>(store: &Store) {
             let vouched_at = write.voucher.map(|voucher| (voucher.era, voucher.position));
             if let Some((era, position)) = write.stamp.and_then(Stamp::seen).or(vouched_at) {
                 hosted.audit_if_unknown(&store, era, position).await?;
+            }
+            if write.is_patient {
+                hosted.gate.be_patient(LONGEST_PATIENT_WAIT);
             }
             let pass = hosted.gate.enter(write.command.claim()).await;
             let mut pass = pass.inspect_err(|_| count_refusal()).map_err(Declined::Shed)?;

@@ -97,7 +97,12 @@ impl<'a, B: Backend> Poll<'a, B> {
         async move {
             self.access.check_expiry()?;
             loop {
-                let user = self.shared.user(&self.access.user)?;
+                let Some(user) = self.shared.followed_user(&self.access.user) else {
+                    match within_limit(Box::pin(self.arrive())).await {
+                        Err(Halt::Failed(error)) => return Err(error),
+                        Ok(()) | Err(Halt::Reload) => continue,
+                    }
+                };
                 match self.answer(&user, patience.as_mut()).await {
                     Ok(body) => return Ok(body),
                     Err(Halt::Failed(error)) => return Err(error),
@@ -186,9 +191,9 @@ impl<'a, B: Backend> Poll<'a, B> {
 }
 
 /// Most attempts end without waiting, and need no timer.
-async fn within_limit(
-    mut attempt: impl Future<Output = Result<Outcome, Halt>> + Unpin,
-) -> Result<Outcome, Halt> {
+async fn within_limit<T>(
+    mut attempt: impl Future<Output = Result<T, Halt>> + Unpin,
+) -> Result<T, Halt> {
     if let std::task::Poll::Ready(outcome) = futures::poll!(&mut attempt) {
         return outcome;
     }
