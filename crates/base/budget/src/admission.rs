@@ -63,14 +63,14 @@ pub fn device_returns() -> impl Drop {
     RETURNING.add(&WRITES)
 }
 
-/// Whether a crowd of [devices is returning](device_returns), or has left a backlog of writes.
+/// Whether a crowd of [devices is returning](device_returns), or may have left a backlog of writes.
 pub fn writes_are_patient() -> bool {
     WRITES.patience().is_some()
 }
 
-/// Whether writes are queueing, so that other work should slow down.
-pub fn writes_are_late() -> bool {
-    WRITES.is_late()
+/// Whether writes are being held back, so that other work should slow down.
+pub fn writes_are_waiting() -> bool {
+    WRITES.has_waiters()
 }
 
 /// Lets the request go on until [`leave_gate`](crate::leave_gate), and returns whether it had to wait.

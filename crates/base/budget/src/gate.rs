@@ -55,11 +55,11 @@ impl Gate {
         Self(Mutex::new(Queue::new(Instant::now(), READS_TARGET)))
     }
 
-    pub(crate) fn is_late(&self) -> bool {
-        self.0.lock().is_late(Instant::now())
+    pub(crate) fn has_waiters(&self) -> bool {
+        self.0.lock().has_waiters()
     }
 
-    /// For an overload that is known to end. Until its backlog has gone, ordinary writes wait for
+    /// For an overload that is known to end. For a while, ordinary writes wait for
     /// this long instead of being refused. So they go in order, and as soon as there is room.
     pub fn be_patient(&self, longest_wait: Duration) {
         self.0.lock().be_patient(Instant::now(), longest_wait);

@@ -12,7 +12,6 @@ mod drawn;
 mod gate;
 mod json;
 mod limit;
-mod lobby;
 mod panics;
 mod party;
 mod queue;
@@ -25,13 +24,12 @@ mod throttle;
 mod turns;
 
 pub use admission::{
-    Access, admit, device_returns, take_share, work_of, writes_are_late, writes_are_patient,
+    Access, admit, device_returns, take_share, work_of, writes_are_patient, writes_are_waiting,
 };
 pub use bodies::BodyShare;
 pub use budget::{Budget, Share};
 pub use gate::{Claim, Gate, Pass, aside_if_slow, overloaded};
 pub use json::{check_tree_of_event, parsed_size};
-pub use lobby::Lobby;
 pub use panics::{abort_on_other_panics, contain, uncontained};
 pub use party::Party;
 pub use requeue::{requeue, work_so_far};

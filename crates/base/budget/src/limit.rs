@@ -26,8 +26,6 @@ pub struct Limit {
     /// The best of the last few periods.
     per_second: f64,
     late_periods: u32,
-    /// The end of the last period, if its work queued for over half the target.
-    got_late: Option<Instant>,
     period: Period,
 }
 
@@ -51,8 +49,8 @@ fn first_decile(times: &mut [(Duration, usize)]) -> Option<(Duration, usize)> {
 
 impl Limit {
     pub fn new(now: Instant, target: Duration) -> Self {
-        let (base, got_late, period) = (None, None, Period::new(now));
-        Self { target, value: CEILING, base, per_second: 0.0, late_periods: 0, got_late, period }
+        let (base, period) = (None, Period::new(now));
+        Self { target, value: CEILING, base, per_second: 0.0, late_periods: 0, period }
     }
 
     pub fn value(&self) -> usize {
@@ -67,11 +65,6 @@ impl Limit {
     /// The time from one end of work to the next.
     pub fn pace(&self) -> Duration {
         Duration::from_secs(1).div_f64(self.per_second.max(FLOOR as f64))
-    }
-
-    /// True well before the limit falls, so that other work can give way first.
-    pub fn is_getting_late(&self, now: Instant) -> bool {
-        self.got_late.is_some_and(|at| now < at + PERIOD * STANDING)
     }
 
     pub fn note_held_back(&mut self) {
@@ -105,7 +98,6 @@ impl Limit {
         };
         let base = *self.base.insert(self.base.map_or(unqueued.unwrap_or_default(), step));
 
-        self.got_late = (quick > base + self.target / 2).then_some(now);
         let allowed = base + self.target;
         self.late_periods = if quick > allowed { self.late_periods + 1 } else { 0 };
         // Little's law. Unlike a cut by some factor, it is not repeated while the queue drains.

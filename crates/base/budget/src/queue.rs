@@ -24,10 +24,10 @@ const LARGEST_BACKLOG: usize = 32_768;
 const CALM: Duration = Duration::from_secs(1);
 /// The same in overload. It keeps the next batch ready, and is the longest that a refusal takes.
 const SHORT_BACKLOG: Duration = Duration::from_millis(40);
-/// Patience lasts for the first of these, and then until nothing waits, or for the second.
-const PATIENT_FOR: [Duration; 2] = [Duration::from_secs(3), Duration::from_secs(30)];
+/// After it was last asked for. The backlog may be at another gate, or with the clients.
+const PATIENT_FOR: Duration = Duration::from_secs(30);
 /// Beside a crowd, writes are late however few they are, and fewer would only get less done.
-const PATIENT_FLOOR: usize = 256;
+const PATIENT_FLOOR: usize = 64;
 /// Each holds a connection.
 const PATIENT_BACKLOG: usize = 8192;
 
@@ -113,13 +113,12 @@ impl<W> Queue<W> {
 
     /// The longest wait, if it is patient.
     pub fn patience(&mut self, now: Instant) -> Option<Duration> {
-        let lasts = PATIENT_FOR[usize::from(!self.waiting.is_empty())];
-        self.patient.take_if(|(told, _)| now >= *told + lasts);
+        self.patient.take_if(|(told, _)| now >= *told + PATIENT_FOR);
         self.patient.map(|(_, longest_wait)| longest_wait)
     }
 
-    pub fn is_late(&self, now: Instant) -> bool {
-        !self.waiting.is_empty() || self.limit.is_getting_late(now)
+    pub fn has_waiters(&self) -> bool {
+        !self.waiting.is_empty()
     }
 
     /// Starts the next waiter, if there is room.

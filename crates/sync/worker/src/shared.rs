@@ -9,7 +9,7 @@ use std::{
 };
 
 use halyard_answer::Tokens;
-use halyard_budget::{Lobby, Turns};
+use halyard_budget::Turns;
 use halyard_model::{Epoch, Error, Frontier, PartitionId, PerPartition, Position, Result, Shard};
 use halyard_protocol::{Owned, Query};
 use metrics::{Counter, Gauge, Histogram, counter, gauge, histogram};
@@ -88,8 +88,6 @@ pub struct Shared<B> {
     pub memo: Memo,
     pub sweeps: AtomicU64,
     pub acknowledgements: Acknowledgements,
-    /// For returning devices, and for handovers.
-    pub lobbies: [Lobby; 2],
     pub catch_ups: Semaphore,
     /// For devices whose token is later than `lately`.
     pub handovers: Semaphore,
@@ -148,7 +146,6 @@ impl<B: Backend> Shared<B> {
             config,
             sweeps: AtomicU64::new(0),
             acknowledgements: Acknowledgements::default(),
-            lobbies: Default::default(),
             catch_ups: Semaphore::new(CATCH_UPS_AT_ONCE),
             handovers: Semaphore::new(CATCH_UPS_AT_ONCE),
             catch_up_reads: PerPartition::default(),

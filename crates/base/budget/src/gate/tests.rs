@@ -248,8 +248,8 @@ async fn beside_a_crowd_signals_and_a_flooder_get_short_delays_and_a_lasting_ove
         longest_delay(0..20, 1100, |nth| user(nth % 100)),
         longest_delay(0..20, 300, |nth| Claim { gives_way: true, ..user(nth) }),
         longest_delay(0..20, 10, |_| Claim { work: 100, ..user(0) }),
-        longest_delay(65..85, 2000, user),
-        node.each(0..85, 1, async |_| drop(node.returning.add(&node.gate))),
+        longest_delay(90..110, 2000, user),
+        node.each(0..110, 1, async |_| drop(node.returning.add(&node.gate))),
     );
     assert!(matches!(delays, (..=4000, 1..=4000, 1..=4000, 25_000.., _)), "{delays:?}");
 }

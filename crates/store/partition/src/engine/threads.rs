@@ -1,17 +1,9 @@
 //! Bounded room for reads, and for work that must stay off the async threads.
 
-use std::{
-    num::NonZero,
-    sync::{Arc, OnceLock},
-};
+use std::{num::NonZero, sync::Arc};
 
 use halyard_model::{Error, Result};
-use halyard_replica::lower_priority;
-use rayon_core::{ThreadPool, ThreadPoolBuilder};
-use tokio::{
-    sync::{Semaphore, oneshot},
-    task::JoinError,
-};
+use tokio::{sync::Semaphore, task::JoinError};
 
 use super::{deciding::Deciding, in_place::InPlace, serve::overloaded, waits::Waits};
 
@@ -30,7 +22,7 @@ pub struct Threads {
     pub giving_way: Readers,
     /// A merge sends all of a room's clients back through its history at once.
     pub long_queries: Readers,
-    /// After a restart every worker loads its users at once. These give way too.
+    /// After a restart every worker loads its users at once. Few threads leave Raft its share.
     pub batches: Readers,
     /// Apart from queries, so that delivery never waits behind a row of large reads.
     pub bodies: Readers,
@@ -43,8 +35,6 @@ pub struct Readers {
     admitted: Semaphore,
     running: Arc<Semaphore>,
     in_place: InPlace,
-    /// For work that gives way: how many threads of a low priority it has, which start when needed.
-    lowly: Option<(usize, OnceLock<ThreadPool>)>,
     /// Of the short work that is meant for these threads, wherever it has run.
     pub waits: Arc<Waits>,
 }
@@ -57,19 +47,13 @@ impl Default for Threads {
             admitted: Semaphore::new(READS_WAITING_MAX),
             running: Arc::new(Semaphore::new(threads)),
             in_place: InPlace::new(cores, 1.0),
-            lowly: None,
             waits: Arc::default(),
-        };
-        let giving_way = |threads| Readers {
-            in_place: InPlace::new(cores, 0.25),
-            lowly: Some((threads, OnceLock::new())),
-            ..readers(threads)
         };
         Self {
             queries: readers(threads),
-            giving_way: giving_way(threads / 2),
+            giving_way: Readers { in_place: InPlace::new(cores, 0.25), ..readers(threads / 2) },
             long_queries: readers(cores.div_ceil(CORES_PER_LONG_QUERY)),
-            batches: giving_way(cores.max(BATCH_THREADS_MIN)),
+            batches: readers(cores.max(BATCH_THREADS_MIN)),
             bodies: readers(threads),
             deciding: Deciding::new(threads),
             quick_commands: readers((cores * WAITING_COMMANDS_PER_CORE).min(WAITING_COMMANDS_MAX)),
@@ -93,14 +77,7 @@ impl Readers {
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
         let _admitted = self.admitted.try_acquire().map_err(|_| overloaded())?;
-        let Some((threads, pool)) = &self.lowly else {
-            return self.run_admitted(work).await.map_err(Error::unavailable)?;
-        };
-        let running = self.running.clone().acquire_owned().await;
-        let (caller, done) = oneshot::channel();
-        pool.get_or_init(|| lowly_threads(*threads))
-            .spawn(move || drop((caller.send(work()), running)));
-        done.await.map_err(Error::unavailable)?
+        self.run_admitted(work).await.map_err(Error::unavailable)?
     }
 
     /// The caller bounds how many wait.
@@ -112,10 +89,4 @@ impl Readers {
         // The thread is taken until the work ends, even if its caller goes away.
         tokio::task::spawn_blocking(move || (work(), drop(running)).0).await
     }
-}
-
-/// Apart from the runtime's, because a lowered priority cannot be raised again.
-fn lowly_threads(count: usize) -> ThreadPool {
-    let pool = ThreadPoolBuilder::new().num_threads(count).thread_name(|_| "giving-way".into());
-    pool.start_handler(|_| lower_priority()).build().expect("threads can be started")
 }

@@ -12,7 +12,7 @@ use std::{
 };
 
 use halyard_budget as budget;
-use halyard_model::{Error, Frontier, Position};
+use halyard_model::{Error, Position};
 use tokio::time::{Instant, timeout};
 
 use super::{attempt::Outcome, poll::Poll};
@@ -37,45 +37,14 @@ impl<B: Backend> Poll<'_, B> {
         user.loaded_at().is_none_or(|loaded| token.position.max(quiet_upto) < loaded)
     }
 
-    /// Has the user loaded. An initial sync has passed a gate, and any other waits in a lobby.
-    pub async fn arrive(&self) -> Result<(), Halt> {
-        let shared = self.shared;
-        let has_token = matches!(self.token, Ok(Some(_)));
-        let _on_its_way = has_token.then(budget::device_returns);
-        shared.published.pass(&shared.backend, self.ticket).await?;
-        let load = async {
-            let (user, fenced) = (shared.user(&self.access.user)?, shared.published.now().clone());
-            self.load(&user, &fenced, Position(0)).await.map(drop)
-        };
-        match has_token {
-            true => shared.lobbies[usize::from(self.is_handover())].in_turn(load).await,
-            false => load.await,
-        }
-    }
-
-    /// Returns the position from which all the user's rooms are followed.
-    async fn load(
-        &self,
-        user: &Arc<User>,
-        fenced: &Frontier,
-        quiet_upto: Position,
-    ) -> Result<Position, Halt> {
-        let upto = fenced.position;
-        let own = user.with_account(upto, |account| self.check_in(account, fenced, quiet_upto));
-        self.shared.follow_rooms(user, own.await??.since.position().unwrap_or_default());
-        user.with_rooms(upto, |rooms| rooms.followed_upto).await
-    }
-
-    fn is_handover(&self) -> bool {
-        let lately = Position(self.shared.lately.load(Relaxed));
-        matches!(&self.token, Ok(Some(token)) if token.position > lately)
-    }
-
     pub async fn catch_up(&self, user: &Arc<User>, quiet_upto: Position) -> Result<Outcome, Halt> {
         let (shared, fenced) = (self.shared, self.shared.published.now().clone());
         let _on_its_way = matches!(self.token, Ok(Some(_))).then(budget::device_returns);
+        let upto = fenced.position;
+        let own = user.with_account(upto, |account| self.check_in(account, &fenced, quiet_upto));
+        shared.follow_rooms(user, own.await??.since.position().unwrap_or_default());
         // An answer from before the load would leave the device's next poll to the store as well.
-        let followed = self.load(user, &fenced, quiet_upto).await?;
+        let followed = user.with_rooms(upto, |rooms| rooms.followed_upto).await?;
         let known_from = followed.max(user.loaded_at().unwrap_or_default());
         shared.published.reach(fenced.epoch, known_from).await?;
 
@@ -96,12 +65,13 @@ impl<B: Backend> Poll<'_, B> {
         user: &User,
         quiet_upto: Position,
     ) -> Result<Outcome, Halt> {
-        let is_handover = self.is_handover();
+        let lately = Position(self.shared.lately.load(Relaxed));
+        let is_handover = matches!(&self.token, Ok(Some(token)) if token.position > lately);
         let permit = if is_handover {
             self.shared.handovers.acquire().await
         } else {
             budget::give_way();
-            let count = if budget::writes_are_late() { PERMITS_IN_OVERLOAD } else { 1 };
+            let count = if budget::writes_are_waiting() { PERMITS_IN_OVERLOAD } else { 1 };
             self.shared.catch_ups.acquire_many(count).await
         };
         let mut permit = Some(permit.map_err(Error::unavailable)?);

@@ -97,12 +97,7 @@ impl<'a, B: Backend> Poll<'a, B> {
         async move {
             self.access.check_expiry()?;
             loop {
-                let Some(user) = self.shared.followed_user(&self.access.user) else {
-                    match within_limit(Box::pin(self.arrive())).await {
-                        Err(Halt::Failed(error)) => return Err(error),
-                        Ok(()) | Err(Halt::Reload) => continue,
-                    }
-                };
+                let user = self.shared.user(&self.access.user)?;
                 match self.answer(&user, patience.as_mut()).await {
                     Ok(body) => return Ok(body),
                     Err(Halt::Failed(error)) => return Err(error),
@@ -191,9 +186,9 @@ impl<'a, B: Backend> Poll<'a, B> {
 }
 
 /// Most attempts end without waiting, and need no timer.
-async fn within_limit<T>(
-    mut attempt: impl Future<Output = Result<T, Halt>> + Unpin,
-) -> Result<T, Halt> {
+async fn within_limit(
+    mut attempt: impl Future<Output = Result<Outcome, Halt>> + Unpin,
+) -> Result<Outcome, Halt> {
     if let std::task::Poll::Ready(outcome) = futures::poll!(&mut attempt) {
         return outcome;
     }

@@ -38,13 +38,6 @@ impl<B: Backend> Shared<B> {
         Ok(user)
     }
 
-    /// The user, if their rooms are loaded or being loaded.
-    pub fn followed_user(&self, id: &UserId) -> Option<Arc<User>> {
-        let user = self.directory.read().user(id).filter(|user| user.follows_rooms())?;
-        user.last_used.store(self.sweeps.load(Relaxed), Relaxed);
-        Some(user)
-    }
-
     fn admit(self: &Arc<Self>, id: &UserId) -> Result<Arc<User>> {
         let mut directory = self.directory.write();
         if let Some(user) = directory.user(id) {

@@ -389,28 +389,3 @@ async fn a_device_that_sleeps_through_a_busy_room_is_counted_without_a_read() {
     }
     assert!(!reads_since_last_asked(&world).contains(&"Query.CountUnread"));
 }
-
-#[tokio::test(start_paused = true)]
-async fn a_sender_is_loaded_ahead_of_a_crowd_and_devices_that_hang_up_are_not_loaded_at_all() {
-    let world = World::new();
-    let (crowd, cold) = (stragglers(&world, 2000).await, world.worker());
-    let sender = AccessToken::parse(&world.log_in("ann", "PHONE")).unwrap();
-    // Batches are at their smallest when they take this long.
-    world.lock().delays_ms = vec![400; 5000];
-    let returning = tokio::task::unconstrained(join_all(crowd.iter().map(|(_, it)| it.ask(&cold))));
-    let write = async {
-        sleep(Duration::from_millis(500)).await;
-        let began = Instant::now();
-        cold.authenticate(sender).await.unwrap();
-        assert!(began.elapsed() < Duration::from_secs(2), "{:?}", began.elapsed());
-    };
-    tokio::select! {
-        _ = returning => panic!("the crowd takes longer"),
-        () = write => {}
-    }
-    sleep(Duration::from_secs(3)).await;
-    reads_since_last_asked(&world);
-    sleep(Duration::from_secs(3)).await;
-    let is_load = |read: &&str| matches!(*read, "Query.LoadAccounts" | "Query.RoomsOf");
-    assert!(!reads_since_last_asked(&world).iter().any(is_load));
-}
