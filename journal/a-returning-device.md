@@ -10,7 +10,7 @@ for its totals and two for positions. Its unread counts took two more, or by the
 | A map in memory from room to last commit, and marks keyed by user | On paper. A cold store must fill the map by reading every room, marks need a migration, and unread threads cost what they did |
 | No read of a room that the worker knows to be untouched since the token | On paper. It would know neither totals nor last changes, so a second device with an older token would read every room |
 | Count on demand only | On paper. A message in a room of 200,000 would wait for as many counts |
-| **Count the rooms that changed since the token, and those over 300 members. The rest later, or on demand** | Built. One point read a room is left |
+| **Count the rooms that changed since the token, and those over 300 members (since [100](waiting-out-a-crowd.md)). The rest later, or on demand** | Built. One point read a room is left |
 | Also count those that changed in the last 30 s | Built and taken out, untimed. They are the dearest, and the device waits for them |
 | **Each replica remembers 8,192 runs of positions** | Built. It will do less for memberships that are spread over years |
 | **A bucket of touched rooms names its newest room** | Built. By arithmetic, a load of one second at the peak took 7% of quiet rooms for changed, and now takes 1% |

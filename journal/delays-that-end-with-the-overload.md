@@ -1,5 +1,7 @@
 # Delays that end with the overload
 
+[Patient gates](waiting-out-a-crowd.md) have replaced the cap. The rule for a young overload stands.
+
 **Problem.** [A refusal gets the next free time](shedding-overload.md), four times the node's pace after the last. While a node is stalled or busy with
 returning devices, that pace is slow, so about 120 refusals reached 30 s. When 3 of 10 workers died and returned, messages took up to 57 s.
 
