@@ -122,7 +122,7 @@ mod ring {
 
     thread_local! {
         /// `None` before Linux 5.18, and in most containers.
-        static RING: Cell<Option<IoUring>> =
+        pub static RING: Cell<Option<IoUring>> =
             Cell::new(IoUring::builder().setup_submit_all().build(MOST_RESPONSES as u32).ok());
     }
 
@@ -140,6 +140,8 @@ mod ring {
         let mut left = batch.responses.len();
         while left > 0 {
             if ring.submit_and_wait(left).is_err_and(|error| error.kind() != Interrupted) {
+                let untaken = batch.responses.iter_mut().rev().take(ring.submission().len());
+                untaken.for_each(|response| response.sent = Some(0));
                 std::mem::forget(std::mem::take(&mut batch.bytes));
                 return true;
             }
@@ -209,5 +211,21 @@ mod tests {
         assert_eq!(arrivals(), ["x", "x", ""]);
         drop((second, third));
         assert_eq!(arrivals(), ["", "", "x"]);
+    }
+
+    #[cfg(target_os = "linux")]
+    #[test]
+    fn a_batch_that_the_kernel_refuses_is_left_to_its_tasks() {
+        let refusing = io_uring::IoUring::builder().setup_r_disabled().build(2).ok();
+        let first = usize::from(refusing.is_none());
+        ring::RING.set(refusing);
+        let (sockets, clients) = pairs(2);
+        for sent in [first, 1] {
+            let join = |nth: usize| join(sockets[nth].as_fd(), |out| out.extend_from_slice(b"x"));
+            for (ticket, client) in [0, 1].map(join).into_iter().zip(&clients) {
+                assert_eq!(ticket.send().unwrap(), (sent, 1));
+                assert_eq!(received(client).len(), sent);
+            }
+        }
     }
 }

@@ -293,7 +293,8 @@ mod tests {
     use tokio::{
         io::{AsyncReadExt, AsyncWriteExt},
         net::{TcpListener, TcpStream},
-        task::yield_now,
+        task::{JoinSet, yield_now},
+        time::Instant,
     };
 
     use super::*;
@@ -365,5 +366,60 @@ mod tests {
             assert_eq!(socket.unread(), [byte]);
             socket.consume(1);
         }
+    }
+
+    /// Answers each request, a client's number and a length, with that many copies of the number.
+    async fn answer_as_if_busy(mut socket: Socket, pickup: Arc<Pickup>) -> io::Result<()> {
+        loop {
+            socket.leave_to(Some(&pickup))?;
+            while socket.unread().len() < 2 {
+                poll_fn(|cx| socket.poll_receive(cx)).await?;
+            }
+            let response = copies(socket.unread()[0], socket.unread()[1]);
+            socket.consume(2);
+            if let Sent::Only(bytes) = socket.send_in_batch(&response).await? {
+                socket.send_after(&response, bytes).await?;
+            }
+        }
+    }
+
+    fn copies(byte: u8, hundreds: u8) -> Response {
+        Response::ok(plain(vec![byte; 100 * usize::from(hundreds)].into()), false)
+    }
+
+    /// In turn, a connection reads all its answers, hangs up early, or has its task cancelled.
+    async fn come_and_go(number: u8, pickup: Arc<Pickup>) {
+        let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
+        let lengths = [1, 80, 3, 81, 79, 200, 0, 80, 80, 2].repeat(4);
+        let requests = Vec::from_iter(lengths.iter().flat_map(|length| [number, *length]));
+        let mut answers = BytesMut::new();
+        for response in lengths.iter().map(|length| copies(number, *length)) {
+            let rest = response.encode(&mut answers);
+            answers.extend_from_slice(&rest.concat());
+        }
+        for round in 0..9 {
+            let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            let socket = Socket::new(listener.accept().await.unwrap().0).unwrap();
+            // So that it often takes a part of a response, or none.
+            SockRef::from(&socket.stream).set_send_buffer_size(4096).unwrap();
+            let serving = tokio::spawn(answer_as_if_busy(socket, pickup.clone()));
+            client.write_all(&requests).await.unwrap();
+            let mut received = vec![0; if round % 3 == 0 { answers.len() } else { 100 * round }];
+            client.read_exact(&mut received).await.unwrap();
+            if round % 3 != 1 {
+                serving.abort();
+                client.read_to_end(&mut received).await.unwrap();
+            }
+            assert!(answers.starts_with(&received), "client {number}, round {round}");
+        }
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn on_a_busy_worker_each_client_gets_its_own_answers_in_order_while_others_come_and_go() {
+        let pickup = Pickup::new().unwrap();
+        let (picking, next) = (pickup.clone(), || Some(Instant::now() + Duration::from_millis(1)));
+        tokio::spawn(async move { picking.run(next).await });
+        let clients = (0..50).map(|number| come_and_go(number, pickup.clone()));
+        JoinSet::from_iter(clients).join_all().await;
     }
 }
