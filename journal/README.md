@@ -159,6 +159,7 @@ became of each decision.
 | [Bounding what one account can cost](bounding-one-account.md) | A quota, streamed contents and thinned memberships | Stands |
 | [One background runner](one-background-runner.md) | Pushers, errands and the sender share one runner | Stands |
 | [A queue for each bridge](a-queue-for-each-bridge.md) | Each commit queues a pointer for each bridge that wants it | Stands |
+| [Sign-on without state](sign-on-without-state.md) | Tokens, clients and pages are sealed, so a refresh changes no session | Stands |
 
 ## Testing
 

@@ -46,3 +46,7 @@ So the peak is carried, which it was not before, and the median is where it must
 
 The period grew, which cost 8 ms and saved nothing, and the dealer chased spells that end by themselves. The trial is kept as the commit "Have a worker report how
 busy its cores are", and was taken back. These hosts stole half as much from the workers as the second run's, so that run's worst case was not met again.
+
+## All of it on 120
+
+**The question** is what the whole feed, 30 stores and a tree of relays add to a quarter's figures, with a guided build that sends each burst in one system call.
