@@ -118,6 +118,8 @@ became of each decision.
 | [Parameters without effect](parameters-without-effect.md) | What the spec asks of each, and why `state.limit` is ignored | Stands |
 | [A short way to answer](a-short-way-to-answer.md) | A device that keeps up is answered from what is already rendered | Stands |
 | [One thread for a short burst](one-thread-for-a-short-burst.md) | Other threads are woken only for over 4 ms of work | Stands |
+| [Picking up requests, and sending in batches](pickups-and-batches.md) | A busy worker reads requests twice a beat, and sends a burst with one call | Stands |
+| [What a returning device costs](a-returning-device.md) | A returning device's quiet rooms are counted later | Stands |
 
 ## Rooms and federation
 
