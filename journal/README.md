@@ -143,6 +143,7 @@ became of each decision.
 | [An event that waits for its key is a hidden node](events-that-wait-for-a-key-are-nodes.md) | It has no effect, and its descendants are judged again when the key comes | Stands |
 | [Asking for missed events without end](asking-for-missed-events.md) | An old errand sleeps but for an hour a day | Stands |
 | [Old room versions](old-room-versions.md) | Events stay canonical text, and the first event under an id stays | Stands |
+| [Thousands of servers in one room](thousands-of-servers.md) | Shared catch-up reads, and a pace that follows the number of busy servers | Stands |
 
 ## Limits, media and push
 
@@ -162,6 +163,8 @@ became of each decision.
 | [One background runner](one-background-runner.md) | Pushers, errands and the sender share one runner | Stands |
 | [A queue for each bridge](a-queue-for-each-bridge.md) | Each commit queues a pointer for each bridge that wants it | Stands |
 | [Sign-on without state](sign-on-without-state.md) | Tokens, clients and pages are sealed, so a refresh changes no session | Stands |
+| [Waiting out a crowd](waiting-out-a-crowd.md) | Gates are patient while devices return | Stands |
+| [A delayed event is claimed before it is sent](a-delayed-event-is-claimed.md) | A delayed event is sent once | Stands |
 
 ## Testing
 
