@@ -292,7 +292,7 @@ mod tests {
     use futures::poll;
     use tokio::{
         io::{AsyncReadExt, AsyncWriteExt},
-        net::{TcpListener, TcpStream},
+        net::{TcpListener, TcpSocket, TcpStream},
         task::{JoinSet, yield_now},
         time::Instant,
     };
@@ -398,9 +398,11 @@ mod tests {
             answers.extend_from_slice(&rest.concat());
         }
         for round in 0..9 {
-            let mut client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
+            // With both buffers small, the kernel often takes a part of a response, or none.
+            let client = TcpSocket::new_v4().unwrap();
+            client.set_recv_buffer_size(4096).unwrap();
+            let mut client = client.connect(listener.local_addr().unwrap()).await.unwrap();
             let socket = Socket::new(listener.accept().await.unwrap().0).unwrap();
-            // So that it often takes a part of a response, or none.
             SockRef::from(&socket.stream).set_send_buffer_size(4096).unwrap();
             let serving = tokio::spawn(answer_as_if_busy(socket, pickup.clone()));
             client.write_all(&requests).await.unwrap();
