@@ -18,7 +18,6 @@ mod for_writes;
 mod licence;
 mod load;
 mod offload;
-mod prefetch;
 mod published;
 mod rollbacks;
 mod shared;
@@ -26,8 +25,7 @@ mod worker;
 
 pub use answer::poll::SyncParams;
 pub use backend::{Backend, BorrowRoster, Live, Wants};
-pub use cache::account::IfLocked;
+pub use cache::{account::IfLocked, prefetch::prefetch};
 pub use halyard_answer::{Body, Dialect, sliding::Request as SlidingRequest};
-pub use prefetch::prefetch;
 pub use shared::Config;
 pub use worker::{Device, Worker};

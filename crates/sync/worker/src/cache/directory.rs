@@ -13,10 +13,10 @@ use ruma::{RoomId, UserId};
 use rustc_hash::FxHashMap;
 
 use super::{
-    aging::Aging, counting::Counted, recent::Recent, room::Room, rosters::Rosters, typing::Typists,
-    user::User, writers::Writers,
+    aging::Aging, counting::Counted, prefetch::prefetch, recent::Recent, room::Room,
+    rosters::Rosters, typing::Typists, user::User, writers::Writers,
 };
-use crate::{Wants, prefetch};
+use crate::Wants;
 
 /// At 20,000 rooms' records a second, a load of a second takes one room in a hundred for touched.
 const TOUCH_BUCKETS: usize = 1 << 17;

@@ -13,6 +13,7 @@ pub mod memo;
 pub mod misses;
 pub mod past;
 pub mod pending;
+pub mod prefetch;
 pub mod recent;
 pub mod room;
 pub mod rosters;
