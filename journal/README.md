@@ -204,6 +204,7 @@ These hold measurements and findings, for the builds that they name. [Performanc
 | [The figures of 0.1.0](figures-of-0.1.0.md) | Every measurement behind that release |
 | [Ten minutes of the peak](ten-minutes-of-the-peak.md) | A sixth of Tern on one machine, in three runs from before [the schedule](one-schedule.md) |
 | [Tern on machines, without the fence](tern-on-machines-again.md) | What bounds Tern on one-core machines now | Stands |
+| [A profile-guided build](a-guided-build.md) | The package is built twice, and trained on a workload of its own | Stands |
 
 ## Bugs
 

@@ -3,7 +3,7 @@
 **Goal.** The peak of `tern.toml` for ten minutes on 120 one-core machines, at a p99 of 100 ms.
 
 **Result: missed twice over.** 120 machines hold half the peak at 200 ms, and 240 hold all of it at 241 ms.
-[Performance](../docs/performance.md#many-machines) has those runs. This page has the way there, and what bounds them.
+This page has the way there, what bounds them, and [those runs](#the-long-runs).
 
 ## Step by step
 
@@ -70,3 +70,43 @@ rows judge it too. None of these misses is traced.
 
 Nine of some 480 vanished within 75 minutes. The cluster rode out a relay and a worker within the two long runs, with Prompt kept. `fleet` at first gave up instead, and the
 simulator waited for ever on a worker that closed no connection. Both now go on. A simulator's machine still ends a play.
+
+## The long runs
+
+These are single runs of [`fleet`](../docs/fleet.md) on AMD EPYC virtual machines of one core and 4 GiB, with an ordinary release build and fsync on.
+Traffic goes through a tunnel on the same core, and such machines vary by a factor of two. A bare long poll saturated them at 14,600
+responses a second, and a worker at about 3,100. Each worker's clients come from one or two machines, as they do behind load balancers.
+
+| Machines: log, relay, store, sync | 120: 3, 10, 34, 73 | | | 240: 5, 20, 62, 153 |
+|---|---|---|---|---|
+| Share of the peak | 0.25 | **0.5** | 0.6 | **1** |
+| Held for | 40 s | 10 min | 30 s | 10 min |
+| Writes/s | 4,900 | 11,600 | 14,000 | 22,500 † |
+| Deliveries/s | 90,000 | 196,000 | 231,000 | 368,000 † |
+| Rooms of 140 to 300: p50, p99, ms | 78, 132 | 87, 200 | 94, 545 | 112, 241 |
+| Forked rooms: p99, ms | 153 | 181 | 2,671 | 266 |
+| Rooms of over 300: p99, ms | 148 | 229 | 619 | 239 |
+| Busy cores, with Halyard's own in brackets: log | 0.6 (0.3) | 0.6 (0.3) | 0.6 (0.3) | 1.1 (0.5) |
+| relay | 2.3 (0.8) | 2.9 (1.1) | 3.3 (1.2) | 8.1 (2.9) |
+| store | 14 (6.9) | 16 (8.4) | 19 (9.6) | 33 (16) |
+| sync | 24 (10) | 37 (17) | 43 (19) | 77 (35) |
+
+- No promise was broken in these columns. A worker's machine vanished during the first ten-minute run and a relay's during the second, and both are in the figures.
+- At 0.7 the 120 saturate: they take 14,900 writes a second, refuse the rest, and broke Prompt twice. That run passed the closing comparison of all devices.
+- The worst simulator was 15 to 20 ms late at p99 in the ten-minute runs.
+
+† From 62 of 64 simulators. The other two's machines vanished, and the run did not reach its closing comparison.
+
+The same run on 240 machines went on to these trials, at the peak.
+
+| Trial | Goal | Measured | Prompt |
+|---|---|---|---|
+| One write wakes 200,000 polls | 1 s | 0.66 s | Kept |
+| 500 tips against one, for a delivery | 1.1× | 1.01× | Kept |
+| A merge deletes 20,000 members: the last response begins | 2 s | 3.3 s, and other rooms' p99 is 1.7 s | **Broken** |
+| The log's leader, a store or a relay dies: the slowest write | 1 s | 1.1, 2.7 and 16 s, with waits after a 429 | Kept |
+| A tenth of the workers die: the last device polls again | 2 s | 5.7 s | **Broken** |
+| Everything restarts | 60 s | 105 s, and one device had no answer for 180 s | **Broken** |
+
+The trials have not been run on such machines again. [On one machine](bugs/cluster/stalls-on-240-machines.md), 240 nodes kept Prompt through all of them, with a
+hundredth of the devices and a two-hundredth of the writes.

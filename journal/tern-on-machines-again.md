@@ -50,3 +50,22 @@ busy its cores are", and was taken back. These hosts stole half as much from the
 ## All of it on 120
 
 **The question** is what the whole feed, 30 stores and a tree of relays add to a quarter's figures, with a guided build that sends each burst in one system call.
+
+One run, with 3 log nodes, 10 relays, 30 stores and 77 workers, and 64 simulators on 32 machines of four cores. The build had no patient gates yet. **It failed.**
+
+| | p50, p99, ms | Our cores | Prompt broke |
+|---|---|---|---|
+| Half the peak, for 30 s | 48, 132 | 17 | |
+| Three quarters, for 30 s | 49, 115 | 21 | |
+| The peak's first minute: 374,000 deliveries a second | 56, 311 | 25 | |
+| Its second | 58, 1,688 | 26 | 18 times |
+| The trials up to the restart | 135 to 224, and 13 to 53 s | 33 to 36 | 606 times |
+| The restart | Only 19,000 deliveries a second, for 68 s | 31 | 3 times |
+
+Six simulators then gave up on writes whose connections had been closing for 180 s, so there was no closing comparison. No other promise had broken by then.
+
+- In the peak's first minute the workers' machines were 53% busy, the stores' 52 and the relays' 40. A response took 50 µs and a commit 419, where the
+  quarter's plain build took 60 and 565. Several changes share that gain.
+- Just before the merge, a few workers lost their polls, and the cluster never settled again. Health checks rose from 640 a second to 18,000, and cold loads to 4,000.
+  Workers and stores stayed near 80% busy.
+- After the restart the workers were full, with 75,000 refusals a second for 12,000 answers.
