@@ -187,6 +187,7 @@ became of each decision.
 | [What no server can avoid](what-no-server-can-avoid.md) | Which faults are limits of Matrix or of backups, and why | Stands |
 | [CI side by side](ci-side-by-side.md) | Stages and tests run in parallel, weighted by the cores that they need | Stands |
 | [A lived-in workload, zones, and simulators that fail](a-lived-in-workload.md) | Three million rooms, zones that are cut off, and simulators that are late or lost | Stands |
+| [An independent check of 0.4.0](an-independent-check.md) | Records of clients under faults, judged against each promise | Stands |
 
 ## Records
 
