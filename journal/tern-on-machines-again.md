@@ -69,3 +69,22 @@ Six simulators then gave up on writes whose connections had been closing for 180
 - Just before the merge, a few workers lost their polls, and the cluster never settled again. Health checks rose from 640 a second to 18,000, and cold loads to 4,000.
   Workers and stores stayed near 80% busy.
 - After the restart the workers were full, with 75,000 refusals a second for 12,000 answers.
+
+### Why it fell over
+
+This is from the run's files and from reading the code. It recorded neither open files nor which workers the simulators took for down, so the links are inferred.
+
+**The trigger was a simulator's machine,** of whose four cores the host stole 3.1 at 171 s. Its two workers were healthy, and their clients had stopped asking.
+
+| Loop | Whose | Seen | What should end it |
+|---|---|---|---|
+| Any broken connection makes a simulator check all 77 workers, and each failed check cuts its polls again. HAProxy cuts once | The simulator's | 18,000 checks a second | Cut once, and doubt all workers only after one is marked down |
+| A front's failure is blamed on the worker, and the retry takes the same front | The simulator's | The one write of 180 s that names its user passed through the starved machine | Try the same worker directly, and bound a front's files |
+| After a restart, shards stay at home for only 10 s from the first healthy worker | The shipped HAProxy script's, and the simulator's | 24 workers were not ready by then. Account loads rose from 21,000 a second to 158,000 | Stay until nine workers in ten are up, for a minute at most |
+| A 503 is held for a second though its client has gone, and a full listener refuses `/health` too | The worker's | 1.8 million refused connections | Notice hang-ups, and answer `/health` when full |
+| A load goes on though its client has gone, ahead of the rosters that readiness needs | The worker's | 3.74 million cached users for 600,000 devices | Rosters first; bound loads, and drop abandoned ones |
+| A visitor is followed for five minutes, and their whole shard is read ahead | The worker's | The median worker had users of 406 shards, and was dealt 53 | Forget visitors soon, and read ahead only dealt shards |
+| The dealer relieves workers during a restart, and a new leader has a fresh budget | The log's | About a third of the loads before the restart | Neither |
+
+Writes of 5 s at the calm peak were one slow store's. It refused some 500 commands twice, kept the lead for 70 s, and got it back 10 s after handing over,
+since a leader is not judged by its commands' queue.
