@@ -11,8 +11,9 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use halyard_sim::kill;
 use halyard_sim::{Machine, Plan};
-use nix::sys::signal::{Signal, kill};
+use nix::sys::signal::Signal;
 use tokio::{
     process::Command,
     sync::{oneshot, watch},
