@@ -58,7 +58,12 @@ impl Bridge {
             if headers.get(AUTHORIZATION).is_none_or(|given| given != "Bearer from-server") {
                 return StatusCode::FORBIDDEN;
             }
+            // Read first: whoever sees the record may at once set the manner for the next one.
+            let accepts = *manners.borrow() == Manner::Accepts;
             record.send_modify(|all| all.push(Attempt { id, body, at: Instant::now() }));
+            if accepts {
+                return StatusCode::OK;
+            }
             match manners.clone().wait_for(|it| *it != Manner::Hangs).await.as_deref() {
                 Ok(Manner::Accepts) => StatusCode::OK,
                 _ => StatusCode::INTERNAL_SERVER_ERROR,
