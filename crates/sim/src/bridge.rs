@@ -25,7 +25,7 @@ const LARGEST_BODY: usize = 1 << 20;
 pub enum Manner {
     Accepts,
     Fails,
-    /// Until it is given another manner.
+    /// Until it is given another manner. A repeat of the one that it took last is answered at once.
     Hangs,
 }
 
@@ -54,20 +54,25 @@ impl Bridge {
         let (manner, attempts) =
             (watch::Sender::new(Manner::Accepts), watch::Sender::<Vec<_>>::default());
         let (manners, record) = (manner.subscribe(), attempts.clone());
-        let take = async move |Path(id), headers: HeaderMap, body| {
+        let taken = watch::Sender::new(String::new());
+        let take = async move |Path(id): Path<String>, headers: HeaderMap, body| {
             if headers.get(AUTHORIZATION).is_none_or(|given| given != "Bearer from-server") {
                 return StatusCode::FORBIDDEN;
             }
             // Read first: whoever sees the record may at once set the manner for the next one.
-            let accepts = *manners.borrow() == Manner::Accepts;
-            record.send_modify(|all| all.push(Attempt { id, body, at: Instant::now() }));
-            if accepts {
-                return StatusCode::OK;
+            let mut manner = *manners.borrow();
+            record
+                .send_modify(|all| all.push(Attempt { id: id.clone(), body, at: Instant::now() }));
+            if manner == Manner::Hangs && *taken.borrow() != id {
+                let mut manners = manners.clone();
+                let next = manners.wait_for(|it| *it != Manner::Hangs).await;
+                manner = next.map_or(Manner::Fails, |it| *it);
             }
-            match manners.clone().wait_for(|it| *it != Manner::Hangs).await.as_deref() {
-                Ok(Manner::Accepts) => StatusCode::OK,
-                _ => StatusCode::INTERNAL_SERVER_ERROR,
+            if manner == Manner::Fails {
+                return StatusCode::INTERNAL_SERVER_ERROR;
             }
+            taken.send_replace(id);
+            StatusCode::OK
         };
         let (ask, questions) = mpsc::unbounded_channel();
         let pass_on = async move |uri: Uri| {
