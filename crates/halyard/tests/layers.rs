@@ -28,6 +28,15 @@ fn nothing_that_serves_clients_can_reach_the_graph_or_the_resolver() {
 }
 
 #[test]
+fn what_reaches_other_servers_lies_below_the_endpoints() {
+    let reachable = dependencies_of("halyard-sender");
+    assert!(reachable.contains(&"halyard-peers".into()));
+    assert!(reachable.contains(&"halyard-identity".into()));
+    // Every crate with endpoints is built on this one.
+    assert!(!reachable.contains(&"halyard-http".into()));
+}
+
+#[test]
 fn the_simulator_shares_no_code_with_the_server() {
     let reachable = dependencies_of("halyard-sim");
     assert!(reachable.contains(&"ruma-state-res".into()));
@@ -64,7 +73,7 @@ fn imports_in_the_worker_go_one_way() {
 
 #[test]
 fn the_modules_of_federation_import_each_other_in_no_circle() {
-    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("../federation/api/src");
+    let source = Path::new(env!("CARGO_MANIFEST_DIR")).join("../api/federation/src");
     let entries = |folder: &Path| fs::read_dir(folder).unwrap().map(|entry| entry.unwrap().path());
     let mut imports = BTreeMap::<String, BTreeSet<String>>::new();
     for path in entries(&source) {

@@ -24,4 +24,4 @@ earlier event leads back to nothing, and returns as across any gap.
 ## Test
 
 `an_omitted_member_returns_although_the_history_before_our_join_was_waiting` and the two tests with `that_crossed_our` in `crates/store/rooms/tests/rooms/waiting.rs`, and
-`what_waits_is_traced_no_further_back_than_our_join` in `crates/federation/api/src/branch/tests.rs`.
+`what_waits_is_traced_no_further_back_than_our_join` in `crates/api/federation/src/branch/tests.rs`.

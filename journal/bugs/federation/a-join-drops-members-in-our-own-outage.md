@@ -18,4 +18,4 @@ partitions that hold its signers' keys, unless the node has those keys in memory
 
 ## Test
 
-`a_join_does_without_no_key_that_only_our_own_store_failed_to_give` in `crates/federation/api/src/join_state.rs`.
+`a_join_does_without_no_key_that_only_our_own_store_failed_to_give` in `crates/api/federation/src/join_state.rs`.
