@@ -32,7 +32,7 @@ fn what_reaches_other_servers_lies_below_the_endpoints() {
     let reachable = dependencies_of("halyard-sender");
     assert!(reachable.contains(&"halyard-peers".into()));
     assert!(reachable.contains(&"halyard-identity".into()));
-    // Every crate with endpoints is built on this one.
+    // Matrix's endpoints are built on this crate.
     assert!(!reachable.contains(&"halyard-http".into()));
 }
 
