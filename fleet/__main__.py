@@ -48,6 +48,13 @@ def parse() -> argparse.Namespace:
     planning.add_argument("--devices", type=int, help="in place of the workload's, before --scale")
     planning.add_argument("--age", type=int, metavar="SECONDS", help="in place of its `age_s`")
     planning.add_argument(
+        "--rooms",
+        type=prepare.share,
+        default=1.0,
+        metavar="SHARE",
+        help="of the `connected` rooms, which keep all their traffic",
+    )
+    planning.add_argument(
         "--slow",
         type=prepare.slowing,
         action="append",
@@ -60,7 +67,7 @@ def parse() -> argparse.Namespace:
         "--zone-trials",
         type=zones.trials,
         default=[],
-        metavar="kill,cut,pause",
+        metavar=",".join(zones.TRIALS),
         help="at the end, do each of these to the next zone",
     )
     planning.add_argument("--away-s", type=int, default=30, help="how long such a zone is away")
@@ -96,6 +103,7 @@ def parse() -> argparse.Namespace:
     command.add_argument("--folder", type=Path, default=Path(sys.argv[0]).parent)
     command.add_argument("--data", type=Path, required=True, help="keeps the world between plays")
     command.add_argument("--out", type=Path, required=True, help="gets what `merge` needs")
+    command.add_argument("--rejoin", action="store_true", help="the run, after a loss of power")
     command.set_defaults(do=play.play)
 
     command = commands.add_parser("stop", help="end the play on this machine, and so on all")
@@ -106,7 +114,10 @@ def parse() -> argparse.Namespace:
     command.add_argument("outputs", type=Path, nargs="+", help="hold the machines' --out folders")
     command.add_argument("--report", type=Path, required=True, help="the folder to write")
     command.set_defaults(do=merge.merge)
-    return parser.parse_args()
+    args = parser.parse_args()
+    if args.do in (over_ssh.run, local.run) and "power" in args.zone_trials:
+        parser.error("only you can cut the power, so that trial needs `prepare` and `play`")
+    return args
 
 
 if __name__ == "__main__":

@@ -43,6 +43,7 @@ class Progress:
     failure: str | None = None
     busy: float = 0.0
     starts_in_s: float | None = None
+    life: int = 0  # How often it has rejoined this run.
 
 
 def say(text: str) -> None:
@@ -50,10 +51,12 @@ def say(text: str) -> None:
 
 
 class Meeting:
-    def __init__(self, layout: Layout, machine: Machine, has_world: bool) -> None:
-        self.own, self.all = Progress(has_world=has_world), Progress()
+    def __init__(self, layout: Layout, machine: Machine, own: Progress) -> None:
+        self.own, self.all = own, Progress()
         self.start: float | None = None  # Of the run, by time.monotonic().
-        self.lost: list[Machine] = []  # Only the conductor knows them.
+        # Only the conductor knows these: when each lost machine was last heard, and who rejoined.
+        self.lost: dict[str, float] = {}
+        self.absences: list[str] = []
         self._layout, self._machine = layout, machine
         self._interval_s = max(len(layout.machines) / REPORTS_PER_S, SHORTEST_INTERVAL_S)
         self._heard_at = time.monotonic()
@@ -107,7 +110,8 @@ class Tally:
 
     def __init__(self, meeting: Meeting, layout: Layout) -> None:
         self._meeting, self._layout = meeting, layout
-        self._each = {machine.name: Progress() for machine in layout.machines}
+        self._machines = {machine.name: machine for machine in layout.machines}
+        self._each = {name: Progress() for name in self._machines}
         self._heard_at = dict.fromkeys(self._each, time.monotonic())
         self._failure: str | None = None
         self._socket = socket.socket(type=socket.SOCK_DGRAM)
@@ -123,13 +127,22 @@ class Tally:
                 message, sender = self._socket.recvfrom(4096)
                 name, fields = json.loads(message)
                 if name in self._each:
-                    if all(lost.name != name for lost in self._meeting.lost):
-                        self._each[name] = Progress(**fields)
-                        self._failure = self._failure or self._each[name].failure
-                    self._heard_at[name] = time.monotonic()
+                    self._hear(self._machines[name], Progress(**fields))
                     self._socket.sendto(json.dumps(asdict(self._of_all())).encode(), sender)
             except (OSError, ValueError, TypeError):
                 continue
+
+    def _hear(self, machine: Machine, progress: Progress) -> None:
+        meeting, now = self._meeting, time.monotonic()
+        if meeting.start and progress.life > self._each[machine.name].life:
+            meeting.lost.pop(machine.name, None)
+            if not machine.nth:
+                left, back = self._heard_at[machine.name] - meeting.start, now - meeting.start
+                meeting.absences.append(f"{machine.host} was away from {left:.0f} to {back:.0f} s")
+        if machine.name not in meeting.lost:
+            self._each[machine.name] = progress
+            self._failure = self._failure or progress.failure
+        self._heard_at[machine.name] = now
 
     def _of_all(self) -> Progress:
         start, everyone = self._meeting.start, list(self._each.values())
@@ -153,7 +166,7 @@ class Tally:
                 if silence > LOST_AFTER_S:
                     say(f"{machine.name} ({machine.host}) is lost, {silence:.0f} s ago")
                     progress.stage, progress.busy = Stage.GONE, 0
-                    self._meeting.lost.append(machine)
+                    self._meeting.lost[machine.name] = self._heard_at[machine.name]
             elif silence > SILENCE_S:
                 self._failure = self._failure or f"nothing is heard from {machine.host}"
 

@@ -5,8 +5,10 @@ import json
 import lzma
 import subprocess
 import tempfile
+import zlib
 from argparse import Namespace
 from collections import defaultdict
+from contextlib import suppress
 from dataclasses import dataclass
 from itertools import pairwise
 from pathlib import Path
@@ -33,15 +35,17 @@ COLUMNS = {
 
 @dataclass
 class Record:
-    """What one machine noted."""
+    """What one machine noted in one life."""
 
     summary: dict[str, Any]
     samples: list[dict[str, Any]]
 
     @staticmethod
     def read(folder: Path) -> "Record":
-        with gzip.open(folder / SAMPLES, "rt") as lines:
-            samples = [json.loads(line) for line in lines]
+        samples: list[dict[str, Any]] = []
+        # A loss of power leaves the file without its end.
+        with gzip.open(folder / SAMPLES, "rt") as lines, suppress(EOFError, zlib.error):
+            samples.extend(map(json.loads, lines))
         metrics: Figures = {}
         for sample in samples:
             if sample.get("metrics") is not None:
@@ -98,19 +102,20 @@ def merge(args: Namespace) -> int:
 
 def write_report(halyard: Path, outputs: list[Path], into: Path) -> dict[str, Any]:
     folders = {path.parent for output in outputs for path in output.rglob(SUMMARY)}
-    by_name = {}
+    by_life = {}
     for folder in sorted(folders):
         record = Record.read(folder)
-        if by_name.setdefault(record.summary["name"], (folder, record))[1] != record:
+        life = record.summary["name"], record.summary.get("life")
+        if by_life.setdefault(life, (folder, record))[1] != record:
             raise FleetError(f"there are different outputs of {record.summary['name']}")
-    if not by_name:
+    if not by_life:
         raise FleetError("those folders hold no machine's output")
-    records = [record for _, record in by_name.values()]
+    records = [record for _, record in by_life.values()]
     into.mkdir(parents=True, exist_ok=True)
-    text, report = merge_slices(halyard, into, [folder / RESULT for folder, _ in by_name.values()])
+    text, report = merge_slices(halyard, into, [folder / RESULT for folder, _ in by_life.values()])
 
     notes = sorted({note for record in records for note in record.summary["notes"]})
-    if missing := records[0].summary["machines"] - len(records):
+    if missing := records[0].summary["machines"] - len({name for name, _ in by_life}):
         notes.append(f"the output of {missing} machines is missing")
     phases = [phase_of(records, *phase) for phase in records[0].summary["phases"]]
     steps = [phase_of(records, *step) for record in records for step in record.summary["steps"]]
@@ -141,6 +146,9 @@ def phase_of(records: list[Record], name: str, from_s: float, to_s: float) -> di
     roles: dict[str, Figures] = defaultdict(lambda: defaultdict(float))
     metrics: dict[str, Figures] = defaultdict(lambda: defaultdict(float))
     machines = {}
+    # Of each machine, the life that saw most of the phase.
+    by_length = sorted(records, key=lambda record: len(record.during(from_s, to_s)))
+    records = [*{record.summary["name"]: record for record in by_length}.values()]
     for record in sorted(records, key=lambda record: record.summary["role"]):
         role, usage = record.summary["role"], record.usage(from_s, to_s)
         machines[record.summary["name"]] = usage

@@ -33,7 +33,7 @@ class Node:
         self._process: subprocess.Popen[bytes] | None = None
         self._rivals: list[subprocess.Popen[bytes]] = []
         self._lock = threading.RLock()
-        self.log.write_bytes(b"")
+        self.log.touch()
 
     @property
     def pid(self) -> int | None:
@@ -85,6 +85,9 @@ class Node:
                 return answer.read().decode()
         except (OSError, HTTPException):
             return None
+
+    def is_healthy(self) -> bool:
+        return self.get("/health") is not None
 
     def suffer(self, fault: dict[str, Any]) -> bool:
         """Plays the fault, if it is for this node."""

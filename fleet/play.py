@@ -25,7 +25,7 @@ from pathlib import Path
 from typing import Any
 
 from layout import SERVER_NAME, SIMULATOR, FleetError, Layout, Machine, Port
-from meeting import Meeting, Stage, say
+from meeting import Meeting, Progress, Stage, say
 from node import Node
 from prepare import any_config
 from sampler import Sampler
@@ -46,6 +46,8 @@ def play(args: Namespace) -> int:
     if not machines:
         say(f"{args.host} has no part in this play")
         return 0
+    if args.rejoin and any(machine.has(SIMULATOR) for machine in machines):
+        raise FleetError("a simulator cannot rejoin a run")
     for folder in (args.data, args.out):
         folder.mkdir(parents=True, exist_ok=True)
     with (args.data / "play.pid").open("a+") as lock:
@@ -55,7 +57,7 @@ def play(args: Namespace) -> int:
             raise FleetError(f"a play is using {args.data}; `stop` ends it") from None
         lock.truncate(0)
         print(os.getpid(), file=lock, flush=True)
-        for name in (RESULT, SAMPLES, SUMMARY, LOG):
+        for name in () if args.rejoin else (RESULT, SAMPLES, SUMMARY, LOG):
             for stale in args.out.rglob(name):
                 stale.unlink()
         if len(machines) > 1:
@@ -72,7 +74,7 @@ def play_several(layout: Layout, machines: list[Machine], args: Namespace) -> in
         data, out = args.data / machine.name, args.out / machine.name
         out.mkdir(exist_ok=True)
         command = [sys.executable, *sys.argv, "--name", machine.name, "--data", data, "--out", out]
-        with (out / "play.log").open("w") as log:
+        with (out / "play.log").open("a" if args.rejoin else "w") as log:
             shown = None if machine == layout.conductor else log
             plays.append(subprocess.Popen(command, stdout=shown, stderr=shown))
     for number in ENDING_SIGNALS:
@@ -103,11 +105,14 @@ class Part:
         self.layout, self.machine = layout, machine
         self.halyard, self.folder = args.halyard.resolve(), args.folder.resolve()
         self.server = (args.server or args.halyard).resolve()
-        self.data, self.out = args.data.resolve(), args.out
+        life = max(len([*args.out.rglob(SAMPLES)]), 1) if args.rejoin else 0
+        self.data, self.out = args.data.resolve(), args.out / (f"life-{life}" if life else "")
+        self.out.mkdir(exist_ok=True)
         self.workload = tomllib.loads((self.folder / "workload.toml").read_text())
         self.world = self.data / f"world-{layout.world}"
         self.keeps_world = any(map(machine.has, ("log", "store", SIMULATOR)))
-        self.meeting = Meeting(layout, machine, self.world.exists() or not self.keeps_world)
+        has_world = self.world.exists() or not self.keeps_world
+        self.meeting = Meeting(layout, machine, Progress(has_world=has_world, life=life))
         self.cutter = Cutter(layout, machine)
         self.faults = sorted(
             [*self.workload.get("faults", []), *layout.faults], key=lambda fault: fault["at_s"]
@@ -120,17 +125,7 @@ class Part:
             signal.signal(number, lambda *_: self.meeting.fail("was stopped"))
         sampler = Sampler(self.out / SAMPLES, self.meeting, self.pid, self.scrape)
         try:
-            self.reach(Stage.PRESENT)
-            if not self.meeting.all.has_world:
-                self.make_world()
-            # Only now, so that the world is made on all the cores that the play may use.
-            for thread in threading.enumerate() if self.machine.cores else []:
-                os.sched_setaffinity(thread.native_id or 0, self.machine.cores)
-            self.begin("Starting on a copy of the world")
-            self.start_from_world()
-            self.reach(Stage.UP)
-            self.settle()
-            self.reach(Stage.SETTLED)
+            self.rejoin() if self.meeting.own.life else self.join()
             self.run()
             self.reach(Stage.PLAYED)
             self.begin("Done")
@@ -145,6 +140,21 @@ class Part:
             self.summarise()
             self.meeting.leave()
         say("Done")
+
+    def join(self) -> None:
+        self.reach(Stage.PRESENT)
+        if not self.meeting.all.has_world:
+            self.make_world()
+        self.pin()  # Only now, so that the world is made on all the cores that the play may use.
+        self.begin("Starting on a copy of the world")
+        self.start_from_world()
+        self.reach(Stage.UP)
+        self.settle()
+        self.reach(Stage.SETTLED)
+
+    def pin(self) -> None:
+        for thread in threading.enumerate() if self.machine.cores else []:
+            os.sched_setaffinity(thread.native_id or 0, self.machine.cores)
 
     def make_world(self) -> None:
         for old in [*self.data.glob("world-*"), self.data / "live"]:
@@ -175,6 +185,8 @@ class Part:
             self.meeting.check()
             self.tend()
             start = self.meeting.start
+            if start and not (self.out / SUMMARY).exists():
+                self.summarise()  # Without it, a machine that loses power leaves no figures.
             due = start + self.faults[0]["at_s"] if start and self.faults else math.inf
             time.sleep(min(max(due - time.monotonic(), 0), 0.1))
             if time.monotonic() >= due:
@@ -183,6 +195,8 @@ class Part:
     def strike(self, fault: dict[str, Any]) -> None:
         if fault.get("how") == "cut":
             self.cutter.cut(fault["zone"]) if fault["begins"] else self.cutter.heal()
+        elif fault.get("how") == "power" and self.machine == self.layout.conductor:
+            say(f"POWER {'OFF' if fault['begins'] else 'ON'} for zone {fault['zone']} now")
 
     def summarise(self) -> None:
         starts = self.workload.get("phases") or [{"name": "the run", "at_s": 0}]
@@ -190,16 +204,21 @@ class Part:
         start = self.meeting.start
         is_conductor = self.machine == self.layout.conductor
         began = [(step, at - start) for step, at in self.began] if start and is_conductor else []
+        lost = [
+            f"{name} WAS LOST" + (f" at {at - start:.0f} s" if start else "")
+            for name, at in self.meeting.lost.copy().items()
+        ]
         summary = {
             "name": self.machine.name,
             "host": self.machine.host,
             "role": self.machine.role,
+            "life": self.meeting.own.life,
             "cores": os.cpu_count(),
             "machines": len(self.layout.machines),
             "start": self.meeting.start,
             "phases": [[it["name"], it["at_s"], end] for it, end in zip(starts, ends, strict=True)],
             "steps": [[step, at, end] for (step, at), (_, end) in pairwise(began)],
-            "notes": self.notes + [f"{it.name} WAS LOST" for it in self.meeting.lost],
+            "notes": self.notes + self.meeting.absences + lost,
         }
         (self.out / SUMMARY).write_text(json.dumps(summary))
 
@@ -211,6 +230,7 @@ class Part:
     def populate(self) -> None: ...
     def stop(self) -> None: ...
     def start_from_world(self) -> None: ...
+    def rejoin(self) -> None: ...
     def run(self) -> None: ...
     def end(self) -> None: ...
 
@@ -220,6 +240,8 @@ class NodePart(Part):
         super().__init__(layout, machine, args)
         command = [self.server, "node", "--config", self.folder / "nodes" / f"{machine.name}.toml"]
         self.node = Node(layout, machine, command, self.data)
+        if not args.rejoin:
+            self.node.log.write_bytes(b"")
 
     def pid(self) -> int | None:
         return self.node.pid
@@ -239,6 +261,9 @@ class NodePart(Part):
             if self.node.suffer(fault) and fault.get("kill") != "all":
                 what = "killed" if "kill" in fault else "slowed"
                 self.notes.append(f"{self.machine.name} was {what} at {at_s:.1f} s")
+        elif fault["zone"] == self.machine.zone and fault["how"] == "power":
+            if not (fault["begins"] or self.meeting.own.life):
+                self.notes.append(f"{self.machine.host} KEPT ITS POWER")
         elif fault["zone"] == self.machine.zone:
             say(f"The zone {TRIALS[fault['how']] if fault['begins'] else 'returns'}")
             if fault["how"] == "pause":
@@ -249,7 +274,7 @@ class NodePart(Part):
     def start_empty(self) -> None:
         self.node.start()
         deadline = time.monotonic() + START_WAIT_S
-        self.wait_until(lambda: time.monotonic() > deadline or self.node.get("/health") is not None)
+        self.wait_until(lambda: time.monotonic() > deadline or self.node.is_healthy())
         if time.monotonic() > deadline:
             raise FleetError(f"the node is not healthy after {START_WAIT_S} s")
 
@@ -268,6 +293,22 @@ class NodePart(Part):
             # Or the copy would be written out during the run.
             subprocess.run(["sync", *self.node.data.rglob("*")], check=True)
         self.start_empty()
+
+    def rejoin(self) -> None:
+        """Starts on whatever its disk has kept. The run does not wait for it."""
+        meeting, faults, self.faults = self.meeting, self.faults, []
+        meeting.own.stage = Stage.PLAYED
+        self.wait_until(lambda: meeting.start)
+        start = meeting.start or 0
+        self.faults = [it for it in faults if start + it["at_s"] > time.monotonic()]
+        self.pin()
+        self.node.start()
+        self.wait_until(lambda: meeting.all.stage >= Stage.PLAYED or self.node.is_healthy())
+        if not self.node.is_healthy():
+            self.notes.append(f"{self.machine.name} WAS NOT HEALTHY after it rejoined")
+        elif self.keeps_world:
+            at_s = time.monotonic() - start
+            self.notes.append(f"{self.machine.name} voted again at {at_s:.0f} s")
 
     def end(self) -> None:
         if self.meeting.own.stage < Stage.PLAYED or self.meeting.all.stage < Stage.PLAYED:
@@ -304,7 +345,7 @@ class SlicePart(Part):
             )
             status = json.loads(told.stdout or "null") or {"nodes": [], "problems": [told.stderr]}
             # The world may have been made with more workers or relays.
-            planned = {it.name for it in self.layout.machines if it not in self.meeting.lost}
+            planned = {it.name for it in self.layout.machines} - self.meeting.lost.keys()
             for gone in {node["name"] for node in status["nodes"]} - planned:
                 subprocess.run([*admin, "remove", gone], check=False, capture_output=True)
             if status["problems"] and time.monotonic() > deadline:

@@ -43,6 +43,12 @@ def steps(text: str) -> list[tuple[float, float]]:
     return [(float(step[1]), float(step[2])) for step in found if step]
 
 
+def share(text: str) -> float:
+    if not 0 < float(text) <= 1:
+        raise ArgumentTypeError("expected more than 0, and 1 at most")
+    return float(text)
+
+
 def slowing(text: str) -> Table:
     found = re.fullmatch(rf"({'|'.join(NODE_ROLES)}):(1|0|0?\.\d+)@(\d+)(?:-(\d+))?", text)
     if not found:
@@ -70,6 +76,7 @@ def prepare(args: Namespace, has_proxies: bool = False) -> Layout:
         population["devices"] = args.devices
     if args.age is not None:
         workload["age_s"] = args.age
+    keep_rooms(workload, args.rooms)
     remotes = workload.setdefault("remotes", {})
     remotes["listen"] = layout.listener(layout.conductor, Port.REMOTES)
     partitions = args.partitions or max(len(layout.with_role("store")), 1)
@@ -117,6 +124,15 @@ def halyard(binary: Path, *words: str | Path) -> str:
     if done.returncode != 0:
         raise FleetError(done.stderr.strip())
     return done.stdout
+
+
+def keep_rooms(workload: Table, kept: float) -> None:
+    """Room `k` takes the size that room `k / kept` had, which keeps the spread of sizes."""
+    for group in workload.get("rooms", []):
+        if group.get("connected") and not group.get("fixed_count") and kept < 1:
+            group["count"] = math.ceil(group.get("count", 1) * kept)
+            members = round(group.get("members", 2) * kept ** group.get("skew", 0))
+            group["members"] = max(members, group.get("min_members", 2))
 
 
 def as_phases(loads: list[tuple[float, float]]) -> tuple[list[Table], float]:

@@ -70,7 +70,8 @@ class Sampler:
                     idle = (sample["idle_s"] - earlier["idle_s"]) / (sample["at"] - earlier["at"])
                     self._meeting.own.busy = max(1 - idle / (os.cpu_count() or 1), 0)
                     sample["metrics"], earlier = self._changed_metrics(), sample
-                print(json.dumps(sample), file=file)
+                # So that a loss of power takes only the last few.
+                print(json.dumps(sample), file=file, flush="metrics" in sample)
 
     def _sample(self) -> dict[str, Any]:
         resident = 0

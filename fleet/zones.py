@@ -1,4 +1,4 @@
-"""Trials in which a whole zone is killed, cut off or paused, and the cutting itself."""
+"""Trials in which a whole zone is away, and the cutting of its network."""
 
 import socket
 import subprocess
@@ -10,7 +10,8 @@ from layout import FleetError, Layout, Machine
 
 Table = dict[str, Any]
 
-TRIALS = {"kill": "is killed", "cut": "is cut off", "pause": "is paused"}
+# The power is cut from outside, when the conductor asks for it.
+TRIALS = {"kill": "is killed", "cut": "is cut off", "pause": "is paused", "power": "loses power"}
 # Into its phase, so that the requests that it catches are counted there.
 STRIKES_AFTER_S = 1
 # Of the routing table and of its rule.
@@ -33,6 +34,9 @@ def add_trials(workload: Table, layout: Layout, hows: list[str], away_s: int) ->
     for machine in layout.machines if "cut" in hows else []:
         if machine.is_loopback or len({it.zone for it in layout.on_host(machine.host)}) > 1:
             raise FleetError(f"{machine.host} cannot be cut off: it is loopback, or in two zones")
+    for machine in layout.machines if "power" in hows else []:
+        if len({it.zone for it in layout.on_host(machine.host)}) > 1:
+            raise FleetError(f"{machine.host} cannot lose power: not all of it is in one zone")
     phases = workload.setdefault("phases", [{"name": "the run", "at_s": 0}])
     load, faults = phases[-1].get("load", 1), []
     for nth, (how, zone) in enumerate(zip(hows, cycle(zones)), 1):
