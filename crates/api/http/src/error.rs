@@ -1,12 +1,12 @@
 //! Turns a failure into the response that Matrix clients expect.
 
-use std::time::Duration;
+use std::{future::pending, time::Duration};
 
 use axum::response::{IntoResponse, Response};
 use halyard_model::Error;
 use http::{StatusCode, header::RETRY_AFTER};
 use serde_json::{Value, json};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout_at};
 
 /// Some clients retry a 503 without pause, so none is sent sooner than this.
 const UNAVAILABLE_HOLD: Duration = Duration::from_secs(1);
@@ -36,6 +36,15 @@ pub struct Refusal {
 
 impl ApiError {
     pub async fn into_refusal(self, request_arrived: Instant) -> Refusal {
+        self.into_refusal_by(request_arrived, pending()).await
+    }
+
+    /// A 503 is held only until `hung_up`, or dead connections would fill the listener.
+    pub async fn into_refusal_by(
+        self,
+        request_arrived: Instant,
+        hung_up: impl Future<Output = ()>,
+    ) -> Refusal {
         let is_soft_logout = matches!(&self, Self::Standard(error) if error.is_soft_logout());
         let refusal = match self {
             Self::Detailed(status, body) => Refusal { status, retry_after_s: None, body },
@@ -66,7 +75,7 @@ impl ApiError {
             }
             Self::Standard(Error::Unavailable(cause)) => {
                 tracing::debug!(cause, "cannot answer yet");
-                tokio::time::sleep_until(request_arrived + UNAVAILABLE_HOLD).await;
+                _ = timeout_at(request_arrived + UNAVAILABLE_HOLD, hung_up).await;
                 let message = format!("The server cannot answer yet: {cause}");
                 let body = json!({ "errcode": "M_UNKNOWN", "error": message });
                 retry_later(StatusCode::SERVICE_UNAVAILABLE, 1, body)

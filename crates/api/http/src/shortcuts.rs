@@ -92,12 +92,13 @@ impl Call<'_> {
         mut self: Box<Self>,
         ctx: &Ctx,
         connection: Connection,
+        hung_up: impl Future<Output = ()>,
     ) -> Result<Bytes, Refusal> {
         let (arrived, shortcut) = (Instant::now(), self.shortcut);
         self.incoming.connection = Some(connection);
         let answer = match (shortcut.handle)(ctx.clone(), self.incoming).await {
             Ok(body) => Ok(body),
-            Err(error) => Err(Box::pin(error.into_refusal(arrived)).await),
+            Err(error) => Err(Box::pin(error.into_refusal_by(arrived, hung_up)).await),
         };
         shortcut.tally.count(answer.as_ref().map_or_else(|it| it.status, |_| StatusCode::OK));
         answer

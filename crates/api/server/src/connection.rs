@@ -117,7 +117,7 @@ async fn next_sync(
                 goes_on
             }
             Err(error) => {
-                let refusal = refusal(error, Instant::now()).await;
+                let refusal = refusal(error, Instant::now(), socket).await;
                 Box::pin(socket.refuse(refusal)).await?;
                 false
             }
@@ -181,7 +181,7 @@ async fn stream_or_refuse(
             Err(again) => error = again,
         }
     }
-    let refusal = refusal(error, arrived).await;
+    let refusal = refusal(error, arrived, socket).await;
     server.tally(request).count(refusal.status);
     Some(Response::refusal(refusal, server.closes_after(request)))
 }
@@ -208,7 +208,7 @@ async fn answer_frequent(
     socket: &mut Socket,
     call: Box<Call<'_>>,
 ) -> io::Result<bool> {
-    let answer = call.answer(&server.ctx, socket.connection()).await;
+    let answer = call.answer(&server.ctx, socket.connection(), socket.hung_up()).await;
     budget::release();
     let closes = server.drain.has_begun();
     let response = match answer {
@@ -264,9 +264,9 @@ async fn read_head<'a>(
     }
 }
 
-fn refusal(error: Error, arrived: Instant) -> impl Future<Output = Refusal> {
+fn refusal(error: Error, arrived: Instant, socket: &mut Socket) -> impl Future<Output = Refusal> {
     budget::release();
-    Box::pin(ApiError::from(error).into_refusal(arrived))
+    Box::pin(ApiError::from(error).into_refusal_by(arrived, socket.hung_up()))
 }
 
 async fn send_rest(

@@ -21,7 +21,8 @@ use nix::sys::{
 };
 use tokio::{
     net::{TcpListener, TcpSocket},
-    time::Instant,
+    sync::Semaphore,
+    time::{Instant, sleep, timeout},
 };
 use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
@@ -29,9 +30,9 @@ use crate::{
     alarm::Drain,
     connection::{Server, converse},
     pickup::Pickup,
-    sliding,
+    routed, sliding,
     slow::SlowReaders,
-    socket::Socket,
+    socket::{REFUSAL_TIMEOUT, Socket},
     sync::SyncRequest,
 };
 
@@ -46,6 +47,12 @@ const MOST_UNSENT_BYTES: u32 = 128 << 10;
 const SLOW_READERS_BYTES: u32 = 512 << 20;
 const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 const REFUSAL_RETRY_MS: u64 = 5000;
+/// Of a backlog, many clients have gone. So a full listener pauses once for each so many that
+/// it has taken, before it turns anyone away.
+const BACKLOG_TO_SETTLE: usize = 64;
+const MOST_UNSETTLED: usize = 8 * BACKLOG_TO_SETTLE;
+const SETTLING: Duration = Duration::from_millis(20);
+const HEALTH_CHECK: &[u8] = b"GET /health ";
 
 pub struct Listener(TcpListener, Arc<Pickup>);
 
@@ -88,15 +95,22 @@ pub async fn serve(
     let pickups = tokio::spawn(async move { picking.pickup.run(|| picking.next_pickup()).await });
     let files = getrlimit(Resource::RLIMIT_NOFILE).map_or(usize::MAX, |(soft, _)| soft as usize);
     let reserved = RESERVED_FILES.min(files / 2);
-    let (connections, refusals) = (TaskTracker::new(), TaskTracker::new());
+    let (connections, spare_files) = (TaskTracker::new(), Arc::new(Semaphore::new(reserved / 4)));
+    let refused = metrics::counter!("halyard_connections_refused_total");
     // A displaced connection stays open for as long as its request is being handled.
     let has_room_for = |peer| match connections.len().checked_sub(files - reserved) {
         None => true,
         Some(displaced) => displaced < reserved / 8 && server.displace_for(peer),
     };
+    let mut unsettled = 0;
     while let Some(accepted) = draining.run_until_cancelled(listener.accept()).await {
+        while unsettled >= BACKLOG_TO_SETTLE && connections.len() >= files - reserved {
+            unsettled -= BACKLOG_TO_SETTLE;
+            sleep(SETTLING).await;
+        }
         match accepted.and_then(|(stream, peer)| Ok((Socket::new(stream)?, peer))) {
             Ok((mut socket, peer)) if has_room_for(peer.ip()) => {
+                unsettled = MOST_UNSETTLED.min(unsettled + 1);
                 let (server, peer) = (server.clone(), PeerAddress(peer.ip()));
                 if let Some(holder) = server.holder(peer) {
                     server.holders.lock().add(holder, socket.connection().0);
@@ -113,16 +127,21 @@ pub async fn serve(
                     }
                 });
             }
-            Ok((mut socket, _)) => {
-                let full = Error::Overloaded { retry_after_ms: REFUSAL_RETRY_MS };
-                let refusal = ApiError::from(full).into_refusal(Instant::now()).await;
-                if refusals.len() < reserved / 4 {
-                    refusals.spawn(async move { socket.refuse(refusal).await });
+            Ok((socket, peer)) => {
+                refused.increment(1);
+                // A balancer's may be a check, and one that is dropped would move every device away.
+                let file = match server.ctx.settings.is_proxy(peer.ip()) {
+                    true => spare_files.clone().acquire_owned().await.ok(),
+                    false => spare_files.clone().try_acquire_owned().ok(),
+                };
+                if let Some(file) = file {
+                    let turning = turn_away(server.clone(), socket, PeerAddress(peer.ip()));
+                    tokio::spawn(async move { drop((turning.await, file)) });
                 }
             }
             Err(error) => {
                 tracing::warn!(%error, "cannot accept a client's connection");
-                tokio::time::sleep(ACCEPT_BACKOFF).await;
+                sleep(ACCEPT_BACKOFF).await;
             }
         }
     }
@@ -133,6 +152,17 @@ pub async fn serve(
     connections.close();
     connections.wait().await;
     pickups.abort();
+}
+
+/// A full worker still serves those whom it has, so its health is answered as ever.
+async fn turn_away(server: Arc<Server>, mut socket: Socket, peer: PeerAddress) -> io::Result<()> {
+    timeout(REFUSAL_TIMEOUT, socket.receive_until(HEALTH_CHECK.len())).await.unwrap_or(Ok(()))?;
+    if socket.unread().starts_with(HEALTH_CHECK) {
+        let answering = pin!(routed::serve(&server, &mut socket, peer, None));
+        return timeout(REFUSAL_TIMEOUT, with_tab(answering)).await?.map(drop);
+    }
+    let full = Error::Overloaded { retry_after_ms: REFUSAL_RETRY_MS };
+    socket.refuse(ApiError::from(full).into_refusal(Instant::now()).await).await
 }
 
 fn prefetched<F: Future>(mut task: Pin<&mut F>) -> impl Future<Output = F::Output> {

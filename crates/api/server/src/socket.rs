@@ -30,7 +30,7 @@ use crate::{
 
 /// A client that takes no bytes for this long is dropped, with its hold on the response.
 const WRITE_PATIENCE: Duration = Duration::from_secs(60);
-const REFUSAL_TIMEOUT: Duration = Duration::from_millis(200);
+pub const REFUSAL_TIMEOUT: Duration = Duration::from_millis(200);
 const MOST_PIPELINED_BYTES: usize = 16 << 10;
 /// Room for an ordinary request, body included.
 const BYTES_PER_READ: usize = 4 << 10;

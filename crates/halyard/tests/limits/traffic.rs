@@ -169,10 +169,37 @@ async fn clients_cannot_take_the_files_that_the_disk_needs() -> Result<()> {
     };
     assert_eq!(refusal, LIMITED);
     assert!((290..=300).contains(&held.len()), "{} connections were served", held.len());
+    assert_eq!(Connection::begin(&server, "GET /health", &[]).await?.outcome().await?, "200");
     // Over the connection that she already has.
     ann.create_room(json!({})).await?;
     drop(held);
     server.homeserver.register("bob").await.map(drop)
+}
+
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn clients_that_hang_up_on_an_unready_worker_do_not_fill_it() -> Result<()> {
+    use halyard_sim::{Launch, Remotes, Topology, kill};
+    use nix::{sys::signal::Signal, unistd::Pid};
+
+    let remotes = Remotes::start(&["far.test"]).await?;
+    let topology = Topology::Cluster { log: 1, store: 1, relay: 0, sync: 1 };
+    let mut launch = Launch::new(env!("CARGO_BIN_EXE_halyard"), topology);
+    launch.wrapper = ["prlimit", "--nofile=600"].map(String::from).into();
+    let server = launch.start(&remotes).await?;
+    let token = [bearer(&server.homeserver.register("ann").await?.access_token)];
+    let log = server.nodes()?.into_iter().find(|node| node.roles == ["log"]).context("no log")?;
+    kill(Pid::from_raw(log.pid as i32), Signal::SIGSTOP)?;
+    let ask = async |line| Connection::begin(&server, line, &token).await;
+    while ask("GET /health").await?.outcome().await? == "200" {
+        tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+    }
+    for _ in 0..20 {
+        let polls = try_join_all((0..50).map(|_| ask("GET /_matrix/client/v3/sync"))).await?;
+        assert_eq!(ask(VERSIONS).await?.outcome().await?, "200");
+        drop(polls);
+    }
+    Ok(())
 }
 
 #[tokio::test]
