@@ -5,7 +5,7 @@ use std::sync::Arc;
 use halyard_cluster::{
     admin::{self, AuditAll},
     calls::{GetFrontier, Heartbeat, Petition, ReportLoss},
-    shards::GetShards,
+    shards::{GetDealt, GetShards},
 };
 use halyard_wire::{Message, Network};
 
@@ -39,6 +39,7 @@ pub fn register(network: &Network, leader: &Arc<Leader>, keeper: &Arc<Keeper>) {
     let audits = Arc::new(Audits::new(network, leader.clone()));
     serve(network, &audits, async |audits, AuditAll| audits.of_all().await);
     serve(network, keeper, async |keeper, heartbeat: Heartbeat| keeper.hear(heartbeat));
+    serve(network, keeper, async |keeper, GetDealt(worker)| keeper.dealt_to(&worker));
     serve(network, keeper, async |keeper, GetShards(known)| keeper.shards_or_newer(known));
     serve(network, keeper, async |keeper, request: admin::Request| keeper.obey(request).await);
 }

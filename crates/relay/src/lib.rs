@@ -11,7 +11,7 @@ use std::sync::Arc;
 use halyard_cluster::{
     Cluster, Feed,
     calls::{FetchPackedBody, GetFrontier, Heard, Heartbeat},
-    shards::GetShards,
+    shards::{GetDealt, GetShards},
 };
 use halyard_model::{Result, Role};
 use halyard_protocol::Declined;
@@ -36,6 +36,7 @@ pub fn start(cluster: &Cluster, feed: &Feed) {
         async move { cluster.report(reports).await.map(|()| Heard::since(map_version, &tail.borrow())) }
     });
     pass_up(cluster, async |cluster, GetShards(known)| cluster.shards_or_newer(known).await);
+    pass_up(cluster, async |cluster, GetDealt(worker)| cluster.dealt_to(worker).await);
 
     let bodies = Arc::new(PackedBodies::default());
     pass_up(cluster, move |cluster, wanted: FetchPackedBody| {

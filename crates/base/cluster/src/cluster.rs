@@ -31,7 +31,7 @@ use crate::{
     pauses::FIRST_PAUSE,
     reads,
     route::Answer,
-    shards::{GetShards, ShardMap},
+    shards::{GetDealt, GetShards, ShardMap},
     stamps,
 };
 
@@ -364,6 +364,10 @@ impl Cluster {
 
     pub async fn shards_or_newer(&self, known: Arc<ShardMap>) -> Result<Arc<ShardMap>> {
         self.0.links.ask_log(GetShards(known)).await
+    }
+
+    pub async fn dealt_to(&self, worker: String) -> Result<Option<Vec<halyard_model::Shard>>> {
+        self.0.links.ask_log(GetDealt(worker)).await
     }
 
     /// Passes nodes' reports to the log, and takes in any newer map.

@@ -44,6 +44,15 @@ impl Message for GetShards {
     type Reply = Result<Arc<ShardMap>, Declined>;
 }
 
+/// Asks for one worker's shards, by its name. `None` until a balancer has asked for the map.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetDealt(pub String);
+
+impl Message for GetDealt {
+    const NAME: &'static str = "log.GetDealt";
+    type Reply = Result<Option<Vec<Shard>>, Declined>;
+}
+
 /// How a worker has fared since its last report.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Strain {

@@ -119,6 +119,10 @@ impl Dealer {
         (worker.delays[0], worker.busy[0], worker.is_heard) = (delay, busy, true);
     }
 
+    pub fn dealt_to(&self, worker: &str) -> Option<Vec<Shard>> {
+        (self.map.version > 0).then(|| self.map.holdings.get(worker).cloned().unwrap_or_default())
+    }
+
     pub fn map_or_newer(&mut self, known: Arc<ShardMap>) -> Arc<ShardMap> {
         if known.version > self.map.version {
             self.map = known;

@@ -96,6 +96,11 @@ impl Keeper {
         Ok(self.dealer.lock().map_or_newer(known))
     }
 
+    pub fn dealt_to(&self, worker: &str) -> Result<Option<Vec<halyard_model::Shard>>, Declined> {
+        self.leader.leadership()?;
+        Ok(self.dealer.lock().dealt_to(worker))
+    }
+
     pub async fn obey(&self, request: Request) -> Result<Status, Declined> {
         let before = self.leader.fence().await?.map.clone();
         let mut map = (*before).clone();

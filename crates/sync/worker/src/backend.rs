@@ -5,6 +5,7 @@ use std::sync::{Arc, atomic::AtomicU64};
 use halyard_cluster::{Cluster, Feed, Source};
 use halyard_model::{
     Commit, CommitNo, Frontier, Hint, Parcel, ParcelId, PartitionId, Record, Result, Role, Roster,
+    Shard,
 };
 use halyard_protocol::{
     Query, Stamp,
@@ -67,6 +68,9 @@ pub trait Backend: Send + Sync + 'static {
         &self,
         wanted: BorrowRoster,
     ) -> impl Future<Output = Option<Arc<Roster>>> + Send;
+
+    /// `None` if the log cannot say, or no balancer follows its map.
+    fn dealt_shards(&self) -> impl Future<Output = Option<Vec<Shard>>> + Send;
 
     /// Is told of each room and user that the worker begins or ceases to follow.
     fn wants(&self) -> Wants;
@@ -150,6 +154,10 @@ impl Backend for Live {
         let holders = map.partitions.get(usize::from(wanted.0.partition.0))?.holders();
         let store = holders.filter_map(|name| map.nodes.get(name)).choose(&mut rand::rng())?;
         network.call(&store.address, ReadRosterOfCopy(wanted.0)).await.ok()?
+    }
+
+    async fn dealt_shards(&self) -> Option<Vec<Shard>> {
+        self.cluster.dealt_to(self.cluster.name().to_owned()).await.ok()?
     }
 
     fn wants(&self) -> Wants {

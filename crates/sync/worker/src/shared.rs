@@ -29,6 +29,7 @@ use crate::{
         directory::Directory,
         memo::Memo,
         misses::{Misses, Unserved},
+        own_shards::OwnShards,
         room::Room,
         user::User,
     },
@@ -101,6 +102,7 @@ pub struct Shared<B> {
     /// The users whose loads may have left out counts, oldest first, each with their token's position.
     pub uncounted: Mutex<VecDeque<(Instant, Weak<User>, Position)>>,
     pub rosters_fetched: Notify,
+    pub own_shards: RwLock<OwnShards>,
     /// Those whose writers are to be read.
     pub opened_shards: mpsc::Sender<Shard>,
     /// Someone is typing.
@@ -162,6 +164,7 @@ impl<B: Backend> Shared<B> {
             unserved,
             uncounted: Mutex::default(),
             rosters_fetched: Notify::new(),
+            own_shards: RwLock::default(),
             opened_shards,
             typed: Notify::new(),
         });

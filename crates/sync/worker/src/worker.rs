@@ -173,7 +173,7 @@ impl<B: Backend> Worker<B> {
         is_wanted: impl FnMut(&PartitionId) -> bool,
     ) -> Result<Vec<MemberRoom>> {
         self.0.pass_fence().await?;
-        let rooms = load::rooms_of(&self.0, user, CountedRooms::NONE, is_wanted).await?.value;
+        let rooms = load::rooms_of(&self.0, user, None, CountedRooms::NONE, is_wanted).await?.value;
         Ok(rooms.into_iter().map(|room| room.value).collect())
     }
 

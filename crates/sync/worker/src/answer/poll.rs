@@ -97,7 +97,10 @@ impl<'a, B: Backend> Poll<'a, B> {
         async move {
             self.access.check_expiry()?;
             loop {
-                let user = self.shared.user(&self.access.user)?;
+                let user = match self.shared.known_user(&self.access.user) {
+                    Some(user) => user,
+                    None => Box::pin(self.shared.admit_for_sync(&self.access.user)).await?,
+                };
                 match self.answer(&user, patience.as_mut()).await {
                     Ok(body) => return Ok(body),
                     Err(Halt::Failed(error)) => return Err(error),

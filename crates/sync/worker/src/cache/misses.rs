@@ -1,5 +1,7 @@
 //! The users whom the cache lacks, queued for each partition that knows of them.
 
+use std::sync::Weak;
+
 use halyard_model::{Error, PartitionId, Result};
 use halyard_protocol::{
     At,
@@ -11,6 +13,8 @@ use tokio::{
     sync::{mpsc, oneshot},
     time::Instant,
 };
+
+use super::user::User;
 
 pub const BUSY: Error = Error::Overloaded { retry_after_ms: 1000 };
 const MOST_WAITING: usize = 1 << 16;
@@ -45,6 +49,20 @@ pub struct Asked<U, T> {
     pub user: U,
     pub since: Instant,
     pub reply: oneshot::Sender<Result<At<T>>>,
+    /// `None` if a request itself asks.
+    loading: Option<Weak<User>>,
+}
+
+impl<U, T> Asked<U, T> {
+    pub fn is_abandoned(&self) -> bool {
+        let has_no_request = |user: &Weak<User>| !User::is_requested(user.strong_count());
+        self.reply.is_closed() || self.loading.as_ref().is_some_and(has_no_request)
+    }
+}
+
+/// Ends the load of a user for whom no request waits when their turn comes.
+pub fn abandoned() -> Error {
+    Error::unavailable("the client has gone")
 }
 
 impl<U, T> Batches<U, T> {
@@ -54,9 +72,9 @@ impl<U, T> Batches<U, T> {
     }
 
     /// The reply is as of a position that includes every record routed before this call.
-    pub async fn ask(&self, user: U) -> Result<At<T>> {
+    pub async fn ask(&self, user: U, loading: Option<Weak<User>>) -> Result<At<T>> {
         let (reply, replied) = oneshot::channel();
-        self.0.try_send(Asked { user, since: Instant::now(), reply }).map_err(|_| BUSY)?;
+        self.0.try_send(Asked { user, since: Instant::now(), reply, loading }).map_err(|_| BUSY)?;
         replied.await.map_err(|_| Error::unavailable("this node is stopping"))?
     }
 }

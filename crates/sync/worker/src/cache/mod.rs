@@ -11,6 +11,7 @@ pub mod directory;
 pub mod memberships;
 pub mod memo;
 pub mod misses;
+pub mod own_shards;
 pub mod past;
 pub mod pending;
 pub mod prefetch;

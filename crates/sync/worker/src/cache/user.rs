@@ -34,7 +34,7 @@ pub struct User {
     pub bell: Notify,
     /// The same for an answer that shows no room, which no message, receipt or typing changes.
     pub keys_bell: Notify,
-    /// The number of the last sweep before the user's latest request.
+    /// The number of the last sweep at or after which the user had a request.
     pub last_used: AtomicU64,
     follows_rooms: AtomicBool,
     state: Mutex<State>,
@@ -123,7 +123,12 @@ impl User {
 
     /// Whether anyone holds the user but the directory and the caller.
     pub fn has_request(self: &Arc<Self>) -> bool {
-        Arc::strong_count(self) > 2
+        Self::is_requested(Arc::strong_count(self))
+    }
+
+    /// Two holders are no requests: the directory, and one task in the background.
+    pub fn is_requested(holders: usize) -> bool {
+        holders > 2
     }
 
     pub fn follows_rooms(&self) -> bool {

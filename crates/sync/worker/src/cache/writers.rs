@@ -34,6 +34,7 @@ struct Held {
     /// By user and room.
     seats: FxHashMap<(Hint, Hint), Fingerprint>,
     bytes: usize,
+    is_read_ahead: bool,
     /// The newest position when it was last of use.
     used: AtomicU64,
 }
@@ -52,11 +53,15 @@ impl Writers {
         self.bytes
     }
 
-    /// Begins to hold a shard. Returns false if it is held already.
-    pub fn open(&mut self, shard: Shard) -> bool {
-        let is_new = !self.shards.contains_key(&shard);
+    /// Begins to hold what is read of a shard.
+    pub fn open(&mut self, shard: Shard) {
         *self.shards.entry(shard).or_default().used.get_mut() = self.newest.0;
-        is_new
+    }
+
+    /// True once for each shard that is held.
+    pub fn begin_reading_ahead(&mut self, shard: Shard) -> bool {
+        let held = self.shards.get_mut(&shard);
+        held.is_some_and(|held| !std::mem::replace(&mut held.is_read_ahead, true))
     }
 
     pub fn device(&self, token: &AccessToken) -> Option<OwnedDeviceId> {
@@ -150,13 +155,16 @@ mod tests {
         let device = OwnedDeviceId::from("D".repeat(BYTES_MAX / 200));
         for shard in 0..3 {
             writers.newest = Position(shard.into());
-            assert!(writers.open(Shard(shard)));
+            writers.open(Shard(shard));
             for token in 0..80 {
                 let (user, device) = (Hint(shard.into()), device.clone());
                 writers.add_pass(Position(0), Pass { user, token: [token; 16], device });
                 assert!(writers.bytes() <= BYTES_MAX);
             }
         }
-        assert_eq!([0, 1, 2].map(|shard| writers.open(Shard(shard))), [true, false, false]);
+        assert_eq!(
+            [0, 1, 2].map(|shard| writers.shards.contains_key(&Shard(shard))),
+            [false, true, true]
+        );
     }
 }

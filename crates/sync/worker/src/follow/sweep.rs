@@ -9,12 +9,11 @@ use std::{
 
 use futures::{StreamExt, stream};
 use halyard_model::{Position, Record, Role, Shard};
-use rustc_hash::FxHashSet;
 use tokio::{task::consume_budget, time::sleep};
 
 use crate::{
     Backend,
-    cache::{pending::News, room::Room, user::Halt},
+    cache::{own_shards::Census, pending::News, room::Room, user::Halt},
     shared::Shared,
 };
 
@@ -27,6 +26,9 @@ const SWEEPS_PER_USER_SWEEP: u64 = 5;
 const MEMO_SWEEP: Duration = Duration::from_secs(30);
 /// A user with no request for five minutes is dropped.
 const IDLE_SWEEPS: u64 = 150;
+/// A visitor is dropped after 20 s.
+const VISITOR_SWEEPS: u64 = 10;
+const DEALT_CHECK: Duration = Duration::from_secs(5);
 
 pub async fn keep_house<B: Backend>(shared: Arc<Shared<B>>) {
     tokio::join!(
@@ -35,6 +37,7 @@ pub async fn keep_house<B: Backend>(shared: Arc<Shared<B>>) {
         end_typing(&shared),
         shared.repeat_acknowledgements(),
         shrink_memo(&shared),
+        learn_dealt_shards(&shared),
         bound_memory(&shared)
     );
 }
@@ -88,6 +91,16 @@ async fn shrink_memo<B>(shared: &Shared<B>) {
     }
 }
 
+async fn learn_dealt_shards<B: Backend>(shared: &Shared<B>) {
+    loop {
+        if let Some(dealt) = shared.backend.dealt_shards().await {
+            metrics::gauge!("halyard_sync_dealt_shards").set(dealt.len() as f64);
+            shared.own_shards.write().dealt = Some(dealt.into_iter().collect());
+        }
+        sleep(DEALT_CHECK).await;
+    }
+}
+
 /// The time between two sweeps.
 struct Period {
     number: u64,
@@ -125,19 +138,29 @@ async fn sweep_users<B>(shared: &Shared<B>, aged: Position) {
     if !is_filling && !sweep.is_multiple_of(SWEEPS_PER_USER_SWEEP) {
         return;
     }
-    let users: Vec<_> = shared.directory.read().users.iter().cloned().collect();
-    let mut shards = FxHashSet::default();
-    let idle_sweeps = if is_filling { 1 } else { IDLE_SWEEPS };
-    for user in users {
-        shards.insert(Shard::of(&user.id));
-        let has_sessions = user.trim(aged);
-        let is_unused = !user.has_request();
-        if is_unused && (!has_sessions || user.last_used.load(Relaxed) + idle_sweeps <= sweep) {
+    // Weak, since a user who is held seems to have a request.
+    let users = Vec::from_iter(shared.directory.read().users.iter().map(Arc::downgrade));
+    let mut census = Census::default();
+    for user in users.iter().filter_map(Weak::upgrade) {
+        let shard = Shard::of(&user.id);
+        let idle_sweeps = match shared.own_shards.read().has(shard) {
+            _ if is_filling => 1,
+            true => IDLE_SWEEPS,
+            false => VISITOR_SWEEPS,
+        };
+        let (has_sessions, with_requests) = (user.trim(aged), census.entry(shard).or_default());
+        if user.has_request() {
+            *with_requests += 1;
+            user.last_used.store(sweep, Relaxed);
+        } else if !has_sessions || user.last_used.load(Relaxed) + idle_sweeps <= sweep {
             user.retire(&shared.directory, Halt::Reload);
         }
+        drop(user);
         consume_budget().await;
     }
-    metrics::gauge!("halyard_sync_shards").set(shards.len() as f64);
+    shared.own_shards.write().take_in(&census);
+    census.keys().for_each(|shard| shared.read_ahead_if_own(*shard));
+    metrics::gauge!("halyard_sync_shards").set(census.len() as f64);
 }
 
 async fn sweep_rooms<B>(shared: &Shared<B>, Period { number, rooms, upto }: Period) {

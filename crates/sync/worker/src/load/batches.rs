@@ -3,6 +3,7 @@
 //! No store has more than one call from each worker to get through, and those shrink while that
 //! takes long. So a backlog waits here, where nothing times out or is sent twice. A dead partition
 //! holds back only the users who need it, and a user who cannot be read goes behind the others.
+//! Nothing is read for a client that has gone, but one that comes back in time keeps its place.
 
 use std::{sync::Arc, time::Duration};
 
@@ -10,7 +11,11 @@ use halyard_model::{ClusterMap, Error, PartitionId, Result};
 use halyard_protocol::{At, Query, history::MANY_USERS};
 use tokio::time::{Instant, sleep};
 
-use crate::{Backend, cache::misses::Waiting, shared::Shared};
+use crate::{
+    Backend,
+    cache::misses::{Asked, Waiting, abandoned},
+    shared::Shared,
+};
 
 const MOST_USERS: usize = 512;
 /// Less than the time after which a batch is sent to a second replica.
@@ -45,9 +50,14 @@ impl<U: Clone, T> Waiting<U, T> {
         while let Some(first) = self.0.recv().await {
             let (mut batch, mut most, mut last) = (vec![first], MOST_USERS, None);
             while !batch.is_empty() || last.is_some() {
-                let more = std::iter::from_fn(|| self.0.try_recv().ok());
+                batch = batch.into_iter().filter_map(unless_abandoned).collect();
+                let more =
+                    std::iter::from_fn(|| self.0.try_recv().ok()).filter_map(unless_abandoned);
                 batch.extend(more.take(MOST_USERS.saturating_sub(batch.len())));
-                batch.extend(last.take());
+                batch.extend(last.take().and_then(unless_abandoned));
+                if batch.is_empty() {
+                    break;
+                }
                 let (count, began) = (batch.len().min(most).min(size), Instant::now());
                 let reply = read(batch[..count].iter().map(|it| it.user.clone()).collect()).await;
                 size = next_size(count, began.elapsed());
@@ -76,6 +86,14 @@ impl<U: Clone, T> Waiting<U, T> {
             }
         }
     }
+}
+
+fn unless_abandoned<U, T>(asked: Asked<U, T>) -> Option<Asked<U, T>> {
+    if !asked.is_abandoned() {
+        return Some(asked);
+    }
+    _ = asked.reply.send(Err(abandoned()));
+    None
 }
 
 /// How many users may follow a batch of `count`.
@@ -126,7 +144,7 @@ mod tests {
         let load = async |nth| {
             sleep(Duration::from_millis(nth / 100 * 700)).await;
             let began = Instant::now();
-            (batches.ask(user(nth)).await.map(|loaded| loaded.value), began.elapsed())
+            (batches.ask(user(nth), None).await.map(|loaded| loaded.value), began.elapsed())
         };
         let loads = join_all((0..1000).map(load)).await;
         assert!(loads[0].0.is_err());

@@ -2,7 +2,7 @@
 //!
 //! The user must already be subscribed to the part, so that the load is as of a later position.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::sync::{Arc, Weak, atomic::Ordering::Relaxed};
 
 use futures::future::try_join_all;
 use halyard_model::{AccountData, Error, Frontier, PartitionId, Position, Result, Shard};
@@ -17,7 +17,7 @@ use tokio::time::Instant;
 use crate::{
     Backend,
     cache::{
-        misses::{BUSY, Unserved},
+        misses::{BUSY, Unserved, abandoned},
         user::{Halt, User},
     },
     shared::Shared,
@@ -32,10 +32,21 @@ impl<B: Backend> Shared<B> {
 
     /// Starts to follow and load the user's account, if they are not here yet.
     pub fn user(self: &Arc<Self>, id: &UserId) -> Result<Arc<User>> {
+        self.known_user(id).map_or_else(|| self.admit(id), Ok)
+    }
+
+    pub fn known_user(&self, id: &UserId) -> Option<Arc<User>> {
         let known = self.directory.read().user(id);
-        let user = known.map_or_else(|| self.admit(id), Ok)?;
-        user.last_used.store(self.sweeps.load(Relaxed), Relaxed);
-        Ok(user)
+        known.inspect(|user| user.last_used.store(self.sweeps.load(Relaxed), Relaxed))
+    }
+
+    /// No sync can be answered without the log and the rosters, which its load would only delay.
+    pub async fn admit_for_sync(self: &Arc<Self>, id: &UserId) -> Result<Arc<User>> {
+        if self.backend.is_stalled() || self.backend.is_provisional() {
+            self.pass_fence().await?;
+        }
+        self.partitions_of(id).await?;
+        self.admit(id)
     }
 
     fn admit(self: &Arc<Self>, id: &UserId) -> Result<Arc<User>> {
@@ -47,6 +58,7 @@ impl<B: Backend> Shared<B> {
             return Err(BUSY);
         }
         let user = User::new(id.to_owned());
+        user.last_used.store(self.sweeps.load(Relaxed), Relaxed);
         directory.users.insert(id.as_str(), user.clone());
         drop(directory);
         tokio::spawn(account(self.clone(), user.clone()));
@@ -92,7 +104,8 @@ impl Unserved {
 async fn account<B>(shared: Arc<Shared<B>>, user: Arc<User>) {
     metrics::counter!("halyard_sync_loads_total", "part" => "account").increment(1);
     let partition = shared.published.now().map.partition_of(user.id.as_str());
-    match shared.misses(partition).accounts.ask(user.id.clone()).await {
+    match shared.misses(partition).accounts.ask(user.id.clone(), Some(Arc::downgrade(&user))).await
+    {
         // An account that does not exist yet may do so by the time that a request's fence passes.
         Ok(At { position, value }) => {
             if value.as_ref().is_some_and(|account| !account.devices.is_empty()) {
@@ -106,7 +119,8 @@ async fn account<B>(shared: Arc<Shared<B>>, user: Arc<User>) {
 
 async fn rooms<B>(shared: Arc<Shared<B>>, user: Arc<User>, since: Position) {
     metrics::counter!("halyard_sync_loads_total", "part" => "rooms").increment(1);
-    match rooms_of(&shared, &user.id, CountedRooms::Lively(since), |_| true).await {
+    let loading = Some(Arc::downgrade(&user));
+    match rooms_of(&shared, &user.id, loading, CountedRooms::Lively(since), |_| true).await {
         Ok(rooms) => {
             user.load_rooms(&shared.directory, rooms);
             if since > Position(0) {
@@ -122,12 +136,15 @@ async fn rooms<B>(shared: Arc<Shared<B>>, user: Arc<User>, since: Position) {
 pub async fn rooms_of<B>(
     shared: &Shared<B>,
     user: &UserId,
+    loading: Option<Weak<User>>,
     counted: CountedRooms,
     mut is_wanted: impl FnMut(&PartitionId) -> bool,
 ) -> Result<At<Vec<At<MemberRoom>>>> {
     loop {
         let (frontier, partitions) = shared.partitions_of(user).await?;
-        let ask = |id: PartitionId| shared.misses(id).rooms.ask((user.to_owned(), counted));
+        let ask = |id: PartitionId| {
+            shared.misses(id).rooms.ask((user.to_owned(), counted), loading.clone())
+        };
         let replies = try_join_all(partitions.into_iter().filter(&mut is_wanted).map(ask)).await?;
         // A partition that was split meanwhile has answered for only some of its rooms.
         if shared.directory.read().routed.map.partition_count() == frontier.map.partition_count() {
@@ -146,6 +163,10 @@ fn cut_back(reply: At<Vec<MemberRoom>>, upto: Position) -> impl Iterator<Item = 
 }
 
 fn give_up<B>(shared: &Shared<B>, user: &User, error: Error) {
+    if error == abandoned() {
+        metrics::counter!("halyard_sync_loads_abandoned_total").increment(1);
+        return user.retire(&shared.directory, Halt::Reload);
+    }
     let error = match error {
         Error::Overloaded { .. } => error,
         error => Error::unavailable(format!("the account cannot be loaded ({error})")),

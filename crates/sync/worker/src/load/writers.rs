@@ -1,4 +1,4 @@
-//! Reads the passes and seats of each shard that this worker begins to serve.
+//! Reads the passes and seats of each shard that has a user here, unless they are [visitors](crate::cache::own_shards).
 //!
 //! Nobody waits for it, so it asks one partition at a time, and rests longer when stores are slow.
 
@@ -66,7 +66,13 @@ async fn read<B: Backend>(
 
 impl<B> Shared<B> {
     pub fn serve_shard(&self, shard: Shard) {
-        if self.directory.write().writers.open(shard) {
+        self.directory.write().writers.open(shard);
+        self.read_ahead_if_own(shard);
+    }
+
+    pub fn read_ahead_if_own(&self, shard: Shard) {
+        let is_own = self.own_shards.read().has(shard);
+        if is_own && self.directory.write().writers.begin_reading_ahead(shard) {
             _ = self.opened_shards.try_send(shard);
         }
     }

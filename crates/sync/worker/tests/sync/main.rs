@@ -7,6 +7,7 @@ mod company;
 mod costs;
 mod counter;
 mod counts;
+mod crowds;
 mod exact;
 mod faults;
 mod floods;

@@ -44,6 +44,7 @@ pub struct Inner {
     pub stalled: bool,
     /// The worker that the others ask for rosters.
     pub lender: Option<Worker<World>>,
+    pub dealt: Option<Vec<Shard>>,
     /// As when the log's disks are full: fences still pass.
     pub refuses_appends: bool,
     pub refuses_acknowledgements: bool,
@@ -57,6 +58,7 @@ pub struct Inner {
     pub large_body_delay: Duration,
     /// How long a read of passes, seats or a room's company takes, which counts as no other does. `None` fails it.
     pub read_ahead_delay: Option<Duration>,
+    pub reads_ahead: usize,
     pub reads: Vec<&'static str>,
     /// How many users the reads have listed or asked about.
     pub users_read: usize,
@@ -145,12 +147,14 @@ impl World {
             withheld: None,
             stalled: false,
             lender: None,
+            dealt: None,
             down: BTreeSet::new(),
             busy: None,
             refusals: 0,
             delays_ms: Vec::new(),
             large_body_delay: Duration::ZERO,
             read_ahead_delay: None,
+            reads_ahead: 0,
             reads: Vec::new(),
             users_read: 0,
             bodies_fetched: 0,
@@ -348,6 +352,10 @@ impl Backend for World {
         lender.lend_roster(wanted).await
     }
 
+    async fn dealt_shards(&self) -> Option<Vec<Shard>> {
+        self.lock().dealt.clone()
+    }
+
     fn wants(&self) -> halyard_worker::Wants {
         Arc::new(|_, _| ())
     }
@@ -425,6 +433,7 @@ impl Backend for World {
         query: Q,
     ) -> Result<Q::Reply> {
         let delay = self.lock().read_ahead_delay.ok_or(Error::unavailable("not in this test"))?;
+        self.lock().reads_ahead += 1;
         sleep(delay).await;
         if self.lock().down.contains(&partition) {
             return Err(Error::unavailable("the partition is down"));

@@ -1,0 +1,122 @@
+//! What clients cost that come too early, give up, or only visit.
+
+use std::time::Duration;
+
+use futures::future::join_all;
+use halyard_model::{AccessToken, Shard};
+use tokio::time::{sleep, timeout};
+
+use crate::{
+    client::*,
+    loads::{count_reads, name_near},
+    world::*,
+};
+
+const SECOND: Duration = Duration::from_secs(1);
+
+fn members(world: &World, names: impl IntoIterator<Item = String>) -> Vec<Client> {
+    let join = |name: String| {
+        world.send("r", [member(&name, "join")]);
+        Client::new(world, &name)
+    };
+    names.into_iter().map(join).collect()
+}
+
+fn names() -> impl Iterator<Item = String> {
+    (0..).map(|n| format!("u{n}"))
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_that_cannot_answer_syncs_loads_accounts_only_for_other_requests() {
+    let world = World::new();
+    let name = &name_near(&world, room("r").as_str(), false);
+    let mut client = members(&world, [name.clone()]).remove(0);
+    let partition = world.partition_of(room("r").as_str());
+    world.lock().busy = Some(partition);
+    let (worker, other) = (world.worker(), world.worker());
+    assert!(client.try_sync(&worker).await.is_err());
+    assert_eq!(count_reads(&world, "Query.LoadAccounts"), 0);
+    other.authenticate(AccessToken::parse(&client.access_token).unwrap()).await.unwrap();
+
+    world.lock().busy = None;
+    world.lock().stalled = true;
+    sleep(SECOND).await;
+    assert!(client.try_sync(&worker).await.is_err());
+    sleep(SECOND).await;
+    assert_eq!(count_reads(&world, "Query.LoadAccounts"), 1);
+    world.lock().stalled = false;
+    client.sync(&worker).await;
+    assert_eq!(client.rooms.len(), 1);
+}
+
+#[tokio::test(start_paused = true)]
+async fn nothing_more_is_read_for_clients_that_have_gone() {
+    for has_accounts in [false, true] {
+        let world = World::new();
+        let (worker, mut clients) = (world.worker(), members(&world, names().take(2000)));
+        for client in clients.iter().filter(|_| has_accounts) {
+            worker.authenticate(AccessToken::parse(&client.access_token).unwrap()).await.unwrap();
+        }
+        sleep(SECOND).await;
+        world.lock().reads.clear();
+        world.lock().delays_ms = vec![1000; 1000];
+        let asks = join_all(clients.iter().map(|client| client.ask(&worker)));
+        assert!(timeout(SECOND / 2, asks).await.is_err());
+        sleep(60 * SECOND).await;
+        // The one batch that was under way to each partition.
+        assert_eq!(world.lock().reads.len(), if has_accounts { 1 } else { 4 });
+        world.lock().delays_ms.clear();
+        clients[1999].sync(&worker).await;
+        assert_eq!(clients[1999].rooms.len(), 1);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_client_that_keeps_giving_up_and_coming_back_is_loaded_once() {
+    let world = World::new();
+    let (worker, ahead) = (world.worker(), Client::new(&world, "ann"));
+    let client = Client::new(&world, &name_near(&world, user("ann").as_str(), true));
+    sleep(SECOND).await;
+    world.lock().delays_ms = vec![5500, 5200];
+    assert!(timeout(SECOND, ahead.ask(&worker)).await.is_err());
+    while timeout(SECOND, client.ask(&worker)).await.is_err() {}
+    assert_eq!(count_reads(&world, "Query.LoadAccounts"), 2);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_visitor_is_forgotten_soon_and_their_shard_is_not_read_ahead() {
+    for is_dealt in [false, true] {
+        let world = World::new();
+        world.lock().read_ahead_delay = Some(Duration::ZERO);
+        world.lock().dealt = Some(Vec::from_iter(is_dealt.then(|| Shard::of(&user("ann")))));
+        let (worker, mut ann) = (world.worker(), Client::new(&world, "ann"));
+        sleep(SECOND).await;
+        ann.timeout = POLL;
+        for _ in 0..20 {
+            ann.sync(&worker).await;
+            sleep(3 * SECOND).await;
+        }
+        assert_eq!(count_reads(&world, "Query.LoadAccounts"), 1, "she stays while she polls");
+        assert_eq!(world.lock().reads_ahead > 0, is_dealt);
+        sleep(35 * SECOND).await;
+        ann.sync(&worker).await;
+        assert_eq!(count_reads(&world, "Query.LoadAccounts"), if is_dealt { 1 } else { 2 });
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_shard_whose_users_stay_is_served_as_if_it_were_dealt() {
+    let world = World::new();
+    world.lock().read_ahead_delay = Some(Duration::ZERO);
+    world.lock().dealt = Some(Vec::new());
+    let mates = names().filter(|name| Shard::of(&user(name)) == Shard(0));
+    let (worker, mut clients) = (world.worker(), members(&world, mates.take(4)));
+    sleep(SECOND).await;
+    for (polls, is_read_ahead) in [(2, false), (2, true)] {
+        for _ in 0..polls {
+            clients.iter_mut().for_each(|client| client.timeout = POLL);
+            join_all(clients.iter_mut().map(|client| client.sync(&worker))).await;
+        }
+        assert_eq!(world.lock().reads_ahead > 0, is_read_ahead);
+    }
+}
