@@ -6,36 +6,54 @@ local TABLE = "/dev/null"
 local SHARDS = 4096
 -- A worker that was down has cold caches, so its shards return over this many seconds.
 local RETURN_S = 20
--- After an outage of all, requests keep to their own workers for at most this long.
-local RECOVERY_S = 10
+-- Once over half of the workers are down, requests keep to their own workers while over a tenth are
+-- down and still expected. That lasts at most this long, counted from the last moment with none up.
+local LONGEST_RECOVERY_S = 60
+-- A worker is expected for this long after that began, and after each check that it refused.
+local EXPECTED_S = 10
 
 local holders = {}
--- By worker, when it was last seen down.
-local down_at = {}
-local recovers_until
+-- By worker, when it was last seen down, and when it last answered a check.
+local down_at, answered_at = {}, {}
+local recovers_since, were_most_down
 
 local function is_up(server)
     return server:get_stats()["status"]:match("^UP")
 end
 
 local function note_who_is_down()
-    local now, is_any_up, are_all_up = core.now().sec, false, true
-    for name, server in pairs(core.backends["workers"].servers) do
-        if is_up(server) then
-            is_any_up = true
-        else
-            down_at[name], are_all_up = now, false
+    local now, count, down = core.now().sec, 0, {}
+    local servers = core.backends["workers"].servers
+    for name, server in pairs(servers) do
+        count = count + 1
+        if not is_up(server) then
+            down_at[name], down[#down + 1] = now, name
+            if (server:get_stats()["check_status"] or ""):match("L7STS") then
+                answered_at[name] = now
+            end
         end
     end
-    if not is_any_up then
-        recovers_until = now + RECOVERY_S
+    local are_most_down = 2 * #down > count
+    if #down == count or are_most_down and not were_most_down and not recovers_since then
+        recovers_since = now
         core.set_map(TABLE, "recovering", "yes")
     end
-    if recovers_until then
-        down_at = {}
-        if are_all_up or now >= recovers_until then
-            recovers_until = nil
-            core.del_map(TABLE, "recovering")
+    were_most_down = are_most_down
+    if not recovers_since then
+        return
+    end
+    down_at = {}
+    local expected = 0
+    for _, name in ipairs(down) do
+        if now < math.max(answered_at[name] or 0, recovers_since) + EXPECTED_S then
+            expected = expected + 1
+        end
+    end
+    if 10 * expected <= count or now >= recovers_since + LONGEST_RECOVERY_S then
+        recovers_since = nil
+        core.del_map(TABLE, "recovering")
+        for _, name in ipairs(down) do
+            servers[name]:shut_sess()
         end
     end
 end

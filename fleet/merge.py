@@ -14,13 +14,15 @@ from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
-from layout import FleetError
+from layout import SIMULATOR, FleetError
 from play import RESULT, SAMPLES, SUMMARY
-from summary import summary
+from summary import starvation, summary
 
 Figures = dict[str, float]
 
 BUSIEST_NAMED = 3
+# A simulator's machine is starved in a second in which its host steals this share of its cores.
+STARVED_SHARE = 0.5
 COLUMNS = {
     "machines": "machines",
     "busy_cores": "busy cores",
@@ -28,6 +30,7 @@ COLUMNS = {
     "stolen_cores": "stolen",
     "busiest_percent": "busiest %",
     "largest_mib": "most MiB",
+    "most_files": "most files",
     "received_mb_s": "MB/s in",
     "sent_mb_s": "MB/s out",
 }
@@ -72,9 +75,17 @@ class Record:
             "stolen_cores": rate("stolen_s"),
             "busiest_percent": 100 * busy / self.summary["cores"],
             "largest_mib": max(sample["process_mib"] for sample in samples),
+            "most_files": max(sample.get("files", 0) for sample in samples),
             "received_mb_s": rate("received") / 1e6,
             "sent_mb_s": rate("sent") / 1e6,
         }
+
+    def starved_s(self, from_s: float, to_s: float) -> float:
+        spans = [
+            (new["at"] - old["at"], (new["stolen_s"] - old["stolen_s"]) / self.summary["cores"])
+            for old, new in pairwise(self.during(from_s, to_s))
+        ]
+        return sum(length for length, stolen in spans if stolen > STARVED_SHARE * length)
 
     def metrics(self, from_s: float, to_s: float) -> Figures:
         """Counters by the second, and each gauge's last value."""
@@ -153,7 +164,7 @@ def phase_of(records: list[Record], name: str, from_s: float, to_s: float) -> di
         role, usage = record.summary["role"], record.usage(from_s, to_s)
         machines[record.summary["name"]] = usage
         for key, value in (usage or {}).items():
-            is_most = key in ("busiest_percent", "largest_mib")
+            is_most = key in ("busiest_percent", "largest_mib", "most_files")
             roles[role][key] = max(roles[role][key], value) if is_most else roles[role][key] + value
         for key, value in record.metrics(from_s, to_s).items():
             metrics[role][key] += value
@@ -163,7 +174,10 @@ def phase_of(records: list[Record], name: str, from_s: float, to_s: float) -> di
         busiest[each["role"]].append(each["name"])
     busiest = {role: busiest[role][:BUSIEST_NAMED] for role in roles}
     figures = {"roles": roles, "machines": machines, "busiest": busiest, "metrics": metrics}
-    return {"name": name, "seconds": to_s - from_s} | figures
+    slices = [record for record in records if record.summary["role"] == SIMULATOR]
+    starved = [(round(it.starved_s(from_s, to_s)), it.summary["name"]) for it in slices]
+    starved_s = {each: seconds for seconds, each in sorted(starved, reverse=True) if seconds > 1}
+    return {"name": name, "seconds": to_s - from_s, "starved_s": starved_s} | figures
 
 
 def steps_table(steps: list[dict[str, Any]]) -> str:
@@ -190,6 +204,7 @@ def usage_table(phase: dict[str, Any]) -> str:
             if (it := phase["machines"][name])
         )
         lines.append(f"Busiest {role}: {', '.join(each)}")
+    lines += filter(None, [starvation(phase)])
     return "\n".join(lines) + "\n"
 
 

@@ -34,8 +34,6 @@ from zones import TRIALS, Cutter
 START_WAIT_S = 180
 CRASHES_ALLOWED = 3
 ENDING_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
-# A slice was killed, as for lack of memory, or has been told that the run went on without it.
-LOST_EXIT_CODES = (-signal.SIGKILL, 3)
 LOG_END_BYTES = 200_000
 RESULT, SAMPLES, SUMMARY, LOG = "result.json.xz", "samples.jsonl.gz", "machine.json", "node.log.gz"
 
@@ -361,13 +359,14 @@ class SlicePart(Part):
     def run(self) -> None:
         flags = ["--world", self.world / "slice.json", "--out", self.result]
         code = self.simulate("workload.toml", *flags)
-        if code in LOST_EXIT_CODES and self.meeting.start and self.machine != self.layout.conductor:
-            self.notes.append(f"{self.machine.name} WAS LOST")
-            return
+        is_spare = self.meeting.start and self.machine != self.layout.conductor
         if not self.result.exists():
-            raise FleetError("its slice gave no result")
-        if causes := json.loads(self.result.read_text())["unfinished"]["examples"]:
-            raise FleetError(causes[0])
+            if not is_spare:
+                raise FleetError(f"its slice ended with {code}, and gave no result")
+            self.notes.append(f"{self.machine.name} WAS LOST: it ended with {code}")
+        elif not is_spare:
+            for cause in json.loads(self.result.read_text())["unfinished"]["examples"]:
+                raise FleetError(cause)
 
     def simulate(self, workload: str, *flags: str | Path) -> int:
         layout, slices = self.layout, self.layout.with_role(SIMULATOR)

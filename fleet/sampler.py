@@ -32,6 +32,13 @@ def machine_figures() -> dict[str, float]:
     }
 
 
+def count_open_files(pid: int | None) -> int:
+    try:
+        return len(os.listdir(f"/proc/{pid}/fd"))
+    except OSError:
+        return 0
+
+
 def read_lines(path: str) -> list[str]:
     return Path(path).read_text().splitlines()
 
@@ -69,6 +76,7 @@ class Sampler:
                 if nth % SAMPLES_PER_SCRAPE == 0:
                     idle = (sample["idle_s"] - earlier["idle_s"]) / (sample["at"] - earlier["at"])
                     self._meeting.own.busy = max(1 - idle / (os.cpu_count() or 1), 0)
+                    sample["files"] = count_open_files(self._pid())
                     sample["metrics"], earlier = self._changed_metrics(), sample
                 # So that a loss of power takes only the last few.
                 print(json.dumps(sample), file=file, flush="metrics" in sample)

@@ -7,6 +7,7 @@ from layout import SIMULATOR
 Table = dict[str, Any]
 
 COMMITS = "halyard_partition_commits_total"
+STARVED_NAMED = 4
 OUTWARD = [
     ("message pushed", "pushes_per_s", "pushes"),
     ("message sent to a remote server", "federated_per_s", "events to servers"),
@@ -57,7 +58,9 @@ def line(phase: Table, headline: Table, usage: Table) -> str:
             if row["name"] == name
         ),
         f"{phase['violations']} violations",
+        ", ".join(f"{n} {what.replace('_', ' ')}" for what, n in phase["incidents"].items()),
         phase["warning"],
+        starvation(usage),
     ]
     if (punctual_ms := headline["punctual_small_rooms_p99_ms"]) is not None:
         parts.append(
@@ -66,11 +69,19 @@ def line(phase: Table, headline: Table, usage: Table) -> str:
     return f"{phase['name']}: {'; '.join(filter(None, parts))}"
 
 
+def starvation(usage: Table) -> str:
+    starved = [f"{name} for {seconds} s" for name, seconds in usage["starved_s"].items()]
+    named = ", ".join(starved[:STARVED_NAMED])
+    return named and f"{len(starved)} SIMULATORS HAD MOST OF THEIR CORES STOLEN, such as {named}"
+
+
 def verdict(report: Table) -> str:
     if report["passed"]:
         return f"Every promise was kept, and {report['compared_percent']:g}% of devices compared"
     found = report.get("violations", {}).items()
     broken = [f"{name} broke {it['count']} times" for name, it in found if it["count"]]
+    if count := report.get("given_up", {}).get("count"):
+        broken.append(f"{count} requests were given up")
     if not report.get("compared_enough", True):
         broken.append(f"only {report['compared_percent']:g}% of devices were compared")
     return f"Failed: {', '.join(broken) or 'the play did not finish'}"

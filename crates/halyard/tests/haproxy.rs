@@ -3,12 +3,18 @@
 use std::{
     collections::BTreeSet,
     fs,
+    path::Path,
     process::Stdio,
+    sync::{
+        Arc,
+        atomic::{AtomicUsize, Ordering::Relaxed},
+    },
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
-use futures::future::try_join_all;
+use axum::{Router, http::StatusCode, routing::get};
+use futures::future::{join_all, try_join_all};
 use halyard_sim::{
     Device, Dialect, Launch, Launched, Method, Node, Remotes, Topology, escape, free_address, kill,
     sliding,
@@ -27,6 +33,25 @@ const SCRIPT: &str = include_str!("../../../deploy/haproxy-shards.lua");
 /// Continues the file's last section, so that the test can see where each request went.
 const NAME_THE_WORKER: &str = "    http-response set-header X-Worker %s\n";
 const USERS: usize = 24;
+const MOCKS: usize = 10;
+
+/// Takes the workers' addresses, and returns its URL.
+fn start_haproxy(folder: &Path, addresses: &[String]) -> Result<(Child, String)> {
+    let (listen, config) = (free_address()?.to_string(), folder.join("haproxy.cfg"));
+    let further = (1..).zip(addresses).skip(2);
+    let further = further.map(|(number, address)| format!("    server sync-{number} {address}\n"));
+    fs::write(&config, [CONFIG, &String::from_iter(further), NAME_THE_WORKER].concat())?;
+    fs::write(folder.join("haproxy-shards.lua"), SCRIPT)?;
+    let haproxy = Command::new("haproxy")
+        .args(["-n", "200", "-f"])
+        .arg(config)
+        .env("HALYARD_LISTEN", &listen)
+        .envs(["HALYARD_SYNC_1", "HALYARD_SYNC_2"].into_iter().zip(addresses))
+        .stdout(Stdio::null())
+        .kill_on_drop(true)
+        .spawn();
+    Ok((haproxy.context("cannot run haproxy")?, format!("http://{listen}")))
+}
 
 struct Stage {
     server: Launched,
@@ -47,21 +72,8 @@ impl Stage {
         let mut workers = server.nodes()?;
         workers.retain(|node| node.client_url.is_some());
 
-        let listen = free_address()?.to_string();
-        let config = server.data_dir().join("haproxy.cfg");
-        fs::write(&config, [CONFIG, NAME_THE_WORKER].concat())?;
-        fs::write(server.data_dir().join("haproxy-shards.lua"), SCRIPT)?;
         let addresses = server.homeserver.urls().into_iter().map(|url| url.replace("http://", ""));
-        let _haproxy = Command::new("haproxy")
-            .args(["-n", "200", "-f"])
-            .arg(config)
-            .env("HALYARD_LISTEN", &listen)
-            .envs(["HALYARD_SYNC_1", "HALYARD_SYNC_2"].into_iter().zip(addresses))
-            .stdout(Stdio::null())
-            .kill_on_drop(true)
-            .spawn()
-            .context("cannot run haproxy")?;
-        let url = format!("http://{listen}");
+        let (_haproxy, url) = start_haproxy(&server.data_dir(), &Vec::from_iter(addresses))?;
         server.homeserver.set_urls(&[&url])?;
 
         let mut users = Vec::new();
@@ -217,6 +229,50 @@ async fn the_first_worker_back_from_an_outage_of_all_gets_only_its_own_users() -
     timeout(PATIENCE, async { while is_down().await {} }).await?;
     assert!(stage.worker_of(user_of("sync-2"), false).await.is_err());
     Ok(())
+}
+
+/// Stands in for a worker with the shard of its number, which answers with that number.
+async fn mock_worker(number: usize, ready: Arc<AtomicUsize>) -> Result<String> {
+    let map = String::from_iter((1..=MOCKS).map(|it| format!("\nsync-{it} {it}")));
+    let status = move || match number <= ready.load(Relaxed) {
+        true => StatusCode::OK,
+        false => StatusCode::SERVICE_UNAVAILABLE,
+    };
+    let router = Router::new().route("/shards", get(map));
+    let router = router.fallback(move || async move { (status(), number.to_string()) });
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+    let address = listener.local_addr()?.to_string();
+    tokio::spawn(axum::serve(listener, router).into_future());
+    Ok(address)
+}
+
+#[tokio::test]
+async fn workers_that_are_slow_to_get_ready_keep_their_shards_until_nine_in_ten_are() -> Result<()>
+{
+    let (folder, ready) = (tempfile::tempdir()?, Arc::new(AtomicUsize::new(MOCKS)));
+    let addresses = try_join_all((1..=MOCKS).map(|it| mock_worker(it, ready.clone()))).await?;
+    let (_haproxy, url) = start_haproxy(folder.path(), &addresses)?;
+    let client = reqwest::Client::builder().no_proxy().build()?;
+    let ask = async |shard: usize| {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        let response = client.get(&url).bearer_auth(format!("hly_{shard}_")).send().await.ok()?;
+        response.text().await.ok()?.parse::<usize>().ok()
+    };
+    let are_at_home =
+        async || join_all((1..=MOCKS).map(&ask)).await.into_iter().eq((1..=MOCKS).map(Some));
+    let has_stand_in = async || ask(MOCKS).await.is_some_and(|worker| worker != MOCKS);
+    timeout(PATIENCE, async { while !are_at_home().await {} }).await?;
+
+    ready.store(6, Relaxed);
+    timeout(PATIENCE, async { while !has_stand_in().await {} }).await?;
+    ready.store(4, Relaxed);
+    timeout(PATIENCE, async { while !are_at_home().await {} }).await?;
+    ready.store(8, Relaxed);
+    let strays = timeout(Duration::from_secs(13), async { while !has_stand_in().await {} });
+    assert!(strays.await.is_err(), "it was awaited no longer than a dead worker");
+    ready.store(9, Relaxed);
+    // Before the minute is over.
+    Ok(timeout(Duration::from_secs(40), async { while !has_stand_in().await {} }).await?)
 }
 
 #[tokio::test]

@@ -10,7 +10,7 @@ use tokio::time::{sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::health::Health;
-pub use self::health::check_health;
+pub use self::health::{State, States, check_health};
 use crate::{
     Homeserver,
     homeserver::{Call, Way},
@@ -50,13 +50,13 @@ impl Balancer {
     }
 
     pub fn way_to(&self, worker: usize) -> Way {
-        Way { worker, address: self.addresses[worker].clone(), cut: self.health.cut(worker) }
+        let address = self.addresses[worker].clone();
+        Way { worker, is_fronted: false, address, cut: self.health.cut(worker) }
     }
 
     /// Notes that `worker` has dropped a request, or has refused it as unavailable.
     pub fn note_failure(&mut self, worker: usize, has_answered: bool, failed: &mut Vec<usize>) {
         self.health.doubt(worker);
-        self.health.doubts_all |= !has_answered;
         let is_checked = self.health.is_checked;
         // A refusal goes to the client, whose next attempt is a new request. Without checks there
         // is no balancer, and the client turns to each URL in turn.
@@ -145,6 +145,7 @@ impl MapFollower {
 
 #[cfg(test)]
 mod tests {
+    use futures::FutureExt;
     use itertools::Itertools;
 
     use super::*;
@@ -173,14 +174,15 @@ mod tests {
     fn only_a_worker_that_did_not_answer_excuses_a_cut() {
         let (mut balancer, asked) = (checked(3), crate::clock::now());
         check_twice(&mut balancer, 0..1, false);
-        balancer.health.hear_nothing(1);
+        balancer.health.hear(1, State::Silent);
         let excuses = |since| [0, 1, 2].map(|it| balancer.health.was_silent_since(it, since));
         assert_eq!(excuses(asked), [false, true, false]);
         assert_eq!(excuses(crate::clock::now() + 1), [false; 3]);
     }
 
     fn check_twice(balancer: &mut Balancer, workers: std::ops::Range<usize>, passed: bool) {
-        workers.flat_map(|it| [it, it]).for_each(|it| balancer.health.hear(it, passed));
+        let found = if passed { State::Up } else { State::Answering };
+        workers.flat_map(|it| [it, it]).for_each(|it| _ = balancer.health.hear(it, found));
     }
 
     #[tokio::test(start_paused = true)]
@@ -200,16 +202,70 @@ mod tests {
         }
     }
 
-    #[test]
-    fn under_constant_checks_a_worker_in_use_is_checked_and_its_requests_are_cut_when_it_is_down() {
-        let mut balancer = checked(3);
+    /// Whether a request that is open meanwhile is cut.
+    fn cuts(balancer: &mut Balancer, worker: usize, change: impl FnOnce(&mut Health)) -> bool {
         balancer.health.is_constant = true;
-        let way = balancer.way_to(1);
-        assert_eq!(balancer.health.take_due(), [1]);
+        let way = balancer.way_to(worker);
         let mut cut = Box::pin(way.is_cut());
-        for is_cut in [false, false, true] {
-            assert_eq!(futures::FutureExt::now_or_never(&mut cut).is_some(), is_cut);
-            balancer.health.hear(1, false);
+        assert!((&mut cut).now_or_never().is_none());
+        change(&mut balancer.health);
+        cut.now_or_never().is_some()
+    }
+
+    #[test]
+    fn ten_failed_checks_cut_once_whichever_slice_made_them() {
+        for found in [State::Answering, State::Silent] {
+            let (mut own, mut other, down) = (checked(3), checked(3), [(1, found)].into());
+            let by_own = (0..10).filter(|_| cuts(&mut own, 1, |it| _ = it.hear(1, found)));
+            assert_eq!(by_own.collect_vec(), [1]);
+            let told = (0..10).filter(|_| cuts(&mut other, 1, |it| it.adopt(&down, |_| false)));
+            assert_eq!(told.collect_vec(), [0]);
+        }
+    }
+
+    #[test]
+    fn a_thousand_broken_requests_check_no_other_worker() {
+        let mut balancer = checked(77);
+        (0..1000).for_each(|_| balancer.note_failure(5, false, &mut Vec::new()));
+        assert_eq!(balancer.health.due(), [5]);
+        balancer.health.is_constant = true;
+        let all_down = (0..77).map(|worker| (worker, State::Silent)).collect();
+        balancer.health.adopt(&all_down, |worker| worker == 9);
+        assert_eq!(balancer.health.due(), [9]);
+    }
+
+    fn count_strays(balancer: &Balancer) -> usize {
+        let is_away = |it: &usize| Some(balancer.pick(*it, &[]) as u16) != balancer.holders[*it];
+        (0..SHARDS).filter(is_away).count()
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn while_77_workers_return_over_25_seconds_only_the_last_tenth_have_stand_ins() {
+        let mut balancer = checked(77);
+        for up in 0..=77 {
+            check_twice(&mut balancer, 0..up, true);
+            check_twice(&mut balancer, up..77, false);
+            let most = if up < 70 { 0 } else { SHARDS / 10 };
+            assert!(count_strays(&balancer) <= most, "with {up} up");
+            assert_eq!(balancer.health.is_recovering(), up < 70);
+            tokio::time::advance(Duration::from_secs(25) / 77).await;
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn most_workers_are_awaited_for_a_minute_if_they_answer_and_a_third_not_at_all() {
+        for (down, found, expected_s) in
+            [(3, State::Answering, 0), (5, State::Silent, 10), (5, State::Answering, 60)]
+        {
+            let (mut balancer, mut waited_s, mut cut_at) = (checked(9), 0, Vec::new());
+            for second in 0..100 {
+                let check = |it: &mut Health| (0..2 * down).for_each(|n| _ = it.hear(n / 2, found));
+                cut_at.extend(cuts(&mut balancer, 0, check).then_some(second));
+                waited_s += usize::from(count_strays(&balancer) == 0);
+                tokio::time::advance(Duration::from_secs(1)).await;
+            }
+            assert_eq!(waited_s, expected_s);
+            assert_eq!(cut_at, [0, expected_s].into_iter().dedup().collect_vec());
         }
     }
 

@@ -82,7 +82,7 @@ pub struct RunArgs {
     #[arg(long, value_name = "HOST:PORT", requires = "slice")]
     pub roll: Option<String>,
     /// Check the workers all the time, as a load balancer does, and cut requests to one that hangs
-    #[arg(long, requires = "slice")]
+    #[arg(long, requires = "roll")]
     pub health_checks: bool,
     /// Where each slice in turn passes on requests for its shards, with a port for each URL from
     /// this one on (repeatable). For `polls_by_shard`

@@ -11,9 +11,9 @@ use http::{Method, Request, Uri, header, uri::Authority};
 use http_body_util::{BodyExt, Full};
 use hyper_util::{
     client::legacy::{Client, connect::HttpConnector},
-    rt::TokioExecutor,
+    rt::{TokioExecutor, TokioTimer},
 };
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 use percent_encoding::{AsciiSet, NON_ALPHANUMERIC, utf8_percent_encode};
 use serde_json::Value;
 use tokio::{
@@ -26,6 +26,7 @@ use crate::{
     client::accounts::Admin,
     clock::{self, Micros},
     fronts::Fronts,
+    report::{Counter, Counters},
 };
 
 /// How long a request is retried: long enough for a whole cluster to restart on a busy machine.
@@ -33,7 +34,9 @@ pub(crate) const PATIENCE: Duration = Duration::from_secs(180);
 /// For one request of the set-up that is refused again and again.
 pub(crate) const SET_UP_PATIENCE: Duration = Duration::from_secs(900);
 const LONGEST_BACK_OFF: Duration = Duration::from_secs(16);
-const MAX_IDLE_PER_URL: usize = 1024;
+/// Connections kept for each URL, or for all the fronts together.
+pub(crate) const MAX_IDLE: usize = 1024;
+const LONGEST_IDLE: Duration = Duration::from_secs(20);
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
 /// Escapes an id for use in a path or a query.
@@ -96,6 +99,7 @@ pub(crate) struct Call<'a> {
 pub(crate) struct Way {
     /// An index into the server's URLs.
     pub worker: usize,
+    pub is_fronted: bool,
     pub address: Authority,
     /// Told when whoever is at that address is given up.
     pub cut: Option<Arc<Notify>>,
@@ -112,6 +116,13 @@ impl Way {
     }
 }
 
+/// What the next attempt at a request keeps clear of.
+#[derive(Default)]
+pub(crate) struct Failed {
+    pub workers: Vec<usize>,
+    pub front: bool,
+}
+
 #[derive(Clone)]
 pub struct Homeserver {
     name: Arc<str>,
@@ -119,6 +130,8 @@ pub struct Homeserver {
     client: Client<HttpConnector, Full<Bytes>>,
     pub(crate) admin: Option<Arc<Admin>>,
     pub(crate) fronts: Option<Arc<Fronts>>,
+    /// What the balancer and the fronts have counted, until it is taken.
+    pub(crate) incidents: Arc<Mutex<Counters>>,
     pub(crate) watcher: Option<Arc<dyn Watcher>>,
     /// A 429 is final, unless an earlier attempt may have been taken.
     pub(crate) gives_up: bool,
@@ -137,9 +150,10 @@ impl Homeserver {
         let server = Self {
             name: name.into(),
             balancer: Arc::default(),
-            client: new_pool(),
+            client: new_pool(MAX_IDLE),
             admin: None,
             fronts: None,
+            incidents: Arc::default(),
             watcher: None,
             gives_up: false,
         };
@@ -149,7 +163,18 @@ impl Homeserver {
 
     /// The same server over other connections, for use on another runtime.
     pub(crate) fn with_own_connections(&self) -> Self {
-        Self { client: new_pool(), ..self.clone() }
+        Self { client: new_pool(MAX_IDLE), ..self.clone() }
+    }
+
+    /// An idle connection then holds two files of another slice's, so few are kept.
+    pub(crate) fn behind(&self, fronts: Fronts) -> Self {
+        let ports_in_use = self.balancer.read().addresses.len().max(fronts.count());
+        let client = new_pool(MAX_IDLE.div_ceil(ports_in_use));
+        Self { client, fronts: Some(Arc::new(fronts)), ..self.clone() }
+    }
+
+    pub(crate) fn count(&self, incident: Counter) {
+        *self.incidents.lock().entry(incident).or_default() += 1;
     }
 
     pub fn name(&self) -> &str {
@@ -169,14 +194,34 @@ impl Homeserver {
     }
 
     pub(crate) fn address(&self, route: usize) -> Authority {
-        self.pick(route, &[]).address
+        self.pick(route, &Failed::default()).address
     }
 
-    pub(crate) fn pick(&self, route: usize, failed: &[usize]) -> Way {
+    pub(crate) fn pick(&self, route: usize, failed: &Failed) -> Way {
         let balancer = self.balancer.read();
-        let worker = balancer.pick(route, failed);
-        let front = self.fronts.as_ref().and_then(|fronts| fronts.way(route, worker));
+        let worker = balancer.pick(route, &failed.workers);
+        let front = self.fronts_for(route, failed).map(|fronts| fronts.way(route, worker));
         front.unwrap_or_else(|| balancer.way_to(worker))
+    }
+
+    pub(crate) fn would_pick(&self, way: &Way, route: usize, failed: &Failed) -> bool {
+        way.worker == self.balancer.read().pick(route, &failed.workers)
+            && way.is_fronted == self.fronts_for(route, failed).is_some()
+    }
+
+    fn fronts_for(&self, route: usize, failed: &Failed) -> Option<&Fronts> {
+        self.fronts.as_deref().filter(|fronts| !failed.front && fronts.pass_on(route))
+    }
+
+    /// A connection that broke may be the front's doing, so the same worker is tried directly
+    /// before it is blamed.
+    pub(crate) fn note_failure(&self, way: &Way, has_answered: bool, failed: &mut Failed) {
+        let mut balancer = self.balancer.write();
+        failed.front = way.is_fronted && !has_answered && balancer.health.is_up(way.worker);
+        match failed.front {
+            true => self.count(Counter::FrontsBypassed),
+            false => balancer.note_failure(way.worker, has_answered, &mut failed.workers),
+        }
     }
 
     /// As [`crate::Device::request`], without credentials. `path` starts at the root.
@@ -231,14 +276,17 @@ impl Homeserver {
     pub(crate) async fn insist(&self, call: Call<'_>) -> Result<Reply> {
         let (mut deadline, latest) = (Instant::now() + PATIENCE, Instant::now() + SET_UP_PATIENCE);
         // No error is made ahead of need: with `RUST_BACKTRACE` set, each takes a global lock.
-        let mut last_failure = None;
-        let (mut failures, mut refusals, mut failed) = (0, 0, Vec::new());
+        let (mut last_failure, mut may_be_taken) = (None, false);
+        let (mut failures, mut refusals, mut failed) = (0, 0, Failed::default());
         loop {
             let (asked, way) = (clock::now(), self.pick(call.route, &failed));
             let outcome = tokio::select! {
                 biased;
                 outcome = timeout_at(deadline, self.attempt_at(way.address.clone(), &call)) => outcome,
-                cut = way.is_cut() => Ok(Err(cut)),
+                cut = way.is_cut() => {
+                    self.count(Counter::CutRequests);
+                    Ok(Err(cut))
+                }
             };
             let Ok(outcome) = outcome else {
                 break;
@@ -252,7 +300,7 @@ impl Homeserver {
                 // A balancer passes this on to the client, so the next attempt goes the same way.
                 Ok(reply) if reply.status == 429 => {
                     self.watcher.iter().for_each(|watcher| watcher.refused(asked));
-                    if self.gives_up && failures == 0 {
+                    if self.gives_up && !may_be_taken {
                         return Ok(reply);
                     }
                     let delay = reply.body["retry_after_ms"].as_u64().map(Duration::from_millis);
@@ -273,9 +321,12 @@ impl Homeserver {
                 Ok(reply) => Refusal(reply).into(),
                 Err(error) => error,
             });
-            self.balancer.write().note_failure(way.worker, has_answered, &mut failed);
-            sleep(retry_pause(failures)).await;
-            failures += 1;
+            may_be_taken = true;
+            self.note_failure(&way, has_answered, &mut failed);
+            if !failed.front {
+                sleep(retry_pause(failures)).await;
+                failures += 1;
+            }
         }
         let last_failure = last_failure.unwrap_or_else(|| anyhow::anyhow!("no answer"));
         Err(last_failure.context(format!("gave up after {PATIENCE:?}")))
@@ -301,9 +352,12 @@ pub(crate) fn pause_after_refusal(delay: Option<Duration>, earlier_refusals: u32
     asked_for.max(backed_off).mul_f64(rand::random_range(1.0..1.25))
 }
 
-fn new_pool() -> Client<HttpConnector, Full<Bytes>> {
-    let connector = crate::tcp::connector();
-    Client::builder(TokioExecutor::new()).pool_max_idle_per_host(MAX_IDLE_PER_URL).build(connector)
+fn new_pool(idle_per_url: usize) -> Client<HttpConnector, Full<Bytes>> {
+    Client::builder(TokioExecutor::new())
+        .pool_max_idle_per_host(idle_per_url)
+        .pool_idle_timeout(LONGEST_IDLE)
+        .pool_timer(TokioTimer::new())
+        .build(crate::tcp::connector())
 }
 
 pub(crate) fn address_of(url: &str) -> Result<Authority> {
@@ -316,7 +370,6 @@ pub(crate) fn address_of(url: &str) -> Result<Authority> {
 mod tests {
     use axum::{Json, Router, routing::get};
     use http::StatusCode;
-    use parking_lot::Mutex;
     use serde_json::json;
 
     use super::*;

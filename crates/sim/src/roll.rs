@@ -1,13 +1,19 @@
-//! The roll call, by which a run outlives the machine of any slice but the first.
+//! The roll call, by which a run outlives a machine that is starved, and any but the first's that vanishes.
 //!
 //! Each slice tells the first, four times a second, up to which moment of the schedule all its writes
-//! are acknowledged, and learns which slices are *silent*. No request passes through one of those.
-//! A slice that stays silent during the run is *lost*: nobody waits for it, and its later messages
-//! are owed to nobody. If it comes back, it is told so and ends.
+//! are acknowledged, and how its wards among the workers are. It learns which workers are down, and which
+//! slices are *absent*: silent or late within the last few seconds. No request passes through one of
+//! those, and the next slice checks its wards.
+//!
+//! A slice that stays silent while the others wait for it is *lost*: its later messages are owed to
+//! nobody. If it comes back, it is told so and ends.
+
+mod register;
 
 use std::{
     collections::BTreeSet,
     net::UdpSocket,
+    ops::Range,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
@@ -17,37 +23,36 @@ use std::{
 };
 
 use anyhow::{Context, Result};
+use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::sync::Notify;
 
-use crate::{clock::Micros, workload::Slice};
+use self::register::{Answer, Call, Register};
+use crate::{Homeserver, clock::Micros, report::Counter, workload::Slice};
 
 const INTERVAL: Duration = Duration::from_millis(250);
-const SILENT_AFTER: Duration = Duration::from_secs(1);
-/// By then the server has dealt with whatever the slice sent last.
-const LOST_AFTER: Duration = Duration::from_secs(20);
+/// With no answer to a new call for this long, a slice doubts its own network.
+const OVERDUE: Duration = Duration::from_millis(400);
+const CALLS_UNTIL_THE_FIRST_IS_ABSENT: u64 = 3;
 const LOST_EXIT_CODE: i32 = 3;
 const LARGEST_PACKET_BYTES: usize = 1 << 16;
+const NAMED_IN_A_LINE: usize = 12;
 
-/// What a slice says of itself.
-#[derive(Debug, Clone, Copy, Serialize, Deserialize)]
-pub struct Progress {
+/// The writes of one slice that may not have been made.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Shortfall {
     pub slice: usize,
-    /// Since the start of the run.
-    pub acked_before: Micros,
-}
-
-#[derive(Serialize, Deserialize)]
-struct Answer {
-    silent: Vec<usize>,
-    is_lost: bool,
+    /// Their times, since the start of the run.
+    pub unacked: Range<Micros>,
+    /// The forked rooms that it has stopped playing.
+    pub forked: Vec<usize>,
 }
 
 #[derive(Default)]
 struct Peer {
-    is_silent: AtomicBool,
-    falls_silent: Arc<Notify>,
+    is_absent: AtomicBool,
+    leaves: Arc<Notify>,
 }
 
 #[derive(Default)]
@@ -55,37 +60,39 @@ struct Writes {
     /// Their times, and their places in the schedule.
     unacked: BTreeSet<(Micros, usize)>,
     latest: Micros,
+    abandoned_rooms: Vec<usize>,
 }
 
-/// Until it is [called](Self::call), no slice is silent or lost.
+/// Until it is [called](Self::call), no slice is late, absent or lost.
 pub struct Roll {
     own: usize,
     peers: Vec<Peer>,
     writes: Mutex<Writes>,
     is_playing: AtomicBool,
-    /// Only the first slice knows them.
-    lost: Mutex<Vec<Progress>>,
+    /// From the first to the last of the latest answers, of which none was overdue.
+    punctual: Mutex<Option<Range<Instant>>>,
+    /// Only the first slice keeps it.
+    register: Mutex<Register>,
 }
 
 impl Roll {
     pub fn new(slice: Slice) -> Arc<Self> {
         let peers = (0..slice.count).map(|_| Peer::default()).collect();
-        let (writes, is_playing, lost) = Default::default();
-        Arc::new(Self { own: slice.index, peers, writes, is_playing, lost })
+        let (writes, is_playing, punctual) = Default::default();
+        let register = Mutex::new(Register::new(slice.count));
+        Arc::new(Self { own: slice.index, peers, writes, is_playing, punctual, register })
     }
 
     /// Takes the first slice's address. It has a thread of its own, which a busy runtime cannot hold up.
-    pub fn call(self: &Arc<Self>, address: &str) -> Result<()> {
-        let (roll, is_first) = (self.clone(), self.own == 0);
+    pub fn call(self: &Arc<Self>, address: &str, homeserver: &Homeserver) -> Result<()> {
+        let (roll, homeserver, is_first) = (self.clone(), homeserver.clone(), self.own == 0);
         let open = || {
             let socket = UdpSocket::bind(if is_first { address } else { "0.0.0.0:0" })?;
-            if !is_first {
-                socket.connect(address)?;
-            }
-            socket.set_read_timeout(Some(INTERVAL)).map(|()| socket)
+            if is_first { Ok(socket) } else { socket.connect(address).map(|()| socket) }
         };
         let socket = open().with_context(|| format!("cannot call the roll at {address}"))?;
-        thread::spawn(move || if is_first { roll.lead(&socket) } else { roll.answer(&socket) });
+        let take_part = if is_first { Self::lead } else { Self::follow };
+        thread::spawn(move || take_part(&roll, &socket, &homeserver));
         Ok(())
     }
 
@@ -104,82 +111,137 @@ impl Roll {
         self.writes.lock().unacked.remove(&write);
     }
 
-    pub fn is_silent(&self, slice: usize) -> bool {
-        self.peers[slice].is_silent.load(Relaxed)
+    pub fn abandon(&self, forked_room: usize) {
+        self.writes.lock().abandoned_rooms.push(forked_room);
     }
 
-    pub fn falls_silent(&self, slice: usize) -> Arc<Notify> {
-        self.peers[slice].falls_silent.clone()
+    /// What this slice has given up on, once none of its writes is under way.
+    pub fn shortfall(&self) -> Option<Shortfall> {
+        let writes = self.writes.lock();
+        let ends = writes.unacked.first().zip(writes.unacked.last());
+        let unacked = ends.map_or(0..0, |(first, last)| first.0..last.0 + 1);
+        let forked = writes.abandoned_rooms.clone();
+        (ends.is_some() || !forked.is_empty()).then_some(Shortfall {
+            slice: self.own,
+            unacked,
+            forked,
+        })
     }
 
-    pub fn lost(&self) -> Vec<Progress> {
-        self.lost.lock().clone()
+    pub fn is_absent(&self, slice: usize) -> bool {
+        self.peers[slice].is_absent.load(Relaxed)
     }
 
-    fn adopt(&self, silent: &[usize]) {
-        for (slice, peer) in self.peers.iter().enumerate() {
-            let is_silent = silent.contains(&slice);
-            if !peer.is_silent.swap(is_silent, Relaxed) && is_silent {
-                peer.falls_silent.notify_waiters();
-            }
+    /// Told whenever the slice becomes absent.
+    pub fn leaves(&self, slice: usize) -> Arc<Notify> {
+        self.peers[slice].leaves.clone()
+    }
+
+    /// Whether this slice has stood still since then, or its network has been slow.
+    pub fn was_late_since(&self, then: Instant) -> bool {
+        let punctual = self.punctual.lock();
+        punctual.as_ref().is_some_and(|span| span.start > then || span.end.elapsed() > OVERDUE)
+    }
+
+    /// For the first slice, while it waits for the others. Returns all that are lost.
+    pub fn give_up_on_the_silent(&self) -> Vec<Shortfall> {
+        self.register.lock().give_up_on_the_silent()
+    }
+
+    fn next_call(&self, nth: u64, last: &Answer, homeserver: &Homeserver) -> Call {
+        let wards = homeserver.balancer.read().health.of_wards();
+        let writes = self.writes.lock();
+        let acked_before = writes.unacked.first().map_or(writes.latest, |write| write.0);
+        Call { slice: self.own, nth, sweep: last.sweep, acked_before, wards }
+    }
+
+    fn adopt(&self, answer: &Answer, homeserver: &Homeserver) {
+        let slices = self.peers.len();
+        (0..slices).for_each(|slice| self.set_absent(slice, answer.absent.contains(&slice)));
+        let mut balancer = homeserver.balancer.write();
+        let workers = balancer.addresses.len();
+        // Shards are first dealt in order, so this is a slice that talks to the worker anyway.
+        let warden = |worker: usize| {
+            let in_turn = (0..slices).map(|next| (worker * slices / workers + next) % slices);
+            in_turn.into_iter().find(|&slice| !self.is_absent(slice))
+        };
+        balancer.health.adopt(&answer.down, |worker| warden(worker) == Some(self.own));
+    }
+
+    fn set_absent(&self, slice: usize, is_absent: bool) {
+        let peer = &self.peers[slice];
+        if !peer.is_absent.swap(is_absent, Relaxed) && is_absent {
+            peer.leaves.notify_waiters();
         }
     }
 
-    fn answer(&self, socket: &UdpSocket) {
-        let mut buffer = vec![0; LARGEST_PACKET_BYTES];
-        loop {
-            let acked_before = {
-                let writes = self.writes.lock();
-                writes.unacked.first().map_or(writes.latest, |write| write.0)
-            };
-            let mut ask = || {
-                socket.send(&serde_json::to_vec(&Progress { slice: self.own, acked_before })?)?;
-                let length = socket.recv(&mut buffer)?;
-                anyhow::Ok(serde_json::from_slice(&buffer[..length])?)
-            };
-            match ask() {
-                Ok(Answer { is_lost: true, .. }) => {
+    fn follow(&self, socket: &UdpSocket, homeserver: &Homeserver) {
+        let mut last = Answer::default();
+        for nth in 1.. {
+            if nth > last.nth + CALLS_UNTIL_THE_FIRST_IS_ABSENT {
+                self.set_absent(0, true);
+            }
+            let call = self.next_call(nth, &last, homeserver);
+            socket.send(&serde_json::to_vec(&call).unwrap_or_default()).ok();
+            for_an_interval(socket, |answer: Answer, _| {
+                if answer.is_lost {
                     eprintln!("The run has gone on without this slice");
                     std::process::exit(LOST_EXIT_CODE);
                 }
-                Ok(Answer { silent, .. }) => self.adopt(&silent),
-                Err(_) => {}
-            }
-            thread::sleep(INTERVAL);
+                if answer.nth == nth {
+                    let (now, mut punctual) = (Instant::now(), self.punctual.lock());
+                    let unbroken = punctual.take().filter(|span| now - span.end <= OVERDUE);
+                    *punctual = Some(unbroken.map_or(now, |span| span.start)..now);
+                }
+                if answer.nth > last.nth {
+                    self.adopt(&answer, homeserver);
+                    last = answer;
+                }
+            });
         }
     }
 
-    fn lead(&self, socket: &UdpSocket) {
-        let (mut buffer, mut swept) = (vec![0; LARGEST_PACKET_BYTES], Instant::now());
-        // Counted in sweeps, so that this slice's own stall is not held against the others.
-        let mut heard = vec![(Duration::ZERO, 0); self.peers.len()];
-        let mut silent = Vec::new();
-        let is_lost = |slice| self.lost.lock().iter().any(|it| it.slice == slice);
+    fn lead(&self, socket: &UdpSocket, homeserver: &Homeserver) {
+        let mut last = Answer::default();
         loop {
-            if let Ok((length, asker)) = socket.recv_from(&mut buffer)
-                && let Ok(Progress { slice, acked_before }) =
-                    serde_json::from_slice(&buffer[..length])
-                && slice < heard.len()
-            {
-                let answer = Answer { silent: silent.clone(), is_lost: is_lost(slice) };
-                if !answer.is_lost {
-                    heard[slice] = (Duration::ZERO, acked_before.max(heard[slice].1));
-                }
-                socket.send_to(&serde_json::to_vec(&answer).unwrap_or_default(), asker).ok();
+            let call = self.next_call(0, &last, homeserver);
+            let own = self.register.lock().hear(call).expect("the first slice is on the roll");
+            self.adopt(&own, homeserver);
+            let leavers = own.absent.iter().filter(|slice| !last.absent.contains(slice));
+            leavers.for_each(|_| homeserver.count(Counter::Absences));
+            say_if_changed("Absent slices", last.absent.iter(), own.absent.iter());
+            say_if_changed("Workers down", last.down.keys(), own.down.keys());
+            last = own;
+            for_an_interval(socket, |call, caller| {
+                let Some(answer) = self.register.lock().hear(call) else { return };
+                socket.send_to(&serde_json::to_vec(&answer).unwrap_or_default(), caller).ok();
+            });
+            if self.is_playing.load(Relaxed) {
+                self.register.lock().sweep();
             }
-            if swept.elapsed() < INTERVAL || !self.is_playing.load(Relaxed) {
-                continue;
-            }
-            (swept, silent) = (Instant::now(), Vec::new());
-            for (slice, (silence, acked_before)) in heard.iter_mut().enumerate().skip(1) {
-                *silence += INTERVAL;
-                silent.extend((*silence > SILENT_AFTER).then_some(slice));
-                if *silence == LOST_AFTER {
-                    eprintln!("Slice {} is lost, and the run goes on without it", slice + 1);
-                    self.lost.lock().push(Progress { slice, acked_before: *acked_before });
-                }
-            }
-            self.adopt(&silent);
         }
+    }
+}
+
+fn for_an_interval<T: serde::de::DeserializeOwned>(
+    socket: &UdpSocket,
+    mut receive: impl FnMut(T, std::net::SocketAddr),
+) {
+    let (mut buffer, began) = ([0; LARGEST_PACKET_BYTES], Instant::now());
+    // A timeout of zero is refused.
+    while socket.set_read_timeout(Some(INTERVAL.saturating_sub(began.elapsed()))).is_ok() {
+        if let Ok((length, sender)) = socket.recv_from(&mut buffer)
+            && let Ok(message) = serde_json::from_slice(&buffer[..length])
+        {
+            receive(message, sender);
+        }
+    }
+}
+
+/// Counts from 1, as `--slice` does.
+fn say_if_changed<'a, I: ExactSizeIterator<Item = &'a usize> + Clone>(what: &str, old: I, new: I) {
+    if !old.eq(new.clone()) {
+        let (count, named) = (new.len(), new.take(NAMED_IN_A_LINE).map(|index| index + 1));
+        eprintln!("{what}: {count} [{}]", named.format(" "));
     }
 }

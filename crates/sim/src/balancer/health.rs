@@ -1,12 +1,19 @@
-//! Which workers are up, by the checks of the shipped HAProxy set-up.
+//! Which workers are up, by the rules of the shipped HAProxy set-up.
 //!
-//! Every slice is a balancer, so a worker is checked only from a failed request until it is well.
-//! Constant checks add the workers to which the slice has requests open, and so find one that hangs.
+//! Under constant checks all slices together are one balancer. Each checks a few workers, its *wards*,
+//! and learns of the others at the [roll call](crate::roll). So a worker is checked four times a second
+//! however many slices there are, and all slices send a shard the same way.
+//! Otherwise a worker is checked only from a failed request until it is well, and nothing is cut.
+//!
+//! Once over half of the workers are down, the cluster is *recovering*: requests keep to their own
+//! workers, since the first ones back could not carry everyone. That lasts while over a tenth are
+//! down and still expected.
 
-use std::{pin::pin, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
 use futures::future::{join_all, select};
 use http::Method;
+use serde::{Deserialize, Serialize};
 use tokio::{
     runtime::Builder,
     sync::{Notify, oneshot},
@@ -18,37 +25,77 @@ use crate::{
     Homeserver,
     clock::{self, Micros},
     homeserver::Call,
+    report::Counter,
+    roll::Roll,
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const CHECK_TIMEOUT: Duration = Duration::from_millis(500);
-/// After a time with no worker up, requests keep to their own until all are back, or for this long.
-const RECOVERY: Duration = Duration::from_secs(10);
+/// Counted from the last moment with no worker up, if there was one.
+const LONGEST_RECOVERY: Duration = Duration::from_secs(60);
+/// A worker is expected for this long after a recovery began, and after each check that it refused.
+const EXPECTED_FOR: Duration = Duration::from_secs(10);
 /// A worker that was down gets its routes back over this many seconds.
 const RETURN_SECONDS: usize = 20;
+
+/// Of a worker that is down, it says how the last check went.
+#[derive(Debug, Default, Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub enum State {
+    #[default]
+    Up,
+    Answering,
+    Silent,
+}
+
+/// By worker.
+pub type States = BTreeMap<usize, State>;
 
 #[derive(Default)]
 pub struct Health {
     pub is_checked: bool,
     pub is_constant: bool,
-    /// A connection has broken. Other workers may have died too, to which this slice has none.
-    pub doubts_all: bool,
+    wards: Vec<usize>,
     workers: Vec<Worker>,
-    recovers_until: Option<Instant>,
+    are_most_down: bool,
+    recovers_since: Option<Instant>,
 }
 
 #[derive(Default)]
 struct Worker {
     /// Each open request holds it, and is told when the worker goes down.
     cut: Arc<Notify>,
-    is_down: bool,
+    state: State,
     is_doubted: bool,
-    /// The last check disagreed with `is_down`. It takes two in a row.
+    /// The last check disagreed with `state`. It takes two in a row.
     wavers: bool,
     /// When it was last seen down, while others stood in.
     down_at: Option<Instant>,
+    answered_at: Option<Instant>,
     /// When a check last got no answer at all.
     silent_at: Option<Micros>,
+}
+
+impl Worker {
+    fn is_down(&self) -> bool {
+        self.state != State::Up
+    }
+
+    fn note(&mut self, check: State) {
+        match check {
+            State::Silent => self.silent_at = Some(clock::now()),
+            _ => self.answered_at = Some(Instant::now()),
+        }
+    }
+
+    /// Says whether that marks it down.
+    fn turn(&mut self, state: State) -> bool {
+        let falls = std::mem::replace(&mut self.state, state) == State::Up && self.is_down();
+        if falls {
+            self.cut.notify_waiters();
+        }
+        self.down_at = self.is_down().then(Instant::now).or(self.down_at);
+        falls
+    }
 }
 
 impl Health {
@@ -57,7 +104,11 @@ impl Health {
     }
 
     pub fn is_up(&self, worker: usize) -> bool {
-        !self.workers[worker].is_down
+        !self.workers[worker].is_down()
+    }
+
+    pub fn count_down(&self) -> usize {
+        self.workers.iter().filter(|worker| worker.is_down()).count()
     }
 
     pub fn cut(&self, worker: usize) -> Option<Arc<Notify>> {
@@ -70,7 +121,7 @@ impl Health {
     }
 
     pub fn is_recovering(&self) -> bool {
-        self.recovers_until.is_some_and(|until| Instant::now() < until)
+        self.recovers_since.is_some()
     }
 
     pub fn doubt(&mut self, worker: usize) {
@@ -83,43 +134,75 @@ impl Health {
         self.workers.get(worker).is_some_and(|worker| worker.silent_at >= Some(since))
     }
 
-    pub fn hear_nothing(&mut self, worker: usize) {
-        self.workers.get_mut(worker).into_iter().for_each(|it| it.silent_at = Some(clock::now()));
-        self.hear(worker, false);
+    /// Takes what one check found. Says whether that marks the worker down.
+    pub fn hear(&mut self, worker: usize, check: State) -> bool {
+        let Some(worker) = self.workers.get_mut(worker) else { return false };
+        worker.note(check);
+        worker.wavers = (check == State::Up) == worker.is_down() && !worker.wavers;
+        let falls = worker.turn(match (worker.wavers, check) {
+            (false, _) => check,
+            (true, State::Up) => State::Answering,
+            (true, _) => State::Up,
+        });
+        worker.is_doubted = worker.is_down() || worker.wavers;
+        self.review();
+        falls
     }
 
-    pub fn hear(&mut self, worker: usize, passed: bool) {
-        let Some(worker) = self.workers.get_mut(worker) else { return };
-        let disagrees = passed == worker.is_down;
-        worker.is_down ^= disagrees && worker.wavers;
-        if worker.is_down && !passed {
-            worker.cut.notify_waiters();
-        }
-        worker.wavers = disagrees && !worker.wavers;
-        worker.is_doubted = worker.is_down || worker.wavers;
-        worker.down_at = worker.is_down.then(Instant::now).or(worker.down_at);
-        if self.workers.iter().all(|worker| worker.is_down) {
-            self.recovers_until = Some(Instant::now() + RECOVERY);
-        }
-        if self.is_recovering() {
-            self.workers.iter_mut().for_each(|worker| worker.down_at = None);
-        }
-        self.recovers_until.take_if(|_| self.workers.iter().all(|worker| !worker.is_down));
+    pub fn of_wards(&self) -> States {
+        self.wards.iter().map(|&ward| (ward, self.workers[ward].state)).collect()
     }
 
-    pub(super) fn take_due(&mut self) -> Vec<usize> {
-        let doubts_all = std::mem::take(&mut self.doubts_all);
-        let is_due = |it: &Worker| doubts_all || it.is_doubted || Arc::strong_count(&it.cut) > 1;
-        (0..self.workers.len()).filter(|at| is_due(&self.workers[*at])).collect()
+    /// Takes the workers that any slice has found down.
+    pub fn adopt(&mut self, down: &States, is_ward: impl Fn(usize) -> bool) {
+        if !self.is_constant {
+            return;
+        }
+        self.wards.clear();
+        for (index, worker) in self.workers.iter_mut().enumerate() {
+            if is_ward(index) {
+                self.wards.push(index);
+            } else {
+                let state = down.get(&index).copied().unwrap_or_default();
+                worker.note(state);
+                worker.turn(state);
+            }
+        }
+        self.review();
+    }
+
+    fn review(&mut self) {
+        let (now, count, down) = (Instant::now(), self.workers.len(), self.count_down());
+        let were_most_down = std::mem::replace(&mut self.are_most_down, 2 * down > count);
+        if down == count || self.are_most_down && !were_most_down && !self.is_recovering() {
+            self.recovers_since = Some(now);
+        }
+        let Some(since) = self.recovers_since else { return };
+        self.workers.iter_mut().for_each(|worker| worker.down_at = None);
+        let down = self.workers.iter().filter(|worker| worker.is_down());
+        let is_expected =
+            |it: &&Worker| now < it.answered_at.map_or(since, |at| at.max(since)) + EXPECTED_FOR;
+        if 10 * down.clone().filter(is_expected).count() <= count || now >= since + LONGEST_RECOVERY
+        {
+            self.recovers_since = None;
+            down.for_each(|worker| worker.cut.notify_waiters());
+        }
+    }
+
+    pub(super) fn due(&self) -> Vec<usize> {
+        match self.is_constant {
+            true => self.wards.clone(),
+            false => (0..self.workers.len()).filter(|at| self.workers[*at].is_doubted).collect(),
+        }
     }
 }
 
 /// On a thread of its own, since a slice is busiest just when its workers have died.
-pub async fn check_health(homeserver: Homeserver) {
+pub async fn check_health(homeserver: Homeserver, roll: Arc<Roll>) {
     let (_until_dropped, dropped) = oneshot::channel::<()>();
     let checking = move || {
         let runtime = Builder::new_current_thread().enable_all().build().expect("a runtime starts");
-        let checks = keep_checking(homeserver.with_own_connections());
+        let checks = keep_checking(homeserver.with_own_connections(), roll);
         runtime.block_on(async {
             select(pin!(checks), dropped).await;
         });
@@ -127,26 +210,30 @@ pub async fn check_health(homeserver: Homeserver) {
     spawn_blocking(checking).await.expect("the checks do not panic");
 }
 
-async fn keep_checking(homeserver: Homeserver) {
+async fn keep_checking(homeserver: Homeserver, roll: Arc<Roll>) {
     let check = async |(worker, address)| {
         let (method, path) = (Method::GET, "/health");
         let call = Call { method, path, authorization: None, body: None, route: 0 };
         let began = Instant::now();
         let reply = timeout(CHECK_TIMEOUT, homeserver.attempt_at(address, &call)).await;
-        // The simulator's own lateness says nothing of the worker.
-        if reply.is_ok() || began.elapsed() < CHECK_TIMEOUT.mul_f32(1.1) {
-            let health = &mut homeserver.balancer.write().health;
-            match reply {
-                Ok(Ok(reply)) => health.hear(worker, reply.status == 200),
-                _ => health.hear_nothing(worker),
-            }
+        // This slice's own lateness, or its network's, says nothing of the worker.
+        let is_late =
+            began.elapsed() > CHECK_TIMEOUT.mul_f32(1.1) || roll.was_late_since(began.into());
+        let found = match reply {
+            Ok(Ok(reply)) if reply.status == 200 => State::Up,
+            Ok(Ok(_)) => State::Answering,
+            Err(_) if is_late => return homeserver.count(Counter::DiscardedChecks),
+            _ => State::Silent,
+        };
+        if homeserver.balancer.write().health.hear(worker, found) {
+            homeserver.count(Counter::MarkDowns);
         }
     };
     loop {
         let due: Vec<_> = {
             let mut balancer = homeserver.balancer.write();
             balancer.health.is_checked = true;
-            let due = balancer.health.take_due().into_iter();
+            let due = balancer.health.due().into_iter();
             due.map(|worker| (worker, balancer.addresses[worker].clone())).collect()
         };
         tokio::join!(join_all(due.into_iter().map(check)), sleep(CHECK_INTERVAL));

@@ -13,7 +13,7 @@ use crate::{
     Device, Homeserver, Refusal,
     clock::{self, Micros},
     escape,
-    roll::{Progress, Roll},
+    roll::{Roll, Shortfall},
     workload::Slice,
 };
 
@@ -32,7 +32,7 @@ const ARRIVAL: &str = "org.halyard.sim.arrival";
 pub struct Met {
     /// A moment shortly after the last has arrived.
     pub at: Micros,
-    pub lost: Vec<Progress>,
+    pub shortfalls: Vec<Shortfall>,
 }
 
 pub struct Barrier {
@@ -76,26 +76,30 @@ impl Barrier {
 
     async fn wait_for_all(&self, stage: &str) -> Result<Met> {
         let Some((device, room)) = &self.meeting else {
-            return Ok(Met { at: clock::now(), lost: Vec::new() });
+            return Ok(Met { at: clock::now(), shortfalls: Vec::from_iter(self.roll.shortfall()) });
         };
         if self.slice.is_first() {
-            let lost = loop {
-                let (state, lost) = (device.state(room).await?, self.roll.lost());
+            let shortfalls = loop {
+                let (state, lost) = (device.state(room).await?, self.roll.give_up_on_the_silent());
                 let is_lost = |key: &str| lost.iter().any(|it| key.parse() == Ok(it.slice));
                 let is_here = |event: &&Value| {
                     event["content"]["stage"] == stage
                         && !event["state_key"].as_str().is_some_and(is_lost)
                 };
-                if 1 + state.iter().filter(is_here).count() + lost.len() == self.slice.count {
-                    break lost;
+                let here: Vec<_> = state.iter().filter(is_here).collect();
+                if 1 + here.len() + lost.len() == self.slice.count {
+                    let told = here.iter().map(|event| &event["content"]["shortfall"]);
+                    let told = told.flat_map(Shortfall::deserialize);
+                    break told.chain(lost).chain(self.roll.shortfall()).collect();
                 }
                 tokio::time::sleep(POLL_INTERVAL).await;
             };
             let at = clock::now() + interval(self.slice).as_micros() as Micros + HEAD_START;
-            device.set_state(room, GO, stage, json!(Met { at, lost })).await?;
+            device.set_state(room, GO, stage, json!(Met { at, shortfalls })).await?;
         } else {
             let key = self.slice.index.to_string();
-            device.set_state(room, ARRIVAL, &key, json!({"stage": stage})).await?;
+            let arrival = json!({"stage": stage, "shortfall": self.roll.shortfall()});
+            device.set_state(room, ARRIVAL, &key, arrival).await?;
         }
         let path = format!("/rooms/{}/state/{GO}/{stage}", escape(room));
         let go = await_found(self.slice, || device.get(&path)).await?;

@@ -26,14 +26,15 @@ mod writer;
 use std::{
     collections::HashMap,
     path::{Path, PathBuf},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
 use anyhow::{Context, Result, ensure};
 use barrier::Barrier;
 use forks::{Actor, SavedRoom};
-use futures::future::try_join_all;
+use futures::{TryFutureExt, future::try_join_all};
+use itertools::Itertools;
 pub use meter::Meter;
 use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::Mutex;
@@ -56,6 +57,7 @@ use crate::{
     cli::{RunArgs, unless_stopped},
     clock::{self, Micros, micros, seconds},
     fronts::Fronts,
+    homeserver::MAX_IDLE,
     report::{Breaches, Counter, Outcome, Second, ServerUsage},
     roll::Roll,
     workload::{Plan, Slice},
@@ -118,7 +120,7 @@ pub async fn run(mut plan: Plan, args: &RunArgs) -> Result<Outcome> {
         SavedWorld::read(file, &mut plan)
     };
     let mut saved = args.world.as_ref().map(read).transpose()?;
-    check_open_files(&plan)?;
+    let most_passed = check_open_files(&plan, args)?;
 
     let keys = saved.as_mut().map(|saved| std::mem::take(&mut saved.remote_keys));
     let forked = saved.as_mut().map(|saved| std::mem::take(&mut saved.forked));
@@ -128,12 +130,13 @@ pub async fn run(mut plan: Plan, args: &RunArgs) -> Result<Outcome> {
 
     let homeserver = with_admin(&target, args).await?;
     let roll = Roll::new(slice);
-    args.roll.iter().try_for_each(|address| roll.call(address))?;
     homeserver.balancer.write().health.is_constant = args.health_checks;
+    args.roll.iter().try_for_each(|address| roll.call(address, &homeserver))?;
     let (mut fronted, mut _passing_on) = (homeserver.clone(), None);
     if !args.fronts.is_empty() {
-        let (fronts, tasks) = Fronts::start(&args.fronts, slice, &homeserver, roll.clone()).await?;
-        (fronted.fronts, _passing_on) = (Some(Arc::new(fronts)), Some(tasks));
+        let (fronts, tasks) =
+            Fronts::start(&args.fronts, slice, &homeserver, roll.clone(), most_passed).await?;
+        (fronted, _passing_on) = (homeserver.behind(fronts), Some(tasks));
     }
     let children = (1..slice.count).filter(|_| args.slice.is_none());
     let children = children
@@ -147,6 +150,7 @@ pub async fn run(mut plan: Plan, args: &RunArgs) -> Result<Outcome> {
                 World::register(plan, &name, fronted).await?
             }
         });
+        world.stats.goes_on.store(args.roll.is_some(), Relaxed);
         let barrier = Barrier::new(&homeserver, &name, slice, roll.clone()).await?;
         let (played, target) = (world.clone(), &mut target);
         let bookmarks = bookmarks.unwrap_or_default();
@@ -176,17 +180,24 @@ pub async fn run(mut plan: Plan, args: &RunArgs) -> Result<Outcome> {
     Outcome::merge(outcomes)
 }
 
-fn check_open_files(plan: &Plan) -> Result<()> {
+/// Returns how many connections a front can pass on with the files that are left, at two for each.
+fn check_open_files(plan: &Plan, args: &RunArgs) -> Result<usize> {
     let devices = plan.population().devices.div_ceil(plan.slice.count);
     let polls: usize = (0..devices).map(|it| Carries::of(plan.client_kind(it)).len()).sum();
     let (limit, _) = getrlimit(Resource::RLIMIT_NOFILE)?;
-    let needed = polls + devices.min(writer::MAX_WRITES_IN_FLIGHT) + devices.min(SPARE_FILES);
+    let writes = devices.min(writer::MAX_WRITES_IN_FLIGHT);
+    let (mut own, mut passed) = (polls + writes + devices.min(SPARE_FILES), 0);
+    if args.fronts.len() > 1 {
+        own += args.urls.len() + devices.min(MAX_IDLE);
+        passed = (0..devices).filter(|&it| plan.is_audited(it)).count() + writes;
+    }
+    let needed = own + 2 * passed;
     ensure!(
         needed as u64 <= limit,
         "{devices} devices need {needed} open files, but a process may have {limit}; \
          raise `population.processes` or the limit"
     );
-    Ok(())
+    Ok((limit.min(u32::MAX.into()) as usize - own) / 2)
 }
 
 struct Conductor<'a> {
@@ -209,7 +220,7 @@ impl Conductor<'_> {
     async fn conduct(mut self) -> Result<Outcome> {
         let world = self.world.clone();
         let mut following = JoinSet::new();
-        following.spawn(check_health(world.homeserver.clone()));
+        following.spawn(check_health(world.homeserver.clone(), self.roll.clone()));
         if let Some(follower) = MapFollower::start(&world.homeserver, world.plan.slice.index).await
         {
             let world = world.clone();
@@ -230,6 +241,7 @@ impl Conductor<'_> {
         self.roll.start_playing();
         let parked_bytes = server.sample(self.target.processes())?.saturating_sub(idle_bytes);
         let start = start.max(clock::now());
+        self.note_incidents();
         world.stats.start_phases(&world.plan, start);
         let (length, unix_s) = (world.plan.workload.duration_s.0, seconds(start));
         self.say(&format!("Playing for {length} s from Unix time {unix_s:.3}"));
@@ -245,14 +257,14 @@ impl Conductor<'_> {
         server.sample(self.target.processes())?;
         own.sample(own_pid())?;
 
-        let lost = self.barrier.meet("written").await?.lost;
-        tokio::task::block_in_place(|| survival::excuse(&world, &lost));
+        let shortfalls = self.barrier.meet("written").await?.shortfalls;
+        tokio::task::block_in_place(|| survival::excuse(&world, &shortfalls));
         self.say("Checking that every device has everything");
         peers::check_durable(&world, self.side.remotes.servers()).await;
         if let Some(gateway) = &self.side.gateway {
             gateway.check(&world).await;
         }
-        threads::check(&world).await?;
+        threads::check(&world).await.or_else(|error| world.stats.give_up(error))?;
         drop(stops);
         while let Some(done) = polling.join_next().await {
             done??;
@@ -262,6 +274,7 @@ impl Conductor<'_> {
             self.barrier.meet("compared").await?;
         }
 
+        self.note_incidents();
         let (elapsed, simulator_cpu_s) = (seconds(ended - start), own.cpu_s());
         let cores = std::thread::available_parallelism()?.get() as f64;
         let usage = ServerUsage {
@@ -327,7 +340,9 @@ impl Conductor<'_> {
             for poller in tokio::spawn(Poller::start_all(world.clone(), seat)).await?? {
                 let ((stop, stopped), (polling, stops)) =
                     (oneshot::channel(), &mut *started.lock());
-                polling.spawn(poller.follow(stopped));
+                let world = world.clone();
+                let give_up = async move |error| world.stats.give_up(error);
+                polling.spawn(poller.follow(stopped).or_else(give_up));
                 stops.push(stop);
             }
             Ok(())
@@ -348,7 +363,12 @@ impl Conductor<'_> {
         for actor in actors {
             let (jobs, queue) = mpsc::channel(FORK_BACKLOG);
             forked.insert(actor.index, jobs);
-            writing.spawn_on(actor.play(queue), self.side.handle());
+            let (world, roll, room) = (world.clone(), self.roll.clone(), actor.index);
+            let give_up = async move |error| {
+                roll.abandon(room);
+                world.stats.give_up(error)
+            };
+            writing.spawn_on(actor.play(queue).or_else(give_up), self.side.handle());
         }
         writing.spawn(writer::play(world.clone(), self.roll.clone(), start, forked));
         writing
@@ -375,6 +395,7 @@ impl Conductor<'_> {
                 }
                 _ = samples.tick() => {
                     server.sample(self.target.processes())?;
+                    self.note_incidents();
                     if nth % SAMPLES_PER_PROGRESS_LINE == 1 && nth > 1 {
                         self.say_progress();
                     }
@@ -389,6 +410,16 @@ impl Conductor<'_> {
             sleep(world.plan.workload.settling()).await;
         }
         Ok(ended)
+    }
+
+    fn note_incidents(&self) {
+        let incidents = std::mem::take(&mut *self.world.homeserver.incidents.lock());
+        for (&counter, &count) in &incidents {
+            self.world.stats.local().count(counter, count as usize);
+        }
+        if !incidents.is_empty() {
+            self.say(&incidents.iter().map(|(counter, count)| counter.phrase(*count)).join(", "));
+        }
     }
 
     fn say_progress(&self) {

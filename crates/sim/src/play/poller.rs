@@ -23,9 +23,9 @@ use crate::{
         response::Response,
         sliding,
     },
-    clock::{self, micros},
+    clock::{self, Micros, micros},
     escape,
-    homeserver::{PATIENCE, Way, escaped, is_transient, pause_after_refusal, retry_pause},
+    homeserver::{Failed, PATIENCE, Way, escaped, is_transient, pause_after_refusal, retry_pause},
     report::{Counter, Transfer},
     stamp::Stamp,
     text,
@@ -37,6 +37,8 @@ const LONG_SLIDE: Duration = Duration::from_secs(30);
 const NO_WAIT: &str = "&timeout=0";
 pub const INITIAL_LIMIT: u32 = 10;
 const INCREMENTAL_LIMIT: u32 = 100;
+/// How long a device keeps clear of a front that has failed it.
+const BYPASS: Micros = 20_000_000;
 
 pub fn sync_path(device: &Device, kind: ClientKind, limit: u32) -> String {
     let mut syncer = device.syncer(kind.dialect, kind.lazy).with_limit(limit);
@@ -93,6 +95,7 @@ pub struct Poller {
     connection: Option<Connection>,
     /// Where the connection leads.
     way: Option<Way>,
+    bypasses_until: Micros,
     /// Pushed back for each request, which is cheaper than a new timer.
     deadline: Pin<Box<Sleep>>,
     path: String,
@@ -136,6 +139,7 @@ impl Poller {
             follower,
             connection,
             way,
+            bypasses_until: 0,
             deadline,
             path,
             room_list,
@@ -243,18 +247,18 @@ impl Poller {
     async fn ask(&mut self, mut is_long: bool) -> Result<(Answer, Timing)> {
         let first_asked = clock::now();
         let (mut broke_at, mut failures, mut refusals) = (None, 0, 0);
-        let (mut failed, mut interrupted) = (Vec::new(), false);
-        // A balancer chooses anew for each request, and so does this.
-        if self.worker() != self.device.homeserver.balancer.read().pick(self.device.route, &[]) {
-            self.connection = None;
-        }
+        let mut failed = Failed { workers: Vec::new(), front: first_asked < self.bypasses_until };
+        let (homeserver, route, mut interrupted) =
+            (&self.device.homeserver, self.device.route, false);
         self.deadline.as_mut().reset(Instant::now() + PATIENCE);
         for is_first in std::iter::once(true).chain(std::iter::repeat(false)) {
             let since = self.since.as_deref().map_or(("", ""), |token| ("&since=", token));
             let timeout = if is_long { LONG_POLL } else { NO_WAIT };
             let asked = if is_first { first_asked } else { clock::now() };
-            if self.connection.is_none() {
-                self.way = Some(self.device.homeserver.pick(self.device.route, &failed));
+            // A balancer chooses anew for each request, and so does this.
+            let kept = self.way.as_ref().filter(|_| self.connection.is_some());
+            if !kept.is_some_and(|way| homeserver.would_pick(way, route, &failed)) {
+                (self.way, self.connection) = (Some(homeserver.pick(route, &failed)), None);
             }
             let way = self.way.as_ref().expect("one was picked");
             let exchange = async {
@@ -309,19 +313,24 @@ impl Poller {
                     refusals += u32::from(self.since.is_some());
                     continue;
                 }
-                Ok(_) => {}
+                Ok((_, connection)) => self.connection = connection,
                 Err(_) => {
+                    if is_cut {
+                        homeserver.count(Counter::CutRequests);
+                    }
                     broke_at.get_or_insert_with(clock::now);
-                    let health = &self.device.homeserver.balancer.read().health;
+                    let health = &homeserver.balancer.read().health;
                     interrupted |= !is_cut || health.was_silent_since(self.worker(), first_asked);
                     // An immediate answer ends the time for which Prompt is excused.
                     is_long = false;
                 }
             }
-            let balancer = &self.device.homeserver.balancer;
-            balancer.write().note_failure(self.worker(), has_answered, &mut failed);
-            Box::pin(sleep(retry_pause(failures))).await;
-            failures += 1;
+            homeserver.note_failure(way, has_answered, &mut failed);
+            self.bypasses_until = if failed.front { clock::now() + BYPASS } else { 0 };
+            if !failed.front {
+                Box::pin(sleep(retry_pause(failures))).await;
+                failures += 1;
+            }
         }
         bail!("{} got no answer to its sync for {PATIENCE:?}", self.device.user_id)
     }

@@ -2,9 +2,10 @@
 
 use std::sync::{
     OnceLock,
-    atomic::{AtomicUsize, Ordering::Relaxed},
+    atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
 };
 
+use anyhow::Result;
 use hdrhistogram::Histogram;
 use parking_lot::{Mutex, MutexGuard};
 use rustc_hash::FxHashMap;
@@ -13,7 +14,8 @@ use crate::{
     checks::Violation,
     clock::{self, Micros, micros, seconds},
     report::{
-        Buckets, Counter, Counters, Latencies, Outcome, PhaseIndex, PhaseTotals, Second, Transfer,
+        Breaches, Buckets, Counter, Counters, Latencies, Outcome, PhaseIndex, PhaseTotals, Second,
+        Transfer,
     },
     workload::{Plan, Series},
 };
@@ -76,6 +78,8 @@ pub struct Stats {
     shards: Vec<Mutex<Shard>>,
     outcome: Mutex<Outcome>,
     start: OnceLock<Micros>,
+    /// A run on many machines is too dear to end at its first failure.
+    pub goes_on: AtomicBool,
     /// By group, a moment shortly before the commit of its latest bulk change.
     uncommitted_at: Mutex<FxHashMap<usize, Micros>>,
 }
@@ -86,6 +90,7 @@ impl Stats {
             shards: (0..SHARDS).map(|_| Mutex::default()).collect(),
             outcome: Mutex::default(),
             start: OnceLock::new(),
+            goes_on: AtomicBool::new(false),
             uncommitted_at: Mutex::default(),
         }
     }
@@ -132,6 +137,19 @@ impl Stats {
             eprintln!("{:?} is broken: {}", violation.promise, violation.detail);
         }
         outcome.add_violation(violation);
+    }
+
+    /// The run fails either way. Gives the error back unless the slice [goes on](Self::goes_on).
+    pub fn give_up(&self, error: anyhow::Error) -> Result<()> {
+        if !self.goes_on.load(Relaxed) {
+            return Err(error);
+        }
+        let given_up = &mut self.outcome.lock().given_up;
+        if given_up.count == 0 {
+            eprintln!("The run has failed, and goes on: {error:#}");
+        }
+        given_up.add(Breaches::one(format!("{error:#}")));
+        Ok(())
     }
 
     pub fn violation_count(&self) -> u64 {

@@ -1,21 +1,22 @@
-//! What the slices that are left no longer expect of those that were [lost](crate::roll).
+//! What is no longer expected of slices that were [lost](crate::roll), or have given up on writes.
 //!
-//! A message that a lost slice had not seen acknowledged may be missing, but then on every device
+//! A message that its slice has not seen acknowledged may be missing, but then on every device
 //! alike, which the digests of the order still show.
 
 use rustc_hash::FxHashMap;
 
 use super::world::World;
-use crate::{roll::Progress, workload::Action};
+use crate::{roll::Shortfall, workload::Action};
 
 /// Numbers the schedule once more, as the writer did.
-pub fn excuse(world: &World, lost: &[Progress]) {
+pub fn excuse(world: &World, shortfalls: &[Shortfall]) {
     let plan = &world.plan;
-    let of = |account| lost.iter().find(|it| it.slice == plan.owner(account));
+    let by_slice: FxHashMap<_, _> = shortfalls.iter().map(|it| (it.slice, it)).collect();
+    let of = |account| by_slice.get(&plan.owner(account));
     let mut counts = FxHashMap::<_, u32>::default();
-    for write in plan.schedule().take_while(|_| !lost.is_empty()) {
+    for write in plan.schedule().take_while(|_| !shortfalls.is_empty()) {
         let (key, stream) = match write.action {
-            Action::Message if plan.group_of(write.room).forks.is_none() => {
+            Action::Message => {
                 (Ok(write.room), world.rooms.get(write.room).map(|it| &it.record.messages))
             }
             Action::ToDevice => {
@@ -25,7 +26,11 @@ pub fn excuse(world: &World, lost: &[Progress]) {
         };
         let Some(stream) = stream else { continue };
         let count = counts.entry(key).or_default();
-        if of(write.sender).is_some_and(|it| write.at >= it.acked_before) {
+        let is_excused = match key.is_ok() && plan.group_of(write.room).forks.is_some() {
+            true => shortfalls.iter().any(|it| it.forked.contains(&write.room)),
+            false => of(write.sender).is_some_and(|it| it.unacked.contains(&write.at)),
+        };
+        if is_excused {
             stream.lock().excuse(*count);
         }
         *count += 1;

@@ -89,7 +89,10 @@ pub async fn play(
                 device.homeserver.watcher = Some(watcher.clone());
                 device.homeserver.gives_up =
                     matches!(write.action, Action::Signal(kind) if kind != SignalKind::Keys);
-                perform(world, &device, write, stamp).await.map(|()| roll.acked((write.at, nth)))
+                let performed = perform(world, &device, write, stamp).await;
+                performed
+                    .map(|()| roll.acked((write.at, nth)))
+                    .or_else(|it| world.stats.give_up(it))
             };
             writes.spawn_on(task, &runtime);
             while let Some(done) = match writes.len() {

@@ -64,7 +64,27 @@ pub enum Counter {
     GuestChanges,
     Faults,
     ShardMoves,
+    /// Times that a worker failed two checks in a row.
+    MarkDowns,
+    /// Checks that timed out while their slice was late itself.
+    DiscardedChecks,
+    /// Requests that were ended because their worker was down, or their front absent.
+    CutRequests,
+    /// Connections that a front could not accept or pass on.
+    FrontErrors,
+    /// Requests that broke on the way through a front, and were sent to the same worker directly.
+    FrontsBypassed,
+    /// Times that a slice became absent from the roll call.
+    Absences,
     Violations,
+}
+
+impl Counter {
+    /// Such as "3 mark downs".
+    pub fn phrase(self, count: u64) -> String {
+        let name = serde_json::json!(self);
+        format!("{count} {}", name.as_str().unwrap_or_default().replace('_', " "))
+    }
 }
 
 pub type Counters = BTreeMap<Counter, u64>;
@@ -90,7 +110,7 @@ impl Breaches {
         Self { count: 1, examples: vec![example] }
     }
 
-    fn add(&mut self, more: Self) {
+    pub fn add(&mut self, more: Self) {
         self.count += more.count;
         self.examples.extend(more.examples);
         self.examples.truncate(EXAMPLES_KEPT);
@@ -163,6 +183,8 @@ pub struct Outcome {
     pub violations: BTreeMap<Promise, Breaches>,
     /// Slices that failed or were stopped, and so skipped the last checks.
     pub unfinished: Breaches,
+    /// Writes, devices and forked rooms that failed for good, while their slices went on.
+    pub given_up: Breaches,
     pub latencies: Vec<Latencies>,
     /// By the name of the bulk change.
     pub transfers: BTreeMap<String, Transfer>,
@@ -185,7 +207,7 @@ impl Outcome {
     }
 
     pub fn has_passed(&self) -> bool {
-        self.violation_count() == 0 && self.unfinished.count == 0
+        self.violation_count() == 0 && self.unfinished.count == 0 && self.given_up.count == 0
     }
 
     /// The share of all devices that were compared, rounded down.
@@ -252,6 +274,7 @@ impl Outcome {
             self.violations.entry(promise).or_default().add(breaches);
         }
         self.unfinished.add(other.unfinished);
+        self.given_up.add(other.given_up);
         for (room, digest) in other.digests {
             if *self.digests.entry(room).or_insert(digest) != digest {
                 let detail =

@@ -2,9 +2,10 @@
 
 use std::fmt;
 
+use itertools::Itertools;
 use serde::Serialize;
 
-use super::{Counter, Outcome, PhaseTotals, table::Table};
+use super::{Counter, Counters, Outcome, PhaseTotals, table::Table};
 
 #[derive(Serialize)]
 pub(super) struct PhaseReport {
@@ -14,6 +15,8 @@ pub(super) struct PhaseReport {
     goodput_per_s: f64,
     dropped_per_s: f64,
     shard_moves: u64,
+    /// Of the balancer, the fronts and the roll call.
+    incidents: Counters,
     deliveries_per_s: f64,
     responses_per_s: f64,
     pushes_per_s: f64,
@@ -31,6 +34,7 @@ impl PhaseReport {
             let count = |counter| counters.get(&counter).copied().unwrap_or_default();
             let latencies =
                 Table::new(outcome.latencies.iter().filter(|part| part.phase == Some(index)));
+            let incidents = counters.range(Counter::MarkDowns..=Counter::Absences);
             Self {
                 name: name.clone(),
                 seconds: *seconds,
@@ -38,6 +42,7 @@ impl PhaseReport {
                 goodput_per_s: count(Counter::GoodWrites) as f64 / seconds,
                 dropped_per_s: count(Counter::DroppedWrites) as f64 / seconds,
                 shard_moves: count(Counter::ShardMoves),
+                incidents: incidents.map(|(counter, count)| (*counter, *count)).collect(),
                 deliveries_per_s: count(Counter::Deliveries) as f64 / seconds,
                 responses_per_s: count(Counter::Responses) as f64 / seconds,
                 pushes_per_s: count(Counter::Pushes) as f64 / seconds,
@@ -62,6 +67,10 @@ impl fmt::Display for PhaseReport {
              {} shards moved, {} violations",
             self.goodput_per_s, self.dropped_per_s, self.shard_moves, self.violations
         )?;
+        if !self.incidents.is_empty() {
+            let counts = self.incidents.iter().map(|(counter, count)| counter.phrase(*count));
+            writeln!(f, "Balancer: {}", counts.format(", "))?;
+        }
         write!(f, "{}", self.latencies)?;
         self.warning.iter().try_for_each(|why| writeln!(f, "Do not trust these latencies: {why}."))
     }

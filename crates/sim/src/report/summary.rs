@@ -19,6 +19,7 @@ pub struct Report {
     pub passed: bool,
     violations: BTreeMap<Promise, Breaches>,
     unfinished: Breaches,
+    given_up: Breaches,
     lost_slices: usize,
     planned_devices: u64,
     /// Of those, rounded down.
@@ -86,6 +87,7 @@ impl Report {
                 .map(|(change, transfer)| (change, transfer.report(outcome.link_mb_s)))
                 .collect(),
             unfinished: outcome.unfinished,
+            given_up: outcome.given_up,
             counters: outcome.counters,
             by_second: outcome.by_second,
             latencies,
@@ -106,10 +108,7 @@ impl fmt::Display for Report {
         writeln!(f, "\n{}", self.latencies)?;
         self.bulk_changes.iter().try_for_each(|(name, it)| writeln!(f, "{name}: {it}\n"))?;
         let tips = (self.most_tips > 0).then(|| format!("{} tips at most", self.most_tips));
-        let counts = self.counters.iter().map(|(counter, count)| {
-            let name = serde_json::json!(counter);
-            format!("{count} {}", name.as_str().unwrap_or_default().replace('_', " "))
-        });
+        let counts = self.counters.iter().map(|(counter, count)| counter.phrase(*count));
         for mut line in &counts.chain(tips).chunks(5) {
             writeln!(f, "{}", line.join(", "))?;
         }
@@ -157,6 +156,9 @@ impl fmt::Display for Report {
         }
         if let Breaches { count: count @ 1.., examples } = &self.unfinished {
             writeln!(f, "{count} slices ended early:\n  {}", examples.join("\n  "))?;
+        }
+        if let Breaches { count: count @ 1.., examples } = &self.given_up {
+            writeln!(f, "{count} requests were given up:\n  {}", examples.join("\n  "))?;
         }
         writeln!(f, "{}", if self.passed { "Every promise was kept." } else { "FAILED" })
     }
