@@ -139,6 +139,8 @@ class Tally:
             if not machine.nth:
                 left, back = self._heard_at[machine.name] - meeting.start, now - meeting.start
                 meeting.absences.append(f"{machine.host} was away from {left:.0f} to {back:.0f} s")
+        elif meeting.start and progress.stage >= Stage.SETTLED:
+            meeting.lost.pop(machine.name, None)  # It was only starved.
         if machine.name not in meeting.lost:
             self._each[machine.name] = progress
             self._failure = self._failure or progress.failure

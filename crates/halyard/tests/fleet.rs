@@ -48,6 +48,21 @@ fn play(folder: &Path, hosts: &str, flags: &[&str]) -> (String, Value) {
     fleet(folder, &[&["run", "hosts", "workload.toml"], flags].concat())
 }
 
+fn await_saying(folder: &Path, playing: &mut Child, host: &str, words: &str) {
+    let log = folder.join(format!("fleet/outputs/{host}/play.log"));
+    let said = || fs::read_to_string(&log).unwrap_or_default();
+    while !said().contains(words) {
+        assert!(playing.try_wait().unwrap().is_none(), "{}", said());
+        sleep(Duration::from_millis(50));
+    }
+}
+
+fn slice_on(folder: &Path, host: &str) -> Pid {
+    let part = fs::read_to_string(folder.join(format!("fleet/data/{host}/play.pid"))).unwrap();
+    let slice = fs::read_to_string(format!("/proc/{0}/task/{0}/children", part.trim())).unwrap();
+    Pid::from_raw(slice.trim().parse().unwrap())
+}
+
 /// The first three numbers of addresses that no other test has.
 fn own_net() -> String {
     let [high, low] = (std::process::id() as u16).to_be_bytes();
@@ -130,15 +145,9 @@ fn a_run_outlives_a_slice_and_fails_only_for_the_share_that_was_compared() {
     );
     let mut playing = start(folder.path(), &Vec::from_iter(line.split(' ')));
 
-    let read = |path: String| fs::read_to_string(folder.path().join(path)).unwrap_or_default();
     // Its first line of progress comes after five seconds of the run.
-    while !read(format!("fleet/outputs/{net}.3/play.log")).contains("violations; lately") {
-        assert!(playing.try_wait().unwrap().is_none(), "{:?}", playing.wait_with_output());
-        sleep(Duration::from_millis(50));
-    }
-    let part = read(format!("fleet/data/{net}.3/play.pid"));
-    let slice = read(format!("/proc/{0}/task/{0}/children", part.trim()));
-    kill(Pid::from_raw(slice.trim().parse().unwrap()), Signal::SIGKILL).unwrap();
+    await_saying(folder.path(), &mut playing, &format!("{net}.3"), "violations; lately");
+    kill(slice_on(folder.path(), &format!("{net}.3")), Signal::SIGKILL).unwrap();
 
     let (printed, report) = finish(folder.path(), playing, false);
     assert!(printed.contains("Failed: only "), "{printed}");
@@ -146,6 +155,39 @@ fn a_run_outlives_a_slice_and_fails_only_for_the_share_that_was_compared() {
     assert!(printed.contains("sim-3 WAS LOST"), "{printed}");
     assert_eq!(report["lost_slices"], 1);
     assert!((50.0..90.0).contains(&report["compared_percent"].as_f64().unwrap()), "{printed}");
+}
+
+#[tokio::test]
+async fn all_devices_are_compared_though_a_slice_stands_still_and_another_gives_up_on_writes() {
+    let (scratch, net) = (tempfile::tempdir().unwrap(), own_net());
+    let (folder, first) = (scratch.path(), format!("{net}.1"));
+    // Accounts with odd numbers then only write.
+    let smoke =
+        include_str!("../../../workloads/smoke.toml").replace("devices = 60", "devices = 20");
+    let plain = &smoke[..smoke.find("leaves_per_s").unwrap()];
+    fs::write(folder.join("workload.toml"), format!("prompt_s = 25\n{plain}")).unwrap();
+    let line = "local workload.toml sim:3 log+store+sync:1 --steps=1x12";
+    let line = format!("{line} --first-address={first}");
+    let mut playing = start(folder, &Vec::from_iter(line.split(' ')));
+
+    await_saying(folder, &mut playing, &first, "Playing for");
+    let starved = slice_on(folder, &format!("{net}.3"));
+    kill(starved, Signal::SIGSTOP).unwrap();
+    let mut kept = fs::read_dir(folder.join("fleet/data").join(&first)).unwrap();
+    let world = kept.find_map(|it| fs::read(it.ok()?.path().join("slice.json")).ok()).unwrap();
+    let writer = &serde_json::from_slice::<Value>(&world).unwrap()["sessions"][1][0];
+    assert_eq!(writer["user_id"], "@sim-3:halyard.test");
+    let client = reqwest::Client::builder().no_proxy().build().unwrap();
+    let logout = client.post(format!("http://{net}.4:7401/_matrix/client/v3/logout"));
+    logout.bearer_auth(writer["access_token"].as_str().unwrap()).send().await.unwrap();
+    await_saying(folder, &mut playing, &first, "violations; lately");
+    kill(starved, Signal::SIGCONT).unwrap();
+
+    let (printed, report) = finish(folder, playing, false);
+    let verdict = format!("\nFailed: {} requests were given up\n", report["given_up"]["count"]);
+    assert!(printed.contains(&verdict), "{printed}");
+    assert!(report["counters"]["absences"].as_u64() > Some(0), "{printed}");
+    assert_eq!(report["compared_percent"], 100.0);
 }
 
 #[test]
