@@ -6,6 +6,10 @@
 //! Delay says who suffers, but not who has room: a worker at ease reads the same, whatever its room. So
 //! time busy is heeded too, where it is far from that of the peers. One that is nearly full gives a few
 //! shards up, and one that has become far less busy gets its share back.
+//!
+//! Moves help only against a few slow machines. When many workers are late, together or in turn, the
+//! cause is a crowd or passing spells, and cold loads would feed it. The cluster is then *unsettled*,
+//! and only a worker whose lateness outlasts any spell is relieved.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -38,6 +42,13 @@ const WORTH_EVENING: f32 = 0.3;
 const LOADING_ROUNDS: u64 = 2;
 /// A giver takes nothing for so many rounds.
 const RESTING_ROUNDS: u64 = 60;
+/// Nor does it get its share back for so many, since one spell is often followed by another.
+const DOUBTED_ROUNDS: u64 = 30;
+/// Lateness that ends by itself, as when a host holds a machine back, lasts for up to so many rounds.
+const SPELL_ROUNDS: u64 = 20;
+/// A new leader only watches for so many. It does not know what the last one has spent, and the whole
+/// cluster may be starting.
+const WATCHING_ROUNDS: u64 = 30;
 /// Of an even share. The most bounds a worker's open files, and the least keeps it measured.
 const MOST_SHARE: f32 = 1.5;
 const LEAST_SHARE: f32 = 0.125;
@@ -64,12 +75,18 @@ struct Worker {
     delays: [Duration; REPORTS],
     busy: [f32; REPORTS],
     is_heard: bool,
+    was_ever_heard: bool,
+    /// In a row, whatever its peers were.
+    late_rounds: u64,
+    /// It was late or silent, and until then counts towards an unsettled cluster.
+    unsettles_until: u64,
     loads_until: u64,
     /// Until then its reports may not show what it has given.
     eases_until: u64,
     /// The most that it has been busy, against its peers, for as many shards as it has now.
     busiest: f32,
     rests_until: u64,
+    doubted_until: u64,
     /// It is filled until it has an even share, or is late.
     due: Option<Due>,
 }
@@ -112,11 +129,17 @@ impl Hand {
 }
 
 impl Dealer {
+    /// For a change of leaders. What it heard in an earlier reign is stale.
+    pub fn start_again(&mut self) {
+        *self = Self { map: self.map.clone(), ..Self::default() };
+    }
+
     pub fn hear(&mut self, worker: &str, Strain { delay, busy }: Strain) {
         let worker = self.workers.entry(worker.to_owned()).or_default();
         worker.delays.rotate_right(1);
         worker.busy.rotate_right(1);
         (worker.delays[0], worker.busy[0], worker.is_heard) = (delay, busy, true);
+        worker.was_ever_heard = true;
     }
 
     pub fn dealt_to(&self, worker: &str) -> Option<Vec<Shard>> {
@@ -134,11 +157,18 @@ impl Dealer {
 
     /// A worker that is down keeps its shards until it is lost. Balancers go round it meanwhile.
     pub fn tick(&mut self, elapsed: Duration, nodes: &ClusterMap, is_lost: impl Fn(&str) -> bool) {
+        let may_be_starting = |name: &str| {
+            self.round < WATCHING_ROUNDS
+                && !self.workers.get(name).is_some_and(|worker| worker.was_ever_heard)
+                && self.map.version > 0
+        };
         let workers = nodes.nodes.iter().filter(|(name, node)| {
-            node.roles.contains(&Role::Sync) && !node.draining && !is_lost(name)
+            let is_gone = node.draining || is_lost(name) && !may_be_starting(name);
+            node.roles.contains(&Role::Sync) && !is_gone
         });
+        let workers = workers.map(|(name, _)| name).collect_vec();
         if self.map.version == 0 {
-            return self.deal_afresh(workers.map(|(name, _)| name));
+            return self.deal_afresh(workers);
         }
         self.since_round += elapsed;
         if self.since_round < ROUND {
@@ -151,7 +181,7 @@ impl Dealer {
             let worker = known.get(name).copied().unwrap_or_default();
             Hand { name: name.clone(), worker, had: shards.len(), shards }
         };
-        let mut hands: Vec<_> = workers.map(|(name, _)| hand(name)).collect();
+        let mut hands: Vec<_> = workers.into_iter().map(hand).collect();
         if !hands.iter().any(|hand| hand.worker.is_heard) {
             return;
         }
@@ -177,8 +207,8 @@ impl Dealer {
 
     /// Gives each listed worker one range, whoever is up first. So most shards stay put after a
     /// restart of everything, and a balancer that serves a range of shards needs few workers.
-    fn deal_afresh<'a>(&mut self, workers: impl Iterator<Item = &'a String>) {
-        let workers = workers.sorted_by_key(|name| (name.len(), *name)).collect_vec();
+    fn deal_afresh(&mut self, mut workers: Vec<&String>) {
+        workers.sort_by_key(|name| (name.len(), *name));
         let start = |nth| (nth * usize::from(Shard::COUNT) / workers.len()) as u16;
         let range = |nth| (start(nth)..start(nth + 1)).map(Shard).collect();
         let holdings = workers.iter().enumerate().map(|(nth, name)| ((*name).clone(), range(nth)));
@@ -195,13 +225,19 @@ struct Round<'a> {
 impl Round<'_> {
     fn play(mut self, spent: &mut f32) {
         let usual_busy = self.usual_busy();
-        self.note_who_is_due(usual_busy);
+        self.note_who_is_late();
+        let is_settled = self.is_settled();
+        let is_watching = self.number <= WATCHING_ROUNDS;
+        self.note_who_is_due(usual_busy, is_settled && !is_watching);
         self.deal_unheld();
         let tenth = self.even_share.max(f32::from(Shard::COUNT) / 10.0);
         *spent = (*spent - MOVES_EARNED).max(0.0);
         let allowed = (MOVES_IN_A_ROUND.min(MOVES_SAVED - *spent) * tenth) as usize;
-        let relieved = self.relieve(allowed, usual_busy);
-        let moved = relieved + self.fill(allowed - relieved, Due::WellAgain);
+        let allowed = if is_watching { 0 } else { allowed };
+        let mut moved = self.relieve(allowed, usual_busy, is_settled);
+        if is_settled {
+            moved += self.fill(allowed - moved, Due::WellAgain);
+        }
         *spent += moved as f32 / tenth;
         self.fill((MOVES_IN_A_ROUND * tenth) as usize - moved, Due::New);
     }
@@ -214,9 +250,42 @@ impl Round<'_> {
         means[(means.len() - 1) / 2]
     }
 
-    fn note_who_is_due(&mut self, usual_busy: f32) {
+    /// Each report is set against its peers' of that time, since a large room delays them all.
+    fn late_from(&self) -> [Duration; REPORTS] {
+        std::array::from_fn(|nth| {
+            let delays = self.hands.iter().filter_map(|hand| Some(hand.delays()?[nth]));
+            let delays = delays.sorted().collect_vec();
+            LATE.max(CONTRAST * delays[delays.len() / 4])
+        })
+    }
+
+    fn note_who_is_late(&mut self) {
+        let late = self.late_from();
+        for Hand { worker, .. } in &mut *self.hands {
+            let is_over = |limits: [Duration; REPORTS]| {
+                let is_judged = worker.is_heard && self.number >= worker.loads_until;
+                is_judged && worker.delays.into_iter().zip(limits).all(|(it, limit)| it > limit)
+            };
+            let (is_late, is_delayed) = (is_over(late), is_over([LATE; REPORTS]));
+            worker.late_rounds = if is_delayed { worker.late_rounds + 1 } else { 0 };
+            if is_late || !worker.is_heard {
+                worker.unsettles_until = self.number + SPELL_ROUNDS;
+            } else if is_delayed {
+                worker.unsettles_until = worker.unsettles_until.max(self.number + 1);
+            }
+        }
+    }
+
+    /// Whether at most a quarter of the workers, or one, are delayed now, or were lately late or silent.
+    fn is_settled(&self) -> bool {
+        let troubled = self.hands.iter().filter(|hand| self.number < hand.worker.unsettles_until);
+        troubled.count() <= (self.hands.len() / 4).max(1)
+    }
+
+    fn note_who_is_due(&mut self, usual_busy: f32, is_settled: bool) {
         for hand in &mut *self.hands {
-            let is_steady = usual_busy >= WORTH_EVENING && self.number >= hand.worker.eases_until;
+            let is_steady =
+                is_settled && usual_busy >= WORTH_EVENING && self.number >= hand.worker.eases_until;
             let busy = hand.busy(self.number).filter(|_| is_steady).map(|busy| busy / usual_busy);
             let Worker { busiest, due, .. } = &mut hand.worker;
             if hand.had == 0 {
@@ -240,13 +309,8 @@ impl Round<'_> {
     }
 
     /// Returns how many shards moved.
-    fn relieve(&mut self, budget: usize, usual_busy: f32) -> usize {
-        // Each report is set against its peers' of that time, since a large room delays them all.
-        let late: [Duration; REPORTS] = std::array::from_fn(|nth| {
-            let delays = self.hands.iter().filter_map(|hand| Some(hand.delays()?[nth]));
-            let delays = delays.sorted().collect_vec();
-            LATE.max(CONTRAST * delays[delays.len() / 4])
-        });
+    fn relieve(&mut self, budget: usize, usual_busy: f32, is_settled: bool) -> usize {
+        let late = self.late_from();
         let percent_of_late = |hand: &Hand| {
             let percent =
                 |(delay, late): (Duration, _)| (100 * delay).div_duration_f32(late) as u64;
@@ -268,7 +332,8 @@ impl Round<'_> {
                 };
                 let given = hand.had.checked_sub(hand.shards.len())?;
                 let can_spare = hand.shards.len() as f32 - 1.0 >= self.even_share * LEAST_SHARE;
-                (can_spare && given < step).then_some(std::cmp::Reverse(lasting))
+                let is_no_spell = is_settled || hand.worker.late_rounds > SPELL_ROUNDS;
+                (is_no_spell && can_spare && given < step).then_some(std::cmp::Reverse(lasting))
             });
             let taker = self.least(|hand| {
                 let mean = percent_of_late(hand)?.sum::<u64>() / REPORTS as u64;
@@ -280,6 +345,7 @@ impl Round<'_> {
             let Some((giver, taker)) = giver.zip(taker) else { return moved };
             let worker = &mut self.hands[giver].worker;
             (worker.rests_until, worker.due) = (self.number + RESTING_ROUNDS, None);
+            worker.doubted_until = self.number + DOUBTED_ROUNDS;
             self.pass(giver, taker);
         }
         budget
@@ -291,7 +357,9 @@ impl Round<'_> {
         let mut moved = 0;
         while moved < budget
             && let Some(taker) = self.least(|hand| {
-                (hand.worker.due == Some(due) && hand.is_at_ease()).then_some(hand.shards.len())
+                let is_doubted = due == Due::WellAgain && self.number < hand.worker.doubted_until;
+                (hand.worker.due == Some(due) && hand.is_at_ease() && !is_doubted)
+                    .then_some(hand.shards.len())
             })
             && let Some(giver) =
                 self.least(|hand| hand.delays().map(|_| -(hand.shards.len() as i32)))

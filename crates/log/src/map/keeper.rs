@@ -125,7 +125,10 @@ impl Keeper {
                 tracing::debug!(?declined, "the map was not changed");
             }
             match timeout_at(next_tick(&network, TICK), changes.changed()).await {
-                Ok(Ok(())) => *self.liveness.lock() = Liveness::default(),
+                Ok(Ok(())) => {
+                    *self.liveness.lock() = Liveness::default();
+                    self.dealer.lock().start_again();
+                }
                 Ok(Err(_closed)) => return,
                 Err(_elapsed) => self.tick(),
             }

@@ -44,7 +44,16 @@ struct Model {
 }
 
 impl Model {
+    /// Its leader has watched for long enough.
     fn new(seed: u64, workers: usize, load: f32) -> Self {
+        let mut model = Self::just_started(seed, workers);
+        model.dealer.round += WATCHING_ROUNDS;
+        model.seconds(10);
+        model.load = load;
+        model
+    }
+
+    fn just_started(seed: u64, workers: usize) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let weights = (0..Shard::COUNT).map(|_| rng.random_range(0.5..1.5)).collect();
         let (dealer, nodes, machines, maps) = Default::default();
@@ -52,8 +61,6 @@ impl Model {
         (0..workers).for_each(|worker| model.set_speed(worker, 1.0));
         model.step();
         model.dealer.map_or_newer(Arc::default());
-        model.seconds(10);
-        model.load = load;
         model
     }
 
@@ -243,19 +250,83 @@ fn machines_that_differ_twofold_settle() {
 
 #[test]
 fn whatever_workers_report_the_moves_keep_to_their_budget() {
-    let mut model = Model::new(0, 80, 0.5);
-    let mut churn = |seconds: usize| -> usize {
-        let spell = |_| {
-            for worker in 0..80 {
-                let speed = if model.rng.random_bool(0.2) { 0.3 } else { 1.0 };
-                model.set_speed(worker, speed);
-            }
-            model.seconds(4)
+    let mut model = Model::new(0, 80, 0.3);
+    (0..20).for_each(|worker| model.set_speed(worker, 0.05));
+    let (first, next) = (model.seconds(20), model.seconds(20));
+    assert!((450..510).contains(&first) && (180..210).contains(&next), "{first}, {next}");
+}
+
+#[test]
+fn spells_that_pass_from_worker_to_worker_are_not_chased() {
+    for (seed, lasts) in SEEDS.cartesian_product([4, 10]) {
+        let mut model = Model::new(seed, 80, 0.5);
+        let mut churn = |seconds: usize| -> usize {
+            let spell = |_| {
+                for worker in 0..80 {
+                    let speed = if model.rng.random_bool(0.2) { 0.3 } else { 1.0 };
+                    model.set_speed(worker, speed);
+                }
+                model.seconds(lasts)
+            };
+            (0..seconds / lasts).map(spell).sum()
         };
-        (0..seconds / 4).map(spell).sum()
-    };
-    let (first, next) = (churn(40), churn(40));
-    assert!((300..720).contains(&first) && next < 420, "{first}, {next}");
+        let (first, next) = (churn(40), churn(120));
+        assert!(first < 420 && next == 0, "{seed}, {lasts}: {first}, {next}");
+    }
+}
+
+#[test]
+fn a_worker_gets_nothing_back_between_one_spell_and_the_next() {
+    for seed in SEEDS {
+        let mut model = Model::new(seed, 18, 0.55);
+        let moved = [(); 2].map(|()| {
+            model.set_speed(0, 0.5);
+            let given = model.seconds(15);
+            model.set_speed(0, 1.0);
+            given + model.seconds(10)
+        });
+        assert!(moved[0] > 0 && moved[1] == 0 && model.shards(0).len() < 130, "{seed}: {moved:?}");
+    }
+}
+
+#[test]
+fn a_third_that_stays_slow_is_relieved_once_that_is_no_spell() {
+    for seed in SEEDS {
+        let mut model = Model::new(seed, 30, 0.5);
+        (0..10).for_each(|worker| model.set_speed(worker, 0.5));
+        assert_eq!(model.seconds(38), 0, "{seed}");
+        model.seconds(80);
+        assert!(model.worst_delay() < TOLERABLE, "{seed}: {}", model.worst_delay());
+    }
+}
+
+#[test]
+fn nothing_moves_while_the_whole_cluster_starts() {
+    for seed in SEEDS {
+        let mut model = Model::just_started(seed, 77);
+        (0..77).for_each(|worker| model.set_speed(worker, 0.0));
+        model.dealer.start_again();
+        model.load = 0.5;
+        let mut moved = 0;
+        // They return over 26 s, and each then loads all its users.
+        for worker in 0..77 {
+            model.set_speed(worker, 1.0);
+            model.machines.get_mut(&worker.to_string()).unwrap().cold = 1e6;
+            moved += model.seconds(usize::from(worker % 3 == 0));
+        }
+        assert!(model.worst_delay() > 0.2);
+        assert_eq!(moved + model.seconds(50), 0, "{seed}");
+    }
+}
+
+#[test]
+fn a_new_leader_watches_for_a_minute_before_it_relieves_anyone() {
+    let mut model = Model::new(0, 80, 0.55);
+    (0..8).for_each(|worker| model.set_speed(worker, 0.5));
+    model.dealer.start_again();
+    assert_eq!(model.seconds(60), 0);
+    model.seconds(10);
+    assert!(model.worst_delay() < TOLERABLE, "{}", model.worst_delay());
 }
 
 #[test]
@@ -305,7 +376,7 @@ fn workers_that_were_slow_only_briefly_have_their_share_when_the_load_rises() {
         assert!((0..8).all(|worker| model.shards(worker).len() >= 45), "{seed}");
         model.load = 0.8;
         model.seconds(25);
-        // At this load any one worker may be late for a moment, and give some away.
-        assert!((0..8).map(|worker| model.shards(worker).len()).sum::<usize>() >= 8 * 45, "{seed}");
+        assert!((0..8).all(|worker| model.shards(worker).len() >= 45), "{seed}");
+        assert!(model.most_demand() < 1.0, "{seed}: {}", model.most_demand());
     }
 }
