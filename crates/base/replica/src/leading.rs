@@ -88,7 +88,9 @@ async fn lead_when_elected<M: Machine>(
             () = &mut spells => continue,
             successor = steer(replica, raft, probations) => successor?,
         };
-        tracing::info!(group = %replica.group, limp = ?replica.pulse.limp(), "handing over");
+        let (limp, commands_take) =
+            (replica.pulse.limp(), replica.pulse.commands.lock().read().usual);
+        tracing::info!(group = %replica.group, ?limp, ?commands_take, "handing over");
         probations.lock().note_handover(successor);
         is_leaving.store(true, Relaxed);
         proposals.wind_down();
@@ -322,7 +324,9 @@ pub async fn reaches_majority(replica: &Replica, raft: &Raft, term: Option<u64>)
 
 /// Whether there is surely nothing to do, which spares a healthy group all probes.
 pub fn is_settled(replica: &Replica, raft: &Raft) -> bool {
-    if !replica.can_lead() || replica.pulse.limp() >= LIMPING || replica.doubts.now().is_some() {
+    let is_slow =
+        replica.pulse.limp() >= LIMPING || replica.pulse.commands.lock().read().is_queueing();
+    if !replica.can_lead() || is_slow || replica.doubts.now().is_some() {
         return false;
     }
     let metrics = raft.metrics();

@@ -81,8 +81,8 @@ impl Group<'_> {
         })
     }
 
-    /// The preferred leader if it is well and trusted. If we must go or we limp, any voter that would do
-    /// better.
+    /// The preferred leader if it is well and trusted. If we must go, limp, or are preferred and our
+    /// commands queue, any voter that would do better.
     fn successor(
         &self,
         me: &str,
@@ -91,6 +91,7 @@ impl Group<'_> {
     ) -> Option<ReplicaId> {
         let own = self.own;
         let must_go = must_go(me, self.members, own);
+        let is_preferred = self.members.wanted.first().is_some_and(|first| first.name == me);
         let others = self.members.wanted.iter().enumerate().filter(|(_, it)| it.name != me);
         let able = others.filter_map(|(rank, member)| {
             let report = self.caught_up(&member.name)?;
@@ -108,7 +109,11 @@ impl Group<'_> {
             };
             let is_trusted = trusted.contains(&id);
             // Every handover interrupts writes, so a second choice is not worth one.
-            let is_due = must_go || is_much_better || (rank == 0 && is_well && is_trusted);
+            let is_its_turn = match rank {
+                0 => !report.commands.stays_away_from(own.commands),
+                _ => is_preferred && own.commands.gives_way_to(report.commands),
+            };
+            let is_due = must_go || is_much_better || (is_its_turn && is_well && is_trusted);
             is_due.then_some((!is_well, !is_trusted, rank, id))
         });
         able.min().map(|(.., id)| id)
@@ -146,7 +151,7 @@ mod tests {
     use std::collections::BTreeMap;
 
     use super::*;
-    use crate::recovery::State;
+    use crate::{recovery::State, standing::queueing::CommandMeter, types::GroupId};
 
     /// Whom `leader` hands over to, among nodes 0, 1 and 2 with these limps. Node 0 is preferred.
     fn successor(leader: u64, limps_ms: [u64; 3]) -> Option<ReplicaId> {
@@ -154,14 +159,17 @@ mod tests {
     }
 
     fn successor_among(trusted: &[u64], leader: u64, limps_ms: [u64; 3]) -> Option<ReplicaId> {
+        let report = |ms| Report { limp: Duration::from_millis(ms), ..Report::default() };
+        successor_by(trusted, leader, limps_ms.map(report))
+    }
+
+    fn successor_by(trusted: &[u64], leader: u64, reports: [Report; 3]) -> Option<ReplicaId> {
         let member = |id: u64| Member { name: id.to_string(), address: String::new() };
         let nodes = BTreeMap::from([0, 1, 2].map(|id| (id, member(id))));
         let members = Members { wanted: nodes.values().cloned().collect(), ..Members::default() };
         let membership = Membership::new(vec![nodes.keys().copied().collect()], nodes).unwrap();
-        let reports = (0..).zip(limps_ms).map(|(id, limp)| {
-            let well =
-                Report { id: Some(id), state: State::Ready, can_lead: true, ..Report::default() };
-            (id.to_string(), Report { limp: Duration::from_millis(limp), ..well })
+        let reports = (0..).zip(reports).map(|(id, report)| {
+            (id.to_string(), Report { id: Some(id), state: State::Ready, can_lead: true, ..report })
         });
         next_step(&leader.to_string(), &membership, &members, &reports.collect(), trusted).map(
             |step| {
@@ -193,6 +201,43 @@ mod tests {
         for limps in [[30, 1, 1], [200, 200, 200], [300, 100, 150]] {
             assert_eq!(successor(0, limps), None, "{limps:?}");
         }
+    }
+
+    /// The second of each handover of one group, and its successor. `took_ms` is given the second,
+    /// a node and whether that leads this group. It gives 0 for a node that leads none.
+    fn handovers(seconds: u64, took_ms: impl Fn(u64, u64, bool) -> u64) -> Vec<(u64, ReplicaId)> {
+        let (mut meters, mut leader) = (<[CommandMeter; 3]>::default(), 0);
+        let handover = |second| {
+            for (node, meter) in (0..).zip(&mut meters) {
+                let took = Duration::from_millis(took_ms(second, node, node == leader));
+                (0..500).filter(|_| !took.is_zero()).for_each(|_| meter.note(GroupId(0), took));
+                meter.end_second();
+            }
+            let report =
+                |meter: &CommandMeter| Report { commands: meter.read(), ..Report::default() };
+            leader = successor_by(&[0, 1, 2], leader, meters.each_ref().map(report))?;
+            Some((second, leader))
+        };
+        (1..=seconds).filter_map(handover).collect()
+    }
+
+    #[test]
+    fn a_leader_whose_commands_queue_gives_way_in_three_seconds_and_stays_away_for_a_minute() {
+        let took_ms = |_, node, leads| if node > 0 { 40 } else { 200 * u64::from(leads) };
+        assert_eq!(handovers(100, took_ms), [(3, 1), (65, 0), (68, 1)]);
+    }
+
+    #[test]
+    fn nobody_gives_way_when_all_commands_slow_down_or_to_a_node_that_leads_nothing() {
+        let one_by_one = |second, node, _| if second < 10 + node { 40 } else { 900 / (1 + node) };
+        assert_eq!(handovers(100, one_by_one), []);
+        assert_eq!(handovers(100, |_, _, leads| 900 * u64::from(leads)), []);
+    }
+
+    #[test]
+    fn a_group_that_is_too_busy_for_any_node_tries_each_once_and_comes_home() {
+        let took_ms = |_, _, leads| if leads { 200 } else { 40 };
+        assert_eq!(handovers(60, took_ms), [(3, 1), (6, 0), (9, 2), (12, 0)]);
     }
 
     proptest::proptest! {

@@ -275,6 +275,7 @@ impl Replica {
             may_found: self.may_found.load(SeqCst),
             can_lead: self.can_lead(),
             limp: self.pulse.limp(),
+            commands: self.pulse.commands.lock().read(),
             ..stored
         })
     }

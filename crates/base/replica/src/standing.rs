@@ -4,9 +4,13 @@
 //! processor, for its links to a majority, or for its disk. A leader gives way to a replica that limps
 //! much less, as [`plan`](crate::plan) decides.
 //!
+//! The preferred leader also gives way if its [commands queue](queueing) and a peer's do not.
+//!
 //! A node cannot measure its own absence. So a leader also watches whether the others answer it, and
 //! hands the lead back only to one that has done so throughout its *probation*. That doubles each time,
 //! so a node that keeps failing ends up left alone.
+
+pub mod queueing;
 
 use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 

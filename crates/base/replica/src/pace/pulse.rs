@@ -13,7 +13,10 @@ use tokio::{
     time::{Instant, sleep_until},
 };
 
+use crate::standing::queueing::CommandMeter;
+
 pub const TICK: Duration = Duration::from_millis(100);
+const TICKS_IN_A_SECOND: u64 = 10;
 /// With round trips this long, a leader's lease keeps running out.
 pub const CRIPPLING: Duration = Duration::from_millis(150);
 /// Most of so many ticks must be late, so that a few stalls change nothing.
@@ -23,20 +26,25 @@ const TICKS_REMEMBERED: usize = 100;
 
 pub struct Pulse {
     pub schedule: Arc<Schedule>,
+    pub commands: Mutex<CommandMeter>,
     ticked: Notify,
     lateness: Mutex<Lateness>,
 }
 
 impl Pulse {
     pub fn new(schedule: Arc<Schedule>) -> Self {
-        Self { schedule, ticked: Notify::new(), lateness: Mutex::default() }
+        let (commands, ticked, lateness) = Default::default();
+        Self { schedule, commands, ticked, lateness }
     }
 
     pub async fn run(self: Arc<Self>) {
-        loop {
+        for tick in 1_u64.. {
             let due = self.schedule.next_multiple(TICK, Instant::now().into_std()).into();
             sleep_until(due).await;
             self.lateness.lock().note(due.elapsed());
+            if tick.is_multiple_of(TICKS_IN_A_SECOND) {
+                self.commands.lock().end_second();
+            }
             self.ticked.notify_waiters();
         }
     }

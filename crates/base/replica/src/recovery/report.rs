@@ -10,6 +10,7 @@ use serde::{Deserialize, Serialize};
 use super::{State, pledges::Pledge, rivals::Rivalry};
 use crate::{
     generation::{Generation, Lineage},
+    standing::queueing::CommandTimes,
     types::{LogId, ReplicaId, StoredMembership},
 };
 
@@ -49,6 +50,7 @@ pub struct Report {
     pub can_lead: bool,
     /// See [`standing`](crate::standing).
     pub limp: Duration,
+    pub commands: CommandTimes,
 
     /// With the replica that asked, which is the one to find that out.
     #[serde(skip)]

@@ -93,6 +93,33 @@ fn a_limping_leader_gives_way_and_does_not_lead_again_while_it_limps() {
     cluster.settle();
 }
 
+#[test]
+fn a_leader_whose_commands_queue_gives_way_until_its_successor_does_no_better() {
+    let mut cluster = Cluster::started(3, 0);
+    // The others' are those of groups that they would lead.
+    let serve = |cluster: &Cluster, took_ms: [u64; 3]| {
+        for (node, took) in took_ms.map(Duration::from_millis).into_iter().enumerate() {
+            let count = if node > 0 || cluster.leads(0) { 100 } else { 0 };
+            (0..count).for_each(|_| cluster.node(node).group.note_command(took));
+        }
+    };
+    eventually("another node leads", || {
+        serve(&cluster, [200, 40, 40]);
+        (cluster.leads(1) || cluster.leads(2)).then_some(())
+    });
+    // Three times its probation.
+    for _ in 0..30 {
+        serve(&cluster, [200, 40, 40]);
+        sleep(Duration::from_millis(100));
+        assert!(!cluster.leads(0));
+    }
+    eventually("the preferred node leads", || {
+        serve(&cluster, [200; 3]);
+        cluster.leads(0).then_some(())
+    });
+    cluster.write(10);
+}
+
 /// Up to the delay at which its followers would elect another.
 #[test]
 fn a_leader_with_slow_links_gives_way_at_any_delay_and_leads_again_once_they_are_quick() {

@@ -93,7 +93,11 @@ pub(crate) fn serve_command<C: Command>(store: &Store) {
                 false => reply.await,
             };
             let encoded = reply.unwrap_or_else(in_doubt).map_err(Declined::Failed)?;
-            took.record(started.elapsed());
+            let elapsed = started.elapsed();
+            took.record(elapsed);
+            if !C::AWAITS_JOBS {
+                hosted.group.note_command(elapsed);
+            }
             Ok(decode(&encoded))
         }
     });
