@@ -198,7 +198,11 @@ impl Exchange {
             });
             let exchange = exchange.clone();
             Box::new(move |parcels| match parcels {
-                Some(parcels) => exchange.with_hub(|hub| hub.receive_share(parcels)),
+                Some(parcels) => {
+                    if exchange.with_hub(|hub| hub.receive_share(parcels)) {
+                        exchange.0.stirred.notify_one();
+                    }
+                }
                 None => exchange.end(id),
             })
         });

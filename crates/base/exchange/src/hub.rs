@@ -11,10 +11,11 @@ use halyard_model::{Error, Hint, Parcel, ParcelId, Record};
 use halyard_schedule::{LONGEST_PERIOD, Load, Schedule};
 
 use crate::{
-    packets::{Answer, Down, Follow, Up, named_in},
-    parcels::{Parcels, Share, WantChanges, Wants},
+    packets::{Answer, Down, Follow, Stretch, Up, named_in},
+    parcels::{Overtaken, Parcels, Share, WantChanges, Wants, hints_of},
     reader::{Reader, WINDOW_BYTES},
     search::{Need, Search, Source, SourceKind},
+    sifted::Sifted,
     tail::Tail,
     uplink::{Path, Uplink},
 };
@@ -67,6 +68,7 @@ pub struct Hub {
     line: LineState,
     wants: Wants,
     parcels: Parcels,
+    overtaken: Overtaken,
     readers: BTreeMap<LineId, Reader>,
     last_line: u64,
     asks_sent: u64,
@@ -94,6 +96,7 @@ impl Hub {
             line: LineState::default(),
             wants: Wants::default(),
             parcels: Parcels::default(),
+            overtaken: Overtaken::default(),
             readers: BTreeMap::new(),
             last_line: 0,
             asks_sent: 0,
@@ -142,9 +145,11 @@ impl Hub {
         self.parcels.get(id)
     }
 
-    /// Takes in another node's [`Action::Share`].
-    pub fn receive_share(&mut self, parcels: Vec<Parcel>) {
+    /// Takes in another node's [`Action::Share`]. Only if this returns true is there a reason to poll.
+    pub fn receive_share(&mut self, parcels: Vec<Parcel>) -> bool {
+        let ends_hold = self.overtaken.arrive(&parcels);
         self.parcels.keep(parcels);
+        ends_hold
     }
 
     /// What a node that begins to share must be told first. A worker takes all that it is handed,
@@ -204,6 +209,7 @@ impl Hub {
         down.cue.into_iter().for_each(|cue| self.schedule.follow(cue, now));
         self.parcels.keep(down.parcels);
         if let Some(stretch) = down.feed {
+            self.note_overtaken(&stretch, now);
             tail.take(stretch, now);
         }
         if let Some((number, mark)) = down.ahead {
@@ -219,6 +225,15 @@ impl Hub {
             }
             self.hand_out(answer);
         }
+    }
+
+    fn note_overtaken(&mut self, stretch: &Stretch, now: Instant) {
+        let (Duty::Relay, Stretch::After(_, runs)) = (self.duty, stretch) else { return };
+        let commits = runs.iter().flat_map(Sifted::whole_commits);
+        let wanted =
+            commits.filter(|it| self.wants.has_any(hints_of(it))).filter_map(|it| it.parcel);
+        let missing = wanted.filter(|id| self.parcels.get(*id).is_none());
+        missing.for_each(|id| self.overtaken.note(id, now));
     }
 
     fn hear_trial(&mut self, line: LineId, answer: Option<&Answer>, now: Instant) {
@@ -294,7 +309,8 @@ impl Hub {
             && self.uplink.awaits_round()
             && !self.actions.iter().any(|action| matches!(action, Action::Answered(_)));
         let cue = Some(self.schedule.cue(now));
-        for (line, reader) in &mut self.readers {
+        let is_held = self.overtaken.holds(now);
+        for (line, reader) in self.readers.iter_mut().filter(|_| !is_held) {
             while let Some(down) = reader.next_packet(tail, &self.parcels, is_answer_near) {
                 self.actions
                     .push(Action::Down(*line, Down { leader: leader.clone(), cue, ..down }));
@@ -306,10 +322,16 @@ impl Hub {
     /// When to poll again, if nothing happens before.
     pub fn deadline(&self, now: Instant) -> Option<Instant> {
         let search = self.search.deadline(self.need(), now);
-        [self.uplink.expiry(), self.check_due(), self.ask_due(now), search]
-            .into_iter()
-            .flatten()
-            .min()
+        [
+            self.uplink.expiry(),
+            self.check_due(),
+            self.ask_due(now),
+            search,
+            self.overtaken.held_until,
+        ]
+        .into_iter()
+        .flatten()
+        .min()
     }
 
     fn check_due(&self) -> Option<Instant> {

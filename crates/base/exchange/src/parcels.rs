@@ -2,7 +2,10 @@
 //!
 //! Both only save time: a worker fetches any body that is not here when its record comes.
 
-use std::collections::{VecDeque, hash_map::Entry};
+use std::{
+    collections::{VecDeque, hash_map::Entry},
+    time::{Duration, Instant},
+};
 
 use halyard_model::{CommitRecord, Hint, Parcel, ParcelId, Record};
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -11,6 +14,8 @@ use rustc_hash::{FxHashMap, FxHashSet};
 const KEPT_BYTES: usize = 32 << 20;
 /// However many large messages there are, a packet takes this much, and the rest are fetched.
 const PACKET_BYTES: usize = 1 << 20;
+/// Enough to read what has already reached the machine.
+const LONGEST_HOLD: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 pub struct Parcels {
@@ -36,6 +41,40 @@ impl Parcels {
 
     pub fn get(&self, id: ParcelId) -> Option<&Parcel> {
         self.by_id.get(&id)
+    }
+}
+
+/// The wanted parcels whose records have overtaken them, for which a relay briefly holds its feed back.
+///
+/// After a stall both wait in its sockets, and it may read the feed first. Each of its workers would then
+/// fetch every body of that time.
+#[derive(Default)]
+pub struct Overtaken {
+    ids: FxHashSet<ParcelId>,
+    /// Later records never put it off.
+    pub held_until: Option<Instant>,
+}
+
+impl Overtaken {
+    pub fn note(&mut self, id: ParcelId, now: Instant) {
+        self.ids.insert(id);
+        self.held_until.get_or_insert(now + LONGEST_HOLD);
+    }
+
+    /// Returns whether these end a hold.
+    pub fn arrive(&mut self, parcels: &[Parcel]) -> bool {
+        let are_last = |_: &mut Instant| {
+            parcels.iter().for_each(|parcel| _ = self.ids.remove(&parcel.id));
+            self.ids.is_empty()
+        };
+        self.held_until.take_if(are_last).is_some()
+    }
+
+    pub fn holds(&mut self, now: Instant) -> bool {
+        if self.held_until.take_if(|until| *until <= now).is_some() {
+            self.ids.clear();
+        }
+        self.held_until.is_some()
     }
 }
 
@@ -132,6 +171,10 @@ impl Wants {
         if was_wanted != self.counts.contains_key(&hint) && self.changes.remove(&hint).is_none() {
             self.changes.insert(hint, !was_wanted);
         }
+    }
+
+    pub fn has_any(&self, mut hints: impl Iterator<Item = Hint>) -> bool {
+        hints.any(|hint| self.counts.contains_key(&hint))
     }
 
     pub fn take_changes(&mut self) -> WantChanges {

@@ -5,16 +5,20 @@ use std::time::Duration;
 use halyard_model::Role;
 use rand::{RngExt, seq::IndexedRandom};
 
-use crate::world::{Event, World};
+use crate::world::{Event, LOGS, World};
 
 /// Raft's, from a leader's failure until another leads.
 const ELECTION_MS: std::ops::Range<u64> = 380..560;
+const STALL: Duration = Duration::from_millis(30);
+const STALLS_EVERY: Duration = Duration::from_millis(73);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Faults {
     None,
     OneAtATime,
     Overlapping,
+    /// Their hosts hold the relays back for some 40% of the time.
+    StallingRelays,
 }
 
 impl World {
@@ -22,6 +26,7 @@ impl World {
     pub fn fail(&mut self) -> Duration {
         let (lasts_ms, next_ms) = match self.faults {
             Faults::Overlapping => (self.rng.random_range(50..4000), self.rng.random_range(0..600)),
+            Faults::StallingRelays => return self.stall_a_relay(),
             _ => (2500, 3500),
         };
         let until = self.now + Duration::from_millis(lasts_ms);
@@ -42,6 +47,13 @@ impl World {
             self.schedule(self.now + election, Event::Elect);
         }
         Duration::from_millis(next_ms)
+    }
+
+    fn stall_a_relay(&mut self) -> Duration {
+        let turn = STALLS_EVERY / self.shape.relays as u32;
+        let nth = (self.now.as_nanos() / turn.as_nanos()) as usize % self.shape.relays;
+        self.pause(LOGS + self.shape.stores + nth, self.now + STALL);
+        turn
     }
 
     fn cut_from_source(&mut self, victim: usize, until: Duration) {

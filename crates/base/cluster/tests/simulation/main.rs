@@ -45,6 +45,18 @@ fn without_faults_nearly_every_wanted_body_comes_with_its_record() {
     }
 }
 
+#[test]
+fn a_relay_that_stalls_still_sends_each_body_with_its_record() {
+    for shape in [FLAT, Shape { relays: 10, workers: 24, ..FLAT }, TREE] {
+        let mut world =
+            World::new(Shape { commits_per_s: 3000.0, ..shape }, Faults::StallingRelays, 1);
+        world.network.loss = 0.0;
+        let judge = world.play(Duration::from_secs(5));
+        println!("{judge}");
+        assert!(judge.pushed > 30_000 && judge.fetched * 1000 < judge.pushed, "{judge}");
+    }
+}
+
 /// Each of these relays has one worker, which wants a third of the rooms.
 #[test]
 fn a_parcel_goes_only_to_the_relays_whose_workers_want_it() {

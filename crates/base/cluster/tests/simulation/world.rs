@@ -27,6 +27,8 @@ pub const LOGS: usize = 3;
 /// Each worker wants a third of the rooms.
 const ROOMS: u32 = 30;
 const WANTS_TAKE: Duration = Duration::from_millis(1);
+/// A node that was paused reads its sockets in the worst order, with parcels so long after the feed.
+const SHARES_READ_AFTER: Duration = Duration::from_micros(500);
 const WARM_UP: Duration = Duration::from_secs(1);
 /// With no new failure, by the end of this every node must have everything.
 const SETTLING: Duration = Duration::from_secs(6);
@@ -205,6 +207,7 @@ impl World {
                 }
                 Event::Wake(_) => self.schedule(away_until, event),
                 _ if is_dead => {}
+                Event::Shared(..) => self.schedule(away_until + SHARES_READ_AFTER, event),
                 _ => self.schedule(away_until, event),
             };
         }
@@ -212,7 +215,7 @@ impl World {
             self.start(index);
         }
         match event {
-            Event::Shared(_, parcels) => self.nodes[index].hub.receive_share(parcels),
+            Event::Shared(_, parcels) => _ = self.nodes[index].hub.receive_share(parcels),
             Event::Arrive(wire, end, packet) => self.receive(index, wire, end, packet),
             Event::Replicated(_, upto) => self.nodes[index].apply(upto, self.began + self.now),
             Event::EndRound(wire, ask) => self.end_round(index, wire, ask),
