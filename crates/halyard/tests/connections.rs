@@ -268,6 +268,48 @@ async fn a_sliding_sync_is_answered_however_its_body_comes() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_stable_sliding_sync_takes_pos_and_timeout_from_each_body() -> Result<()> {
+    let s = Stage::start().await?;
+    // Padded to one length, so that the head repeats. The longer body goes through the router.
+    for length in [1_000, 100_000] {
+        let slide = |query: &str, mut body: Value| {
+            body["lists"] = json!({"a": {"timeline_limit": 1, "required_state": {}}});
+            let (token, body) = (&s.ann.access_token, body.to_string());
+            format!(
+                "POST /_matrix/client/v4/sync{query} HTTP/1.1\r\nauthorization: Bearer {token}\r\n\
+                 content-length: {length}\r\n\r\n{body}{}",
+                " ".repeat(length - body.len())
+            )
+        };
+        let mut wire = s.send(&slide("", json!({"timeout": 600_000}))).await?;
+        let mut pos = wire.answer().await?.body["pos"].take();
+        for text in ["one", "two"] {
+            wire.send(&slide("", json!({"pos": pos, "timeout": 600_000}))).await?;
+            s.ann.say(&s.room, text).await?;
+            let mut body = wire.answer().await?.body;
+            assert_eq!(body["rooms"][&s.room]["timeline"][0]["content"]["body"], text);
+            assert_eq!(body["rooms"][&s.room]["num_live"], 1);
+            pos = body["pos"].take();
+        }
+        wire.send(&slide("", json!({"pos": pos, "set_presence": "offline"}))).await?;
+        assert_eq!(wire.answer().await?.body["rooms"], json!({}));
+        wire.send(&slide("", json!({}))).await?;
+        assert_eq!(wire.answer().await?.body["rooms"][&s.room]["initial"], true);
+        for (query, body, code) in [
+            ("", json!({"pos": "nonsense"}), "M_UNKNOWN_POS"),
+            ("", json!({"pos": 7}), "M_BAD_JSON"),
+            ("", json!({"timeout": -1}), "M_BAD_JSON"),
+            ("", json!({"set_presence": "asleep"}), "M_INVALID_PARAM"),
+            ("?pos=x", json!({}), "M_INVALID_PARAM"),
+        ] {
+            let mut wire = s.send(&slide(query, body)).await?;
+            assert_eq!(wire.answer().await?.body["errcode"], code);
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_repeated_head_gets_its_own_token_its_own_body_and_no_ended_session() -> Result<()> {
     let s = Stage::start().await?;
     let slide = |pos: &Value, list: &str| {

@@ -202,7 +202,7 @@ impl Client {
     fn all_kinds(device: &Device, timeline_limit: u32) -> Vec<Self> {
         let kinds = Dialect::ALL
             .into_iter()
-            .chain([Dialect::Sliding])
+            .chain(Dialect::SLIDING)
             .flat_map(|dialect| [(dialect, false), (dialect, true)]);
         let client = |(dialect, lazy)| {
             let syncer = device.syncer(dialect, lazy).with_limit(timeline_limit);

@@ -31,7 +31,13 @@ async fn versions(_: Ctx, _: Open<get_supported_versions::Request>) -> ApiResult
         "org.matrix.msc4140": true,
         "org.matrix.msc4143": true,
         "org.matrix.msc4222": true,
+        "org.matrix.msc4508.stable": true,
+        "org.matrix.msc4538.stable": true,
+        "org.matrix.msc4543.stable": true,
+        "org.matrix.msc4548.stable": true,
+        "org.matrix.msc4551.stable": true,
         "org.matrix.simplified_msc3575": true,
+        "org.matrix.simplified_msc3575.stable": true,
     });
     Ok(JsonReply(json!({ "versions": versions, "unstable_features": unstable })))
 }

@@ -36,7 +36,8 @@ pub struct Server {
     pub router: Router,
     pub shortcuts: Shortcuts,
     pub syncs: Tally,
-    pub sliding_syncs: Tally,
+    /// By dialect.
+    pub sliding_syncs: [Tally; 2],
     pub slow_readers: SlowReaders,
     pub drain: Drain,
     /// Leaves out trusted proxies, whose connections are many clients'.
@@ -54,7 +55,7 @@ impl Server {
     }
 
     fn tally(&self, request: &SyncRequest) -> &Tally {
-        if request.body_length.is_some() { &self.sliding_syncs } else { &self.syncs }
+        request.sliding.map_or(&self.syncs, |(dialect, _)| &self.sliding_syncs[dialect as usize])
     }
 
     fn closes_after(&self, request: &SyncRequest) -> bool {
@@ -227,12 +228,13 @@ async fn take_in_sync(
 ) -> io::Result<()> {
     socket.consume(head_length);
     if let Some(request) = request
-        && let Some(length) = request.body_length.map(|length| length as usize)
+        && let Some((dialect, length)) = request.sliding
     {
+        let length = length as usize;
         if socket.unread().len() < length {
             Box::pin(timeout(IDLE_TIMEOUT, socket.receive_until(length))).await??;
         }
-        server.sliding_bodies.parse_into(request, &socket.unread()[..length]);
+        server.sliding_bodies.parse_into(request, dialect, &socket.unread()[..length]);
         socket.consume(length);
     }
     Ok(())

@@ -85,11 +85,11 @@ fn classify(request: &Request, head: &[u8]) -> Head<'static> {
     let (headers, is_sync) = (Headers(request.headers), SyncRequest::PATHS.contains(&path));
     let body_length = headers.body_length();
     let sliding_body = body_length
-        .filter(|_| path == sliding::PATH && request.method == Some("POST"))
+        .filter(|_| request.method == Some("POST"))
         .filter(|length| {
             *length <= sliding::LARGEST_USUAL_BODY && headers.all("expect").count() == 0
         })
-        .map(|length| length as u32);
+        .and_then(|length| Some((sliding::dialect_at(path)?, length as u32)));
     let other = Head::Other(body_length.and_then(|body| body.checked_add(head.len() as u64)));
     if sliding_body.is_none() && (!is_sync || request.method != Some("GET")) {
         return other;
@@ -201,12 +201,15 @@ mod tests {
         };
         let told = |(request, length): (SyncRequest, usize)| {
             let asked = request.asked.map(|it| (it.timeout(), it.access.hash, it.params));
-            format!("{asked:?} {} {:?} {length}", request.closes, request.body_length)
+            format!("{asked:?} {} {:?} {length}", request.closes, request.sliding)
         };
         let rest = "HTTP/1.1\r\nauthorization: Bearer hly_0_0_QGE6Yg\r\n";
         for head in [
             format!("GET /_matrix/client/v3/sync?since=a&timeout=5&since=s1-_.z&filter=7 {rest}"),
-            format!("POST {}?since=a&pos=s1-_.z {rest}content-length: 2\r\n", sliding::PATH),
+            format!(
+                "POST {}?since=a&pos=s1-_.z {rest}content-length: 2\r\n",
+                sliding::path(sliding::DIALECTS[0])
+            ),
         ] {
             let (head, mut repeats) = (format!("{head}\r\n").into_bytes(), 0);
             for (at, byte) in (0..head.len()).flat_map(|at| b"x0 &%+#\n\xff".map(|it| (at, it))) {

@@ -83,7 +83,7 @@ pub async fn serve(
         shortcuts: routes.shortcuts(),
         router: crate::router(routes, ctx.clone(), media, sign_on, draining.clone()),
         syncs: Tally::new(&Method::GET, SyncRequest::PATHS[0]),
-        sliding_syncs: Tally::new(&Method::POST, sliding::PATH),
+        sliding_syncs: sliding::DIALECTS.map(|it| Tally::new(&Method::POST, sliding::path(it))),
         sliding_bodies: Default::default(),
         holders: Default::default(),
         slow_readers,

@@ -1,4 +1,4 @@
-//! Sliding sync's endpoint. A usual request bypasses the router, as `/sync` does.
+//! Sliding sync's endpoints. A usual request bypasses the router, as `/sync` does.
 
 use std::{pin::pin, sync::Arc, time::Duration};
 
@@ -10,23 +10,69 @@ use axum::{
     routing::{get, post},
 };
 use halyard_http::{ApiError, Connection, Ctx, access_token, read_body};
-use halyard_model::Result;
-use halyard_worker::SlidingRequest;
-use http::{HeaderValue, Method, header};
+use halyard_model::{Error, Result};
+use halyard_worker::{SlidingDialect as Dialect, SlidingRequest};
+use http::{HeaderValue, header};
 use quick_cache::{Weighter, sync::Cache};
+use serde::Deserialize;
+use serde_json::value::RawValue;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
-use xxhash_rust::xxh3::xxh3_64;
+use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::sync::{Asked, SyncRequest};
 
-pub const PATH: &str = "/_matrix/client/unstable/org.matrix.simplified_msc3575/sync";
+pub const DIALECTS: [Dialect; 2] = [Dialect::Unstable, Dialect::Stable];
 /// A hundred of Element X's subscriptions fit.
 pub const LARGEST_USUAL_BODY: u64 = 80 << 10;
 const LARGEST_BODY: usize = 256 << 10;
 const PARSED_BYTES: u64 = 32 << 20;
 const TYPICAL_WEIGHT: u64 = 4 << 10;
 const HANG_UP_NOTICED_WITHIN: Duration = Duration::from_secs(5);
+
+pub fn path(dialect: Dialect) -> &'static str {
+    match dialect {
+        Dialect::Unstable => "/_matrix/client/unstable/org.matrix.simplified_msc3575/sync",
+        Dialect::Stable => "/_matrix/client/v4/sync",
+    }
+}
+
+pub fn dialect_at(wanted: &str) -> Option<Dialect> {
+    DIALECTS.into_iter().find(|dialect| path(*dialect) == wanted)
+}
+
+/// What the stable dialect has in its body, and the other in its query.
+#[derive(Deserialize)]
+#[serde(expecting = "an object")]
+struct Parameters<'a> {
+    #[serde(borrow)]
+    pos: Option<&'a RawValue>,
+    timeout: Option<u64>,
+    set_presence: Option<String>,
+}
+
+/// Gives `asked` any parameters that `body` has. Returns what stands before and after its `pos`,
+/// which is what a client repeats.
+fn take_parameters<'a>(
+    asked: &mut Asked,
+    dialect: Dialect,
+    body: &'a [u8],
+) -> Result<[&'a [u8]; 2]> {
+    if !dialect.is_stable() {
+        return Ok([body, &[]]);
+    }
+    let Parameters { pos, timeout, set_presence } = SlidingRequest::decode(body)?;
+    if !matches!(set_presence.as_deref(), None | Some("online" | "offline" | "unavailable")) {
+        return Err(Error::invalid_param("set_presence must be online, offline or unavailable"));
+    }
+    asked.set_timeout(timeout.unwrap_or(0));
+    let since = pos.map(|pos| serde_json::from_str(pos.get())).transpose();
+    asked.params.since = since.map_err(|_| Error::bad_json("pos must be a string"))?;
+    Ok(pos.map_or([body, &[]], |pos| {
+        let start = pos.get().as_ptr().addr() - body.as_ptr().addr();
+        [&body[..start], &body[start + pos.get().len()..]]
+    }))
+}
 
 /// Parsed bodies, by their hash. A client repeats its body, and most send the very same one.
 pub struct Bodies(Cache<[u8; 32], Arc<SlidingRequest>, ByWeight>);
@@ -49,23 +95,34 @@ impl Default for Bodies {
 impl Bodies {
     /// A repeated request mostly has the body that it had. Its head names the same access token, so
     /// a collision of this quicker hash misleads only the client that caused it.
-    pub fn parse_into(&self, request: &mut SyncRequest, body: &[u8]) {
-        let Ok(Asked { params, .. }) = &mut request.asked else { return };
-        let last_hash = std::mem::replace(&mut request.body_hash, xxh3_64(body));
-        if params.sliding.is_none() || last_hash != request.body_hash {
-            match self.parse(body) {
-                Ok(body) => params.sliding = Some(body),
-                Err(error) => request.asked = Err(error),
+    pub fn parse_into(&self, request: &mut SyncRequest, dialect: Dialect, body: &[u8]) {
+        let Ok(asked) = &mut request.asked else { return };
+        let parsed = take_parameters(asked, dialect, body).and_then(|repeated| {
+            let hash = xxh3_64_with_seed(repeated[1], xxh3_64(repeated[0]));
+            let last_hash = std::mem::replace(&mut request.body_hash, hash);
+            if asked.params.sliding.is_none() || last_hash != hash {
+                asked.params.sliding = Some(self.parse(dialect, body, repeated)?);
             }
+            Ok(())
+        });
+        if let Err(error) = parsed {
+            request.asked = Err(error);
         }
     }
 
-    fn parse(&self, body: &[u8]) -> Result<Arc<SlidingRequest>> {
-        let hash = *blake3::hash(body).as_bytes();
+    fn parse(
+        &self,
+        dialect: Dialect,
+        body: &[u8],
+        [before, after]: [&[u8]; 2],
+    ) -> Result<Arc<SlidingRequest>> {
+        let mut hasher = blake3::Hasher::new();
+        hasher.update(before).update(after).update(&before.len().to_le_bytes());
+        let hash = *hasher.update(&[dialect as u8]).finalize().as_bytes();
         if let Some(known) = self.0.get(&hash) {
             return Ok(known);
         }
-        let request = Arc::new(SlidingRequest::parse(body)?);
+        let request = Arc::new(SlidingRequest::parse(dialect, body)?);
         if request.repeats() {
             self.0.insert(hash, request.clone());
         }
@@ -83,7 +140,9 @@ pub fn route(ctx: Ctx, draining: CancellationToken) -> Router {
             Err(error) => ApiError::from(error).into_refusal(arrived).await.into_response(),
         }
     };
-    let router = Router::new().route(PATH, post(serve.clone()));
+    let router = DIALECTS
+        .iter()
+        .fold(Router::new(), |router, it| router.route(path(*it), post(serve.clone())));
     SyncRequest::PATHS.iter().fold(router, |router, path| router.route(path, get(serve.clone())))
 }
 
@@ -91,13 +150,16 @@ async fn answer(ctx: &Ctx, draining: &CancellationToken, request: Request) -> Re
     let (parts, body) = request.into_parts();
     let (body, charge) = read_body(ctx, &parts, body, LARGEST_BODY).await?;
     let authorization = parts.headers.get(header::AUTHORIZATION).map(HeaderValue::as_bytes);
-    let (query, slides) = (parts.uri.query().unwrap_or_default(), parts.method == Method::POST);
+    let (query, sliding) = (parts.uri.query().unwrap_or_default(), dialect_at(parts.uri.path()));
     let access = match access_token(authorization, query) {
         Ok(access) => access,
         Err(_) => ctx.authenticate_bridge(&parts.headers, &parts.uri).await?.token,
     };
-    let mut asked = Asked::parse(query, access, false, slides)?;
-    asked.params.sliding = slides.then(|| SlidingRequest::parse(&body)).transpose()?.map(Arc::new);
+    let mut asked = Asked::parse(query, access, false, sliding)?;
+    if let Some(dialect) = sliding {
+        take_parameters(&mut asked, dialect, &body)?;
+        asked.params.sliding = Some(Arc::new(SlidingRequest::parse(dialect, &body)?));
+    }
     // A poll may park for minutes, and what is left of its body is small.
     drop((body, charge));
     let connection = parts.extensions.get::<Connection>().copied();

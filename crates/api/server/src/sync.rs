@@ -6,7 +6,7 @@ use std::{pin::Pin, str::FromStr, time::Duration};
 use halyard_budget::{self as budget, Access, Claim, Party};
 use halyard_http::{ApiResult, Client, Ctx, access_token};
 use halyard_model::{AccessToken, Error, Result};
-use halyard_worker::{Body, SyncParams, prefetch};
+use halyard_worker::{Body, SlidingDialect, SyncParams, prefetch};
 use ruma::api::client::keys::get_key_changes::v3 as key_changes;
 
 use crate::{
@@ -22,8 +22,8 @@ pub struct SyncRequest {
     pub asked: Result<Asked>,
     /// The connection ends after the response.
     pub closes: bool,
-    /// The length of a sliding sync's body.
-    pub body_length: Option<u32>,
+    /// The dialect of a sliding sync, and the length of its body.
+    pub sliding: Option<(SlidingDialect, u32)>,
     /// Of the body that `asked` was parsed from.
     pub body_hash: u64,
     pattern: Option<Pattern>,
@@ -45,15 +45,19 @@ impl SyncRequest {
         query: &str,
         headers: Headers,
         closes: bool,
-        body_length: Option<u32>,
+        sliding: Option<(SlidingDialect, u32)>,
     ) -> Self {
         let authorization = headers.all("authorization").next();
-        let (gzip, slides) = (headers.lists("accept-encoding", "gzip"), body_length.is_some());
-        let asked =
-            access_token(authorization, query).and_then(|it| Asked::parse(query, it, gzip, slides));
-        let token = parameters(query).rfind(|parameter| parameter.name() == token_name(slides));
-        let pattern = token.and_then(|token| Pattern::of(head, token.place_in(head)));
-        Self { asked, closes, body_length, body_hash: 0, pattern }
+        let (gzip, dialect) = (headers.lists("accept-encoding", "gzip"), sliding.map(|it| it.0));
+        let asked = access_token(authorization, query)
+            .and_then(|it| Asked::parse(query, it, gzip, dialect));
+        let pattern = match token_name(dialect) {
+            Some(name) => parameters(query)
+                .rfind(|parameter| parameter.name() == name)
+                .and_then(|token| Pattern::of(head, token.place_in(head))),
+            None => Pattern::of_whole(head),
+        };
+        Self { asked, closes, sliding, body_hash: 0, pattern }
     }
 
     pub fn may_be_repeated(&self) -> bool {
@@ -73,25 +77,42 @@ impl SyncRequest {
     /// Returns the length of that head.
     pub fn repeat(&mut self, received: &[u8]) -> Option<usize> {
         let (token, length) = self.pattern.as_ref()?.find(received)?;
-        token.clone_into(self.asked.as_mut().ok()?.params.since.as_mut()?);
+        let params = &mut self.asked.as_mut().ok()?.params;
+        if let Some(token) = token {
+            token.clone_into(params.since.as_mut()?);
+        }
         Some(length)
     }
 }
 
-fn token_name(slides: bool) -> &'static str {
-    if slides { "pos" } else { "since" }
+/// `None` if the token is in the body.
+fn token_name(sliding: Option<SlidingDialect>) -> Option<&'static str> {
+    match sliding {
+        None => Some("since"),
+        Some(SlidingDialect::Unstable) => Some("pos"),
+        Some(SlidingDialect::Stable) => None,
+    }
 }
 
 impl Asked {
-    pub fn parse(query: &str, access: AccessToken, gzip: bool, slides: bool) -> Result<Self> {
+    pub fn parse(
+        query: &str,
+        access: AccessToken,
+        gzip: bool,
+        sliding: Option<SlidingDialect>,
+    ) -> Result<Self> {
         let (mut params, mut timeout_ms) = (SyncParams { gzip, ..SyncParams::default() }, 0);
         for parameter in parameters(query) {
             match &*parameter.name() {
+                // Ignoring it would make each poll an initial sync.
+                "pos" if sliding == Some(SlidingDialect::Stable) => {
+                    return Err(Error::invalid_param("At this path, pos belongs in the body"));
+                }
                 "timeout" => timeout_ms = value(parameter)?,
-                name if name == token_name(slides) => {
+                name if Some(name) == token_name(sliding) => {
                     params.since = Some(parameter.value().into_owned());
                 }
-                _ if slides => {}
+                _ if sliding.is_some() => {}
                 "filter" => params.filter = Some(parameter.shared_value()),
                 "full_state" => params.full_state = value(parameter)?,
                 "use_state_after" => params.dialect.stable = value(parameter)?,
@@ -99,8 +120,14 @@ impl Asked {
                 _ => {}
             }
         }
-        let timeout = spread(Duration::from_millis(timeout_ms).min(LONGEST_POLL));
-        Ok(Self { access, params, timeout_ms: timeout.as_millis() as u32 })
+        let mut asked = Self { access, params, timeout_ms: 0 };
+        asked.set_timeout(timeout_ms);
+        Ok(asked)
+    }
+
+    pub fn set_timeout(&mut self, asked_ms: u64) {
+        self.timeout_ms =
+            spread(Duration::from_millis(asked_ms).min(LONGEST_POLL)).as_millis() as u32;
     }
 
     pub fn timeout(&self) -> Duration {
@@ -165,7 +192,7 @@ mod tests {
     fn long_polls_that_begin_together_end_over_the_last_quarter_of_their_time() {
         let timeout = |ms: u64| {
             let query = format!("timeout={ms}&access_token=hly_0_0_QGE6Yg");
-            Asked::parse(&query, access_token(None, &query).unwrap(), false, false)
+            Asked::parse(&query, access_token(None, &query).unwrap(), false, None)
                 .unwrap()
                 .timeout()
         };

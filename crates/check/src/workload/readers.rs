@@ -2,7 +2,7 @@
 
 use std::{sync::Arc, time::Duration};
 
-use halyard_sim::{Method, Reply, escape, sliding};
+use halyard_sim::{Dialect, Method, Reply, escape, sliding};
 use rand::{RngExt, seq::IndexedRandom};
 use serde_json::{Value, json};
 use tokio::{
@@ -137,7 +137,8 @@ impl Poller {
 
     fn request(&self, token: Option<&str>, wait: Duration) -> Request {
         if self.section == SLIDING {
-            let (path, body) = sliding::request(token, wait, TIMELINE_LIMIT as u64, self.lazy);
+            let (path, body) =
+                sliding::request(Dialect::Sliding, token, wait, TIMELINE_LIMIT as u64, self.lazy);
             let body = body.parse().expect("a request is JSON");
             return Request::new(&self.caller.device, Method::POST, &path, Some(&body));
         }
@@ -178,7 +179,7 @@ impl Poller {
     }
 
     fn read_sliding(&self, reply: &Reply) -> Outcome {
-        let body = sliding::as_sync(&reply.body.to_string(), &self.reader.user);
+        let body = sliding::as_sync(Dialect::Sliding, &reply.body.to_string(), &self.reader.user);
         match body.and_then(|body| Ok(body.parse()?)) {
             Ok(body) => Outcome::Answered(self.read(&body)),
             Err(error) => Outcome::Refused { status: 200, body: format!("{error:#}") },

@@ -105,6 +105,8 @@ async fn each_streamed_answer_has_its_contents_and_takes_little_memory() -> Resu
     }
     let list = json!({"ranges": [[0, 0]], "timeline_limit": 2, "required_state": [["*", "*"]]});
     assert!(is_whole(ann.post(sliding::PATH, json!({"lists": {"all": list}})).await?));
+    let list = json!({"timeline_limit": 2, "required_state": {"include": [{}]}});
+    assert!(is_whole(ann.post(sliding::STABLE_PATH, json!({"lists": {"all": list}})).await?));
 
     let worker = server.nodes()?.into_iter().find(|it| it.name == "sync-2").context("no worker")?;
     let status = std::fs::read_to_string(format!("/proc/{}/status", worker.pid))?;

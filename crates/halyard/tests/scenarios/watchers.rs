@@ -118,7 +118,7 @@ impl Seen {
     pub fn state(&self, room: &str) -> &[Value] {
         let name = match self.dialect {
             Dialect::Classic => "state",
-            Dialect::StateAfter | Dialect::Sliding => "state_after",
+            Dialect::StateAfter | Dialect::Sliding | Dialect::StableSliding => "state_after",
             Dialect::Msc4222 => "org.matrix.msc4222.state_after",
         };
         list(&self.room(room)[name]["events"])

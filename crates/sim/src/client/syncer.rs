@@ -46,9 +46,9 @@ impl Syncer {
     }
 
     pub async fn poll(&mut self, timeout: Duration) -> Result<Value> {
-        let body = match self.view.dialect {
-            Dialect::Sliding => self.slide(timeout).await?,
-            _ => self.device.get(&self.poll_path(timeout)).await?,
+        let body = match self.view.dialect.slides() {
+            true => self.slide(timeout).await?,
+            false => self.device.get(&self.poll_path(timeout)).await?,
         };
         let json = body.to_string();
         let response: Response = serde_json::from_str(&json).context("malformed sync response")?;
@@ -61,9 +61,10 @@ impl Syncer {
         let room = &self.filter["room"];
         let limit = room["timeline"]["limit"].as_u64().unwrap_or(10);
         let lazy = room["state"]["lazy_load_members"] == true;
-        let (path, body) = sliding::request(self.since.as_deref(), timeout, limit, lazy);
+        let dialect = self.view.dialect;
+        let (path, body) = sliding::request(dialect, self.since.as_deref(), timeout, limit, lazy);
         let response = self.device.post(&path, body.parse()?).await?;
-        Ok(sliding::as_sync(&response.to_string(), &self.device.user_id)?.parse()?)
+        Ok(sliding::as_sync(dialect, &response.to_string(), &self.device.user_id)?.parse()?)
     }
 
     /// Fails unless the view equals `GET /state`. A lazy client may lack members, but those that it

@@ -20,17 +20,25 @@ pub enum Dialect {
     StateAfter,
     /// Asks with `org.matrix.msc4222.use_state_after`.
     Msc4222,
-    /// Speaks [sliding sync](super::sliding), which cannot filter timelines.
+    /// Speaks [sliding sync](super::sliding), which cannot filter timelines, in its unstable form.
     Sliding,
+    /// Speaks it as it was accepted.
+    StableSliding,
 }
 
 impl Dialect {
     /// Those of `/sync`.
     pub const ALL: [Self; 3] = [Self::Classic, Self::StateAfter, Self::Msc4222];
 
+    pub const SLIDING: [Self; 2] = [Self::Sliding, Self::StableSliding];
+
+    pub fn slides(self) -> bool {
+        Self::SLIDING.contains(&self)
+    }
+
     pub(crate) fn query(self) -> &'static str {
         match self {
-            Self::Classic | Self::Sliding => "",
+            Self::Classic | Self::Sliding | Self::StableSliding => "",
             Self::StateAfter => "&use_state_after=true",
             Self::Msc4222 => "&org.matrix.msc4222.use_state_after=true",
         }
@@ -40,7 +48,9 @@ impl Dialect {
     pub(crate) fn updates(self, room: &Room<'_>) -> Vec<Update> {
         let (state, timeline) = match self {
             Self::Classic => (&room.state, room.timeline.events.as_slice()),
-            Self::StateAfter | Self::Sliding => (&room.state_after, [].as_slice()),
+            Self::StateAfter | Self::Sliding | Self::StableSliding => {
+                (&room.state_after, [].as_slice())
+            }
             Self::Msc4222 => (&room.unstable_state_after, [].as_slice()),
         };
         let update = |event: &Event<'_>| {

@@ -16,7 +16,6 @@ use super::{
     writer::content_of,
 };
 use crate::{
-    Dialect,
     checks::{Role, SignalKind},
     escape,
     stamp::{Mark, Stamp},
@@ -46,7 +45,7 @@ pub async fn sync_devices(world: &Arc<World>) -> Result<Bookmarks> {
     seats.shuffle(&mut rand::rng());
     let syncs = seats.into_iter().map(async |seat| {
         let access_token = seat.device.access_token.clone();
-        if seat.kind.dialect != Dialect::Sliding {
+        if !seat.kind.dialect.slides() {
             return Ok((access_token, vec![Bookmark::of_sync(&seat.device).await?]));
         }
         let pollers = tokio::spawn(Poller::start_all(world.clone(), seat)).await??;

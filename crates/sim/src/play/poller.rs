@@ -15,7 +15,7 @@ use tokio::{
 
 use super::world::World;
 use crate::{
-    Device, Dialect,
+    Device,
     checks::{Carries, FILTERED_TYPE, Findings, Follower, Gaps, Promise, Role, Stream, Timing},
     client::{
         connection::{Answer, Connection, working_on},
@@ -204,8 +204,12 @@ impl Poller {
         if let Some(list) = self.room_list.as_mut().filter(|_| is_initial) {
             self.follower.is_partial = list.grow(body)?;
         }
-        let slides = self.kind.dialect == Dialect::Sliding;
-        let reshape = || working_on(body.len(), || sliding::as_sync(body, &self.device.user_id));
+        let slides = self.kind.dialect.slides();
+        let reshape = || {
+            working_on(body.len(), || {
+                sliding::as_sync(self.kind.dialect, body, &self.device.user_id)
+            })
+        };
         let reshaped = slides.then(reshape).transpose()?;
         let body = reshaped.as_deref().unwrap_or(body);
         let response: Response = working_on(body.len(), || serde_json::from_str(body))
@@ -270,13 +274,17 @@ impl Poller {
                 if let Some(list) = &self.room_list {
                     return Box::pin(connection.post(list.request(token, wait))).await;
                 }
-                if self.kind.dialect == Dialect::Sliding {
+                if self.kind.dialect.slides() {
                     let request = match self.follower.carries() {
                         Carries::Encryption => element_x::encryption(token, wait),
                         // With another limit it would be a new list, whose rooms all come whole.
-                        _ => {
-                            sliding::request(token, wait, INCREMENTAL_LIMIT.into(), self.kind.lazy)
-                        }
+                        _ => sliding::request(
+                            self.kind.dialect,
+                            token,
+                            wait,
+                            INCREMENTAL_LIMIT.into(),
+                            self.kind.lazy,
+                        ),
                     };
                     return Box::pin(connection.post(request)).await;
                 }

@@ -263,9 +263,9 @@ async fn initial_sync(world: &World, device: &Device, account: usize) -> Result<
     let connection = Connection::open(&address, &device.authorization(), kind.gzip).await?;
     let asked = clock::now();
     let (answer, _) = match kind.dialect {
-        crate::Dialect::Sliding => {
+        dialect if dialect.slides() => {
             let (wait, limit) = (Default::default(), INITIAL_LIMIT.into());
-            connection.post(crate::sliding::request(None, wait, limit, kind.lazy)).await?
+            connection.post(crate::sliding::request(dialect, None, wait, limit, kind.lazy)).await?
         }
         _ => connection.get(&[&sync_path(device, kind, INITIAL_LIMIT)]).await?,
     };

@@ -425,7 +425,7 @@ impl Workload {
 
         let (at, population) = (|| self.population.span(), self.population.get_ref());
         require(at(), !population.clients.is_empty(), "`clients` is empty");
-        let cannot = |kind: &ClientKind| kind.filtered && kind.dialect == Dialect::Sliding;
+        let cannot = |kind: &ClientKind| kind.filtered && kind.dialect.slides();
         require(at(), !population.clients.iter().any(cannot), "`sliding` cannot be `filtered`");
         let can = |kind: &ClientKind| kind.lazy && kind.dialect == Dialect::Sliding;
         let apps_can = population.clients.iter().all(|kind| kind.element_x.is_none() || can(kind));

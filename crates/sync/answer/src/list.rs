@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use ruma::OwnedUserId;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::{Few, Shown, body::Block, json::JsonText};
+use crate::{Few, Shown, body::Block, json::JsonText, sliding::Dialect};
 
 /// The items of a block that are left out, one bit for each.
 pub(crate) type Mask = u128;
@@ -26,8 +26,8 @@ pub const ITEMS_PER_BLOCK: usize = Mask::BITS as usize;
 pub const LONG_LIST: usize = 4 * ITEMS_PER_BLOCK;
 /// Of each list's siftings, and of the sets of fields that it is rendered with.
 const MOST_KEPT: usize = 4;
-/// With whole events too, in either format.
-const MOST_FORMS: usize = MOST_KEPT + 2;
+/// With whole events too, in either format or with stubs.
+const MOST_FORMS: usize = MOST_KEPT + 3;
 
 pub type StateList = List<Arc<Shown>>;
 pub type UserList = List<OwnedUserId>;
@@ -38,6 +38,9 @@ pub trait Item: Clone {
     fn write(&self, out: &mut Vec<u8>);
     /// Roughly, when written.
     fn bytes(&self) -> usize;
+    fn is_deleted(&self) -> bool {
+        false
+    }
 }
 
 impl Item for Arc<Shown> {
@@ -51,6 +54,10 @@ impl Item for Arc<Shown> {
 
     fn bytes(&self) -> usize {
         self.event.bytes()
+    }
+
+    fn is_deleted(&self) -> bool {
+        self.is_tombstone()
     }
 }
 
@@ -74,6 +81,8 @@ pub(crate) struct Style(u64);
 
 impl Style {
     pub const PLAIN: Self = Self(0);
+    /// The same, but for a stub in the place of each tombstone.
+    pub const STUBS: Self = Self(1);
 
     pub fn of(description: impl Hash) -> Self {
         static KEYS: LazyLock<RandomState> = LazyLock::new(RandomState::new);
@@ -86,6 +95,13 @@ impl Style {
 pub(crate) struct Styles {
     pub asked: Style,
     pub whole: Style,
+}
+
+impl Styles {
+    pub fn of_sliding(dialect: Dialect) -> Self {
+        let style = if dialect.is_stable() { Style::STUBS } else { Style::PLAIN };
+        Self { asked: style, whole: style }
+    }
 }
 
 /// How a block is rendered.
@@ -131,6 +147,7 @@ pub struct List<T> {
     items: Vec<T>,
     /// Of all the items, so that weighing a response looks at none.
     bytes: usize,
+    has_deleted: bool,
     /// Each item's place, after a hash of its key, sorted. A search then looks at no other item.
     index: Few<(u32, u32)>,
     /// Empty unless the list is shared.
@@ -168,7 +185,8 @@ impl<T: Item> List<T> {
         let (identity, bytes) =
             (MADE.fetch_add(1, Ordering::Relaxed), items.iter().map(Item::bytes).sum());
         let (projections, sifted) = (Mutex::default(), Kept::new());
-        let list = Self { identity, items, bytes, index, blocks, projections, sifted };
+        let has_deleted = items.iter().any(Item::is_deleted);
+        let list = Self { identity, items, bytes, has_deleted, index, blocks, projections, sifted };
         for number in (0..count).filter(|_| kept >= LONG_LIST) {
             // Now, while this is off the async threads.
             let form = Form { left_out: 0, style: Style::PLAIN, is_first: number == 0 };
@@ -213,6 +231,10 @@ impl<T: Item> List<T> {
 
     pub(crate) fn bytes_per_item(&self) -> usize {
         self.bytes.div_ceil(self.items.len().max(1))
+    }
+
+    pub(crate) fn has_deleted(&self) -> bool {
+        self.has_deleted
     }
 
     pub(crate) fn is_shared(&self) -> bool {

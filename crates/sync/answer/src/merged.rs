@@ -207,6 +207,9 @@ fn keep_last<T: Item>(layers: &mut [Layer<T>]) {
 impl<T: Item> Layer<T> {
     /// Where all layers together have `items`. A few cost little to render in any style.
     fn style_among(&self, items: usize, styles: Styles) -> Style {
+        if styles.asked == Style::STUBS && !self.list.has_deleted() {
+            return Style::PLAIN;
+        }
         if items < LONG_LIST { styles.asked } else { self.list.grant(styles) }
     }
 

@@ -69,7 +69,7 @@ impl TypingRooms {
         }
     }
 
-    pub(crate) fn has(&self, room: &RoomId) -> bool {
+    pub fn has(&self, room: &RoomId) -> bool {
         !self.0.is_empty() && self.0.binary_search(&Hint::of(room.as_str())).is_ok()
     }
 }

@@ -5,6 +5,7 @@ use halyard_model::AccountData;
 use crate::{
     Contents, Filter, Section, Update,
     list::{Item, Styles},
+    sliding::Dialect,
 };
 
 const ROOM_BYTES: usize = 4000;
@@ -17,7 +18,14 @@ const TAKING_APART_FACTOR: usize = 16;
 impl Update<'_> {
     /// Roughly. Blocks that responses share are not counted.
     pub fn weight(&self, filter: &Filter, accepts_gzip: bool) -> usize {
-        let (is_whole, style) = (filter.keeps_events_whole(), filter.styles());
+        self.weight_in(filter.styles(), filter.keeps_events_whole(), accepts_gzip)
+    }
+
+    pub fn sliding_weight(&self, dialect: Dialect, accepts_gzip: bool) -> usize {
+        self.weight_in(Styles::of_sliding(dialect), true, accepts_gzip)
+    }
+
+    fn weight_in(&self, style: Styles, is_whole: bool, accepts_gzip: bool) -> usize {
         let of_contents =
             |Contents { timeline, state, state_at_start, account_data, .. }: &Contents| {
                 let state = state.unshared_bytes(style) + state_at_start.unshared_bytes(style);

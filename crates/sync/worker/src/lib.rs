@@ -26,6 +26,9 @@ mod worker;
 pub use answer::poll::SyncParams;
 pub use backend::{Backend, BorrowRoster, Live, Wants};
 pub use cache::{account::IfLocked, prefetch::prefetch};
-pub use halyard_answer::{Body, Dialect, sliding::Request as SlidingRequest};
+pub use halyard_answer::{
+    Body, Dialect,
+    sliding::{Dialect as SlidingDialect, Request as SlidingRequest},
+};
 pub use shared::Config;
 pub use worker::{Device, Worker};

@@ -38,8 +38,8 @@ impl Backlog {
         let (mut held, mut longest) = (0, 0);
         for (asked_at, answer) in answers {
             let mut text = read_to_string(answer.plain())?;
-            if dialect == Dialect::Sliding {
-                text = sliding::as_sync(&text, user)?;
+            if dialect.slides() {
+                text = sliding::as_sync(dialect, &text, user)?;
             }
             let added = self.added(&serde_json::from_str(&text)?, dialect, held);
             let upto = held + added.with_context(|| format!("{user}, {dialect:?}"))?;

@@ -22,8 +22,13 @@ use crate::{
     clock::{self, Micros},
 };
 
-const DIALECTS: [Dialect; 4] =
-    [Dialect::Classic, Dialect::StateAfter, Dialect::Msc4222, Dialect::Sliding];
+const DIALECTS: [Dialect; 5] = [
+    Dialect::Classic,
+    Dialect::StateAfter,
+    Dialect::Msc4222,
+    Dialect::Sliding,
+    Dialect::StableSliding,
+];
 const TIMELINE_LIMIT: u32 = 10;
 const TIMEOUT: Duration = Duration::from_secs(600);
 /// Every answer has its token within these.
@@ -40,7 +45,7 @@ pub struct Reader {
 impl Reader {
     /// Makes its first sync. A choosy one has `event_fields` of its own, and so cannot slide.
     pub async fn new(device: Device, nth: usize, is_choosy: bool) -> Result<Self> {
-        let dialects = &DIALECTS[..DIALECTS.len() - usize::from(is_choosy)];
+        let dialects = if is_choosy { &Dialect::ALL[..] } else { &DIALECTS };
         let syncer = device.syncer(dialects[nth / 2 % dialects.len()], true);
         let mut syncer = syncer.with_limit(TIMELINE_LIMIT);
         if is_choosy {
@@ -87,9 +92,15 @@ impl Reader {
                 Connection::open(&address, &device.authorization(), true).await?
             }
         };
-        let slides = view.dialect == Dialect::Sliding;
+        let slides = view.dialect.slides();
         let begun = if slides {
-            let request = sliding::request(since.as_deref(), timeout, TIMELINE_LIMIT.into(), true);
+            let request = sliding::request(
+                view.dialect,
+                since.as_deref(),
+                timeout,
+                TIMELINE_LIMIT.into(),
+                true,
+            );
             connection.send_for_head("POST", request).await?
         } else {
             connection.get_head(&[&self.syncer.poll_path(timeout)]).await?

@@ -7,7 +7,7 @@
 use halyard_model::{Error, Position, Result};
 use serde::{Deserialize, Serialize};
 
-use super::{Labels, ListRequest, Request, Subscription, fingerprint};
+use super::{Labels, ListRequest, Request, Subscription};
 use crate::{Few, Settings, SyncToken, Tokens, synapse_ordering, token::Extension};
 
 const MOST_WINDOWS: usize = 4;
@@ -55,8 +55,8 @@ pub struct Window {
 }
 
 impl Mark {
-    pub fn of(value: &impl Serialize) -> Self {
-        Self(fingerprint(value).to_le_bytes().as_chunks().0[0])
+    pub fn of(fingerprint: u64) -> Self {
+        Self(fingerprint.to_le_bytes().as_chunks().0[0])
     }
 }
 
@@ -127,6 +127,15 @@ impl Connection {
         self.lists.iter().any(|known| told(known) == told(list))
     }
 
+    /// Whether it has a list or a subscription that ends here, so that a room which it was sent may
+    /// pass for a new one. `lists` are the states of those in `request`.
+    pub fn forgets_any(&self, request: &Request, lists: &[ListState]) -> bool {
+        let stays =
+            |old: &ListState| lists.iter().any(|it| it.fingerprint | 1 == old.fingerprint | 1);
+        !self.lists.iter().all(stays)
+            || self.subscriptions.iter().any(|mark| request.marks.binary_search(mark).is_err())
+    }
+
     /// A new list has no windows. The past of `m.direct` and of tags is not kept, so a list is a new
     /// one whenever the labels that it reads change.
     pub fn state_of(&self, list: &ListRequest, labels: &Labels, settings: &Settings) -> ListState {
@@ -141,5 +150,21 @@ impl Connection {
             },
             None => ListState { fingerprint, count: 0, must_recount: false, windows: Few::new() },
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Release 0.3.0 put these into its `pos`. With any others, all rooms would come again.
+    #[test]
+    fn the_unstable_dialect_keeps_its_fingerprints() {
+        let body = br#"{"conn_id": "c", "extensions": {"typing": {"enabled": true, "lists": ["*"]}},
+            "lists": {"l": {"ranges": [[0, 9]], "timeline_limit": 1, "filters": {"is_invite": false},
+                "required_state": [["x", "*"], ["m.room.member", "$LAZY"], ["*", "$ME"], ["x", "*"]]}},
+            "room_subscriptions": {"!a:h": {"timeline_limit": 20, "required_state": [["*", "*"]]}}}"#;
+        let request = Request::parse(crate::sliding::Dialect::Unstable, body).unwrap();
+        assert_eq!((request.connection, request.shape), (0xa0ad_ebec, 0x3109_ea5b_6f2f_d27d));
     }
 }

@@ -5,11 +5,10 @@ use std::sync::Arc;
 use halyard_model::{Cursor, MEMBER, Membership, Position, Result};
 use halyard_protocol::At;
 
-use super::{Wants, is_listed, wants::RoomExtensions};
+use super::{Claims, Dialect, ListSet, Wants, is_listed, wants::RoomExtensions};
 use crate::{
     Contents, Few, Filter, Merged, Placed, Question, RoomSource, RoomUpdate, Section,
-    SettingsChange, Shown, Since, Step, Terms,
-    filter::MAX_TIMELINE_LIMIT,
+    SettingsChange, Shown, Since, Step, TypingRooms,
     list::{Item, Style},
     room::room_update,
     source::read_each,
@@ -28,72 +27,17 @@ const BUMPING: [&str; 7] = [
 const EVENTS_PER_BUMP_READ: usize = 16;
 const MOST_BUMP_READS: usize = 8;
 
-/// A list or a subscription wants a room, which it was sent up to `base`.
-#[derive(Clone, Copy)]
-pub struct Claim<'a> {
-    pub wants: &'a Wants,
-    pub base: Option<Position>,
-}
-
-/// All the claims on one room.
-#[derive(Clone, Default)]
-pub struct Claims<'a>(Few<Claim<'a>>);
-
-impl<'a> Claims<'a> {
-    pub fn add_list(&mut self, claim: Claim<'a>) {
-        self.0.push(claim);
-    }
-
-    /// It replaces the lists that it keeps up to date anyway.
-    pub fn add_subscription(&mut self, claim: Claim<'a>) {
-        self.0.retain(|list| list.base >= claim.base || !claim.wants.covers(list.wants));
-        self.0.push(claim);
-    }
-
-    pub fn is_empty(&self) -> bool {
-        self.0.is_empty()
-    }
-
-    /// `None` if the room must be sent whole.
-    pub fn base(&self) -> Option<Position> {
-        self.0.iter().map(|claim| claim.base).min().flatten()
-    }
-
-    /// The oldest position at which the client holds some of the room.
-    pub fn held(&self) -> Option<Position> {
-        self.0.iter().filter_map(|claim| claim.base).min()
-    }
-
-    pub fn extensions(&self) -> RoomExtensions {
-        RoomExtensions {
-            account_data: self.wants().any(|wants| wants.extensions.account_data),
-            receipts: self.wants().any(|wants| wants.extensions.receipts),
-            typing: self.wants().any(|wants| wants.extensions.typing),
-        }
-    }
-
-    fn wants(&self) -> impl Iterator<Item = &'a Wants> {
-        self.0.iter().map(|claim| claim.wants)
-    }
-
-    /// `None` if the senders' member events would have to be sifted.
-    pub fn terms(&self) -> Option<Terms> {
-        let terms = self.widest_terms();
-        (!terms.is_lazy || self.wants().any(|wants| wants.lazy_members)).then_some(terms)
-    }
-
-    fn widest_terms(&self) -> Terms {
-        let limit = self.wants().map(|wants| wants.timeline_limit).max().unwrap_or(0);
-        let RoomExtensions { typing, receipts, .. } = self.extensions();
-        let is_lazy = !self.wants().any(|wants| wants.all_members);
-        Terms { limit: limit.min(MAX_TIMELINE_LIMIT), is_lazy, typing, receipts, by_thread: false }
-    }
-}
-
 /// What sliding sync says of a room besides its [`RoomUpdate`].
 #[derive(Debug, Default)]
 pub struct Entry {
-    pub is_initial: bool,
+    /// It has all that is wanted of the room, changed or not.
+    pub is_whole: bool,
+    /// It is whole, and a stable client may put it in the place of all that it holds of the room.
+    pub(super) is_initial: bool,
+    /// `None` if it was deleted.
+    pub(super) membership: Option<Membership>,
+    pub(super) has_joined: bool,
+    pub(super) lists: ListSet,
     pub(super) wants_account_data: bool,
     /// Only the extensions have anything to say.
     pub(super) is_empty: bool,
@@ -105,6 +49,7 @@ pub struct Entry {
 
 /// What all entries of one answer share.
 pub struct Occasion<'a> {
+    pub dialect: Dialect,
     /// Its `since` is the connection's last answer, and its filter is not used.
     pub question: &'a Question<'a>,
     /// With the position of the last write of those settings.
@@ -113,7 +58,7 @@ pub struct Occasion<'a> {
 
 impl Entry {
     pub fn needs_all_account_data(&self) -> bool {
-        self.is_initial && self.wants_account_data
+        self.is_whole && self.wants_account_data
     }
 }
 
@@ -180,24 +125,44 @@ impl Occasion<'_> {
             (None, _) => Since::Nothing,
         };
         let filter = &Filter::sliding(claims.widest_terms());
-        let question = &Question { since, full_state, filter, ..*last };
+        let (is_stable, no_typing) = (self.dialect.is_stable(), TypingRooms::default());
+        let has_dropped_typing = is_stable && claims.resumes_typing(last.since.position());
+        let typing_rooms = if has_dropped_typing { &no_typing } else { last.typing_rooms };
+        let question = &Question { since, full_state, filter, typing_rooms, ..*last };
         let change = if question.is_news(changed_at) { change } else { SettingsChange::default() };
         let Some(mut update) = room_update(question, room, Vec::new(), change).await? else {
             return Ok(None);
         };
 
-        let mut entry = Entry { is_initial: base.is_none(), ..Entry::default() };
+        // A stable client would drop what another list has been sent, and will not be sent again.
+        let is_held = is_joined && claims.last_held().is_some_and(|at| told.has_stayed_since(at));
+        let RoomExtensions { account_data, receipts, typing } = claims.extensions();
+        let mut entry = Entry {
+            is_whole: base.is_none(),
+            is_initial: base.is_none() && !(is_stable && is_held),
+            membership: own.value,
+            has_joined: viewer.first_join().is_some(),
+            lists: claims.lists,
+            wants_account_data: account_data && (is_joined || is_stable),
+            ..Entry::default()
+        };
         match &mut update.section {
             Section::Join(contents, joined) => {
-                if entry.is_initial {
+                if entry.is_whole {
                     Box::pin(self.complete(room, claims, contents)).await?;
                 }
-                if entry.is_initial || full_state {
-                    let mut named = Vec::from_iter(claims.wants().flat_map(Wants::named_members));
-                    named.retain(|user| contents.state.get((MEMBER, user)).is_none());
+                let mut named = Vec::new();
+                if entry.is_whole || full_state {
+                    named.extend(claims.wants().flat_map(|wants| wants.named_members()));
+                } else if is_stable && claims.has_lazy_members() {
+                    let events = contents.timeline.events.iter().map(|placed| &placed.shown.event);
+                    let members = events.filter(|event| event.kind == MEMBER);
+                    named.extend(members.filter_map(|event| event.state_key.as_deref()));
+                }
+                named.retain(|user| contents.state.get((MEMBER, user)).is_none());
+                if !named.is_empty() {
                     contents.state.extend(Box::pin(room.members(last.upto, &named)).await?);
                 }
-                let RoomExtensions { account_data, receipts, typing } = claims.extensions();
                 // Nothing ended the typing that the client showed when its user left.
                 let returns = viewer.last_stay_end().is_some_and(|end| question.is_news(end));
                 if typing && returns && !question.typing_rooms.has(room.id()) {
@@ -206,8 +171,15 @@ impl Occasion<'_> {
                 let counts_stay = receipts
                     && !(joined.is_recounted || contents.timeline.hidden.may_lower)
                     && joined.receipts.iter().all(|receipt| receipt.user != last.user);
-                entry.is_empty = contents.is_empty() && joined.has_news() && counts_stay;
-                entry.wants_account_data = account_data;
+                entry.is_empty = contents.is_empty()
+                    && match self.dialect {
+                        Dialect::Unstable => joined.has_news() && counts_stay,
+                        // It has no counts.
+                        Dialect::Stable => !entry.is_whole,
+                    };
+                if entry.is_empty && !joined.has_news() {
+                    return Ok(None);
+                }
                 entry.bump = bump(question, room, contents).await?;
                 self.keep_wanted(claims, contents, &mut entry, false);
             }

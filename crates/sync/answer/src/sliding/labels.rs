@@ -1,10 +1,14 @@
-//! What the user's account data says of their rooms: which are direct chats, and how they are tagged.
+//! What is said of a user's rooms outside them: which are direct chats, how they are tagged, and
+//! which spaces have them.
 //!
 //! Clients write account data freely, so content of the wrong shape counts as empty.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use halyard_model::AccountData;
+use halyard_model::{AccountData, Event};
 use ruma::{OwnedRoomId, RoomId};
 use serde_json::Value;
 
@@ -20,12 +24,39 @@ pub struct Labels {
     direct: BTreeSet<String>,
     /// The rooms that have each tag.
     tagged: BTreeMap<String, BTreeSet<OwnedRoomId>>,
+    /// Of the joined spaces that one request names.
+    children: BTreeMap<String, Arc<Children>>,
+}
+
+/// The rooms that a space names.
+#[derive(Debug)]
+pub struct Children {
+    rooms: BTreeSet<String>,
+    fingerprint: u64,
+}
+
+impl Children {
+    pub fn among(state: &[Arc<Event>]) -> Self {
+        let has_via = |child: &&Arc<Event>| {
+            let content: Value = child.content.parse().unwrap_or_default();
+            content["via"].as_array().is_some_and(|via| !via.is_empty())
+        };
+        let children = state.iter().filter(|event| event.kind == "m.space.child");
+        let rooms = children.filter(has_via).filter_map(|child| child.state_key.clone()).collect();
+        Self { fingerprint: fingerprint(&rooms), rooms }
+    }
+
+    /// Roughly the memory that it takes.
+    pub fn weight(&self) -> usize {
+        self.rooms.iter().map(|room| NAME_WEIGHT + room.len()).sum()
+    }
 }
 
 impl Labels {
     /// For lists that read none.
     pub fn none() -> &'static Self {
-        static NONE: Labels = Labels { direct: BTreeSet::new(), tagged: BTreeMap::new() };
+        static NONE: Labels =
+            Labels { direct: BTreeSet::new(), tagged: BTreeMap::new(), children: BTreeMap::new() };
         &NONE
     }
 
@@ -55,6 +86,10 @@ impl Labels {
         }
     }
 
+    pub fn add_space(&mut self, space: &RoomId, children: Arc<Children>) {
+        self.children.insert(space.to_string(), children);
+    }
+
     /// Roughly the memory that it takes.
     pub fn weight(&self) -> usize {
         let rooms = self.tagged.values().flatten().map(|room| room.as_str());
@@ -68,6 +103,17 @@ impl Labels {
 
     pub(super) fn has_any(&self, room: &RoomId, tags: &[String]) -> bool {
         tags.iter().filter_map(|tag| self.tagged.get(tag)).any(|rooms| rooms.contains(room))
+    }
+
+    pub(super) fn is_child(&self, room: &RoomId, spaces: &[String]) -> bool {
+        let mut joined = spaces.iter().filter_map(|space| self.children.get(space));
+        joined.any(|children| children.rooms.contains(room.as_str()))
+    }
+
+    /// Zero for no spaces.
+    pub(super) fn fingerprint_of_children(&self, spaces: &[String]) -> u64 {
+        let each = Vec::from_iter(spaces.iter().map(|it| Some(self.children.get(it)?.fingerprint)));
+        if each.is_empty() { 0 } else { fingerprint(&("spaces", each)) }
     }
 
     pub(super) fn fingerprint_of_direct(&self) -> u64 {

@@ -11,6 +11,7 @@ use crate::{RoomSource, Selection, Viewer, step::ENCRYPTION};
 const CREATE: &str = "m.room.create";
 /// Of room types, and of tags.
 const MOST_NAMES: usize = 32;
+const MOST_SPACES: usize = 100;
 
 /// Whether a room can be in a list at all.
 pub fn is_listed(membership: Option<Membership>) -> bool {
@@ -22,19 +23,20 @@ pub fn is_listed(membership: Option<Membership>) -> bool {
 pub struct ListFilter {
     is_dm: Option<bool>,
     is_encrypted: Option<bool>,
+    #[serde(alias = "is_invited")]
     is_invite: Option<bool>,
     /// `None` is a room with no type.
     room_types: Vec<Option<String>>,
     not_room_types: Vec<Option<String>>,
-    spaces: Vec<String>,
+    pub spaces: Vec<String>,
     tags: Vec<String>,
     not_tags: Vec<String>,
 }
 
 impl ListFilter {
     pub(super) fn checked(self) -> Result<Self> {
-        if !self.spaces.is_empty() {
-            return Err(Error::invalid_param("Lists cannot be filtered by spaces"));
+        if self.spaces.len() > MOST_SPACES {
+            return Err(Error::invalid_param(format!("A filter may name {MOST_SPACES} spaces")));
         }
         if self.named_tags().count().max(self.room_types.len() + self.not_room_types.len())
             > MOST_NAMES
@@ -46,15 +48,24 @@ impl ListFilter {
     }
 
     /// The part of the verdict that takes no read.
-    pub fn may_hold(&self, room: &RoomId, own: Option<Membership>, labels: &Labels) -> bool {
-        is_listed(own)
-            && self.is_invite.is_none_or(|wanted| wanted == (own == Some(Membership::Invite)))
+    pub fn may_hold(
+        &self,
+        room: &RoomId,
+        own: impl FnOnce() -> Option<Membership>,
+        labels: &Labels,
+    ) -> bool {
+        self.is_invite.is_none_or(|wanted| wanted == (own() == Some(Membership::Invite)))
             && self.is_dm.is_none_or(|wanted| wanted == labels.is_direct(room))
             && (self.tags.is_empty() || labels.has_any(room, &self.tags))
             && !labels.has_any(room, &self.not_tags)
+            && (self.spaces.is_empty() || labels.is_child(room, &self.spaces))
     }
 
     pub fn reads_labels(&self) -> bool {
+        self.reads_account_data() || !self.spaces.is_empty()
+    }
+
+    pub fn reads_account_data(&self) -> bool {
         self.is_dm.is_some() || self.reads_tags()
     }
 
@@ -66,6 +77,7 @@ impl ListFilter {
     pub(super) fn fingerprint_of(&self, labels: &Labels) -> u64 {
         self.is_dm.map_or(0, |_| labels.fingerprint_of_direct())
             ^ labels.fingerprint_of(self.named_tags())
+            ^ labels.fingerprint_of_children(&self.spaces)
     }
 
     fn named_tags(&self) -> impl Iterator<Item = &String> {
@@ -105,7 +117,8 @@ impl ListFilter {
 
     pub(super) fn weight(&self) -> usize {
         let types = self.room_types.iter().chain(&self.not_room_types);
-        let names = types.map(Option::as_ref).chain(self.named_tags().map(Some));
+        let names =
+            types.map(Option::as_ref).chain(self.named_tags().chain(&self.spaces).map(Some));
         names.map(|name| 32 + name.map_or(0, String::len)).sum()
     }
 }

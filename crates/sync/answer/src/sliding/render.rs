@@ -1,21 +1,23 @@
-//! Writes a sliding sync response.
+//! Writes a sliding sync response, in the dialect of its request.
 
-use halyard_model::{AccountData, Cursor, Frontier, KeyCounts};
-use ruma::{OwnedUserId, RoomId};
+use std::{collections::BTreeSet, sync::Arc};
+
+use halyard_model::{AccountData, Cursor, Frontier, KeyCounts, Membership};
+use ruma::{OwnedRoomId, OwnedUserId, RoomId};
 use serde_json::Value;
 
-use super::{Connection, Entry, ListState, Request, entry::is_bumping};
+use super::{Connection, Entry, Labels, ListSet, ListState, Request, entry::is_bumping};
 use crate::{
-    Body, Contents, Joined, PageToken, Placed, Question, RoomUpdate, Section, Several, Shown,
+    Body, Contents, Few, Joined, PageToken, Placed, Question, RoomUpdate, Section, Several, Shown,
     SyncToken, Talk, Tokens, Update,
     body::Writer,
     classic::{
         ROOM_BYTES, count_fields, device_lists, key_counts, mark_reset, receipt_sets, receipts,
         stripped, typed, typists,
     },
-    event::own_transaction,
+    event::{own_transaction, write_stripped},
     json::JsonText,
-    list::Item,
+    list::{Item, Style, Styles},
 };
 
 pub struct Answer<'a> {
@@ -31,6 +33,20 @@ pub struct Answer<'a> {
     pub entries: Vec<Entry>,
     /// Rooms outside the update, in which the client shows typing that has ended.
     pub typing_ended: Vec<&'a RoomId>,
+    pub placing: Placing,
+}
+
+/// Where rooms stand in the account and the connection, which only the stable dialect tells.
+#[derive(Default)]
+pub struct Placing {
+    /// The lists of each room that has talk.
+    pub of_talk: Few<ListSet>,
+    /// Unless the client knows of each room in the answer whether it is a direct chat.
+    pub labels: Option<Arc<Labels>>,
+    /// Joined rooms whose labels may have changed. They have an entry even without other news.
+    pub relabelled: Vec<(OwnedRoomId, ListSet)>,
+    /// Even an `initial` room may have events that the connection has been sent.
+    pub may_repeat: bool,
 }
 
 impl Answer<'_> {
@@ -50,15 +66,23 @@ impl Answer<'_> {
             mark_reset(out, self.question);
             out.field("rooms").object(|out| {
                 let rooms = self.update.rooms.iter().zip(&self.entries);
-                for (room, entry) in rooms.filter(|(_, entry)| !entry.is_empty) {
+                let rooms = rooms.filter(|(_, entry)| !entry.is_empty);
+                for (room, entry) in rooms.clone() {
                     out.key(room.id.as_str()).object(|out| self.room(out, room, entry));
                     out.break_if_long();
                 }
-                talk.iter().for_each(|room| self.talk(out, room));
+                if !self.placing.relabelled.is_empty() {
+                    self.relabelled(out, &rooms.map(|(room, _)| room.id).collect());
+                }
+                talk.iter().enumerate().for_each(|(place, room)| self.talk(out, room, place));
             });
             out.field("extensions").object(|out| self.extensions(out, talk));
         });
         out.finish(accepts_gzip)
+    }
+
+    fn is_stable(&self) -> bool {
+        self.request.dialect.is_stable()
     }
 
     fn room(&self, out: &mut Writer, room: &RoomUpdate, entry: &Entry) {
@@ -66,43 +90,118 @@ impl Answer<'_> {
             out.field("initial").raw("true");
         }
         entry.bump.iter().for_each(|position| out.field("bump_stamp").value(&position.0));
-        if let Some(name) = entry.name.as_ref().and_then(|name| text(name, "name")) {
+        let name = entry.name.as_ref().map(|name| text(name, "name"));
+        if let Some(name) = name.filter(|name| name.is_some() || self.is_stable()) {
             out.field("name").value(&name);
         }
         entry.avatar.iter().for_each(|avatar| out.field("avatar").value(&text(avatar, "url")));
+        if self.is_stable() {
+            // No membership would mean that it is unchanged.
+            let membership = entry.membership.unwrap_or(Membership::Leave);
+            let lists =
+                Some(entry.lists).filter(|it| !entry.is_initial || *it != ListSet::default());
+            self.standing(out, room.id, membership, lists);
+        }
         match &room.section {
             Section::Join(contents, extras) => {
-                self.contents(out, contents);
-                joined(out, extras);
+                self.contents(out, contents, entry);
+                if !self.is_stable() {
+                    count_fields(out, extras.unread);
+                }
+                summary(out, extras);
             }
-            Section::Leave(contents) => self.contents(out, contents),
+            Section::Leave(contents) => {
+                self.contents(out, contents, entry);
+                if self.is_stable() && !entry.has_joined {
+                    let own = contents.state.iter().filter(|own| !own.is_tombstone());
+                    out.field("stripped_state").array(|out| {
+                        own.for_each(|it| write_stripped(out.element().text(), &it.event))
+                    });
+                }
+            }
             Section::Invite(preview) | Section::Knock(preview) => {
-                out.field("invite_state").array(|out| stripped(out, preview));
+                let name = if self.is_stable() { "stripped_state" } else { "invite_state" };
+                out.field(name).array(|out| stripped(out, preview));
             }
         }
     }
 
-    fn talk(&self, out: &mut Writer, talk: &Talk) {
+    fn standing(
+        &self,
+        out: &mut Writer,
+        room: &RoomId,
+        membership: Membership,
+        lists: Option<ListSet>,
+    ) {
+        out.field("membership").value(&membership);
+        if let Some(lists) = lists {
+            let held = self.request.lists.iter().enumerate().filter(|(place, _)| lists.has(*place));
+            out.field("lists")
+                .array(|out| held.for_each(|(_, list)| out.element().value(&list.name)));
+        }
+        if let Some(labels) = &self.placing.labels {
+            out.field("is_dm").value(&labels.is_direct(room));
+        }
+    }
+
+    fn relabelled(&self, out: &mut Writer, written: &BTreeSet<&RoomId>) {
+        for (id, lists) in self.placing.relabelled.iter().filter(|(id, _)| !written.contains(&**id))
+        {
+            out.key(id.as_str())
+                .object(|out| self.standing(out, id, Membership::Join, Some(*lists)));
+            out.break_if_long();
+        }
+    }
+
+    fn talk(&self, out: &mut Writer, talk: &Talk, place: usize) {
         let has_read = talk.receipts.iter().any(|receipt| receipt.user == self.question.user);
-        if talk.events.is_empty() && talk.terms.receipts && !has_read {
+        if talk.events.is_empty() && (self.is_stable() || (talk.terms.receipts && !has_read)) {
             return;
         }
         out.key(talk.id.as_str()).object(|out| {
             if let Some(newest) = talk.events.iter().rfind(|placed| is_bumping(placed)) {
                 out.field("bump_stamp").value(&newest.entry.cursor.position.0);
             }
+            if self.is_stable() {
+                self.standing(out, talk.id, Membership::Join, Some(self.placing.of_talk[place]));
+            }
             out.field("required_state")
                 .array(|out| talk.senders.iter().for_each(|it| self.event(out.element(), it)));
             let end = PageToken::after(Cursor::end_of(self.question.upto));
             self.timeline(out, talk.events.iter().copied(), false, end);
-            count_fields(out, talk.unread.total());
+            if !self.is_stable() {
+                count_fields(out, talk.unread.total());
+            }
         });
     }
 
-    fn contents(&self, out: &mut Writer, Contents { timeline, state, .. }: &Contents) {
-        state.write(out.field("required_state"), |out, shown| self.event(out, shown));
+    fn contents(
+        &self,
+        out: &mut Writer,
+        Contents { timeline, state, .. }: &Contents,
+        entry: &Entry,
+    ) {
+        state.write_in(
+            out.field("required_state"),
+            Styles::of_sliding(self.request.dialect),
+            |out, shown, style| match style == Style::STUBS && shown.is_tombstone() {
+                true => stub(out, shown),
+                false => Item::write(shown, out),
+            },
+            |out, shown| match self.is_stable() && shown.is_tombstone() {
+                true => stub(out.text(), shown),
+                false => self.event(out, shown),
+            },
+        );
         let events = timeline.events.iter().map(|placed| &**placed);
         self.timeline(out, events, timeline.limited, timeline.end);
+        if self.is_stable()
+            && (!entry.is_initial || self.placing.may_repeat)
+            && let Some(first) = timeline.events.first()
+            && !self.question.is_news(first.entry.cursor.position)
+        {
+            out.field("expanded_timeline").raw("true");
+        }
     }
 
     fn event(&self, out: &mut Writer, shown: &Shown) {
@@ -139,7 +238,7 @@ impl Answer<'_> {
             out.field("to_device").object(|out| {
                 let token = SyncToken { typing: Default::default(), ..self.token };
                 out.field("next_batch").quoted(|out| self.tokens.write_sync(out, &token));
-                out.field("events").array(|out| {
+                out.field(if self.is_stable() { "messages" } else { "events" }).array(|out| {
                     to_device.iter().for_each(|event| out.element().raw(event.as_str()));
                 });
             });
@@ -161,7 +260,8 @@ impl Answer<'_> {
         let read =
             read.chain(talk.iter().map(|room| (room.id, Several::from_slice(&room.receipts))));
         let read = read.filter(|(_, all)| !all.is_empty());
-        ephemeral(out, ("receipts", "m.receipt"), read, |out, all| {
+        let kind = |kind| Some(kind).filter(|_| !self.is_stable());
+        ephemeral(out, ("receipts", kind("m.receipt")), read, |out, all| {
             receipts(out, &receipt_sets(all.into_iter())[0])
         });
         let typing = joined
@@ -171,12 +271,20 @@ impl Answer<'_> {
                     .filter_map(|room| Some((room.id, Several::from_slice(room.typing.as_ref()?)))),
             )
             .chain(self.typing_ended.iter().map(|id| (*id, Several::<&OwnedUserId>::new())));
-        ephemeral(out, ("typing", "m.typing"), typing, |out, users| typists(out, &users));
+        ephemeral(out, ("typing", kind("m.typing")), typing, |out, users| typists(out, &users));
     }
 }
 
-fn joined(out: &mut Writer, joined: &Joined) {
-    count_fields(out, joined.unread);
+/// Says that a key was deleted.
+fn stub(out: &mut Vec<u8>, tombstone: &Arc<Shown>) {
+    let (kind, key) = tombstone.key();
+    out.object(|out| {
+        out.field("type").value(kind);
+        out.field("state_key").value(key);
+    });
+}
+
+fn summary(out: &mut Writer, joined: &Joined) {
     let Some(summary) = &joined.summary else { return };
     out.field("joined_count").value(&summary.joined);
     out.field("invited_count").value(&summary.invited);
@@ -217,10 +325,10 @@ fn account_data(out: &mut Writer, data: &[AccountData]) {
     });
 }
 
-/// An extension that has one event for each room, if there are any.
+/// An extension that has one event for each room, if there are any. With no type, it has only the content.
 fn ephemeral<'a, T>(
     out: &mut Writer,
-    (name, kind): (&'static str, &str),
+    (name, kind): (&'static str, Option<&str>),
     rooms: impl Iterator<Item = (&'a RoomId, T)>,
     content: impl Fn(&mut Writer, T),
 ) {
@@ -229,7 +337,10 @@ fn ephemeral<'a, T>(
         out.field(name).object(|out| {
             out.field("rooms").object(|out| {
                 for (id, value) in rooms {
-                    typed(out.key(id.as_str()), kind, |out| content(out, value));
+                    match kind {
+                        Some(kind) => typed(out.key(id.as_str()), kind, |out| content(out, value)),
+                        None => content(out.key(id.as_str()), value),
+                    }
                     out.break_if_long();
                 }
             });

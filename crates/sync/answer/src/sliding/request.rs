@@ -4,17 +4,24 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use halyard_model::{Error, Result};
 use ruma::{OwnedRoomId, RoomId};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, de::DeserializeOwned};
 
-use super::{ListFilter, Wants, connection::Mark, fingerprint, wants::RoomExtensions};
+use super::{
+    Dialect, ListFilter, Wants,
+    connection::Mark,
+    fingerprint,
+    selection::{Selection, StableSelection, UnstableSelection},
+    wants::RoomExtensions,
+};
 
-/// Of lists, and of subscriptions.
+/// Of lists, which a [`ListSet`](super::ListSet) must hold, and of subscriptions.
 const MOST_SELECTIONS: usize = 100;
 /// A parked poll holds its request. Element X's takes a quarter of this with 100 subscriptions.
 const HEAVIEST: usize = 64 << 10;
 
 #[derive(Debug)]
 pub struct Request {
+    pub dialect: Dialect,
     /// Of `conn_id`.
     pub(super) connection: u32,
     /// Of all that decides what is sent. While it stays the same, only a change is news.
@@ -35,7 +42,7 @@ pub struct Request {
     pub weight: usize,
 }
 
-#[derive(Debug, Serialize)]
+#[derive(Debug)]
 pub struct ListRequest {
     pub(super) name: String,
     /// How many of the most recently active rooms are wanted.
@@ -55,22 +62,12 @@ pub struct Subscription {
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
-struct Body {
+struct Body<S> {
     conn_id: Option<String>,
     txn_id: Option<String>,
-    lists: BTreeMap<String, Selection>,
-    room_subscriptions: BTreeMap<OwnedRoomId, Selection>,
+    lists: BTreeMap<String, S>,
+    room_subscriptions: BTreeMap<OwnedRoomId, S>,
     extensions: Extensions,
-}
-
-/// A list, or a subscription.
-#[derive(Default, Deserialize)]
-#[serde(default)]
-struct Selection {
-    ranges: Vec<(usize, usize)>,
-    filters: Option<ListFilter>,
-    required_state: Vec<(String, String)>,
-    timeline_limit: usize,
 }
 
 #[derive(Default, Deserialize)]
@@ -99,9 +96,22 @@ impl Extension {
 }
 
 impl Extensions {
+    /// Leaves nothing whose meaning depends on the dialect.
+    fn normalize(&mut self, dialect: Dialect) -> Result<()> {
+        if !dialect.is_stable() {
+            let scoped = [&mut self.account_data, &mut self.receipts, &mut self.typing];
+            for scope in scoped.into_iter().flat_map(|it| [&mut it.lists, &mut it.rooms]) {
+                scope.take_if(|names| names.iter().any(|name| name == "*"));
+            }
+        } else if self.to_device.limit == Some(0) {
+            return Err(Error::bad_json("The limit of to_device must be at least 1"));
+        }
+        Ok(())
+    }
+
     /// Those that apply to the list or subscription `name`, by the `scope` that each gives.
     fn of(&self, name: &str, scope: fn(&Extension) -> &Option<Vec<String>>) -> RoomExtensions {
-        let is_named = |names: &Vec<String>| names.iter().any(|it| it == "*" || it == name);
+        let is_named = |names: &Vec<String>| names.iter().any(|it| it == name);
         let [account_data, receipts, typing] = [&self.account_data, &self.receipts, &self.typing]
             .map(|extension| extension.is_on() && scope(extension).as_ref().is_none_or(is_named));
         RoomExtensions { account_data, receipts, typing }
@@ -109,35 +119,55 @@ impl Extensions {
 }
 
 impl Request {
-    pub fn parse(json: &[u8]) -> Result<Self> {
-        let body = serde_json::from_slice(if json.is_empty() { b"{}" } else { json });
-        let Body { conn_id, txn_id, lists, room_subscriptions, extensions } =
-            body.map_err(|error| match error.is_data() {
-                true => Error::bad_json(error),
-                false => Error::refused(400, "M_NOT_JSON", error),
-            })?;
+    pub fn parse(dialect: Dialect, json: &[u8]) -> Result<Self> {
+        match dialect {
+            Dialect::Unstable => Self::spelt::<UnstableSelection>(dialect, json),
+            Dialect::Stable => Self::spelt::<StableSelection>(dialect, json),
+        }
+    }
+
+    /// Some fields of a body, which may be empty.
+    pub fn decode<'a, T: Deserialize<'a>>(json: &'a [u8]) -> Result<T> {
+        let fields = serde_json::from_slice(if json.is_empty() { b"{}" } else { json });
+        fields.map_err(|error| match error.is_data() {
+            true => Error::bad_json(error),
+            false => Error::refused(400, "M_NOT_JSON", error),
+        })
+    }
+
+    fn spelt<S: Default + DeserializeOwned + Into<Selection>>(
+        dialect: Dialect,
+        json: &[u8],
+    ) -> Result<Self> {
+        let Body::<S> { conn_id, txn_id, lists, room_subscriptions, mut extensions } =
+            Self::decode(json)?;
+        extensions.normalize(dialect)?;
         if lists.len().max(room_subscriptions.len()) > MOST_SELECTIONS {
             return Err(Error::invalid_param(format!(
                 "A request may have {MOST_SELECTIONS} lists and {MOST_SELECTIONS} subscriptions"
             )));
         }
-        let lists = lists.into_iter().map(|(name, list)| ListRequest::new(name, list, &extensions));
+        let lists =
+            lists.into_iter().map(|(name, list)| ListRequest::new(name, list.into(), &extensions));
         let lists = lists.collect::<Result<Vec<_>>>()?;
         let mut weight = size_of::<Self>();
         weight += lists.iter().map(ListRequest::weight).sum::<usize>();
 
         let mut subscriptions = Vec::<Subscription>::with_capacity(room_subscriptions.len());
-        for (room, asked) in room_subscriptions {
+        let mut last_asked = None;
+        for (room, selection) in room_subscriptions {
             let extensions = extensions.of(room.as_str(), |extension| &extension.rooms);
-            let wants = Wants::new(asked.timeline_limit, asked.required_state, extensions)?;
-            let mark = Mark::of(&(&room, &wants));
-            let wants = match subscriptions.last().filter(|last| *last.wants == wants) {
+            let asked = (selection.into().config, extensions);
+            let wants = match subscriptions.last().filter(|_| last_asked.as_ref() == Some(&asked)) {
                 Some(last) => last.wants.clone(),
                 None => {
+                    let wants = asked.0.wants(extensions)?;
                     weight += wants.weight();
                     Arc::new(wants)
                 }
             };
+            let mark = Mark::of(asked.0.fingerprint(&room, &wants));
+            last_asked = Some(asked);
             weight += size_of::<Subscription>() + room.as_str().len();
             subscriptions.push(Subscription { room, wants, mark });
         }
@@ -154,6 +184,7 @@ impl Request {
         let shape = fingerprint(&(sizes, &marks, account_data, e2ee, most_messages.is_some()));
         marks.sort_unstable();
         Ok(Self {
+            dialect,
             connection: fingerprint(&conn_id) as u32,
             shape,
             marks,
@@ -190,10 +221,11 @@ impl ListRequest {
             return Err(Error::invalid_param("A range must not end before it starts"));
         }
         let size = list.ranges.iter().map(|(_, last)| last.saturating_add(1)).max().unwrap_or(0);
-        let filter = list.filters.unwrap_or_default().checked()?;
+        let filter = list.filter.unwrap_or_default().checked()?;
         let extensions = extensions.of(&name, |extension| &extension.lists);
-        let wants = Wants::new(list.timeline_limit, list.required_state, extensions)?;
-        Ok(Self { fingerprint: fingerprint(&(&name, &filter, &wants)), name, size, filter, wants })
+        let wants = list.config.wants(extensions)?;
+        let fingerprint = list.config.fingerprint((&name, &filter), &wants);
+        Ok(Self { fingerprint, name, size, filter, wants })
     }
 
     fn weight(&self) -> usize {
@@ -208,7 +240,7 @@ mod tests {
     use super::*;
 
     fn parse(body: Value) -> Result<Request> {
-        Request::parse(body.to_string().as_bytes())
+        Request::parse(Dialect::Unstable, body.to_string().as_bytes())
     }
 
     #[test]
@@ -221,7 +253,7 @@ mod tests {
             (json!({"lists": heavy}), "too much"),
             (json!({"lists": {"a": {"ranges": [[2, 1]]}}}), "end before"),
             (json!({"lists": {"a": {"ranges": [[-1, 1]]}}}), "invalid value"),
-            (json!({"lists": {"a": {"filters": {"spaces": ["!x:h"]}}}}), "spaces"),
+            (json!({"lists": {"a": {"filters": {"spaces": vec!["!x:h"; 101]}}}}), "100 spaces"),
             (json!({"lists": {"a": {"filters": {"tags": vec!["x"; 33]}}}}), "32 tags"),
             (json!({"lists": {"a": {"required_state": many}}}), "256"),
             (json!({"lists": lists}), "100 lists"),
@@ -231,6 +263,21 @@ mod tests {
             assert!(error.contains(cause), "{error}");
         }
         assert!(parse(json!({"extensions": {"unknown": 1}})).is_ok());
+    }
+
+    #[test]
+    fn each_refusal_of_the_stable_dialect_names_its_cause() {
+        let many = vec![json!({}); 200];
+        let state = |state| json!({"lists": {"a": {"required_state": state}}});
+        for (body, cause) in [
+            (json!({"lists": {"a": {"range": [2, 1]}}}), "end before"),
+            (state(json!([["m.room.name", ""]])), "`include`"),
+            (state(json!({"include": many, "exclude": many})), "256"),
+            (json!({"extensions": {"to_device": {"enabled": true, "limit": 0}}}), "at least 1"),
+        ] {
+            let error = Request::parse(Dialect::Stable, body.to_string().as_bytes()).unwrap_err();
+            assert!(error.to_string().contains(cause), "{error}");
+        }
     }
 
     #[test]

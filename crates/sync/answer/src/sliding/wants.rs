@@ -1,15 +1,10 @@
 //! What a list or a subscription asks to be sent of each of its rooms.
 
-use halyard_model::{Error, MEMBER, Result};
+use halyard_model::MEMBER;
 use ruma::UserId;
 use serde::Serialize;
 
 use crate::list::Style;
-
-const ANY: &str = "*";
-const OWN: &str = "$ME";
-const LAZY: &str = "$LAZY";
-const MOST_STATE_PATTERNS: usize = 256;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize)]
 pub struct RoomExtensions {
@@ -18,61 +13,66 @@ pub struct RoomExtensions {
     pub typing: bool,
 }
 
-#[derive(Debug, PartialEq, Eq, Serialize)]
+#[derive(Debug, PartialEq, Eq)]
 pub struct Wants {
     pub(super) timeline_limit: usize,
-    /// Types and keys, sorted.
-    state: Vec<(String, String)>,
+    pub(super) state: WantedState,
     pub extensions: RoomExtensions,
-    pub(super) all_members: bool,
-    #[serde(skip)]
-    pub(super) lazy_members: bool,
-    #[serde(skip)]
     style: Style,
 }
+
+#[derive(Debug, PartialEq, Eq, Hash)]
+pub(super) struct WantedState {
+    pub include: Patterns,
+    /// From `include` only.
+    pub exclude: Patterns,
+    /// The types of which the user's own key is wanted.
+    pub own: Patterns,
+    pub lazy_members: bool,
+    /// A whole room has all its members.
+    pub all_members: bool,
+}
+
+/// A type and a key. `None` matches any.
+type Pattern = (Option<String>, Option<String>);
+
+/// Sorted.
+#[derive(Debug, Default, PartialEq, Eq, Hash)]
+pub(super) struct Patterns(Box<[Pattern]>);
 
 impl Wants {
     pub(super) fn new(
         timeline_limit: usize,
-        mut state: Vec<(String, String)>,
+        state: WantedState,
         extensions: RoomExtensions,
-    ) -> Result<Self> {
-        state.sort_unstable();
-        state.dedup();
-        if state.len() > MOST_STATE_PATTERNS {
-            let message = format!("required_state may have {MOST_STATE_PATTERNS} entries");
-            return Err(Error::invalid_param(message));
-        }
-        let style = Style::of(&state);
-        let (all_members, lazy_members) = (false, false);
-        let wants = Self { timeline_limit, state, extensions, all_members, lazy_members, style };
-        let (all_members, lazy_members) = (wants.has_key(MEMBER, ANY), wants.has(MEMBER, LAZY));
-        Ok(Self { all_members, lazy_members, ..wants })
+    ) -> Self {
+        Self { timeline_limit, style: Style::of(&state), state, extensions }
     }
 
     /// A lazy client is sent every member who changes, so that it never holds a stale one.
     /// The keys of [`Self::own_types`] come besides.
     pub(super) fn allows(&self, (kind, key): (&str, &str), user: &UserId) -> bool {
-        (kind == MEMBER && self.lazy_members)
-            || self.has_key(kind, key)
-            || self.has_key(kind, ANY)
-            || (key == user.as_str() && self.has(ANY, OWN))
+        let WantedState { include, exclude, lazy_members, .. } = &self.state;
+        (kind == MEMBER && *lazy_members)
+            || (include.matches(kind, key) && !exclude.matches(kind, key))
+            || (key == user.as_str() && self.wants_every_own_key())
     }
 
     /// The same for all of whom [`Self::allows`] says the same.
     pub(super) fn style(&self, user: &UserId) -> Style {
-        if self.has(ANY, OWN) { Style::of((self.style, user)) } else { self.style }
+        if self.wants_every_own_key() { Style::of((self.style, user)) } else { self.style }
     }
 
     /// The types of which it asks for the user's own key.
     pub(super) fn own_types(&self) -> impl Iterator<Item = &str> {
-        self.state.iter().filter(|(_, key)| key == OWN).map(|(kind, _)| kind.as_str())
+        self.state.own.iter().filter_map(|(kind, _)| kind)
     }
 
     /// The members that it asks for by id.
     pub(super) fn named_members(&self) -> impl Iterator<Item = &str> {
-        let named = self.state.iter().filter(|(kind, _)| kind == MEMBER || kind == ANY);
-        named.map(|(_, key)| key.as_str()).filter(|key| key.starts_with('@'))
+        let named =
+            self.state.include.iter().filter(|(kind, _)| kind.is_none_or(|it| it == MEMBER));
+        named.filter_map(|(_, key)| key).filter(|key| key.starts_with('@'))
     }
 
     /// Whether whoever is sent this is also sent all that `other` asks for.
@@ -82,20 +82,62 @@ impl Wants {
             && ours.account_data >= theirs.account_data
             && ours.receipts >= theirs.receipts
             && ours.typing >= theirs.typing
-            && other.state.iter().all(|(kind, key)| self.has(kind, key))
+            && self.state.covers(&other.state)
     }
 
     /// Roughly the memory that it takes.
     pub(super) fn weight(&self) -> usize {
-        let state = self.state.iter().map(|(kind, key)| 64 + kind.len() + key.len());
-        size_of::<Self>() + state.sum::<usize>()
+        let WantedState { include, exclude, own, .. } = &self.state;
+        let patterns = [include, exclude, own].into_iter().flat_map(Patterns::iter);
+        let bytes = |part: Option<&str>| part.map_or(0, str::len);
+        size_of::<Self>() + patterns.map(|(kind, key)| 64 + bytes(kind) + bytes(key)).sum::<usize>()
     }
 
-    fn has_key(&self, kind: &str, key: &str) -> bool {
-        self.has(kind, key) || self.has(ANY, key)
+    fn wants_every_own_key(&self) -> bool {
+        self.state.own.has(None, None)
+    }
+}
+
+impl WantedState {
+    fn covers(&self, other: &Self) -> bool {
+        self.lazy_members >= other.lazy_members
+            && self.all_members >= other.all_members
+            && self.include.has_all(&other.include)
+            && self.own.has_all(&other.own)
+            && other.exclude.has_all(&self.exclude)
+    }
+}
+
+impl FromIterator<Pattern> for Patterns {
+    fn from_iter<I: IntoIterator<Item = Pattern>>(patterns: I) -> Self {
+        let mut patterns = Box::<[_]>::from_iter(patterns);
+        patterns.sort_unstable();
+        Self(patterns)
+    }
+}
+
+impl Patterns {
+    pub fn match_all_members(&self) -> bool {
+        self.has_key(MEMBER, None)
     }
 
-    fn has(&self, kind: &str, key: &str) -> bool {
-        self.state.binary_search_by(|it| (&*it.0, &*it.1).cmp(&(kind, key))).is_ok()
+    fn matches(&self, kind: &str, key: &str) -> bool {
+        self.has_key(kind, Some(key)) || self.has_key(kind, None)
+    }
+
+    fn has_all(&self, other: &Self) -> bool {
+        other.iter().all(|(kind, key)| self.has(kind, key))
+    }
+
+    fn has_key(&self, kind: &str, key: Option<&str>) -> bool {
+        self.has(Some(kind), key) || self.has(None, key)
+    }
+
+    fn has(&self, kind: Option<&str>, key: Option<&str>) -> bool {
+        self.0.binary_search_by(|it| (it.0.as_deref(), it.1.as_deref()).cmp(&(kind, key))).is_ok()
+    }
+
+    fn iter(&self) -> impl Iterator<Item = (Option<&str>, Option<&str>)> {
+        self.0.iter().map(|(kind, key)| (kind.as_deref(), key.as_deref()))
     }
 }

@@ -195,13 +195,12 @@ impl<B: Backend> Poll<'_, B> {
             next_batch: own.next_token(&frontier, to_device, shown),
             key_counts: &own.key_counts.value,
         };
-        self.make_room_for(&update, &filter.filter).await?;
+        self.make_room_for(update.weight(&filter.filter, self.params.gzip)).await?;
         Ok(Outcome::Answer(response.render(update, &[], self.params.gzip)))
     }
 
     /// Before an answer is rendered. What was read from the store has been charged for that already.
-    pub async fn make_room_for(&self, update: &Update<'_>, filter: &Filter) -> Result<()> {
-        let weight = update.weight(filter, self.params.gzip);
+    pub async fn make_room_for(&self, weight: usize) -> Result<()> {
         budget::charge(weight.saturating_sub(budget::charged())).await?;
         self.shared.counters.answers.increment(1);
         Ok(())

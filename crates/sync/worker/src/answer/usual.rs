@@ -8,7 +8,7 @@ use std::sync::{Arc, LazyLock};
 
 use halyard_answer::{
     Few, Filter, Lately, Prepared, Response, Shown, ShownTyping, SyncToken, Talk, Update, Viewer,
-    sliding::{Answer, Claim, Claims, Labels, ListState, Window},
+    sliding::{Answer, Claim, Claims, Labels, ListState, Placing, Window},
 };
 use halyard_model::{Frontier, Membership, Position, ToDeviceMessage, Unread};
 use halyard_protocol::At;
@@ -149,13 +149,17 @@ impl<B: Backend> Poll<'_, B> {
             }
             (opened.len() < MOST_ROOMS).then_some(())?;
             opened.push(outset.open(room)?);
-            all_terms.push(claims.terms()?);
+            all_terms.push((claims.terms()?, claims.lists));
         }
         let device = self.access.life.of(&own.device);
         let question = &own.question(user, &device, frontier, &typing, &NO_FILTER, opened.len());
-        let mut talk = Few::new();
-        for (room, terms) in opened.iter().zip(all_terms) {
-            talk.extend(Some(Talk::of(question, terms, room)?).filter(Talk::has_news));
+        let (mut talk, mut placing) = (Few::new(), Placing::default());
+        for (room, (terms, lists)) in opened.iter().zip(all_terms) {
+            let news = Talk::of(question, terms, room)?;
+            if news.has_news() {
+                talk.push(news);
+                placing.of_talk.extend(request.dialect.is_stable().then_some(lists));
+            }
         }
         let typing_ended = sliding.untold(ended.into_iter(), Talk::sent_typing(&talk));
         if talk.is_empty()
@@ -177,6 +181,7 @@ impl<B: Backend> Poll<'_, B> {
             update: Update::of(outset.messages),
             entries: Vec::new(),
             typing_ended,
+            placing,
         };
         self.unless_stalled(Outcome::Answer(answer.render(&lists, &talk, self.params.gzip)))
     }
@@ -229,8 +234,9 @@ impl<'a> Outset<'a> {
     /// On a room in which the user has stayed.
     fn claims<'r>(&self, Sliding { request, .. }: &'r Sliding, room: &OwnRoom) -> Claims<'r> {
         let (mut claims, base, id) = (Claims::default(), Some(self.since), &room.standing.room);
-        for list in &request.lists {
-            if list.filter.may_hold(id, Some(Membership::Join), Labels::none()) {
+        for (number, list) in request.lists.iter().enumerate() {
+            if list.filter.may_hold(id, || Some(Membership::Join), Labels::none()) {
+                claims.lists.insert(number);
                 claims.add_list(Claim { wants: &list.wants, base });
             }
         }

@@ -5,7 +5,7 @@ use std::{any::Any, ops::RangeInclusive, sync::Arc};
 use futures::try_join;
 use halyard_answer::{
     Few, ITEMS_PER_BLOCK, LONG_LIST, List, OUTLINE, Placed, RoomSource, Selection, Shown,
-    StateList, Step, Stretch, UserList, Viewer, is_present,
+    StateList, Step, Stretch, UserList, Viewer, is_present, sliding::Children,
 };
 use halyard_budget::{deferring_tag, take_turns};
 use halyard_model::{
@@ -98,6 +98,18 @@ impl<'a, B: Backend> View<'a, B> {
             Ok((Arc::new(self.read(ReadActivity { room: self.room(), at }).await?), 0))
         };
         Ok(*self.remembered(Fact::Activity(at), read).await?)
+    }
+
+    /// The rooms of this space.
+    pub async fn children(&self) -> Result<Arc<Children>> {
+        let at = self.versions(self.frontier.position).non_members;
+        let read = || async move {
+            let state = self.read(ReadState { non_members: true, ..self.state_query(at) }).await?;
+            let children = Children::among(&state.events);
+            let weight = children.weight();
+            Ok((Arc::new(children), weight))
+        };
+        self.remembered(Fact::Children(at), read).await
     }
 
     fn recent(&self) -> Option<&Recent> {

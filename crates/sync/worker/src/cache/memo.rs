@@ -80,6 +80,8 @@ pub enum Fact {
         upto: Position,
     },
     State(Position, Selection),
+    /// Of a space.
+    Children(Position),
     Member(Position, Box<str>),
     /// No fact, but a member's event that was last used, with positions at which it was current.
     LastMember(Box<str>),

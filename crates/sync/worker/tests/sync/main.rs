@@ -22,6 +22,7 @@ mod rooms;
 mod slider;
 mod sliding;
 mod sliding_exact;
+mod sliding_stable;
 mod tagged;
 mod truth;
 mod typing;

@@ -1,5 +1,7 @@
 //! A sliding sync client that applies responses as matrix-sdk does. It merges, ignores `initial`,
 //! keeps its rooms when its connection starts again, and drops the state of one that it has left.
+//!
+//! Tests spell requests in the unstable dialect, and a client of the stable one respells them.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -7,7 +9,7 @@ use std::{
 };
 
 use halyard_model::{MEMBER, Result, StateKey};
-use halyard_worker::{SlidingRequest, Worker};
+use halyard_worker::{SlidingDialect, SlidingRequest, Worker};
 use serde_json::{Value, json};
 
 use crate::{client::*, world::*};
@@ -15,6 +17,9 @@ use crate::{client::*, world::*};
 #[derive(Clone)]
 pub struct Slider {
     pub client: Client,
+    pub dialect: SlidingDialect,
+    /// It drops what it held of an `initial` room, as the stable dialect allows.
+    pub replaces: bool,
     pub rooms: BTreeMap<String, SlidRoom>,
     /// By room and type.
     pub data: BTreeMap<(Option<String>, String), Value>,
@@ -25,6 +30,10 @@ pub struct SlidRoom {
     pub membership: String,
     /// Event ids.
     pub state: BTreeMap<StateKey, String>,
+    /// The members that have not come since the last gap, in the stable dialect. A lazy client
+    /// fetches those again.
+    pub doubted: BTreeSet<StateKey>,
+    pub is_dm: bool,
     /// Since the last gap.
     pub timeline: Vec<String>,
     pub notifications: u64,
@@ -43,13 +52,49 @@ pub fn items(array: &Value) -> impl Iterator<Item = &Value> {
     array.as_array().into_iter().flatten()
 }
 
+fn respelt(mut body: Value) -> Value {
+    for part in ["lists", "room_subscriptions"] {
+        let selections = body.get_mut(part).and_then(Value::as_object_mut).into_iter().flatten();
+        for selection in selections.filter_map(|(_, selection)| selection.as_object_mut()) {
+            if let Some(ranges) = selection.remove("ranges") {
+                selection.insert("range".into(), ranges[0].clone());
+            }
+            if let Some(Value::Object(filters)) = selection.get_mut("filters")
+                && let Some(wanted) = filters.remove("is_invite")
+            {
+                filters.insert("is_invited".into(), wanted);
+            }
+            if let Some(state) = selection.get_mut("required_state").filter(|it| it.is_array()) {
+                let part = |part: &Value| match part.as_str() {
+                    Some("*") => Value::Null,
+                    Some("$ME") => json!(user("ann")),
+                    _ => part.clone(),
+                };
+                let (lazy, pairs): (Vec<_>, Vec<_>) = items(state).partition(|it| it[1] == "$LAZY");
+                let include =
+                    pairs.iter().map(|it| json!({"type": part(&it[0]), "state_key": part(&it[1])}));
+                *state =
+                    json!({"include": Vec::from_iter(include), "lazy_members": !lazy.is_empty()});
+            }
+        }
+    }
+    body
+}
+
 impl Slider {
     pub fn new(world: &World, name: &str) -> Self {
-        Self { client: Client::new(world, name), rooms: BTreeMap::new(), data: BTreeMap::new() }
+        let (rooms, data) = Default::default();
+        let (client, dialect) = (Client::new(world, name), SlidingDialect::Unstable);
+        Self { client, dialect, replaces: false, rooms, data }
+    }
+
+    pub fn stable(self) -> Self {
+        Self { dialect: SlidingDialect::Stable, ..self }
     }
 
     pub fn asking(&mut self, body: &Value) -> &mut Client {
-        let request = SlidingRequest::parse(body.to_string().as_bytes()).unwrap();
+        let body = if self.dialect.is_stable() { &respelt(body.clone()) } else { body };
+        let request = SlidingRequest::parse(self.dialect, body.to_string().as_bytes()).unwrap();
         self.client.params.sliding = Some(Arc::new(request));
         &mut self.client
     }
@@ -67,11 +112,20 @@ impl Slider {
     pub fn apply(&mut self, response: &Value) {
         self.client.params.since = Some(response["pos"].as_str().unwrap().to_owned());
         for (id, entry) in entries(&response["rooms"]) {
-            self.rooms.entry(id.clone()).or_default().apply(entry);
+            let room = self.rooms.entry(id.clone()).or_default();
+            if self.replaces && entry["initial"] == true {
+                *room = SlidRoom::default();
+            }
+            match self.dialect {
+                SlidingDialect::Unstable => room.begin_unstable(entry),
+                SlidingDialect::Stable => room.begin_stable(entry),
+            }
+            room.apply(entry, self.dialect);
         }
         let extensions = &response["extensions"];
         for (id, event) in entries(&extensions["typing"]["rooms"]) {
-            let typists = serde_json::from_value(event["content"]["user_ids"].clone());
+            let content = if self.dialect.is_stable() { event } else { &event["content"] };
+            let typists = serde_json::from_value(content["user_ids"].clone());
             self.rooms.entry(id.clone()).or_default().typists = typists.unwrap();
         }
         let of_rooms = entries(&extensions["account_data"]["rooms"]);
@@ -86,7 +140,7 @@ impl Slider {
 }
 
 impl SlidRoom {
-    fn apply(&mut self, entry: &Value) {
+    fn begin_unstable(&mut self, entry: &Value) {
         // It fetches the members again.
         if entry["initial"] == true && entry["limited"] == true {
             self.state.retain(|key, _| !key.is_member());
@@ -97,10 +151,26 @@ impl SlidRoom {
                 self.membership = event["content"]["membership"].as_str().unwrap().to_owned();
             }
         }
+    }
+
+    fn begin_stable(&mut self, entry: &Value) {
+        if entry["limited"] == true {
+            self.doubted = self.state.keys().filter(|key| key.is_member()).cloned().collect();
+        }
+        self.membership = entry["membership"].as_str().unwrap().to_owned();
+        self.is_dm = entry["is_dm"].as_bool().unwrap_or(self.is_dm);
+    }
+
+    fn apply(&mut self, entry: &Value, dialect: SlidingDialect) {
         for event in items(&entry["required_state"]) {
             let text = |field: &str| event[field].as_str().unwrap();
             let key = StateKey::new(text("type"), text("state_key"));
-            match event["unsigned"]["org.halyard.deleted"] == true {
+            let is_deleted = match dialect {
+                SlidingDialect::Unstable => event["unsigned"]["org.halyard.deleted"] == true,
+                SlidingDialect::Stable => event.get("content").is_none(),
+            };
+            self.doubted.remove(&key);
+            match is_deleted {
                 true => self.state.remove(&key),
                 false => self.state.insert(key, text("event_id").to_owned()),
             };

@@ -10,12 +10,12 @@ use tokio::time::timeout;
 
 use crate::{client::*, slider::*, world::*};
 
-fn room_list(last: usize) -> Value {
+pub fn room_list(last: usize) -> Value {
     let state = json!([[MEMBER, "$LAZY"], [MEMBER, "$ME"], ["m.room.encryption", ""]]);
     json!({"lists": {"all": list(last, 1, state)}, "extensions": {"receipts": {"enabled": true}}})
 }
 
-fn encryption_only(since: &Value) -> Value {
+pub fn encryption_only(since: &Value) -> Value {
     let to_device = json!({"enabled": true, "since": since});
     json!({"conn_id": "e", "extensions": {"e2ee": {"enabled": true}, "to_device": to_device}})
 }
@@ -30,15 +30,15 @@ pub fn with_rooms(count: usize) -> (World, Slider) {
     (world, slider)
 }
 
-fn entry<'a>(response: &'a Value, name: &str) -> &'a Value {
+pub fn entry<'a>(response: &'a Value, name: &str) -> &'a Value {
     &response["rooms"][room(name).as_str()]
 }
 
-fn count_rooms(response: &Value) -> usize {
+pub fn count_rooms(response: &Value) -> usize {
     response["rooms"].as_object().unwrap().len()
 }
 
-async fn woken(
+pub async fn woken(
     poll: tokio::task::JoinHandle<halyard_model::Result<halyard_worker::Body>>,
 ) -> Value {
     let answer = timeout(Duration::from_secs(2), poll).await;

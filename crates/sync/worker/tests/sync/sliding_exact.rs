@@ -1,5 +1,6 @@
 //! Any sequence of ranges, subscriptions, retries and workers leaves a sliding sync client with
-//! the server's state. What it should hold is worked out by plain scans of the history.
+//! the server's state, in either dialect. What it should hold is worked out by plain scans of the
+//! history.
 
 use std::{
     cmp::Reverse,
@@ -239,7 +240,7 @@ impl Case<'_> {
         let mut wanted = Vec::from_iter(self.ask.subscriptions.iter().map(|it| (*it, SUBSCRIBED)));
         let main = self.ask.last.map(|last| ("main", None, last, self.ask.main()));
         let second = self.ask.second.map(|it| ("second", Some((it.0, it.1)), it.2, SECOND));
-        let mut fallen_out = Vec::new();
+        let (mut fallen_out, mut in_range) = (Vec::new(), Vec::new());
         for (list, filter, last, asked) in main.into_iter().chain(second) {
             let listed = self.listed(filter, self.now);
             assert_eq!(self.response["lists"][list]["count"], listed.len(), "the count of {list}");
@@ -254,6 +255,7 @@ impl Case<'_> {
                 assert!(gone.iter().all(comes), "one of {gone:?} fell out of {list} untold");
             }
             fallen_out.extend(gone);
+            in_range.extend(listed.iter().take(last + 1).map(|name| (*name, list)));
             wanted.extend(listed.into_iter().take(last + 1).map(|name| (name, asked)));
         }
         let has_lists = self.ask.last.is_some() || self.ask.second.is_some();
@@ -270,11 +272,18 @@ impl Case<'_> {
                 || fallen_out.contains(&name)
                 || !is_listed(self.now);
             assert!(entry.is_null() || may_come, "{name}");
+            if self.slider.dialect.is_stable() && entry.is_object() && is_listed(self.now) {
+                let lists = in_range.iter().filter(|it| it.0 == name).map(|it| it.1);
+                assert_eq!(Vec::from_iter(items(&entry["lists"])), Vec::from_iter(lists), "{name}");
+            }
             let (visible, shown) = (self.visible(name), items(&entry["timeline"]));
             let mut rest = visible.iter();
             assert!(shown.into_iter().all(|it| rest.any(|id| it["event_id"] == *id)), "private");
         }
-        wanted.into_iter().for_each(|(name, asked)| self.check_room(name, asked));
+        for &(name, asked) in &wanted {
+            let is_lazy = wanted.iter().all(|it| it.0 != name || !it.1.types.is_empty());
+            self.check_room(name, asked, is_lazy);
+        }
         self.check_data(None);
     }
 
@@ -294,9 +303,10 @@ impl Case<'_> {
         entries.filter(|it| viewer.can_see(it)).map(|it| it.event.event.id.to_string()).collect()
     }
 
-    fn check_room(&self, name: Name, asked: Asked) {
+    /// `is_lazy` unless anything wants all its members.
+    fn check_room(&self, name: Name, asked: Asked, is_lazy: bool) {
         let id = room(name);
-        let held = self.slider.rooms.get(id.as_str()).cloned().unwrap_or_default();
+        let mut held = self.slider.rooms.get(id.as_str()).cloned().unwrap_or_default();
         let Some((membership, _)) = self.standing(name, self.now) else {
             // Only a change of the ignore list withdraws an invite.
             let own = self.history.member_room(&id, &user("ann"), self.truth.ignore_list_written());
@@ -305,8 +315,16 @@ impl Case<'_> {
             );
         };
         assert_eq!(json!(membership), held.membership, "the membership of {name}");
+        let is_stable = self.slider.dialect.is_stable();
+        if is_stable && matches!(membership, Membership::Invite | Membership::Knock) {
+            self.check_data(Some(id.to_string()));
+        }
         if membership != Membership::Join {
             return;
+        }
+        if is_lazy {
+            held.state
+                .retain(|key, _| !held.doubted.contains(key) || key.key == user("ann").as_str());
         }
         let is_asked = |key: &StateKey| {
             asked.types.is_empty() || key.is_member() || asked.types.contains(&key.kind.as_str())
@@ -329,8 +347,12 @@ impl Case<'_> {
         if entry["initial"] == true {
             assert!(held.timeline.len() >= visible.len().min(asked.limit));
         }
-        let unread = self.history.unread(&id, &user("ann"), None, self.now);
-        assert_eq!(json!(held.notifications), json!(unread.total().notifications), "{name}");
+        if is_stable {
+            assert_eq!(held.is_dm, self.truth.direct.contains(name), "is_dm of {name}");
+        } else {
+            let unread = self.history.unread(&id, &user("ann"), None, self.now);
+            assert_eq!(json!(held.notifications), json!(unread.total().notifications), "{name}");
+        }
         assert!(held.typists.is_empty() || self.truth.typing.contains(name), "typing in {name}");
         self.check_data(Some(id.to_string()));
     }
@@ -367,21 +389,32 @@ async fn slide(
 /// The entries that have more than counts, with their state in one order.
 fn news(mut response: Value) -> Map<String, Value> {
     let mut rooms = std::mem::take(response["rooms"].as_object_mut().unwrap());
-    let fields = ["initial", "timeline", "invite_state"];
+    let fields = ["initial", "timeline", "invite_state", "stripped_state"];
     rooms.retain(|_, entry| fields.iter().any(|field| !entry[field].is_null()));
     for entry in rooms.values_mut() {
         if let Some(Value::Array(state)) = entry.get_mut("required_state") {
-            state.sort_by_cached_key(|event| event["event_id"].to_string());
+            state.sort_by_cached_key(|event| {
+                [&event["type"], &event["state_key"]].map(Value::to_string)
+            });
         }
     }
     rooms
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Kind {
+    Unstable,
+    Stable,
+    /// Stable, and it [replaces](Slider::replaces) rooms.
+    Replacing,
+}
+
 /// With `from_every_pos`, each request is also made without a `pos` and with each earlier one, of a
 /// worker that saw it all and of one that has just started.
-async fn run(acts: Vec<Act>, from_every_pos: bool) {
+async fn run(acts: Vec<Act>, kind: Kind, from_every_pos: bool) {
     let (world, mut truth, mut made) = (World::new(), Truth::default(), Made::new());
-    let mut held: Held = (Slider::new(&world, "ann"), None);
+    let slider = Slider { replaces: kind == Kind::Replacing, ..Slider::new(&world, "ann") };
+    let mut held: Held = (if kind == Kind::Unstable { slider } else { slider.stable() }, None);
     for name in &ROOMS[1..] {
         world.send(name, [member("bob", "join"), member("ann", "join")]);
     }
@@ -451,6 +484,8 @@ async fn run(acts: Vec<Act>, from_every_pos: bool) {
         assert_eq!(news(again), Map::new());
         match ask.fate {
             Fate::Lost => held = before,
+            // The proposal forbids it, and what was replaced would be gone.
+            Fate::PosNotKept if kind == Kind::Replacing => held = before,
             Fate::PosNotKept => {
                 (held.0.client, held.1) = (before.0.client, before.1);
                 held.0.rooms.values_mut().for_each(|room| room.typists.clear());
@@ -471,7 +506,17 @@ proptest! {
 
     #[test]
     fn any_ranges_subscriptions_retries_and_workers_end_in_the_servers_state(acts in vec(act(), 1..60)) {
-        in_paused_time(run(acts, false));
+        in_paused_time(run(acts, Kind::Unstable, false));
+    }
+
+    #[test]
+    fn so_they_do_for_a_stable_client_that_merges_initial_rooms(acts in vec(act(), 1..60)) {
+        in_paused_time(run(acts, Kind::Stable, false));
+    }
+
+    #[test]
+    fn so_they_do_for_a_stable_client_that_replaces_initial_rooms(acts in vec(act(), 1..60)) {
+        in_paused_time(run(acts, Kind::Replacing, false));
     }
 }
 
@@ -480,6 +525,11 @@ proptest! {
 
     #[test]
     fn a_warm_worker_a_cold_one_and_a_new_connection_agree_from_every_pos(acts in vec(act(), 1..40)) {
-        in_paused_time(run(acts, true));
+        in_paused_time(run(acts, Kind::Unstable, true));
+    }
+
+    #[test]
+    fn they_agree_in_the_stable_dialect_too(acts in vec(act(), 1..40)) {
+        in_paused_time(run(acts, Kind::Replacing, true));
     }
 }

@@ -120,6 +120,12 @@ impl Scene {
         Self { world, workers, usual, ann, said, messages: 0 }
     }
 
+    /// Its sliding clients speak the stable dialect.
+    fn stable() -> Self {
+        let scene = Self::new();
+        Self { ann: scene.ann.stable(), ..scene }
+    }
+
     fn classic(&self, dialect: Dialect, filter: Value) -> Client {
         let mut client = self.ann.client.clone().filtered(filter);
         client.params.dialect = dialect;
@@ -281,8 +287,12 @@ impl Scene {
 
 #[tokio::test(start_paused = true)]
 async fn talk_reaches_every_stock_client_by_the_short_way() {
-    for kind in 0..Scene::new().stock_clients().len() {
-        let mut scene = Scene::new();
+    talk_takes_the_short_way(Scene::new).await;
+}
+
+async fn talk_takes_the_short_way(set_up: fn() -> Scene) {
+    for kind in 0..set_up().stock_clients().len() {
+        let mut scene = set_up();
         let mut client = scene.stock_clients().swap_remove(kind);
         // It takes a first look into the inbox, and at each room's threads.
         for _ in 0..2 {
@@ -295,6 +305,11 @@ async fn talk_reaches_every_stock_client_by_the_short_way() {
             assert_eq!(scene.usual.0.load(Relaxed), before + 1, "{step:?} for {:?}", client.params);
         }
     }
+}
+
+#[tokio::test(start_paused = true)]
+async fn talk_reaches_a_stable_sliding_client_by_the_short_way() {
+    talk_takes_the_short_way(Scene::stable).await;
 }
 
 proptest! {
@@ -313,11 +328,12 @@ proptest! {
             1..60,
         ),
     ) {
+        for set_up in [Scene::new, Scene::stable] {
         in_paused_time(async {
-            let mut scene = Scene::new();
+            let mut scene = set_up();
             let all = [scene.stock_clients(), scene.stock_clients(), scene.odd_clients()].concat();
             let mut clients = Vec::from_iter(kinds.iter().map(|kind| kind.get(&all).clone()));
-            for (step, nth, who, asker) in steps {
+            for &(step, nth, who, asker) in &steps {
                 scene.play(step, nth, who).await;
                 let count = clients.len();
                 if asker < 3 {
@@ -325,5 +341,6 @@ proptest! {
                 }
             }
         });
+}
     }
 }

@@ -61,14 +61,14 @@ impl<'a, B: Backend> Data<'a, B> {
     /// Empty unless a list depends on them.
     pub async fn labels(&self) -> Result<Arc<Labels>, Halt> {
         static NONE: LazyLock<Arc<Labels>> = LazyLock::new(Arc::default);
-        match self.request.lists.iter().any(|list| list.filter.reads_labels()) {
+        match self.request.lists.iter().any(|list| list.filter.reads_account_data()) {
             true => Box::pin(self.bring_labels_forward()).await,
             false => Ok(NONE.clone()),
         }
     }
 
     /// The store is asked only if the worker has dropped a write since they were last used.
-    async fn bring_labels_forward(&self) -> Result<Arc<Labels>, Halt> {
+    pub async fn bring_labels_forward(&self) -> Result<Arc<Labels>, Halt> {
         let Self { shared, user, frontier, .. } = *self;
         let (key, upto) = (Key::Labels(user.serial), frontier.position);
         let known = shared.memo.get::<At<Arc<Labels>>>(&key).filter(|known| known.position <= upto);
@@ -108,13 +108,23 @@ impl<'a, B: Backend> Data<'a, B> {
         (last, SettingsChange::among(&values))
     }
 
+    /// When `m.direct` was last written, if the dialect tells of that and some room may not have heard.
+    pub fn direct_written(&self) -> Option<Position> {
+        let is_direct =
+            |data: &&At<AccountData>| data.value.room.is_none() && Labels::depend_on(&data.value);
+        let written = self.written.iter().filter(|_| self.request.dialect.is_stable());
+        written.filter(is_direct).map(|data| data.position).max()
+    }
+
     /// The items that are wanted, and were written since their room was sent.
     pub fn take_news(&mut self, wanted: &[Wanted]) -> Vec<AccountData> {
         if self.written.is_empty() {
             return Vec::new();
         }
-        let wanting =
-            wanted.iter().filter(|it| it.is_joined && it.claims.extensions().account_data);
+        let wanting = wanted.iter().filter(|room| {
+            (room.is_joined || self.request.dialect.is_stable())
+                && room.claims.extensions().account_data
+        });
         let bases: HashMap<_, _> =
             wanting.map(|room| (&room.own.standing.room, room.claims.base())).collect();
         let global = self.last.filter(|_| self.request.account_data);

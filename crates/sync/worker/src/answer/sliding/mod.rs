@@ -7,10 +7,10 @@ mod survey;
 use std::{collections::BTreeSet, sync::Arc};
 
 use halyard_answer::{
-    DeviceLists, Filter, SentTyping, Since, SyncToken, Tokens, Update,
-    sliding::{Answer, Connection, Occasion, Request, unknown_pos},
+    DeviceLists, Filter, RoomSource, SentTyping, Since, SyncToken, Tokens, Update, Viewer,
+    sliding::{Answer, Connection, Labels, Occasion, Placing, Request, unknown_pos},
 };
-use halyard_model::{Frontier, Result, ToDeviceMessage};
+use halyard_model::{Error, Frontier, Membership, Position, Result, ToDeviceMessage};
 use ruma::RoomId;
 
 use self::{data::Data, survey::Survey};
@@ -27,6 +27,9 @@ use crate::{
     },
 };
 
+/// Roughly the memory of an entry that has only a room's labels.
+const RELABELLED_BYTES: usize = 400;
+
 /// A request's body, and the part of its `pos` that a sync token lacks.
 pub struct Sliding {
     pub request: Arc<Request>,
@@ -41,10 +44,18 @@ impl Sliding {
         request: Arc<Request>,
         pos: Option<&str>,
     ) -> (Self, Result<Option<SyncToken>>) {
-        // A client keeps another server's `since` for good, so a refusal would strand it.
-        let to_device_since =
-            request.to_device_since.as_ref().and_then(|since| tokens.parse_sync(since).ok());
+        let since = request.to_device_since.as_deref();
+        let to_device_since = since.and_then(|since| tokens.parse_sync(since).ok());
+        // A client keeps its `since` for good, so a refusal strands it. The stable dialect demands one
+        // all the same, but a number is what Synapse issued before a move.
+        let is_foreign = request.dialect.is_stable()
+            && to_device_since.is_none()
+            && since.is_some_and(|since| !since.bytes().all(|byte| byte.is_ascii_digit()));
         let (token, connection) = match pos.map(|pos| Connection::parse(tokens, &request, pos)) {
+            _ if is_foreign => {
+                let message = "This server did not issue the since of to_device";
+                (Err(Error::invalid_param(message)), Connection::default())
+            }
             Some(Ok((token, connection))) => (Ok(Some(token)), connection),
             Some(Err(error)) => (Err(error), Connection::default()),
             None => (Ok(None), Connection::default()),
@@ -88,7 +99,10 @@ impl<B: Backend> Poll<'_, B> {
         let connection = if is_reset { &new } else { connection };
 
         let mut data = Data::since_last(shared, user, frontier, request, &mut own).await?;
-        let labels = data.labels().await?;
+        let mut labels = data.labels().await?;
+        if request.lists.iter().any(|list| !list.filter.spaces.is_empty()) {
+            Box::pin(self.add_spaces(request, user, frontier, Arc::make_mut(&mut labels))).await?;
+        }
         let typing = user.with_rooms(upto, |rooms| {
             let (typing, ended) =
                 TypingReview::new(rooms, &own.typing, last.unwrap_or_default(), upto);
@@ -107,12 +121,30 @@ impl<B: Backend> Poll<'_, B> {
             labels: &labels,
             settings: &own.settings,
             settings_change: data.last_settings_change().1,
+            is_relabelled: data.direct_written().is_some(),
         };
         let (mut wanted, lists) = survey.run(&data.written).await?;
         data.reach_back_for(&wanted).await?;
-        let settings_change = data.last_settings_change();
+        let (settings_change, direct_written) =
+            (data.last_settings_change(), data.direct_written());
         let mut account_data = data.take_news(&wanted);
-        wanted.retain(|room| room.may_have_news(settings_change.0));
+        let (dialect, mut placing) = (request.dialect, Placing::default());
+        if dialect.is_stable() {
+            placing.may_repeat = connection.forgets_any(request, &lists);
+            // Only its labels can have ended a list of a request that is repeated.
+            let has_restarted = placing.may_repeat && connection.is_repeated_by(request);
+            let changed = if has_restarted { Some(upto) } else { direct_written };
+            let stale = wanted.iter().filter(|room| room.is_joined && room.claims.base() < changed);
+            placing
+                .relabelled
+                .extend(stale.map(|it| (it.own.standing.room.clone(), it.claims.lists)));
+        }
+        wanted.retain(|room| {
+            room.may_have_news(settings_change.0)
+                || (dialect.is_stable()
+                    && room.claims.resumes_typing(last)
+                    && typing.shown(&own.typing).has(&room.own.standing.room))
+        });
         let (rooms, claims): (_, Vec<_>) = wanted.into_iter().map(|it| (it.own, it.claims)).unzip();
         let views = View::open_all(shared, user, frontier, rooms).await;
         let oldest_notice = views.iter().flat_map(View::typing_notices).min();
@@ -120,7 +152,13 @@ impl<B: Backend> Poll<'_, B> {
 
         let (device, filter) = (self.access.life.of(&own.device), Filter::default());
         let question = &own.question(user, &device, frontier, &typing, &filter, rooms.len());
-        let (rooms, entries) = Occasion { question, settings_change }.work_out(&rooms).await?;
+        let (rooms, entries) =
+            Occasion { dialect, question, settings_change }.work_out(&rooms).await?;
+        if !placing.relabelled.is_empty()
+            || (dialect.is_stable() && entries.iter().any(|it| it.is_whole))
+        {
+            placing.labels = Some(Box::pin(data.bring_labels_forward()).await?);
+        }
         data.complete(&mut account_data, connection, rooms.iter().zip(&entries)).await?;
 
         let mut device_lists = DeviceLists::default();
@@ -140,13 +178,15 @@ impl<B: Backend> Poll<'_, B> {
         let is_recounted = !lists.iter().all(|list| connection.knows_count(list));
         if update.is_empty()
             && typing_ended.is_empty()
+            && placing.relabelled.is_empty()
             && !is_recounted
             && !(request.e2ee && Some(own.key_counts.position) > last)
             && let Some(quiet) = self.keep_quiet(since, frontier, followed_upto).await?
         {
             return Ok(quiet);
         }
-        self.make_room_for(&update, &filter).await?;
+        let weight = update.sliding_weight(dialect, self.params.gzip);
+        self.make_room_for(weight + RELABELLED_BYTES * placing.relabelled.len()).await?;
         let shown = typing.after(update.sent_typing(), oldest_notice.into_iter());
         let answer = Answer {
             request,
@@ -158,8 +198,31 @@ impl<B: Backend> Poll<'_, B> {
             update,
             entries,
             typing_ended,
+            placing,
         };
         Ok(Outcome::Answer(answer.render(&lists, &[], self.params.gzip)))
+    }
+
+    /// Adds the children of the joined spaces by which lists are filtered.
+    async fn add_spaces(
+        &self,
+        request: &Request,
+        user: &User,
+        frontier: &Frontier,
+        labels: &mut Labels,
+    ) -> Result<(), Halt> {
+        let named = request.lists.iter().flat_map(|list| &list.filter.spaces);
+        let named =
+            Vec::from_iter(named.filter_map(|space| <&RoomId>::try_from(space.as_str()).ok()));
+        let (upto, never) = (frontier.position, Position(u64::MAX));
+        let spaces = user.with_rooms(upto, |all| all.changed_since(never, named.iter().copied()));
+        for space in View::open_all(&**self.shared, user, frontier, spaces.await?).await {
+            let viewer = Viewer { user: &user.id, memberships: space.memberships() };
+            if viewer.membership_at(upto) == Some(Membership::Join) {
+                labels.add_space(space.id(), space.children().await?);
+            }
+        }
+        Ok(())
     }
 
     pub fn check_pos(&self, own: &Own) -> Result<()> {

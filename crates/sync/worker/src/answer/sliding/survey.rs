@@ -4,7 +4,7 @@
 
 use std::collections::BTreeSet;
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use halyard_answer::{
     Few, RoomSource, Settings, SettingsChange, Since, Viewer,
     sliding::{
@@ -39,6 +39,8 @@ pub struct Survey<'a, B> {
     pub settings: &'a Settings,
     /// Since the last answer.
     pub settings_change: SettingsChange,
+    /// Every room in range must be told whether it is a direct chat.
+    pub is_relabelled: bool,
 }
 
 pub struct Wanted<'a> {
@@ -77,7 +79,7 @@ impl<'a, B: Backend> Survey<'a, B> {
         };
         if let Some(last) = self.since.position()
             && lists.iter().all(|list| is_complete(list) && !list.must_recount)
-            && !self.settings_change.is_any()
+            && !(self.settings_change.is_any() || self.is_relabelled)
         {
             let changed = user.with_rooms(upto, |rooms| {
                 let with_data = data.iter().filter_map(|data| data.value.room.as_deref());
@@ -91,7 +93,7 @@ impl<'a, B: Backend> Survey<'a, B> {
             });
             let rooms = changed.await?;
             if let Some(claims) = self.among_changed(&rooms, &mut lists, last).await? {
-                return Ok((self.with_subscriptions(rooms, claims), lists));
+                return Ok((self.wanted(rooms, claims), lists));
             }
             lists = states().collect();
         }
@@ -142,7 +144,7 @@ impl<'a, B: Backend> Survey<'a, B> {
         last: Position,
     ) -> Result<Option<Few<Claims<'a>>>> {
         let mut claims = Few::from_elem(Claims::default(), rooms.len());
-        for (list, state) in self.request.lists.iter().zip(lists) {
+        for (number, (list, state)) in self.request.lists.iter().zip(lists).enumerate() {
             let before = self.held_by(list, rooms, 0..rooms.len(), last).await?;
             let now = self.held_by(list, rooms, 0..rooms.len(), self.frontier.position).await?;
             state.count = state.count + now.len() - before.len();
@@ -150,12 +152,15 @@ impl<'a, B: Backend> Survey<'a, B> {
                 return Ok(None);
             }
             let departed = self.departed(list, state, rooms, &now).await?;
+            let left = self.left_in(list, rooms, &departed).await?;
+            now.iter().chain(&left).for_each(|place| claims[*place].lists.insert(number));
             for place in now.into_iter().chain(departed) {
                 let base = before.binary_search(&place).is_ok().then_some(last);
                 claims[place].add_list(Claim { wants: &list.wants, base });
             }
             state.advance(Window::of_all(self.frontier.position));
         }
+        self.add_subscriptions(rooms, &mut claims);
         Ok(Some(claims))
     }
 
@@ -169,7 +174,7 @@ impl<'a, B: Backend> Survey<'a, B> {
         let (rooms, known) = all.await?;
         let mut ranking = Ranking::new(self, &rooms, known);
         let mut claims = vec![Claims::default(); rooms.len()];
-        for (list, state) in self.request.lists.iter().zip(&mut lists) {
+        for (number, (list, state)) in self.request.lists.iter().zip(&mut lists).enumerate() {
             let mut unplaced = self.held_by(list, &rooms, 0..rooms.len(), upto).await?;
             state.count = unplaced.len();
             let mut departed = self.departed(list, state, &rooms, &unplaced).await?;
@@ -179,6 +184,11 @@ impl<'a, B: Backend> Survey<'a, B> {
                 );
             }
             let cutoff = ranking.keep_most_active(&mut unplaced, list.size).await?;
+            if let Some(cutoff) = cutoff.filter(|_| self.request.dialect.is_stable()) {
+                departed.extend(self.expelled(list, state, &rooms, cutoff).await?);
+            }
+            let left = self.left_in(list, &rooms, &departed).await?;
+            unplaced.iter().chain(&left).for_each(|place| claims[*place].lists.insert(number));
             unplaced.extend(departed);
             let mut claim = |place: usize, base| {
                 claims[place].add_list(Claim { wants: &list.wants, base });
@@ -195,14 +205,107 @@ impl<'a, B: Backend> Survey<'a, B> {
             cutoff.into_iter().for_each(|cutoff| state.advance(Window { position: upto, cutoff }));
             tokio::task::yield_now().await;
         }
+        self.add_subscriptions(&rooms, &mut claims);
+        if self.request.dialect.is_stable() {
+            self.add_dormant(&lists, &rooms, &ranking, &mut claims).await?;
+        }
         if let Some(learnt) = ranking.into_learnt() {
             self.user.with_rooms(upto, |all| all.activity.clone_from(&learnt)).await?;
         }
-        Ok((self.with_subscriptions(rooms, claims), lists))
+        Ok((self.wanted(rooms, claims), lists))
+    }
+
+    /// Finds the lists that hold a room which will be sent whole, and have it out of range.
+    async fn add_dormant(
+        &self,
+        lists: &[ListState],
+        rooms: &[OwnRoom],
+        ranking: &Ranking<'_, B>,
+        claims: &mut [Claims<'a>],
+    ) -> Result<()> {
+        let is_whole = |place: &usize| {
+            let own = self.heeded(&rooms[*place], self.frontier.position);
+            own.is_some_and(|own| own.value == JOINED && claims[*place].base() < Some(own.position))
+        };
+        let claimed = (0..rooms.len()).filter(|place| !claims[*place].is_empty());
+        let whole = Vec::from_iter(claimed.filter(is_whole));
+        for (number, (list, state)) in self.request.lists.iter().zip(lists).enumerate() {
+            let mut outside = whole.clone();
+            outside.retain(|place| !claims[*place].lists.has(number));
+            for window in &state.windows {
+                let mut inside =
+                    self.held_by(list, rooms, outside.iter().copied(), window.position).await?;
+                ranking.keep_inside(&mut inside, *window).await?;
+                inside.into_iter().for_each(|place| claims[place].add_dormant(window.position));
+            }
+        }
+        Ok(())
+    }
+
+    /// The rooms from which the user was kicked or banned in the time that the list has only now
+    /// come to reach, down to `cutoff`. Telling a kick from a leave takes a read, so they are not counted.
+    async fn expelled(
+        &self,
+        list: &ListRequest,
+        state: &ListState,
+        rooms: &[OwnRoom],
+        cutoff: Position,
+    ) -> Result<Few<usize>> {
+        let upto = self.frontier.position;
+        // Any later departure is told anyway.
+        let told_after = match self.since {
+            Since::Nothing => upto,
+            Since::Position(last) => last,
+            Since::LostEpoch => return Ok(Few::new()),
+        };
+        let reached = state.windows.last().map_or(Position(u64::MAX), |widest| widest.cutoff);
+        let is_newly_reached = |place: &usize| {
+            self.heeded(&rooms[*place], upto).is_some_and(|own| {
+                matches!(own.value, Some(Membership::Leave | Membership::Ban))
+                    && (cutoff..reached).contains(&own.position)
+                    && own.position <= told_after
+                    && self.viewer(&rooms[*place], upto).first_join().is_some()
+            })
+        };
+        let places =
+            self.passing(list, rooms, (0..rooms.len()).filter(is_newly_reached), upto).await?;
+        sift(places, |place| async move {
+            let at = self.heeded(&rooms[place], upto).map_or(upto, |own| own.position);
+            let own = self.open(&rooms[place]).await.members(at, &[self.user.id.as_str()]).await?;
+            Ok(own.iter().any(|own| own.event.sender != self.user.id))
+        })
+        .await
+    }
+
+    /// Those of `departed` that the user is out of, and that the stable dialect still names the list for.
+    async fn left_in(
+        &self,
+        list: &ListRequest,
+        rooms: &[OwnRoom],
+        departed: &[usize],
+    ) -> Result<Few<usize>> {
+        if departed.is_empty() || !self.request.dialect.is_stable() {
+            return Ok(Few::new());
+        }
+        let upto = self.frontier.position;
+        let is_out = |place: &usize| !is_listed(self.membership(&rooms[*place], upto));
+        self.passing(list, rooms, departed.iter().copied().filter(is_out), upto).await
     }
 
     /// Those of `places` that the list held at `at`, whatever its range.
     async fn held_by(
+        &self,
+        list: &ListRequest,
+        rooms: &[OwnRoom],
+        places: impl Iterator<Item = usize>,
+        at: Position,
+    ) -> Result<Few<usize>> {
+        let listed = places.filter(|place| is_listed(self.membership(&rooms[*place], at)));
+        self.passing(list, rooms, listed, at).await
+    }
+
+    /// Those of `places` that passed the list's filter at `at`.
+    async fn passing(
         &self,
         ListRequest { filter, .. }: &ListRequest,
         rooms: &[OwnRoom],
@@ -210,7 +313,7 @@ impl<'a, B: Backend> Survey<'a, B> {
         at: Position,
     ) -> Result<Few<usize>> {
         let may_hold = |own: &OwnRoom| {
-            filter.may_hold(&own.standing.room, self.membership(own, at), self.labels)
+            filter.may_hold(&own.standing.room, || self.membership(own, at), self.labels)
         };
         let places: Few<_> = places.filter(|place| may_hold(&rooms[*place])).collect();
         if !filter.reads_state() {
@@ -220,10 +323,9 @@ impl<'a, B: Backend> Survey<'a, B> {
             let outside = self.heeded(&rooms[place], at).filter(|own| own.value != JOINED);
             let (view, at) =
                 (self.open(&rooms[place]).await, outside.map_or(at, |own| own.position));
-            Ok(filter.holds(&view, &self.user.id, at).await?.then_some(place))
+            filter.holds(&view, &self.user.id, at).await
         };
-        let judged = stream::iter(places).map(judge).buffered(READS_AT_ONCE);
-        Box::pin(judged.try_filter_map(|place| async move { Ok(place) }).try_collect()).await
+        Box::pin(sift(places, judge)).await
     }
 
     /// The rooms that are told whatever the range, because no later window may hold them: those
@@ -276,16 +378,21 @@ impl<'a, B: Backend> Survey<'a, B> {
         })
     }
 
-    fn with_subscriptions(
-        &self,
-        rooms: impl IntoIterator<Item = OwnRoom>,
-        claims: impl IntoIterator<Item = Claims<'a>>,
-    ) -> Vec<Wanted<'a>> {
-        let wanted = |(own, mut claims): (OwnRoom, Claims<'a>)| {
+    fn add_subscriptions(&self, rooms: &[OwnRoom], claims: &mut [Claims<'a>]) {
+        for (own, claims) in rooms.iter().zip(claims) {
             if let Some(subscription) = self.request.subscription(&own.standing.room) {
                 let base = self.since.position().filter(|_| self.connection.has(subscription));
                 claims.add_subscription(Claim { wants: &subscription.wants, base });
             }
+        }
+    }
+
+    fn wanted(
+        &self,
+        rooms: impl IntoIterator<Item = OwnRoom>,
+        claims: impl IntoIterator<Item = Claims<'a>>,
+    ) -> Vec<Wanted<'a>> {
+        let wanted = |(own, claims): (OwnRoom, Claims<'a>)| {
             (!claims.is_empty()).then(|| {
                 let heeded = self.heeded(&own, self.frontier.position);
                 let first = own.standing.memberships.first().filter(|_| heeded.is_none());
@@ -314,4 +421,14 @@ impl<'a, B: Backend> Survey<'a, B> {
     fn viewer<'r>(&'r self, room: &'r OwnRoom, at: Position) -> Viewer<'r> {
         Viewer { user: &self.user.id, memberships: &room.standing.memberships }.upto(at)
     }
+}
+
+/// The places for which `read` finds true, in their order.
+async fn sift<Reading: Future<Output = Result<bool>>>(
+    places: Few<usize>,
+    read: impl Fn(usize) -> Reading,
+) -> Result<Few<usize>> {
+    let judge = |place| read(place).map_ok(move |is_kept| is_kept.then_some(place));
+    let judged = stream::iter(places).map(judge).buffered(READS_AT_ONCE);
+    judged.try_filter_map(|place| async move { Ok(place) }).try_collect().await
 }
