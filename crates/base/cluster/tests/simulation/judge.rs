@@ -1,7 +1,7 @@
 //! The true log, and the promises that are checked against it.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fmt,
     hash::{DefaultHasher, Hash, Hasher},
     ops::Range,
@@ -23,6 +23,8 @@ pub struct Judge {
     partitions: BTreeMap<Position, Vec<Arc<Ordered>>>,
     /// By position, from 1.
     records: Vec<(Record, Time)>,
+    /// By node, the records that it rightly got as stubs.
+    stubs: BTreeMap<usize, BTreeSet<Position>>,
     /// Each counts from when its node was last away, if that is later.
     pub slowest_write: Duration,
     pub slowest_delivery: Duration,
@@ -54,7 +56,7 @@ pub fn body_of(record: &CommitRecord) -> Commit {
     Commit::Account(Arc::new(AccountCommit { user, changes: Vec::new() }))
 }
 
-/// What a worker needs of a record, whether or not it wants the body.
+/// What a node may be sent instead of a record that it does not want.
 fn stub_of(record: &Record) -> Record {
     let Record::Commit(whole) = record.clone() else { return record.clone() };
     let (hash, generation, recorded, parcel) = Default::default();
@@ -68,6 +70,7 @@ impl Judge {
             runs: Vec::new(),
             partitions: BTreeMap::new(),
             records: Vec::new(),
+            stubs: BTreeMap::new(),
             slowest_write: Duration::ZERO,
             slowest_delivery: Duration::ZERO,
             fences: Vec::new(),
@@ -102,14 +105,46 @@ impl Judge {
         named.into_iter().map(|id| (id, frontier.partitions[usize::from(id.0)].clone())).collect()
     }
 
+    /// `source` has sent `node` the record just after `position`. One that is wanted must be whole,
+    /// unless the source has only a stub, as when one worker reads through another.
+    pub fn receive(
+        &mut self,
+        [source, node]: [usize; 2],
+        position: Position,
+        record: &Record,
+        is_wanted: bool,
+    ) {
+        let (ordered, _) = &self.records[position.0 as usize];
+        if record != ordered {
+            assert_eq!(*record, stub_of(ordered), "a node got another record than the log has");
+            assert!(!is_wanted || self.has_stub(source, position), "a wanted record was cut down");
+            self.stubs.entry(node).or_default().insert(position);
+        }
+    }
+
+    /// `node` has begun again with the newest records of `source`, as they are.
+    pub fn copy_tail(&mut self, [source, node]: [usize; 2]) {
+        let stubs = self.stubs.get(&source).cloned().unwrap_or_default();
+        self.stubs.entry(node).or_default().extend(stubs);
+    }
+
+    fn has_stub(&self, node: usize, position: Position) -> bool {
+        self.stubs.get(&node).is_some_and(|stubs| stubs.contains(&position))
+    }
+
     /// A worker has read `record` just after `position`.
-    pub fn deliver(&mut self, position: Position, record: &Record, back_at: Time, now: Time) {
+    pub fn deliver(
+        &mut self,
+        worker: usize,
+        position: Position,
+        record: &Record,
+        back_at: Time,
+        now: Time,
+    ) {
         let (ordered, at) = &self.records[position.0 as usize];
-        assert_eq!(
-            stub_of(record),
-            stub_of(ordered),
-            "a worker read another record than the log has"
-        );
+        if !(self.has_stub(worker, position) && *record == stub_of(ordered)) {
+            assert_eq!(record, ordered, "a worker read another record than the log has");
+        }
         self.slowest_delivery = self.slowest_delivery.max(now - back_at.max(*at));
         if let Some(at) = self.decided_at[position.0 as usize].filter(|at| self.steady.contains(at))
         {

@@ -20,17 +20,22 @@ fn play(shape: Shape, commits_per_s: f64, seconds: u64, seed: u64) -> Judge {
     judge
 }
 
-fn assert_on_beat(judge: &Judge, p50_ms: u128, p99_ms: u128) {
-    assert!(judge.per_second(judge.rounds) <= 52 && judge.packets_per_second() <= 55, "{judge}");
+fn assert_on_beat(judge: &Judge, period_ms: usize, p50_ms: u128, p99_ms: u128) {
+    let (beats, rounds) = (1000 / period_ms, judge.per_second(judge.rounds));
+    assert!(rounds <= beats + 2 && judge.packets_per_second() <= beats + 5, "{judge}");
     assert!(judge.wait_ms(50) <= p50_ms && judge.wait_ms(99) <= p99_ms, "{judge}");
 }
 
 #[test]
 fn a_busy_cluster_does_everything_once_a_beat_and_has_one_steady_state() {
-    for (shape, p50_ms) in [(Shape { workers: 14, ..SMALL }, 21), (FLAT, 23), (TREE, 24)] {
+    // Fewer than twenty nodes have a shorter period.
+    let twenty = Shape { workers: 14, ..SMALL };
+    for (shape, period_ms, p50_ms) in
+        [(SMALL, 12, 15), (twenty, 20, 21), (FLAT, 20, 23), (TREE, 20, 24)]
+    {
         let medians = [1, 2, 3, 4].map(|seed| {
             let judge = play(shape, 3000.0, 4, seed);
-            assert_on_beat(&judge, p50_ms, p50_ms + 22);
+            assert_on_beat(&judge, period_ms, p50_ms, p50_ms + period_ms as u128 + 2);
             judge.wait_ms(50)
         });
         assert!(medians.iter().all(|it| it.abs_diff(medians[0]) <= 1), "{medians:?}");

@@ -11,8 +11,8 @@ use halyard_exchange::{
     Action, Answer, Duty, Hub, LineId, Mark, Source, SourceKind, Tail, Up, WantChanges, Wanted,
 };
 use halyard_model::{
-    ClusterMap, CommitNo, CommitRecord, Epoch, Frontier, Hint, Parcel, ParcelId, PartitionId,
-    Placement, Position, Record, Role,
+    ClusterMap, CommitHash, CommitNo, CommitRecord, Epoch, Frontier, Hint, Parcel, ParcelId,
+    PartitionId, Placement, Position, Record, Role,
 };
 use halyard_schedule::Schedule;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -79,6 +79,7 @@ pub struct Node {
     /// A store's commits that it does not know to be ordered. They outlast a crash.
     outbox: VecDeque<(CommitRecord, Time)>,
     last_commit: CommitNo,
+    last_hash: CommitHash,
     proposed: CommitNo,
     replicated: CommitNo,
     /// The next entry waits for this.
@@ -275,10 +276,11 @@ impl World {
         let is_up = |node: &&mut Node| !node.is_dead && node.away_until <= self.now;
         if let Some(store) = Some(&mut self.nodes[LOGS + partition]).filter(is_up) {
             store.last_commit = store.last_commit.next();
+            store.last_hash = store.last_hash.then(id.0 as _);
             let record = CommitRecord {
                 partition: PartitionId(partition as u16),
-                hash: Default::default(),
-                generation: 0,
+                hash: store.last_hash,
+                generation: 1,
                 commit: store.last_commit,
                 recorded: CommitNo(store.last_commit.0 - 1 - store.outbox.len() as u64),
                 room: Some(Hint(self.rng.random_range(0..ROOMS))),
@@ -330,13 +332,30 @@ impl World {
                 let encoded = postcard::to_stdvec(&down).unwrap();
                 *self.judge.sent_bytes.entry(ends.nodes[1].0).or_default() += encoded.len();
                 let down = postcard::from_bytes(&encoded).unwrap();
-                node.hub.receive_down(line, down, &mut node.tail, now)
+                let (source, before) = (ends.nodes[1].0, node.tail.mark());
+                node.hub.receive_down(line, down, &mut node.tail, now);
+                self.judge_feed([source, index], before);
             }
             (Packet::Close, Some(line)) => {
                 node.hub.closed(line, now);
                 node.wires.remove(&line);
             }
             (_, None) => {}
+        }
+    }
+
+    fn judge_feed(&mut self, line @ [_, index]: [usize; 2], before: Option<Mark>) {
+        let Node { role, tail, .. } = &self.nodes[index];
+        let Some((from, runs)) = before.and_then(|mark| Some((mark, tail.after(mark)?))) else {
+            return self.judge.copy_tail(line);
+        };
+        for (position, record) in (from.position.0..).zip(runs.flat_map(|kept| &kept.run[..])) {
+            let is_wanted = match role {
+                Role::Log | Role::Relay => true,
+                Role::Sync => wanted_commit(index, record).is_some(),
+                Role::Store => false,
+            };
+            self.judge.receive(line, Position(position), record, is_wanted);
         }
     }
 
@@ -391,10 +410,8 @@ impl World {
         let records = runs.flat_map(|kept| kept.run.iter().map(|it| (it, kept.ordered_after)));
         for (position, (record, ordered_after)) in (from.position.0..).zip(records) {
             self.judge.date(Position(position), ordered_after - self.began);
-            self.judge.deliver(Position(position), record, *away_until, self.now);
-            if let Record::Commit(commit) = record
-                && commit.room.is_some_and(|room| wants(index, room.0))
-            {
+            self.judge.deliver(index, Position(position), record, *away_until, self.now);
+            if let Some(commit) = wanted_commit(index, record) {
                 self.judge.want(commit, commit.parcel.and_then(|id| hub.parcel(id)));
             }
         }
@@ -467,6 +484,7 @@ impl Node {
             fences: BTreeMap::new(),
             outbox: VecDeque::new(),
             last_commit: CommitNo(0),
+            last_hash: CommitHash::NONE,
             proposed: CommitNo(0),
             replicated: CommitNo(0),
             beat: None,
@@ -493,4 +511,9 @@ impl Node {
 
 fn wants(worker: usize, room: u32) -> bool {
     (worker as u32 + room).is_multiple_of(3)
+}
+
+fn wanted_commit(worker: usize, record: &Record) -> Option<&CommitRecord> {
+    let Record::Commit(commit) = record else { return None };
+    wants(worker, commit.room?.0).then_some(commit)
 }
