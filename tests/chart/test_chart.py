@@ -23,6 +23,7 @@ HERE = Path(__file__).parent
 CHART = HERE.parents[1] / "deploy/helm"
 HALYARD = os.environ["HALYARD"]
 VALUES = ["--values", HERE / "values.yaml"]
+WORKERS = 2
 
 
 def helm(*arguments: str | Path) -> subprocess.CompletedProcess[str]:
@@ -69,6 +70,7 @@ def test_each_role_is_spread_over_zones_and_loses_one_pod_at_a_time() -> None:
 class Client:
     def __init__(self, address: str) -> None:
         self.url, self.headers = f"http://{address}:8000/_matrix/client/v3", {}
+        self.cuts = 0
         login = {"username": "ann", "password": "long enough", "auth": {"type": "m.login.dummy"}}
         token = self.call("POST", "/register", login)["access_token"]
         self.headers = {"Authorization": f"Bearer {token}"}
@@ -85,7 +87,8 @@ class Client:
                     raise
             except ConnectionError:
                 # HAProxy cuts what is under way at a worker that has stopped listening.
-                if time.monotonic() > deadline:
+                self.cuts += 1
+                if self.cuts > WORKERS:
                     raise
 
 

@@ -20,6 +20,7 @@ MANY = 3000
 SANCTIONS = ["locked = TRUE", "suspended = TRUE", "shadow_banned = TRUE", "approved = FALSE"]
 LOGIN_AFTER = dict.fromkeys(SANCTIONS, "M_USER_LOCKED")
 LOGIN_AFTER |= {"is_guest = 1": "M_FORBIDDEN", "deactivated = 1": "M_USER_DEACTIVATED"}
+LOGIN_AFTER["appservice_id = 'irc', password_hash = ''"] = "M_FORBIDDEN"
 
 
 @pytest.fixture
@@ -88,7 +89,7 @@ def test_an_import_that_is_killed_goes_on_and_brings_each_event_once(home: Synap
 
 
 def test_what_cannot_come_is_named(home: Synapse, tmp_path: Path) -> None:
-    ann, bob = home.register("ann"), home.register("bob")
+    ann, bob, erased = map(home.register, ["ann", "bob", "erased"])
     marked = {change: home.register("marked") for change in LOGIN_AFTER}
     room, deleted, reset = (ann.create_room(False) for _ in range(3))
     lost, mended, kept = (say(ann, room, body) for body in ["lost", "mended", "kept"])
@@ -129,6 +130,8 @@ def test_what_cannot_come_is_named(home: Synapse, tmp_path: Path) -> None:
     sql(home, "UPDATE event_json SET json = substr(json, 2) WHERE event_id = %s", mended)
     for change, user in marked.items():
         sql(home, f"UPDATE users SET {change} WHERE name = %s", user.id)
+    sql(home, "UPDATE users SET deactivated = 1 WHERE name = %s", erased.id)
+    sql(home, "INSERT INTO erased_users VALUES (%s)", erased.id)
     sql(home, "UPDATE local_media_repository SET quarantined_by = 'an admin'")
     sql(
         home,
@@ -154,7 +157,14 @@ def test_what_cannot_come_is_named(home: Synapse, tmp_path: Path) -> None:
     assert not history(ann, deleted)
     for change, user in marked.items():
         assert log_in_again(user)["errcode"] == LOGIN_AFTER[change]
-        assert "errcode" in attempt(user, "GET", "/account/whoami")
+        assert ("errcode" in attempt(user, "GET", "/account/whoami")) != ("appservice" in change)
+        free = attempt(ann, "GET", f"/register/available?username={user.id[1:].split(':')[0]}")
+        assert free["errcode"] == "M_USER_IN_USE"
+    accounts = [home.binary, "admin", "--dir", home.successor.directory, "accounts"]
+    revival = [*accounts, "reset-password", closed := marked["deactivated = 1"].id]
+    assert subprocess.run(revival, input=b"a long password", check=False).returncode == 1
+    listed = subprocess.check_output([*accounts, "list"], text=True)
+    assert f"{closed}\tdeactivated\t" in listed and f"{erased.id}\terased\t" in listed
     assert log_in_again(User(home, capital, None))["user_id"] == capital
     file = f"{home.url}/_matrix/client/v1/media/download/{home.name}/{quarantined}"
     assert POOL.request("GET", f"{file}?access_token={ann.token}").status == 404

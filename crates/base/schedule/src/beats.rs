@@ -151,6 +151,7 @@ mod tests {
     fn clocks_that_hear_each_other_beat_together_and_no_faster() {
         let mut now = Instant::now();
         let (behind, ahead) = (Schedule::new(MS, now), Schedule::new(71 * MS, now));
+        assert!(ahead.beats(now).is_none(), "in a quiet cluster no entry waits");
         ahead.set_period(16 * MS);
         for _ in 0..100 {
             let (early, late) = (behind.cue(now), ahead.cue(now));

@@ -18,5 +18,7 @@ pub fn kill(pid: Pid, signal: impl Into<Option<Signal>>) -> nix::Result<()> {
 fn has_running_thread(pid: Pid) -> bool {
     let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
     let mut statuses = threads.flat_map(|thread| fs::read_to_string(thread.path().join("status")));
-    statuses.any(|status| ["State:\tR", "State:\tS"].iter().any(|state| status.contains(state)))
+    // One that waits for the disk stops only after its write.
+    let states = ["State:\tR", "State:\tS", "State:\tD"];
+    statuses.any(|status| states.iter().any(|state| status.contains(state)))
 }

@@ -254,6 +254,18 @@ async fn beside_a_crowd_signals_and_a_flooder_get_short_delays_and_a_lasting_ove
     assert!(matches!(delays, (..=4000, 1..=4000, 1..=4000, 25_000.., _)), "{delays:?}");
 }
 
+#[tokio::test(start_paused = true)]
+async fn only_a_crowd_makes_a_gate_patient_and_that_ends_half_a_minute_after_it() {
+    let node = Node::behind(MS);
+    let come_back = |count| drop(Vec::from_iter((0..count).map(|_| node.returning.add(&node.gate))));
+    come_back(10);
+    assert_eq!(node.gate.patience(), None);
+    come_back(100);
+    assert!(node.gate.patience().is_some());
+    sleep(30_000 * MS).await;
+    assert_eq!(node.gate.patience(), None);
+}
+
 /// A write through one of many workers to a partition.
 async fn through(workers: &[Throttle], nth: u32, partition: &Node, claim: Claim) -> bool {
     let worker = &workers[Party::named(nth).0 as usize % workers.len()];

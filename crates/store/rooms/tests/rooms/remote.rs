@@ -229,9 +229,10 @@ fn a_soft_failed_redaction_erases_only_its_senders_own_message() {
         let others = scene.remote(message(ADMIN, "not his"));
         let own = scene.remote(message(BOB, "oops"));
         scene.remote(member(ADMIN, BOB, "leave"));
+        let after = scene.remote(message(ADMIN, "he is gone"));
         let (late, tips) = (scene.history.add(&[&own], message(ADMIN, "on its way")), scene.tips());
         for (target, is_synced) in
-            [(&topic, false), (&others, false), (&own, true), (&own, false), (&late, false)]
+            [(&topic, false), (&after, false), (&others, false), (&own, true), (&own, false), (&late, false)]
         {
             let content = json!({"redacts": target, "reason": "a last word"});
             let redaction =
@@ -244,8 +245,8 @@ fn a_soft_failed_redaction_erases_only_its_senders_own_message() {
         }
         assert_eq!(scene.tips(), tips);
         scene.push(&[&late]);
-        let redacted = [&topic, &others, &own, &late].map(|it| scene.is_redacted(it));
-        assert_eq!(redacted, [false, false, true, false]);
+        let redacted = [&topic, &after, &others, &own, &late].map(|it| scene.is_redacted(it));
+        assert_eq!(redacted, [false, false, false, true, false]);
     }
 }
 
