@@ -24,6 +24,7 @@ from rigs.synapse import Authority, start_postgres, start_synapse
 
 NAME = "halyard.test"
 RETURNING_AT_ONCE = 64
+LAZY = '{"room":{"state":{"lazy_load_members":true}}}'
 FULL_SIZE = 2_000_000, 20_000, 50_000
 
 
@@ -59,14 +60,15 @@ def timed(what: str, command: list[str | Path]) -> float:
 
 
 def come_back(halyard: Port, devices: int) -> None:
-    """Every device syncs with a token of Synapse's, and gets its reset."""
+    """Every device gets its reset. One in fifty has a token from before all history."""
     retries = urllib3.Retry(100, status_forcelist=[429, 503])
     pool = urllib3.PoolManager(maxsize=RETURNING_AT_ONCE, retries=retries, timeout=120)
 
     def sync(nth: int) -> int:
         token = token_of(f"user{nth // 2}", ["LAPTOP", "PHONE"][nth % 2])
         headers = {"Authorization": f"Bearer {token}", "Accept-Encoding": "gzip"}
-        url = f"{halyard.url}/_matrix/client/v3/sync?since=s1{'_0' * 10}"
+        since = f"s{10**9 if nth % 50 else 1}{'_0' * 10}"
+        url = f"{halyard.url}/_matrix/client/v3/sync?since={since}&filter={LAZY}"
         answer = pool.request("GET", url, headers=headers, decode_content=False)
         assert answer.status == 200, answer.data
         return len(answer.data)

@@ -1,15 +1,17 @@
 """A move that is cut short, or meets what it cannot read, says so and loses nothing."""
 
+import json
 import subprocess
 from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
+from urllib.parse import quote
 
 import psycopg2
 import pytest
 from pymacaroons import Macaroon
 
-from old_server import Synapse, attempt, history, log_in_again, say, upload
+from old_server import Synapse, act, attempt, history, log_in_again, say, upload
 from rigs.generated import Generator, Size, token_of
 from rigs.synapse import Authority
 from servers import POOL, User, eventually
@@ -86,6 +88,40 @@ def test_an_import_that_is_killed_goes_on_and_brings_each_event_once(home: Synap
     assert [event for event, _ in history(user, room)] == sql(home, newest_first, room)
     say(user, room, "it is writable")
     assert "has ended" in home.copy(succeeds=False)
+
+
+def test_a_lazy_device_is_told_only_of_the_members_that_it_missed(home: Synapse) -> None:
+    ann, back, left, kicked, late, new, last, *others = (home.register("one") for _ in range(28))
+    room, lazy = ann.create_room(False), {"state": {"lazy_load_members": True}}
+    path = "/sync?filter=" + quote(json.dumps({"room": lazy | {"timeline": {"limit": 1}}}))
+    for user in back, left, kicked, late, *others:
+        act(user, "join", room)
+    for user in back, left:
+        act(user, "leave", room)
+    act(last, "join", room)
+    asleep = ann.call("GET", path)["next_batch"]
+    act(ann, "kick", room, kicked)
+    for user in back, new:
+        act(user, "join", room)
+    awake = ann.call("GET", f"{path}&since={asleep}")["next_batch"]
+    home.shut_down()
+    home.copy("--last")
+    home.hand_over()
+    act(late, "leave", room)
+    say(ann, room, "all here?")
+
+    def told(user: User, since: str, path: str = path) -> dict[str, str]:
+        events = user.call("GET", f"{path}&since={since}")["rooms"]["join"][room]["state"]["events"]
+        assert {"m.room.create", "m.room.power_levels"} <= {it["type"] for it in events}
+        return {it["state_key"]: it["content"]["membership"] for it in events if it["state_key"]}
+
+    missed = {kicked.id: "leave", late.id: "leave", back.id: "join", new.id: "join"}
+    heroes = 5
+    assert missed.items() <= told(ann, asleep).items()
+    assert len(told(ann, asleep).keys() - {*missed, ann.id, last.id}) <= heroes
+    assert told(ann, awake)[late.id] == "leave" and kicked.id not in told(ann, awake)
+    for whole in told(back, asleep), told(ann, "s1" + "_0" * 10), told(ann, awake, "/sync?"):
+        assert len(whole) == 28 and whole[left.id] == "leave"
 
 
 def test_what_cannot_come_is_named(home: Synapse, tmp_path: Path) -> None:

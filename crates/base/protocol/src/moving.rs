@@ -15,7 +15,7 @@ use ruma::{OwnedDeviceId, OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserI
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Import, Owned, Portable,
+    At, Import, Owned, Portable,
     accounts::{AccountStatus, Backup, PreKey, Profile, SigningKeys},
     request,
 };
@@ -80,6 +80,31 @@ pub struct FindMoved {
 }
 request!(Query FindMoved by room -> Option<Cursor>);
 
+/// The last changes of a room's members at the old server, newest first, each with its ordering.
+/// The changes of one transaction share an ordering, and a token may fall inside that transaction.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MemberChanges(pub Vec<(i64, String)>);
+
+impl MemberChanges {
+    /// They are kept for rooms with more members than this.
+    pub const SMALL_ROOM: usize = 20;
+    pub const MOST_KEPT: usize = 1000;
+
+    /// Whose change a device with a token at `ordering` may lack. `None` if the list is too short to say.
+    pub fn missed_at(&self, ordering: i64) -> Option<impl Iterator<Item = &str>> {
+        let (begun, _) = self.0.iter().find(|change| change.0 <= ordering)?;
+        let seen = self.0.iter().position(|change| change.0 < *begun)?;
+        Some(self.0[..seen].iter().map(|(_, user)| user.as_str()))
+    }
+}
+
+/// With a position at which the room had the old server's last state.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadMemberChanges {
+    pub room: OwnedRoomId,
+}
+request!(Query ReadMemberChanges by room -> Option<At<MemberChanges>>);
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum RoomStep {
     /// Each after its auth events and the events of its state. Those that are held are skipped.
@@ -88,6 +113,8 @@ pub enum RoomStep {
     Receipt(Receipt),
     /// Makes these events current state.
     Show(Vec<OwnedEventId>),
+    /// Those that led to the state which has just been shown.
+    MemberChanges(MemberChanges),
     /// Only those who were joined at an event of this user's can read it.
     Erase(OwnedUserId),
     /// Gives the room its tips, and their resolution as its state. `watchers` have their own push rules.
@@ -193,4 +220,18 @@ pub enum AccountPart {
 
 impl Step for Vec<AccountPart> {
     const NAME: &'static str = "Command.MoveAccount";
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_token_has_missed_later_changes_and_perhaps_those_of_its_own_transaction() {
+        let changes = [(40, "e"), (30, "d"), (30, "c"), (20, "b"), (10, "a")];
+        let changes = MemberChanges(changes.map(|(at, user)| (at, user.into())).into());
+        let missed = [99, 39, 30, 20, 19, 9].map(|at| changes.missed_at(at).map(String::from_iter));
+        let expected = [Some("e"), Some("edc"), Some("edc"), Some("edcb"), None, None];
+        assert_eq!(missed.each_ref().map(Option::as_deref), expected);
+    }
 }

@@ -52,7 +52,7 @@ pub fn register(builder: &mut Builder, server: Server) {
     unsent::register(builder);
     let moved_to = server.clone();
     builder.step(move |txn, room, step| moving::take(&moved_to, txn, room, step));
-    builder.query(moving::find);
+    builder.query(moving::find).query(moving::member_changes);
     purging::register(builder, &server);
     builder
         .command(command(&server, commands::create_room))

@@ -4,10 +4,11 @@ use halyard_graph::{EventNo, Head, Server, Surroundings};
 use halyard_model::{Cursor, Error, Result};
 use halyard_partition::{Table, TableNo, Txn, View};
 use halyard_protocol::{
+    At,
     erased_users::{BEFORE_THE_MOVE, EraseUser},
     finding::SetListed,
     history::{Forget, ReadEvent},
-    moving::{EVENTS_HELD, FindMoved, KEYS_RESOLVED_ANEW, RoomStep},
+    moving::{EVENTS_HELD, FindMoved, KEYS_RESOLVED_ANEW, MemberChanges, ReadMemberChanges, RoomStep},
 };
 use ruma::{OwnedRoomId, RoomId};
 
@@ -16,6 +17,7 @@ use crate::{tables::RoomRows, turn::Turn, unsent};
 /// The listed events of one step by their orderings, under the highest of those.
 const ORDERINGS: Table<(OwnedRoomId, i64), Vec<(i64, EventNo)>> =
     Table::new(TableNo::MovedOrderings);
+pub const MEMBER_CHANGES: Table<OwnedRoomId, MemberChanges> = Table::new(TableNo::MovedMemberChanges);
 /// Steps go by depth, so the orderings of neighbours overlap where the room was forked.
 const RUNS_SEARCHED: usize = 8;
 /// The room's last event after its last step.
@@ -51,6 +53,10 @@ pub fn take(server: &Server, txn: &mut Txn, room: &str, step: RoomStep) -> Resul
             graph.show_moved(&state);
             Ok(())
         }),
+        RoomStep::MemberChanges(changes) => {
+            MEMBER_CHANGES.put(turn.txn, &room, &changes);
+            Ok(())
+        }
         RoomStep::Erase(user) => halyard_history::erase_user(
             turn.txn,
             EraseUser { room, user, position: BEFORE_THE_MOVE },
@@ -83,4 +89,8 @@ pub fn find(view: &View, FindMoved { room, ordering }: FindMoved) -> Result<Opti
     let entry = halyard_history::read_event(view, ReadEvent { room, event })?;
     // If it has been purged, so has all before it.
     Ok(Some(entry.map_or(Cursor::START, |entry| entry.cursor)))
+}
+
+pub fn member_changes(view: &View, query: ReadMemberChanges) -> Result<Option<At<MemberChanges>>> {
+    Ok(MEMBER_CHANGES.stamped(view, &query.room).and_then(|changes| view.at(changes)))
 }

@@ -101,6 +101,7 @@ fn purge_history(server: &Server, txn: &mut Txn, command: PurgeHistory) -> Resul
 
 fn purge_room(server: &Server, txn: &mut Txn, PurgeRoom { room }: PurgeRoom) -> Result<()> {
     BLOCKED.put(txn, &room, &());
+    crate::moving::MEMBER_CHANGES.delete(txn, &room);
     if HEADS.contains(txn, (&room,)) { step(server, txn, &room, u64::MAX) } else { Ok(()) }
 }
 

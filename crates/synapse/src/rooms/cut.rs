@@ -6,7 +6,7 @@ use anyhow::Result;
 use halyard_model::{Event, Json, MEMBER};
 use halyard_protocol::{
     history::ReadState,
-    moving::{EVENTS_HELD, KEYS_RESOLVED_ANEW, Notes, ReadNotes, RoomStep},
+    moving::{EVENTS_HELD, KEYS_RESOLVED_ANEW, MemberChanges, Notes, ReadNotes, RoomStep},
     purging::PurgeRoom,
 };
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, UserId};
@@ -31,6 +31,8 @@ const MEMBERS: &str = "SELECT c.user_id, c.event_id, c.membership, m.forgotten,
             THEN (SELECT json FROM event_json j WHERE j.event_id = c.event_id) END
     FROM local_current_membership c LEFT JOIN room_memberships m ON m.event_id = c.event_id
     WHERE c.room_id = $1 ORDER BY c.user_id";
+const MEMBER_CHANGES: &str = "SELECT stream_id, state_key FROM current_state_delta_stream
+    WHERE room_id = $1 AND type = 'm.room.member' ORDER BY room_id DESC, stream_id DESC LIMIT $2";
 
 pub struct Cut {
     /// Synapse keeps none for a room that it is not in.
@@ -38,6 +40,7 @@ pub struct Cut {
     tips: Vec<OwnedEventId>,
     /// Local users with their event, their membership, whether they forgot the room, and an invite's text.
     members: Vec<(OwnedUserId, OwnedEventId, String, bool, Option<Value>)>,
+    member_changes: Option<MemberChanges>,
     events: i64,
 }
 
@@ -45,8 +48,15 @@ impl Cut {
     pub async fn read(pass: &Pass, room: &Room) -> Result<Self> {
         let (database, id) = (&pass.database, &[Parameter::text(&room.id)]);
         let ids = |rows: Vec<(OwnedEventId,)>| rows.into_iter().map(|(id,)| id).collect();
+        let state: Vec<_> = ids(database.rows(STATE, id).await?);
+        let newest = [id[0].clone(), Parameter::Number(MemberChanges::MOST_KEPT as i64)];
+        let member_changes = match state.len() > MemberChanges::SMALL_ROOM {
+            true => Some(MemberChanges(database.rows(MEMBER_CHANGES, &newest).await?)),
+            false => None,
+        };
         let cut = Self {
-            state: ids(database.rows(STATE, id).await?),
+            state,
+            member_changes,
             tips: ids(database.rows(TIPS, id).await?),
             members: database.rows(MEMBERS, id).await?,
             events: database.number("SELECT count(*) FROM events WHERE room_id = $1", id).await?,
@@ -65,6 +75,7 @@ impl Cut {
     ) -> Vec<(RoomStep, NewNotes)> {
         let mut steps =
             Vec::from_iter((!self.state.is_empty()).then(|| RoomStep::Show(self.state.clone())));
+        steps.extend(self.member_changes.clone().map(RoomStep::MemberChanges));
         let watchers =
             self.members.iter().filter(|it| it.2 == "join" && common.watchers.contains(&it.0));
         let watchers = watchers.map(|it| it.0.clone()).collect();

@@ -17,6 +17,7 @@ mod joined;
 mod json;
 mod list;
 mod merged;
+mod moved;
 mod room;
 mod settings;
 mod sieve;

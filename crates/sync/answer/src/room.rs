@@ -14,7 +14,7 @@ use ruma::RoomId;
 
 use crate::{
     Few, Filter, Joined, Merged, Question, RoomSource, Selection, SettingsChange, Shown, Since,
-    Step, Summary, Timeline, ahead::reading_ahead, bundles, list::Item, start::state_at_start,
+    Step, Summary, Timeline, ahead::reading_ahead, bundles, list::Item, moved::state_after_move, start::state_at_start,
 };
 
 #[derive(Debug)]
@@ -247,6 +247,11 @@ impl Stay {
         let was_shown_out = since.is_some_and(|since| viewer.upto(since).was_ever_removed());
         timeline.limited |= is_reset || returns || (continues.is_none() && was_shown_out);
 
+        if let Some(ordering) = question.synapse_ordering
+            && let Some(state) = Box::pin(state_after_move(question, room, ordering, at)).await?
+        {
+            return Ok(Self { timeline, state, at: Some(at), continues, is_whole: true });
+        }
         // Clients merge full state into what they hold, so one that holds anything from an
         // earlier stay also needs every deletion and every changed member since that began.
         let may_hold_stale = viewer.first_join().filter(|_| returns || is_reset);

@@ -12,6 +12,7 @@ use halyard_model::{
 };
 use halyard_protocol::{
     At,
+    moving::MemberChanges,
     relations::{Bundle, ReadBundles},
 };
 use ruma::{EventId, OwnedEventId, OwnedUserId, RoomId};
@@ -122,6 +123,9 @@ pub trait RoomSource: Sync {
         at: Position,
         users: &[&str],
     ) -> impl Future<Output = Result<Few<Arc<Shown>>>> + Send;
+
+    /// Those at Synapse, if the room was large when it moved in.
+    fn member_changes(&self) -> impl Future<Output = Result<Arc<Option<At<MemberChanges>>>>> + Send;
 
     /// Everyone joined or invited.
     fn present(&self, at: Position) -> impl Future<Output = Result<Arc<UserList>>> + Send;

@@ -37,13 +37,18 @@ pub struct SyncToken {
 
 impl SyncToken {
     /// Stands for a token of the Synapse that had our name. No log has had its era, so it gets a reset.
-    pub fn of_synapse() -> Self {
+    /// It acknowledges no to-device message, so that field is free to hold its [`synapse_ordering`].
+    pub fn of_synapse(ordering: i64) -> Self {
         let (era, device, typing) = (SYNAPSE, DeviceTag(0), ShownTyping::default());
-        Self { era, position: Position(0), to_device: 0, device, typing }
+        Self { era, position: Position(0), to_device: ordering.cast_unsigned(), device, typing }
     }
 
     pub fn is_of_synapse(&self) -> bool {
         self.era == SYNAPSE
+    }
+
+    pub fn synapse_ordering(&self) -> Option<i64> {
+        self.is_of_synapse().then_some(self.to_device.cast_signed())
     }
 }
 
@@ -134,8 +139,8 @@ impl Tokens {
 
     pub fn parse_sync(&self, text: &str) -> Result<SyncToken> {
         let ([era, position, to_device, device], typing) = match self.parse(SYNC, text) {
-            Err(_) if synapse_ordering(text).is_some() => return Ok(SyncToken::of_synapse()),
-            parsed => parsed?,
+            Err(error) => return synapse_ordering(text).map(SyncToken::of_synapse).ok_or(error),
+            Ok(parsed) => parsed,
         };
         let (era, position, device) = (Era(era), Position(position), DeviceTag(device));
         Ok(SyncToken { era, position, to_device, device, typing })

@@ -33,6 +33,8 @@ pub struct Question<'a> {
     /// As the transactions of its own events name it.
     pub device: &'a DeviceId,
     pub since: Since,
+    /// How far the device had come, if its token is Synapse's.
+    pub synapse_ordering: Option<i64>,
     pub upto: Position,
     pub full_state: bool,
     /// How many rooms are looked at.

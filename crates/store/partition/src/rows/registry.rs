@@ -87,6 +87,7 @@ pub enum TableNo {
     // store/rooms
     RoomHeads = 64,
     MovedOrderings = 612,
+    MovedMemberChanges = 740,
     WaitingState = 511,
     GraphNodes = 65,
     EventNumbers = 66,

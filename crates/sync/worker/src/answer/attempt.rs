@@ -38,6 +38,7 @@ pub enum Outcome {
 /// What an attempt takes from the account under its lock.
 pub struct Own {
     pub since: Since,
+    synapse_ordering: Option<i64>,
     pub typing: ShownTyping,
     pub device: Arc<OwnedDeviceId>,
     pub tag: DeviceTag,
@@ -70,6 +71,7 @@ impl Own {
             user: &user.id,
             device,
             since: self.since,
+            synapse_ordering: self.synapse_ordering,
             upto: frontier.position,
             full_state: false,
             wants_state_at_start: false,
@@ -296,6 +298,7 @@ impl<B: Backend> Poll<'_, B> {
         }
         Ok(Own {
             since,
+            synapse_ordering: token.and_then(SyncToken::synapse_ordering),
             typing: token.map(|token| token.typing.clone()).unwrap_or_default(),
             device: device.id.clone(),
             tag: device.tag,

@@ -19,6 +19,7 @@ use halyard_protocol::{
         CountUnread, HEROES_KEPT, ReadActivity, ReadChanges, ReadEvent, ReadHeroes, ReadPresent,
         ReadReceipts, ReadState, ReadTimeline, RoomOf,
     },
+    moving::{MemberChanges, ReadMemberChanges},
     relations::{Bundle, ReadBundles},
 };
 use ruma::{EventId, OwnedEventId, OwnedRoomId, OwnedUserId, RoomId};
@@ -459,6 +460,15 @@ impl<B: Backend> RoomSource for View<'_, B> {
             members.extend(read.iter().cloned());
         }
         Ok(members)
+    }
+
+    async fn member_changes(&self) -> Result<Arc<Option<At<MemberChanges>>>> {
+        let read = || async move {
+            let changes = self.read(ReadMemberChanges { room: self.room() }).await?;
+            let count = changes.as_ref().map_or(0, |it| it.value.0.len());
+            Ok((Arc::new(changes), count * SMALL_ITEM))
+        };
+        self.remembered(Fact::MemberChanges, read).await
     }
 
     async fn present(&self, at: Position) -> Result<Arc<UserList>> {

@@ -88,6 +88,7 @@ pub enum Fact {
     Members(Position, Vec<Box<str>>),
     /// No fact, but where reads of members meet.
     Gathering(Position),
+    MemberChanges,
     Present(Position),
     /// The places of a list's users who are present. The list is named by its identity.
     Among(Position, u64),
