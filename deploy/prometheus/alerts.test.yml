@@ -32,3 +32,20 @@ tests:
           - exp_labels: { severity: critical }
             exp_annotations:
               summary: No node can follow the log, so nothing is written or synced. A majority of the log's nodes must be up.
+
+  - name: a bridge is down until any worker has reached it
+    interval: 1m
+    input_series:
+      - { series: 'halyard_bridge_transactions_total{instance="a", bridge="irc", outcome="sent"}', values: 9x40 }
+      - { series: 'halyard_bridge_transactions_total{instance="a", bridge="irc", outcome="failed"}', values: 0+1x8 8x31 }
+      - { series: 'halyard_bridge_transactions_total{instance="b", bridge="irc", outcome="failed"}', values: _x9 1+1x30 }
+      - { series: 'halyard_bridge_transactions_total{instance="b", bridge="irc", outcome="sent"}', values: _x25 1+1x14 }
+    alert_rule_test:
+      - { eval_time: 5m, alertname: HalyardBridgeDown }
+      - eval_time: 15m
+        alertname: HalyardBridgeDown
+        exp_alerts:
+          - exp_labels: { bridge: irc, severity: warning }
+            exp_annotations:
+              summary: The bridge irc takes nothing, and its queue grows. Start it, or run `halyard admin bridges remove`.
+      - { eval_time: 30m, alertname: HalyardBridgeDown }

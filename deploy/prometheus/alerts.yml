@@ -181,3 +181,12 @@ groups:
         labels: { severity: info }
         annotations:
           summary: "{{ $labels.instance }} set aside what another homeserver would not take."
+
+      - alert: HalyardBridgeDown
+        expr: >
+          sum by (bridge) (increase(halyard_bridge_transactions_total{outcome="failed"}[5m])) > 0
+          unless sum by (bridge) (increase(halyard_bridge_transactions_total{outcome="sent"}[5m])) > 0
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: "The bridge {{ $labels.bridge }} takes nothing, and its queue grows. Start it, or run `halyard admin bridges remove`."

@@ -54,6 +54,9 @@ fn the_manual_and_the_help_texts_list_exactly_the_metrics_that_the_code_emits() 
 async fn a_live_scrape_has_every_metric_that_the_dashboard_and_the_alerts_name() -> Result<()> {
     let stage = Stage::new(&[]).await?;
     stage.ann.syncer(Dialect::StateAfter, false).sync().await?;
+    let all_rooms =
+        serde_json::json!({ "namespaces": { "rooms": [{ "regex": "!", "exclusive": false }] } });
+    let _bridge = halyard_sim::Bridge::add(&stage.server, "irc", all_rooms).await?;
     stage.close_room().await?;
     let wanted = &names(DASHBOARD) | &names(ALERTS);
     // Some gauges are sampled every few seconds.
