@@ -99,7 +99,7 @@ pub async fn import(
 
 impl Pass {
     async fn open(settings: Settings, target: Target, is_last: bool) -> Result<Arc<Self>> {
-        let report = Arc::new(Report::default());
+        let report = Arc::new(Report::new(settings.features.clone()));
         let database = Database::new(settings.database.clone(), report.clone());
         schema::require_known(&database).await?;
         Ok(Arc::new(Self { settings, database, target, report, is_last }))

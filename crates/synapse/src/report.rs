@@ -5,13 +5,13 @@ use std::{collections::BTreeMap, fmt};
 use itertools::Itertools;
 use parking_lot::Mutex;
 
-#[derive(Default)]
 pub struct Report(Mutex<Lists>);
 
 #[derive(Default)]
 struct Lists {
     brought: BTreeMap<&'static str, usize>,
     left_behind: BTreeMap<&'static str, usize>,
+    settings: Vec<&'static str>,
     changed: Vec<String>,
     damage: Vec<String>,
     /// How many of each kind have been gone through, and of how many.
@@ -20,6 +20,10 @@ struct Lists {
 }
 
 impl Report {
+    pub(crate) fn new(settings: Vec<&'static str>) -> Self {
+        Self(Mutex::new(Lists { settings, ..Lists::default() }))
+    }
+
     pub fn has_damage(&self) -> bool {
         !self.0.lock().damage.is_empty()
     }
@@ -74,6 +78,7 @@ impl fmt::Display for Report {
             let lines = counts.iter().filter(|(_, count)| **count > 0);
             section(out, heading, lines.map(|(what, count)| format!("{count:>10} {what}")))?;
         }
+        section(out, "Settings that are not carried over", lists.settings.iter())?;
         section(out, "Changed", lists.changed.iter().sorted())?;
         section(out, "Damaged", lists.damage.iter().sorted().dedup())?;
         if lists.compared > 0 {

@@ -16,6 +16,25 @@ use serde_norway::Value;
 
 use crate::database::{Address, postgres};
 
+/// Users would miss what these turn on, so the report names each that is set.
+const FEATURES: [&str; 15] = [
+    "app_service_config_files",
+    "auto_join_rooms",
+    "cas_config",
+    "federation_domain_whitelist",
+    "jwt_config",
+    "matrix_rtc",
+    "modules",
+    "oidc_config",
+    "oidc_providers",
+    "password_providers",
+    "retention",
+    "saml2_config",
+    "server_notices",
+    "turn_uris",
+    "url_preview_enabled",
+];
+
 pub struct Settings {
     pub server_name: OwnedServerName,
     pub(crate) database: Address,
@@ -25,6 +44,7 @@ pub struct Settings {
     /// What it appends to a password. `None` if it checks none against its own hashes.
     pub(crate) pepper: Option<String>,
     pub(crate) accounts_expire: bool,
+    pub(crate) features: Vec<&'static str>,
 }
 
 impl Settings {
@@ -90,8 +110,21 @@ impl Settings {
             keys: current.chain(old).try_collect()?,
             pepper: has_passwords.then(|| text(&passwords["pepper"]).unwrap_or_default()),
             accounts_expire: switch(&all["account_validity"]["enabled"]) == Some(true),
+            features: FEATURES.into_iter().filter(|name| is_on(name, &all[name])).collect(),
             server_name,
         })
+    }
+}
+
+fn is_on(name: &str, value: &Value) -> bool {
+    match value {
+        // An empty one allows no server.
+        Value::Sequence(list) => !list.is_empty() || name == "federation_domain_whitelist",
+        // Old sample files have these sections with nothing set in them.
+        Value::Mapping(all) => {
+            switch(&value["enabled"]).unwrap_or_else(|| all.values().any(|it| is_on("", it)))
+        }
+        _ => switch(value).unwrap_or(!value.is_null()),
     }
 }
 
@@ -180,6 +213,17 @@ mod tests {
                 pepper
             );
         }
+    }
+
+    #[test]
+    fn the_features_that_are_on_are_named() {
+        let yaml = "turn_uris: ['turn:a.test']\nmodules: []\nfederation_domain_whitelist: []\n\
+            saml2_config: {sp_config: , user_mapping_provider: {config: }}\nurl_preview_enabled: no\n\
+            retention: {enabled: false, default_policy: {max_lifetime: 1y}}\ncas_config: {server_url: a}";
+        assert_eq!(
+            with(yaml).unwrap().features,
+            ["cas_config", "federation_domain_whitelist", "turn_uris"]
+        );
     }
 
     #[test]
