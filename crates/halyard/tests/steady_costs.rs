@@ -7,11 +7,22 @@ use std::{
     collections::BTreeMap,
     net::SocketAddr,
     process::{Command, Stdio},
+    sync::Arc,
+    time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
-use halyard_sim::{Launch, Launched, Remotes, Topology, own_loopback};
-use tokio::io::{AsyncBufReadExt, BufReader};
+use axum::{
+    body::Bytes,
+    http::{Response, header::AUTHORIZATION, request::Parts},
+};
+use halyard_sim::{Bridge, Launch, Launched, Remotes, Topology, own_loopback};
+use serde_json::{Value, json};
+use tokio::{
+    io::{AsyncBufReadExt, BufReader},
+    net::TcpListener,
+    sync::Mutex,
+};
 use toml_edit::{DocumentMut, value};
 
 const HALYARD: &str = env!("CARGO_BIN_EXE_halyard");
@@ -109,11 +120,11 @@ fn metrics_url(server: &Launched) -> Result<String> {
 }
 
 /// The totals at each line of progress that the simulator prints.
-async fn play(workload: &str, server: &Launched) -> Result<Vec<Counts>> {
+async fn play(workload: &str, server: &Launched, url: &str) -> Result<Vec<Counts>> {
     let (file, metrics) = (tempfile::NamedTempFile::new()?, metrics_url(server)?);
     std::fs::write(&file, workload)?;
     let mut simulator = tokio::process::Command::new(HALYARD)
-        .args(["sim", "run", "--scale", SCALE, "--url", &server.homeserver.urls()[0]])
+        .args(["sim", "run", "--scale", SCALE, "--url", url])
         .arg(file.path())
         .stderr(Stdio::piped())
         .kill_on_drop(true)
@@ -138,7 +149,8 @@ async fn three_minutes_of_tern_cost_the_stores_little_and_no_more_at_the_end() -
     // Another build's path, to compare with it.
     let executable = std::env::var("HALYARD_UNDER_TEST").unwrap_or(HALYARD.into());
     let launch = Launch { flags, ..Launch::new(executable, Topology::Serve) };
-    let totals = play(&workload, &launch.start(&Remotes::default()).await?).await?;
+    let server = launch.start(&Remotes::default()).await?;
+    let totals = play(&workload, &server, &server.homeserver.urls()[0]).await?;
 
     ensure!(totals.len() > MINUTES, "the simulator printed too little progress");
     let at = |minute: usize| &totals[minute * (totals.len() - 1) / MINUTES];
@@ -168,5 +180,97 @@ async fn three_minutes_of_tern_cost_the_stores_little_and_no_more_at_the_end() -
         assert!(costs.iter().all(|cost| *cost <= most), "the {what} pass {most}");
     }
     assert!(rows[0] > 0.0 && !at(MINUTES).reads.is_empty(), "a metric is missing");
+    Ok(())
+}
+
+/// A proxy that gives each new session tokens which expire, and refreshes them twice a minute.
+struct Refresher {
+    url: String,
+    client: reqwest::Client,
+    /// The newest tokens and their time, by the first one's header.
+    sessions: Mutex<BTreeMap<Vec<u8>, Arc<Session>>>,
+}
+
+type Session = Mutex<(Value, Instant)>;
+
+impl Refresher {
+    async fn pass_on(
+        &self,
+        mut head: Parts,
+        mut body: Bytes,
+    ) -> Result<Response<axum::body::Body>> {
+        let bearer = |tokens: &Value| Some(format!("Bearer {}", tokens["access_token"].as_str()?));
+        let logs_in = ["/register", "/login"].iter().any(|end| head.uri.path().ends_with(end));
+        if logs_in {
+            body = [br#"{"refresh_token":true,"#, &body[1..]].concat().into();
+        }
+        let given = head.headers.get(AUTHORIZATION).map_or(&[][..], |it| it.as_bytes());
+        let session = self.sessions.lock().await.get(given).cloned();
+        if let Some(session) = session {
+            let (tokens, since) = &mut *session.lock().await;
+            if since.elapsed() > Duration::from_secs(30) {
+                let refresh = self.client.post(format!("{}/_matrix/client/v3/refresh", self.url));
+                let answer = refresh.body(tokens.to_string()).send().await?.error_for_status()?;
+                (*tokens, *since) =
+                    (serde_json::from_slice(&answer.bytes().await?)?, Instant::now());
+            }
+            head.headers.insert(AUTHORIZATION, bearer(tokens).context("no token")?.try_into()?);
+        }
+        let request = self.client.request(head.method, format!("{}{}", self.url, head.uri));
+        let answer = request.headers(head.headers).body(body).send().await?;
+        let mut response = Response::new(());
+        (*response.status_mut(), *response.headers_mut()) =
+            (answer.status(), answer.headers().clone());
+        let body = answer.bytes().await?;
+        if logs_in
+            && let tokens = serde_json::from_slice(&body)?
+            && let Some(first) = bearer(&tokens)
+        {
+            self.sessions
+                .lock()
+                .await
+                .insert(first.into(), Arc::new(Mutex::new((tokens, Instant::now()))));
+        }
+        Ok(response.map(|()| body.into()))
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "it plays for six minutes"]
+async fn expiring_tokens_and_a_bridge_add_only_the_reads_of_its_courier() -> Result<()> {
+    const COURIER: [&str; 3] =
+        ["Query.ReadBridgeQueue", "Query.FindQueuedUpTo", "Query.ReadFollowed"];
+    let mut costs = Vec::new();
+    for has_both in [true, false] {
+        let (workload, flags) = peak()?;
+        let launch = Launch { flags, ..Launch::new(HALYARD, Topology::Serve) };
+        let server = launch.start(&Remotes::default()).await?;
+        let (mut url, mut bridge) = (server.homeserver.urls()[0].to_string(), None);
+        if has_both {
+            let rooms = json!({ "rooms": [{ "regex": "!", "exclusive": false }] });
+            let settings = json!({ "namespaces": rooms, "receive_ephemeral": true });
+            bridge = Some(Bridge::add(&server, "irc", settings).await?);
+            let client = reqwest::Client::builder().no_proxy().build()?;
+            let refresher = Arc::new(Refresher { url, client, sessions: Mutex::default() });
+            let pass_on = async move |head, body| refresher.pass_on(head, body).await.unwrap();
+            let listener = TcpListener::bind("127.0.0.1:0").await?;
+            url = format!("http://{}", listener.local_addr()?);
+            tokio::spawn(
+                axum::serve(listener, axum::Router::new().fallback(pass_on)).into_future(),
+            );
+        }
+        let totals = play(&workload, &server, &url).await?;
+        let warm = totals[totals.len() - 1].since(&totals[totals.len() / MINUTES]);
+        let [own, others] =
+            [true, false].map(|is| warm.reads_per_delivery(|name| COURIER.contains(&name) == is));
+        eprintln!(
+            "{warm:#?}\nFor each delivery: {own:.4} reads by a courier, and {others:.4} others"
+        );
+        assert_eq!(own > 0.0, bridge.is_some());
+        costs.push(
+            warm.reads_per_delivery(|name| !COURIER.contains(&name) && !INCIDENTAL.contains(&name)),
+        );
+    }
+    assert!(costs[0] <= costs[1] + CHANCE_READS_PER_DELIVERY, "{costs:.4?}");
     Ok(())
 }
