@@ -1,7 +1,10 @@
 """Every way to log in, in a real browser. Each request goes to another worker than the last."""
 
+import base64
 import json
+import os
 import re
+import signal
 import sqlite3
 import subprocess
 import uuid
@@ -10,9 +13,11 @@ from contextlib import ExitStack
 from pathlib import Path
 
 import pytest
+import urllib3
 
 from conftest import MATRIX_SDK
 from old_server import Synapse
+from rigs.launch import Node
 from rigs.synapse import Authority
 from servers import PASSWORD, Program, User, eventually
 from sign_on import DEVICE_GRANT, App, Site, fetch, parameters
@@ -46,10 +51,9 @@ def test_a_refresh_can_be_repeated_until_its_answer_has_been_used(site: Site) ->
     ann = site.register("ann")
     first = site.log_in(ann.id, refresh_token=True)
     assert first["expires_in_ms"] == 3_600_000 and "expires_in_ms" not in site.log_in(ann.id)
-    lost, second = refresh(site, first), refresh(site, first)
+    _lost, second = refresh(site, first), refresh(site, first)
     third = refresh(site, second)
     assert site.whoami(third)["device_id"] == first["device_id"]
-    assert [refresh(site, spent)["status"] for spent in (first, lost)] == [401, 401]
 
     path = f"/rooms/{ann.create_room(False)}/send/m.room.message/once"
     sent = [site.call("PUT", path, {"body": "hi"}, it["access_token"]) for it in (first, third)]
@@ -62,6 +66,44 @@ def test_a_refresh_can_be_repeated_until_its_answer_has_been_used(site: Site) ->
     site.call("POST", "/logout", {}, last["access_token"])
     for refusal in site.whoami(first), site.whoami(last), refresh(site, last):
         assert refusal["errcode"] == "M_UNKNOWN_TOKEN" and "soft_logout" not in refusal
+
+
+@pytest.mark.parametrize("spent", ["parent", "sibling"])
+def test_a_spent_refresh_token_ends_its_session_and_no_other(site: Site, spent: str) -> None:
+    ann = site.register("ann")
+    parent, other = (site.log_in(ann.id, refresh_token=True) for _ in "12")
+    sibling, newest = refresh(site, parent), refresh(site, refresh(site, parent))
+    assert refresh(site, {"parent": parent, "sibling": sibling}[spent])["status"] == 401
+    assert site.whoami(newest)["status"] == refresh(site, newest)["status"] == 401
+    assert site.whoami(other)["status"] == 200
+
+
+def test_a_request_that_a_paused_worker_held_ends_no_session(site: Site) -> None:
+    (app := App(site)).authorize()
+    site.sign_in(site.register("ann").id)
+    code, worker = parameters(site.press("Allow"))["code"], site.workers[0]
+    held = {"client_id": app.id, "redirect_uri": app.redirect, "code_verifier": app.verifier}
+
+    def post(to: Node, timeout_s: float | None = None, **fields: str) -> dict:
+        url, form = f"{to.for_clients.url}/_matrix/sign-on/token", urlencode(held | fields)
+        return urllib3.request("POST", url, body=form, timeout=timeout_s, retries=False).json()
+
+    def retried(**fields: str) -> dict:
+        with pytest.raises(urllib3.exceptions.ReadTimeoutError):
+            post(worker, 0.2, **fields)
+        return post(site.workers[1], **fields)
+
+    site.processes[0].send_signal(signal.SIGSTOP)
+    os.waitid(os.P_PID, site.processes[0].pid, os.WSTOPPED)
+    try:
+        tokens = retried(grant_type="authorization_code", code=code)
+        for _ in range(2):
+            tokens = retried(grant_type="refresh_token", refresh_token=tokens["refresh_token"])
+    finally:
+        site.processes[0].send_signal(signal.SIGCONT)
+    again = lambda: post(worker, grant_type="refresh_token", refresh_token=tokens["refresh_token"])
+    for _ in range(10):
+        eventually("the session lasts", lambda: "access_token" in again())
 
 
 def test_a_refresh_leaves_messages_as_cheap_as_they_were(site: Site) -> None:
@@ -112,14 +154,31 @@ def test_a_code_works_once_and_only_on_its_terms(site: Site) -> None:
     )
     tokens = app.redeem(code)
     assert site.whoami(tokens)["device_id"] == app.device
+    assert app.redeem(code, code_verifier="x" * 43)["error"] == "invalid_grant"
+    assert site.whoami(tokens)["status"] == 200, "whoever has only seen the code ends nothing"
     assert app.redeem(code)["error"] == "invalid_grant"
+    assert site.whoami(tokens)["status"] == 401
 
+    app.authorize()
+    site.sign_in(ann.id)
+    tokens = app.finish()
+    assert app.redeem(code)["error"] == "invalid_grant" and site.whoami(tokens)["status"] == 200
     again = {"grant_type": "refresh_token", "refresh_token": tokens["refresh_token"]}
     assert App(site).post("token", **again)["error"] == "invalid_grant"
     for _ in range(2):
         assert app.post("revocation", token=tokens["refresh_token"])["status"] == 200
     assert site.whoami(tokens)["status"] == 401
     assert app.post("token", **again)["error"] == app.redeem(code)["error"] == "invalid_grant"
+
+
+def test_a_client_of_the_draft_api_gets_the_id_token_that_it_insists_on(site: Site) -> None:
+    app, ann = App(site), site.register("ann")
+    scope = "openid " + app.scope.replace("matrix:client", "matrix:org.matrix.msc2967.client")
+    app.authorize(scope=scope, nonce="once")
+    site.sign_in(ann.id)
+    claims = json.loads(base64.urlsafe_b64decode(app.finish()["id_token"].split(".")[1] + "=="))
+    ours = {"iss": site.metadata["issuer"], "aud": app.id, "sub": ann.id, "nonce": "once"}
+    assert ours.items() <= claims.items() and claims["exp"] > claims["iat"]
 
 
 def test_a_flow_goes_on_only_in_the_browser_that_began_it(site: Site) -> None:
@@ -211,6 +270,9 @@ def test_the_directory_checks_the_passwords_of_its_own_people(site: Site) -> Non
     assert site.whoami(tokens)["status"] == 401
     own = {"new_password": PASSWORD, **auth}
     assert site.attempt("POST", "/v3/account/password", own, lea.token)["status"] == 403
+    for user, has_own in (lea, False), (site.register("ann"), True):
+        offered = user.call("GET", "/capabilities")["capabilities"]["m.change_password"]
+        assert offered == {"enabled": has_own}
 
     legacy_login(site, "6:twin")
     assert "not linked" in site.log_in("twin", "twin in ldap")["error"]

@@ -187,7 +187,9 @@ class Room:
         out.add("event_json", **here, json=text, internal_metadata="{}", format_version=3)
         if key is not None:
             self.state[kind, key] = event
-            out.add("current_state_delta_stream", **here, stream_id=number, type=kind, state_key=key)
+            out.add(
+                "current_state_delta_stream", **here, stream_id=number, type=kind, state_key=key
+            )
             is_whole = self.changes % LONGEST_CHAIN == 0
             out.add("state_groups", **here, id=number)
             if not is_whole:

@@ -5,7 +5,7 @@ use halyard_http::Services;
 use halyard_model::{Result, now_ms};
 use halyard_protocol::{
     accounts::CheckedPassword,
-    sign_on::{CheckProof, LeaveDecision, ReadDecision},
+    sign_on::{CheckProof, LeaveDecision, ReadDecision, Revoke, SessionOf},
 };
 use ruma::{OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
@@ -42,6 +42,11 @@ impl Ticket {
 
     pub(crate) fn has_expired(&self) -> bool {
         self.expires_ts <= now_ms()
+    }
+
+    pub fn revocation(&self) -> Revoke {
+        let session = SessionOf::Ticket { id: self.id, expires_ts: self.expires_ts };
+        Revoke { user: self.proof.user.clone(), session }
     }
 
     /// For `m.login.token`.

@@ -4,11 +4,13 @@
 //! a new [`Envelope`], and its [`Lineage`], by which the store tells whether it is spent.
 
 use halyard_http::{
-    ApiResult, Ctx, Open, Routes, Services,
+    ApiResult, Connection, Ctx, Extract, Incoming, Open, Routes, Services,
     sign_on::{Envelope, parse_token},
 };
 use halyard_model::{AccessToken, Result, now_ms};
-use halyard_protocol::sign_on::{Lineage, Refresh, RefreshForeign, Revoke};
+use halyard_protocol::sign_on::{
+    Lineage, Refresh, RefreshForeign, Revoke, SessionOf, spent_refresh_token,
+};
 use ruma::{DeviceId, OwnedDeviceId, UserId, api::client::session::refresh_token};
 use serde::{Deserialize, Serialize};
 use std::time::Duration;
@@ -79,30 +81,66 @@ impl RefreshToken {
     }
 }
 
+struct Request(Option<Connection>, Open<refresh_token::v3::Request>);
+
+impl Extract for Request {
+    type Request = refresh_token::v3::Request;
+    const BODY_LIMIT: usize = Open::<Self::Request>::BODY_LIMIT;
+    const IS_ORDERED: bool = Open::<Self::Request>::IS_ORDERED;
+
+    async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {
+        let connection = incoming.request.extensions().get().copied();
+        Ok(Self(connection, Open::extract(services, incoming).await?))
+    }
+}
+
 async fn refresh_legacy(
     ctx: Ctx,
-    Open { address, body }: Open<refresh_token::v3::Request>,
+    Request(connection, Open { address, body }): Request,
 ) -> ApiResult<refresh_token::v3::Response> {
     let tokens = if body.refresh_token.starts_with("syr_") {
         ctx.write_limiter.check_address(address)?;
         refresh_foreign(&ctx, &body.refresh_token).await?
     } else {
-        refresh(&ctx, &body.refresh_token, None).await?
+        refresh(&ctx, &body.refresh_token, None, connection).await?
     };
     let mut response = refresh_token::v3::Response::new(tokens.access);
     (response.refresh_token, response.expires_in_ms) = (tokens.refresh, tokens.expires_in);
     Ok(response)
 }
 
-pub async fn refresh(services: &Services, text: &str, client: ClientTag) -> Result<Tokens> {
+pub async fn refresh(
+    services: &Services,
+    text: &str,
+    client: ClientTag,
+    connection: Option<Connection>,
+) -> Result<Tokens> {
     let given = RefreshToken::open(services, text).filter(|given| given.client == client);
     let given = given.ok_or_else(AccessToken::unknown)?;
     let AccessToken { user, hash: token_hash, .. } = AccessToken::parse(&given.token)?;
     let (device, lineage) = (given.device.clone(), given.lineage);
     // By session, so that an ended one's token cannot use up its user's allowance.
     services.write_limiter.check(&blake3::Hash::from(token_hash).to_hex())?;
-    services.cluster.write(Refresh { user: user.clone(), device, token_hash, lineage }).await?;
-    Ok(given.next(services, &user))
+    let noted =
+        services.cluster.write(Refresh { user: user.clone(), device, token_hash, lineage }).await;
+    if noted == Err(spent_refresh_token()) {
+        let revoke = Revoke { user: user.clone(), session: SessionOf::Token { hash: token_hash } };
+        end_replayed(services, revoke, connection).await?;
+    }
+    noted.map(|()| given.next(services, &user))
+}
+
+/// Ends a session whose spent code or refresh token has come again, since two parties hold it.
+/// A request whose client has gone shows no such thing: a paused worker may have held it past its retry.
+pub async fn end_replayed(
+    services: &Services,
+    revoke: Revoke,
+    connection: Option<Connection>,
+) -> Result<()> {
+    if connection.is_some_and(Connection::has_ended) {
+        return Ok(());
+    }
+    services.cluster.write(revoke).await
 }
 
 /// The new session's token follows from Synapse's refresh token, so that a late repeat of the
@@ -122,5 +160,8 @@ async fn refresh_foreign(services: &Services, text: &str) -> Result<Tokens> {
 pub async fn revoke(services: &Services, text: &str) -> Result<()> {
     let own = RefreshToken::open(services, text).map(|given| given.token);
     let Ok(token) = parse_token(own.as_deref().unwrap_or(text)) else { return Ok(()) };
-    services.cluster.write(Revoke { user: token.user, token_hash: token.hash }).await
+    services
+        .cluster
+        .write(Revoke { user: token.user, session: SessionOf::Token { hash: token.hash } })
+        .await
 }

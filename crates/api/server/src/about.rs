@@ -2,7 +2,10 @@
 
 use axum::{Router, routing::get};
 use halyard_http::{ApiResult, Client, Ctx, JsonReply, Open, Routes};
-use halyard_protocol::delayed::{MAX_DELAY_MS, MAX_SCHEDULED};
+use halyard_protocol::{
+    accounts::ReadCredentials,
+    delayed::{MAX_DELAY_MS, MAX_SCHEDULED},
+};
 use http::StatusCode;
 use ruma::api::client::discovery::{get_capabilities, get_supported_versions};
 use serde_json::{Map, Value, json};
@@ -43,9 +46,11 @@ async fn versions(_: Ctx, _: Open<get_supported_versions::Request>) -> ApiResult
 }
 
 async fn capabilities(
-    _: Ctx,
-    _: Client<get_capabilities::v3::Request>,
+    ctx: Ctx,
+    Client { user, .. }: Client<get_capabilities::v3::Request>,
 ) -> ApiResult<JsonReply<Value>> {
+    let credentials = ctx.read(ReadCredentials { user }).await?;
+    let has_password = credentials.is_some_and(|it| it.password_hash.is_some());
     let available: Map<_, _> = halyard_identity::ROOM_VERSIONS
         .iter()
         .map(|version| (version.to_string(), "stable".into()))
@@ -53,7 +58,7 @@ async fn capabilities(
     Ok(JsonReply(json!({ "capabilities": {
         "m.room_versions": { "default": halyard_room_api::DEFAULT_VERSION, "available": available },
         "m.delayed_events": { "max_delay_ms": MAX_DELAY_MS, "max_scheduled": MAX_SCHEDULED },
-        "m.change_password": { "enabled": true },
+        "m.change_password": { "enabled": has_password },
         "m.3pid_changes": { "enabled": false },
         "m.profile_fields": { "enabled": true, "allowed": ["displayname", "avatar_url"] },
     }})))

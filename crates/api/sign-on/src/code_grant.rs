@@ -3,9 +3,10 @@
 use axum::response::{IntoResponse, Redirect, Response};
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use halyard_account_api::proofs::Ticket;
-use halyard_model::Result;
+use halyard_model::{Result, now_ms};
 use maud::html;
 use serde::{Deserialize, Serialize};
+use serde_json::{Value, json};
 use sha2::{Digest, Sha256};
 use url::Url;
 
@@ -18,6 +19,7 @@ use crate::{
 };
 
 const LONGEST_STATE_BYTES: usize = 1024;
+const ID_TOKEN_LIFETIME_S: u64 = 3600;
 
 #[derive(Deserialize)]
 struct Request {
@@ -27,6 +29,7 @@ struct Request {
     response_mode: Option<String>,
     scope: String,
     state: Option<String>,
+    nonce: Option<String>,
     code_challenge: String,
     code_challenge_method: String,
     #[serde(default)]
@@ -50,6 +53,8 @@ struct Terms {
     redirect: String,
     challenge: [u8; 32],
     scope: Scope,
+    /// Only a client that wants an ID token sends one.
+    nonce: Option<String>,
 }
 
 /// A mistake is shown and not sent on, or anyone could have us redirect to their site.
@@ -63,8 +68,8 @@ pub async fn begin(visit: Visit) -> Result<Response> {
     if request.response_type != "code" || !["query", "fragment"].contains(&mode) {
         return Err(invalid("The response_type must be code, in the query or the fragment"));
     }
-    if request.state.as_ref().is_some_and(|state| state.len() > LONGEST_STATE_BYTES) {
-        return Err(invalid(format!("The state has at most {LONGEST_STATE_BYTES} bytes")));
+    if request.state.iter().chain(&request.nonce).any(|it| it.len() > LONGEST_STATE_BYTES) {
+        return Err(invalid(format!("A state or nonce has at most {LONGEST_STATE_BYTES} bytes")));
     }
     let challenge = URL_SAFE_NO_PAD.decode(&request.code_challenge).ok();
     let challenge = challenge.filter(|_| request.code_challenge_method == "S256");
@@ -74,6 +79,7 @@ pub async fn begin(visit: Visit) -> Result<Response> {
         redirect: request.redirect_uri,
         challenge: challenge.ok_or_else(|| invalid("The code_challenge must be made with S256"))?,
         scope: Scope::parse(&request.scope)?,
+        nonce: request.nonce,
     };
     let (Client { name, host, .. }, is_in_fragment) = (client, mode == "fragment");
     let authorization = Authorization { terms, name, host, state: request.state, is_in_fragment };
@@ -105,9 +111,11 @@ pub fn serve(known: Known, asked: &Authorization) -> Result<Response> {
     Ok(Redirect::to(url.as_str()).into_response())
 }
 
-pub fn redeem(visit: &Visit, client: &Client) -> Result<(Ticket, Scope)> {
+/// It may add an ID token to `answer`.
+pub fn redeem(visit: &Visit, client: &Client, answer: &mut Value) -> Result<(Ticket, Scope)> {
     #[derive(Deserialize)]
     struct Request {
+        client_id: String,
         code: String,
         redirect_uri: String,
         code_verifier: String,
@@ -123,6 +131,18 @@ pub fn redeem(visit: &Visit, client: &Client) -> Result<(Ticket, Scope)> {
     let verifier = request.code_verifier;
     if !(43..=128).contains(&verifier.len()) || Sha256::digest(verifier)[..] != terms.challenge {
         return bad("The code_verifier does not fit the code_challenge");
+    }
+    // We are no OpenID provider, and publish no keys. So it is unsigned, and good only for the
+    // client that has it straight from us.
+    if let Some(nonce) = terms.nonce {
+        let now = now_ms() / 1000;
+        let claims = json!({
+            "iss": visit.site.issuer(), "sub": ticket.proof.user, "aud": request.client_id,
+            "nonce": nonce, "iat": now, "exp": now + ID_TOKEN_LIFETIME_S,
+        });
+        let [head, claims] =
+            [json!({ "alg": "none" }), claims].map(|it| URL_SAFE_NO_PAD.encode(it.to_string()));
+        answer["id_token"] = format!("{head}.{claims}.").into();
     }
     Ok((ticket, terms.scope))
 }

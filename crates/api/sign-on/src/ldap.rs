@@ -18,7 +18,8 @@ use crate::settings::{self, is_loopback, read_secret};
 pub const PROVIDER_ID: &str = "ldap";
 const PATIENCE: Duration = Duration::from_secs(10);
 const CONNECTIONS_MAX: usize = 32;
-const INVALID_CREDENTIALS: u32 = 49;
+/// A wrong password, and how some directories refuse an entry that is locked or disabled.
+const REFUSALS: [u32; 3] = [49, 19, 53];
 
 pub struct Ldap {
     settings: settings::Ldap,
@@ -75,7 +76,7 @@ impl Ldap {
         let entry = halyard_budget::contain("directory", || SearchEntry::construct(entry))?;
         let bound = ldap.simple_bind(&entry.dn, password).await?;
         drop(ldap.unbind().await);
-        if bound.rc == INVALID_CREDENTIALS {
+        if REFUSALS.contains(&bound.rc) {
             return Ok(None);
         }
         bound.success()?;

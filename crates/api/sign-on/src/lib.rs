@@ -56,9 +56,11 @@ pub fn open(
     brief_seal: Seal,
     lasting_seal: &'static Seal,
 ) -> Result<(SignOn, Option<Site>)> {
-    let site = settings.needs_pages().then(|| {
+    let is_https = public_url.as_ref().is_some_and(|url| url.starts_with("https:"));
+    let has_oauth = settings.oauth.unwrap_or(is_https);
+    let site = (has_oauth || settings.needs_pages()).then(|| {
         let public_url = public_url.context("[sign_on] needs `public_url`")?;
-        let mut site = Site { public_url, has_oauth: settings.oauth, providers: Vec::new() };
+        let mut site = Site { public_url, has_oauth, providers: Vec::new() };
         for provider in &settings.providers {
             let callback = site.url(&format!("callback/{}", provider.id));
             site.providers.push(Provider::open(provider, callback)?);
@@ -79,6 +81,10 @@ pub fn open(
 }
 
 impl Site {
+    fn issuer(&self) -> String {
+        format!("{}/", self.public_url)
+    }
+
     fn url(&self, page: &str) -> String {
         format!("{}{PREFIX}/{page}", self.public_url)
     }

@@ -9,6 +9,7 @@ use halyard_account_api::{
     start_session,
 };
 use halyard_model::{Error, Result};
+use halyard_protocol::sign_on::spent_ticket;
 use ruma::OwnedDeviceId;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -54,7 +55,7 @@ impl Scope {
 
 pub async fn metadata(Visit { site, .. }: Visit) -> Result<Response> {
     answer(json!({
-        "issuer": format!("{}/", site.public_url),
+        "issuer": site.issuer(),
         "authorization_endpoint": site.url("authorize"),
         "device_authorization_endpoint": site.url("device"),
         "registration_endpoint": site.url("register"),
@@ -82,18 +83,35 @@ pub async fn token(visit: Visit) -> Result<Response> {
     }
     let request: Request = visit.form()?;
     let client = Client::open(&visit, &request.client_id, &request.grant_type)?;
+    let mut body = json!({ "token_type": "Bearer" });
     let granted = match request.grant_type.as_str() {
-        CODE_GRANT => Some(code_grant::redeem(&visit, &client)?),
+        CODE_GRANT => Some(code_grant::redeem(&visit, &client, &mut body)?),
         DEVICE_GRANT => Some(device_grant::redeem(&visit, &client).await?),
         _ => None,
     };
-    let mut body = json!({ "token_type": "Bearer" });
     let tokens = match granted {
         Some((ticket, Scope { prefix, device })) => {
             body["scope"] = format!("{prefix}api:* {prefix}device:{device}").into();
-            log_in(&visit, client, ticket, device).await
+            let revoke = ticket.revocation();
+            match log_in(&visit, client, ticket, device).await {
+                // A device's polls may overlap.
+                Err(error) if error == spent_ticket() && request.grant_type == CODE_GRANT => {
+                    refreshing::end_replayed(&visit.ctx, revoke, visit.connection())
+                        .await
+                        .and(Err(error))
+                }
+                tokens => tokens,
+            }
         }
-        None => refreshing::refresh(&visit.ctx, &request.refresh_token, Some(client.tag)).await,
+        None => {
+            refreshing::refresh(
+                &visit.ctx,
+                &request.refresh_token,
+                Some(client.tag),
+                visit.connection(),
+            )
+            .await
+        }
     };
     let tokens = tokens.map_err(|error| match error {
         // After a 4xx the client would delete its keys, although a lock can be taken back.

@@ -102,12 +102,19 @@ pub async fn callback(visit: Visit) -> Result<Response> {
     struct Request {
         state: String,
         code: Option<String>,
+        error: Option<String>,
     }
     let (id, request) = (visit.provider.as_deref().unwrap_or_default(), visit.query::<Request>()?);
     let provider = find(&visit, id)?;
     let Trip { flow, nonce, verifier } = visit.unseal(&format!("trip to {id}"), &request.state)?;
     flow.check_age()?;
     let settings::Provider { name: place, creates_accounts, .. } = &provider.settings;
+    if let Some(error) = request.error.filter(|it| it != "access_denied") {
+        tracing::warn!(
+            "{id:?} of [[sign_on.providers]] refused a login: {:.100}",
+            error.escape_debug().to_string()
+        );
+    }
     let code = request.code.ok_or_else(|| invalid(format!("{place} has not signed you in")))?;
     let (person, name) = provider.reporting(provider.identify(code, nonce, verifier)).await?;
     match external::recognise(&visit.ctx, &person).await? {
@@ -183,17 +190,29 @@ impl Provider {
         let tokens = exchange.request_async(&self.http).await;
         let tokens = tokens.context("the code, `client_id` or `client_secret_file` is refused")?;
         let id_token = tokens.id_token().context("it gave no ID token")?;
-        let claims =
-            id_token.claims(&client.id_token_verifier().set_allowed_algs(algorithms), &nonce)?;
+        // Some also name the client's project, or its sister clients.
+        let verifier = client.id_token_verifier().set_other_audience_verifier_fn(|_| true);
+        let claims = id_token.claims(&verifier.set_allowed_algs(algorithms), &nonce)?;
+        let is_ours = claims.authorized_party().is_none_or(|it| **it == self.settings.client_id);
+        ensure!(is_ours, "its ID token was issued to another `client_id`");
         let (mut name, mut display_name) =
             (claims.preferred_username().cloned(), claims.name().cloned());
         if (name.is_none() || display_name.is_none())
             && let Ok(request) =
                 client.user_info(tokens.access_token().clone(), Some(claims.subject().clone()))
         {
-            let more: CoreUserInfoClaims = request.request_async(&self.http).await?;
-            name = name.or(more.preferred_username().cloned());
-            display_name = display_name.or(more.name().cloned());
+            // The names are only wishes, so a login goes on without them.
+            match request.request_async(&self.http).await {
+                Ok::<CoreUserInfoClaims, _>(more) => {
+                    name = name.or(more.preferred_username().cloned());
+                    display_name = display_name.or(more.name().cloned());
+                }
+                Err(error) => tracing::warn!(
+                    "{:?} of [[sign_on.providers]] gave no names: {:#}",
+                    self.settings.id,
+                    anyhow::Error::new(error)
+                ),
+            }
         }
         let id = ExternalId::new(&self.settings.id, claims.subject());
         let display_name = display_name.and_then(|it| Some(it.get(None)?.to_string()));

@@ -13,9 +13,8 @@ use url::{Host, Url};
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(default, deny_unknown_fields)]
 pub struct Settings {
-    /// Off by default, since clients that find it stop using the legacy login, and those from before
-    /// it was in the spec then ask for ID tokens. See `journal/sign-on-without-state.md`.
-    pub oauth: bool,
+    /// Unless it is set, OAuth is served wherever it can be: at a `public_url` with HTTPS.
+    pub oauth: Option<bool>,
     pub token_lifetime_s: NonZeroU32,
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub providers: Vec<Provider>,
@@ -54,7 +53,7 @@ fn yes() -> bool {
 impl Default for Settings {
     fn default() -> Self {
         let token_lifetime_s = NonZeroU32::new(3600).expect("it is not zero");
-        Self { oauth: false, token_lifetime_s, providers: Vec::new(), ldap: None }
+        Self { oauth: None, token_lifetime_s, providers: Vec::new(), ldap: None }
     }
 }
 
@@ -75,7 +74,7 @@ impl Default for Ldap {
 
 impl Settings {
     pub(crate) fn needs_pages(&self) -> bool {
-        self.oauth || !self.providers.is_empty()
+        self.oauth == Some(true) || !self.providers.is_empty()
     }
 
     pub fn check(&self, has_public_url: bool) -> Result<()> {

@@ -10,7 +10,7 @@ use axum::{
     routing::{MethodFilter, MethodRouter, on},
 };
 use cookie::{Cookie, SameSite};
-use halyard_http::{ApiError, Ctx, client_address, read_body};
+use halyard_http::{ApiError, Connection, Ctx, client_address, read_body};
 use halyard_model::{Error, Result};
 use http::{
     HeaderMap,
@@ -45,6 +45,10 @@ pub struct Visit {
 }
 
 impl Visit {
+    pub fn connection(&self) -> Option<Connection> {
+        self.head.extensions.get().copied()
+    }
+
     pub fn query<T: DeserializeOwned>(&self) -> Result<T> {
         serde_urlencoded::from_str(self.head.uri.query().unwrap_or_default()).map_err(invalid)
     }

@@ -1,5 +1,6 @@
 //! What sign-on keeps in the stores. Nothing here is written for someone who has not logged in.
 
+use halyard_model::Error;
 use ruma::{OwnedDeviceId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
@@ -38,6 +39,10 @@ pub struct Refresh {
 }
 request!(Command Refresh by user -> ());
 
+pub fn spent_refresh_token() -> Error {
+    Error::refused(401, "M_UNKNOWN_TOKEN", "The refresh token has been replaced by a later one")
+}
+
 /// Gives a new session to the device that was moved in with this refresh token of Synapse's.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct RefreshForeign {
@@ -56,7 +61,7 @@ request!(Command RefreshForeign by user -> OwnedDeviceId {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Revoke {
     pub user: OwnedUserId,
-    pub token_hash: [u8; 32],
+    pub session: SessionOf,
 }
 request!(Command Revoke by user -> () {
     const AWAITS_JOBS: bool = true;
@@ -65,6 +70,12 @@ request!(Command Revoke by user -> () {
         true
     }
 });
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum SessionOf {
+    Token { hash: [u8; 32] },
+    Ticket { id: u128, expires_ts: u64 },
+}
 
 /// Refused unless a session could start now.
 #[derive(Clone, Serialize, Deserialize)]
@@ -83,6 +94,10 @@ pub struct RedeemTicket {
     pub start: StartSession,
 }
 request!(Command RedeemTicket by user -> ());
+
+pub fn spent_ticket() -> Error {
+    Error::forbidden("The code has been used before")
+}
 
 /// Who someone is at a provider or in the directory. Only a hash of that is kept.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

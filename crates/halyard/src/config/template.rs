@@ -129,7 +129,8 @@ trusted_proxies = {trusted_proxies}
 # What /.well-known gives as the server's address, if that is not https:// and its name.
 {public_url}
 
-# The OAuth API. Providers go under [[sign_on.providers]], and a directory under [sign_on.ldap].
+# The OAuth API is on if public_url is HTTPS.
+# Providers go under [[sign_on.providers]], and a directory under [sign_on.ldap].
 {sign_on}
 # The servers that carry calls' media.
 {calls}

@@ -6,7 +6,8 @@ use halyard_protocol::{
     accounts::{CreateAccount, Devices, Login},
     sign_on::{
         CheckProof, CreateAccountFor, ExternalId, LeaveDecision, Lineage, Link, ReadDecision,
-        ReadLink, RedeemTicket, Refresh, RefreshForeign, Revoke,
+        ReadLink, RedeemTicket, Refresh, RefreshForeign, Revoke, SessionOf, spent_refresh_token,
+        spent_ticket,
     },
 };
 use ruma::{DeviceId, OwnedDeviceId as Device, OwnedUserId as User, UserId};
@@ -22,8 +23,8 @@ const CLOCK_SLACK_MS: u64 = 24 * 3_600_000;
 const CLEARED_A_COMMIT: usize = 64;
 
 pub const REFRESHES: Table<(User, Device), Refreshes> = Table::new(TableNo::Refreshes);
-/// By the time at which they expire.
-const SPENT_TICKETS: Table<(User, u64, u128), ()> = Table::new(TableNo::SpentTickets);
+/// By the time at which they expire, each with the session that it started.
+const SPENT_TICKETS: Table<(User, u64, u128), [u8; 32]> = Table::new(TableNo::SpentTickets);
 const LINKS: Table<String, User> = Table::new(TableNo::ExternalIds).undoable();
 const MADE_FOR: Table<User, ExternalId> = Table::new(TableNo::AccountsMadeFor);
 /// Each with the time at which it expires.
@@ -41,11 +42,7 @@ pub fn register(builder: &mut Builder) {
     builder
         .command(refresh)
         .command(refresh_foreign)
-        .command(|txn, Revoke { user, token_hash }| {
-            let mut found = devices::all(txn, &user);
-            found.retain(|device| SESSIONS.get(txn, (&user, device)) == Some(token_hash));
-            devices::delete(txn, &user, Devices::These(found))
-        })
+        .command(revoke)
         .command(redeem)
         .command(create_account)
         .command(|txn, Link { id, user, replaces }| {
@@ -76,9 +73,12 @@ pub fn forget_refreshes(txn: &mut Txn, user: &UserId, device: &DeviceId) {
 
 fn refresh(txn: &mut Txn, Refresh { user, device, token_hash, lineage }: Refresh) -> Result<()> {
     let key = (&user, &device);
-    let is_spent = matches!(REFRESHES.get(txn, key), Some(Refreshes::LastUsed(used)) if !lineage.may_follow(used));
-    if is_spent || SESSIONS.get(txn, key) != Some(token_hash) {
+    if SESSIONS.get(txn, key) != Some(token_hash) {
         return Err(AccessToken::unknown());
+    }
+    if matches!(REFRESHES.get(txn, key), Some(Refreshes::LastUsed(used)) if !lineage.may_follow(used))
+    {
+        return Err(spent_refresh_token());
     }
     if LOCKED.contains(txn, &user) {
         return Err(Error::locked());
@@ -100,17 +100,27 @@ fn refresh_foreign(txn: &mut Txn, command: RefreshForeign) -> Result<Device> {
     Ok(device)
 }
 
+fn revoke(txn: &mut Txn, Revoke { user, session }: Revoke) -> Result<()> {
+    let hash = match session {
+        SessionOf::Token { hash } => Some(hash),
+        SessionOf::Ticket { id, expires_ts } => SPENT_TICKETS.get(txn, (&user, expires_ts, id)),
+    };
+    let mut found = devices::all(txn, &user);
+    found.retain(|device| hash.is_some() && SESSIONS.get(txn, (&user, device)) == hash);
+    devices::delete(txn, &user, Devices::These(found))
+}
+
 fn redeem(txn: &mut Txn, command: RedeemTicket) -> Result<()> {
     let RedeemTicket { user, ticket, expires_ts, start } = command;
     accounts::require_unchanged(txn, &user, Some(start.checked))?;
     if SPENT_TICKETS.contains(txn, (&user, expires_ts, ticket)) {
-        return Err(Error::forbidden("The code has been used before"));
+        return Err(spent_ticket());
     }
     let spent = SPENT_TICKETS.scan(txn, (&user,)).map(|row| row.key).take(CLEARED_A_COMMIT);
     for key in Vec::from_iter(spent.take_while(|key| key.1 + CLOCK_SLACK_MS < start.login.ts)) {
         SPENT_TICKETS.delete(txn, key);
     }
-    SPENT_TICKETS.put(txn, (&user, expires_ts, ticket), &());
+    SPENT_TICKETS.put(txn, (&user, expires_ts, ticket), &start.login.session.token_hash);
     accounts::start_session(txn, &user, start.login)
 }
 

@@ -8,7 +8,9 @@ use halyard_protocol::{
     erased_users::{BEFORE_THE_MOVE, EraseUser},
     finding::SetListed,
     history::{Forget, ReadEvent},
-    moving::{EVENTS_HELD, FindMoved, KEYS_RESOLVED_ANEW, MemberChanges, ReadMemberChanges, RoomStep},
+    moving::{
+        EVENTS_HELD, FindMoved, KEYS_RESOLVED_ANEW, MemberChanges, ReadMemberChanges, RoomStep,
+    },
 };
 use ruma::{OwnedRoomId, RoomId};
 
@@ -17,7 +19,8 @@ use crate::{tables::RoomRows, turn::Turn, unsent};
 /// The listed events of one step by their orderings, under the highest of those.
 const ORDERINGS: Table<(OwnedRoomId, i64), Vec<(i64, EventNo)>> =
     Table::new(TableNo::MovedOrderings);
-pub const MEMBER_CHANGES: Table<OwnedRoomId, MemberChanges> = Table::new(TableNo::MovedMemberChanges);
+pub const MEMBER_CHANGES: Table<OwnedRoomId, MemberChanges> =
+    Table::new(TableNo::MovedMemberChanges);
 /// Steps go by depth, so the orderings of neighbours overlap where the room was forked.
 const RUNS_SEARCHED: usize = 8;
 /// The room's last event after its last step.

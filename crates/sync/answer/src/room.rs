@@ -14,7 +14,8 @@ use ruma::RoomId;
 
 use crate::{
     Few, Filter, Joined, Merged, Question, RoomSource, Selection, SettingsChange, Shown, Since,
-    Step, Summary, Timeline, ahead::reading_ahead, bundles, list::Item, moved::state_after_move, start::state_at_start,
+    Step, Summary, Timeline, ahead::reading_ahead, bundles, list::Item, moved::state_after_move,
+    start::state_at_start,
 };
 
 #[derive(Debug)]

@@ -125,7 +125,8 @@ pub trait RoomSource: Sync {
     ) -> impl Future<Output = Result<Few<Arc<Shown>>>> + Send;
 
     /// Those at Synapse, if the room was large when it moved in.
-    fn member_changes(&self) -> impl Future<Output = Result<Arc<Option<At<MemberChanges>>>>> + Send;
+    fn member_changes(&self)
+    -> impl Future<Output = Result<Arc<Option<At<MemberChanges>>>>> + Send;
 
     /// Everyone joined or invited.
     fn present(&self, at: Position) -> impl Future<Output = Result<Arc<UserList>>> + Send;

@@ -257,7 +257,8 @@ async fn beside_a_crowd_signals_and_a_flooder_get_short_delays_and_a_lasting_ove
 #[tokio::test(start_paused = true)]
 async fn only_a_crowd_makes_a_gate_patient_and_that_ends_half_a_minute_after_it() {
     let node = Node::behind(MS);
-    let come_back = |count| drop(Vec::from_iter((0..count).map(|_| node.returning.add(&node.gate))));
+    let come_back =
+        |count| drop(Vec::from_iter((0..count).map(|_| node.returning.add(&node.gate))));
     come_back(10);
     assert_eq!(node.gate.patience(), None);
     come_back(100);

@@ -231,9 +231,14 @@ fn a_soft_failed_redaction_erases_only_its_senders_own_message() {
         scene.remote(member(ADMIN, BOB, "leave"));
         let after = scene.remote(message(ADMIN, "he is gone"));
         let (late, tips) = (scene.history.add(&[&own], message(ADMIN, "on its way")), scene.tips());
-        for (target, is_synced) in
-            [(&topic, false), (&after, false), (&others, false), (&own, true), (&own, false), (&late, false)]
-        {
+        for (target, is_synced) in [
+            (&topic, false),
+            (&after, false),
+            (&others, false),
+            (&own, true),
+            (&own, false),
+            (&late, false),
+        ] {
             let content = json!({"redacts": target, "reason": "a last word"});
             let redaction =
                 scene.history.add(&[&own], draft(BOB, "m.room.redaction", None, content));
