@@ -1,11 +1,9 @@
 """A move that is cut short, or meets what it cannot read, says so and loses nothing."""
 
-import json
 import subprocess
 from collections.abc import Iterator
 from contextlib import closing
 from pathlib import Path
-from urllib.parse import quote
 
 import psycopg2
 import pytest
@@ -92,8 +90,8 @@ def test_an_import_that_is_killed_goes_on_and_brings_each_event_once(home: Synap
 
 def test_a_lazy_device_is_told_only_of_the_members_that_it_missed(home: Synapse) -> None:
     ann, back, left, kicked, late, new, last, *others = (home.register("one") for _ in range(28))
-    room, lazy = ann.create_room(False), {"state": {"lazy_load_members": True}}
-    path = "/sync?filter=" + quote(json.dumps({"room": lazy | {"timeline": {"limit": 1}}}))
+    room = ann.create_room(False)
+    path = '/sync?filter={"room":{"state":{"lazy_load_members":true},"timeline":{"limit":1}}}'
     for user in back, left, kicked, late, *others:
         act(user, "join", room)
     for user in back, left:
@@ -120,7 +118,8 @@ def test_a_lazy_device_is_told_only_of_the_members_that_it_missed(home: Synapse)
     assert missed.items() <= told(ann, asleep).items()
     assert len(told(ann, asleep).keys() - {*missed, ann.id, last.id}) <= heroes
     assert told(ann, awake)[late.id] == "leave" and kicked.id not in told(ann, awake)
-    for whole in told(back, asleep), told(ann, "s1" + "_0" * 10), told(ann, awake, "/sync?"):
+    eager = path.replace("true", "false")
+    for whole in told(back, asleep), told(ann, "s1" + "_0" * 10), told(ann, awake, eager):
         assert len(whole) == 28 and whole[left.id] == "leave"
 
 

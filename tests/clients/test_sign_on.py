@@ -11,6 +11,7 @@ import uuid
 from collections.abc import Iterator
 from contextlib import ExitStack
 from pathlib import Path
+from urllib.parse import urlencode
 
 import pytest
 import urllib3
@@ -173,6 +174,8 @@ def test_a_code_works_once_and_only_on_its_terms(site: Site) -> None:
 
 def test_a_client_of_the_draft_api_gets_the_id_token_that_it_insists_on(site: Site) -> None:
     app, ann = App(site), site.register("ann")
+    discovery = f"{site.metadata['issuer']}.well-known/openid-configuration"
+    assert discovery.startswith(f"{site.url}/_matrix/") and fetch("GET", discovery) == site.metadata
     scope = "openid " + app.scope.replace("matrix:client", "matrix:org.matrix.msc2967.client")
     app.authorize(scope=scope, nonce="once")
     site.sign_in(ann.id)

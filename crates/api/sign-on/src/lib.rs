@@ -81,8 +81,9 @@ pub fn open(
 }
 
 impl Site {
+    /// Clients of the draft API look for the metadata below it, so a proxy must pass that.
     fn issuer(&self) -> String {
-        format!("{}/", self.public_url)
+        self.url("")
     }
 
     fn url(&self, page: &str) -> String {
@@ -102,7 +103,8 @@ impl Site {
         if site.has_oauth {
             serve!(GET "/_matrix/client/v1/auth_metadata", Program, oauth::metadata);
             serve!(GET "/_matrix/client/unstable/org.matrix.msc2965/auth_metadata", Program, oauth::metadata);
-            serve!(GET "/.well-known/oauth-authorization-server", Program, oauth::metadata);
+            serve!(GET "/.well-known/oauth-authorization-server{PREFIX}", Program, oauth::metadata);
+            serve!(GET "{PREFIX}/.well-known/openid-configuration", Program, oauth::metadata);
             serve!(POST "{PREFIX}/register", Program, clients::register);
             serve!(POST "{PREFIX}/token", Program, oauth::token);
             serve!(POST "{PREFIX}/revoke", Program, oauth::revoke);
