@@ -21,7 +21,10 @@ The first idea sealed the hash. Then the cluster's secret and a copy of the disk
 
 A counter does not do for rotation: a thief and the owner both get generation n + 1, and can go on side by side. So each refresh token names
 its parent, and only one child can follow. Parents alone would log out every device after a restore, so a token that is more than one generation
-ahead is taken. A spent token is refused, but does not end its session as the spec suggests: a request that a paused worker held would look the same.
+ahead is taken.
+
+A spent token or code ends its session, as the specs suggest. At first it did not, because a request that a paused worker held past its retry looks
+the same. But that request's client has hung up. So the worker looks at the socket after the store's refusal, and revokes only if someone still waits.
 
 ## Everything else
 
@@ -37,5 +40,17 @@ where RFC 8628 suggests eight. The page cannot name the app either.
 A link and its account are on different partitions. The account is made first, and remembers whom it was made for, so a login that dies between
 the two can be repeated and nobody else can finish it.
 
-OAuth is off by default. Clients that find it stop offering the legacy login, and those written for the draft ask for ID tokens, which we do not
-issue. An upgrade must not lock their users out.
+## On by default
+
+Clients that find OAuth stop offering the legacy login, so an upgrade could lock out those written for the draft API. We guessed that they lacked
+only an ID token. Running five releases of matrix-js-sdk showed more:
+
+| Release | Also needs |
+|---|---|
+| 43.0 | Nothing |
+| 41.9 | The metadata again, at `.well-known/openid-configuration` below the issuer |
+| 41.4 | That, and an ID token |
+| 41.3, 37.5 | Those, and a `jwks_uri` |
+
+None checks the token's signature, since it comes straight from the server. So it has none, and the list of keys is empty. Signing it would have invited
+other services to use Halyard as their provider. The issuer moved below `/_matrix`, which proxies pass. All five now log in, and refresh.

@@ -176,6 +176,7 @@ def test_a_client_of_the_draft_api_gets_the_id_token_that_it_insists_on(site: Si
     app, ann = App(site), site.register("ann")
     discovery = f"{site.metadata['issuer']}.well-known/openid-configuration"
     assert discovery.startswith(f"{site.url}/_matrix/") and fetch("GET", discovery) == site.metadata
+    assert fetch("GET", site.metadata["jwks_uri"])["keys"] == []
     scope = "openid " + app.scope.replace("matrix:client", "matrix:org.matrix.msc2967.client")
     app.authorize(scope=scope, nonce="once")
     site.sign_in(ann.id)

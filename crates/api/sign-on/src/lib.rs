@@ -105,6 +105,7 @@ impl Site {
             serve!(GET "/_matrix/client/unstable/org.matrix.msc2965/auth_metadata", Program, oauth::metadata);
             serve!(GET "/.well-known/oauth-authorization-server{PREFIX}", Program, oauth::metadata);
             serve!(GET "{PREFIX}/.well-known/openid-configuration", Program, oauth::metadata);
+            serve!(GET "{PREFIX}/keys", Program, oauth::keys);
             serve!(POST "{PREFIX}/register", Program, clients::register);
             serve!(POST "{PREFIX}/token", Program, oauth::token);
             serve!(POST "{PREFIX}/revoke", Program, oauth::revoke);

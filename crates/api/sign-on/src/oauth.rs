@@ -58,6 +58,7 @@ pub async fn metadata(Visit { site, .. }: Visit) -> Result<Response> {
         "issuer": site.issuer(),
         "authorization_endpoint": site.url("authorize"),
         "device_authorization_endpoint": site.url("device"),
+        "jwks_uri": site.url("keys"),
         "registration_endpoint": site.url("register"),
         "revocation_endpoint": site.url("revoke"),
         "token_endpoint": site.url("token"),
@@ -71,6 +72,11 @@ pub async fn metadata(Visit { site, .. }: Visit) -> Result<Response> {
         "token_endpoint_auth_methods_supported": ["none"],
         "revocation_endpoint_auth_methods_supported": ["none"],
     }))
+}
+
+/// Clients of the draft API take metadata without this for broken.
+pub async fn keys(_: Visit) -> Result<Response> {
+    answer(json!({ "keys": [] }))
 }
 
 pub async fn token(visit: Visit) -> Result<Response> {
