@@ -111,7 +111,7 @@ fn split_target(target: &str) -> (&str, &str) {
 }
 
 #[derive(Clone, Copy)]
-pub struct Headers<'a>(&'a [httparse::Header<'a>]);
+pub struct Headers<'a>(pub &'a [httparse::Header<'a>]);
 
 impl<'a> Headers<'a> {
     pub fn all(self, name: &str) -> impl Iterator<Item = &'a [u8]> {
@@ -125,7 +125,7 @@ impl<'a> Headers<'a> {
     }
 
     /// `None` unless it is beyond doubt.
-    fn body_length(self) -> Option<u64> {
+    pub fn body_length(self) -> Option<u64> {
         let mut stated = self.all("content-length");
         match (self.all("transfer-encoding").next(), stated.next(), stated.next()) {
             (None, None, _) => Some(0),

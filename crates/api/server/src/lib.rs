@@ -8,6 +8,7 @@ mod alarm;
 mod batch;
 mod calls;
 mod connection;
+mod door;
 mod head;
 mod holders;
 mod listener;

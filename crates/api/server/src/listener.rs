@@ -1,9 +1,9 @@
-//! Accepts connections, up to a limit, until the node drains.
+//! Takes connections from the [door](crate::door), up to a limit, until the node drains.
 
 use std::{
     future::poll_fn,
     io,
-    net::{IpAddr, SocketAddr},
+    net::{IpAddr, SocketAddr, TcpListener},
     pin::{Pin, pin},
     sync::Arc,
     time::Duration,
@@ -14,13 +14,13 @@ use halyard_http::{ApiError, Ctx, PeerAddress, Tally, client_of};
 use halyard_media::Media;
 use halyard_model::Error;
 use halyard_worker::prefetch;
-use http::Method;
+use http::{Method, StatusCode};
 use nix::sys::{
     resource::{Resource, getrlimit},
     socket::{Shutdown, shutdown},
 };
 use tokio::{
-    net::{TcpListener, TcpSocket},
+    net::TcpSocket,
     sync::Semaphore,
     time::{Instant, sleep, timeout},
 };
@@ -29,6 +29,7 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 use crate::{
     alarm::Drain,
     connection::{Server, converse},
+    door::{Door, HEALTH_CHECK},
     pickup::Pickup,
     routed, sliding,
     slow::SlowReaders,
@@ -45,14 +46,12 @@ const RESERVED_FILES: usize = 1500;
 #[cfg(target_os = "linux")]
 const MOST_UNSENT_BYTES: u32 = 128 << 10;
 const SLOW_READERS_BYTES: u32 = 512 << 20;
-const ACCEPT_BACKOFF: Duration = Duration::from_millis(100);
 const REFUSAL_RETRY_MS: u64 = 5000;
 /// Of a backlog, many clients have gone. So a full listener pauses once for each so many that
 /// it has taken, before it turns anyone away.
 const BACKLOG_TO_SETTLE: usize = 64;
 const MOST_UNSETTLED: usize = 8 * BACKLOG_TO_SETTLE;
 const SETTLING: Duration = Duration::from_millis(20);
-const HEALTH_CHECK: &[u8] = b"GET /health ";
 
 pub struct Listener(TcpListener, Arc<Pickup>);
 
@@ -62,7 +61,7 @@ pub fn listen(address: SocketAddr) -> io::Result<Listener> {
     #[cfg(target_os = "linux")]
     socket2::SockRef::from(&socket).set_tcp_notsent_lowat(MOST_UNSENT_BYTES)?;
     socket.bind(address)?;
-    Ok(Listener(socket.listen(BACKLOG)?, Pickup::new()?))
+    Ok(Listener(socket.listen(BACKLOG)?.into_std()?, Pickup::new()?))
 }
 
 /// Once `draining` is cancelled, it stops accepting, answers every parked poll, and returns when
@@ -103,13 +102,29 @@ pub async fn serve(
         Some(displaced) => displaced < reserved / 8 && server.displace_for(peer),
     };
     let mut unsettled = 0;
-    while let Some(accepted) = draining.run_until_cancelled(listener.accept()).await {
+    let (worker, open) = (server.ctx.worker.clone(), connections.clone());
+    let checks = Tally::new(&Method::GET, "/health");
+    let door = Door {
+        is_healthy: move || {
+            worker.hindrance().is_none().then(|| checks.count(StatusCode::OK)).is_some()
+        },
+        room: move || (files - reserved).saturating_sub(open.len()),
+        spare_files: reserved / 6,
+    };
+    let mut entrants = door.open(listener).expect("a node that starts has a thread to spare");
+    // Those that have come through the door are under way.
+    while let Some((stream, peer, _)) =
+        draining.run_until_cancelled(entrants.recv()).await.unwrap_or_else(|| {
+            entrants.close();
+            entrants.try_recv().ok()
+        })
+    {
         while unsettled >= BACKLOG_TO_SETTLE && connections.len() >= files - reserved {
             unsettled -= BACKLOG_TO_SETTLE;
             sleep(SETTLING).await;
         }
-        match accepted.and_then(|(stream, peer)| Ok((Socket::new(stream)?, peer))) {
-            Ok((mut socket, peer)) if has_room_for(peer.ip()) => {
+        match Socket::new(stream) {
+            Ok(mut socket) if has_room_for(peer.ip()) => {
                 unsettled = MOST_UNSETTLED.min(unsettled + 1);
                 let (server, peer) = (server.clone(), PeerAddress(peer.ip()));
                 if let Some(holder) = server.holder(peer) {
@@ -127,7 +142,7 @@ pub async fn serve(
                     }
                 });
             }
-            Ok((socket, peer)) => {
+            Ok(socket) => {
                 refused.increment(1);
                 // A balancer's may be a check, and one that is dropped would move every device away.
                 let file = match server.ctx.settings.is_proxy(peer.ip()) {
@@ -139,13 +154,9 @@ pub async fn serve(
                     tokio::spawn(async move { drop((turning.await, file)) });
                 }
             }
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a client's connection");
-                sleep(ACCEPT_BACKOFF).await;
-            }
+            Err(error) => tracing::warn!(%error, "cannot take a client's connection"),
         }
     }
-    drop(listener);
     // A request that has arrived is under way too.
     server.pickup.wake_readers();
     server.drain.begin();

@@ -56,8 +56,7 @@ pub enum Sent {
 }
 
 impl Socket {
-    pub fn new(stream: tokio::net::TcpStream) -> io::Result<Self> {
-        let stream = stream.into_std()?;
+    pub fn new(stream: TcpStream) -> io::Result<Self> {
         // It fails only on a connection that has already ended.
         let _ = stream.set_nodelay(true);
         let watcher = Watcher::Runtime(watch(&stream)?);
@@ -303,7 +302,8 @@ mod tests {
     async fn left_to_a_pickup() -> (TcpStream, Socket, Arc<Pickup>) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let client = TcpStream::connect(listener.local_addr().unwrap()).await.unwrap();
-        let mut socket = Socket::new(listener.accept().await.unwrap().0).unwrap();
+        let mut socket =
+            Socket::new(listener.accept().await.unwrap().0.into_std().unwrap()).unwrap();
         let pickup = Pickup::new().unwrap();
         socket.leave_to(Some(&pickup)).unwrap();
         (client, socket, pickup)
@@ -402,7 +402,8 @@ mod tests {
             let client = TcpSocket::new_v4().unwrap();
             client.set_recv_buffer_size(4096).unwrap();
             let mut client = client.connect(listener.local_addr().unwrap()).await.unwrap();
-            let socket = Socket::new(listener.accept().await.unwrap().0).unwrap();
+            let socket =
+                Socket::new(listener.accept().await.unwrap().0.into_std().unwrap()).unwrap();
             SockRef::from(&socket.stream).set_send_buffer_size(4096).unwrap();
             let serving = tokio::spawn(answer_as_if_busy(socket, pickup.clone()));
             client.write_all(&requests).await.unwrap();
