@@ -11,13 +11,17 @@ use halyard_exchange::{Duty, Mark, Run, Tail};
 use halyard_model::{Error, Frontier, Hint, Parcel, ParcelId, Position, Record, Result, Role};
 use tokio::{
     sync::watch,
-    time::{Instant, sleep, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use crate::{Cluster, Exchange, SharedTail};
 
-/// A feed that has had neither records nor an answer for this long is stalled.
-const STALLED_AFTER: Duration = Duration::from_millis(1500);
+/// A feed that has had neither records nor an answer for this long is silent.
+const SILENT_AFTER: Duration = Duration::from_millis(1500);
+/// It is stalled only if this node has also run through its ready work so many times. An overloaded
+/// one may just not have read its packets, and to refuse all its polls would only add to its load.
+const LAST_TURNS: u32 = 10;
+const TURN: Duration = Duration::from_millis(50);
 const STALLED_CHECK: Duration = Duration::from_millis(20);
 /// How long a request waits for a feed that is moving, but behind.
 const CATCH_UP_LIMIT: Duration = Duration::from_secs(5);
@@ -122,7 +126,7 @@ impl Feed {
     /// Like [`Self::fresh`], for nobody who waits yet. It goes with the next ask, and tries only once.
     pub async fn fresh_unhurried(&self) -> Option<Arc<Frontier>> {
         let frontier = self.reach(self.exchange().fence_unhurried().await?).await.ok()?;
-        (!frontier.is_provisional() && !self.is_stalled()).then_some(frontier)
+        (!frontier.is_provisional() && !self.is_silent()).then_some(frontier)
     }
 
     async fn confirmed(&self) -> Result<Arc<Frontier>> {
@@ -178,9 +182,14 @@ impl Feed {
         self.exchange().with_hub(|hub| hub.parcel(id).cloned())
     }
 
-    /// Whether this node has lost touch with the log, and so must not say "nothing changed".
+    /// Whether this node has not heard from the log lately, and so must not say "nothing changed".
+    pub fn is_silent(&self) -> bool {
+        self.silent_at() <= Instant::now()
+    }
+
+    /// Whether it has lost touch with the log, and is not just late.
     pub fn is_stalled(&self) -> bool {
-        self.stalls_at() <= Instant::now()
+        *self.stalled.borrow() && self.is_silent()
     }
 
     /// Whether it is stalled because the log lacks records that it has already passed on.
@@ -200,8 +209,8 @@ impl Feed {
         &self.cluster.links().exchange
     }
 
-    fn stalls_at(&self) -> Instant {
-        Instant::from(self.tail().borrow().heard_at) + STALLED_AFTER
+    fn silent_at(&self) -> Instant {
+        Instant::from(self.tail().borrow().heard_at) + SILENT_AFTER
     }
 
     async fn watch(self, mut tail: watch::Receiver<Tail>) {
@@ -219,9 +228,7 @@ impl Feed {
 
     async fn report_stalls(&self) {
         loop {
-            while !self.is_stalled() {
-                tokio::time::sleep_until(self.stalls_at()).await;
-            }
+            until_stalled(|| self.silent_at()).await;
             match self.is_ahead_of_log() {
                 true => tracing::warn!("{AHEAD}"),
                 false => {
@@ -230,11 +237,51 @@ impl Feed {
             }
             metrics::counter!("halyard_feed_stalls_total").increment(1);
             self.stalled.send_replace(true);
-            while self.is_stalled() {
+            while self.is_silent() {
                 sleep(STALLED_CHECK).await;
             }
             self.stalled.send_replace(false);
             tracing::info!("in touch with the log again");
         }
+    }
+}
+
+async fn until_stalled(silent_at: impl Fn() -> Instant) {
+    loop {
+        let (due, mut turns) = (silent_at(), 0);
+        sleep_until(due - TURN * LAST_TURNS).await;
+        while silent_at() == due {
+            if turns == LAST_TURNS {
+                return;
+            }
+            sleep(TURN).await;
+            turns += 1;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{cell::Cell, pin::pin};
+
+    use futures::poll;
+    use tokio::time::advance;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_node_that_is_only_late_is_not_stalled_and_one_at_ease_is_on_time() {
+        let heard = Cell::new(Instant::now());
+        let mut stalled = pin!(until_stalled(|| heard.get() + SILENT_AFTER));
+        // Each run through its work takes a second, and it hears from the log in every fifth.
+        for turn in 1..=50 {
+            advance(Duration::from_secs(1)).await;
+            assert!(poll!(&mut stalled).is_pending());
+            if turn % 5 == 0 {
+                heard.set(Instant::now());
+            }
+        }
+        stalled.await;
+        assert_eq!(heard.get().elapsed(), SILENT_AFTER);
     }
 }

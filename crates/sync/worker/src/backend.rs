@@ -39,6 +39,9 @@ pub trait Backend: Send + Sync + 'static {
     fn asks_sent(&self) -> Arc<AtomicU64>;
 
     /// Whether the log has been silent for so long that "nothing changed" may be false.
+    fn is_silent(&self) -> bool;
+
+    /// Whether that is not just because this worker is late.
     fn is_stalled(&self) -> bool;
 
     /// Whether the log has restarted whole, and no frontier is [fresh](Self::fresh) yet.
@@ -121,6 +124,10 @@ impl Backend for Live {
 
     fn asks_sent(&self) -> Arc<AtomicU64> {
         self.feed.asks_sent()
+    }
+
+    fn is_silent(&self) -> bool {
+        self.feed.is_silent()
     }
 
     fn is_stalled(&self) -> bool {

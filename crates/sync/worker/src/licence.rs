@@ -29,7 +29,7 @@ impl Worker {
     pub fn vouch(&self, token: &AccessToken, room: &RoomId) -> Option<(Device, Voucher)> {
         token.check_expiry().ok()?;
         let backend = &self.0.backend;
-        let licence = backend.cluster.licence().filter(|_| !backend.is_stalled())?;
+        let licence = backend.cluster.licence().filter(|_| !backend.is_silent())?;
         let seat = Seat::new(&token.user, room);
         let directory = self.0.directory.read();
         let log = &directory.routed;

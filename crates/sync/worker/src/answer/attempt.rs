@@ -215,7 +215,8 @@ impl<B: Backend> Poll<'_, B> {
         frontier: &Frontier,
         followed_upto: Position,
     ) -> Result<Option<Outcome>> {
-        if self.shared.backend.is_stalled() {
+        let backend = &self.shared.backend;
+        if backend.is_stalled() || self.must_answer && backend.is_silent() {
             return Err(Error::unavailable("this worker is out of touch with the log"));
         }
         if self.must_answer || since.position().is_none() {

@@ -193,7 +193,7 @@ impl<B: Backend> Poll<'_, B> {
 
     /// A poll whose time is up must not be told "nothing changed" by a worker that cannot know.
     fn unless_stalled(&self, answer: Outcome) -> Option<Outcome> {
-        (!(self.must_answer && self.shared.backend.is_stalled())).then_some(answer)
+        (!(self.must_answer && self.shared.backend.is_silent())).then_some(answer)
     }
 }
 

@@ -120,3 +120,16 @@ async fn a_shard_whose_users_stay_is_served_as_if_it_were_dealt() {
         assert_eq!(world.lock().reads_ahead > 0, is_read_ahead);
     }
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_late_worker_keeps_its_polls_but_tells_none_that_nothing_changed() {
+    let world = World::new();
+    let (worker, mut client) = (world.worker(), members(&world, names().take(1)).remove(0));
+    client.sync(&worker).await;
+    world.lock().late = true;
+    assert_eq!(worker.hindrance(), None);
+    let poll = client.park(&world.worker()).await;
+    world.send("r", [message("u0", "hello")]);
+    client.woken(poll).await;
+    assert!(client.park(&worker).await.await.unwrap().is_err());
+}

@@ -42,6 +42,7 @@ pub struct Inner {
     /// While this is `Some`, workers hear of no records.
     pub withheld: Option<Vec<Update>>,
     pub stalled: bool,
+    pub late: bool,
     /// The worker that the others ask for rosters.
     pub lender: Option<Worker<World>>,
     pub dealt: Option<Vec<Shard>>,
@@ -146,6 +147,7 @@ impl World {
             feeds: Vec::new(),
             withheld: None,
             stalled: false,
+            late: false,
             lender: None,
             dealt: None,
             down: BTreeSet::new(),
@@ -384,6 +386,10 @@ impl Backend for World {
 
     fn asks_sent(&self) -> Arc<AtomicU64> {
         self.lock().asks_sent.clone()
+    }
+
+    fn is_silent(&self) -> bool {
+        self.is_stalled() || self.lock().late
     }
 
     fn is_stalled(&self) -> bool {
