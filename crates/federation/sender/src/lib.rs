@@ -17,6 +17,7 @@ mod pace;
 mod pool;
 mod queue;
 mod shift;
+mod turns;
 
 use std::sync::Arc;
 

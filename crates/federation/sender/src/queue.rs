@@ -114,6 +114,7 @@ impl<'a> Queue<'a> {
             if !persist(|| self.read_page()).await {
                 sleep_until(started + READ_AT_MOST_EVERY).await;
                 self.grown.notified().await;
+                self.shift.turns.wait().await;
             }
         }
     }

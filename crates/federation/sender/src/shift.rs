@@ -16,7 +16,9 @@ use tokio::{
     time::sleep,
 };
 
-use crate::{Sender, backlog::Backlog, destination::Destination, losses, nudges, queue::Queue};
+use crate::{
+    Sender, backlog::Backlog, destination::Destination, losses, nudges, queue::Queue, turns::Turns,
+};
 
 const SWEEP_EVERY: Duration = Duration::from_secs(60);
 const TYPING_WAITING: usize = 4096;
@@ -25,6 +27,7 @@ pub struct Shift {
     pub slots: Slots,
     /// Where it began.
     pub first: Arc<Frontier>,
+    pub turns: Turns,
     destinations: Mutex<HashMap<OwnedServerName, Arc<Destination>>>,
     /// Destinations that have no task yet. Each passes through once.
     new: mpsc::UnboundedSender<Arc<Destination>>,
@@ -45,8 +48,13 @@ impl Shift {
         let mut records = sender.feed.subscribe();
         let first = records.frontier().clone();
         let (new, mut arrivals) = mpsc::unbounded_channel();
-        let shift =
-            Arc::new(Self { slots, first: first.clone(), destinations: Mutex::default(), new });
+        let shift = Arc::new(Self {
+            slots,
+            first: first.clone(),
+            turns: Turns::default(),
+            destinations: Mutex::default(),
+            new,
+        });
         *sender.shift.write() = Some(shift.clone());
         let _ending = Ending(sender);
         let queues = first.map.partition_ids();
@@ -138,7 +146,13 @@ mod tests {
     fn only_a_destination_that_is_idle_and_owed_nothing_is_forgotten() {
         let new = mpsc::unbounded_channel().0;
         let first = Arc::new(Frontier::new(Default::default(), Arc::default()));
-        let shift = Shift { slots: Slots::ALL, first, destinations: Mutex::default(), new };
+        let shift = Shift {
+            slots: Slots::ALL,
+            first,
+            turns: Turns::default(),
+            destinations: Mutex::default(),
+            new,
+        };
         let (idle, owed) = (server_name!("idle.test"), server_name!("owed.test"));
         shift.update(idle, |_| {});
         shift.update(owed, |backlog| backlog.offer_fleeting(Payload::Edu(Json::empty_object())));
