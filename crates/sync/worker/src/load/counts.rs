@@ -1,6 +1,7 @@
 //! Reads the unread counts that users' loads left out, so that a quiet room's next delivery need not.
 //!
-//! Nobody waits for it. It takes a few users at a time, and passes over those who have gone again.
+//! A count on demand is a call of its own, which costs far more than the counting. So this fills its
+//! calls, however many partitions there are. Nobody waits for it, and it passes over those who have gone.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -10,7 +11,10 @@ use std::{
 
 use halyard_model::{PartitionId, Position, Result};
 use halyard_protocol::history::{CountedRooms, RoomsOf};
-use tokio::time::{Instant, sleep};
+use tokio::{
+    task::consume_budget,
+    time::{Instant, sleep},
+};
 
 use crate::{
     Backend,
@@ -20,25 +24,30 @@ use crate::{
 
 /// By then a dead worker's devices are back, and a phone that only looked in has gone.
 const GRACE: Duration = Duration::from_secs(10);
-const USERS_AT_ONCE: usize = 8;
-const REST: Duration = Duration::from_millis(200);
+/// On average. They take a store a few milliseconds.
+const ROOMS_A_READ: usize = 64;
 /// So it slows down when the stores are busy.
 const RESTS_A_READ: u32 = 8;
 
 pub async fn read_ahead<B: Backend>(shared: Arc<Shared<B>>) {
     let next = || shared.uncounted.lock().pop_front_if(|(loaded, ..)| loaded.elapsed() >= GRACE);
     loop {
-        let due =
-            std::iter::from_fn(next).filter_map(|(_, user, since)| Some((user.upgrade()?, since)));
-        let users = Vec::from_iter(due.filter(|(user, _)| user.has_request()).take(USERS_AT_ONCE));
+        let mut wanted = ROOMS_A_READ * shared.published.now().map.partition_ids().count();
         let mut by_partition = BTreeMap::<_, Vec<_>>::new();
-        for (user, since) in &users {
-            for partition in lacking(&shared, user).await {
-                by_partition
-                    .entry(partition)
-                    .or_default()
-                    .push((&**user, CountedRooms::Quiet(*since)));
+        while wanted > 0
+            && let Some((_, user, since)) = next()
+        {
+            let Some(user) = user.upgrade().filter(|user| user.has_request()) else { continue };
+            let partitions = lacking(&shared, &user).await;
+            wanted = wanted.saturating_sub(partitions.len());
+            for partition in BTreeSet::from_iter(partitions) {
+                let users = by_partition.entry(partition).or_default();
+                users.push((user.clone(), CountedRooms::Quiet(since)));
             }
+            consume_budget().await;
+        }
+        if by_partition.is_empty() {
+            sleep(GRACE).await;
         }
         for (partition, users) in by_partition {
             let started = Instant::now();
@@ -47,14 +56,11 @@ pub async fn read_ahead<B: Backend>(shared: Arc<Shared<B>>) {
             }
             sleep(GRACE.min(started.elapsed() * RESTS_A_READ)).await;
         }
-        let rest = if users.is_empty() { GRACE } else { REST };
-        drop(users);
-        sleep(rest).await;
     }
 }
 
-/// The partitions on which some room of the user's is not counted.
-async fn lacking<B>(shared: &Shared<B>, user: &User) -> BTreeSet<PartitionId> {
+/// The partition of each room of the user's that is not counted.
+async fn lacking<B>(shared: &Shared<B>, user: &User) -> Vec<PartitionId> {
     let map = shared.published.now().map.clone();
     let partitions = |rooms: &mut Memberships| {
         let uncounted = rooms.all_followed().filter(|(_, room)| room.lacks_count(user));
@@ -66,7 +72,7 @@ async fn lacking<B>(shared: &Shared<B>, user: &User) -> BTreeSet<PartitionId> {
 async fn read<B: Backend>(
     shared: &Shared<B>,
     id: PartitionId,
-    users: &[(&User, CountedRooms)],
+    users: &[(Arc<User>, CountedRooms)],
 ) -> Result<()> {
     let frontier = shared.published.now().clone();
     let query = RoomsOf::counted(users.iter().map(|(user, rooms)| (user.id.clone(), *rooms)));
