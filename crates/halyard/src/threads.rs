@@ -6,7 +6,10 @@
 //! lasted [`SOLO`], or has ended. Tokio wakes no third meanwhile. A node that is never idle has all
 //! its threads at once.
 //!
-//! That still wakes a second thread for nothing, which matters where bursts are a few tasks long. Such
+//! A node with much to do would only fall behind by that. So its recent load *earns* it further
+//! threads that never wait.
+//!
+//! Waiting still wakes a second thread for nothing, which matters where bursts are a few tasks long. Such
 //! nodes also let their spare threads [rest](resting).
 
 mod resting;
@@ -22,6 +25,10 @@ use tokio::runtime::{Builder, Handle, Runtime};
 
 /// Also the longest that this holds a ready task while a thread is free.
 const SOLO: Duration = Duration::from_millis(4);
+/// Threads for each core's worth of work, since that comes in bursts. Half a core earns the second.
+const EARNED_BY_A_CORE: f32 = 4.0;
+/// The load is a mean over so many times [`SOLO`].
+const SOLOS_REMEMBERED: u32 = 32;
 
 /// Those of one runtime.
 pub struct Threads {
@@ -37,6 +44,20 @@ struct State {
     burst_began: Instant,
     /// When a thread last began to work.
     last_woken: Instant,
+    /// How many have worked on average, up to `load_noted`.
+    load: f32,
+    load_noted: Instant,
+}
+
+impl State {
+    /// A thread that rests may have been replaced, and is then one too many.
+    fn working(&self, all: usize) -> usize {
+        all.saturating_sub(self.asleep)
+    }
+
+    fn earned(&self) -> usize {
+        ((self.load * EARNED_BY_A_CORE) as usize).max(1)
+    }
 }
 
 fn count() -> usize {
@@ -50,8 +71,10 @@ impl Threads {
 
     fn with_solo(solo: Duration) -> Arc<Self> {
         let now = Instant::now();
-        let state = Mutex::new(State { asleep: 0, resting: 0, burst_began: now, last_woken: now });
-        Arc::new(Self { solo, state, idle: Condvar::new() })
+        let (asleep, resting, load) = Default::default();
+        let state =
+            State { asleep, resting, burst_began: now, last_woken: now, load, load_noted: now };
+        Arc::new(Self { solo, state: Mutex::new(state), idle: Condvar::new() })
     }
 
     pub fn runtime(self: &Arc<Self>) -> io::Result<Runtime> {
@@ -68,8 +91,9 @@ impl Threads {
     fn wake(&self) {
         let (all, mut state) = (count(), self.state.lock());
         let due = state.burst_began + self.solo;
-        self.idle.wait_while_until(&mut state, |state| state.asleep < all, due);
-        state.last_woken = Instant::now();
+        self.idle.wait_while_until(&mut state, |state| state.working(all) >= state.earned(), due);
+        self.note_load(&mut state, all);
+        state.last_woken = state.load_noted;
         if state.asleep == all {
             state.burst_began = state.last_woken;
         }
@@ -77,10 +101,19 @@ impl Threads {
     }
 
     fn sleep(&self, state: &mut State) {
+        let all = count();
+        self.note_load(state, all);
         state.asleep += 1;
-        if state.asleep == count() {
+        if state.working(all) < state.earned() {
             self.idle.notify_one();
         }
+    }
+
+    fn note_load(&self, state: &mut State, all: usize) {
+        let now = Instant::now();
+        let gap = now - std::mem::replace(&mut state.load_noted, now);
+        let weight = gap.div_duration_f32(self.solo * SOLOS_REMEMBERED).min(1.0);
+        state.load += (state.working(all) as f32 - state.load) * weight;
     }
 }
 
@@ -118,6 +151,17 @@ mod tests {
         // The first thread to stop never sleeps again, so the others would wait out their time.
         runtime.shutdown_background();
         assert_eq!(HashSet::<_>::from_iter(threads).len(), 1);
+    }
+
+    #[test]
+    fn a_load_of_one_core_gets_four_threads_without_a_wait() {
+        let threads = Threads::with_solo(Duration::from_secs(6000));
+        let (runtime, all_at_once) = (idle_runtime(&threads), Arc::new(Barrier::new(THREADS)));
+        threads.state.lock().load = 1.1;
+        let tasks = std::iter::repeat_n(all_at_once, THREADS)
+            .map(|barrier| runtime.spawn(async move { barrier.wait().is_leader() }));
+        let leaders = runtime.block_on(try_join_all(tasks)).unwrap();
+        assert_eq!(leaders.iter().filter(|it| **it).count(), 1);
     }
 
     #[test]

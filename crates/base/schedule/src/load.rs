@@ -2,8 +2,9 @@
 //! workers are.
 //!
 //! A longer period costs each change a longer wait, and saves each node a fixed price for each beat.
-//! The sum is least at a period that grows with the square roots of the load and of the nodes. Where
-//! workers are nearly full, their queues cost more than the beat does, so it grows further.
+//! The sum is least at a period that grows with the square roots of the load and of a node's peers. That
+//! price is mostly packets, so a lone node has no beats. Where workers are nearly full, their queues cost
+//! more than the beat does, so the period is stretched.
 //!
 //! The load is a rate of *writers*: a device counts at most once in [`COUNTED_EVERY`]. One that writes
 //! faster waits for each answer, so beats would only slow it, and gather no more. Nor does this
@@ -22,12 +23,14 @@ const FULL_PERIOD: Duration = Duration::from_millis(20);
 pub const LONGEST_PERIOD: Duration = Duration::from_millis(32);
 /// Fewer than so many have a shorter period.
 const MANY_NODES: f32 = 20.0;
-/// The workers' shares of time busy, between which the period grows to the longest.
+/// The workers' shares of time busy, between which the full period is stretched to the longest.
 const AT_EASE: f32 = 0.5;
 const NEARLY_FULL: f32 = 0.8;
 /// Writers a second, below which there are no beats, and above which they are full.
 const QUIET_RATE: f32 = 500.0;
 const FULL_RATE: f32 = 3000.0;
+/// Fewer nodes make fewer packets of each write, and so stay quiet for longer, up to this.
+const QUIET_RATE_OF_FEW: f32 = 1000.0;
 const COUNTED_EVERY: Duration = Duration::from_millis(250);
 const MEMORY: Duration = Duration::from_millis(500);
 /// Each change of the period shifts the beats, and costs some changes a further wait.
@@ -76,11 +79,12 @@ impl Load {
         let gap = now - self.noted.replace(now).unwrap_or(now);
         self.rate *= (-gap.div_duration_f32(MEMORY)).exp();
         self.rate += writers as f32 / MEMORY.as_secs_f32();
-        let share = ((self.rate - QUIET_RATE) / (FULL_RATE - QUIET_RATE)).clamp(0.0, 1.0);
+        let peers = (nodes.saturating_sub(1) as f32 / (MANY_NODES - 1.0)).min(1.0);
+        let quiet = (QUIET_RATE / peers).min(QUIET_RATE_OF_FEW);
+        let share = ((self.rate - quiet) / (FULL_RATE - quiet)).clamp(0.0, 1.0);
         let strain = ((workers_busy - AT_EASE) / (NEARLY_FULL - AT_EASE)).clamp(0.0, 1.0);
         let [full, longest] = [FULL_PERIOD, LONGEST_PERIOD].map(|it| it.div_duration_f32(STEP));
-        let at_ease = full * (nodes as f32 / MANY_NODES).min(1.0).sqrt();
-        let steps = share.sqrt() * (at_ease + strain * (longest - at_ease));
+        let steps = (share * peers).sqrt() * (full + strain * (longest - full));
         if (steps - self.steps as f32).abs() > 0.9 {
             self.steps = steps.round() as u32;
         }
@@ -114,9 +118,10 @@ mod tests {
     }
 
     #[test]
-    fn few_nodes_beat_faster_until_their_workers_are_nearly_full() {
-        let spells = [(100_000, 9000, 0.3), (100_000, 9000, 0.9)];
-        assert_eq!([1, 8, 20].map(|nodes| periods(nodes, spells)), [[4, 32], [12, 32], [20, 32]]);
+    fn few_nodes_beat_faster_and_a_lone_one_not_at_all_however_full() {
+        let spells = [(100_000, 900, 0.1), (100_000, 9000, 0.3), (100_000, 9000, 0.9)];
+        let expected = [[0, 0, 0], [0, 12, 20], [8, 20, 32]];
+        assert_eq!([1, 8, 20].map(|nodes| periods(nodes, spells)), expected);
     }
 
     #[test]

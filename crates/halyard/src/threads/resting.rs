@@ -4,7 +4,7 @@
 //! *rests* inside a task that does nothing, and the node then costs what it would with fewer.
 //! A thread of our own looks now and then. If all that do not rest have been busy for
 //! [`SOLO`](super::SOLO), it doubles their number and soon looks again.
-//! If that has long not happened, it lets one more rest.
+//! If that has long not happened, it lets one more rest, but none that the load has earned.
 //!
 //! # Invariants
 //!
@@ -59,15 +59,18 @@ impl Threads {
         let (mut pause, mut changed) = (LOOK_INTERVAL, Instant::now());
         while all > 1 && dropped.recv_timeout(pause) == Err(RecvTimeoutError::Timeout) {
             rests.retain(|rest| !rest.task.is_finished());
-            let (are_all_busy, since) = {
-                let state = self.state.lock();
-                (state.asleep == state.resting, state.last_woken.max(changed).elapsed())
+            let (are_all_busy, since, spare) = {
+                let mut state = self.state.lock();
+                self.note_load(&mut state, all);
+                let since = state.last_woken.max(changed).elapsed();
+                (state.asleep == state.resting, since, all.saturating_sub(state.earned()))
             };
+            rests.truncate(spare);
             pause = LOOK_INTERVAL;
             if are_all_busy && since >= self.solo {
                 rests.truncate(rests.len().saturating_sub(all - rests.len()));
                 (pause, changed) = (self.solo, Instant::now());
-            } else if !are_all_busy && rests.len() + 1 < all && changed.elapsed() >= EASE {
+            } else if !are_all_busy && rests.len() < spare && changed.elapsed() >= EASE {
                 rests.push(self.clone().begin_rest(runtime));
                 changed = Instant::now();
             }
