@@ -1,5 +1,7 @@
 # One thread for a short burst
 
+This now holds only for nodes that take [under half a core](cores-to-spare.md).
+
 **Problem.** Nodes with many threads took half as much CPU again as nodes pinned to one core, for the same work. The goal was 1.15 times.
 
 **Result.** Workers take 1.1 times, and the whole cluster 1.3 times, so **the goal is missed**, by the stores.

@@ -1,5 +1,7 @@
 # Pacing by writers
 
+A lone node now has [no beats](cores-to-spare.md), and a few nodes begin theirs later.
+
 **Problem.** [One schedule](one-schedule.md) took `mixed` on a default cluster from a p50 and p99 of 9 and 19 ms to 26 and 55. Its period followed
 the rate of records and fences. Two things were wrong with that, and one was missing.
 
