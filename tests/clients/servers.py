@@ -88,6 +88,10 @@ class Halyard:
     def stop(self) -> None:
         self.running.close()
 
+    def admin(self, *words: str) -> str:
+        command = [self.binary, "admin", "--dir", self.directory, *words]
+        return subprocess.check_output(command, text=True)
+
     def request(self, method, path, body=None, token=None):
         """Returns the bytes of a successful response. `path` starts after `/_matrix/client`."""
         return self.exchange(

@@ -19,6 +19,11 @@ from servers import HERE, Gateway, eventually
 from tour import FEDERATION, Call, Tour
 
 FOR_SERVERS = ("media/download/{mediaId}", "media/thumbnail/{mediaId}", "hierarchy/{roomId}")
+FOR_ADMINS = {
+    f"{method} /v1/admin/{action}/{{userId}}"
+    for method in ("GET", "PUT")
+    for action in ("lock", "suspend")
+}
 JSON_SCHEMA = "content/application~1json/schema"
 
 
@@ -108,7 +113,7 @@ def test_each_documented_endpoint_answers(world, pytestconfig):
     room = owner.create_room(encrypted=True)
     calls = [*Tour(owner, room, world.remote).take(), sync_with_a_tombstone(world, owner, room)]
     for_servers = {f"GET {FEDERATION}/{path}" for path in FOR_SERVERS}
-    assert {call.endpoint for call in calls} == documented() | for_servers
+    assert {call.endpoint for call in calls} == documented() | for_servers | FOR_ADMINS
     for call in calls:
         if f"{FEDERATION}/media/" in call.endpoint:
             check_parts(call)

@@ -17,8 +17,8 @@ from servers import POOL, User, eventually
 SIZE = Size(events=6000, rooms=20, devices=40)
 # Of one device's messages, and of one backup's keys.
 MANY = 3000
-SANCTIONS = ["locked = TRUE", "suspended = TRUE", "shadow_banned = TRUE", "approved = FALSE"]
-LOGIN_AFTER = dict.fromkeys(SANCTIONS, "M_USER_LOCKED")
+SILENCED = ["suspended = TRUE", "shadow_banned = TRUE"]
+LOGIN_AFTER = dict.fromkeys(["locked = TRUE", "approved = FALSE"], "M_USER_LOCKED")
 LOGIN_AFTER |= {"is_guest = 1": "M_FORBIDDEN", "deactivated = 1": "M_USER_DEACTIVATED"}
 LOGIN_AFTER["appservice_id = 'irc', password_hash = ''"] = "M_FORBIDDEN"
 
@@ -125,11 +125,11 @@ def test_a_lazy_device_is_told_only_of_the_members_that_it_missed(home: Synapse)
 
 def test_what_cannot_come_is_named(home: Synapse, tmp_path: Path) -> None:
     ann, bob, erased = map(home.register, ["ann", "bob", "erased"])
-    marked = {change: home.register("marked") for change in LOGIN_AFTER}
+    marked = {change: home.register("marked") for change in [*LOGIN_AFTER, *SILENCED]}
     room, deleted, reset = (ann.create_room(False) for _ in range(3))
     lost, mended, kept = (say(ann, room, body) for body in ["lost", "mended", "kept"])
     say(ann, deleted, "abuse")
-    quarantined = upload(ann).split("/")[-1]
+    quarantined, protected = (upload(ann).split("/")[-1] for _ in range(2))
     assert "Stop Synapse" in home.copy("--last", succeeds=False)
     home.shut_down()
 
@@ -167,7 +167,19 @@ def test_what_cannot_come_is_named(home: Synapse, tmp_path: Path) -> None:
         sql(home, f"UPDATE users SET {change} WHERE name = %s", user.id)
     sql(home, "UPDATE users SET deactivated = 1 WHERE name = %s", erased.id)
     sql(home, "INSERT INTO erased_users VALUES (%s)", erased.id)
-    sql(home, "UPDATE local_media_repository SET quarantined_by = 'an admin'")
+    sql(
+        home,
+        "UPDATE local_media_repository SET quarantined_by = 'an admin' WHERE media_id = %s",
+        quarantined,
+    )
+    sql(home, "UPDATE local_media_repository SET safe_from_quarantine = media_id = %s", protected)
+    sql(
+        home,
+        "INSERT INTO remote_media_cache (media_origin, media_id, quarantined_by) "
+        "VALUES ('a.test', 'bad', 'x')",
+    )
+    sql(home, "INSERT INTO registration_tokens VALUES ('welcome', 5, 0, 2, NULL)")
+    sql(home, "UPDATE users SET admin = 1 WHERE name = %s", ann.id)
     sql(
         home,
         "SET session_replication_role = replica; DELETE FROM rooms WHERE room_id = %s",
@@ -178,11 +190,11 @@ def test_what_cannot_come_is_named(home: Synapse, tmp_path: Path) -> None:
         "DELETE FROM current_state_events WHERE room_id = %s AND type = 'm.room.join_rules'",
         reset,
     )
-    sql(home, "INSERT INTO blocked_rooms VALUES ('!spam:a.test', %s)", ann.id)
+    sql(home, "INSERT INTO blocked_rooms VALUES ('!spam:a.test', %s), (%s, 'x')", ann.id, room)
     assert f"{room}: it has" in home.copy("--last", succeeds=False)
     report = home.copy("--last", "--accept-damage")
     assert f"{deleted} was deleted" in report
-    assert "1 blocks on rooms\n" in report
+    assert "2 blocks on rooms\n" in report
     assert f"{deleted}:" not in report
     assert f"{reset}: its tips resolve to another state here, in 1 keys" in report
     assert ann.state(reset, "m.room.join_rules") == {"join_rule": "public"}
@@ -190,6 +202,8 @@ def test_what_cannot_come_is_named(home: Synapse, tmp_path: Path) -> None:
     assert [it for it, _ in history(ann, room) if it in (lost, mended, kept)] == [kept, mended]
     assert set(ann.call("GET", "/joined_rooms")["joined_rooms"]) == {room, reset}
     assert not history(ann, deleted)
+    for user in map(marked.pop, SILENCED):
+        assert attempt(user, "POST", "/createRoom", {})["errcode"] == "M_USER_SUSPENDED"
     for change, user in marked.items():
         assert log_in_again(user)["errcode"] == LOGIN_AFTER[change]
         assert ("errcode" in attempt(user, "GET", "/account/whoami")) != ("appservice" in change)
@@ -203,3 +217,19 @@ def test_what_cannot_come_is_named(home: Synapse, tmp_path: Path) -> None:
     assert log_in_again(User(home, capital, None))["user_id"] == capital
     file = f"{home.url}/_matrix/client/v1/media/download/{home.name}/{quarantined}"
     assert POOL.request("GET", f"{file}?access_token={ann.token}").status == 404
+
+    def as_admin(method: str, path: str) -> dict:
+        return POOL.request(
+            method, f"{home.url}/_synapse/admin/v1/{path}?access_token={ann.token}"
+        ).json()
+
+    assert "blocked" in attempt(bob, "POST", f"/join/{room}", {})["error"]
+    assert as_admin("GET", f"users/{bob.id}/admin") == {"admin": False}
+    [file] = as_admin("GET", f"users/{ann.id}/media")["media"]
+    assert (file["media_id"], file["safe_from_quarantine"]) == (protected, True)
+    # With the server denied, nobody is asked, and only a quarantined file is not found.
+    home.successor.admin("servers", "deny", "a.test")
+    theirs = f"{home.url}/_matrix/client/v1/media/download/a.test/%s?access_token={ann.token}"
+    assert [POOL.request("GET", theirs % it).status for it in ("bad", "good")] == [404, 403]
+    token = as_admin("GET", "registration_tokens/welcome")
+    assert (token["uses_allowed"], token["completed"]) == (5, 2)

@@ -311,6 +311,12 @@ def test_the_account_page_does_what_clients_leave_to_it(site: Site) -> None:
     assert site.call("GET", f"/profile/{user.id}") == {"displayname": MARKUP}
     site.press("Change password", {"Password": "another long password"})
 
+    admin(site, "accounts", "suspend", user.id)
+    site.open(page)
+    site.sign_in(user.id, "another long password")
+    assert "suspended" in site.press("Save name", {"Display name": "Spam"})["text"]
+    assert site.call("GET", f"/profile/{user.id}") == {"displayname": MARKUP}
+
     site.open(page, action="org.matrix.account_deactivate")
     site.sign_in(user.id, "another long password")
     site.press("Close my account for good")

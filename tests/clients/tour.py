@@ -71,6 +71,7 @@ class Tour:
         self.finding()
         self.pushers()
         self.calling()
+        self.moderation()
         for dialect in ("", "use_state_after", "org.matrix.msc4222.use_state_after"):
             query = f"since={start}&filter={LAZY_SYNC}" + (dialect and f"&{dialect}=true")
             end = self.sync(f"after this tour {dialect}".strip(), query)
@@ -129,6 +130,19 @@ class Tour:
             for action in ("restart", end):
                 self.call("POST /v1/delayed_events/{delayId}/" + action)
             self.call("GET /v1/delayed_events/{delayId}")
+
+    def moderation(self) -> None:
+        (admin, token), (user, _) = self.register("admin"), self.register("reported")
+        reason = {"reason": "rude"}
+        self.call("POST /rooms/{roomId}/report/{eventId}", reason, eventId=self.say("rude"))
+        self.call("POST /rooms/{roomId}/report", reason)
+        self.call("POST /users/{userId}/report", reason, userId=user)
+        self.server.admin("accounts", "make-admin", admin)
+        self.call("GET /capabilities", token=token, variant="an admin's")
+        for action, flag in ("lock", "locked"), ("suspend", "suspended"):
+            path = f"/v1/admin/{action}/{{userId}}"
+            self.call(f"PUT {path}", {flag: True}, token=token, userId=user)
+            assert self.call(f"GET {path}", token=token, userId=user) == {flag: True}
 
     def media(self) -> None:
         for path in ("/v1/media/config", "/_matrix/media/v3/config"):

@@ -234,13 +234,14 @@ impl Node {
             notaries: federation.notaries,
         };
         let peers = Peers::new(self.identity.clone(), &settings, cluster.clone())?;
-        halyard_sender::start(cluster.clone(), feed.clone(), peers.clone());
         let worker_config = halyard_worker::Config::new(&self.founding_secret);
         let limiter = |burst, interval_ms| match clients.rate_limits {
             true => Limiter::new(burst, Duration::from_millis(interval_ms)),
             false => Limiter::unlimited(),
         };
         let worker = Worker::start(cluster.clone(), feed.clone(), worker_config);
+        halyard_moderation::servers::enforce(&peers, cluster.clone(), feed.clone(), worker.clone());
+        halyard_sender::start(cluster.clone(), feed.clone(), peers.clone());
         Ok(Arc::new(Services {
             server_name,
             identity: self.identity.clone(),

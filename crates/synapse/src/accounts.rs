@@ -30,10 +30,10 @@ const BATCHES_AT_ONCE: usize = 8;
 /// Starts the name of a device's part. Its id ends that, and the names of its other parts.
 const DEVICE: &str = "device ";
 
-/// Halyard has one sanction short of deactivation, so each of Synapse's becomes that.
+/// Halyard has no shadow bans, so they become suspensions.
 const USERS: &str = "SELECT u.name, u.password_hash, u.deactivated,
         EXISTS (SELECT 1 FROM erased_users e WHERE e.user_id = u.name),
-        u.locked OR u.suspended OR u.shadow_banned OR NOT u.approved, u.is_guest,
+        u.locked OR NOT u.approved, u.suspended OR u.shadow_banned, u.admin, u.creation_ts, u.is_guest,
         (SELECT expiration_ts_ms FROM account_validity v WHERE v.user_id = u.name),
         p.displayname, p.avatar_url,
         (SELECT max(stream_id) FROM device_lists_stream s WHERE s.user_id = u.name),
@@ -106,7 +106,22 @@ impl<'a> Batch<'a> {
     async fn read(pass: &'a Pass, names: &[String]) -> Result<Self> {
         type Text = Option<String>;
         type Number = Option<u64>;
-        type Row = (OwnedUserId, Text, bool, bool, bool, bool, Number, Text, Text, Number, Number);
+        type Row = (
+            OwnedUserId,
+            Text,
+            bool,
+            bool,
+            bool,
+            bool,
+            bool,
+            Number,
+            bool,
+            Number,
+            Text,
+            Text,
+            Number,
+            Number,
+        );
         let mut notes: HashMap<_, _> = names
             .iter()
             .map(String::as_str)
@@ -121,6 +136,9 @@ impl<'a> Batch<'a> {
                 is_closed,
                 is_erased,
                 is_barred,
+                is_suspended,
+                is_admin,
+                created_s,
                 is_guest,
                 expiry,
                 name,
@@ -154,6 +172,9 @@ impl<'a> Batch<'a> {
             let identity = AccountPart::Identity {
                 password_hash,
                 status,
+                is_suspended,
+                is_admin,
+                created_ts: created_s.map(|it| it.saturating_mul(1000)),
                 profile: profile.unwrap_or_default(),
                 uploaded_bytes: bytes.unwrap_or(0),
                 key_stream: keys.unwrap_or(0),

@@ -3,6 +3,8 @@
 use std::{collections::HashSet, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
+use halyard_protocol::files::{FileKey, Mark, MarkFile, Marking, NoteUpload, Upload};
+use ruma::ServerName;
 
 use crate::{Pass, database::Parameter};
 
@@ -14,13 +16,14 @@ const AT_ONCE: usize = 8;
 /// Not those of link previews, nor ids for which nothing was uploaded.
 pub const KEPT: &str = "quarantined_by IS NULL AND url_cache IS NULL AND media_length IS NOT NULL";
 
-type File = (String, u64, Option<String>, Option<String>);
+type File = (String, u64, Option<String>, Option<String>, Option<String>, Option<u64>);
 
 pub async fn copy(pass: &Arc<Pass>) -> Result<()> {
     let all = format!("SELECT count(*) FROM local_media_repository WHERE {KEPT}");
     pass.report.advance("files", 0, pass.database.number(&all, &[]).await? as usize);
     let sql = format!(
-        "SELECT media_id, media_length, media_type, upload_name FROM local_media_repository
+        "SELECT media_id, media_length, media_type, upload_name, user_id, created_ts
+        FROM local_media_repository
         WHERE media_id > $1 AND {KEPT} ORDER BY media_id LIMIT 500"
     );
     let (mut gone, mut after) =
@@ -39,12 +42,18 @@ pub async fn copy(pass: &Arc<Pass>) -> Result<()> {
     pass.for_each(AT_ONCE, gone, take_back).await
 }
 
-async fn copy_one(pass: Arc<Pass>, (id, length, kind, name): File) -> Result<()> {
+async fn copy_one(pass: Arc<Pass>, (id, length, kind, name, user, ts): File) -> Result<()> {
     let bytes = read(&pass, &id, length).await;
     let Some(bytes) = pass.report.sound(format!("the file {id}"), bytes) else { return Ok(()) };
     if let Some(media) = pass.target.media {
         let stored = media.move_in(&id, kind.as_deref(), name.as_deref(), bytes).await;
-        stored.with_context(|| format!("cannot store the file {id}"))?;
+        let upload = Upload {
+            ts: ts.unwrap_or(0),
+            ..stored.with_context(|| format!("cannot store the file {id}"))?
+        };
+        if let Some(user) = user.and_then(|it| it.try_into().ok()) {
+            pass.target.write(NoteUpload { user, upload }).await?;
+        }
     }
     pass.report.brought("files", 1);
     pass.target.steps_for(format!("{PREFIX}{id}")).note(COPIED, Some(1)).await
@@ -69,7 +78,35 @@ async fn read(pass: &Pass, id: &str, length: u64) -> Result<Vec<u8>> {
 /// For one that Synapse has deleted or quarantined since an earlier pass.
 async fn take_back(pass: Arc<Pass>, owner: String) -> Result<()> {
     if let Some(media) = pass.target.media {
-        media.take_back(&owner[PREFIX.len()..]).await?;
+        media.delete(&owner[PREFIX.len()..]).await?;
+    }
+    if pass.is_last {
+        let file = FileKey::new(&pass.settings.server_name, &owner[PREFIX.len()..]);
+        pass.target.write(MarkFile { file, marking: Marking::Set(Mark::Deleted) }).await?;
     }
     pass.target.steps_for(owner).note(COPIED, None).await
+}
+
+/// A quarantined file of ours stays behind, and needs no mark.
+pub async fn copy_marks(pass: &Arc<Pass>) -> Result<()> {
+    let sql = "SELECT media_id, media_origin, quarantined_by FROM remote_media_cache
+            WHERE quarantined_by IS NOT NULL
+        UNION ALL SELECT media_id, NULL, NULL FROM local_media_repository WHERE safe_from_quarantine";
+    pass.for_each(AT_ONCE, pass.database.rows(sql, &[]).await?, copy_mark).await
+}
+
+async fn copy_mark(
+    pass: Arc<Pass>,
+    (id, origin, by): (String, Option<String>, Option<String>),
+) -> Result<()> {
+    let (server, mark) = match origin.map(ServerName::parse) {
+        None => (pass.settings.server_name.clone(), Mark::Protected),
+        Some(Ok(server)) => (server, Mark::Quarantined(by.and_then(|it| it.try_into().ok()))),
+        // Nobody can ask for it here.
+        Some(Err(_)) => return Ok(()),
+    };
+    pass.report.brought("quarantines and protections of files", 1);
+    pass.target
+        .write(MarkFile { file: FileKey::new(&server, &id), marking: Marking::Set(mark) })
+        .await
 }

@@ -114,6 +114,7 @@ impl Pass {
             tokio::try_join!(rooms::copy(self), files::copy(self))?;
             if self.is_last {
                 names::copy(self).await?;
+                files::copy_marks(self).await?;
                 // After the rooms, whose history would otherwise be pushed.
                 pushers::copy(self).await?;
                 servers::copy_debts(self).await?;

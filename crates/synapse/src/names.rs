@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use anyhow::Result;
 use halyard_account_api::registration_token_hash;
-use halyard_protocol::accounts::{CreateAlias, CreateRegistrationToken};
+use halyard_protocol::accounts::{CreateAlias, CreateRegistrationToken, RegistrationToken};
 use ruma::{OwnedRoomAliasId, OwnedRoomId, UserId};
 
 use crate::{Pass, target::unless_refused};
@@ -14,7 +14,7 @@ const AT_ONCE: usize = 256;
 pub async fn copy(pass: &Arc<Pass>) -> Result<()> {
     let sql = "SELECT room_alias, room_id, creator FROM room_aliases";
     pass.for_each(AT_ONCE, pass.database.rows(sql, &[]).await?, copy_alias).await?;
-    let sql = "SELECT uses_allowed - completed, expiry_time, token FROM registration_tokens";
+    let sql = "SELECT uses_allowed, completed, expiry_time, token FROM registration_tokens";
     pass.for_each(AT_ONCE, pass.database.rows(sql, &[]).await?, copy_token).await
 }
 
@@ -32,12 +32,12 @@ async fn copy_alias(
 
 async fn copy_token(
     pass: Arc<Pass>,
-    (uses, expires_ts, token): (Option<i64>, Option<u64>, String),
+    (uses_allowed, completed, expiry_time, token): (Option<u32>, u32, Option<u64>, String),
 ) -> Result<()> {
     let create = CreateRegistrationToken {
         token_hash: registration_token_hash(&token),
-        uses: uses.and_then(|uses| uses.max(0).try_into().ok()).unwrap_or(u32::MAX),
-        expires_ts: expires_ts.unwrap_or(u64::MAX),
+        token: RegistrationToken { token, uses_allowed, completed, expiry_time },
+        replaces: true,
     };
     pass.report.brought("registration tokens", 1);
     pass.target.write(create).await

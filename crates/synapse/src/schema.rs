@@ -12,10 +12,8 @@ const SCHEMA: i64 = 96;
 const RELEASE: &str = "1.167";
 
 /// Each with the rows that are counted.
-const LEFT_BEHIND: [(&str, &str); 18] = [
-    ("admins' rights", "users WHERE admin = 1"),
+const LEFT_BEHIND: [(&str, &str); 15] = [
     ("bans that also hide their target's messages", "room_ban_redactions"),
-    ("blocks on rooms that were not purged", "blocked_rooms JOIN rooms USING (room_id)"),
     ("copies of other servers' files", "remote_media_cache WHERE quarantined_by IS NULL"),
     ("dehydrated devices", "dehydrated_devices"),
     ("delayed events", "delayed_events"),
@@ -24,7 +22,6 @@ const LEFT_BEHIND: [(&str, &str); 18] = [
     ("expiry times of events", "event_expiry"),
     ("profiles' further fields", "profiles WHERE fields IS NOT NULL"),
     ("quarantined files", "local_media_repository WHERE quarantined_by IS NOT NULL"),
-    ("quarantines of other servers' files", "remote_media_cache WHERE quarantined_by IS NOT NULL"),
     ("reports of events", "event_reports"),
     ("reports of rooms", "room_reports"),
     ("reports of users", "user_reports"),

@@ -168,14 +168,15 @@ async fn delete(
     Ok(delete_alias::v3::Response::new())
 }
 
-async fn list(
-    ctx: Ctx,
-    Client { user, body, .. }: Client<aliases::v3::Request>,
-) -> ApiResult<aliases::v3::Response> {
-    if !is_world_readable(&ctx, &body.room_id).await? {
-        ctx.require_joined(&body.room_id, &user).await?;
+async fn list(ctx: Ctx, client: Client<aliases::v3::Request>) -> ApiResult<aliases::v3::Response> {
+    let room = client.body.room_id.clone();
+    if !is_world_readable(&ctx, &room).await?
+        && !ctx.worker.is_joined(&client.user, &room).await?
+        && !ctx.is_admin(&client).await?
+    {
+        return Err(not_in(&room).into());
     }
-    let query = ListAliases { room: body.room_id };
+    let query = ListAliases { room };
     Ok(aliases::v3::Response::new(ctx.cluster.read_all(&ctx.feed.current(), query).await?.concat()))
 }
 

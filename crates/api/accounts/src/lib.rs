@@ -29,15 +29,17 @@ mod switched_off;
 mod to_device;
 
 pub use aliases::{claim_alias, moderates, resolve_alias, resolve_or_provide_alias};
+pub use devices::check_name as check_device_name;
 pub use edus::receive_edus;
 use futures::{StreamExt, TryStreamExt, stream};
 use halyard_http::{Routes, Services};
 use halyard_model::{Error, Result};
 use halyard_protocol::Command;
 pub use passwords::hash as hash_password;
+pub use profiles::checked as checked_profile_field;
 pub use reauthentication::require_password;
 pub use registration::{
-    check_registration_possible, sign_up, token_hash as registration_token_hash,
+    check_registration_possible, free_user_id, sign_up, token_hash as registration_token_hash,
 };
 pub use remote::ask as ask_server;
 use ruma::UserId;

@@ -123,7 +123,7 @@ async fn clear(
 }
 
 /// Older clients clear a field by sending an empty string.
-fn checked(value: Option<String>) -> Result<Option<String>> {
+pub fn checked(value: Option<String>) -> Result<Option<String>> {
     if value.as_ref().is_some_and(|value| value.len() > MAX_FIELD_BYTES) {
         let message = format!("A profile field has at most {MAX_FIELD_BYTES} bytes");
         return Err(Error::refused(400, "M_PROFILE_TOO_LARGE", message));

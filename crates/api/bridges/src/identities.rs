@@ -8,7 +8,7 @@ use std::{hash::Hash, sync::Arc};
 use halyard_model::{AccessToken, Era, Error, Hint, Life, Position, Result};
 use halyard_protocol::{
     Owned, Query,
-    bridges::{ReadRegistry, ReadSessionForBridge, Registration, Registry},
+    bridges::{BridgedSession, ReadRegistry, ReadSessionForBridge, Registration, Registry},
 };
 use quick_cache::sync::Cache;
 use ruma::{OwnedDeviceId, RoomAliasId, UserId};
@@ -22,7 +22,7 @@ type Answers<K, V> = Cache<K, (V, Era, Position)>;
 
 pub struct Known {
     registry: Answers<(), Arc<Registry>>,
-    sessions: Answers<ReadSessionForBridge, [u8; 32]>,
+    sessions: Answers<ReadSessionForBridge, BridgedSession>,
 }
 
 impl Default for Known {
@@ -38,6 +38,7 @@ pub struct Acting {
     pub token: AccessToken,
     /// Empty if it named none.
     pub device: OwnedDeviceId,
+    pub is_suspended: bool,
 }
 
 impl Acting {
@@ -108,14 +109,20 @@ impl Bridges {
             return Err(Error::forbidden(format!("{user} is not in this bridge's namespaces")));
         }
         let query = ReadSessionForBridge { user, device: device.map(Into::into) };
-        let hash = self.recall(&self.known.sessions, &query, &query).await?;
+        let BridgedSession { token_hash: hash, is_suspended } =
+            self.recall(&self.known.sessions, &query, &query).await?;
         let token = AccessToken {
             user: query.user,
             hash,
             life: Life::of_bridge(&bridge.id),
             expires_ts: AccessToken::LASTING,
         };
-        Ok(Acting { bridge, token, device: query.device.unwrap_or_else(|| "".into()) })
+        Ok(Acting {
+            bridge,
+            token,
+            is_suspended,
+            device: query.device.unwrap_or_else(|| "".into()),
+        })
     }
 
     /// Whether a bridge, or else a person, may register that user.

@@ -151,6 +151,8 @@ pub async fn receive(ctx: Ctx, request: Signed<Invitation>) -> ApiResult<v2::Res
     if account.is_none_or(|account| account.deactivated) {
         return Err(Error::forbidden(format!("There is no user {user}")).into());
     }
+    ctx.require_invitable(&user).await?;
+    ctx.require_unblocked(&room).await?;
     let preview = preview::check(&ctx, &room, &rules, body.invite_room_state).await;
     let event = invite.signed.pdu.parse().map_err(Error::bad_json)?;
     let event = ctx.peers.identity().countersign(event, &rules)?;

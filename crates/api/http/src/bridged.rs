@@ -36,11 +36,11 @@ impl<R: IncomingRequest + 'static> Client<R> {
             .authenticate_bridge(incoming.request.headers(), incoming.request.uri())
             .await?;
         let rate = acting.is_rate_limited().then_some(&services.write_limiter);
-        let Acting { bridge, token, device } = acting;
+        let Acting { bridge, token, device, is_suspended } = acting;
         incoming.admit::<R>(Party::named(token.user.as_str())).await?;
         Ok(Self::with_share(
             services,
-            Device { user: token.user, device },
+            Device { user: token.user, device, is_suspended },
             Some(bridge),
             rate,
             incoming,

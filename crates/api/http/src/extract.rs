@@ -215,6 +215,7 @@ pub struct Client<R> {
     /// Empty if a bridge has named none.
     pub device: OwnedDeviceId,
     pub bridge: Option<Arc<Registration>>,
+    pub is_suspended: bool,
     pub body: R,
 }
 
@@ -271,17 +272,20 @@ impl<R: IncomingRequest + 'static> Client<R> {
 
     pub(crate) async fn with_share(
         services: &Services,
-        Device { user, device }: Device,
+        Device { user, device, is_suspended }: Device,
         bridge: Option<Arc<Registration>>,
         rate: Option<&Limiter>,
         incoming: Incoming,
     ) -> Result<Self> {
         incoming.take_share(user.as_str(), rate).await?;
+        if is_suspended && !crate::suspension::allows::<R>() {
+            return Err(Error::suspended());
+        }
         services.quotas.charge::<R>(&services.cluster, &user, incoming.request.body())?;
         if matches!(incoming.access(), halyard_budget::Access::Write) {
             services.cluster.note_writer((&user, &device));
         }
-        Ok(Self { user, device, bridge, body: incoming.decode_from_client()? })
+        Ok(Self { user, device, bridge, is_suspended, body: incoming.decode_from_client()? })
     }
 }
 

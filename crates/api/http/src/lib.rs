@@ -24,6 +24,7 @@ mod shortcuts;
 pub mod sign_on;
 mod signed;
 mod streamed;
+mod suspension;
 mod tally;
 
 pub use admin::admin_post;

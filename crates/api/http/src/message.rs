@@ -1,7 +1,7 @@
 //! Establishes who sent a message, mostly without the fence.
 
 use halyard_budget::Party;
-use halyard_model::{AccessToken, Result};
+use halyard_model::{AccessToken, Error, Result};
 use halyard_protocol::{Command, licences::Voucher};
 use halyard_worker::Device;
 use ruma::{RoomId, api::client::message::send_message_event::v3::Request};
@@ -44,13 +44,20 @@ impl Proof {
     /// For a request that is not sent to its room now.
     pub async fn check(self, services: &Services) -> Result<()> {
         let Some((_, token)) = self.0 else { return Ok(()) };
-        services.worker.authenticate(token).await.map(drop)
+        check_fenced(services, token).await
     }
 
     /// `command` must be for the room that the request named.
     pub async fn write<C: Command>(self, services: &Services, command: C) -> Result<C::Reply> {
         let Some((voucher, token)) = self.0 else { return services.cluster.write(command).await };
-        let check_fenced = async || services.worker.authenticate(token).await.map(|_: Device| ());
-        services.cluster.write_vouched(command, voucher, check_fenced).await
+        services
+            .cluster
+            .write_vouched(command, voucher, async || check_fenced(services, token).await)
+            .await
     }
+}
+
+async fn check_fenced(services: &Services, token: AccessToken) -> Result<()> {
+    let Device { is_suspended, .. } = services.worker.authenticate(token).await?;
+    if is_suspended { Err(Error::suspended()) } else { Ok(()) }
 }

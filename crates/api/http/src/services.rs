@@ -5,14 +5,18 @@ use std::{net::IpAddr, sync::Arc};
 use halyard_bridges::Bridges;
 use halyard_cluster::{Cluster, Feed};
 use halyard_identity::Identity;
-use halyard_model::{Error, Result};
+use halyard_model::{Error, INVITE_PERMISSION, Result, blocks_invites};
 use halyard_peers::Peers;
-use halyard_protocol::{Owned, Query};
+use halyard_protocol::{
+    Owned, Query,
+    accounts::{GetAccountData, MayAdminister},
+    purging::{Block, ReadBlock},
+};
 use halyard_worker::Worker;
 use ipnetwork::IpNetwork;
 use ruma::{OwnedServerName, RoomId, UserId};
 
-use crate::{GuessLimiter, Limiter};
+use crate::{Client, GuessLimiter, Limiter};
 
 pub type Ctx = Arc<Services>;
 
@@ -61,6 +65,35 @@ impl Services {
     /// For a [`crate::Client`]'s request, which has already passed the fence.
     pub async fn require_joined(&self, room: &RoomId, user: &UserId) -> Result<()> {
         self.worker.is_joined(user, room).await?.then_some(()).ok_or_else(|| not_in(room))
+    }
+
+    /// A bridge counts only as its own bot, since its namespaces may hold an admin.
+    pub fn is_admin<R>(
+        &self,
+        client: &Client<R>,
+    ) -> impl Future<Output = Result<bool>> + use<'_, R> {
+        let user = client.user.clone();
+        let is_own = client.bridge.as_ref().is_none_or(|bridge| bridge.sender == user);
+        async move {
+            Ok(is_own && self.cluster.read(&self.feed.current(), MayAdminister { user }).await?)
+        }
+    }
+
+    /// For a local user.
+    pub async fn require_invitable(&self, user: &UserId) -> Result<()> {
+        let setting =
+            GetAccountData { user: user.into(), room: None, kind: INVITE_PERMISSION.into() };
+        match self.read(setting).await?.as_ref().is_some_and(blocks_invites) {
+            true => {
+                Err(Error::refused(403, "M_INVITE_BLOCKED", format!("{user} takes no invites")))
+            }
+            false => Ok(()),
+        }
+    }
+
+    /// The room refuses an entry by itself. This keeps another server from hearing of one first.
+    pub async fn require_unblocked(&self, room: &RoomId) -> Result<()> {
+        self.read(ReadBlock { room: room.into() }).await?.map_or(Ok(()), |_| Err(Block::refusal()))
     }
 
     /// Reads something of a local user's account. If there is none, a bridge may first make it.

@@ -6,6 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use halyard_budget::{charge, leave_gate, memory_for};
 use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes, Signed};
 use halyard_model::{Error, Result};
+use halyard_protocol::files::{FileKey, Mark, ReadMarks};
 use ruma::{
     ServerName,
     api::{
@@ -119,9 +120,17 @@ impl Media {
         // What follows waits on other machines, and has permits of its own.
         leave_gate();
         let id = MediaId::parse(id)?;
+        let (log, key) = (ctx.feed.fresh().await?, FileKey::new(server, &id.to_string()));
+        let marks = ctx.cluster.read_each(&log, vec![key], ReadMarks).await?;
+        if marks.iter().flatten().any(Mark::hides) {
+            return Err(no_such_file().into());
+        }
         let file = match server == ctx.server_name {
             true => self.own(asker, &id, size).await?,
-            false => self.remote.get(&ctx.peers, server, id, size, wait).await?,
+            false => {
+                ctx.peers.admit(server).await?;
+                self.remote.get(&ctx.peers, server, id, size, wait).await?
+            }
         };
         charge(memory_for(file.held_bytes)).await?;
         Ok(file)

@@ -9,7 +9,8 @@ use axum::{
 use bytes::Bytes;
 use futures::{StreamExt, stream::BoxStream};
 use halyard_http::{ApiResult, Reply};
-use halyard_model::{Error, Result};
+use halyard_model::{Error, Result, now_ms};
+use halyard_protocol::files::Upload;
 use http::header::{
     CACHE_CONTROL, CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_SECURITY_POLICY, CONTENT_TYPE,
     HeaderName, X_CONTENT_TYPE_OPTIONS,
@@ -80,6 +81,11 @@ impl Label {
 
     pub fn renamed(self, name: &str) -> Self {
         Self::new(Some(self.content_type.as_bytes()), Some(name))
+    }
+
+    pub fn upload(&self, id: &MediaId, bytes: u64) -> Upload {
+        let Self { content_type, name } = self.clone();
+        Upload { id: id.to_string(), ts: now_ms(), bytes, content_type, name }
     }
 
     pub fn content_type(&self) -> &str {

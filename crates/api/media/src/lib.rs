@@ -1,7 +1,7 @@
 //! Uploads, downloads and thumbnails, for our clients and other homeservers.
 //!
-//! Files go to a folder or a bucket, and never through a partition or the log. Only each account's
-//! total is kept in the cluster. Other servers' files are held in memory for a while, not stored.
+//! Files go to a folder or a bucket, and never through a partition or the log. The cluster keeps
+//! who uploaded each, and which are taken down. Other servers' files are held in memory for a while, not stored.
 
 mod download;
 mod file;
@@ -15,19 +15,19 @@ mod remote;
 mod thumbnails;
 mod upload;
 
+use bytes::Bytes;
+pub use file::MediaId;
 pub use folder::create_folder_once;
+use futures::stream::BoxStream;
 use halyard_bucket::Place;
 use halyard_http::Routes;
 use halyard_model::{Error, Result};
+use halyard_protocol::files::Upload;
 pub use picture::{Size, shrink_standard_input};
 pub use upload::route as upload_route;
 
 use crate::{
-    file::{Label, MediaId},
-    media_store::MediaStore,
-    permits::Permits,
-    remote::Remote,
-    thumbnails::Thumbnails,
+    file::Label, media_store::MediaStore, permits::Permits, remote::Remote, thumbnails::Thumbnails,
 };
 
 const UPLOADS_AT_ONCE_AN_ACCOUNT: usize = 2;
@@ -66,17 +66,27 @@ impl Media {
         content_type: Option<&str>,
         name: Option<&str>,
         bytes: Vec<u8>,
-    ) -> Result<()> {
-        let path = media_store::path(&MediaId::parse(id.into())?, None);
-        let label = Label::new(content_type.map(str::as_bytes), name);
+    ) -> Result<Upload> {
+        let (id, label) =
+            (MediaId::parse(id.into())?, Label::new(content_type.map(str::as_bytes), name));
+        let (path, upload) = (media_store::path(&id, None), label.upload(&id, bytes.len() as u64));
         let store = self.own_store()?;
         store.put(&path, &label, bytes.into()).await?;
-        store.give_to_owner(&path)
+        store.give_to_owner(&path).map(|()| upload)
     }
 
-    /// Deletes such a file, of which nobody has had a thumbnail made.
-    pub async fn take_back(&self, id: &str) -> Result<()> {
-        self.own_store()?.delete(&media_store::path(&MediaId::parse(id.into())?, None)).await
+    /// Deletes one of our files, and its thumbnails.
+    pub async fn delete(&self, id: &str) -> Result<()> {
+        let id = MediaId::parse(id.into())?;
+        for size in [None].into_iter().chain(picture::SIZES.map(Some)) {
+            self.own_store()?.delete(&media_store::path(&id, size)).await?;
+        }
+        Ok(())
+    }
+
+    /// The pieces of one of our files, even if it is quarantined.
+    pub async fn read(&self, id: &str) -> Result<Option<BoxStream<'static, Result<Bytes>>>> {
+        Ok(self.own_store()?.file(&MediaId::parse(id.into())?).await?.map(|file| file.pieces))
     }
 
     fn own_store(&self) -> Result<&MediaStore> {

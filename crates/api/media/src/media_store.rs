@@ -15,6 +15,7 @@ use crc32fast::Hasher;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use halyard_bucket::{Place, is_absent};
 use halyard_model::{Error, Result};
+use halyard_protocol::files::TELLING_CHARACTERS;
 use object_store::{GetOptions, ObjectStore, ObjectStoreExt, PutPayload, path::Path};
 use serde::{Deserialize, Serialize};
 use tokio::{sync::Semaphore, task::spawn_blocking, time::timeout};
@@ -81,7 +82,7 @@ enum Stored {
 /// Where a file is, or one of its thumbnails.
 pub fn path(id: &MediaId, size: Option<Size>) -> Path {
     // Longer ids are none of ours, and too long for a file's name.
-    let id: String = id.to_string().chars().take(64).collect();
+    let id: String = id.to_string().chars().take(TELLING_CHARACTERS).collect();
     let fan: String = id.chars().take(2).collect();
     match size {
         None => format!("files/{fan}/{id}").into(),

@@ -26,7 +26,7 @@ const MOST_DECODED_BYTES: u64 = 4 * MOST_PIXELS;
 const JPEG_QUALITY: u8 = 80;
 
 /// The spec's five, and larger ones for dense screens. Being few, they bound what a file adds.
-const SIZES: [Size; 8] = [
+pub const SIZES: [Size; 8] = [
     Size::Crop(32),
     Size::Crop(96),
     Size::Crop(256),

@@ -63,14 +63,20 @@ pub fn route(ctx: Ctx, media: &'static Media) -> Router {
 
 async fn upload(ctx: &Ctx, media: &Media, head: Parts, body: &mut Body) -> Result<MediaId> {
     let header = |name| head.headers.get(name).map(HeaderValue::as_bytes);
-    let (user, is_limited) =
+    let (user, is_suspended, is_limited) =
         match access_token(header(AUTHORIZATION), head.uri.query().unwrap_or_default()) {
-            Ok(token) => (ctx.worker.authenticate(token).await?.user, true),
+            Ok(token) => {
+                let device = ctx.worker.authenticate(token).await?;
+                (device.user, device.is_suspended, true)
+            }
             Err(_) => {
                 let acting = ctx.authenticate_bridge(&head.headers, &head.uri).await?;
-                (acting.token.user.clone(), acting.is_rate_limited())
+                (acting.token.user.clone(), acting.is_suspended, acting.is_rate_limited())
             }
         };
+    if is_suspended {
+        return Err(Error::suspended());
+    }
     if is_limited {
         ctx.write_limiter.check(user.as_str())?;
     }
@@ -85,12 +91,13 @@ async fn upload(ctx: &Ctx, media: &Media, head: Parts, body: &mut Body) -> Resul
     let quota_bytes = if is_limited { media.limits.account_bytes } else { u64::MAX };
     // A count, even for a moment, tells a starting node that the folder was made and is away.
     store.ensure_present().await?;
+    let id = MediaId::random();
+    let upload = label.upload(&id, file.len() as u64);
     // Counted first, so that a crash in between costs the account a file's worth, and stores nothing
     // that no quota covers.
-    ctx.cluster.write(CountUpload { user: user.clone(), bytes, quota_bytes }).await?;
-    let id = MediaId::random();
+    ctx.cluster.write(CountUpload { user: user.clone(), bytes, quota_bytes, upload }).await?;
     if let Err(error) = store.put(&media_store::path(&id, None), &label, file).await {
-        ctx.cluster.write(RefundUpload { user, bytes }).await?;
+        ctx.cluster.write(RefundUpload { user, id: id.to_string(), bytes }).await?;
         return Err(error);
     }
     Ok(id)

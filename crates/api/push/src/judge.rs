@@ -53,7 +53,10 @@ pub struct Notification {
 impl Scene {
     fn judge(&self, effort: &Effort) -> Option<Notification> {
         let (event, Rules { push_rules, settings }) = (&*self.event, &*self.rules);
-        if settings.ignores(&event.sender) {
+        let invites = event.membership == Some(halyard_model::Membership::Invite)
+            && event.state_key.as_deref() == Some(self.user.as_str());
+        if settings.ignores(&event.sender) || invites && settings.ignores_invites_of(&event.sender)
+        {
             return None;
         }
         let name = display_name(&self.user, self.find(MEMBER, self.user.as_str()).map(|it| &**it));

@@ -6,8 +6,8 @@
 use futures::{StreamExt, stream};
 use halyard_account_api::require_password;
 use halyard_http::{ApiResult, Client, Ctx};
-use halyard_model::{Membership, Result};
-use halyard_protocol::accounts::Deactivate;
+use halyard_model::{Error, Membership, Result};
+use halyard_protocol::{Command, accounts::Deactivate};
 use ruma::{
     OwnedUserId,
     api::client::account::{ThirdPartyIdRemovalStatus, deactivate::v3 as deactivate},
@@ -27,8 +27,9 @@ pub async fn deactivate(
     Ok(deactivate::Response::new(ThirdPartyIdRemovalStatus::Success))
 }
 
-pub async fn close_account(ctx: Ctx, command: Deactivate) -> Result<()> {
-    let user = command.user.clone();
+/// `command` deactivates its owner.
+pub async fn close_account(ctx: Ctx, command: impl Command) -> Result<()> {
+    let user = OwnedUserId::try_from(command.owner()).map_err(Error::invalid_param)?;
     ctx.cluster.write(command).await?;
     // The client need not wait for servers that are down.
     let network = ctx.cluster.network().clone();

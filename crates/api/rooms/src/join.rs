@@ -44,8 +44,8 @@ async fn knock(ctx: Ctx, request: Client<knock::Request>) -> ApiResult<knock::Re
 }
 
 async fn leave(ctx: Ctx, request: Client<leave::Request>) -> ApiResult<leave::Response> {
-    let Client { user, body, .. } = request;
-    let leave = MemberChange::own(&user, Membership::Leave, body.reason);
+    let Client { user, is_suspended, body, .. } = request;
+    let leave = MemberChange::own(&user, Membership::Leave, body.reason.filter(|_| !is_suspended));
     change(&ctx, &body.room_id, leave, Vec::new()).await?;
     Ok(leave::Response::new())
 }
@@ -90,6 +90,9 @@ pub async fn change(
         if !member_of.is_empty() || halyard_federation::fetch_held_invite(ctx, room, user).await? {
             sent = send(member_of).await;
         }
+    }
+    if membership != Membership::Leave && sent.as_ref().is_err_and(needs_another_server) {
+        ctx.require_unblocked(room).await?;
     }
     match sent {
         Err(error) if needs_another_server(&error) => match membership {

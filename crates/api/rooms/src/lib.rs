@@ -13,6 +13,7 @@ mod import;
 mod join;
 mod membership;
 mod new_room;
+mod notice;
 mod page_state;
 mod paging;
 mod people;
@@ -32,7 +33,8 @@ pub use deactivation::close_account;
 pub use delayed::send_delayed_events;
 pub use import::{import_members, import_rooms};
 pub use new_room::DEFAULT_VERSION;
-pub use purging::{apply_retention, purge_history, purge_room};
+pub use notice::{create_notice_room, gather_in};
+pub use purging::{apply_retention, purge_history, shut_room, until_purged};
 pub use settling::settle_upgrades;
 
 pub fn routes() -> Routes {

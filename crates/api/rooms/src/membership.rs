@@ -48,6 +48,9 @@ impl<'a> MemberChange<'a> {
     pub async fn draft(self, services: &Services) -> Result<Draft> {
         let arriving = !matches!(self.membership, Membership::Leave | Membership::Ban);
         let profile = if arriving && services.is_local(self.target) {
+            if self.membership == Membership::Invite {
+                services.require_invitable(self.target).await?;
+            }
             profile_of(services, self.target).await?
         } else {
             Profile::default()

@@ -9,13 +9,11 @@ use halyard_cluster::Cluster;
 use halyard_model::{CommitNo, PartitionId, Result};
 use halyard_protocol::{
     Command,
-    accounts::{DeleteAlias, ListAliases, ResolveAlias},
-    finding::SetListed,
-    purging::{FindExpired, NoteTime, Policy, Progress, PurgeHistory, PurgeRoom, ReadPurge},
+    purging::{FindExpired, NoteTime, Policy, Progress, PurgeHistory, ReadPurge, ShutRoom},
     tasks::Duty,
 };
 use halyard_runner::{in_shifts, persist};
-use ruma::{OwnedRoomId, RoomId};
+use ruma::RoomId;
 use tokio::time::sleep;
 
 const DUTY: Duty = Duty::by_partition("retention");
@@ -27,31 +25,28 @@ pub async fn purge_history(cluster: &Cluster, purge: PurgeHistory) -> Result<Pro
     carry_out(cluster, &purge.room.clone(), purge).await
 }
 
-/// Also deletes its aliases, and takes it out of the directory. It is safe to call again.
-pub async fn purge_room(cluster: &Cluster, room: OwnedRoomId) -> Result<Progress> {
-    let purged = carry_out(cluster, &room, PurgeRoom { room: room.clone() }).await?;
-    cluster.write(SetListed { room: room.clone(), is_listed: false }).await?;
-    let log = cluster.frontier().await?;
-    for alias in cluster.read_all(&log, ListAliases { room: room.clone() }).await?.concat() {
-        let named = cluster.read(&log, ResolveAlias { alias: alias.clone() }).await?;
-        if let Some((room, user)) = named.filter(|(named, _)| *named == room) {
-            cluster.write(DeleteAlias { alias, user, room, moderates: true }).await?;
-        }
-    }
-    Ok(purged)
+/// The same.
+pub async fn shut_room(cluster: &Cluster, shut: ShutRoom) -> Result<Progress> {
+    carry_out(cluster, &shut.room.clone(), shut).await
 }
 
 async fn carry_out(cluster: &Cluster, room: &RoomId, purge: impl Command) -> Result<Progress> {
-    let read = || async {
-        cluster.read(&*cluster.frontier().await?, ReadPurge { room: room.into() }).await
-    };
-    let before = read().await?;
+    let before = progress(cluster, room).await?;
     cluster.write(purge).await?;
+    let now = until_purged(cluster, room).await;
+    let messages = now.messages.saturating_sub(before.messages);
+    Ok(Progress { messages, bytes: now.bytes.saturating_sub(before.bytes), ..now })
+}
+
+async fn progress(cluster: &Cluster, room: &RoomId) -> Result<Progress> {
+    cluster.read(&*cluster.frontier().await?, ReadPurge { room: room.into() }).await
+}
+
+pub async fn until_purged(cluster: &Cluster, room: &RoomId) -> Progress {
     loop {
-        let now = persist(read).await;
+        let now = persist(|| progress(cluster, room)).await;
         if !now.is_under_way {
-            let messages = now.messages.saturating_sub(before.messages);
-            return Ok(Progress { messages, bytes: now.bytes.saturating_sub(before.bytes), ..now });
+            return now;
         }
         sleep(ASK_EVERY).await;
     }

@@ -34,7 +34,7 @@ async fn send_message(
     MaybeDelayed(delay, message): MaybeDelayed<AsWritten<Repeatable<Speaker>>>,
 ) -> ApiResult<JsonReply<Taken>> {
     let AsWritten { mut path_args, request } = message;
-    let Repeatable(life, Speaker(Client { user, device, bridge, body }, proof)) = request;
+    let Repeatable(life, Speaker(Client { user, device, bridge, body, .. }, proof)) = request;
     let kind = path_args.swap_remove(1);
     let content = (&body.body).into();
     let draft = Draft { sender: user, kind, state_key: None, content };
@@ -56,9 +56,16 @@ async fn redact(
     ctx: Ctx,
     request: Repeatable<Client<redact::Request>>,
 ) -> ApiResult<redact::Response> {
-    let Repeatable(life, Client { user, device, body, .. }) = request;
+    let Repeatable(life, Client { user, device, is_suspended, body, .. }) = request;
+    if is_suspended {
+        let reader = Reader::open(ctx.clone(), body.room_id.clone(), user.clone()).await?;
+        let event = reader.event(&body.event_id).await?.event.event;
+        if event.sender != user || event.slot().is_some_and(|it| it != StateKey::member(&user)) {
+            return Err(Error::suspended().into());
+        }
+    }
     let mut content = json!({ "redacts": body.event_id });
-    if let Some(reason) = body.reason {
+    if let Some(reason) = body.reason.filter(|_| !is_suspended) {
         content["reason"] = reason.into();
     }
     let (kind, content) = ("m.room.redaction".to_owned(), Json::of(&content));
@@ -86,6 +93,9 @@ async fn send_state(
     }
     check_alias(&ctx, &body.room_id, &draft).await?;
     let invitee = invitee(&draft)?;
+    if let Some(user) = invitee.filter(|user| ctx.is_local(user)) {
+        ctx.require_invitable(user).await?;
+    }
     if is_own_join(&draft) {
         follow_profile(&ctx, &draft.sender).await?;
     }

@@ -47,19 +47,23 @@ async fn versions(_: Ctx, _: Open<get_supported_versions::Request>) -> ApiResult
 
 async fn capabilities(
     ctx: Ctx,
-    Client { user, .. }: Client<get_capabilities::v3::Request>,
+    client: Client<get_capabilities::v3::Request>,
 ) -> ApiResult<JsonReply<Value>> {
-    let credentials = ctx.read(ReadCredentials { user }).await?;
+    let credentials = ctx.read(ReadCredentials { user: client.user.clone() }).await?;
     let has_password = credentials.is_some_and(|it| it.password_hash.is_some());
     let available: Map<_, _> = halyard_identity::ROOM_VERSIONS
         .iter()
         .map(|version| (version.to_string(), "stable".into()))
         .collect();
-    Ok(JsonReply(json!({ "capabilities": {
+    let mut capabilities = json!({
         "m.room_versions": { "default": halyard_room_api::DEFAULT_VERSION, "available": available },
         "m.delayed_events": { "max_delay_ms": MAX_DELAY_MS, "max_scheduled": MAX_SCHEDULED },
         "m.change_password": { "enabled": has_password },
         "m.3pid_changes": { "enabled": false },
         "m.profile_fields": { "enabled": true, "allowed": ["displayname", "avatar_url"] },
-    }})))
+    });
+    if ctx.is_admin(&client).await? {
+        capabilities["m.account_moderation"] = json!({ "suspend": true, "lock": true });
+    }
+    Ok(JsonReply(json!({ "capabilities": capabilities })))
 }

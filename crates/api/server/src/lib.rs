@@ -76,6 +76,7 @@ fn router(
         .compress_when(SizeAbove::new(SMALLEST_COMPRESSED_BYTES.into()).and(is_no_file));
     routes
         .merge(halyard_media::routes(media))
+        .merge(halyard_moderation::routes(media))
         .into_router(ctx.clone())
         .merge(halyard_media::upload_route(ctx.clone(), media))
         .merge(sign_on)

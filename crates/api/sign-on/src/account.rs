@@ -3,9 +3,9 @@
 
 use axum::response::Response;
 use halyard_account_api::{hash_password, proofs::Topic};
-use halyard_model::{Result, now_ms};
+use halyard_model::{Error, Result, now_ms};
 use halyard_protocol::accounts::{
-    Deactivate, DeleteDevices, DeviceInfo, Devices, ListDevices, ProfileField, ReadProfile,
+    Deactivate, DeleteDevices, DeviceInfo, Devices, ListDevices, MayAct, ProfileField, ReadProfile,
     SetPassword, SetProfile,
 };
 use maud::{Markup, html};
@@ -49,6 +49,9 @@ pub async fn serve(known: Known<'_>, wish: &Wish) -> Result<Response> {
     let done = match filled.act.as_str() {
         "rename" if filled.name.chars().count() > LONGEST_NAME_CHARS => {
             return Err(invalid(format!("A name has at most {LONGEST_NAME_CHARS} characters")));
+        }
+        "rename" if !ctx.read(MayAct { user: user.clone() }).await? => {
+            return Err(Error::suspended());
         }
         "rename" => {
             let name = Some(filled.name.clone()).filter(|name| !name.is_empty());

@@ -181,6 +181,19 @@ impl Cluster {
         enforced.unwrap_or_else(|_| Err(Error::unavailable(why))).map_err(Error::unavailable)
     }
 
+    /// Returns once each worker that the map lists has read all that was committed before this call.
+    /// It is for a change that no partition can enforce, so a silent worker must first be retired.
+    pub async fn await_workers(&self) -> Result<()> {
+        let waiting = async {
+            while !self.roll_calls().submit(()).await?.silent.is_empty() {
+                tokio::time::sleep(PATIENCE).await;
+            }
+            Ok(())
+        };
+        let silent = |_| Error::unavailable("the change is stored, but a worker is silent");
+        timeout(GIVE_UP_AFTER, waiting).await.map_err(silent)?
+    }
+
     /// The partitions on which `user` may ever have had a room. `None` if no worker says.
     async fn locate(&self, user: &str, roll: &RollCall) -> Option<Vec<PartitionId>> {
         let address = match self.licence() {

@@ -27,12 +27,17 @@ pub enum AccountChange {
     Locked(bool),
     /// A pusher was set or deleted.
     Pushers,
+    /// An operator has suspended the account, or taken that back.
+    Suspended(bool),
 }
 
 impl AccountChange {
     pub fn bears_on_sessions(&self) -> bool {
         match self {
-            Self::SessionStarted(_) | Self::SessionEnded(_) | Self::Locked(_) => true,
+            Self::SessionStarted(_)
+            | Self::SessionEnded(_)
+            | Self::Locked(_)
+            | Self::Suspended(_) => true,
             Self::Data(_)
             | Self::ToDevice(..)
             | Self::KeyCounts(..)
@@ -55,6 +60,13 @@ pub struct AccountData {
     pub room: Option<OwnedRoomId>,
     pub kind: String,
     pub content: Json,
+}
+
+/// The account data by which a user [blocks invites](https://spec.matrix.org/v1.18/client-server-api/#invite-permission).
+pub const INVITE_PERMISSION: &str = "m.invite_permission_config";
+
+pub fn blocks_invites(permission: &Json) -> bool {
+    permission.parse::<serde_json::Value>().is_ok_and(|it| it["default_action"] == "block")
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -36,6 +36,10 @@ impl Error {
         Self::refused(401, "M_USER_LOCKED", "The server's operator has locked this account")
     }
 
+    pub fn suspended() -> Self {
+        Self::refused(403, "M_USER_SUSPENDED", "The server's operator has suspended this account")
+    }
+
     /// Whether the client is to keep its encryption keys, which it deletes on any other 401.
     /// <https://spec.matrix.org/latest/client-server-api/#soft-logout>
     pub fn is_soft_logout(&self) -> bool {

@@ -322,7 +322,13 @@ pub struct ReadSessionForBridge {
     pub user: OwnedUserId,
     pub device: Option<OwnedDeviceId>,
 }
-request!(Query ReadSessionForBridge by user -> [u8; 32]);
+request!(Query ReadSessionForBridge by user -> BridgedSession);
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct BridgedSession {
+    pub token_hash: [u8; 32],
+    pub is_suspended: bool,
+}
 
 /// A login without a password. Says whether the device is new. One [without a token] leaves a known
 /// device as it is.

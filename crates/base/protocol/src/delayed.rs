@@ -4,7 +4,7 @@
 //!
 //! ```text
 //! Scheduled ── claim ──► Claimed ── the room answers ──► Final (sent or failed)
-//!     └─────── cancel, or the account is locked ───────► Final (cancelled or failed)
+//!     └─────── cancel, a lock or a suspension ─────────► Final (cancelled or failed)
 //! ```
 //!
 //! A claim, a restart and a cancellation are decided in the user's turn, by the clock of the

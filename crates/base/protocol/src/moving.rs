@@ -175,6 +175,9 @@ pub enum AccountPart {
     Identity {
         password_hash: Option<String>,
         status: AccountStatus,
+        is_suspended: bool,
+        is_admin: bool,
+        created_ts: Option<u64>,
         profile: Profile,
         uploaded_bytes: u64,
         /// The last change of keys that other servers may know.

@@ -1,7 +1,7 @@
 //! Deleting old history, by an operator's word or by a policy. `halyard_history` says how.
 
-use halyard_model::Event;
-use ruma::OwnedRoomId;
+use halyard_model::{Error, Event};
+use ruma::{OwnedRoomId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
@@ -18,19 +18,67 @@ request!(Command PurgeHistory by room -> () {
     const GIVES_WAY: bool = true;
 });
 
-/// Blocks a room, even an unknown one, has our users leave it, and purges all its history.
+/// Has our users leave a room, deletes its aliases and takes it out of the directory. The reply waits
+/// for the last two. Nobody of ours can enter until the rest is done.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct PurgeRoom {
+pub struct ShutRoom {
     pub room: OwnedRoomId,
+    /// Without one, the room must be known.
+    pub block: Option<Block>,
+    /// All of its history.
+    pub purges: bool,
+    /// The room in which its members are told why.
+    pub notice: Option<OwnedRoomId>,
 }
-request!(Command PurgeRoom by room -> ());
+request!(Command ShutRoom by room -> () {
+    const AWAITS_JOBS: bool = true;
+});
 
-/// Lets our users into a room again. Refused while its purge is under way.
+impl ShutRoom {
+    pub fn for_good(room: OwnedRoomId) -> Self {
+        Self { room, block: Some(Block::default()), purges: true, notice: None }
+    }
+}
+
+/// What the room's last [`ShutRoom`] has done so far.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct UnblockRoom {
+pub struct ReadShutdown {
     pub room: OwnedRoomId,
 }
-request!(Command UnblockRoom by room -> ());
+request!(Query ReadShutdown in Bulk by room -> Option<Shutdown>);
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Shutdown {
+    pub is_under_way: bool,
+    pub evicted: Vec<OwnedUserId>,
+    pub notice: Option<OwnedRoomId>,
+}
+
+/// None of our users may join the room, knock or be invited. Those who are in it stay. Part of the disk format.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Block {
+    pub by: Option<OwnedUserId>,
+}
+
+impl Block {
+    pub fn refusal() -> Error {
+        Error::forbidden("The server's operator has blocked this room")
+    }
+}
+
+/// The room may be unknown.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetBlock {
+    pub room: OwnedRoomId,
+    pub block: Option<Block>,
+}
+request!(Command SetBlock by room -> ());
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadBlock {
+    pub room: OwnedRoomId,
+}
+request!(Query ReadBlock by room -> Option<Block>);
 
 /// The next step of the room's purge, if one is under way.
 #[derive(Clone, Debug, Serialize, Deserialize)]

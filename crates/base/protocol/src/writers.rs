@@ -38,7 +38,7 @@ pub fn fingerprint(hash: &[u8; 32]) -> Fingerprint {
     *hash.first_chunk().expect("it is half as long")
 }
 
-/// A session of an account that is not locked.
+/// A session of an account that is neither locked nor suspended.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pass {
     pub user: Hint,

@@ -13,13 +13,21 @@ mod outage;
 mod requests;
 mod transport;
 
-use std::{collections::BTreeMap, convert::Infallible, path::PathBuf, sync::Arc};
+use std::{
+    collections::BTreeMap,
+    convert::Infallible,
+    path::PathBuf,
+    sync::{Arc, OnceLock},
+};
 
 pub use events::{Checked, Pdu};
+use futures::future::BoxFuture;
 use halyard_identity::Identity;
 #[cfg(doc)]
 use halyard_model::Error;
+use halyard_model::Result;
 pub use halyard_model::now_ms;
+use halyard_protocol::server_policy::ServerPolicy;
 use halyard_runner::back_off;
 pub use keyring::{KeyArchive, adopt_keys, former_keys};
 pub use outage::Outage;
@@ -67,7 +75,10 @@ struct Shared {
     cores: Arc<Semaphore>,
     heard: broadcast::Sender<OwnedServerName>,
     fetches: Cache<OwnedServerName, Arc<Fetches>>,
+    policy: OnceLock<ReadPolicy>,
 }
+
+type ReadPolicy = Box<dyn Fn() -> BoxFuture<'static, Result<Arc<ServerPolicy>>> + Send + Sync>;
 
 struct Fetches(Arc<Semaphore>);
 
@@ -94,7 +105,19 @@ impl Peers {
             )),
             heard: broadcast::Sender::new(1024),
             fetches: Cache::new(SERVERS_REMEMBERED),
+            policy: OnceLock::new(),
         })))
+    }
+
+    /// From now on no request goes to a server that the policy refuses, and none is taken from it.
+    /// Only its keys are still fetched, to check those of its events that other servers pass on.
+    pub fn obey(&self, policy: ReadPolicy) {
+        assert!(self.0.policy.set(policy).is_ok(), "there is one policy");
+    }
+
+    pub async fn admit(&self, server: &ServerName) -> Result<()> {
+        let Some(read) = self.0.policy.get() else { return Ok(()) };
+        read().await?.admit(server)
     }
 
     pub fn identity(&self) -> &Identity {

@@ -58,6 +58,9 @@ impl Peers {
         R: OutgoingRequest<PathBuilder = SinglePath, IncomingResponse: Send + 'static>,
     {
         let (uri, body) = encode(request)?;
+        if !uri.starts_with("/_matrix/key/") {
+            self.admit(server).await?;
+        }
         let request = (R::METHOD, uri.as_str(), body);
         step_aside();
         on_a_tab(async {
@@ -81,6 +84,7 @@ impl Peers {
 
     /// A signed `GET` whose answer is not JSON. The caller bounds how much of the body it reads.
     pub async fn download(&self, server: &ServerName, uri: &str) -> Result<Download> {
+        self.admit(server).await?;
         let request = (Method::GET, uri, Bytes::new());
         self.0
             .transport
@@ -101,6 +105,7 @@ impl Peers {
         id: u128,
         payloads: &[Payload],
     ) -> Result<Receipt> {
+        self.admit(server).await?;
         let (mut pdus, mut edus) = (Vec::new(), Vec::new());
         for payload in payloads {
             match payload {
@@ -147,6 +152,7 @@ impl Peers {
         if *us == origin || destination.is_some_and(|destination| destination != *us) {
             return Err(unauthorized(format!("The request is not from another server to {us}")));
         }
+        self.admit(&origin).await?;
         let need = Need::Request { key: key.to_string(), at_ms: now_ms() };
         let keys = self.keys(&origin, std::slice::from_ref(&need)).await?;
         let key = keys.iter().find(|key| need.is_met_by(key));

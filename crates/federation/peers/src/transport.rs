@@ -247,6 +247,7 @@ fn failure(server: &ServerName, response: &http::Response<Bytes>) -> Error {
     let message = format!("{server} answered {status}: {said}");
     let code = match body.errcode.as_str() {
         code @ ("M_FORBIDDEN"
+        | "M_INVITE_BLOCKED"
         | "M_NOT_FOUND"
         | "M_UNRECOGNIZED"
         | "M_INCOMPATIBLE_ROOM_VERSION"

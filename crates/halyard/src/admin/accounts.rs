@@ -14,13 +14,19 @@ use halyard_account_api::{
     import::{Imported, ImportedDevice, Importer, MAX_BATCH},
 };
 use halyard_cluster::Cluster;
+use halyard_media::Media;
+use halyard_model::now_ms;
+use halyard_moderation::{export, tokens};
 use halyard_protocol::{
-    accounts::{DeactivateAsOperator, ListAccounts, ListedAccount, ReadCredentials, SetLocked},
+    accounts::{
+        DeactivateAsOperator, ListAccounts, ListedAccount, ReadCredentials, RegistrationToken,
+        SetAdmin, SetLocked, SetSuspended,
+    },
     sign_on::{ExternalId, Link},
 };
 use itertools::Itertools;
 
-use super::{account_list::AccountList, remote::Remote};
+use super::{account_list::AccountList, print_lines, remote::Remote};
 use crate::config::{decoded, read_text};
 
 const SHORTEST_PASSWORD: usize = 8;
@@ -57,12 +63,25 @@ pub enum Command {
     Lock { name: String },
     /// Take back a lock
     Unlock { name: String },
+    /// Let an account read on, but not send, join, invite, upload or change its profile
+    Suspend { name: String },
+    /// Take back a suspension
+    Unsuspend { name: String },
+    /// Let an account use Synapse's admin API, which gives it power over every other
+    MakeAdmin { name: String },
+    /// Take that back
+    UnmakeAdmin { name: String },
+    /// Write all of an account's data into a new folder
+    Export { name: String, folder: PathBuf },
     /// Close an account for good: delete its devices and profile, and make it leave its rooms
     Deactivate {
         name: String,
         /// Go ahead, although this cannot be undone
         #[arg(long)]
         for_good: bool,
+        /// Also delete its private data, and hide its messages from those who come later
+        #[arg(long)]
+        erase: bool,
     },
     /// Print a token that lets people register while registration is closed
     RegistrationToken {
@@ -72,12 +91,23 @@ pub enum Command {
         #[arg(long, default_value_t = 7, value_parser = clap::value_parser!(u32).range(1..))]
         days: u32,
     },
+    /// Print the registration tokens, one JSON object on each line
+    RegistrationTokens,
+    /// Delete a registration token
+    RevokeToken {
+        #[arg(allow_hyphen_values = true)]
+        token: String,
+    },
 }
 
-pub async fn run(remote: &Remote, command: Command) -> Result<()> {
-    let Remote { config, network } = remote;
+pub async fn run(
+    remote: &Remote,
+    media: impl Fn() -> Result<&'static Media>,
+    command: Command,
+) -> Result<()> {
+    let config = &remote.config;
     let importer = Importer::new(config.server_name.clone(), config.cluster_key()?.newest());
-    let cluster = Cluster::visit(network.clone(), config.log_addresses()).await?;
+    let cluster = remote.visit().await?;
     match command {
         Command::Create { name } => {
             let user = importer.user_id(&name)?;
@@ -86,13 +116,13 @@ pub async fn run(remote: &Remote, command: Command) -> Result<()> {
         }
         Command::Import { file } => import(&cluster, &importer, &file).await?,
         Command::ResetPassword { name } => {
-            let user = importer.user_id(&name)?;
+            let user = remote.local_user(&name)?;
             admin::reset_password(&cluster, user.clone(), password()?).await?;
             println!("{user} has a new password, and all of their devices are logged out.");
         }
         Command::List { json } => list(&cluster, json).await?,
         Command::Link { name, provider, subject } => {
-            let (user, sign_on) = (importer.user_id(&name)?, &config.sign_on);
+            let (user, sign_on) = (remote.local_user(&name)?, &config.sign_on);
             let is_directory = provider == halyard_sign_on::LDAP && sign_on.ldap.is_some();
             let is_known = is_directory || sign_on.providers.iter().any(|it| it.id == provider);
             ensure!(is_known, "[sign_on] has no provider {provider:?}");
@@ -105,28 +135,56 @@ pub async fn run(remote: &Remote, command: Command) -> Result<()> {
             let user = cluster.write(Link { id, user, replaces: true }).await?;
             println!("{subject} of {provider} logs in as {user}.");
         }
-        Command::Lock { name } => {
-            let user = importer.user_id(&name)?;
-            cluster.write(SetLocked { user: user.clone(), is_locked: true }).await?;
-            println!("{user} is locked.");
+        Command::Lock { ref name } | Command::Unlock { ref name } => {
+            let (user, is_locked) =
+                (remote.local_user(name)?, matches!(command, Command::Lock { .. }));
+            cluster.write(SetLocked { user: user.clone(), is_locked }).await?;
+            println!("{user} {} locked.", is(is_locked));
         }
-        Command::Unlock { name } => {
-            let user = importer.user_id(&name)?;
-            cluster.write(SetLocked { user: user.clone(), is_locked: false }).await?;
-            println!("{user} is not locked.");
+        Command::Suspend { ref name } | Command::Unsuspend { ref name } => {
+            let (user, is_suspended) =
+                (remote.local_user(name)?, matches!(command, Command::Suspend { .. }));
+            cluster.write(SetSuspended { user: user.clone(), is_suspended }).await?;
+            println!("{user} {} suspended.", is(is_suspended));
         }
-        Command::Deactivate { name, for_good } => {
-            let user = importer.user_id(&name)?;
+        Command::MakeAdmin { ref name } | Command::UnmakeAdmin { ref name } => {
+            let (user, is_admin) =
+                (remote.local_user(name)?, matches!(command, Command::MakeAdmin { .. }));
+            cluster.write(SetAdmin { user: user.clone(), is_admin }).await?;
+            println!("{user} {} an admin.", is(is_admin));
+        }
+        Command::Export { name, folder } => {
+            let user = remote.local_user(&name)?;
+            export::write(&cluster, media()?, &user, &folder).await?;
+            println!("{} has the data of {user}.", folder.display());
+        }
+        Command::Deactivate { name, for_good, erase } => {
+            let user = remote.local_user(&name)?;
             ensure!(for_good, "this cannot be undone. Add --for-good, or lock {user} instead");
-            cluster.write(DeactivateAsOperator { user: user.clone() }).await?;
+            cluster.write(DeactivateAsOperator { user: user.clone(), erases: erase }).await?;
             println!("{user} is deactivated, and is leaving their rooms.");
         }
         Command::RegistrationToken { uses, days } => {
-            let lifetime = Duration::from_hours(24) * days;
-            println!("{}", admin::create_registration_token(&cluster, uses, lifetime).await?);
+            let expiry_time = Some(now_ms() + (Duration::from_hours(24) * days).as_secs() * 1000);
+            let (token, uses_allowed) = (tokens::random(32), Some(uses));
+            let terms =
+                RegistrationToken { token: token.clone(), uses_allowed, completed: 0, expiry_time };
+            tokens::create(&cluster, terms).await?;
+            println!("{token}");
+        }
+        Command::RegistrationTokens => {
+            print_lines(tokens::list(&cluster).await?.iter().map(|it| serde_json::json!(it)))?;
+        }
+        Command::RevokeToken { token } => {
+            tokens::delete(&cluster, &token).await?;
+            println!("That token admits nobody now.");
         }
     }
     Ok(())
+}
+
+fn is(holds: bool) -> &'static str {
+    if holds { "is" } else { "is not" }
 }
 
 async fn list(cluster: &Cluster, json: bool) -> Result<()> {
@@ -151,8 +209,10 @@ fn print_listed(account: &ListedAccount, json: bool) -> io::Result<()> {
     if json {
         return writeln!(io::stdout(), "{}", serde_json::to_string(account)?);
     }
-    let ListedAccount { user, status, devices, uploaded_bytes } = account;
+    let ListedAccount { user, status, devices, uploaded_bytes, suspended, admin } = account;
     let status = format!("{status:?}").to_lowercase();
+    let words = [Some(&*status), suspended.then_some("suspended"), admin.then_some("admin")];
+    let status = words.into_iter().flatten().join(",");
     writeln!(io::stdout(), "{user}\t{status}\t{devices}\t{uploaded_bytes}")
 }
 

@@ -8,14 +8,18 @@ mod accounts;
 mod backup;
 mod bridges;
 mod calls;
+mod files;
 mod force;
 mod former_keys;
 mod lost;
+mod redact;
 mod remote;
+mod reports;
 mod reshaping;
 mod rolled_back;
 mod rooms;
 mod secret;
+mod servers;
 mod split;
 mod status;
 mod synapse;
@@ -23,11 +27,17 @@ mod upgrade;
 
 pub use calls::Force;
 
-use std::{path::PathBuf, time::Duration};
+use std::{
+    fmt::Display,
+    io::{self, Write},
+    path::PathBuf,
+    time::Duration,
+};
 
 use anyhow::{Context, Result, bail};
 use chrono::DateTime;
 use halyard_cluster::admin::Request;
+use halyard_media::Media;
 
 use self::remote::Remote;
 pub(crate) use self::{backup::end_restore, calls::serve};
@@ -66,12 +76,23 @@ enum Command {
     Remove { node: String },
     /// Split partitions in two, which the cluster also does by itself as it grows
     Split(split::Args),
-    /// Create, list, lock and deactivate accounts, reset passwords, and issue registration tokens
+    /// Create, list, suspend, lock, deactivate and export accounts, make admins, and issue registration tokens
     #[command(subcommand)]
     Accounts(accounts::Command),
-    /// Purge a room, or its old history
+    /// List and block rooms, and purge a room or its old history
     #[command(subcommand)]
     Rooms(rooms::Command),
+    /// List and close what users have reported
+    #[command(subcommand)]
+    Reports(reports::Command),
+    /// Redact all that a user has sent
+    Redact(redact::Args),
+    /// List, quarantine and delete files
+    #[command(subcommand)]
+    Files(files::Command),
+    /// Allow and deny other homeservers
+    #[command(subcommand)]
+    Servers(servers::Command),
     /// Add, list and remove bridges and other application services
     #[command(subcommand)]
     Bridges(bridges::Command),
@@ -111,6 +132,19 @@ fn parse_time(text: &str) -> Result<u64, &'static str> {
     time_ms.ok_or("write it with seconds and a time zone, as in 2027-01-08T13:05:00Z")
 }
 
+fn open_media(configs: &[Config]) -> Result<&'static Media> {
+    let worker = configs.iter().find(|config| config.node.client_listen.is_some());
+    worker.context("this needs the store for media, so give a sync node's file")?.media.open()
+}
+
+/// One line for each. A reader such as `head` may stop early.
+fn print_lines(lines: impl IntoIterator<Item = impl Display>) -> Result<()> {
+    match lines.into_iter().try_for_each(|line| writeln!(io::stdout(), "{line}")) {
+        Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
+        printed => Ok(printed?),
+    }
+}
+
 pub async fn run(Args { config, dir, command }: Args) -> Result<()> {
     let configs = || match &dir {
         Some(dir) => local::configs(dir),
@@ -122,6 +156,7 @@ pub async fn run(Args { config, dir, command }: Args) -> Result<()> {
         None => Ok(vec![Config::load(&config)?]),
     };
     let remote = || Remote::new(configs()?.swap_remove(0));
+    let media = || open_media(&configs()?);
     let archive = || match &dir {
         Some(dir) => local::archive(dir),
         None => Ok(configs()?.swap_remove(0).archive),
@@ -164,8 +199,12 @@ pub async fn run(Args { config, dir, command }: Args) -> Result<()> {
             println!("{node} is no longer in the cluster's map.");
         }
         Command::Split(args) => split::run(&remote()?, args).await?,
-        Command::Accounts(command) => accounts::run(&remote()?, command).await?,
+        Command::Accounts(command) => accounts::run(&remote()?, media, command).await?,
         Command::Rooms(command) => rooms::run(&remote()?, command).await?,
+        Command::Reports(command) => reports::run(&remote()?, command).await?,
+        Command::Redact(args) => redact::run(&remote()?, args).await?,
+        Command::Files(command) => files::run(&remote()?, media, command).await?,
+        Command::Servers(command) => servers::run(&remote()?, command).await?,
         Command::Bridges(command) => bridges::run(&remote()?, command).await?,
         Command::Finalize => upgrade::finalize(&remote()?).await?,
         #[cfg(next_release)]

@@ -6,15 +6,14 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use futures::future::join_all;
-use halyard_cluster::{
-    Cluster,
-    admin::{self, Request},
-};
+use halyard_cluster::Cluster;
+use halyard_cluster::admin::{self, Request};
 use halyard_log::recovery::Peek;
 use halyard_model::{ClusterMap, Frontier, Placement, Role};
 use halyard_replica::{GroupId, Status};
 use halyard_wire::{Message, Network};
 use itertools::Itertools;
+use ruma::OwnedUserId;
 use tokio::time::timeout;
 
 use super::calls::{Inspect, Inspected};
@@ -40,6 +39,24 @@ pub struct Survey {
 }
 
 impl Remote {
+    pub async fn visit(&self) -> Result<Cluster> {
+        Ok(Cluster::visit(self.network.clone(), self.config.log_addresses()).await?)
+    }
+
+    /// A whole id is taken as it is, since a bridge's users and old accounts may have capitals.
+    pub fn local_user(&self, name: &str) -> Result<OwnedUserId> {
+        let server = &self.config.server_name;
+        let id = if name.starts_with('@') {
+            name.into()
+        } else {
+            format!("@{}:{server}", name.to_ascii_lowercase())
+        };
+        let user = OwnedUserId::try_from(id).ok().filter(|user| user.server_name() == server);
+        user.ok_or_else(|| {
+            anyhow::anyhow!("{name:?} is neither a name nor an id that ends in :{server}")
+        })
+    }
+
     pub fn new(config: Config) -> Result<Self> {
         Ok(Self { network: config.network("operator")?, config })
     }

@@ -1,22 +1,32 @@
-//! `halyard admin rooms`: purges a room, or its old history.
+//! `halyard admin rooms`: lists and blocks rooms, and purges a room or its old history.
 
 use anyhow::{Context, Result, ensure};
 use halyard_cluster::Cluster;
 use halyard_model::now_ms;
 use halyard_protocol::{
     accounts::ResolveAlias,
-    purging::{Progress, PurgeHistory, UnblockRoom},
+    listing::Window,
+    oversight::{RankRooms, RoomFact},
+    purging::{Block, Progress, PurgeHistory, SetBlock, ShutRoom},
     rooms::ReadRoomVersion,
 };
-use halyard_room_api::{purge_history, purge_room};
+use halyard_room_api::{purge_history, shut_room};
 use ruma::{OwnedRoomId, OwnedRoomOrAliasId};
 
-use super::{parse_time, remote::Remote};
+use super::{parse_time, print_lines, remote::Remote};
 
 const DAY_MS: u64 = 24 * 3600 * 1000;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
+    /// Print the rooms, largest first, as one JSON object on each line
+    List {
+        /// Only those whose id, name or main alias holds this
+        #[arg(default_value = "")]
+        term: String,
+        #[arg(long, default_value_t = 100)]
+        limit: usize,
+    },
     /// Delete a room's old messages. Its state and members stay
     #[command(group = clap::ArgGroup::new("age").required(true))]
     PurgeHistory {
@@ -31,8 +41,10 @@ pub enum Command {
     },
     /// Have this server's users leave a room, block it, and delete its messages and aliases
     Purge(Target),
-    /// Let this server's users into a purged room again
-    Unblock { room: OwnedRoomId },
+    /// Let none of this server's users enter a room. Those who are in it stay
+    Block { room: OwnedRoomOrAliasId },
+    /// Let this server's users into a blocked or purged room again
+    Unblock { room: OwnedRoomOrAliasId },
 }
 
 #[derive(clap::Args)]
@@ -47,20 +59,22 @@ pub struct Target {
 impl Target {
     async fn confirmed(self, cluster: &Cluster) -> Result<OwnedRoomId> {
         ensure!(self.for_good, "this cannot be undone. Add --for-good");
-        let alias = match OwnedRoomId::try_from(self.room) {
-            Ok(room) => return Ok(room),
-            Err(alias) => alias,
-        };
-        let log = cluster.frontier().await?;
-        let named = cluster.read(&log, ResolveAlias { alias: alias.clone() }).await?;
-        Ok(named
-            .with_context(|| format!("this server has no alias {alias}. Give the room's id"))?
-            .0)
+        resolve(cluster, self.room).await
     }
 }
 
-pub async fn run(Remote { config, network }: &Remote, command: Command) -> Result<()> {
-    let cluster = &Cluster::visit(network.clone(), config.log_addresses()).await?;
+pub async fn resolve(cluster: &Cluster, room: OwnedRoomOrAliasId) -> Result<OwnedRoomId> {
+    let alias = match OwnedRoomId::try_from(room) {
+        Ok(room) => return Ok(room),
+        Err(alias) => alias,
+    };
+    let log = cluster.frontier().await?;
+    let named = cluster.read(&log, ResolveAlias { alias: alias.clone() }).await?;
+    Ok(named.with_context(|| format!("this server has no alias {alias}. Give the room's id"))?.0)
+}
+
+pub async fn run(remote: &Remote, command: Command) -> Result<()> {
+    let cluster = &remote.visit().await?;
     match command {
         Command::PurgeHistory { target, keep_days, before } => {
             let kept_from = keep_days.map(|days| now_ms().saturating_sub(u64::from(days) * DAY_MS));
@@ -71,7 +85,7 @@ pub async fn run(Remote { config, network }: &Remote, command: Command) -> Resul
         }
         Command::Purge(target) => {
             let room = target.confirmed(cluster).await?;
-            let purged = purge_room(cluster, room.clone()).await?;
+            let purged = shut_room(cluster, ShutRoom::for_good(room.clone())).await?;
             let version = ReadRoomVersion { room: room.clone() };
             match cluster.read(&*cluster.frontier().await?, version).await? {
                 Some(_) => report(purged),
@@ -79,8 +93,26 @@ pub async fn run(Remote { config, network }: &Remote, command: Command) -> Resul
             }
             println!("{room} is blocked.");
         }
+        Command::List { term, limit } => {
+            use RoomFact::*;
+            let window = Window { from: 0, limit, backwards: false };
+            let query =
+                RankRooms { term, is_listed: None, is_empty: None, order: JoinedMembers, window };
+            let facts = [RoomId, Name, CanonicalAlias, JoinedMembers, JoinedLocalMembers, Creator];
+            let (rooms, total) = halyard_moderation::find_rooms(cluster, query, &facts).await?;
+            print_lines(rooms.iter().map(|room| room.as_str()))?;
+            if total > limit {
+                eprintln!("That is {limit} of {total}. --limit gives more.");
+            }
+        }
+        Command::Block { room } => {
+            let room = resolve(cluster, room).await?;
+            cluster.write(SetBlock { room: room.clone(), block: Some(Block::default()) }).await?;
+            println!("{room} is blocked.");
+        }
         Command::Unblock { room } => {
-            cluster.write(UnblockRoom { room: room.clone() }).await?;
+            let room = resolve(cluster, room).await?;
+            cluster.write(SetBlock { room: room.clone(), block: None }).await?;
             println!("{room} is not blocked.");
         }
     }

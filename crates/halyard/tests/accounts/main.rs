@@ -8,6 +8,7 @@ mod keys;
 mod late_retries;
 mod late_writes;
 mod media;
+mod moderation;
 mod oversight;
 mod parameters;
 mod private_data;

@@ -29,26 +29,26 @@ fn configured(topology: Topology, keys: &[&str]) -> Launch {
 }
 
 impl Stage {
-    fn raw(&self, node: usize, method: Method, path: &str) -> Result<RequestBuilder> {
+    pub fn raw(&self, node: usize, method: Method, path: &str) -> Result<RequestBuilder> {
         let url = format!("{}{path}", self.server.homeserver.urls()[node].trim_end_matches('/'));
         Ok(reqwest::Client::builder().no_proxy().build()?.request(method, url))
     }
 
-    async fn offer(&self, by: &Device, kind: &str, file: &[u8]) -> Result<Response> {
+    pub async fn offer(&self, by: &Device, kind: &str, file: &[u8]) -> Result<Response> {
         let request = self.raw(0, Method::POST, "/_matrix/media/v3/upload?filename=a%20b")?;
         let request = request.bearer_auth(&by.access_token).header("content-type", kind);
         Ok(request.body(file.to_vec()).send().await?)
     }
 
     /// The address, without `mxc://`.
-    async fn upload(&self, kind: &str, file: &[u8]) -> Result<String> {
+    pub async fn upload(&self, kind: &str, file: &[u8]) -> Result<String> {
         let reply: Value = self.offer(&self.ann, kind, file).await?.json().await?;
         let address = reply["content_uri"].as_str().and_then(|it| it.strip_prefix("mxc://"));
         Ok(address.with_context(|| reply.to_string())?.to_owned())
     }
 
     /// By Bob, from the last sync node.
-    async fn fetch(&self, path: &str) -> Result<Response> {
+    pub async fn fetch(&self, path: &str) -> Result<Response> {
         let last = self.server.homeserver.urls().len() - 1;
         let request = self.raw(last, Method::GET, &format!("/_matrix/client/v1/media/{path}"))?;
         Ok(request.bearer_auth(&self.bob.access_token).send().await?)

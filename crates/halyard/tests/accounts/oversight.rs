@@ -11,8 +11,12 @@ use crate::{Stage, attempt, eventually, outcome, password_of, sync};
 
 impl Stage {
     pub async fn operate(&self, command: &str) -> Result<String> {
+        self.admin(&format!("accounts {command}")).await
+    }
+
+    pub async fn admin(&self, command: &str) -> Result<String> {
         let mut admin = Command::new(env!("CARGO_BIN_EXE_halyard"));
-        admin.args(["admin", "--dir"]).arg(self.server.data_dir()).arg("accounts");
+        admin.args(["admin", "--dir"]).arg(self.server.data_dir());
         let output = admin.args(command.split(' ')).output().await?;
         ensure!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
         Ok(String::from_utf8(output.stdout)?)
@@ -78,8 +82,7 @@ async fn a_deactivated_account_leaves_its_rooms_and_every_account_is_listed_once
     stage.operate(&format!("import {}", names.path().display())).await?;
     let list = stage.operate("list --json").await?;
     assert_eq!((list.lines().count(), list.lines().collect::<BTreeSet<_>>().len()), (102, 102));
-    let listed =
-        r#"{"user":"@bob:halyard.test","status":"deactivated","devices":0,"uploaded_bytes":0}"#;
+    let listed = r#"{"user":"@bob:halyard.test","status":"deactivated","devices":0,"uploaded_bytes":0,"suspended":false,"admin":false}"#;
     assert!(list.contains(listed), "{list}");
     Ok(())
 }

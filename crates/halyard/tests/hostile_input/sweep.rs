@@ -12,6 +12,7 @@ use super::*;
 
 const REQUESTS: &str = include_str!("requests.txt");
 const ENDPOINTS: &str = include_str!("../../../../docs/endpoints.md");
+const ADMIN_API: &str = include_str!("../../../../docs/admin-api.md");
 /// It is no server's name, so nobody is asked about it. Nor is any other odd value of a path.
 const UNKNOWN: &str = "no such value";
 const METHODS: [&str; 4] = ["PUT", "POST", "DELETE", "GET"];
@@ -100,7 +101,7 @@ fn client_lines(text: &str) -> impl Iterator<Item = (&str, &str)> {
 }
 
 fn whole(path: &str) -> String {
-    let is_whole = path.starts_with("/_matrix") || path.starts_with("/.well-known");
+    let is_whole = path.starts_with("/_") || path.starts_with("/.well-known");
     if is_whole { path.to_owned() } else { format!("/_matrix/client{path}") }
 }
 
@@ -222,6 +223,7 @@ fn every_endpoint_in_the_docs_has_a_request() {
     let tables = [
         (for_clients, Vec::from_iter(of_clients.chain(stores))),
         (for_servers, Vec::from_iter(lines_with_methods(REQUESTS, "PEER"))),
+        (ADMIN_API, Vec::from_iter(lines_with_methods(REQUESTS, "MODERATOR"))),
     ];
     for (table, requests) in tables {
         let rows = table.lines().map(|row| Vec::from_iter(row.split(" | ")));
@@ -293,6 +295,34 @@ async fn no_odd_field_in_an_operators_request_meets_a_fault() -> Result<()> {
             let (status, text) = sweep.send(request).await?;
             let is_taken = status == 200 && !text.contains("errcode");
             ensure!(number > 0 || is_taken, "{line} is not valid: {text}");
+        }
+    }
+    sweep.end().await
+}
+
+#[tokio::test]
+async fn only_an_admin_may_use_the_admin_api_and_no_odd_field_meets_a_fault() -> Result<()> {
+    let sweep = Sweep::start().await?;
+    let s @ Stage { alice, eve, .. } = &sweep.s;
+    let mut operator = Command::new(env!("CARGO_BIN_EXE_halyard"));
+    operator.args(["admin", "accounts", "make-admin", "alice", "--dir"]).arg(s.server.data_dir());
+    ensure!(operator.status()?.success());
+    let (event, user) = (escape(&s.base), escape(&eve.user_id));
+    for path in
+        [s.path(&format!("report/{event}")), s.path("report"), format!("/users/{user}/report")]
+    {
+        alice.post(&path, json!({ "reason": "r" })).await?;
+    }
+    for (method, line) in lines_with_methods(&sweep.lines, "MODERATOR") {
+        let prefix = if line.starts_with("/_matrix") { "" } else { "/_synapse/admin" };
+        let line = format!("{prefix}{line}");
+        for (by, expected) in [(None, 401..=401), (Some(eve), 403..=403), (Some(alice), 200..=201)]
+        {
+            let status = sweep.as_client(by, method, parse(&line)?).await?;
+            ensure!(expected.contains(&status), "{status} for {method} {line}");
+        }
+        for request in requests_and_paths(&line)? {
+            sweep.as_client(Some(alice), method, request).await?;
         }
     }
     sweep.end().await

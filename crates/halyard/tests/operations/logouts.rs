@@ -121,6 +121,32 @@ async fn a_paused_worker_that_has_not_heard_of_a_sessions_end_cannot_write_with_
 }
 
 #[tokio::test]
+async fn a_paused_worker_that_has_not_heard_of_a_suspension_sends_nothing_for_it() -> Result<()> {
+    let site = Site::of(&["log-1", "store-1", "relay-1", "sync-1", "sync-2"]).await?;
+    for round in 0..20 {
+        let ann = site.homeserver.register(&format!("ann{round}")).await?;
+        let room = ann.create_room(json!({})).await?;
+        until_vouched(&site, &ann, &room).await?;
+        let returned = count(&site, RETURNED).await?;
+
+        site.signal(&["sync-1", "relay-1"], SIGSTOP)?;
+        site.admin(&format!("accounts suspend ann{round}")).await?;
+        let message = begin(&site, &ann, &room).await?;
+        site.signal(&["sync-1"], SIGCONT)?;
+        let status = message.await;
+        site.signal(&["relay-1"], SIGCONT)?;
+
+        assert!(matches!(status, 403 | 503), "{status}");
+        assert_eq!(late_messages(&ann.via(1), &room).await?, 0);
+        if status == 403 && count(&site, RETURNED).await? > returned {
+            site.admin(&format!("accounts unsuspend ann{round}")).await?;
+            return until_vouched(&site, &ann, &room).await;
+        }
+    }
+    anyhow::bail!("the worker never vouched in ignorance")
+}
+
+#[tokio::test]
 async fn what_another_worker_has_acknowledged_lets_the_next_message_through() -> Result<()> {
     let site = Site::of(&["log-1", "store-1", "relay-1", "sync-1", "sync-2"]).await?;
     let (ann, bob) =

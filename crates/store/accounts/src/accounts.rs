@@ -1,6 +1,6 @@
 //! An account's life, from registration to deactivation, and the summary that a worker loads.
 
-use halyard_model::{AccountChange, Error, Position, Result, Session};
+use halyard_model::{AccountChange, Error, Position, Result, Session, now_ms};
 use halyard_partition::{Builder, Rows, Txn, View};
 use halyard_protocol::{
     At,
@@ -17,8 +17,8 @@ use ruma::{OwnedUserId, UserId};
 use crate::{
     AnnounceProfile, LeaveRooms, account_data, delayed, devices, erasing, inbox, oversight,
     tables::{
-        ACCOUNTS, AccountRow, ERASED, KEY_COUNTS, KEY_STREAMS, LOCKED, PROFILE_CHANGES, SESSIONS,
-        SIGNING_KEYS,
+        ACCOUNTS, ADMINS, AccountRow, CREATED_TS, ERASED, KEY_COUNTS, KEY_STREAMS, LOCKED,
+        PROFILE_CHANGES, SESSIONS, SIGNING_KEYS, SUSPENDED,
     },
     watches,
 };
@@ -43,10 +43,14 @@ pub fn register(builder: &mut Builder) {
             }
             deactivate(txn, user)
         })
-        .command(|txn, DeactivateAsOperator { user }| match ACCOUNTS.get(txn, &user) {
-            None => Err(Error::not_found(format!("{user} has no account"))),
-            Some(account) if account.credentials.deactivated => Ok(()),
-            Some(_) => deactivate(txn, user),
+        .command(|txn, DeactivateAsOperator { user, erases }| {
+            let missing = || Error::not_found(format!("{user} has no account"));
+            let account = ACCOUNTS.get(txn, &user).ok_or_else(missing)?;
+            let erases = erases && !ERASED.contains(txn, &user);
+            if erases {
+                erasing::begin(txn, &user);
+            }
+            if erases || !account.credentials.deactivated { deactivate(txn, user) } else { Ok(()) }
         })
         .quick_query(|view, ReadCredentials { user }| {
             Ok(ACCOUNTS.get(view, user).map(|account| account.credentials))
@@ -104,6 +108,7 @@ pub fn create(
     let credentials = Credentials { password_hash, deactivated: false };
     let profile = Profile { displayname: Some(user.localpart().to_owned()), avatar_url: None };
     ACCOUNTS.put(txn, &user, &AccountRow { credentials, profile });
+    CREATED_TS.put(txn, &user, &now_ms());
     devices::list(txn, &user, Vec::new());
     if let Some(login) = login {
         devices::log_in(txn, &user, login);
@@ -184,6 +189,7 @@ fn deactivate(txn: &mut Txn, user: OwnedUserId) -> Result<()> {
     // That of a bridge which names no device.
     txn.publish_account(&user, AccountChange::SessionEnded("".into()));
     SIGNING_KEYS.delete(txn, &user);
+    oversight::set_flag(txn, &ADMINS, &user, false);
     delayed::clear(txn, &user);
     txn.enqueue(&LeaveRooms { user });
     Ok(())
@@ -219,6 +225,7 @@ fn summarise(view: &View, user: &UserId) -> Option<Account> {
         devices: devices.collect(),
         settings: account_data::settings(view, user),
         is_locked: LOCKED.contains(view, user),
+        is_suspended: SUSPENDED.contains(view, user),
         data_changed: account_data::last_changed(view, user),
         keys_changed: KEY_STREAMS.stamped(view, user).map_or(Position(0), |(at, _)| position(at)),
     })

@@ -1,6 +1,6 @@
 //! Keeps each account's [delayed events](halyard_protocol::delayed).
 
-use halyard_model::{Error, Json, Result, now_ms};
+use halyard_model::{Json, Result, now_ms};
 use halyard_partition::{Builder, Job, Rows, Table, TableNo, Txn, View};
 use halyard_protocol::{
     delayed::{
@@ -13,7 +13,7 @@ use halyard_protocol::{
 use ruma::{OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
 
-use crate::{accounts::active, tables::LOCKED};
+use crate::{accounts::active, oversight::require_free};
 
 const DELAYED: Table<(OwnedUserId, String), Delayed> =
     Table::new(TableNo::DelayedEvents).undoable();
@@ -112,8 +112,8 @@ fn claim(txn: &mut Txn, ClaimDelayed { id, even_if_early }: ClaimDelayed) -> Res
     match delayed.stage {
         Stage::Final { outcome, .. } => return Ok(Claim::Over(outcome)),
         Stage::Scheduled if by_ms > 0 && !even_if_early => return Ok(Claim::Early { by_ms }),
-        _ if LOCKED.contains(txn, &id.user) => {
-            let outcome = Outcome::Failed(Error::locked());
+        _ if let Err(refusal) = require_free(txn, &id.user) => {
+            let outcome = Outcome::Failed(refusal);
             finalise(txn, id, delayed, outcome.clone());
             return Ok(Claim::Over(outcome));
         }

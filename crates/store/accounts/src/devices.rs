@@ -10,8 +10,10 @@ use ruma::{DeviceId, OwnedDeviceId, UserId};
 
 use crate::{
     accounts::require_unchanged,
-    device_keys, inbox, pre_keys, pushers, sign_on,
-    tables::{DEVICE_LISTS, DEVICES, DeviceRow, KEY_COUNTS, LIVES, LOCKED, SESSIONS},
+    device_keys, inbox,
+    oversight::require_free,
+    pre_keys, pushers, sign_on,
+    tables::{DEVICE_LISTS, DEVICES, DeviceRow, KEY_COUNTS, LIVES, SESSIONS},
 };
 
 const MAX_DEVICES: usize = 1000;
@@ -45,7 +47,7 @@ pub fn register(builder: &mut Builder) {
 
 fn pass(rows: &Rows, user: &UserId, device: OwnedDeviceId) -> Option<Pass> {
     let token_hash = SESSIONS.get(rows, (user, &device))?;
-    (!LOCKED.contains(rows, user)).then(|| Pass::new(user, Session { device, token_hash }))
+    require_free(rows, user).is_ok().then(|| Pass::new(user, Session { device, token_hash }))
 }
 
 pub fn find(rows: &Rows, user: &UserId, device: &DeviceId) -> Result<DeviceRow> {

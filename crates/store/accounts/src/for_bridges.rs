@@ -3,13 +3,13 @@
 use halyard_model::{Error, Json, Result, Session};
 use halyard_partition::{Builder, Rows, Txn, View};
 use halyard_protocol::bridges::{
-    ReadSessionForBridge, StartSessionForBridge, UploadSigningKeysForBridge,
+    BridgedSession, ReadSessionForBridge, StartSessionForBridge, UploadSigningKeysForBridge,
 };
 use ruma::{DeviceId, OwnedRoomAliasId, OwnedRoomId, RoomAliasId, UserId};
 
 use crate::{
     accounts, cross_signing,
-    tables::{ACCOUNTS, ALIASES, DEVICES, INBOXES, LOCKED, SESSIONS},
+    tables::{ACCOUNTS, ALIASES, DEVICES, INBOXES, LOCKED, SESSIONS, SUSPENDED},
 };
 
 pub fn register(builder: &mut Builder) {
@@ -35,13 +35,16 @@ fn require_usable(rows: &Rows, user: &UserId) -> Result<()> {
 fn read_session(
     view: &View,
     ReadSessionForBridge { user, device }: ReadSessionForBridge,
-) -> Result<[u8; 32]> {
+) -> Result<BridgedSession> {
     require_usable(view, &user)?;
-    let Some(device) = device else { return Ok(Session::OF_NO_DEVICE) };
+    let is_suspended = SUSPENDED.contains(view, &user);
+    let session = |token_hash| BridgedSession { token_hash, is_suspended };
+    let Some(device) = device else { return Ok(session(Session::OF_NO_DEVICE)) };
     let unknown = || Error::refused(400, "M_UNKNOWN_DEVICE", format!("{user} has no such device"));
     Some(&device)
         .filter(|it| it.as_str().len() <= usize::from(u8::MAX))
         .and_then(|it| SESSIONS.get(view, (&user, it)))
+        .map(session)
         .ok_or_else(unknown)
 }
 

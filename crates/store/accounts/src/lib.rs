@@ -1,5 +1,6 @@
 //! Accounts as a partition keeps them: sessions, keys, inboxes, private data and profiles. Room
-//! aliases, registration tokens and the watch over room upgrades are here too.
+//! aliases, registration tokens, reports, marks on files, the policy on servers and the watch over room
+//! upgrades are here too.
 //!
 //! An account's commands are decided in turn, and each is one commit. That alone is why a one-time
 //! key goes out once and to-device messages keep their order. What must also reach the account's
@@ -18,6 +19,7 @@ mod delayed;
 mod device_keys;
 mod devices;
 mod erasing;
+mod files;
 mod for_bridges;
 mod inbox;
 mod introductions;
@@ -30,8 +32,10 @@ mod profile_sync;
 mod pushers;
 mod quota;
 mod registration_tokens;
+mod reports;
 mod retelling;
 mod room_settings;
+mod server_policy;
 mod sign_on;
 mod signed;
 mod tables;
@@ -61,6 +65,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     device_keys::register(builder);
     devices::register(builder);
     erasing::register(builder);
+    files::register(builder);
     for_bridges::register(builder);
     inbox::register(builder);
     introductions::register(builder, server_name);
@@ -71,8 +76,10 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     pre_keys::register(builder);
     pushers::register(builder);
     registration_tokens::register(builder);
+    reports::register(builder);
     retelling::register(builder, server_name);
     room_settings::register(builder, server_name);
+    server_policy::register(builder);
     sign_on::register(builder);
     upgrades::register(builder);
     watches::register(builder, server_name);

@@ -10,12 +10,14 @@ use halyard_protocol::{
 use ruma::UserId;
 
 use crate::{
-    account_data, backup, devices, inbox, pre_keys,
+    account_data, backup, devices, inbox,
+    oversight::set_flag,
+    pre_keys,
     sign_on::{REFRESHES, Refreshes},
     signed::SignedKey,
     tables::{
-        ACCOUNTS, AccountRow, BACKUP_KEYS, BACKUPS, DEVICES, DeviceRow, ERASED, FILTERS,
-        KEY_STREAMS, LOCKED, SIGNED_MASTER_KEYS, SIGNING_KEYS, UPLOADED_BYTES,
+        ACCOUNTS, ADMINS, AccountRow, BACKUP_KEYS, BACKUPS, CREATED_TS, DEVICES, DeviceRow, ERASED,
+        FILTERS, KEY_STREAMS, LOCKED, SIGNED_MASTER_KEYS, SIGNING_KEYS, SUSPENDED, UPLOADED_BYTES,
     },
 };
 
@@ -36,24 +38,31 @@ pub fn register(builder: &mut Builder) {
 
 fn take(txn: &mut Txn, user: &UserId, part: AccountPart) -> Result<()> {
     match part {
-        AccountPart::Identity { password_hash, status, profile, uploaded_bytes, key_stream } => {
+        AccountPart::Identity {
+            password_hash,
+            status,
+            is_suspended,
+            is_admin,
+            created_ts,
+            profile,
+            uploaded_bytes,
+            key_stream,
+        } => {
             let deactivated = matches!(status, AccountStatus::Deactivated | AccountStatus::Erased);
             let credentials = Credentials { password_hash, deactivated };
             ACCOUNTS.put(txn, user, &AccountRow { credentials, profile });
-            for (table, marks) in [(LOCKED, AccountStatus::Locked), (ERASED, AccountStatus::Erased)]
-            {
-                if status == marks {
-                    table.put(txn, user, &());
-                } else if table.contains(txn, user) {
-                    table.delete(txn, user);
-                }
-            }
+            set_flag(txn, &LOCKED, user, status == AccountStatus::Locked);
+            set_flag(txn, &ERASED, user, status == AccountStatus::Erased);
+            set_flag(txn, &SUSPENDED, user, is_suspended);
+            set_flag(txn, &ADMINS, user, is_admin && !deactivated);
+            created_ts.iter().for_each(|ts| CREATED_TS.put(txn, user, ts));
             if status == AccountStatus::Erased {
                 crate::erasing::begin(txn, user);
             }
             UPLOADED_BYTES.put(txn, user, &uploaded_bytes);
             KEY_STREAMS.put(txn, user, key_stream);
             txn.publish_account(user, AccountChange::Locked(status == AccountStatus::Locked));
+            txn.publish_account(user, AccountChange::Suspended(is_suspended));
         }
         AccountPart::Device { device, token_hash, display_name, last_seen_ts: ts, keys } => {
             let keys =

@@ -1,22 +1,49 @@
 //! Registration tokens. A token is its own owner, so it is never spent more often than allowed.
 
-use halyard_model::Result;
-use halyard_partition::{Builder, Txn};
+use halyard_model::{Error, Result};
+use halyard_partition::{Builder, Rows, Table, TableNo, Txn};
 use halyard_protocol::accounts::{
-    CreateRegistrationToken, FindRegistrationToken, IsAdmitted, RefundRegistrationToken,
-    SpendRegistrationToken,
+    CreateRegistrationToken, DeleteRegistrationToken, FindRegistrationToken, IsAdmitted,
+    LimitRegistrationToken, ListRegistrationTokens, ReadRegistrationToken, RefundRegistrationToken,
+    RegistrationToken, SpendRegistrationToken,
 };
 
 use crate::tables::{ADMITTED, REGISTRATION_TOKENS, SHARERS, TokenRow};
 
+/// Here `completed` counts only the uses on the homeserver that we took over from.
+const TERMS: Table<String, RegistrationToken> = Table::new(TableNo::TokenTerms).undoable();
+
 pub fn register(builder: &mut Builder) {
     builder
-        .command(|txn, CreateRegistrationToken { token_hash, uses, expires_ts }| {
-            REGISTRATION_TOKENS.put(txn, token_hash, &TokenRow { uses_left: uses, expires_ts });
+        .slow_command(|txn, CreateRegistrationToken { token_hash, token, replaces }| {
+            if !replaces && REGISTRATION_TOKENS.contains(txn, &token_hash) {
+                return Err(Error::invalid_param("That registration token exists already"));
+            }
+            set_terms(txn, &token_hash, &token);
             Ok(())
         })
+        .slow_command(|txn, LimitRegistrationToken { token_hash, uses_allowed, expiry_time }| {
+            txn.in_order(&["limits"])?;
+            let Some(mut token) = terms(txn, &token_hash) else { return Ok(None) };
+            token.uses_allowed = uses_allowed.unwrap_or(token.uses_allowed);
+            token.expiry_time = expiry_time.unwrap_or(token.expiry_time);
+            set_terms(txn, &token_hash, &token);
+            Ok(describe(txn, &token_hash))
+        })
+        .slow_command(|txn, DeleteRegistrationToken { token_hash }| {
+            REGISTRATION_TOKENS.delete(txn, &token_hash);
+            TERMS.delete(txn, &token_hash);
+            ADMITTED.clear(txn, (&token_hash,));
+            SHARERS.clear(txn, (&token_hash,));
+            Ok(())
+        })
+        .query(|view, ReadRegistrationToken { token_hash }| Ok(describe(view, &token_hash)))
+        .query(|view, ListRegistrationTokens| {
+            let all = REGISTRATION_TOKENS.scan(view, ());
+            Ok(all.filter_map(|row| describe(view, &row.key)).collect())
+        })
         .command(spend)
-        .command(refund)
+        .slow_command(refund)
         .quick_query(|view, IsAdmitted { token_hash, user }| {
             Ok(ADMITTED.contains(view, (token_hash, user)))
         })
@@ -28,6 +55,33 @@ pub fn register(builder: &mut Builder) {
                 None => REGISTRATION_TOKENS.scan(view, ()).any(|row| usable(&row.value, now_ts)),
             })
         });
+}
+
+fn uses_here(rows: &Rows, hash: &str) -> u32 {
+    ADMITTED.scan(rows, (hash,)).count() as u32
+}
+
+fn terms(rows: &Rows, hash: &str) -> Option<RegistrationToken> {
+    let TokenRow { uses_left, expires_ts } = REGISTRATION_TOKENS.get(rows, hash)?;
+    Some(TERMS.get(rows, hash).unwrap_or_else(|| RegistrationToken {
+        token: hash.into(),
+        uses_allowed: Some(uses_left.saturating_add(uses_here(rows, hash))),
+        completed: 0,
+        expiry_time: Some(expires_ts),
+    }))
+}
+
+fn describe(rows: &Rows, hash: &str) -> Option<RegistrationToken> {
+    let terms = terms(rows, hash)?;
+    Some(RegistrationToken { completed: terms.completed + uses_here(rows, hash), ..terms })
+}
+
+fn set_terms(txn: &mut Txn, hash: &str, terms: &RegistrationToken) {
+    let used = terms.completed + uses_here(txn, hash);
+    let uses_left = terms.uses_allowed.unwrap_or(u32::MAX).saturating_sub(used);
+    let expires_ts = terms.expiry_time.unwrap_or(u64::MAX);
+    REGISTRATION_TOKENS.put(txn, hash, &TokenRow { uses_left, expires_ts });
+    TERMS.put(txn, hash, terms);
 }
 
 fn usable(token: &TokenRow, now_ts: u64) -> bool {
@@ -59,10 +113,10 @@ fn refund(txn: &mut Txn, command: RefundRegistrationToken) -> Result<()> {
     if let Some(sharers @ 1..) = SHARERS.get(txn, key) {
         SHARERS.put(txn, key, &(sharers - 1));
     } else if ADMITTED.contains(txn, key)
-        && let Some(token) = REGISTRATION_TOKENS.get(txn, hash)
+        && let Some(terms) = terms(txn, hash)
     {
         ADMITTED.delete(txn, key);
-        REGISTRATION_TOKENS.put(txn, hash, &TokenRow { uses_left: token.uses_left + 1, ..token });
+        set_terms(txn, hash, &terms);
     }
     Ok(())
 }

@@ -32,6 +32,10 @@ pub const DEVICE_LISTS: Table<User, Vec<Device>> = Table::new(TableNo::DeviceLis
 /// Written by each change of profile, for the sake of the row's commit.
 pub const PROFILE_CHANGES: Table<User, ()> = Table::new(TableNo::ProfileChanges).undoable();
 pub const LOCKED: Table<User, ()> = Table::new(TableNo::Locked).undoable();
+pub const SUSPENDED: Table<User, ()> = Table::new(TableNo::Suspended).undoable();
+pub const ADMINS: Table<User, ()> = Table::new(TableNo::Admins).undoable();
+/// It is written with the account's first row, and read only after that.
+pub const CREATED_TS: Table<User, u64> = Table::new(TableNo::AccountsCreated);
 /// Deactivated with `erase`.
 pub const ERASED: Table<User, ()> = Table::new(TableNo::ErasedAccounts).undoable();
 pub const UPLOADED_BYTES: Table<User, u64> = Table::new(TableNo::UploadedBytes).undoable();

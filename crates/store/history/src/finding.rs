@@ -26,13 +26,13 @@ use serde_json::Value;
 use crate::{events, members, state, totals};
 
 /// Keyed by text, so that a partition's rooms lie together.
-const LISTED: Table<(String,), ()> = Table::new(TableNo::ListedRooms).undoable();
+pub const LISTED: Table<(String,), ()> = Table::new(TableNo::ListedRooms).undoable();
 /// By room and network.
 const ON_NETWORKS: Table<(String, String), ()> = Table::new(TableNo::RoomsOnNetworks).undoable();
 
 const MOST_CHILDREN: usize = 1000;
 /// Of a name or topic in a summary.
-const MOST_CHARACTERS: usize = 1000;
+pub const MOST_CHARACTERS: usize = 1000;
 
 pub fn set_listed(txn: &mut Txn, SetListed { room, is_listed }: SetListed) -> Result<()> {
     txn.in_order(&["listed"])?;
@@ -144,7 +144,7 @@ fn is_resident(view: &View, ours: &ServerName, room: &RoomId) -> bool {
     members::servers(view, room).iter().any(|server| server == ours)
 }
 
-fn joined(view: &View, room: &RoomId) -> u32 {
+pub fn joined(view: &View, room: &RoomId) -> u32 {
     totals::stamped_at(view, room, view.upto()).1.joined
 }
 

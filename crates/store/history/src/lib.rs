@@ -22,6 +22,7 @@ mod migrations;
 #[cfg(next_release)]
 pub mod next_release;
 mod old_alerts;
+mod oversight;
 mod people;
 mod previews;
 mod purging;
@@ -48,6 +49,7 @@ pub use gaps::{
 use halyard_partition::Builder;
 pub use members::{count_joined, joined_from, servers};
 pub use memo::HistoryMemo;
+pub use oversight::events_before;
 pub use people::SweepPeople;
 pub use previews::{RedactedKeys, end_preview, sparing_preview};
 pub use purging::{PurgeStep, purged_from, purged_upto, retention_setting};
@@ -68,6 +70,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     deferring::register(builder);
     #[cfg(next_release)]
     next_release::register(builder);
+    oversight::register(builder, &ours);
     people::register(builder, &ours);
     old_alerts::register(builder, &ours);
     members::serve_seats(builder, ours.clone());

@@ -61,6 +61,10 @@ pub fn event_at(rows: &Rows, room: &RoomId, key: &StateKey, at: CommitNo) -> Opt
     Some(events::event(rows, room, &holder(rows, room, key, at)?.id))
 }
 
+pub fn count_keys(rows: &Rows, room: &RoomId) -> usize {
+    STATE.scan_at(rows, (room,), rows.upto()).filter(|row| !row.value.deleted).count()
+}
+
 pub fn membership(rows: &Rows, room: &RoomId, user: &UserId) -> Option<Membership> {
     holder(rows, room, &StateKey::member(user), rows.upto())?.membership
 }

@@ -221,6 +221,16 @@ pub fn after(rows: &Rows, room: &RoomId, place: Place) -> impl Iterator<Item = S
     later.map(move |(_, id)| events::indexed(rows, room, &id))
 }
 
+/// Newest first.
+pub fn before(rows: &Rows, room: &RoomId, place: Place) -> impl Iterator<Item = Stored> {
+    let floor = purging::floor(rows, room).map(|floor| floor.place);
+    let first = floor.map_or(CommitNo(0), |it| it.commit.min(place.commit));
+    let runs = TIMELINE.range(rows, (room, first, i64::MIN)..=(room, place.commit, place.index));
+    let earlier = runs.flat_map(places).rev().filter(move |(other, _)| *other < place);
+    let kept = earlier.take_while(move |(other, _)| Some(*other) > floor);
+    kept.map(move |(_, id)| events::indexed(rows, room, &id))
+}
+
 pub fn read_timeline(view: &View, query: ReadTimeline) -> Result<Page> {
     let (room, after, before) =
         (&query.room, place_of(view, query.after), place_of(view, query.before));

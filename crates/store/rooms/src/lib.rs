@@ -20,6 +20,8 @@ mod pending;
 mod purging;
 mod queries;
 mod redacted_state;
+mod redacting;
+mod shutting;
 mod tables;
 mod traffic;
 mod transactions;
@@ -54,6 +56,8 @@ pub fn register(builder: &mut Builder, server: Server) {
     builder.step(move |txn, room, step| moving::take(&moved_to, txn, room, step));
     builder.query(moving::find).query(moving::member_changes);
     purging::register(builder, &server);
+    redacting::register(builder, &server);
+    shutting::register(builder, &server);
     builder
         .command(command(&server, commands::create_room))
         .import(command(&server, commands::import_room))

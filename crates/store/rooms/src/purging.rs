@@ -3,7 +3,7 @@
 //! Each step is one commit, which holds its deletions, the progress, and the job that asks for the
 //! next step. So a purge goes on after a crash, and follows its room through a split. A step:
 //!
-//! 1. if the room is *blocked*, has some of our users leave, and does no more until all have;
+//! 1. if the room is being [shut](crate::shutting), has some of our users leave, and does no more until all have;
 //! 2. [purges](halyard_history::PurgeStep) the oldest events of the timeline, and cuts down their
 //!    [nodes](Node::purged) and the copies that other servers are still owed;
 //! 3. does the same to old messages that were never listed, such as rejected ones.
@@ -14,31 +14,24 @@ use std::{sync::Arc, time::Duration};
 
 use halyard_graph::{EventNo, Head, Node, Server, Writes};
 use halyard_history::PurgeStep;
-use halyard_model::{CommitNo, Delta, Error, Json, MEMBER, Membership, Result, now_ms};
+use halyard_model::{CommitNo, Result, now_ms};
 use halyard_partition::{Builder, Job, Rows, Table, TableNo, Txn, View};
-use halyard_protocol::{
-    purging::{
-        ContinuePurge, Expired, FindExpired, Progress, PurgeHistory, PurgeRoom, ReadPurge,
-        UnblockRoom,
-    },
-    rooms::Draft,
+use halyard_protocol::purging::{
+    ContinuePurge, Expired, FindExpired, Progress, PurgeHistory, ReadPurge,
 };
-use ruma::{OwnedEventId, OwnedRoomId, RoomId, UserId};
+use ruma::{OwnedEventId, OwnedRoomId, RoomId};
 use serde::{Deserialize, Serialize};
-use serde_json::json;
 
 use crate::{
     command, nodes,
-    tables::{HEADS, RoomRows},
+    shutting::evict,
+    tables::RoomRows,
     turn::{Turn, unknown_room},
     unsent,
 };
 
-const PURGES: Table<OwnedRoomId, Purge> = Table::new(TableNo::Purges);
-/// None of our users may join, knock or be invited.
-const BLOCKED: Table<OwnedRoomId, ()> = Table::new(TableNo::BlockedRooms);
+const PURGES: Table<OwnedRoomId, Purge> = Table::new(TableNo::Purges).undoable();
 
-const LEAVES_A_STEP: usize = 256;
 const NODES_A_STEP: usize = 256;
 const ROOMS_A_PAGE: usize = 256;
 /// A purge of so much does not wait days for the replicas to rewrite their files.
@@ -50,6 +43,8 @@ struct Purge {
     /// The goal of the one under way, and the bytes that it has deleted.
     before_ms: u64,
     bytes: u64,
+    /// The one under way shuts the room.
+    evicts: bool,
     /// No node up to this one is a message that was never listed, and is still to be purged.
     swept: EventNo,
 }
@@ -67,9 +62,7 @@ impl Job for GoOnPurging {
 pub fn register(builder: &mut Builder, server: &Arc<Server>) {
     builder
         .slow_command(command(server, purge_history))
-        .slow_command(command(server, purge_room))
         .slow_command(command(server, go_on))
-        .command(unblock)
         .command(age::note_time)
         .quick_query(|view, ReadPurge { room }| Ok(progress(view, &room)))
         .query(find_expired)
@@ -96,81 +89,48 @@ fn find_expired(view: &View, FindExpired { policy, after }: FindExpired) -> Resu
 }
 
 fn purge_history(server: &Server, txn: &mut Txn, command: PurgeHistory) -> Result<()> {
-    step(server, txn, &command.room, command.before_ms.min(now_ms() + 1))
-}
-
-fn purge_room(server: &Server, txn: &mut Txn, PurgeRoom { room }: PurgeRoom) -> Result<()> {
-    BLOCKED.put(txn, &room, &());
-    crate::moving::MEMBER_CHANGES.delete(txn, &room);
-    if HEADS.contains(txn, (&room,)) { step(server, txn, &room, u64::MAX) } else { Ok(()) }
+    step(server, txn, &command.room, command.before_ms.min(now_ms() + 1), false)
 }
 
 fn go_on(server: &Server, txn: &mut Txn, ContinuePurge { room }: ContinuePurge) -> Result<()> {
-    if progress(txn, &room).is_under_way { step(server, txn, &room, 0) } else { Ok(()) }
+    if progress(txn, &room).is_under_way { step(server, txn, &room, 0, false) } else { Ok(()) }
 }
 
-fn unblock(txn: &mut Txn, UnblockRoom { room }: UnblockRoom) -> Result<()> {
-    if BLOCKED.contains(txn, &room) && progress(txn, &room).is_under_way {
-        return Err(Error::refused(409, "M_UNKNOWN", "The room is still being purged"));
-    }
-    BLOCKED.delete(txn, &room);
-    Ok(())
-}
-
-/// Refuses a change that lets a user of ours into a blocked room.
-pub fn check_entries(server: &Server, rows: &Rows, room: &RoomId, deltas: &[Delta]) -> Result<()> {
-    let enters = |delta: &Delta| {
-        let membership = delta.new.as_ref().and_then(|new| new.membership);
-        matches!(membership, Some(Membership::Join | Membership::Invite | Membership::Knock))
-            && <&UserId>::try_from(&*delta.key.key)
-                .is_ok_and(|user| server.identity.is_ours(user.server_name()))
-    };
-    match deltas.iter().any(enters) && BLOCKED.contains(rows, room) {
-        true => Err(Error::forbidden("The server's operator has blocked this room")),
-        false => Ok(()),
-    }
+pub fn is_being_shut(rows: &Rows, room: &RoomId) -> bool {
+    PURGES.get(rows, room).is_some_and(|purge| purge.evicts)
 }
 
 /// Raises the goal to `before_ms`, and takes a step towards it.
-fn step(server: &Server, txn: &mut Txn, room: &RoomId, before_ms: u64) -> Result<()> {
+pub fn step(
+    server: &Server,
+    txn: &mut Txn,
+    room: &RoomId,
+    before_ms: u64,
+    evicts: bool,
+) -> Result<()> {
     let was = PURGES.get(txn, room).unwrap_or_default();
-    let mut purge = Purge { before_ms: before_ms.max(was.before_ms), ..was };
+    let mut purge =
+        Purge { before_ms: before_ms.max(was.before_ms), evicts: evicts || was.evicts, ..was };
     let mut turn = Turn::new(server, txn, room);
     let head = turn.head().cloned().ok_or_else(unknown_room)?;
-    let has_evicted = BLOCKED.contains(turn.txn, room) && evict(&mut turn)?;
+    let has_evicted = purge.evicts && evict(&mut turn, room)?;
     turn.forget_messages();
     drop(turn);
 
-    purge.progress.is_under_way = has_evicted || delete_oldest(txn, room, &head, &mut purge);
+    purge.progress.is_under_way =
+        has_evicted || (purge.before_ms > 0 && delete_oldest(txn, room, &head, &mut purge));
     if purge.progress.is_under_way {
         txn.enqueue(&GoOnPurging(room.into()));
     } else {
         if purge.bytes >= BYTES_FREED_AT_ONCE {
             txn.note_late_erasure();
         }
-        (purge.before_ms, purge.bytes) = (0, 0);
+        (purge.before_ms, purge.bytes, purge.evicts) = (0, 0, false);
     }
     if purge != was {
         PURGES.put(txn, room, &purge);
     }
     Ok(())
-}
-
-/// Returns whether anyone left.
-fn evict(turn: &mut Turn) -> Result<bool> {
-    let content = Json::of(&json!({"membership": "leave"}));
-    turn.run(|graph| {
-        let mut has_left = false;
-        for sender in graph.next_to_leave(LEAVES_A_STEP) {
-            let (kind, state_key) = (MEMBER.into(), Some(sender.to_string()));
-            let draft = Draft { sender, kind, state_key, content: content.clone() };
-            if graph.prepare(&draft, &[], now_ms()).is_ok() {
-                graph.send(&draft, &[], None, now_ms())?;
-                has_left = true;
-            }
-        }
-        Ok(has_left)
-    })
 }
 
 /// Returns whether more is left to do.

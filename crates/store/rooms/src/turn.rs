@@ -14,7 +14,7 @@ use crate::{
     gaps::background,
     hosted,
     inbox::{self, invites, receipts},
-    nodes, pending, purging,
+    nodes, pending, purging, shutting,
     tables::{self, HEADS, RoomRows},
     traffic::Traffic,
     unsent, upgrades, waiting, withdrawal,
@@ -91,7 +91,7 @@ impl<'a> Turn<'a> {
         let reply = work(&mut graph)?;
         let known = graph.adopted.first().map_or(known, |first| known.min(first - 1));
         if let Some((mut writes, change)) = graph.finish()? {
-            purging::check_entries(self.server, self.txn, self.room, &change.deltas)?;
+            shutting::check_entries(self.server, self.txn, self.room, had_local_members, &change)?;
             unsent::redact(self.txn, self.room, &writes.head.version, &change.redacted);
             tables::write(self.txn, self.room, &cache.head, &writes);
             nodes::write(self.txn, self.room, cache, &writes.nodes, &change);

@@ -84,7 +84,7 @@ macro_rules! from_cell {
 
 from_cell! {
     bool = |number: Option<i64>| number.is_some_and(|number| number != 0);
-    u64 = |number: i64| number.try_into()?;
+    u32, u64 = |number: i64| number.try_into()?;
     String = |bytes: Vec<u8>| bytes.try_into()?;
     OwnedDeviceId = |text: String| text.into();
     OwnedEventId, OwnedRoomAliasId, OwnedRoomId, OwnedServerName, OwnedUserId =
@@ -110,7 +110,7 @@ macro_rules! from_row {
     };
 }
 
-from_row!(A B C D E F G H I J K L);
+from_row!(A B C D E F G H I J K L M N);
 
 fn next<T: FromCell>(cells: &mut impl Iterator<Item = (u32, Cell)>) -> Result<T> {
     let (place, cell) = cells.next().expect("a query has a column for each field");

@@ -7,7 +7,7 @@ use halyard_model::{Event, Json, MEMBER};
 use halyard_protocol::{
     history::ReadState,
     moving::{EVENTS_HELD, KEYS_RESOLVED_ANEW, MemberChanges, Notes, ReadNotes, RoomStep},
-    purging::PurgeRoom,
+    purging::{Block, SetBlock, ShutRoom},
 };
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, UserId};
 use serde_json::Value;
@@ -185,13 +185,12 @@ pub async fn close(pass: Arc<Pass>, room: String) -> Result<()> {
         .changed(format!("{room} was deleted after it was copied. It is purged and blocked here"));
     let closing = async {
         super::send(&pass, &mut pass.target.steps_for(&room), steps).await?;
-        pass.target.write(PurgeRoom { room: room.as_str().try_into()? }).await
+        pass.target.write(ShutRoom::for_good(room.as_str().try_into()?)).await
     };
     unless_refused(&pass, &room, closing.await)
 }
 
-/// For a room that Synapse has blocked and holds nothing of, since a block here purges too.
-pub async fn block(pass: Arc<Pass>, (room,): (OwnedRoomId,)) -> Result<()> {
+pub async fn block(pass: Arc<Pass>, (room, by): (OwnedRoomId, String)) -> Result<()> {
     pass.report.brought("blocks on rooms", 1);
-    pass.target.write(PurgeRoom { room }).await
+    pass.target.write(SetBlock { room, block: Some(Block { by: by.try_into().ok() }) }).await
 }

@@ -90,8 +90,9 @@ async fn outside(
 ) -> Result<Option<Section>> {
     let viewer = question.viewer(room);
     let nowhere = is_retold.then_some(At { position: Position(0), value: None });
-    let Some(At { position: moved_at, value }) =
-        viewer.heeded(room.inviters(), |user| question.settings.ignores(user)).or(nowhere)
+    let Some(At { position: moved_at, value }) = viewer
+        .heeded(room.inviters(), |user| question.settings.ignores_invites_of(user))
+        .or(nowhere)
     else {
         return Ok(None);
     };

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use halyard_model::{AccountData, CountingRules, Ignored, Json};
+use halyard_model::{AccountData, CountingRules, INVITE_PERMISSION, Ignored, Json, blocks_invites};
 use halyard_rules::{Counting, PUSH_RULES, PushRules};
 use ruma::{RoomId, UserId, push::Ruleset};
 use serde_json::{Value, json};
@@ -12,6 +12,7 @@ const IGNORED_USERS: &str = "m.ignored_user_list";
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Settings {
     pub(crate) ignored: Arc<Ignored>,
+    blocks_invites: bool,
     counting: Counting,
 }
 
@@ -19,6 +20,7 @@ pub struct Settings {
 /// which nothing has happened.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct SettingsChange {
+    /// The ignore list, or the block on invites.
     pub ignored: bool,
     pub(crate) rules: bool,
 }
@@ -26,7 +28,7 @@ pub struct SettingsChange {
 impl SettingsChange {
     pub fn among(written: &[AccountData]) -> Self {
         let has = |kind| written.iter().any(|data| data.room.is_none() && data.kind == kind);
-        Self { ignored: has(IGNORED_USERS), rules: has(PUSH_RULES) }
+        Self { ignored: has(IGNORED_USERS) || has(INVITE_PERMISSION), rules: has(PUSH_RULES) }
     }
 
     pub fn is_any(self) -> bool {
@@ -36,7 +38,8 @@ impl SettingsChange {
 
 impl Settings {
     pub fn depend_on(data: &AccountData) -> bool {
-        data.room.is_none() && [IGNORED_USERS, PUSH_RULES].contains(&data.kind.as_str())
+        data.room.is_none()
+            && [IGNORED_USERS, INVITE_PERMISSION, PUSH_RULES].contains(&data.kind.as_str())
     }
 
     /// Completes all of an account's data, which has no push rules until its owner edits one.
@@ -58,6 +61,7 @@ impl Settings {
                     Arc::new(users.filter_map(|user| UserId::parse(user).ok()).collect());
                 self.counting = self.counting.with_ignored(self.ignored.clone());
             }
+            INVITE_PERMISSION => self.blocks_invites = blocks_invites(&data.content),
             PUSH_RULES => {
                 self.counting =
                     self.counting.with_rules(&PushRules::parse(user, Some(&data.content)));
@@ -67,7 +71,11 @@ impl Settings {
     }
 
     pub fn ignores_anyone(&self) -> bool {
-        !self.ignored.is_empty()
+        self.blocks_invites || !self.ignored.is_empty()
+    }
+
+    pub fn ignores_invites_of(&self, user: &UserId) -> bool {
+        self.blocks_invites || self.ignores(user)
     }
 
     pub fn ignores(&self, user: &UserId) -> bool {

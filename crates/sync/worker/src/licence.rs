@@ -1,6 +1,6 @@
 //! Checks a message's sender from memory, with no fence. `halyard_cluster::licences` has the protocol.
 
-use halyard_model::{AccessToken, Error};
+use halyard_model::{AccessToken, Error, Frontier, Licence};
 use halyard_protocol::{
     licences::{CatchUp, Voucher},
     writers::Seat,
@@ -8,6 +8,10 @@ use halyard_protocol::{
 use ruma::{OwnedRoomId, OwnedUserId, RoomId};
 
 use crate::{Backend, Device, Worker};
+
+fn lists(log: &Frontier, licence: Licence) -> bool {
+    log.map.licences().contains_key(&licence) && !log.is_provisional()
+}
 
 impl Worker {
     pub(crate) fn seek_licence(&self) {
@@ -24,20 +28,27 @@ impl Worker {
         cluster.seek_licence();
     }
 
+    fn sought_licence(&self) -> Option<Licence> {
+        self.0.backend.cluster.licence().filter(|_| !self.0.backend.is_silent())
+    }
+
+    /// Whether a roll call would ask this worker to catch up.
+    pub fn is_licensed(&self) -> bool {
+        self.sought_licence().is_some_and(|it| lists(&self.0.directory.read().routed, it))
+    }
+
     /// `None` unless the licence, the session and its user's seat in `room` are all known as of one
     /// position. Only the fence can then tell whether the token is good.
     pub fn vouch(&self, token: &AccessToken, room: &RoomId) -> Option<(Device, Voucher)> {
         token.check_expiry().ok()?;
-        let backend = &self.0.backend;
-        let licence = backend.cluster.licence().filter(|_| !backend.is_silent())?;
+        let licence = self.sought_licence()?;
         let seat = Seat::new(&token.user, room);
         let directory = self.0.directory.read();
         let log = &directory.routed;
-        let is_licensed = log.map.licences().contains_key(&licence) && !log.is_provisional();
         let device = directory.writers.device(token);
-        let device = device.filter(|_| is_licensed && directory.writers.has_seat(&seat))?;
+        let device = device.filter(|_| lists(log, licence) && directory.writers.has_seat(&seat))?;
         let voucher = Voucher { licence, era: log.era(), position: log.position };
-        Some((Device { user: token.user.clone(), device }, voucher))
+        Some((Device { user: token.user.clone(), device, is_suspended: false }, voucher))
     }
 
     /// Has the user's seat read, so that their next message can be vouched for. Not beside a

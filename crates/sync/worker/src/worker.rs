@@ -25,6 +25,8 @@ use crate::{
 pub struct Device {
     pub user: OwnedUserId,
     pub device: OwnedDeviceId,
+    /// Such an account has no pass, so no message of its is vouched for.
+    pub is_suspended: bool,
 }
 
 pub struct Worker<B = Live>(pub(crate) Arc<Shared<B>>);
@@ -110,29 +112,30 @@ impl<B: Backend> Worker<B> {
         token.check_expiry()?;
         self.0.pass_fence().await?;
         let known = self.0.directory.read().writers.device(&token);
-        let device = match known {
-            Some(device) => device,
+        let (device, is_suspended) = match known {
+            Some(device) => (device, false),
             None => Box::pin(reloading(|| self.look_up_device(&token, if_locked))).await?,
         };
-        Ok(Device { user: token.user, device })
+        Ok(Device { user: token.user, device, is_suspended })
     }
 
     async fn look_up_device(
         &self,
         token: &AccessToken,
         if_locked: IfLocked,
-    ) -> Result<OwnedDeviceId, Halt> {
+    ) -> Result<(OwnedDeviceId, bool), Halt> {
         let (user, frontier) = (self.0.user(&token.user)?, self.0.published.now().clone());
         let device = user.with_account(frontier.position, |account| {
-            account.admit(&token.hash, if_locked).map(|device| (*device.id).to_owned())
+            let is_suspended = account.is_suspended;
+            account.admit(&token.hash, if_locked).map(|it| ((*it.id).to_owned(), is_suspended))
         });
-        let device = device.await??;
-        if matches!(if_locked, IfLocked::Refuse) {
+        let (device, is_suspended) = device.await??;
+        if matches!(if_locked, IfLocked::Refuse) && !is_suspended {
             let session = Session { device: device.clone(), token_hash: token.hash };
             let pass = Pass::new(&token.user, session);
             self.0.note_writers(&frontier, |writers| writers.add_pass(frontier.position, pass));
         }
-        Ok(device)
+        Ok((device, is_suspended))
     }
 
     /// For a response that is ready to be written. Returns [`Self::is_in_bursts`].

@@ -201,14 +201,51 @@ pub enum ProfileField {
     AvatarUrl(Option<String>),
 }
 
-/// Registration tokens are known to the store only by their hashes.
+/// As the admin API shows it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RegistrationToken {
+    /// Formats 2 to 4 stored only its hash, which then stands here.
+    pub token: String,
+    pub uses_allowed: Option<u32>,
+    pub completed: u32,
+    pub expiry_time: Option<u64>,
+}
+
+/// A token's owner is its hash.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CreateRegistrationToken {
     pub token_hash: String,
-    pub uses: u32,
-    pub expires_ts: u64,
+    pub token: RegistrationToken,
+    /// Otherwise it is refused if the token exists.
+    pub replaces: bool,
 }
 request!(Command CreateRegistrationToken by token_hash -> ());
+
+/// The outer `None` keeps a limit, and the inner one lifts it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LimitRegistrationToken {
+    pub token_hash: String,
+    pub uses_allowed: Option<Option<u32>>,
+    pub expiry_time: Option<Option<u64>>,
+}
+request!(Command LimitRegistrationToken by token_hash -> Option<RegistrationToken>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DeleteRegistrationToken {
+    pub token_hash: String,
+}
+request!(Command DeleteRegistrationToken by token_hash -> ());
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadRegistrationToken {
+    pub token_hash: String,
+}
+request!(Query ReadRegistrationToken by token_hash -> Option<RegistrationToken>);
+
+/// One partition's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListRegistrationTokens;
+request!(Query ListRegistrationTokens in Bulk -> Vec<RegistrationToken>);
 
 /// Replies whether the token admits `user`. Spending it twice on one user costs one use.
 #[derive(Clone, Debug, Serialize, Deserialize)]

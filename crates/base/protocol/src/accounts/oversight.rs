@@ -3,7 +3,12 @@
 use ruma::OwnedUserId;
 use serde::{Deserialize, Serialize};
 
-use crate::request;
+use super::Profile;
+use crate::{
+    files::Upload,
+    listing::{Ranked, Window},
+    request,
+};
 
 /// The next few of one partition's accounts, in order. The list ends with an empty reply.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -22,6 +27,8 @@ pub struct ListedAccount {
     pub status: AccountStatus,
     pub devices: usize,
     pub uploaded_bytes: u64,
+    pub suspended: bool,
+    pub admin: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -47,10 +54,95 @@ request!(Command SetLocked by user -> () {
     }
 });
 
+/// A suspended account can read, look after its devices and leave, and says nothing to anyone.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetSuspended {
+    pub user: OwnedUserId,
+    pub is_suspended: bool,
+}
+request!(Command SetSuspended by user -> () {
+    fn ends_sessions(&self) -> bool {
+        self.is_suspended
+    }
+});
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetAdmin {
+    pub user: OwnedUserId,
+    pub is_admin: bool,
+}
+request!(Command SetAdmin by user -> ());
+
+/// In the order asked for. All must be on one partition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DescribeAccounts(pub Vec<OwnedUserId>);
+request!(Query DescribeAccounts -> Vec<Option<AccountFacts>>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AccountFacts {
+    pub user: OwnedUserId,
+    pub profile: Profile,
+    pub status: AccountStatus,
+    pub is_suspended: bool,
+    pub is_admin: bool,
+    /// Formats 2 to 4 did not record it.
+    pub created_ts: Option<u64>,
+}
+
+impl AccountFacts {
+    pub fn is_locked(&self) -> bool {
+        self.status == AccountStatus::Locked
+    }
+
+    pub fn is_deactivated(&self) -> bool {
+        matches!(self.status, AccountStatus::Deactivated | AccountStatus::Erased)
+    }
+}
+
+/// Whether the account is an admin, and neither locked nor suspended.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct MayAdminister {
+    pub user: OwnedUserId,
+}
+request!(Query MayAdminister by user -> bool);
+
+/// One partition's accounts that meet each condition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RankAccounts {
+    /// Both are [folded](crate::finding::folded). A name is the id's local part, or the display name.
+    pub in_name: String,
+    pub in_id: String,
+    pub is_admin: Option<bool>,
+    pub is_locked: Option<bool>,
+    pub is_deactivated: Option<bool>,
+    pub order: AccountOrder,
+    pub window: Window,
+}
+request!(Query RankAccounts -> Ranked<OwnedUserId> {
+    fn is_long(&self) -> bool {
+        true
+    }
+});
+
+/// Named as in the admin API.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum AccountOrder {
+    #[default]
+    Name,
+    Admin,
+    Deactivated,
+    Locked,
+    Displayname,
+    AvatarUrl,
+    CreationTs,
+}
+
 /// As [`Deactivate`](super::Deactivate), with no password. Repeating it changes nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeactivateAsOperator {
     pub user: OwnedUserId,
+    pub erases: bool,
 }
 request!(Command DeactivateAsOperator by user -> () {
     fn ends_sessions(&self) -> bool {
@@ -58,12 +150,13 @@ request!(Command DeactivateAsOperator by user -> () {
     }
 });
 
-/// Adds to the account's total of uploads, unless that would pass `quota_bytes`.
+/// Lists the file as the account's, and adds to its total of uploads, unless that would pass `quota_bytes`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CountUpload {
     pub user: OwnedUserId,
     pub bytes: u64,
     pub quota_bytes: u64,
+    pub upload: Upload,
 }
 request!(Command CountUpload by user -> ());
 
@@ -80,6 +173,7 @@ request!(Query HasUploads -> bool {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RefundUpload {
     pub user: OwnedUserId,
+    pub id: String,
     pub bytes: u64,
 }
 request!(Command RefundUpload by user -> ());
@@ -92,7 +186,7 @@ pub struct CountWrites {
 }
 request!(Command CountWrites by user -> bool);
 
-/// Whether the account exists, and is neither deactivated nor locked.
+/// Whether the account exists, and is not deactivated, locked or suspended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MayAct {
     pub user: OwnedUserId,

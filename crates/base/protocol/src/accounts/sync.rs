@@ -21,13 +21,14 @@ request!(Query LoadAccounts -> Vec<Option<Account>> {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Account {
     pub devices: Vec<DeviceStatus>,
-    /// The ignore list and the push rules, which shape every sync.
+    /// The ignore list, the block on invites and the push rules, which shape every sync.
     pub settings: Vec<AccountData>,
     /// No account data changed after this position.
     pub data_changed: Position,
     /// When the user's own keys last changed.
     pub keys_changed: Position,
     pub is_locked: bool,
+    pub is_suspended: bool,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

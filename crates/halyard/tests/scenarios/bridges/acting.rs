@@ -120,3 +120,29 @@ async fn every_worker_heeds_an_operators_change_at_once() -> Result<()> {
     assert_eq!(s.server.admin(&["bridges", "list"]).await?, "");
     Ok(())
 }
+
+#[tokio::test]
+async fn a_bridge_gets_no_admins_rights_from_its_users_and_is_bound_by_their_suspension()
+-> Result<()> {
+    let s = Story::once().await?;
+    let (bridge, ivy) = with_ivy(&s, Value::Null).await?;
+    let operate = |command: [&str; 2]| {
+        let mut admin = std::process::Command::new(env!("CARGO_BIN_EXE_halyard"));
+        admin.args(["admin", "--dir"]).arg(s.server.data_dir()).arg("accounts").args(command);
+        assert!(admin.status().unwrap().success());
+    };
+    let look = format!("/_matrix/client/v1/admin/suspend/{}", escape(&s.alice.user_id));
+    operate(["make-admin", "irc_ivy"]);
+    operate(["make-admin", &bridge.bot.user_id]);
+    assert_eq!(
+        refusal(bridge.bot.get(&format!("{look}?{ivy}")).await),
+        refused(403, "M_FORBIDDEN")
+    );
+    assert_eq!(bridge.bot.get(&look).await?["suspended"], false);
+
+    let send = s.path(&format!("send/m.room.message/1?{ivy}"));
+    operate(["suspend", "irc_ivy"]);
+    assert_eq!(refusal(bridge.bot.put(&send, json!({})).await), refused(403, "M_USER_SUSPENDED"));
+    operate(["unsuspend", "irc_ivy"]);
+    bridge.bot.put(&send, json!({})).await.map(drop)
+}

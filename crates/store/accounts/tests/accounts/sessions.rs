@@ -77,12 +77,16 @@ fn only_a_real_change_of_profile_goes_to_the_rooms() {
     assert_eq!(read, Ok(vec![Some(Likeness::Profile(changed))]));
 }
 
+fn new_token(uses: u32, expires_ts: u64) -> CreateRegistrationToken {
+    let (uses_allowed, expiry_time) = (Some(uses), Some(expires_ts));
+    let token = RegistrationToken { token: "text".into(), uses_allowed, completed: 0, expiry_time };
+    CreateRegistrationToken { token_hash: "t".into(), token, replaces: false }
+}
+
 #[test]
 fn a_registration_token_admits_as_many_as_it_says_until_it_expires() {
     let mut store = with_devices(&[]);
-    store
-        .write(CreateRegistrationToken { token_hash: "t".into(), uses: 2, expires_ts: 100 })
-        .unwrap();
+    store.write(new_token(2, 100)).unwrap();
     let mut spend = |name: &str, now_ts| {
         let user = format!("@{name}:hs.test").try_into().unwrap();
         store.write(SpendRegistrationToken { token_hash: "t".into(), user, now_ts }).unwrap()
@@ -92,14 +96,26 @@ fn a_registration_token_admits_as_many_as_it_says_until_it_expires() {
     assert!(spend("bob", 1) && spend("bob", 1) && spend("cara", 1));
     assert!(!spend("dave", 1));
     assert_eq!(store.read(FindRegistrationToken { token_hash: None, now_ts: 1 }), Ok(false));
+
+    for (uses, is_usable) in [(Some(1), false), (Some(3), true), (Some(2), false), (None, true)] {
+        let limit = LimitRegistrationToken {
+            token_hash: "t".into(),
+            uses_allowed: Some(uses),
+            expiry_time: None,
+        };
+        let token = store.write(limit).unwrap().unwrap();
+        assert_eq!((token.uses_allowed, token.completed, token.expiry_time), (uses, 2, Some(100)));
+        assert_eq!(
+            store.read(FindRegistrationToken { token_hash: None, now_ts: 1 }),
+            Ok(is_usable)
+        );
+    }
 }
 
 #[test]
 fn a_use_of_a_token_comes_back_once_every_request_that_shared_it_has_lost() {
     let (mut store, token_hash) = (with_devices(&[]), || "t".to_owned());
-    store
-        .write(CreateRegistrationToken { token_hash: token_hash(), uses: 1, expires_ts: 9 })
-        .unwrap();
+    store.write(new_token(1, 9)).unwrap();
     for _ in 0..2 {
         let spend = SpendRegistrationToken { token_hash: token_hash(), user: ann(), now_ts: 1 };
         assert_eq!(store.write(spend), Ok(true));

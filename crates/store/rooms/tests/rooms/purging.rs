@@ -6,8 +6,7 @@ use halyard_model::{Cursor, Transaction, now_ms};
 use halyard_protocol::{
     history::{Entry, ReadEvent, ReadTimeline},
     purging::{
-        ContinuePurge, FindExpired, NoteTime, Policy, PurgeHistory, PurgeRoom, ReadPurge,
-        UnblockRoom,
+        ContinuePurge, FindExpired, NoteTime, Policy, PurgeHistory, ReadPurge, SetBlock, ShutRoom,
     },
     rooms::{ReadGraph, Walk},
 };
@@ -211,16 +210,16 @@ fn a_purged_room_loses_our_users_and_lets_none_in_until_it_is_unblocked() {
     scene.send(member(ANN, BEN, "invite")).unwrap();
     scene.seen = scene.partition.position();
     let room = scene.history.room.clone();
-    scene.partition.write(PurgeRoom { room: room.clone() }).unwrap();
+    scene.partition.write(ShutRoom::for_good(room.clone())).unwrap();
     let commit = scene.commit().unwrap();
     assert_eq!((commit.deltas.len(), commit.totals.joined, commit.totals.invited), (2, 2, 0));
-    assert_eq!(status(scene.partition.write(UnblockRoom { room: room.clone() })), 409);
+    assert_eq!(status(scene.partition.write(SetBlock { room: room.clone(), block: None })), 409);
     while scene.go_on() {}
     assert!(!scene.partition.contains("secret"));
 
     let join = scene.history.append(member(LOCAL_USERS[2], LOCAL_USERS[2], "join"));
     assert_eq!(status(scene.partition.write(scene.history.join(&join))), 403);
-    scene.partition.write(UnblockRoom { room }).unwrap();
+    scene.partition.write(SetBlock { room, block: None }).unwrap();
     scene.partition.write(scene.history.join(&join)).unwrap();
     assert!(scene.listed_ids().contains(&join));
 }

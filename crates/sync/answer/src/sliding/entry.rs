@@ -83,7 +83,7 @@ impl Occasion<'_> {
         else {
             return Ok(None);
         };
-        let heeded = viewer.heeded(room.inviters(), |user| last.settings.ignores(user));
+        let heeded = viewer.heeded(room.inviters(), |user| last.settings.ignores_invites_of(user));
         let own = heeded.clone().unwrap_or(At { position: newest.position, value: None });
         let is_joined = own.value == Some(Membership::Join);
         // A client may drop a room when it is told that its user is out.

@@ -28,6 +28,7 @@ pub struct Account {
     pub settings_changed: Position,
     pub keys_changed: Position,
     is_locked: bool,
+    pub is_suspended: bool,
     /// Every write of account data after `data_from`, oldest first.
     data: VecDeque<At<AccountData>>,
     data_from: Position,
@@ -89,6 +90,7 @@ impl Account {
             settings_changed: Position(0),
             keys_changed: loaded.keys_changed,
             is_locked: loaded.is_locked,
+            is_suspended: loaded.is_suspended,
             data: VecDeque::new(),
             data_from: loaded.data_changed,
         }
@@ -155,6 +157,7 @@ impl Account {
             }
             AccountChange::KeysChanged => self.keys_changed = position,
             AccountChange::Locked(is_locked) => self.is_locked = *is_locked,
+            AccountChange::Suspended(is_suspended) => self.is_suspended = *is_suspended,
             AccountChange::Pushers => {}
         }
     }

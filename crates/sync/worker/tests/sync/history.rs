@@ -98,7 +98,7 @@ impl History {
                 });
                 let here = users.filter(|user| frontier.map.partition_of(user.as_str()) == partition);
                 let accounts = BTreeSet::from_iter(here).into_iter().map(|it| (it, self.account(it, now)));
-                let open = accounts.filter(|(_, account)| !account.is_locked);
+                let open = accounts.filter(|(_, account)| !account.is_locked && !account.is_suspended);
                 open.flat_map(|(user, it)| it.devices.into_iter().map(|it| Pass::new(user, it.session))).collect()
             },
             ReadSeats: |ReadSeats(Shards { shards, .. })| {
@@ -330,6 +330,7 @@ impl History {
                 AccountChange::Data(_) => account.data_changed = position,
                 AccountChange::KeysChanged => account.keys_changed = position,
                 AccountChange::Locked(is_locked) => account.is_locked = *is_locked,
+                AccountChange::Suspended(is_suspended) => account.is_suspended = *is_suspended,
                 AccountChange::Pushers => {}
             }
         }

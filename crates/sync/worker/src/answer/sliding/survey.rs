@@ -411,7 +411,8 @@ impl<'a, B: Backend> Survey<'a, B> {
 
     /// The user's last change of membership up to `at` that is no ignored invite.
     pub fn heeded(&self, room: &OwnRoom, at: Position) -> Option<At<Option<Membership>>> {
-        self.viewer(room, at).heeded(&room.standing.inviters, |user| self.settings.ignores(user))
+        self.viewer(room, at)
+            .heeded(&room.standing.inviters, |user| self.settings.ignores_invites_of(user))
     }
 
     fn membership(&self, room: &OwnRoom, at: Position) -> Option<Membership> {

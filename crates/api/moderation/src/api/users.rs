@@ -1,0 +1,203 @@
+//! Listing, making and changing accounts.
+
+pub mod devices;
+
+use futures::future::OptionFuture;
+use halyard_account_api::{checked_profile_field, free_user_id, hash_password};
+use halyard_http::{JsonReply, WithStatus};
+use halyard_model::{Error, Membership, Result};
+use halyard_protocol::{
+    accounts::{
+        AccountFacts, AccountOrder, AccountStatus, CreateAccount, DeactivateAsOperator,
+        DescribeAccounts, Devices, ProfileField, RankAccounts, SetAdmin, SetLocked, SetPassword,
+        SetProfile,
+    },
+    finding::folded,
+    listing::Ranked,
+};
+use halyard_room_api::close_account;
+use http::StatusCode;
+use ruma::{OwnedUserId, UserId};
+use serde::Deserialize;
+use serde_json::{Value, json};
+
+use super::{Answer, Call, Direction, answer, done, takedowns::require_other, with};
+use crate::read_all;
+
+/// The list gives the time of creation in milliseconds, and one account's page in seconds.
+fn describe(account: &AccountFacts, ms_per_unit: u64) -> Value {
+    json!({
+        "name": account.user,
+        "displayname": account.profile.displayname,
+        "avatar_url": account.profile.avatar_url,
+        "admin": account.is_admin,
+        "deactivated": account.is_deactivated(),
+        "erased": account.status == AccountStatus::Erased,
+        "locked": account.is_locked(),
+        "suspended": account.is_suspended,
+        "creation_ts": account.created_ts.map(|ms| ms / ms_per_unit),
+        "is_guest": false,
+        "shadow_banned": false,
+        "user_type": null,
+    })
+}
+
+pub enum Edition {
+    /// `deactivated=true` adds those accounts.
+    V2,
+    /// It gives only those.
+    V3,
+}
+
+pub async fn list(call: Call, edition: Edition) -> Answer {
+    #[derive(Default, Deserialize)]
+    #[serde(default)]
+    struct Wanted {
+        name: String,
+        user_id: String,
+        admins: Option<bool>,
+        locked: Option<bool>,
+        deactivated: Option<bool>,
+        order_by: AccountOrder,
+    }
+    let (wanted, window): (Wanted, _) = (call.query()?, call.window(Direction::Forwards)?);
+    let none_unless = |included| (included != Some(true)).then_some(false);
+    let query = RankAccounts {
+        in_name: folded(&wanted.name),
+        in_id: if wanted.name.is_empty() { folded(&wanted.user_id) } else { String::new() },
+        is_admin: wanted.admins,
+        is_locked: none_unless(wanted.locked),
+        is_deactivated: match edition {
+            Edition::V2 => none_unless(wanted.deactivated),
+            Edition::V3 => wanted.deactivated,
+        },
+        order: wanted.order_by,
+        window,
+    };
+    let (page, total) = Ranked::merge(read_all(call.cluster(), query).await?, window);
+    let page =
+        call.cluster().read_each(&*call.ctx.feed.fresh().await?, page, DescribeAccounts).await?;
+    let users = Value::from_iter(page.iter().flatten().map(|it| describe(it, 1)));
+    let next = window.next(total).map(|it| it.to_string());
+    answer(with(json!({"users": users, "total": total}), "next_token", next))
+}
+
+pub async fn get(call: Call) -> Answer {
+    answer(with(describe(&call.account().await?, 1000), "threepids", Some(json!([]))))
+}
+
+#[derive(Deserialize)]
+struct Changes {
+    password: Option<String>,
+    logout_devices: Option<bool>,
+    displayname: Option<String>,
+    avatar_url: Option<String>,
+    admin: Option<bool>,
+    locked: Option<bool>,
+    deactivated: Option<bool>,
+    threepids: Option<Vec<Value>>,
+    external_ids: Option<Vec<Value>>,
+    user_type: Option<String>,
+}
+
+impl Changes {
+    fn check(&self, call: &Call, user: &UserId, is_deactivated: bool) -> Result<()> {
+        let has_any = |list: &Option<Vec<_>>| list.as_ref().is_some_and(|it| !it.is_empty());
+        if has_any(&self.threepids) || has_any(&self.external_ids) || self.user_type.is_some() {
+            return Err(Error::invalid_param(
+                "`threepids`, `external_ids` and `user_type` cannot be set",
+            ));
+        }
+        if is_deactivated && self.deactivated != Some(true) {
+            return Err(Error::invalid_param(
+                "A deactivated account cannot be changed or opened again",
+            ));
+        }
+        if self.admin == Some(false) || [self.locked, self.deactivated].contains(&Some(true)) {
+            require_other(call, user)?;
+        }
+        Ok(())
+    }
+}
+
+/// Everything is checked before the first write.
+pub async fn put(call: Call) -> Result<WithStatus<JsonReply<Value>>> {
+    let (id, changes): (_, Changes) = (call.local_user()?, call.body()?);
+    let (cluster, user) = (call.cluster(), || id.clone());
+    let found = match call.account().await {
+        Err(Error::Refused { status: 404, .. }) => None,
+        found => Some(found?),
+    };
+    let is_deactivated = found.as_ref().is_some_and(AccountFacts::is_deactivated);
+    changes.check(&call, &id, is_deactivated)?;
+    if is_deactivated {
+        return Ok(WithStatus(StatusCode::OK, get(call).await?));
+    }
+    let name = changes.displayname.map(Some).map(checked_profile_field).transpose()?;
+    let avatar = changes.avatar_url.map(Some).map(checked_profile_field).transpose()?;
+    let password_hash =
+        OptionFuture::from(changes.password.map(hash_password)).await.transpose()?;
+
+    if found.is_none() {
+        if free_user_id(&call.ctx, id.localpart()).await? != id {
+            return Err(Error::refused(400, "M_INVALID_USERNAME", "A new name has no capitals"));
+        }
+        cluster.write(CreateAccount { user: user(), password_hash, login: None }).await?;
+    } else if let Some(hash) = password_hash {
+        set_password(&call, user(), hash, changes.logout_devices).await?;
+    }
+    let fields = [name.map(ProfileField::DisplayName), avatar.map(ProfileField::AvatarUrl)];
+    for field in fields.into_iter().flatten() {
+        cluster.write(SetProfile { user: user(), field }).await?;
+    }
+    if let Some(is_admin) = changes.admin {
+        cluster.write(SetAdmin { user: user(), is_admin }).await?;
+    }
+    if let Some(is_locked) = changes.locked {
+        cluster.write(SetLocked { user: user(), is_locked }).await?;
+    }
+    if changes.deactivated == Some(true) {
+        close_account(call.ctx.clone(), DeactivateAsOperator { user: user(), erases: false })
+            .await?;
+    }
+    Ok(WithStatus(found.map_or(StatusCode::CREATED, |_| StatusCode::OK), get(call).await?))
+}
+
+async fn set_password(
+    call: &Call,
+    user: OwnedUserId,
+    password_hash: String,
+    logs_out: Option<bool>,
+) -> Result<()> {
+    let log_out = if logs_out == Some(false) { Devices::These(Vec::new()) } else { Devices::All };
+    call.cluster().write(SetPassword { user, checked: None, password_hash, log_out }).await
+}
+
+pub async fn reset_password(call: Call) -> Answer {
+    #[derive(Deserialize)]
+    struct Body {
+        new_password: String,
+        logout_devices: Option<bool>,
+    }
+    let (Body { new_password, logout_devices }, user) = (call.body()?, call.account().await?.user);
+    set_password(&call, user, hash_password(new_password).await?, logout_devices).await.map(done)
+}
+
+pub async fn is_admin(call: Call) -> Answer {
+    answer(json!({"admin": call.account().await?.is_admin}))
+}
+
+pub async fn set_admin(call: Call) -> Answer {
+    let (is_admin, user) = (call.flag("admin")?, call.account().await?.user);
+    if !is_admin {
+        require_other(&call, &user)?;
+    }
+    call.cluster().write(SetAdmin { user, is_admin }).await.map(done)
+}
+
+pub async fn joined_rooms(call: Call) -> Answer {
+    let mut rooms = crate::rooms_of(call.cluster(), &call.argument::<OwnedUserId>(0)?).await?;
+    rooms.retain(|it| it.membership() == Some(Membership::Join));
+    let ids = Vec::from_iter(rooms.iter().map(|it| &it.room));
+    answer(json!({"joined_rooms": ids, "total": ids.len()}))
+}

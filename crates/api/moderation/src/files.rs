@@ -1,0 +1,121 @@
+//! Finds a user's or a room's files, and takes files down.
+
+use std::{collections::BTreeSet, fmt, str::FromStr};
+
+use halyard_cluster::Cluster;
+use halyard_media::{Media, MediaId};
+use halyard_model::{Error, Result};
+use halyard_protocol::{
+    files::{FileKey, ListUploads, Mark, MarkFile, Marking, ReadMarks, Upload},
+    oversight::FindFiles,
+};
+use ruma::{OwnedServerName, OwnedUserId, RoomId, ServerName, UserId};
+
+use crate::{account, read, room, write_all};
+
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Address {
+    pub server: OwnedServerName,
+    pub id: String,
+}
+
+impl Address {
+    pub fn new(server: &str, id: &str) -> Result<Self> {
+        let server = server.try_into().map_err(Error::invalid_param)?;
+        Ok(Self { server, id: MediaId::parse(id.into())?.to_string() })
+    }
+
+    fn key(&self) -> FileKey {
+        FileKey::new(&self.server, &self.id)
+    }
+}
+
+impl FromStr for Address {
+    type Err = Error;
+
+    fn from_str(text: &str) -> Result<Self> {
+        let parts = text.trim().strip_prefix("mxc://").and_then(|rest| rest.split_once('/'));
+        let (server, id) =
+            parts.ok_or_else(|| Error::invalid_param("An address is mxc://SERVER/ID"))?;
+        Self::new(server, id)
+    }
+}
+
+impl fmt::Display for Address {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "mxc://{}/{}", self.server, self.id)
+    }
+}
+
+/// Those of a local user that have not been deleted.
+pub async fn uploads(cluster: &Cluster, user: &UserId) -> Result<Vec<(Upload, Option<Mark>)>> {
+    account(cluster, user).await?;
+    let (mut all, mut after) = (Vec::new(), None);
+    loop {
+        let page = read(cluster, ListUploads { user: user.into(), after }).await?;
+        let Some(last) = page.last() else { return Ok(all) };
+        after = Some(last.id.clone());
+        let keys = Vec::from_iter(page.iter().map(|it| FileKey::new(user.server_name(), &it.id)));
+        let marks = cluster.read_each(&*cluster.frontier().await?, keys, ReadMarks).await?;
+        all.extend(page.into_iter().zip(marks).filter(|(_, mark)| *mark != Some(Mark::Deleted)));
+    }
+}
+
+pub async fn of_user(cluster: &Cluster, user: &UserId) -> Result<BTreeSet<Address>> {
+    let all = uploads(cluster, user).await?.into_iter();
+    Ok(all.map(|(it, _)| Address { server: user.server_name().into(), id: it.id }).collect())
+}
+
+/// Reads the room's whole timeline.
+pub async fn of_room(cluster: &Cluster, id: &RoomId) -> Result<BTreeSet<Address>> {
+    room(cluster, id, &[]).await?;
+    let (mut all, mut next) = (BTreeSet::new(), Some(None));
+    while let Some(before) = next {
+        let (found, reached) = read(cluster, FindFiles { room: id.into(), before }).await?;
+        all.extend(found.iter().filter_map(|text| text.parse::<Address>().ok()));
+        next = reached.map(Some);
+    }
+    Ok(all)
+}
+
+/// Gives how many were neither protected nor taken down already.
+pub async fn quarantine_all(
+    cluster: &Cluster,
+    files: BTreeSet<Address>,
+    by: Option<OwnedUserId>,
+) -> Result<usize> {
+    let marking = Marking::Set(Mark::Quarantined(by));
+    let command = |it: &Address| MarkFile { file: it.key(), marking: marking.clone() };
+    let had = write_all(cluster, files.iter().map(command).collect()).await?;
+    Ok(had.iter().filter(|mark| mark.is_none()).count())
+}
+
+/// Refuses to set a mark where another stands in its way.
+pub async fn mark(cluster: &Cluster, file: &Address, marking: Marking) -> Result<()> {
+    let had = cluster.write(MarkFile { file: file.key(), marking: marking.clone() }).await?;
+    let obstacle = match (had, marking) {
+        (Some(Mark::Protected), Marking::Set(Mark::Quarantined(_))) => "protected",
+        (Some(Mark::Quarantined(_)), Marking::Set(Mark::Protected)) => "quarantined",
+        (Some(Mark::Deleted), Marking::Set(Mark::Protected) | Marking::Unquarantine) => "deleted",
+        _ => return Ok(()),
+    };
+    Err(Error::refused(409, "M_UNKNOWN", format!("{file} is {obstacle}")))
+}
+
+/// The mark comes first, so that a thumbnail which is being made is never served.
+pub async fn delete(
+    cluster: &Cluster,
+    media: &Media,
+    ours: &ServerName,
+    file: &Address,
+) -> Result<()> {
+    if file.server != ours {
+        return Err(Error::invalid_param("Another server's file can only be quarantined"));
+    }
+    let marks = cluster.read_each(&*cluster.frontier().await?, vec![file.key()], ReadMarks).await?;
+    if marks == [None] && media.read(&file.id).await?.is_none() {
+        return Err(Error::not_found(format!("There is no {file}")));
+    }
+    mark(cluster, file, Marking::Set(Mark::Deleted)).await?;
+    media.delete(&file.id).await
+}

@@ -1,0 +1,45 @@
+//! Has each room redact what a user sent there, and adds up how far they have come.
+
+use std::collections::BTreeSet;
+
+use halyard_cluster::Cluster;
+use halyard_model::{Error, Result};
+use halyard_protocol::redacting::{Order, Outcome, ReadRedactions, RedactAll};
+use ruma::OwnedRoomId;
+
+use crate::{read_all, rooms_of, write_all};
+
+const LONGEST_REASON_BYTES: usize = 1000;
+
+/// No rooms stands for all in which the user ever had a membership. Gives the task's id.
+pub async fn begin(
+    cluster: &Cluster,
+    order: Order,
+    mut rooms: BTreeSet<OwnedRoomId>,
+) -> Result<String> {
+    if order.reason.as_ref().is_some_and(|reason| reason.len() > LONGEST_REASON_BYTES) {
+        return Err(Error::too_large(format!("A reason has at most {LONGEST_REASON_BYTES} bytes")));
+    }
+    if rooms.is_empty() {
+        rooms.extend(rooms_of(cluster, &order.user).await?.into_iter().map(|it| it.room));
+    }
+    let task = format!("{:016x}-{}", rand::random::<u64>(), rooms.len());
+    let command = |room| RedactAll { room, task: task.clone(), order: order.clone() };
+    write_all(cluster, rooms.into_iter().map(command).collect()).await?;
+    Ok(task)
+}
+
+pub async fn outcome(cluster: &Cluster, task: &str) -> Result<Outcome> {
+    let unknown = || Error::not_found("There is no such task");
+    let count = task.split_once('-').filter(|_| task.len() < 32).ok_or_else(unknown)?.1;
+    let rooms = read_all(cluster, ReadRedactions { task: task.into() }).await?.concat();
+    if count != rooms.len().to_string() {
+        return Err(unknown());
+    }
+    Ok(Outcome {
+        is_under_way: rooms.iter().any(|room| room.is_under_way),
+        redacted: rooms.iter().map(|room| room.redacted).sum(),
+        failed: rooms.iter().map(|room| room.failed).sum(),
+        failures: rooms.into_iter().flat_map(|room| room.failures).collect(),
+    })
+}

@@ -1,0 +1,62 @@
+//! Registration tokens, by the names under which they are listed.
+
+use halyard_account_api::registration_token_hash;
+use halyard_cluster::Cluster;
+use halyard_model::{Error, Result};
+use halyard_protocol::accounts::{
+    CreateRegistrationToken, DeleteRegistrationToken, ListRegistrationTokens,
+    ReadRegistrationToken, RegistrationToken,
+};
+use rand::distr::{Alphanumeric, SampleString};
+
+use crate::{read, read_all};
+
+/// As the spec says.
+const LONGEST: usize = 64;
+
+fn check(token: &str) -> Result<()> {
+    let is_allowed = |byte: u8| byte.is_ascii_alphanumeric() || b"._~-".contains(&byte);
+    match (1..=LONGEST).contains(&token.len()) && token.bytes().all(is_allowed) {
+        true => Ok(()),
+        false => {
+            Err(Error::invalid_param(format!("A token is 1 to {LONGEST} letters, digits and ._~-")))
+        }
+    }
+}
+
+pub fn random(length: u8) -> String {
+    Alphanumeric.sample_string(&mut rand::rng(), length.into())
+}
+
+pub async fn create(cluster: &Cluster, token: RegistrationToken) -> Result<()> {
+    check(&token.token)?;
+    let token_hash = registration_token_hash(&token.token);
+    cluster.write(CreateRegistrationToken { token_hash, token, replaces: false }).await
+}
+
+pub async fn list(cluster: &Cluster) -> Result<Vec<RegistrationToken>> {
+    let mut all = read_all(cluster, ListRegistrationTokens).await?.concat();
+    all.sort_unstable_by(|a, b| a.token.cmp(&b.token));
+    Ok(all)
+}
+
+/// With its hash, which is the only name that an old token has.
+pub(crate) async fn find(cluster: &Cluster, name: &str) -> Result<(String, RegistrationToken)> {
+    check(name)?;
+    for hash in [registration_token_hash(name), name.to_owned()] {
+        if let Some(token) =
+            read(cluster, ReadRegistrationToken { token_hash: hash.clone() }).await?
+        {
+            return Ok((hash, token));
+        }
+    }
+    Err(unknown())
+}
+
+pub(crate) fn unknown() -> Error {
+    Error::not_found("There is no such registration token")
+}
+
+pub async fn delete(cluster: &Cluster, name: &str) -> Result<()> {
+    cluster.write(DeleteRegistrationToken { token_hash: find(cluster, name).await?.0 }).await
+}

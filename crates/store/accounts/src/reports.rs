@@ -1,0 +1,85 @@
+//! The open reports. One holds no copy of its event, so a redaction leaves nothing here.
+
+use halyard_model::{Error, Result, now_ms};
+use halyard_partition::{Builder, Table, TableNo, Txn, View};
+use halyard_protocol::reports::{CloseReport, FileReport, Filed, ListReports, REPORTS, ReadReport};
+use ruma::OwnedUserId;
+
+const OPEN: Table<(String, u64), Filed> = Table::new(TableNo::Reports).undoable();
+const COUNT: Table<String, u64> = Table::new(TableNo::ReportCount);
+/// The times and ids of each user's last reports, oldest first.
+const RECENT: Table<(String, OwnedUserId), Vec<(u64, u64)>> = Table::new(TableNo::RecentReports);
+
+const MOST_A_DAY: usize = 100;
+const DAY_MS: u64 = 24 * 3600 * 1000;
+
+pub fn register(builder: &mut Builder) {
+    builder
+        .slow_command(file)
+        .command(|txn, CloseReport(id)| {
+            OPEN.delete(txn, (REPORTS, id));
+            Ok(())
+        })
+        .quick_query(|view, ReadReport(id)| Ok(OPEN.get(view, (REPORTS, id))))
+        .query(list);
+}
+
+fn file(txn: &mut Txn, FileReport(report): FileReport) -> Result<()> {
+    let (ts, key) = (now_ms(), (REPORTS, &report.reporter));
+    let mut recent = RECENT.get(txn, key).unwrap_or_default();
+    recent.retain(|(then, _)| then.abs_diff(ts) < DAY_MS);
+    if recent.iter().filter_map(|it| OPEN.get(txn, (REPORTS, it.1))).any(|it| it.report == report) {
+        return Ok(());
+    }
+    if recent.len() >= MOST_A_DAY {
+        return Err(Error::forbidden(format!("An account may make {MOST_A_DAY} reports a day")));
+    }
+    let id = COUNT.get(txn, REPORTS).unwrap_or(0) + 1;
+    recent.push((ts, id));
+    COUNT.put(txn, REPORTS, &id);
+    RECENT.put(txn, key, &recent);
+    OPEN.put(txn, (REPORTS, id), &Filed { id, ts, report });
+    Ok(())
+}
+
+fn list(view: &View, ListReports(filter, window): ListReports) -> Result<(Vec<Filed>, usize)> {
+    let matching = OPEN.scan(view, (REPORTS,)).filter(|row| filter.matches(&row.value.report));
+    let mut ids = Vec::from_iter(matching.map(|row| row.value.id));
+    if window.backwards {
+        ids.reverse();
+    }
+    let page = ids.iter().skip(window.from).take(window.limit);
+    Ok((page.filter_map(|id| OPEN.get(view, (REPORTS, *id))).collect(), ids.len()))
+}
+
+#[cfg(test)]
+mod tests {
+    use halyard_partition::testing::MemoryPartition;
+    use halyard_protocol::{
+        listing::Window,
+        reports::{Filter, Report},
+    };
+
+    use super::*;
+
+    #[test]
+    fn a_retry_files_nothing_and_one_account_cannot_flood_the_list() -> Result<()> {
+        let mut store = MemoryPartition::new(register);
+        let report = |name: &str, number: usize| {
+            let reporter = OwnedUserId::try_from(format!("@{name}:hs.test")).unwrap();
+            let (user, reason) = (Some(reporter.clone()), Some(number.to_string()));
+            FileReport(Report { reporter, reason, event: None, room: None, user })
+        };
+        for number in (0..MOST_A_DAY).flat_map(|number| [number; 2]) {
+            store.write(report("ann", number))?;
+        }
+        store.write(CloseReport(100))?;
+        assert!(store.write(report("ann", MOST_A_DAY)).is_err());
+        store.write(report("bob", 0))?;
+
+        let newest = Window { from: 0, limit: 2, backwards: true };
+        let (page, total) = store.read(ListReports(Filter::default(), newest))?;
+        assert_eq!((page[0].id, page[1].id, total), (101, 99, 100));
+        Ok(())
+    }
+}

@@ -1,0 +1,147 @@
+//! Redacts all that one user has sent to a room, from the newest event back.
+//!
+//! As in a [purge](crate::purging), a step is one commit, which holds its redactions, how far it has
+//! come, and the job that asks for the next. They are ordinary redactions, which other servers get too.
+
+use std::{sync::Arc, time::Duration};
+
+use halyard_graph::{Graph, Server};
+use halyard_model::{Error, Event, Json, MEMBER, Result, now_ms};
+use halyard_partition::{Builder, Job, Table, TableNo, Txn};
+use halyard_protocol::{
+    oversight::Reached,
+    redacting::{Order, Outcome, ReadRedactions, RedactAll},
+    request,
+    rooms::Draft,
+};
+use ruma::{EventId, OwnedRoomId};
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value, json};
+
+use crate::{command, turn::Turn};
+
+const TASKS: Table<(String, OwnedRoomId), Task> = Table::new(TableNo::RedactionTasks).undoable();
+
+const REDACTION: &str = "m.room.redaction";
+/// Other state makes the room work, and redacting it could open the room or lock everyone out.
+const SHOWN_STATE: [&str; 3] = ["m.room.name", "m.room.topic", "m.room.avatar"];
+const READ_BYTES_A_STEP: usize = 512 << 10;
+const REDACTIONS_A_STEP: usize = 32;
+const FAILURES_KEPT: usize = 20;
+
+#[derive(Serialize, Deserialize)]
+struct Task {
+    order: Order,
+    reached: Option<Reached>,
+    outcome: Outcome,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct GoOnRedacting {
+    room: OwnedRoomId,
+    task: String,
+}
+request!(Command GoOnRedacting by room -> () {
+    const GIVES_WAY: bool = true;
+});
+
+impl Job for GoOnRedacting {
+    const NAME: &'static str = "GoOnRedacting";
+    const RUNS_APART: bool = true;
+    const MERGES: bool = true;
+    const DELAY: Duration = Duration::from_millis(20);
+}
+
+pub fn register(builder: &mut Builder, server: &Arc<Server>) {
+    builder
+        .command(|txn, RedactAll { room, task, order }| {
+            let outcome = Outcome { is_under_way: true, ..Outcome::default() };
+            TASKS.put(txn, (&task, &room), &Task { order, reached: None, outcome });
+            txn.enqueue(&GoOnRedacting { room, task });
+            Ok(())
+        })
+        .slow_command(command(server, step))
+        .query(|view, ReadRedactions { task }| {
+            Ok(TASKS.scan(view, (task,)).map(|row| row.value.outcome).collect())
+        })
+        // A job that is refused is dropped, and a full disk refuses.
+        .job(|cluster, job: GoOnRedacting| async move {
+            cluster.write(job).await.map_err(Error::unavailable)
+        });
+}
+
+fn is_due(order: &Order, event: &Event) -> bool {
+    let says_something = || match &event.state_key {
+        None => event.kind != REDACTION,
+        Some(_) if event.kind == MEMBER => {
+            !event.content.parse::<Map<String, Value>>().is_ok_and(|fields| fields.len() == 1)
+        }
+        Some(_) => SHOWN_STATE.contains(&&*event.kind),
+    };
+    event.sender == order.user
+        && event.unsigned.redacted_because.is_none()
+        && order.dated.contains(&event.origin_server_ts)
+        && says_something()
+}
+
+fn step(server: &Server, txn: &mut Txn, job: GoOnRedacting) -> Result<()> {
+    let key = (&job.task, &job.room);
+    let task = TASKS.get(txn, key).filter(|task| task.outcome.is_under_way);
+    let Some(Task { order, reached: before, mut outcome }) = task else { return Ok(()) };
+
+    let left = order.limit.saturating_sub(outcome.redacted + outcome.failed);
+    let (mut due, mut bytes, mut reached) = (Vec::new(), 0, None);
+    for (place, event) in halyard_history::events_before(txn, &job.room, before) {
+        if due.len() as u64 == left {
+            break;
+        }
+        due.extend(is_due(&order, &event).then(|| event.id.clone()));
+        bytes += event.bytes();
+        if due.len() == REDACTIONS_A_STEP || bytes >= READ_BYTES_A_STEP {
+            reached = Some(place);
+            break;
+        }
+    }
+
+    if !due.is_empty() {
+        Turn::new(server, txn, &job.room).run(|graph| {
+            for event in due {
+                match allowed_redaction(graph, &order, &event) {
+                    Ok(draft) => {
+                        graph.send(&draft, &[], None, now_ms())?;
+                        outcome.redacted += 1;
+                    }
+                    Err(error) => {
+                        outcome.failed += 1;
+                        outcome.failures.push((event, format!("In {}: {error}", job.room)));
+                    }
+                }
+            }
+            Ok(())
+        })?;
+    }
+    outcome.failures.truncate(FAILURES_KEPT);
+    outcome.is_under_way = reached.is_some();
+    if outcome.is_under_way {
+        txn.enqueue(&job);
+    }
+    TASKS.put(txn, key, &Task { order, reached, outcome });
+    Ok(())
+}
+
+fn allowed_redaction(graph: &mut Graph, order: &Order, event: &EventId) -> Result<Draft> {
+    let mut content = json!({ "redacts": event });
+    if let Some(reason) = &order.reason {
+        content["reason"] = json!(reason);
+    }
+    let mut refusal = Error::forbidden("no user of ours was named to send the redaction");
+    for sender in order.senders.iter().cloned() {
+        let content = Json::of(&content);
+        let draft = Draft { sender, kind: REDACTION.into(), state_key: None, content };
+        match graph.prepare(&draft, &[], now_ms()) {
+            Ok(_) => return Ok(draft),
+            Err(error) => refusal = error,
+        }
+    }
+    Err(refusal)
+}
