@@ -1,11 +1,18 @@
--- Keeps HAProxy's table of shards equal to the map that the cluster publishes. See haproxy.cfg.
+-- Keeps HAProxy's table of shards equal to the map that the cluster publishes, and decides which
+-- workers are down. See haproxy.cfg.
 
 local INTERVAL_MS = 1000
+local LOOK_EVERY_MS = 100
 -- HAProxy names a table after the file that it starts from, and this one starts empty.
 local TABLE = "/dev/null"
 local SHARDS = 4096
 -- A worker that was down has cold caches, so its shards return over this many seconds.
 local RETURN_S = 20
+-- A worker whose checks time out is only slow, if it has answered a client within this time.
+local SLOW_S = 1
+-- Once a quarter of the workers have been down for a moment, the rest carry their users. One of
+-- those must fail for much longer, since its own would only swamp the next.
+local MOMENT_S, PATIENCE_S = 2, 10
 -- Once over half of the workers are down, requests keep to their own workers while over a tenth are
 -- down and still expected. That lasts at most this long, counted from the last moment with none up.
 local LONGEST_RECOVERY_S = 60
@@ -13,24 +20,55 @@ local LONGEST_RECOVERY_S = 60
 local EXPECTED_S = 10
 
 local holders = {}
--- By worker, when it was last seen down, and when it last answered a check.
-local down_at, answered_at = {}, {}
+-- Each is by worker, and says when it was last seen so.
+local down_at, up_at, well_at, answered_at = {}, {}, {}, {}
+-- By worker, how many it has given to clients.
+local responses = {}
 local recovers_since, were_most_down
+
+local function seconds()
+    local now = core.now()
+    return now.sec + now.usec / 1e6
+end
 
 local function is_up(server)
     return server:get_stats()["status"]:match("^UP")
 end
 
+-- Marks it down if that is due, and says whether it is up.
+local function judge(name, server, now, patience)
+    local stats = server:get_stats()
+    local check = stats["check_status"] or ""
+    local count = stats["hrsp_2xx"] + stats["hrsp_4xx"]
+    if count ~= (responses[name] or 0) or check:match("L7STS") then
+        responses[name], answered_at[name] = count, now
+    end
+    if not stats["status"]:match("^UP") then
+        return false
+    end
+    up_at[name] = now
+    local left, fall = stats["status"]:match("(%d+)/(%d+)")
+    local has_failed_twice = left and fall - left >= 2 and not check:match("INI")
+    local is_slow = check:match("TOUT") and now < (answered_at[name] or 0) + SLOW_S
+    if not has_failed_twice or is_slow then
+        well_at[name] = now
+    elseif now >= (well_at[name] or 0) + patience then
+        server:check_force_down()
+        return false
+    end
+    return true
+end
+
 local function note_who_is_down()
-    local now, count, down = core.now().sec, 0, {}
+    local now, count, long_down, down = seconds(), 0, 0, {}
     local servers = core.backends["workers"].servers
-    for name, server in pairs(servers) do
+    for name in pairs(servers) do
         count = count + 1
-        if not is_up(server) then
+        long_down = long_down + (now > (up_at[name] or 0) + MOMENT_S and 1 or 0)
+    end
+    for name, server in pairs(servers) do
+        if not judge(name, server, now, 4 * long_down >= count and PATIENCE_S or 0) then
             down_at[name], down[#down + 1] = now, name
-            if (server:get_stats()["check_status"] or ""):match("L7STS") then
-                answered_at[name] = now
-            end
         end
     end
     local are_most_down = 2 * #down > count
@@ -68,7 +106,7 @@ local function fetch(server)
 end
 
 local function adopt(map)
-    local wanted, now = {}, core.now().sec
+    local wanted, now = {}, seconds()
     for worker, shards in map:gmatch("\n(%S+)([^\n]*)") do
         for shard in shards:gmatch("%d+") do
             wanted[tonumber(shard)] = worker
@@ -76,7 +114,7 @@ local function adopt(map)
     end
     for shard = 0, SHARDS - 1 do
         local worker = wanted[shard] or holders[shard]
-        if down_at[worker] and now <= down_at[worker] + shard % RETURN_S then
+        if down_at[worker] and now <= down_at[worker] + 0.5 + shard % RETURN_S then
             worker = nil
         end
         if worker ~= holders[shard] then
@@ -104,7 +142,7 @@ end
 core.register_task(function()
     while true do
         note_who_is_down()
-        core.msleep(INTERVAL_MS // 4)
+        core.msleep(LOOK_EVERY_MS)
     end
 end)
 

@@ -7,13 +7,17 @@ use std::{
     process::Stdio,
     sync::{
         Arc,
-        atomic::{AtomicUsize, Ordering::Relaxed},
+        atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
 };
 
 use anyhow::{Context, Result, ensure};
-use axum::{Router, http::StatusCode, routing::get};
+use axum::{
+    Router,
+    http::{StatusCode, Uri},
+    routing::get,
+};
 use futures::future::{join_all, try_join_all};
 use halyard_sim::{
     Device, Dialect, Launch, Launched, Method, Node, Remotes, Topology, escape, free_address, kill,
@@ -21,8 +25,10 @@ use halyard_sim::{
 };
 use nix::{sys::signal::Signal, unistd::Pid};
 use serde_json::json;
+use tempfile::TempDir;
 use tokio::{
     process::{Child, Command},
+    sync::Semaphore,
     time::timeout,
 };
 
@@ -231,48 +237,106 @@ async fn the_first_worker_back_from_an_outage_of_all_gets_only_its_own_users() -
     Ok(())
 }
 
-/// Stands in for a worker with the shard of its number, which answers with that number.
-async fn mock_worker(number: usize, ready: Arc<AtomicUsize>) -> Result<String> {
-    let map = String::from_iter((1..=MOCKS).map(|it| format!("\nsync-{it} {it}")));
-    let status = move || match number <= ready.load(Relaxed) {
-        true => StatusCode::OK,
-        false => StatusCode::SERVICE_UNAVAILABLE,
-    };
-    let router = Router::new().route("/shards", get(map));
-    let router = router.fallback(move || async move { (status(), number.to_string()) });
-    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
-    let address = listener.local_addr()?.to_string();
-    tokio::spawn(axum::serve(listener, router).into_future());
-    Ok(address)
+/// Stand in for workers. Each has the shard of its number, from 1, and answers with that number.
+struct Mocks {
+    /// So many of the first.
+    ready: Arc<AtomicUsize>,
+    /// The last answers no check.
+    is_last_slow: Arc<AtomicBool>,
+    url: String,
+    client: reqwest::Client,
+    _running: (Child, TempDir),
+}
+
+impl Mocks {
+    async fn start() -> Result<Self> {
+        let (ready, is_last_slow) =
+            (Arc::new(AtomicUsize::new(MOCKS)), Arc::<AtomicBool>::default());
+        let map = String::from_iter((1..=MOCKS).map(|it| format!("\nsync-{it} {it}")));
+        let (mut addresses, checks) = (Vec::new(), Arc::new(Semaphore::new(0)));
+        for number in 1..=MOCKS {
+            let (ready, is_last_slow) = (ready.clone(), is_last_slow.clone());
+            let checks = checks.clone();
+            let answer = move |uri: Uri| async move {
+                checks.add_permits((uri.path() == "/health").into());
+                if uri.path() == "/health" && number == MOCKS && is_last_slow.load(Relaxed) {
+                    std::future::pending::<()>().await;
+                }
+                match number <= ready.load(Relaxed) {
+                    true => (StatusCode::OK, number.to_string()),
+                    false => (StatusCode::SERVICE_UNAVAILABLE, number.to_string()),
+                }
+            };
+            let router = Router::new().route("/shards", get(map.clone())).fallback(answer);
+            let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
+            addresses.push(listener.local_addr()?.to_string());
+            tokio::spawn(axum::serve(listener, router).into_future());
+        }
+        let (folder, client) =
+            (tempfile::tempdir()?, reqwest::Client::builder().no_proxy().build()?);
+        let (haproxy, url) = start_haproxy(folder.path(), &addresses)?;
+        let mocks = Self { ready, is_last_slow, url, client, _running: (haproxy, folder) };
+        // A worker that fails its very first check is down at once.
+        timeout(PATIENCE, checks.acquire_many(3 * MOCKS as u32)).await??.forget();
+        timeout(PATIENCE, mocks.await_all_at_home()).await?;
+        Ok(mocks)
+    }
+
+    async fn worker_of(&self, shard: usize) -> Option<usize> {
+        tokio::time::sleep(Duration::from_millis(20)).await;
+        let request = self.client.get(&self.url).bearer_auth(format!("hly_{shard}_"));
+        request.send().await.ok()?.text().await.ok()?.parse().ok()
+    }
+
+    async fn await_all_at_home(&self) {
+        let is_at_home = async |shard| self.worker_of(shard).await == Some(shard);
+        while join_all((1..=MOCKS).map(&is_at_home)).await.contains(&false) {}
+    }
+
+    async fn await_stand_in(&self, shard: usize) {
+        while self.worker_of(shard).await.is_none_or(|worker| worker == shard) {}
+    }
 }
 
 #[tokio::test]
 async fn workers_that_are_slow_to_get_ready_keep_their_shards_until_nine_in_ten_are() -> Result<()>
 {
-    let (folder, ready) = (tempfile::tempdir()?, Arc::new(AtomicUsize::new(MOCKS)));
-    let addresses = try_join_all((1..=MOCKS).map(|it| mock_worker(it, ready.clone()))).await?;
-    let (_haproxy, url) = start_haproxy(folder.path(), &addresses)?;
-    let client = reqwest::Client::builder().no_proxy().build()?;
-    let ask = async |shard: usize| {
-        tokio::time::sleep(Duration::from_millis(20)).await;
-        let response = client.get(&url).bearer_auth(format!("hly_{shard}_")).send().await.ok()?;
-        response.text().await.ok()?.parse::<usize>().ok()
-    };
-    let are_at_home =
-        async || join_all((1..=MOCKS).map(&ask)).await.into_iter().eq((1..=MOCKS).map(Some));
-    let has_stand_in = async || ask(MOCKS).await.is_some_and(|worker| worker != MOCKS);
-    timeout(PATIENCE, async { while !are_at_home().await {} }).await?;
-
-    ready.store(6, Relaxed);
-    timeout(PATIENCE, async { while !has_stand_in().await {} }).await?;
-    ready.store(4, Relaxed);
-    timeout(PATIENCE, async { while !are_at_home().await {} }).await?;
-    ready.store(8, Relaxed);
-    let strays = timeout(Duration::from_secs(13), async { while !has_stand_in().await {} });
-    assert!(strays.await.is_err(), "it was awaited no longer than a dead worker");
-    ready.store(9, Relaxed);
+    let mocks = Mocks::start().await?;
+    mocks.ready.store(0, Relaxed);
+    timeout(PATIENCE, async { while mocks.worker_of(1).await.is_some() {} }).await?;
+    mocks.ready.store(8, Relaxed);
+    timeout(PATIENCE, mocks.await_all_at_home()).await?;
+    let strays = timeout(Duration::from_secs(13), mocks.await_stand_in(MOCKS)).await;
+    assert!(strays.is_err(), "it was awaited no longer than a dead worker");
+    mocks.ready.store(9, Relaxed);
     // Before the minute is over.
-    Ok(timeout(Duration::from_secs(40), async { while !has_stand_in().await {} }).await?)
+    Ok(timeout(Duration::from_secs(40), mocks.await_stand_in(MOCKS)).await?)
+}
+
+#[tokio::test]
+async fn those_that_stand_in_for_a_zone_are_given_time_and_with_most_down_none_does() -> Result<()>
+{
+    let mocks = Mocks::start().await?;
+    mocks.ready.store(6, Relaxed);
+    timeout(PATIENCE, join_all((7..=MOCKS).map(|it| mocks.await_stand_in(it)))).await?;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    mocks.ready.store(5, Relaxed);
+    assert!(timeout(Duration::from_secs(3), mocks.await_stand_in(6)).await.is_err());
+    mocks.ready.store(4, Relaxed);
+    Ok(timeout(PATIENCE, mocks.await_all_at_home()).await?)
+}
+
+#[tokio::test]
+async fn a_worker_whose_checks_time_out_keeps_its_shards_while_it_answers_clients() -> Result<()> {
+    let mocks = Mocks::start().await?;
+    mocks.is_last_slow.store(true, Relaxed);
+    assert!(timeout(Duration::from_secs(4), mocks.await_stand_in(MOCKS)).await.is_err());
+    let asking_seldom = async {
+        while mocks.worker_of(MOCKS).await == Some(MOCKS) {
+            tokio::time::sleep(Duration::from_secs(2)).await;
+        }
+    };
+    Ok(timeout(PATIENCE, asking_seldom).await?)
 }
 
 #[tokio::test]

@@ -234,6 +234,29 @@ mod tests {
         assert_eq!(balancer.health.due(), [9]);
     }
 
+    #[test]
+    fn a_worker_whose_checks_time_out_stays_up_while_it_answers_clients() {
+        let mut health = checked(3).health;
+        health.note_response(0, crate::clock::now() + crate::clock::micros(3600.0));
+        assert!((0..100).all(|_| !health.hear(0, State::Silent)));
+        assert!(!health.was_silent_since(0, 0), "its lateness would be excused");
+        health.note_response(0, crate::clock::now() - crate::clock::micros(1.0));
+        assert!(health.hear(0, State::Silent));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_whole_zone_goes_down_at_once_and_a_worker_that_stands_in_only_after_ten_seconds() {
+        let mut balancer = checked(9);
+        check_twice(&mut balancer, 0..3, false);
+        tokio::time::advance(Duration::from_secs(3)).await;
+        for _ in 0..=10 {
+            assert_eq!(balancer.health.count_down(), 3);
+            check_twice(&mut balancer, 0..4, false);
+            tokio::time::advance(Duration::from_secs(1)).await;
+        }
+        assert_eq!(balancer.health.count_down(), 4);
+    }
+
     fn count_strays(balancer: &Balancer) -> usize {
         let is_away = |it: &usize| Some(balancer.pick(*it, &[]) as u16) != balancer.holders[*it];
         (0..SHARDS).filter(is_away).count()

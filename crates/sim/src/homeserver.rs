@@ -213,6 +213,12 @@ impl Homeserver {
         self.fronts.as_deref().filter(|fronts| !failed.front && fronts.pass_on(route))
     }
 
+    pub(crate) fn note_response(&self, way: &Way, status: u16, at: Micros) {
+        if status < 500 {
+            self.balancer.read().health.note_response(way.worker, at);
+        }
+    }
+
     /// A connection that broke may be the front's doing, so the same worker is tried directly
     /// before it is blamed.
     pub(crate) fn note_failure(&self, way: &Way, has_answered: bool, failed: &mut Failed) {
@@ -292,6 +298,7 @@ impl Homeserver {
                 break;
             };
             let has_answered = outcome.is_ok();
+            outcome.iter().for_each(|reply| self.note_response(&way, reply.status, clock::now()));
             last_failure = Some(match outcome {
                 Ok(reply) if !is_transient(reply.status) => {
                     self.watcher.iter().for_each(|watcher| watcher.accepted(asked));

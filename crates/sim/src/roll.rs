@@ -162,8 +162,8 @@ impl Roll {
         let workers = balancer.addresses.len();
         // Shards are first dealt in order, so this is a slice that talks to the worker anyway.
         let warden = |worker: usize| {
-            let in_turn = (0..slices).map(|next| (worker * slices / workers + next) % slices);
-            in_turn.into_iter().find(|&slice| !self.is_absent(slice))
+            let first = (2 * worker + 1) * slices / (2 * workers);
+            (first..slices).chain(0..first).find(|&slice| !self.is_absent(slice))
         };
         balancer.health.adopt(&answer.down, |worker| warden(worker) == Some(self.own));
     }

@@ -5,11 +5,20 @@
 //! however many slices there are, and all slices send a shard the same way.
 //! Otherwise a worker is checked only from a failed request until it is well, and nothing is cut.
 //!
+//! A worker goes down after two failed checks, unless they timed out while it answered clients.
 //! Once over half of the workers are down, the cluster is *recovering*: requests keep to their own
 //! workers, since the first ones back could not carry everyone. That lasts while over a tenth are
 //! down and still expected.
 
-use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    pin::pin,
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use futures::future::{join_all, select};
 use http::Method;
@@ -30,7 +39,12 @@ use crate::{
 };
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(250);
-const CHECK_TIMEOUT: Duration = Duration::from_millis(500);
+const CHECK_TIMEOUT: Duration = Duration::from_millis(450);
+/// A worker whose checks time out is only slow, if it has answered a client within this time.
+const SLOW: Micros = 1_000_000;
+/// Once a quarter of the workers have been down for a `MOMENT`, a further one must fail for this long.
+const PATIENCE: Duration = Duration::from_secs(10);
+const MOMENT: Duration = Duration::from_secs(2);
 /// Counted from the last moment with no worker up, if there was one.
 const LONGEST_RECOVERY: Duration = Duration::from_secs(60);
 /// A worker is expected for this long after a recovery began, and after each check that it refused.
@@ -66,8 +80,11 @@ struct Worker {
     cut: Arc<Notify>,
     state: State,
     is_doubted: bool,
-    /// The last check disagreed with `state`. It takes two in a row.
-    wavers: bool,
+    /// Since when its checks disagree with `state`. It takes two in a row.
+    wavers_since: Option<Instant>,
+    down_since: Option<Instant>,
+    /// To one of this slice's clients.
+    responded_at: AtomicU64,
     /// When it was last seen down, while others stood in.
     down_at: Option<Instant>,
     answered_at: Option<Instant>,
@@ -93,6 +110,7 @@ impl Worker {
         if falls {
             self.cut.notify_waiters();
         }
+        self.down_since = self.is_down().then(|| self.down_since.unwrap_or_else(Instant::now));
         self.down_at = self.is_down().then(Instant::now).or(self.down_at);
         falls
     }
@@ -134,17 +152,34 @@ impl Health {
         self.workers.get(worker).is_some_and(|worker| worker.silent_at >= Some(since))
     }
 
+    pub fn note_response(&self, worker: usize, at: Micros) {
+        self.workers.get(worker).inspect(|worker| worker.responded_at.store(at, Relaxed));
+    }
+
+    fn patience(&self) -> Duration {
+        let down_for = self.workers.iter().filter_map(|it| Some(it.down_since?.elapsed()));
+        let is_burdened = 4 * down_for.filter(|it| *it > MOMENT).count() >= self.workers.len();
+        PATIENCE * is_burdened.into()
+    }
+
     /// Takes what one check found. Says whether that marks the worker down.
-    pub fn hear(&mut self, worker: usize, check: State) -> bool {
+    pub fn hear(&mut self, worker: usize, mut check: State) -> bool {
+        let patience = self.patience();
         let Some(worker) = self.workers.get_mut(worker) else { return false };
+        let is_slow =
+            check == State::Silent && clock::now() < *worker.responded_at.get_mut() + SLOW;
+        if is_slow {
+            (check, worker.wavers_since) = (State::Answering, None);
+        }
         worker.note(check);
-        worker.wavers = (check == State::Up) == worker.is_down() && !worker.wavers;
-        let falls = worker.turn(match (worker.wavers, check) {
-            (false, _) => check,
-            (true, State::Up) => State::Answering,
-            (true, _) => State::Up,
-        });
-        worker.is_doubted = worker.is_down() || worker.wavers;
+        let (is_down, passed) = (worker.is_down(), check == State::Up);
+        let is_settled = is_down != passed
+            || worker.wavers_since.is_some_and(|since| passed || since.elapsed() >= patience);
+        worker.wavers_since =
+            (!is_settled).then(|| worker.wavers_since.unwrap_or_else(Instant::now));
+        let unchanged = if is_down { State::Answering } else { State::Up };
+        let falls = worker.turn(if is_settled { check } else { unchanged });
+        worker.is_doubted = worker.is_down() || !is_settled;
         self.review();
         falls
     }
@@ -164,6 +199,7 @@ impl Health {
                 self.wards.push(index);
             } else {
                 let state = down.get(&index).copied().unwrap_or_default();
+                worker.wavers_since = None;
                 worker.note(state);
                 worker.turn(state);
             }

@@ -297,6 +297,7 @@ impl Poller {
                 () = &mut self.deadline => break,
             };
             let has_answered = outcome.is_ok();
+            outcome.iter().for_each(|(it, _)| homeserver.note_response(way, it.status, it.head_at));
             match outcome {
                 Ok((answer, connection)) if !is_transient(answer.status) => {
                     self.connection = connection;
