@@ -35,5 +35,5 @@ message pays for one look at its query string.
 
 TURN credentials and OpenID tokens store nothing: one is an HMAC, and the other is sealed like sign-on's tickets.
 
-Sticky events were left out. They need a section in both kinds of sync, an index in each room, and delivery to servers that join
+[Sticky events](a-list-of-sticky-events.md) came later. They need a section in both kinds of sync, an index in each room, and delivery to servers that join
 later, and half of that would mislead clients that see the feature announced.

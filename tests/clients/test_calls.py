@@ -7,6 +7,7 @@ import uuid
 from collections.abc import Callable, Iterator
 from contextlib import ExitStack
 from pathlib import Path
+from types import SimpleNamespace
 
 import pytest
 
@@ -146,6 +147,45 @@ def test_a_member_whose_client_dies_leaves_the_call(site: Site, log_in: Callable
     eventually("the caller has left", lambda: in_call() == [])
 
 
+def test_a_call_on_sticky_events_is_seen_by_a_device_that_comes_late(
+    site: Site, log_in: Callable
+) -> None:
+    ann = site.register("ann")
+    room, caller = ann.create_room(False), log_in("matrix-js-sdk", ann)
+    caller.sees(room, ann.id)
+    caller.ask("join_call", room=room, sticky=True)
+    members = eventually("it is in the call", lambda: caller.ask("call_members", room=room))
+    assert "call.member" not in str(ann.call("GET", f"/rooms/{room}/state"))
+    for nth in range(10):
+        ann.call("PUT", f"/rooms/{room}/send/org.test/{nth}", {})
+    watcher = log_in("matrix-js-sdk", ann)
+    watcher.sees(room, ann.id)
+    eventually("the caller is seen", lambda: watcher.ask("call_members", room=room) == members)
+    caller.stop()
+    eventually("its delayed leave is seen", lambda: watcher.ask("call_members", room=room) == [])
+
+
+def test_sticky_events_reach_a_server_that_joins_later(world: SimpleNamespace) -> None:
+    ann, bob = world.home.register("ann"), world.away.register("bob")
+    room = ann.create_room(False)
+    ann.set_state(room, "m.room.history_visibility", {"history_visibility": "joined"})
+    ann.call("PUT", f"/rooms/{room}/send/org.test/0?sticky_duration_ms={HOUR_MS}", {"body": "now"})
+    outcome(ann, schedule(ann, room, "delayed", 1, sticky_duration_ms=HOUR_MS))
+    for nth in range(1, 30):
+        ann.call("PUT", f"/rooms/{room}/send/org.test/{nth}", {"body": "hidden"})
+    since, seen = bob.call("GET", "/sync")["next_batch"], []
+    bob.call("POST", f"/join/{room}?via={world.home.name}", {})
+
+    def has_both() -> bool:
+        nonlocal since
+        answer = bob.call("GET", f"/sync?since={since}")
+        since, joined = answer["next_batch"], answer.get("rooms", {}).get("join", {}).get(room, {})
+        seen.extend(it["content"]["body"] for it in joined.get("sticky", {}).get("events", []))
+        return sorted(seen) == ["delayed", "now"]
+
+    eventually("Bob has each once", has_both)
+
+
 def test_restart_cancel_send_and_list(site: Site) -> None:
     ann, bob = site.register("ann"), site.register("bob")
     room = ann.create_room(False)
@@ -181,7 +221,7 @@ def test_bad_requests_and_limits(site: Site) -> None:
     assert schedule(ann, room, "late", 25 * HOUR_MS)["errcode"] == "M_DELAY_TOO_LARGE"
     assert schedule(ann, room, "large", 1, content={"body": "x" * 70_000})["status"] == 413
     assert [schedule(ann, room, "odd", it)["status"] for it in (0, -1)] == [400, 400]
-    for odd in {"content": []}, {"sticky_duration_ms": 1}:
+    for odd in {"content": []}, {"sticky_duration_ms": 1, "state_key": ""}:
         assert schedule(ann, room, "odd", 1, **odd)["status"] == 400
     path = f"/v3/rooms/{room}/send/org.test/1?org.matrix.msc4140.delay=soon"
     assert attempt(ann, "PUT", path, {})["status"] == 400

@@ -34,10 +34,13 @@ await serve(
   { device: deviceId, token: accessToken },
   {
     join: async ({ room }) => void (await client.joinRoom(room)),
-    join_call: async ({ room }) => {
+    join_call: async ({ room, sticky }) => {
       const transports = await client._unstable_getRTCTransports();
       const pace = { delayedLeaveEventDelayMs: 4000, delayedLeaveEventRestartMs: 500 };
-      callIn(room).joinRoomSession(transports, undefined, pace);
+      callIn(room).joinRoomSession(transports, sticky ? transports[0] : undefined, {
+        ...pace,
+        unstableSendStickyEvents: sticky,
+      });
       return transports;
     },
     call_members: ({ room }) => callIn(room).memberships.map((member) => member.deviceId),

@@ -5,8 +5,7 @@ mod listing;
 mod sending;
 
 use halyard_http::{
-    ApiError, ApiResult, Client, Ctx, Extract, Incoming, JsonReply, Repeatable, Routes, Sender,
-    Services, endpoint, not_in, parameters,
+    ApiError, ApiResult, Client, Ctx, JsonReply, Repeatable, Routes, Sender, endpoint, not_in,
 };
 use halyard_model::{Error, Result, Transaction};
 use halyard_protocol::{
@@ -22,10 +21,12 @@ use serde::{Deserialize, Serialize};
 use serde_json::{Value, json, value::RawValue};
 
 pub use self::sending::send_delayed_events;
-use crate::send::{check_alias, invitee};
+use crate::{
+    send::{check_alias, invitee},
+    timing::checked_stickiness,
+};
 
 const UNSTABLE: &str = "/_matrix/client/unstable/org.matrix.msc4140/delayed_events";
-const DELAY: &str = "org.matrix.msc4140.delay";
 
 endpoint!(Schedule: PUT "/_matrix/client/v3/rooms/{room_id}/delayed_event/{event_type}/{txn_id}");
 endpoint!(Manage: POST "/_matrix/client/v1/delayed_events/{delay_id}/{action}");
@@ -39,23 +40,7 @@ pub fn routes() -> Routes {
         .ruma_at(&format!("{UNSTABLE}/{{delay_id}}/{{action}}"), manage_unstable)
 }
 
-/// A request to send an event, with the delay in milliseconds that its query may ask for.
-pub struct MaybeDelayed<E>(pub Option<u64>, pub E);
-
-impl<E: Extract> Extract for MaybeDelayed<E> {
-    type Request = E::Request;
-    const BODY_LIMIT: usize = E::BODY_LIMIT;
-    const IS_ORDERED: bool = E::IS_ORDERED;
-
-    async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {
-        let delay = parameters(incoming.request.uri(), DELAY).next().map(|it| it.parse::<u64>());
-        let delay =
-            delay.transpose().map_err(|error| Error::invalid_param(format!("{DELAY}: {error}")))?;
-        Ok(Self(delay, E::extract(services, incoming).await?))
-    }
-}
-
-/// The answer to such a request.
+/// The answer to a request to send an event.
 #[derive(Serialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Taken {
@@ -68,19 +53,19 @@ async fn put(ctx: Ctx, request: Repeatable<Sender<Schedule>>) -> ApiResult<JsonR
     struct Body {
         delay_ms: u64,
         state_key: Option<String>,
+        #[serde(alias = "org.matrix.msc4354.sticky_duration_ms")]
         sticky_duration_ms: Option<u64>,
         content: Box<RawValue>,
     }
 
     let Repeatable(life, Sender(Client { user, device, body: Schedule(body), .. })) = request;
-    let Body { delay_ms, state_key, sticky_duration_ms: None, content } = body.json()? else {
-        return Err(Error::invalid_param("Sticky events are not served").into());
-    };
+    let Body { delay_ms, state_key, sticky_duration_ms, content } = body.json()?;
     let [room, kind, id] = <[String; 3]>::try_from(body.path_args).expect("the path has three");
     let room = RoomId::parse(room).map_err(Error::invalid_param)?;
     let draft = Draft { sender: user, kind, state_key, content: (&*content).into() };
     let transaction = Transaction { device: life.of(&device).into_owned(), id };
-    schedule(&ctx, room, draft, Some(transaction), delay_ms).await
+    let sticky_ms = checked_stickiness(sticky_duration_ms, &draft)?;
+    schedule(&ctx, room, draft, Some(transaction), delay_ms, sticky_ms).await
 }
 
 /// Refuses what could not be sent now. The room judges it again when it is due.
@@ -90,6 +75,7 @@ pub async fn schedule(
     draft: Draft,
     transaction: Option<Transaction>,
     delay_ms: u64,
+    sticky_ms: Option<u32>,
 ) -> ApiResult<JsonReply<Taken>> {
     check_delay(delay_ms)?;
     check_alias(ctx, &room, &draft).await?;
@@ -105,7 +91,7 @@ pub async fn schedule(
         None => TransactionId::new().to_string(),
     };
     let id = DelayId { user: draft.sender.clone(), name: name.clone() };
-    match ctx.cluster.write(ScheduleDelayed { id, room, draft, delay_ms }).await? {
+    match ctx.cluster.write(ScheduleDelayed { id, room, draft, delay_ms, sticky_ms }).await? {
         Scheduling::Done => Ok(JsonReply(Taken::DelayId(name))),
         Scheduling::Full { next_due_in_ms } => {
             Err(Error::Overloaded { retry_after_ms: next_due_in_ms.max(1) }.into())
@@ -190,7 +176,7 @@ async fn send_now(ctx: &Ctx, id: DelayId) -> Result<()> {
     }
     let outcome =
         match ctx.cluster.write(ClaimDelayed { id: id.clone(), even_if_early: true }).await? {
-            Claim::Granted(room, draft) => sending::send_claimed(ctx, id, room, draft).await?,
+            Claim::Granted(event) => sending::send_claimed(ctx, id, *event).await?,
             Claim::Over(outcome) => outcome,
             Claim::Early { .. } => return Err(Error::unavailable("the event was not claimed")),
         };

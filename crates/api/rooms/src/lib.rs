@@ -25,6 +25,7 @@ mod state;
 mod summary;
 mod threads;
 mod timeline;
+mod timing;
 mod upgrade;
 
 use halyard_http::Routes;

@@ -18,10 +18,11 @@ use serde_json::json;
 use crate::{
     as_written::AsWritten,
     canonical_alias,
-    delayed::{MaybeDelayed, Taken, schedule},
+    delayed::{Taken, schedule},
     membership::{as_member, plain_send, send_as_member},
     reader::{Reader, Select},
     state::paths_without_state_key,
+    timing::{Timed, checked_stickiness},
 };
 
 pub fn routes() -> Routes {
@@ -31,22 +32,24 @@ pub fn routes() -> Routes {
 
 async fn send_message(
     ctx: Ctx,
-    MaybeDelayed(delay, message): MaybeDelayed<AsWritten<Repeatable<Speaker>>>,
+    Timed { delay_ms, sticky_ms, request }: Timed<AsWritten<Repeatable<Speaker>>>,
 ) -> ApiResult<JsonReply<Taken>> {
-    let AsWritten { mut path_args, request } = message;
+    let AsWritten { mut path_args, request } = request;
     let Repeatable(life, Speaker(Client { user, device, bridge, body, .. }, proof)) = request;
     let kind = path_args.swap_remove(1);
     let content = (&body.body).into();
     let draft = Draft { sender: user, kind, state_key: None, content };
     let transaction =
         Some(Transaction { device: life.of(&device).into_owned(), id: body.txn_id.to_string() });
-    if let Some(delay_ms) = delay {
+    let sticky_ms = checked_stickiness(sticky_ms, &draft)?;
+    if let Some(delay_ms) = delay_ms {
         // Boxed, or every message's future would be as large.
         Box::pin(proof.check(&ctx)).await?;
-        return Box::pin(schedule(&ctx, body.room_id, draft, transaction, delay_ms)).await;
+        return Box::pin(schedule(&ctx, body.room_id, draft, transaction, delay_ms, sticky_ms))
+            .await;
     }
     let timestamp = bridge.and(body.timestamp).map(|it| it.get().into());
-    let event = SendEvent { transaction, timestamp, ..plain_send(&body.room_id, draft) };
+    let event = SendEvent { transaction, timestamp, sticky_ms, ..plain_send(&body.room_id, draft) };
     #[cfg(next_release)]
     let event = event.with_worker(ctx.cluster.format(), ctx.cluster.network().address());
     Ok(JsonReply(Taken::EventId(as_member(event, |event| proof.write(&ctx, event)).await?)))
@@ -78,7 +81,7 @@ async fn redact(
 
 async fn send_state(
     ctx: Ctx,
-    MaybeDelayed(delay, request): MaybeDelayed<Client<state::Request>>,
+    Timed { delay_ms, sticky_ms, request }: Timed<Client<state::Request>>,
 ) -> ApiResult<JsonReply<Taken>> {
     let Client { user, bridge, body, .. } = request;
     let timestamp = bridge.and(body.timestamp).map(|it| it.get().into());
@@ -88,8 +91,9 @@ async fn send_state(
         state_key: Some(body.state_key),
         content: (&body.body).into(),
     };
-    if let Some(delay_ms) = delay {
-        return schedule(&ctx, body.room_id, draft, None, delay_ms).await;
+    let sticky_ms = checked_stickiness(sticky_ms, &draft)?;
+    if let Some(delay_ms) = delay_ms {
+        return schedule(&ctx, body.room_id, draft, None, delay_ms, sticky_ms).await;
     }
     check_alias(&ctx, &body.room_id, &draft).await?;
     let invitee = invitee(&draft)?;

@@ -34,6 +34,7 @@ async fn versions(_: Ctx, _: Open<get_supported_versions::Request>) -> ApiResult
         "org.matrix.msc4140": true,
         "org.matrix.msc4143": true,
         "org.matrix.msc4222": true,
+        "org.matrix.msc4354": true,
         "org.matrix.msc4508.stable": true,
         "org.matrix.msc4538.stable": true,
         "org.matrix.msc4543.stable": true,

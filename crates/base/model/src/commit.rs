@@ -151,12 +151,48 @@ pub struct Receipt {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(from = "EncodedTotals", into = "EncodedTotals")]
 pub struct RoomTotals {
     pub joined: u32,
     pub invited: u32,
     /// For good, even if resolution deletes the event: clients never stop encrypting.
     pub encrypted: bool,
     pub tally: Tally,
+    /// None of its events is [sticky](crate::Sticky) after this.
+    pub sticky_until_ts: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+struct EncodedTotals(u32, u32, Traits, Tally);
+
+/// Formats 2 to 4 stored a `bool`, which reads as one of the first two.
+#[derive(Serialize, Deserialize)]
+enum Traits {
+    Plain,
+    Encrypted,
+    Sticky { encrypted: bool, until_ts: u64 },
+}
+
+impl From<RoomTotals> for EncodedTotals {
+    fn from(totals: RoomTotals) -> Self {
+        let traits = match (totals.encrypted, totals.sticky_until_ts) {
+            (false, 0) => Traits::Plain,
+            (true, 0) => Traits::Encrypted,
+            (encrypted, until_ts) => Traits::Sticky { encrypted, until_ts },
+        };
+        Self(totals.joined, totals.invited, traits, totals.tally)
+    }
+}
+
+impl From<EncodedTotals> for RoomTotals {
+    fn from(EncodedTotals(joined, invited, traits, tally): EncodedTotals) -> Self {
+        let (encrypted, sticky_until_ts) = match traits {
+            Traits::Plain => (false, 0),
+            Traits::Encrypted => (true, 0),
+            Traits::Sticky { encrypted, until_ts } => (encrypted, until_ts),
+        };
+        Self { joined, invited, encrypted, tally, sticky_until_ts }
+    }
 }
 
 /// How many [alerts](crate::Alert) a room's timeline has had. A member's unread ones are those after

@@ -6,7 +6,7 @@ use ruma::{OwnedDeviceId, OwnedEventId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
 
-use crate::Json;
+use crate::{Json, Sticky, now_ms};
 
 pub const MEMBER: &str = "m.room.member";
 
@@ -98,6 +98,16 @@ impl Event {
         self
     }
 
+    /// Even if it has expired.
+    pub fn sticky(&self) -> Option<Sticky> {
+        let Extra::Sticky(sticky) = self.unsigned.extra else { return None };
+        Some(sticky)
+    }
+
+    pub fn is_still_sticky(&self) -> bool {
+        self.sticky().is_some_and(|sticky| sticky.until_ts > now_ms())
+    }
+
     /// The slot that this event fills, if it is a state event.
     pub fn slot(&self) -> Option<StateKey> {
         self.state_key.as_ref().map(|key| StateKey::new(&self.kind, key))
@@ -113,23 +123,24 @@ pub struct Unsigned {
     pub redacted_because: Option<Json>,
     /// Shown only to the device that sent the event.
     pub transaction: Option<Transaction>,
-    pub member: MemberExtra,
+    pub extra: Extra,
 }
 
-/// What a member event may bring besides. The first two variants are stored as an `Option` is.
+/// What a member event or a message may bring besides. The first two variants are stored as an `Option` is.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum MemberExtra {
+pub enum Extra {
     #[default]
     None,
     /// On an invite or knock in a room whose state we lack: the stripped events that came with it.
     StrippedState(Json),
     /// The sender of the event that it replaces.
     PrevSender(OwnedUserId),
+    Sticky(Sticky),
 }
 
 impl Unsigned {
     pub fn stripped_state(&self) -> Option<&Json> {
-        let MemberExtra::StrippedState(events) = &self.member else { return None };
+        let Extra::StrippedState(events) = &self.extra else { return None };
         Some(events)
     }
 }

@@ -24,6 +24,7 @@ mod record;
 mod released;
 mod roster;
 mod splits;
+mod sticky;
 mod unread;
 mod visibility;
 
@@ -47,5 +48,6 @@ pub use record::*;
 pub use released::Ordered4;
 pub use roster::*;
 pub use splits::*;
+pub use sticky::Sticky;
 pub use unread::*;
 pub use visibility::*;

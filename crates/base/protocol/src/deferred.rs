@@ -11,7 +11,7 @@ use serde_json::Value;
 
 use crate::{
     Owned, Query,
-    history::{ReadChanges, ReadState, ReadTimeline},
+    history::{ReadChanges, ReadState, ReadSticky, ReadTimeline},
     request,
 };
 
@@ -31,6 +31,10 @@ impl Deferrable for ReadState {
 
 impl Deferrable for ReadChanges {
     const DEFERRING: &'static str = "Query.ReadChangesDeferring";
+}
+
+impl Deferrable for ReadSticky {
+    const DEFERRING: &'static str = "Query.ReadStickyDeferring";
 }
 
 impl Deferrable for ReadTimeline {

@@ -19,7 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     request,
-    rooms::Draft,
+    rooms::{Draft, SendEvent},
     tasks::{Duty, Slot, TaskId},
 };
 
@@ -69,6 +69,7 @@ pub struct Delayed {
     pub kind: String,
     pub state_key: Option<String>,
     pub delay_ms: u64,
+    pub sticky_ms: Option<u32>,
     /// When it was scheduled, or last restarted.
     pub since_ts: u64,
     pub stage: Stage,
@@ -109,6 +110,7 @@ pub struct ScheduleDelayed {
     pub room: OwnedRoomId,
     pub draft: Draft,
     pub delay_ms: u64,
+    pub sticky_ms: Option<u32>,
 }
 request!(Command ScheduleDelayed by id -> Scheduling);
 
@@ -144,7 +146,7 @@ request!(Command ClaimDelayed by id -> Claim);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Claim {
     Early { by_ms: u64 },
-    Granted(OwnedRoomId, Draft),
+    Granted(Box<SendEvent>),
     Over(Outcome),
 }
 

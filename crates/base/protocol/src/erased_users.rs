@@ -10,7 +10,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use halyard_model::{Event, Json, MEMBER, Membership, Position};
+use halyard_model::{Event, Extra, Json, MEMBER, Membership, Position};
 use ruma::{OwnedRoomId, OwnedServerName, OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value};
@@ -73,6 +73,9 @@ pub fn erased_copy(event: &Event) -> Arc<Event> {
     copy.unsigned.prev_content = event.unsigned.prev_content.as_ref().map(redact);
     if !is_removal(event.membership, event.state_key.as_deref(), &event.sender) {
         copy.content = redact(&event.content);
+    }
+    if event.sticky().is_some() {
+        copy.unsigned.extra = Extra::None;
     }
     Arc::new(copy)
 }

@@ -149,6 +149,14 @@ pub struct CountUnread {
 }
 request!(Query CountUnread by room -> Unread);
 
+/// The events that are still sticky, oldest first. Each has the position at which it arrived.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadSticky {
+    pub room: OwnedRoomId,
+    pub upto: Position,
+}
+request!(Query ReadSticky by room -> Vec<At<Arc<Event>>>);
+
 /// Current state as it was at `at`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadState {

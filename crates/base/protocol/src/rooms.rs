@@ -65,6 +65,8 @@ pub struct SendEvent {
     pub member_of: Vec<OwnedRoomId>,
     /// A bridge may date the event.
     pub timestamp: Option<u64>,
+    /// For how long a message is to be sticky.
+    pub sticky_ms: Option<u32>,
     #[cfg(next_release)]
     pub worker: crate::next_release::Worker,
 }
@@ -78,6 +80,7 @@ impl SendEvent {
             target_is: Vec::new(),
             member_of: Vec::new(),
             timestamp: None,
+            sticky_ms: None,
             #[cfg(next_release)]
             worker: Default::default(),
         }

@@ -116,6 +116,7 @@ impl Viewer<'_> {
         !event.is_purged()
             && entry.audience.includes(self.user, after_commit, later.iter().any(is_join))
             || own_departure()
+            || (event.is_still_sticky() && self.memberships.last().is_some_and(is_join))
     }
 }
 

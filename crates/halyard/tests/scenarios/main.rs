@@ -14,6 +14,7 @@ mod own_membership;
 mod privacy;
 mod side_branches;
 mod sliding;
+mod sticky;
 mod story;
 mod tips;
 mod to_device;

@@ -8,7 +8,7 @@ use halyard_protocol::{
         MAX_SCHEDULED, Outcome, ReadDelayed, RestartDelayed, ScheduleDelayed, Scheduling, Stage,
         too_late, unknown_delay,
     },
-    rooms::Draft,
+    rooms::{Draft, SendEvent},
 };
 use ruma::{OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
@@ -54,8 +54,13 @@ fn find(rows: &Rows, id: &DelayId) -> Result<Delayed> {
 }
 
 fn schedule(txn: &mut Txn, command: ScheduleDelayed) -> Result<Scheduling> {
-    let ScheduleDelayed { id, room, draft: Draft { kind, state_key, content, .. }, delay_ms } =
-        command;
+    let ScheduleDelayed {
+        id,
+        room,
+        draft: Draft { kind, state_key, content, .. },
+        delay_ms,
+        sticky_ms,
+    } = command;
     let (key, now) = ((&id.user, &id.name), now_ms());
     active(txn, &id.user)?;
     if DELAYED.contains(txn, key) {
@@ -78,7 +83,11 @@ fn schedule(txn: &mut Txn, command: ScheduleDelayed) -> Result<Scheduling> {
         CONTENTS.delete(txn, (&id.user, name));
     }
     let stage = Stage::Scheduled;
-    DELAYED.put(txn, key, &Delayed { room, kind, state_key, delay_ms, since_ts: now, stage });
+    DELAYED.put(
+        txn,
+        key,
+        &Delayed { room, kind, state_key, delay_ms, sticky_ms, since_ts: now, stage },
+    );
     CONTENTS.put(txn, key, &content);
     PENDING.put(txn, (&id.name, &id.user), &());
     txn.enqueue(&AnnounceDelayed(id));
@@ -124,8 +133,9 @@ fn claim(txn: &mut Txn, ClaimDelayed { id, even_if_early }: ClaimDelayed) -> Res
         Stage::Claimed => {}
     }
     let content = CONTENTS.get(txn, key).ok_or_else(unknown_delay)?;
-    let Delayed { room, kind, state_key, .. } = delayed;
-    Ok(Claim::Granted(room, Draft { sender: id.user, kind, state_key, content }))
+    let Delayed { room, kind, state_key, sticky_ms, .. } = delayed;
+    let draft = Draft { sender: id.user, kind, state_key, content };
+    Ok(Claim::Granted(SendEvent { sticky_ms, ..SendEvent::new(room, draft) }.into()))
 }
 
 fn finish(txn: &mut Txn, FinishDelayed { id, outcome }: FinishDelayed) -> Result<()> {

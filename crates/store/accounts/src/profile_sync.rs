@@ -11,7 +11,7 @@ use std::{
 
 use halyard_cluster::{Cluster, stamped};
 use halyard_model::{
-    Delta, Frontier, Json, MEMBER, MemberExtra, Membership, Position, Result, TimelineEvent,
+    Delta, Extra, Frontier, Json, MEMBER, Membership, Position, Result, TimelineEvent,
 };
 use halyard_partition::{Builder, Job, Txn};
 use halyard_protocol::{
@@ -84,7 +84,7 @@ pub fn note_newcomers(
         let event = delta.new.as_ref().filter(|event| event.membership.is_some())?;
         let user = UserId::parse(&delta.key.key).ok().filter(|user| user.server_name() == us)?;
         // An invite from outside is in no timeline, and was checked when it came.
-        let is_shown = matches!(event.unsigned.member, MemberExtra::StrippedState(_));
+        let is_shown = matches!(event.unsigned.extra, Extra::StrippedState(_));
         (!is_shown && !new.contains(&event.id)).then_some(user)
     });
     note_returned(txn, room, Vec::from_iter(returned));

@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use halyard_model::{
-    Audience, Delta, Event, GapChanges, Json, MemberExtra, Membership, Replaced, Result,
-    TimelineEvent, Transaction, Unsigned,
+    Audience, Delta, Event, Extra, GapChanges, Json, Membership, Replaced, Result, TimelineEvent,
+    Transaction, Unsigned,
 };
 use itertools::Itertools;
 use ruma::{OwnedEventId, OwnedServerName};
@@ -228,14 +228,14 @@ impl Graph<'_> {
         let before = node.states.map(|states| states.before).or(out_of_band);
         let previous = before.zip(node.slot).and_then(|(state, slot)| self.at_slot(state, slot));
         let previous = previous.filter(|previous| previous.id() != node.id());
-        let member = match (&self.stripped_state, &previous) {
+        let extra = match (&self.stripped_state, &previous) {
             (Some(events), _) if node.verdict == Verdict::OutOfBand => {
-                MemberExtra::StrippedState(events.clone())
+                Extra::StrippedState(events.clone())
             }
             (_, Some(previous)) if pdu.membership.is_some() => {
-                MemberExtra::PrevSender(previous.pdu.fields.sender.clone())
+                Extra::PrevSender(previous.pdu.fields.sender.clone())
             }
-            _ => MemberExtra::None,
+            _ => pdu.sticky().map_or(Extra::None, Extra::Sticky),
         };
         Event {
             id: pdu.id().clone(),
@@ -254,7 +254,7 @@ impl Graph<'_> {
                     .redacted_by
                     .map(|redaction| self.as_cause(&self.node(redaction), node)),
                 transaction: None,
-                member,
+                extra,
             },
         }
     }

@@ -3,7 +3,9 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use halyard_identity::{Object, ids_are_hashes};
-use halyard_model::{Error, Json, MEMBER, Membership, Result, SignedEvent, StateKey, Transaction};
+use halyard_model::{
+    Error, Json, MEMBER, Membership, Result, SignedEvent, StateKey, Sticky, Transaction,
+};
 use halyard_protocol::rooms::Draft;
 use halyard_rules::{Levels, allowed_rooms, with_integer_levels};
 use ruma::{
@@ -65,13 +67,27 @@ impl Graph<'_> {
         if let Some(repeated) = self.repeated_state(draft, &content) {
             return Ok(repeated.id().clone());
         }
-        let composed = self.compose(draft, content, now_ms)?;
+        let composed = self.compose(draft, content, None, now_ms)?;
+        self.add_local(composed, transaction)
+    }
+
+    /// Adds a local user's sticky message.
+    pub fn send_sticky(
+        &mut self,
+        draft: &Draft,
+        sticky_ms: u32,
+        transaction: Option<Transaction>,
+        now_ms: u64,
+    ) -> Result<OwnedEventId> {
+        let content = self.content_of(draft, &[])?;
+        let composed = self.compose(draft, content, Some(sticky_ms), now_ms)?;
         self.add_local(composed, transaction)
     }
 
     /// Adds an event that its sender did not ask for. If it were shown, it would mark the room as read.
     pub(crate) fn send_unshown(&mut self, draft: &Draft, now_ms: u64) -> Result<()> {
-        let Composed { node, parents, before } = self.compose(draft, Object::default(), now_ms)?;
+        let Composed { node, parents, before } =
+            self.compose(draft, Object::default(), None, now_ms)?;
         let node = self.place(node, Some(before));
         self.advance_tips(&parents, Some(&node));
         let (event, shown) = (node.no, Shown::Never);
@@ -91,7 +107,7 @@ impl Graph<'_> {
         }
         self.admit(draft.sender.server_name())?;
         let content = self.content_of(draft, member_of)?;
-        let composed = self.compose(draft, content, now_ms)?;
+        let composed = self.compose(draft, content, None, now_ms)?;
         Ok(self.for_peers(&composed.node.pdu).pdu)
     }
 
@@ -203,7 +219,13 @@ impl Graph<'_> {
         is_same.then_some(current)
     }
 
-    fn compose(&mut self, draft: &Draft, mut content: Object, now_ms: u64) -> Result<Composed> {
+    fn compose(
+        &mut self,
+        draft: &Draft,
+        mut content: Object,
+        sticky_ms: Option<u32>,
+        now_ms: u64,
+    ) -> Result<Composed> {
         let kind = TimelineEventType::from(draft.kind.as_str());
         if kind == TimelineEventType::RoomCreate {
             return Err(Error::forbidden("the room already has a create event"));
@@ -237,6 +259,10 @@ impl Graph<'_> {
         }
         if let Some(key) = &draft.state_key {
             object.set("state_key", key);
+        }
+        if let Some(duration_ms) = sticky_ms {
+            let sticky = serde_json::json!({ "duration_ms": duration_ms });
+            Sticky::NAMES.iter().for_each(|name| object.set(name, &sticky));
         }
         object.set("content", &content);
         object.set("depth", &integer(depth));

@@ -7,11 +7,11 @@ use std::{
 };
 
 use halyard_identity::{MAX_EVENT_BYTES, Object, cited_ids, ids_are_hashes};
-use halyard_model::{Json, Membership, SignedEvent, StateKey};
+use halyard_model::{Json, Membership, SignedEvent, StateKey, Sticky, now_ms};
 use halyard_protocol::rooms::Moment;
 use halyard_rules::Levels;
 use ruma::{
-    MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, UserId,
+    MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, UInt, UserId,
     events::TimelineEventType, room_version_rules::AuthorizationRules,
     room_version_rules::RoomVersionRules,
 };
@@ -93,6 +93,8 @@ pub struct Fields {
     pub auth_events: Vec<OwnedEventId>,
     /// A message of ours has none while no other server has needed it.
     pub signatures: Option<de::IgnoredAny>,
+    sticky: Option<de::IgnoredAny>,
+    msc4354_sticky: Option<de::IgnoredAny>,
 }
 
 impl Pdu {
@@ -195,6 +197,17 @@ impl Pdu {
         field_of(self.fields.content.get(), name)
     }
 
+    /// As if it were received now. A malformed duration makes an ordinary message.
+    pub(crate) fn sticky(&self) -> Option<Sticky> {
+        let Fields { sticky, msc4354_sticky, state_key, origin_server_ts, .. } = &self.fields;
+        sticky.or(*msc4354_sticky).filter(|_| state_key.is_none())?;
+        let duration_ms = Sticky::NAMES.iter().find_map(|name| {
+            let field: Box<RawValue> = field_of(self.signed.pdu.as_str(), name)?;
+            field_of(field.get(), "duration_ms").filter(|ms: &UInt| *ms > UInt::MIN)
+        })?;
+        Some(Sticky::new(duration_ms.into(), origin_server_ts.get().into(), now_ms()))
+    }
+
     /// The target of a redaction.
     pub fn redacts(&self, rules: &RoomVersionRules) -> Option<OwnedEventId> {
         if self.fields.kind != TimelineEventType::RoomRedaction {
@@ -291,5 +304,31 @@ impl Serialize for Pdu {
 impl<'de> Deserialize<'de> for Pdu {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
         Self::parse(SignedEvent::deserialize(deserializer)?).map_err(de::Error::custom)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_message_with_a_positive_duration_is_sticky_and_no_date_lengthens_it() {
+        let sticky = |fields: &str| {
+            let text = format!(
+                r#"{{{fields}, "sender": "@a:b", "type": "x", "content": {{}}, "depth": 1,
+                "origin_server_ts": 9007199254740991, "prev_events": [], "auth_events": []}}"#
+            );
+            let pdu = Json::from(&*RawValue::from_string(text).unwrap());
+            Pdu::parse(SignedEvent { id: ruma::owned_event_id!("$e"), pdu }).unwrap().sticky()
+        };
+        for name in Sticky::NAMES {
+            let longest = sticky(&format!(r#""{name}": {{"duration_ms": 9007199254740991}}"#));
+            assert!(longest.unwrap().until_ts <= now_ms() + Sticky::LONGEST_MS);
+        }
+        for odd in ["0", "-1", "1.5", "\"1\"", "null", "1e999"] {
+            assert_eq!(sticky(&format!(r#""sticky": {{"duration_ms": {odd}}}"#)), None);
+            assert_eq!(sticky(&format!(r#""sticky": {odd}"#)), None);
+        }
+        assert_eq!(sticky(r#""state_key": "", "sticky": {"duration_ms": 1}"#), None);
     }
 }

@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use halyard_model::{Error, Membership, Result, SignedEvent, Visibility};
+use halyard_model::{Error, Membership, Result, SignedEvent, Visibility, now_ms};
 use halyard_protocol::rooms::{GraphEvents, Walk};
 use ruma::{
     EventId, OwnedEventId, ServerName,
@@ -264,10 +264,15 @@ impl Graph<'_> {
             !self.rules.redaction.content_field_redacts
                 && target.is_some_and(|it| it.is_state() || self.is_visible(&it, members))
         };
+        let sticks = || {
+            event.pdu.sticky().is_some_and(|sticky| sticky.until_ts > now_ms())
+                && self.has_member(self.head.current, members, Visibility::Joined)
+        };
         match authorises(event)
             || self.is_visible(event, members)
             || self.is_needed_as_state(event, members)
             || names_known_target()
+            || sticks()
         {
             true => self.for_peers(&self.readable(event)),
             false => self.for_peers(&event.pdu.pruned(&self.rules)),

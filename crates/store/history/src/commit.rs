@@ -18,7 +18,7 @@ use crate::{
     members::{self, Move},
     people,
     previews::{self, RedactedKeys},
-    purging, rekeyed, state, timeline, totals, watches,
+    purging, rekeyed, state, sticky, timeline, totals, watches,
 };
 
 /// What one commit does to a room.
@@ -53,6 +53,9 @@ pub fn commit(
     let mut body = RoomCommit { gap, ..body_with(room, before) };
     let is_local = |user: &UserId| user.server_name() == server_name;
 
+    let arrived = timeline.iter().map(|shown| &shown.event).chain(&redacted);
+    let sticking =
+        arrived.filter(|event| event.is_still_sticky()).map(|it| it.id.clone()).collect();
     body.deltas = state::apply(txn, room, deltas);
     previews::follow(txn, server_name, room, &body.deltas);
     // Their audiences are differences from the state that the deltas lead to.
@@ -108,6 +111,7 @@ pub fn commit(
         *new = events::event(txn, room, &new.id);
     }
     people::follow(txn, server_name, room, &body.deltas);
+    sticky::follow(txn, &mut body, sticking);
     memo.follow(&body);
     body.sender = lone_sender(&body)
         .and_then(|user| memo.member_event(user, || member_event(txn, room, user, THIS_COMMIT)));

@@ -7,13 +7,13 @@ use halyard_partition::{Builder, View};
 use halyard_protocol::{
     deferred::{Content, Deferring, Placeholder, ReadContents, page_of},
     erased_users::erased_copy,
-    history::{ReadChanges, ReadState, ReadTimeline},
+    history::{ReadChanges, ReadState, ReadSticky, ReadTimeline},
 };
 use ruma::RoomId;
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::json;
 
-use crate::{erased_users, events, state, timeline};
+use crate::{erased_users, events, state, sticky, timeline};
 
 /// A shorter one is about as small as its placeholder.
 const SHORTEST_DEFERRED: usize = 256;
@@ -34,6 +34,7 @@ pub fn register(builder: &mut Builder) {
             }
             Ok(page)
         })
+        .query(|view, Deferring::<ReadSticky> { tag, query }| sticky::read(view, query, Some(tag)))
         .query(read_contents);
 }
 

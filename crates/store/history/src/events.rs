@@ -174,6 +174,9 @@ pub fn redact(txn: &mut Txn, room: &RoomId, stored: Stored, pruned: &Event) -> V
     let mut changed = vec![rewrite(txn, room, stored, |event| {
         event.content = pruned.content.clone();
         event.redacts = pruned.redacts.clone();
+        if event.state_key.is_none() {
+            event.unsigned.extra = pruned.unsigned.extra.clone();
+        }
         event.unsigned.redacted_because = pruned.unsigned.redacted_because.clone();
     })];
     let successors: Vec<_> =

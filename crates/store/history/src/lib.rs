@@ -32,6 +32,7 @@ mod rekeyed;
 mod relations;
 mod roster;
 mod state;
+mod sticky;
 mod thinning;
 mod timeline;
 mod totals;
@@ -57,6 +58,7 @@ pub use receipts::set_moved as set_moved_receipt;
 pub use rekeyed::{note as note_rekeyed, rekeyed_since};
 pub use relations::check_relation;
 use ruma::ServerName;
+pub use sticky::sticky_from;
 pub use timeline::{read_event, read_timeline};
 pub use watches::set as set_watches;
 
@@ -107,6 +109,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
         .quick_query(state::read_present)
         .quick_query(state::read_changes)
         .quick_query(state::read_deltas)
+        .query(|view, query| sticky::read(view, query, None))
         .quick_query(timeline::read_activity)
         .quick_query(timeline::read_timeline)
         .quick_query(timeline::read_event)

@@ -13,7 +13,7 @@
 
 use std::sync::Arc;
 
-use halyard_model::{Delta, Event, Format, Json, MemberExtra, Membership, Result, StateKey};
+use halyard_model::{Delta, Event, Extra, Format, Json, Membership, Result, StateKey};
 use halyard_partition::{Migration, Rows, THIS_COMMIT, Table, TableNo, Txn};
 use ruma::{EventId, OwnedEventId, OwnedRoomId, RoomId, ServerName};
 use serde::Deserialize;
@@ -130,7 +130,7 @@ fn empty(txn: &mut Txn, room: &RoomId, id: &EventId) {
 
 fn replace(txn: &mut Txn, room: &RoomId, stored: events::Stored, preview: Json) -> Arc<Event> {
     events::rewrite(txn, room, stored, |event| {
-        event.unsigned.member = MemberExtra::StrippedState(preview);
+        event.unsigned.extra = Extra::StrippedState(preview);
     })
 }
 

@@ -54,7 +54,8 @@ pub fn import_room(server: &Server, txn: &mut Txn, command: ImportRoom) -> Resul
 }
 
 pub fn send_event(server: &Server, txn: &mut Txn, command: SendEvent) -> Result<OwnedEventId> {
-    let SendEvent { room, draft, transaction, target_is, member_of, timestamp, .. } = command;
+    let SendEvent { room, draft, transaction, target_is, member_of, timestamp, sticky_ms, .. } =
+        command;
     let request = transaction.as_ref().map(|transaction| Request::new(&room, &draft, transaction));
     if let Some(first) = request.as_ref().and_then(|request| request.outcome(txn)) {
         return Ok(first);
@@ -64,12 +65,11 @@ pub fn send_event(server: &Server, txn: &mut Txn, command: SendEvent) -> Result<
     let mut turn = draft_turn(server, txn, &room, !member_of.is_empty())?;
     let event = turn.run(|graph| {
         let target = draft.state_key.as_ref().and_then(|user| graph.membership(user));
-        let event = graph.send(
-            &draft,
-            &member_of,
-            transaction.clone(),
-            timestamp.unwrap_or_else(now_ms),
-        )?;
+        let (transaction, now_ms) = (transaction.clone(), timestamp.unwrap_or_else(now_ms));
+        let event = match sticky_ms {
+            Some(sticky_ms) => graph.send_sticky(&draft, sticky_ms, transaction, now_ms)?,
+            None => graph.send(&draft, &member_of, transaction, now_ms)?,
+        };
         // After the auth rules, so that an outsider learns nothing about the target.
         if !target_is.is_empty() && !target.is_some_and(|held| target_is.contains(&held)) {
             return Err(Error::forbidden("the user's membership does not allow this change"));

@@ -5,8 +5,8 @@ use halyard_graph::{Change, EventNo, Graph, Head, Server};
 use halyard_history::{HistoryMemo, RedactedKeys, RoomChange};
 use halyard_model::{Delta, Error, Membership, Result, TimelineEvent};
 use halyard_partition::Txn;
-use halyard_protocol::push::SetWatches;
-use ruma::{OwnedEventId, RoomId, RoomVersionId, UserId};
+use halyard_protocol::{push::SetWatches, rooms::Walk};
+use ruma::{OwnedEventId, RoomId, RoomVersionId, ServerName, UserId};
 
 use crate::{
     cache::{CachedRows, RoomCache},
@@ -208,6 +208,7 @@ impl<'a> Turn<'a> {
         is_ours: bool,
     ) -> Result<()> {
         for (server, join) in came {
+            self.pass_on_sticky(&server)?;
             let tips = self.run(|graph| Ok(graph.tips_missed_by(&server, &join.id)))?;
             unsent::pass_on(self.txn, self.room, server.clone(), tips);
             if is_ours || self.server.identity.is_ours(&server) {
@@ -227,6 +228,20 @@ impl<'a> Turn<'a> {
                     self.run(|graph| Ok(graph.removals_missed_by(&server, &removals, known)))?;
                 halyard_outgoing::send_pdus(self.txn, vec![server], removals);
             }
+        }
+        Ok(())
+    }
+
+    /// A server that comes into the room is owed our own sticky events.
+    fn pass_on_sticky(&mut self, server: &ServerName) -> Result<()> {
+        let ours = &self.server.identity.server_name;
+        let ids = halyard_history::sticky_from(self.txn, self.room, ours);
+        if !ids.is_empty() && server != ours {
+            let events = self.run(|graph| {
+                let served = ids.into_iter().flat_map(|id| graph.serve(server, &Walk::Event(id)));
+                Ok(served.flat_map(|served| served.events).collect())
+            })?;
+            unsent::pass_on(self.txn, self.room, server.to_owned(), events);
         }
         Ok(())
     }

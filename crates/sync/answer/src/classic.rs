@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use halyard_model::{AccountData, Count, Cursor, Frontier, Json, KeyCounts, Receipt, Transaction};
+use halyard_model::{
+    AccountData, Count, Cursor, Frontier, Json, KeyCounts, Receipt, Sticky, Transaction,
+};
 use ruma::{OwnedEventId, RoomId};
 use serde::Serialize;
 use serde_json::{Value, value::RawValue};
@@ -14,6 +16,7 @@ use crate::{
     event::{own_transaction, write_stripped},
     json::JsonText,
     list::Item,
+    sticky,
 };
 
 /// Room for an ordinary message and its sender.
@@ -102,7 +105,8 @@ impl Response<'_> {
     /// A client without `state_after` applies `state` and then the timeline's state events, so
     /// those that would leave it with a wrong value are kept out of its timeline.
     fn contents(&self, out: &mut Writer, room: &RoomId, contents: &mut Contents) {
-        let Contents { timeline, state, superseded, state_at_start, account_data: data } = contents;
+        let Contents { timeline, state, superseded, state_at_start, account_data: data, sticky } =
+            contents;
         let trusts_timeline = self.dialect.trusts_timeline();
         let shown = (timeline.events.iter().zip(superseded.iter()))
             .filter(|(_, superseded)| !(trusts_timeline && **superseded))
@@ -122,6 +126,9 @@ impl Response<'_> {
         }
         self.under_each_name(out, |out| self.state(out, room, state));
         account_data(out, data);
+        for name in Sticky::NAMES.into_iter().filter(|_| !sticky.is_empty()) {
+            sticky::write(out.field(name), self.question, room, sticky);
+        }
     }
 
     fn talk(&self, out: &mut Writer, talk: &Talk) {
@@ -266,7 +273,7 @@ pub(crate) fn stripped(out: &mut Writer, preview: &Preview) {
     let brought: Option<Vec<&RawValue>> = brought.map(Json::parse).and_then(Result::ok);
     brought.iter().flatten().for_each(|event| out.element().raw(event.get()));
     preview.state.iter().for_each(|shown| write_stripped(out.element().text(), &shown.event));
-    out.element().raw(preview.own_member.json());
+    preview.own_member.share(out.element());
 }
 
 /// `limit` is the most ephemeral events.

@@ -4,7 +4,7 @@ use std::sync::{Arc, OnceLock};
 
 use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use halyard_model::{
-    Event, Json, MemberExtra, Membership, Replaced, StateKey, Transaction, Unsigned,
+    Event, Extra, Json, Membership, Replaced, StateKey, Sticky, Transaction, Unsigned, now_ms,
 };
 use ruma::{DeviceId, RoomId, UserId};
 use serde_json::value::RawValue;
@@ -32,6 +32,8 @@ pub struct Shown {
 enum Rendered {
     Short(Box<[u8]>),
     Long(Arc<Block>),
+    /// A sticky event says how long it has left, so each reader gets a rendering of their own.
+    Never,
 }
 
 impl Shown {
@@ -90,24 +92,20 @@ impl Shown {
         900 + 3 * (self.event.content.as_str().len() + before)
     }
 
-    /// The event as every device but its sender's is shown it.
-    pub(crate) fn json(&self) -> &[u8] {
-        match self.rendered() {
-            Rendered::Short(json) => json,
-            Rendered::Long(block) => &block.text,
-        }
-    }
-
-    /// Writes [`Self::json`], and by reference if it is long.
+    /// Writes the event as every device but its sender's is shown it, and by reference if it is long.
     pub(crate) fn share(&self, out: &mut Writer) {
         match self.rendered() {
             Rendered::Short(json) => out.raw(json),
             Rendered::Long(block) => out.splice(block),
+            Rendered::Never => self.write(out.text(), None, None),
         }
     }
 
     fn rendered(&self) -> &Rendered {
         self.json.get_or_init(|| {
+            if self.event.is_still_sticky() {
+                return Rendered::Never;
+            }
             let mut out = Vec::with_capacity(self.event.bytes());
             self.write(&mut out, None, None);
             match out.into_boxed_slice() {
@@ -117,9 +115,14 @@ impl Shown {
         })
     }
 
-    /// [`Self::json`] with a transaction id in `unsigned`, which is its last member.
+    /// The same with a transaction id in `unsigned`, which is its last member.
     pub(crate) fn write_for_sender(&self, out: &mut Vec<u8>, transaction: &Transaction) {
-        out.raw(self.json().strip_suffix(b"}}").expect("an event ends with `unsigned`"));
+        let json: &[u8] = match self.rendered() {
+            Rendered::Short(json) => json,
+            Rendered::Long(block) => &block.text,
+            Rendered::Never => return self.write(out, None, Some(transaction)),
+        };
+        out.raw(json.strip_suffix(b"}}").expect("an event ends with `unsigned`"));
         write_transaction(out, transaction);
         out.raw("}}");
     }
@@ -130,7 +133,15 @@ impl Shown {
         room: Option<&RoomId>,
         transaction: Option<&Transaction>,
     ) {
-        write_event(out, &self.event, room, transaction, self.bundle.as_ref(), self.deleted);
+        write_event(
+            out,
+            &self.event,
+            room,
+            transaction,
+            self.bundle.as_ref(),
+            self.deleted,
+            now_ms,
+        );
     }
 }
 
@@ -142,8 +153,19 @@ pub fn render_event(
 ) -> Box<RawValue> {
     let transaction = reader.and_then(|(user, device)| own_transaction(event, user, device));
     let mut out = Vec::new();
-    write_event(&mut out, event, room, transaction, None, false);
+    write_event(&mut out, event, room, transaction, None, false, now_ms);
     into_raw(&out)
+}
+
+/// With the time that a sticky event has left at `now_ts`.
+pub(crate) fn write_at(
+    out: &mut Vec<u8>,
+    event: &Event,
+    room: Option<&RoomId>,
+    transaction: Option<&Transaction>,
+    now_ts: u64,
+) {
+    write_event(out, event, room, transaction, None, false, || now_ts);
 }
 
 fn into_raw(event: &[u8]) -> Box<RawValue> {
@@ -191,6 +213,7 @@ fn write_event(
     transaction: Option<&Transaction>,
     bundle: Option<&Json>,
     deleted: bool,
+    now_ts: impl FnOnce() -> u64,
 ) {
     out.object(|out| {
         write_core(out, event);
@@ -202,7 +225,16 @@ fn write_event(
         if let Some(target) = &event.redacts {
             out.field("redacts").value(target);
         }
+        if let Some(Sticky { duration_ms, .. }) = event.sticky() {
+            for name in Sticky::NAMES {
+                out.field(name).object(|out| out.field("duration_ms").value(&duration_ms));
+            }
+        }
         out.field("unsigned").object(|out| {
+            if let Some(left_ms) = event.sticky().and_then(|it| it.remaining_ms(now_ts())) {
+                out.field("sticky_duration_remaining_ms").value(&left_ms);
+                out.field("msc4354_sticky_duration_ttl_ms").value(&left_ms);
+            }
             let unsigned = &event.unsigned;
             if let Some(id) = &unsigned.replaces_state {
                 out.field("replaces_state").value(id);
@@ -210,7 +242,7 @@ fn write_event(
             if let Some(content) = &unsigned.prev_content {
                 out.field("prev_content").raw(content.as_str());
             }
-            if let MemberExtra::PrevSender(sender) = &unsigned.member {
+            if let Extra::PrevSender(sender) = &unsigned.extra {
                 out.field("prev_sender").value(sender);
             }
             if let Some(redaction) = &unsigned.redacted_because {

@@ -30,6 +30,7 @@ pub struct Filter {
     pub(crate) wants_receipts: bool,
     pub(crate) wants_left_rooms: bool,
     pub(crate) counts_by_thread: bool,
+    pub(crate) omits_sticky: bool,
     is_lazy: bool,
     wants_deleted: bool,
     wants_room_ids: bool,
@@ -61,6 +62,7 @@ impl Filter {
             counts_by_thread: room.timeline.unread_thread_notifications,
             is_lazy: !room.state.lazy_load_options.is_disabled(),
             wants_deleted: false,
+            omits_sticky: false,
             wants_room_ids,
             fields: Some(fields).filter(|fields| !fields.is_empty()),
             rooms: Lists::new(room.rooms, room.not_rooms),
@@ -96,10 +98,11 @@ impl Filter {
     }
 
     /// What sliding sync asks of one room.
-    pub(crate) fn sliding(terms: Terms) -> Self {
+    pub(crate) fn sliding(terms: Terms, wants_sticky: bool) -> Self {
         let mut filter = Self {
             is_lazy: terms.is_lazy,
             wants_deleted: true,
+            omits_sticky: !wants_sticky,
             wants_left_rooms: true,
             wants_typing: terms.typing,
             wants_receipts: terms.receipts,

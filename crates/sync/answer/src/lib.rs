@@ -25,6 +25,7 @@ pub mod sliding;
 mod source;
 mod start;
 mod step;
+mod sticky;
 mod talk;
 mod timeline;
 mod token;

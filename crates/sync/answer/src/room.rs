@@ -7,7 +7,7 @@
 use std::{collections::BTreeSet, pin::pin, sync::Arc};
 
 use halyard_model::{
-    AccountData, Cursor, MEMBER, Membership, Position, Replaced, Result, StateKey,
+    AccountData, Cursor, Event, MEMBER, Membership, Position, Replaced, Result, StateKey,
 };
 use halyard_protocol::At;
 use ruma::RoomId;
@@ -15,7 +15,7 @@ use ruma::RoomId;
 use crate::{
     Few, Filter, Joined, Merged, Question, RoomSource, Selection, SettingsChange, Shown, Since,
     Step, Summary, Timeline, ahead::reading_ahead, bundles, list::Item, moved::state_after_move,
-    start::state_at_start,
+    start::state_at_start, sticky,
 };
 
 #[derive(Debug)]
@@ -43,6 +43,8 @@ pub struct Preview {
 #[derive(Debug)]
 pub struct Contents {
     pub timeline: Timeline,
+    /// The sticky events that the timeline lacks.
+    pub sticky: Vec<Arc<Event>>,
     /// Values at the end of the timeline.
     pub state: Merged<Arc<Shown>>,
     /// For each timeline event: it is a state event, and the current value of its key is neither
@@ -126,7 +128,8 @@ async fn joined(
     data: Vec<AccountData>,
     change: SettingsChange,
 ) -> Result<Option<Section>> {
-    let stay = Stay::read(question, room, question.upto, question.upto).await?;
+    let mut stay = Stay::read(question, room, question.upto, question.upto).await?;
+    stay.sticky = sticky::read(question, room, &stay.timeline).await?;
     let (is_whole, continues) = (stay.is_whole, stay.continues);
     let summary = match stay.state.is_empty() {
         true => None,
@@ -184,7 +187,14 @@ async fn left(
             timeline
                 .events
                 .retain(|it| it.shown.event.slot() == Some(StateKey::member(question.user)));
-            Stay { timeline, state: Merged::default(), at: None, continues: None, is_whole: false }
+            Stay {
+                timeline,
+                sticky: Vec::new(),
+                state: Merged::default(),
+                at: None,
+                continues: None,
+                is_whole: false,
+            }
         }
     };
     // An ignored invite is shown as deleted, or a client would take it up.
@@ -217,6 +227,7 @@ async fn preview(
 /// What the device is owed of the user's time as a joined member.
 struct Stay {
     timeline: Timeline,
+    sticky: Vec<Arc<Event>>,
     state: Merged<Arc<Shown>>,
     /// The position that `state` brings the client to, if the user was joined at all.
     at: Option<Position>,
@@ -252,7 +263,14 @@ impl Stay {
         if let Some(ordering) = question.synapse_ordering
             && let Some(state) = Box::pin(state_after_move(question, room, ordering, at)).await?
         {
-            return Ok(Self { timeline, state, at: Some(at), continues, is_whole: true });
+            return Ok(Self {
+                timeline,
+                sticky: Vec::new(),
+                state,
+                at: Some(at),
+                continues,
+                is_whole: true,
+            });
         }
         // Clients merge full state into what they hold, so one that holds anything from an
         // earlier stay also needs every deletion and every changed member since that began.
@@ -266,7 +284,7 @@ impl Stay {
             let is_lazy = question.filter.is_lazy() && !is_reset;
             state.overlay(room.state(at, question.filter.selection(!is_lazy)).await?);
         }
-        Ok(Self { timeline, state, at: Some(at), continues, is_whole })
+        Ok(Self { timeline, sticky: Vec::new(), state, at: Some(at), continues, is_whole })
     }
 
     async fn into_contents(
@@ -295,8 +313,8 @@ impl Stay {
         }
         account_data.retain(|_| room_data.allows_room(room.id()));
         let account_data = room_data.sift(account_data).await;
-        let Self { timeline, state, .. } = self;
-        Ok(Contents { timeline, state, superseded, state_at_start, account_data })
+        let Self { timeline, sticky, state, .. } = self;
+        Ok(Contents { timeline, sticky, state, superseded, state_at_start, account_data })
     }
 
     async fn state_at_start(
@@ -325,7 +343,8 @@ impl Stay {
     /// The members that a lazy client needs to show this timeline, beyond those in `state`.
     fn members_needed<'a>(&'a self, question: &Question<'a>) -> Few<&'a str> {
         let events = self.timeline.events.iter().map(|placed| &placed.shown.event);
-        let mut users: Few<_> = events.clone().map(|event| event.sender.as_str()).collect();
+        let mut users: Few<_> =
+            events.clone().chain(&self.sticky).map(|event| event.sender.as_str()).collect();
         if self.is_whole {
             let members = events.filter(|event| event.kind == MEMBER);
             users.extend(members.filter_map(|event| event.state_key.as_deref()));
@@ -358,6 +377,7 @@ impl Contents {
     pub(crate) fn is_empty(&self) -> bool {
         self.timeline.events.is_empty()
             && !self.timeline.limited
+            && self.sticky.is_empty()
             && self.state.is_empty()
             && self.account_data.is_empty()
     }

@@ -8,7 +8,8 @@ use std::{sync::Arc, task::Poll};
 
 use futures::{StreamExt, poll, stream::FuturesOrdered};
 use halyard_model::{
-    AccountData, CountingRules, Cursor, Membership, Position, Receipt, Result, RoomTotals, Unread,
+    AccountData, CountingRules, Cursor, Event, Membership, Position, Receipt, Result, RoomTotals,
+    Unread,
 };
 use halyard_protocol::{
     At,
@@ -108,6 +109,13 @@ pub trait RoomSource: Sync {
         after: Position,
         upto: Position,
     ) -> impl Future<Output = Result<Vec<Receipt>>> + Send;
+
+    /// The events that arrived in the range and are still sticky, oldest first.
+    fn sticky(
+        &self,
+        after: Position,
+        upto: Position,
+    ) -> impl Future<Output = Result<Vec<Arc<Event>>>> + Send;
 
     fn totals(&self, at: Position) -> impl Future<Output = Result<RoomTotals>> + Send;
 

@@ -119,6 +119,8 @@ pub struct Prepared {
     pub receipts: Vec<Receipt>,
     /// It makes earlier events count otherwise, as by redacting one.
     pub withdraws: bool,
+    /// It may have brought a sticky event that is not in its timeline.
+    pub has_late_sticky: bool,
     /// Roughly the memory that it takes.
     pub weight: usize,
 }
@@ -143,6 +145,7 @@ impl Prepared {
             sender,
             receipts: commit.receipts.clone(),
             withdraws: commit.unread.amends(),
+            has_late_sticky: commit.redacted.iter().any(|event| event.sticky().is_some()),
             weight,
         }
     }

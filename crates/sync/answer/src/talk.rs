@@ -72,7 +72,7 @@ impl<'a> Talk<'a> {
             Self { id: room.id(), terms, events, senders, typing: None, receipts, unread };
         (!terms.by_thread || unread.lists_newest_threads()).then_some(())?;
         for commit in room.commits() {
-            (!commit.withdraws).then_some(())?;
+            (!(commit.withdraws || commit.has_late_sticky)).then_some(())?;
             for placed in &commit.timeline {
                 talk.add_event(question, room, commit, placed)?;
             }

@@ -27,9 +27,10 @@ impl Update<'_> {
 
     fn weight_in(&self, style: Styles, is_whole: bool, accepts_gzip: bool) -> usize {
         let of_contents =
-            |Contents { timeline, state, state_at_start, account_data, .. }: &Contents| {
+            |Contents { timeline, sticky, state, state_at_start, account_data, .. }: &Contents| {
                 let state = state.unshared_bytes(style) + state_at_start.unshared_bytes(style);
-                timeline.bytes + state + of_data(account_data)
+                let sticky: usize = sticky.iter().map(|event| event.bytes()).sum();
+                timeline.bytes + sticky + state + of_data(account_data)
             };
         let rooms = self.rooms.iter().map(|room| match &room.section {
             Section::Join(contents, joined) => {

@@ -6,11 +6,10 @@ use halyard_http::{Ctx, Services};
 use halyard_model::{Error, Frontier, PartitionId, Result, Transaction};
 use halyard_protocol::{
     delayed::{Claim, ClaimDelayed, DelayId, FindDelayed, FinishDelayed, Outcome},
-    rooms::{Draft, SendEvent},
+    rooms::SendEvent,
     tasks::Slot,
 };
 use halyard_runner::{Tasks, back_off, run_tasks};
-use ruma::OwnedRoomId;
 use tokio::{
     sync::Notify,
     time::{Instant, timeout},
@@ -56,9 +55,9 @@ impl Timers {
         let Self(ctx) = self;
         match ctx.cluster.write(ClaimDelayed { id: id.clone(), even_if_early: false }).await {
             Ok(Claim::Early { by_ms }) => Ok(Some(Duration::from_millis(by_ms))),
-            Ok(Claim::Granted(room, draft)) => {
+            Ok(Claim::Granted(event)) => {
                 ctx.write_limiter.check(id.user.as_str())?;
-                send_claimed(ctx, id.clone(), room, draft).await.map(|_| None)
+                send_claimed(ctx, id.clone(), *event).await.map(|_| None)
             }
             Ok(Claim::Over(_)) | Err(Error::Refused { status: 404, .. }) => Ok(None),
             Err(error) => Err(error),
@@ -66,14 +65,9 @@ impl Timers {
     }
 }
 
-pub async fn send_claimed(
-    ctx: &Services,
-    id: DelayId,
-    room: OwnedRoomId,
-    draft: Draft,
-) -> Result<Outcome> {
+pub async fn send_claimed(ctx: &Services, id: DelayId, event: SendEvent) -> Result<Outcome> {
     let transaction = Some(Transaction::of_delayed(id.name.clone()));
-    let event = SendEvent { transaction, ..SendEvent::new(room, draft) };
+    let event = SendEvent { transaction, ..event };
     let outcome = match send_as_member(ctx, event).await {
         Ok(event) => Outcome::Sent(event),
         Err(error) if error.is_refusal() && !error.is_moved() => Outcome::Failed(error),

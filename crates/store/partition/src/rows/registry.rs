@@ -58,6 +58,7 @@ pub enum TableNo {
     Arrivals = 35,
     HasStandings = 36,
     ThreadReplies = 37,
+    StickyEvents = 745,
     RoomsOnNetworks = 679,
     ListedRooms = 38,
     ThreadMarks = 48,

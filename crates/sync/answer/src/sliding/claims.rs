@@ -81,6 +81,7 @@ impl<'a> Claims<'a> {
         RoomExtensions {
             account_data: self.wants().any(|wants| wants.extensions.account_data),
             receipts: self.wants().any(|wants| wants.extensions.receipts),
+            sticky: self.wants().any(|wants| wants.extensions.sticky),
             typing: self.wants().any(|wants| wants.extensions.typing),
         }
     }

@@ -124,7 +124,8 @@ impl Occasion<'_> {
             (None, Since::LostEpoch) => Since::LostEpoch,
             (None, _) => Since::Nothing,
         };
-        let filter = &Filter::sliding(claims.widest_terms());
+        let RoomExtensions { account_data, receipts, typing, sticky } = claims.extensions();
+        let filter = &Filter::sliding(claims.widest_terms(), sticky);
         let (is_stable, no_typing) = (self.dialect.is_stable(), TypingRooms::default());
         let has_dropped_typing = is_stable && claims.resumes_typing(last.since.position());
         let typing_rooms = if has_dropped_typing { &no_typing } else { last.typing_rooms };
@@ -136,7 +137,6 @@ impl Occasion<'_> {
 
         // A stable client would drop what another list has been sent, and will not be sent again.
         let is_held = is_joined && claims.last_held().is_some_and(|at| told.has_stayed_since(at));
-        let RoomExtensions { account_data, receipts, typing } = claims.extensions();
         let mut entry = Entry {
             is_whole: base.is_none(),
             is_initial: base.is_none() && !(is_stable && is_held),

@@ -18,6 +18,7 @@ use crate::{
     event::{own_transaction, write_stripped},
     json::JsonText,
     list::{Item, Style, Styles},
+    sticky,
 };
 
 pub struct Answer<'a> {
@@ -252,6 +253,15 @@ impl Answer<'_> {
         if !data.is_empty() {
             out.field("account_data").object(|out| account_data(out, data));
         }
+        let stuck = rooms.iter().filter_map(|room| match &room.section {
+            Section::Join(Contents { sticky, .. }, _) if !sticky.is_empty() => {
+                Some((room.id, (room.id, sticky)))
+            }
+            _ => None,
+        });
+        by_room(out, ("org.matrix.msc4354.sticky_events", None), stuck, |out, (room, events)| {
+            sticky::write(out, self.question, room, events)
+        });
         let joined = rooms.iter().filter_map(|room| match &room.section {
             Section::Join(_, joined) => Some((room.id, joined)),
             _ => None,
@@ -261,7 +271,7 @@ impl Answer<'_> {
             read.chain(talk.iter().map(|room| (room.id, Several::from_slice(&room.receipts))));
         let read = read.filter(|(_, all)| !all.is_empty());
         let kind = |kind| Some(kind).filter(|_| !self.is_stable());
-        ephemeral(out, ("receipts", kind("m.receipt")), read, |out, all| {
+        by_room(out, ("receipts", kind("m.receipt")), read, |out, all| {
             receipts(out, &receipt_sets(all.into_iter())[0])
         });
         let typing = joined
@@ -271,7 +281,7 @@ impl Answer<'_> {
                     .filter_map(|room| Some((room.id, Several::from_slice(room.typing.as_ref()?)))),
             )
             .chain(self.typing_ended.iter().map(|id| (*id, Several::<&OwnedUserId>::new())));
-        ephemeral(out, ("typing", kind("m.typing")), typing, |out, users| typists(out, &users));
+        by_room(out, ("typing", kind("m.typing")), typing, |out, users| typists(out, &users));
     }
 }
 
@@ -325,8 +335,8 @@ fn account_data(out: &mut Writer, data: &[AccountData]) {
     });
 }
 
-/// An extension that has one event for each room, if there are any. With no type, it has only the content.
-fn ephemeral<'a, T>(
+/// An extension that has something for each room, if there are any. With a type, that is an event.
+fn by_room<'a, T>(
     out: &mut Writer,
     (name, kind): (&'static str, Option<&str>),
     rooms: impl Iterator<Item = (&'a RoomId, T)>,

@@ -78,6 +78,8 @@ struct Extensions {
     receipts: Extension,
     to_device: Extension,
     typing: Extension,
+    #[serde(rename = "org.matrix.msc4354.sticky_events")]
+    sticky: Extension,
 }
 
 #[derive(Default, Deserialize)]
@@ -99,7 +101,8 @@ impl Extensions {
     /// Leaves nothing whose meaning depends on the dialect.
     fn normalize(&mut self, dialect: Dialect) -> Result<()> {
         if !dialect.is_stable() {
-            let scoped = [&mut self.account_data, &mut self.receipts, &mut self.typing];
+            let scoped =
+                [&mut self.account_data, &mut self.receipts, &mut self.typing, &mut self.sticky];
             for scope in scoped.into_iter().flat_map(|it| [&mut it.lists, &mut it.rooms]) {
                 scope.take_if(|names| names.iter().any(|name| name == "*"));
             }
@@ -112,9 +115,11 @@ impl Extensions {
     /// Those that apply to the list or subscription `name`, by the `scope` that each gives.
     fn of(&self, name: &str, scope: fn(&Extension) -> &Option<Vec<String>>) -> RoomExtensions {
         let is_named = |names: &Vec<String>| names.iter().any(|it| it == name);
-        let [account_data, receipts, typing] = [&self.account_data, &self.receipts, &self.typing]
-            .map(|extension| extension.is_on() && scope(extension).as_ref().is_none_or(is_named));
-        RoomExtensions { account_data, receipts, typing }
+        let [account_data, receipts, typing, sticky] =
+            [&self.account_data, &self.receipts, &self.typing, &self.sticky].map(|extension| {
+                extension.is_on() && scope(extension).as_ref().is_none_or(is_named)
+            });
+        RoomExtensions { account_data, receipts, typing, sticky }
     }
 }
 

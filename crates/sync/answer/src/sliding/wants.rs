@@ -11,6 +11,9 @@ pub struct RoomExtensions {
     pub account_data: bool,
     pub receipts: bool,
     pub typing: bool,
+    /// A request without it keeps the fingerprint that earlier releases gave it.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub sticky: bool,
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -82,6 +85,7 @@ impl Wants {
             && ours.account_data >= theirs.account_data
             && ours.receipts >= theirs.receipts
             && ours.typing >= theirs.typing
+            && ours.sticky >= theirs.sticky
             && self.state.covers(&other.state)
     }
 

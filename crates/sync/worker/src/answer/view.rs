@@ -9,15 +9,16 @@ use halyard_answer::{
 };
 use halyard_budget::{deferring_tag, take_turns};
 use halyard_model::{
-    AccountData, CountingRules, Cursor, Error, Frontier, MEMBER, Membership, Position, Receipt,
-    Result, RoomTotals, StateKey, THREADS_LISTED, THREADS_LISTED_UNASKED, Unread,
+    AccountData, CountingRules, Cursor, Error, Event, Frontier, MEMBER, Membership, Position,
+    Receipt, Result, RoomTotals, StateKey, Sticky, THREADS_LISTED, THREADS_LISTED_UNASKED, Unread,
+    now_ms,
 };
 use halyard_protocol::{
     At, Owned, Query,
     deferred::{Deferrable, Deferring},
     history::{
         CountUnread, HEROES_KEPT, ReadActivity, ReadChanges, ReadEvent, ReadHeroes, ReadPresent,
-        ReadReceipts, ReadState, ReadTimeline, RoomOf,
+        ReadReceipts, ReadState, ReadSticky, ReadTimeline, RoomOf,
     },
     moving::{MemberChanges, ReadMemberChanges},
     relations::{Bundle, ReadBundles},
@@ -184,6 +185,21 @@ impl<'a, B: Backend> View<'a, B> {
             tokio::task::consume_budget().await;
         }
         Ok(steps)
+    }
+
+    /// The room's totals spare nearly every room the read.
+    async fn stored_sticky(&self, after: Position, upto: Position) -> Result<Vec<Arc<Event>>> {
+        if self.totals(self.frontier.position).await?.sticky_until_ts <= now_ms() {
+            return Ok(Vec::new());
+        }
+        let read = || async move {
+            let events = self.read_events(ReadSticky { room: self.room(), upto }).await?;
+            let weight = events.iter().map(|event| SMALL_ITEM + event.value.bytes()).sum();
+            Ok((Arc::new(events), weight))
+        };
+        let read = self.remembered(Fact::Sticky(upto), read).await?;
+        let newer = read.iter().filter(|it| it.position > after && it.value.is_still_sticky());
+        Ok(newer.map(|event| event.value.clone()).collect())
     }
 
     fn is_mass_change(&self, steps: &[Arc<Step>]) -> bool {
@@ -397,6 +413,25 @@ impl<B: Backend> RoomSource for View<'_, B> {
         let commits = self.recent().into_iter().flat_map(|recent| recent.between(after, upto));
         receipts.extend(commits.flat_map(|commit| &commit.receipts).cloned());
         Ok(receipts)
+    }
+
+    async fn sticky(&self, after: Position, upto: Position) -> Result<Vec<Arc<Event>>> {
+        let recent = self.recent();
+        if recent.and_then(|it| it.totals(upto)).is_some_and(|it| it.sticky_until_ts == 0) {
+            return Ok(Vec::new());
+        }
+        let commits = || recent.into_iter().flat_map(|recent| recent.between(after, upto));
+        let events = commits().flat_map(|commit| &commit.timeline).map(|it| &it.shown.event);
+        let mut newest = Vec::from_iter(events.filter(|event| event.is_still_sticky()).cloned());
+        let mut stored_upto = self.stored_upto(after, upto);
+        // Only the store has late ones, and knows which of too many are kept.
+        if commits().any(|commit| commit.has_late_sticky)
+            || newest.iter().map(|event| event.bytes()).sum::<usize>() > Sticky::ROOM_BYTES
+        {
+            (stored_upto, newest) = (commits().last().map(|it| it.step.position), Vec::new());
+        }
+        let Some(end) = stored_upto else { return Ok(newest) };
+        Ok([Box::pin(self.stored_sticky(after, end)).await?, newest].concat())
     }
 
     async fn totals(&self, at: Position) -> Result<RoomTotals> {

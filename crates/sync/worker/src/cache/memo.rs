@@ -80,6 +80,8 @@ pub enum Fact {
         upto: Position,
     },
     State(Position, Selection),
+    /// The sticky events that had arrived by then.
+    Sticky(Position),
     /// Of a space.
     Children(Position),
     Member(Position, Box<str>),

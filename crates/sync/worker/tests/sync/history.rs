@@ -130,6 +130,7 @@ impl History {
                 data.find(|it| it.room == query.room && it.kind == query.kind).map(|it| it.content)
             },
             ReadChanges: |query| self.read_changes(query),
+            ReadSticky: |query| self.read_sticky(query),
             ReadTimeline: |query| self.read_timeline(query, now),
             ReadEvent: |query| self.entries(&query.room, now).find(|it| it.event.event.id == query.event),
             ReadReceipts: |query| {
@@ -271,6 +272,13 @@ impl History {
                 gap: commit.gap && index == 0,
             })
         })
+    }
+
+    fn read_sticky(&self, query: &ReadSticky) -> Vec<At<Arc<Event>>> {
+        let all = self.of_room(&query.room, query.upto).flat_map(|(position, commit)| {
+            commit.timeline.iter().map(move |shown| At { position, value: shown.event.clone() })
+        });
+        all.filter(|event| event.value.is_still_sticky()).collect()
     }
 
     fn read_timeline(&self, query: &ReadTimeline, now: Position) -> Page {

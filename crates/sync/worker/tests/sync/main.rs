@@ -23,6 +23,7 @@ mod slider;
 mod sliding;
 mod sliding_exact;
 mod sliding_stable;
+mod sticky;
 mod tagged;
 mod truth;
 mod typing;

@@ -249,11 +249,16 @@ impl World {
         let encryption = StateKey::new("m.room.encryption", "");
         let encrypted = state.contains_key(&encryption)
             || inner.history.slots(&room, now).contains_key(&encryption);
+        let earlier =
+            inner.history.of_room(&room, now).next_back().map(|it| it.1.totals.sticky_until_ts);
+        let sticky = change.timeline.iter().filter_map(|event| Some(event.sticky()?.until_ts));
+        let sticky_until_ts = sticky.chain(earlier).max().unwrap_or(0);
         let totals = RoomTotals {
             joined: count(Membership::Join),
             invited: count(Membership::Invite),
             encrypted,
             tally,
+            sticky_until_ts,
         };
         let audience = Audience { visibility: change.visibility, exceptions: Vec::new() };
         let place = |event| TimelineEvent { event, audience: audience.clone(), backfill: false };
