@@ -45,8 +45,15 @@ One run each, alone on the machine:
 
 The p99 of `pairs` is not shown to be mended: in the first table 0.3.0 had 122 ms under this simulator, whose content does not compress.
 
-**What failed.** We also turned pickups off above 12,000 responses a second. Four times Tern's peak then collapsed in both plays, one of which the host had starved, and held in the one with pickups.
-So they stay at any rate. What they cost a cluster's worker that keeps several cores busy is not measured.
+## Not kept
+
+| Tried | Result |
+|---|---|
+| No pickups above 12,000 responses a second | Unclear. For one worker at four times Tern's peak, on a busy machine, having none took 7 to 17 ms off the median in four phases of five. But a sixth of Tern collapsed at that load in both plays with the rule, one on a starved host and one with three stores, and held in the one without |
+| A further, earlier pickup for each 64 requests | That worker's medians were 54, 45 and 46 ms against 49, 51 and 49, with no better p99 |
+| `memchr` in the five scans of a message for depth and numbers | 0.06 µs a KB for 0.7, which is 1% of `pairs`. Text that is full of escapes takes four times as long |
+
+What pickups cost a cluster's worker that keeps several cores busy is not measured.
 
 ## A bridge
 
