@@ -211,15 +211,15 @@ fn summarise(view: &View, user: &UserId) -> Option<Account> {
         return None;
     }
     let position = |commit| view.position_of(commit).expect("it was read as of the horizon");
-    let devices = SESSIONS.scan(view, (user,)).map(|row| {
-        let device = row.key.1;
+    let devices = devices::all(view, user).into_iter().filter_map(|device| {
+        let (started, token_hash) = SESSIONS.stamped(view, (user, &device))?;
         let counted = KEY_COUNTS.stamped(view, (user, &device));
-        let (commit, value) = counted.unwrap_or((row.commit, Default::default()));
-        DeviceStatus {
+        let (commit, value) = counted.unwrap_or((started, Default::default()));
+        Some(DeviceStatus {
             key_counts: At { position: position(commit), value },
             last_to_device: inbox::newest(view, user, &device),
-            session: Session { device, token_hash: row.value },
-        }
+            session: Session { device, token_hash },
+        })
     });
     Some(Account {
         devices: devices.collect(),

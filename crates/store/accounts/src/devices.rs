@@ -64,9 +64,12 @@ pub fn check_order(txn: &Txn, device: &DeviceId) -> Result<()> {
     txn.check_order(&["device", device.as_str()])
 }
 
-pub fn all(txn: &Txn, user: &UserId) -> Vec<OwnedDeviceId> {
-    let scanned = || SESSIONS.scan(txn, (user,)).map(|row| row.key.1).collect();
-    DEVICE_LISTS.get(txn, user).unwrap_or_else(scanned)
+/// At least those that have a session at the horizon. The list spares a scan.
+pub fn all(rows: &Rows, user: &UserId) -> Vec<OwnedDeviceId> {
+    match DEVICE_LISTS.stamped(rows, user) {
+        Some((written, devices)) if written <= rows.upto() => devices,
+        _ => SESSIONS.scan(rows, (user,)).map(|row| row.key.1).collect(),
+    }
 }
 
 /// `devices` are all that the user has.
