@@ -157,6 +157,7 @@ impl Node {
         let cluster =
             Cluster::join(network.clone(), config.seeds(), node.name.clone(), entry).await;
         upgrades::follow_map(&cluster)?;
+        log.iter().for_each(|log| log.keep_rosters(&cluster));
         self.monitor.watch_cluster(cluster.clone());
         if let (Some(host), Some(folder)) = (&self.vitals.host, self.folder.clone()) {
             let maps = cluster.watch_map();

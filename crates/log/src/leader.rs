@@ -31,6 +31,7 @@ use crate::{
     notices::Notices,
     proofs::Proofs,
     recovery::{Renew, version_by_clock},
+    rosters::Rosters,
 };
 
 const QUORUM_WAIT: Duration = Duration::from_secs(1);
@@ -40,6 +41,7 @@ type Round = BoxFuture<'static, Result<Partitions, Declined>>;
 pub struct Leader {
     pub group: Group<LogMachine>,
     pub tail: SharedTail,
+    pub rosters: Arc<Mutex<Rosters>>,
     /// What this node drew for its last leadership.
     reign: Mutex<Option<(Leadership, Reign)>>,
     /// Since this node started, the log has ordered what the partitions then held, or cannot.
@@ -57,12 +59,18 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn new(group: Group<LogMachine>, tail: SharedTail, is_sealed: Arc<AtomicBool>) -> Self {
+    pub fn new(
+        group: Group<LogMachine>,
+        tail: SharedTail,
+        is_sealed: Arc<AtomicBool>,
+        rosters: Arc<Mutex<Rosters>>,
+    ) -> Self {
         let (reign, has_caught_up, loss, proofs, notices, suspended) = Default::default();
         let doubts = group.doubts();
         Self {
             group,
             tail,
+            rosters,
             reign,
             has_caught_up,
             loss,

@@ -1,7 +1,7 @@
 //! The one ordered log, and the cluster's map.
 //!
-//! One Raft group gives each thin record its position. Its state is small: the [`Frontier`] on
-//! disk and a recent tail in memory. Only its leader serves, and that leader also keeps the map.
+//! One Raft group gives each thin record its position. Its state is small: the [`Frontier`] and the
+//! rosters on disk, and a recent tail in memory. Only its leader serves, and that leader also keeps the map.
 //!
 //! [`Frontier`]: halyard_model::Frontier
 
@@ -19,6 +19,7 @@ mod notices;
 mod origin;
 mod proofs;
 pub mod recovery;
+mod rosters;
 mod rounds;
 mod serve;
 
@@ -54,6 +55,13 @@ impl Bootstrap {
 /// This node's part in the log, for [`doubts::settle`].
 pub struct Log(Arc<Leader>);
 
+impl Log {
+    /// Asks the partitions for the rosters that the log lacks, whenever this node leads.
+    pub fn keep_rosters(&self, cluster: &halyard_cluster::Cluster) {
+        cluster.network().spawn(rosters::keep_seeded(self.0.clone(), cluster.clone()));
+    }
+}
+
 /// Opens this node's replica of the log and serves it on `network`. It does not wait for a quorum.
 /// A node that has been down for `replace_after` has its replicas rebuilt elsewhere.
 pub async fn start(
@@ -66,11 +74,12 @@ pub async fn start(
 
     let tail = halyard_cluster::empty_tail();
     let is_sealed = Arc::<AtomicBool>::default();
-    let (machine, maps) = LogMachine::new(tail.clone(), is_sealed.clone());
+    let rosters = Arc::default();
+    let (machine, maps) = LogMachine::new(tail.clone(), is_sealed.clone(), Arc::clone(&rosters));
     let group = host.open(GroupId::LOG, machine, members::of(&first_map)).await?;
     members::follow(network, host.name(), group.clone(), maps, first_map.clone());
 
-    let leader = Arc::new(Leader::new(group, tail, is_sealed));
+    let leader = Arc::new(Leader::new(group, tail, is_sealed, rosters));
     let keeper = Arc::new(Keeper::new(network.clone(), leader.clone(), first_map, replace_after));
     serve::register(network, &leader, &keeper);
     rounds::serve(network, leader.clone());

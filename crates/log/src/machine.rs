@@ -19,10 +19,14 @@ use halyard_model::{
 };
 use halyard_replica::{Batch, Machine, View};
 use itertools::Itertools;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::sync::watch;
 
-use crate::recovery::{Renew, Reshape, renewed, renewed_in_format_4, reshaped};
+use crate::{
+    recovery::{Renew, Reshape, renewed, renewed_in_format_4, reshaped},
+    rosters::{Rosters, Seed},
+};
 
 /// The epoch and the position.
 const HEAD_KEY: &[u8] = b"h";
@@ -76,6 +80,7 @@ pub enum Entry {
     /// Like [`Self::Append`], for commits that the log may have ordered once and lost.
     Reorder(Vec<Record>),
     Reshape(Reshape),
+    Seed(Seed),
 }
 
 /// An append was refused.
@@ -87,6 +92,7 @@ pub struct LogMachine {
     unpublished: Vec<Run>,
     tail: SharedTail,
     is_sealed: Arc<AtomicBool>,
+    rosters: Arc<Mutex<Rosters>>,
     maps: watch::Sender<Arc<ClusterMap>>,
 }
 
@@ -95,13 +101,15 @@ impl LogMachine {
     pub fn new(
         tail: SharedTail,
         is_sealed: Arc<AtomicBool>,
+        rosters: Arc<Mutex<Rosters>>,
     ) -> (Self, watch::Receiver<Arc<ClusterMap>>) {
         let (maps, receiver) = watch::channel(Arc::default());
-        (Self { frontier: None, unpublished: Vec::new(), tail, is_sealed, maps }, receiver)
+        (Self { frontier: None, unpublished: Vec::new(), tail, is_sealed, rosters, maps }, receiver)
     }
 
     fn replace(&mut self, frontier: Frontier, batch: &mut Batch) -> io::Result<()> {
         save(batch, rows(&frontier, frontier.map.partition_ids(), true)?);
+        self.rosters.lock().follow_epoch(&frontier, batch)?;
         self.restart_at(frontier);
         Ok(())
     }
@@ -140,6 +148,7 @@ impl Machine for LogMachine {
                         | [Record::Reign(_), Record::MapChange(_)]
                 )
             }
+            Entry::Seed(_) => false,
             _ => true,
         }
     }
@@ -156,7 +165,7 @@ impl Machine for LogMachine {
         let whole_since = read(view, WHOLE_SINCE_KEY)?.unwrap_or_default();
         let inherited = read(view, INHERITED_KEY)?.unwrap_or_default();
         let least_terms = read(view, LEAST_TERMS_KEY)?.unwrap_or_default();
-        self.restart_at(Frontier {
+        let frontier = Frontier {
             epoch,
             position,
             partitions,
@@ -170,7 +179,9 @@ impl Machine for LogMachine {
             grants: read(view, GRANTS_KEY)?.unwrap_or_default(),
             unproven: read(view, UNPROVEN_KEY)?.unwrap_or_default(),
             replaced: read(view, REPLACED_KEY)?.unwrap_or_default(),
-        });
+        };
+        *self.rosters.lock() = Rosters::load(view, &frontier)?;
+        self.restart_at(frontier);
         self.is_sealed.store(view.get(SEAL_KEY)?.is_some(), Ordering::SeqCst);
         Ok(())
     }
@@ -188,9 +199,11 @@ impl Machine for LogMachine {
                     appended.keys().copied().chain(frontier.map.partition_ids().skip(earlier));
                 let with_map_and_reigns = (frontier.map.version, frontier.era()) != before;
                 save(batch, rows(frontier, named, with_map_and_reigns)?);
+                self.rosters.lock().take_in(&run, batch)?;
                 self.unpublished.push(run);
                 return Ok(Ok(appended));
             }
+            (Entry::Seed(seed), Some(_)) => self.rosters.lock().take_seed(seed, batch)?,
             (Entry::Found(frontier), None) => self.replace(frontier, batch)?,
             (Entry::FoundSealed(frontier), None) => {
                 self.seal(batch);
@@ -290,11 +303,11 @@ fn save(batch: &mut Batch, rows: Vec<(Vec<u8>, Vec<u8>)>) {
     rows.into_iter().for_each(|(key, value)| batch.put(key, value));
 }
 
-fn encode(value: &impl Serialize) -> io::Result<Vec<u8>> {
+pub fn encode(value: &impl Serialize) -> io::Result<Vec<u8>> {
     postcard::to_stdvec(value).map_err(io::Error::other)
 }
 
-fn read<T: DeserializeOwned>(view: &View, key: &[u8]) -> io::Result<Option<T>> {
+pub fn read<T: DeserializeOwned>(view: &View, key: &[u8]) -> io::Result<Option<T>> {
     view.get(key)?.map(|row| postcard::from_bytes(&row).map_err(io::Error::other)).transpose()
 }
 

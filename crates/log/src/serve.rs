@@ -16,6 +16,7 @@ use crate::{
     machine::Entry,
     map::Keeper,
     recovery::{Peek, Peeked, Renew, Reshape, Suspend, SuspendAgain},
+    rosters,
 };
 
 pub fn register(network: &Network, leader: &Arc<Leader>, keeper: &Arc<Keeper>) {
@@ -36,6 +37,7 @@ pub fn register(network: &Network, leader: &Arc<Leader>, keeper: &Arc<Keeper>) {
         &Arc::new((leader.clone(), network.clone())),
         async |log, petition: Petition| grants::hear(&log.0, &log.1, petition).await,
     );
+    serve(network, leader, rosters::answer);
     let audits = Arc::new(Audits::new(network, leader.clone()));
     serve(network, &audits, async |audits, AuditAll| audits.of_all().await);
     serve(network, keeper, async |keeper, heartbeat: Heartbeat| keeper.hear(heartbeat));

@@ -145,3 +145,13 @@ impl Message for FetchPackedBody {
     const LANE: Lane = Lane::Bulk;
     type Reply = Result<Bytes, Declined>;
 }
+
+/// Asks the log for its copy. `None` if it has none, or has just given one out.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetRoster(pub halyard_protocol::history::ReadRoster);
+
+impl Message for GetRoster {
+    const NAME: &'static str = "log.GetRoster";
+    const LANE: Lane = Lane::Bulk;
+    type Reply = Result<Option<Arc<halyard_model::Roster>>, Declined>;
+}

@@ -11,7 +11,7 @@ use halyard_budget::{aside_if_slow, step_aside, writes_are_patient};
 use halyard_exchange::{Mark, Partitions};
 use halyard_model::{
     ClusterMap, Commit, CommitNo, Error, Frontier, Node, Parcel, PartitionId, Record, ReignKind,
-    Result, Seen, TypingRecord,
+    Result, Roster, Seen, Shard, TypingRecord,
 };
 use halyard_protocol::{Command, Disorder, Owned, Query, Stamp, Write, licences::Voucher};
 use halyard_wire::{Message, Network};
@@ -24,7 +24,9 @@ use crate::{
     Batcher,
     admin::{AuditAll, Audited},
     bodies::{Bodies, Source},
-    calls::{FetchPackedBody, GetFrontier, Leading, Licensing, Petition, Report, ReportLoss},
+    calls::{
+        FetchPackedBody, GetFrontier, GetRoster, Leading, Licensing, Petition, Report, ReportLoss,
+    },
     heartbeats::Heartbeats,
     licences::{RollCall, roll_calls},
     links::{Links, Seeds},
@@ -331,6 +333,10 @@ impl Cluster {
         self.0.links.ask_log_leader(report).await
     }
 
+    pub async fn roster(&self, wanted: GetRoster) -> Result<Option<Arc<Roster>>> {
+        self.0.links.ask_log_leader(wanted).await
+    }
+
     pub async fn petition(&self, petition: Petition) -> Result<()> {
         self.0.links.ask_log_leader(petition).await
     }
@@ -366,7 +372,7 @@ impl Cluster {
         self.0.links.ask_log(GetShards(known)).await
     }
 
-    pub async fn dealt_to(&self, worker: String) -> Result<Option<Vec<halyard_model::Shard>>> {
+    pub async fn dealt_to(&self, worker: String) -> Result<Option<Vec<Shard>>> {
         self.0.links.ask_log(GetDealt(worker)).await
     }
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, fs, time::Duration};
 
 use anyhow::{Context, Result};
 use halyard_model::ClusterMap;
-use halyard_sim::Dialect;
+use halyard_sim::{Dialect, Syncer};
 use nix::sys::signal::Signal;
 use serde_json::json;
 use tokio::time::{sleep, timeout};
@@ -12,6 +12,7 @@ use tokio::time::{sleep, timeout};
 use crate::{
     load::Load,
     site::{LOGS, PATIENCE, SERVER, STORES, Site, copy_dir, eventually},
+    splits::HURRY,
 };
 
 const MACHINES: [&str; 3] = ["node-1", "node-2", "node-3"];
@@ -100,28 +101,56 @@ async fn with_a_log_of_three_the_status_says_what_to_type() -> Result<()> {
     load.step().await
 }
 
+/// Two users whose accounts outlast an outage, and of whom only the first has a room that does not.
+struct TwoUsers([(Syncer, String); 2]);
+
+impl TwoUsers {
+    async fn new(site: &Site, lost: &[&str]) -> Result<Self> {
+        let status = site.settle().await?;
+        let count = status["groups"].as_array().context("no groups")?.len() - 1;
+        let map = ClusterMap { partitions: vec![Default::default(); count], ..Default::default() };
+        let stays = |owner: &str| {
+            let replicas =
+                &status["groups"][1 + usize::from(map.partition_of(owner).0)]["replicas"];
+            lost.iter().filter(|store| !replicas[store].is_null()).count() < 2
+        };
+        let mut users = BTreeMap::new();
+        let names = (0..200).map(|number| format!("user{number}"));
+        for name in names.filter(|name| stays(&format!("@{name}:{SERVER}"))) {
+            let device = site.homeserver.register(&name).await?;
+            let room = device.create_room(json!({})).await?;
+            users.insert(stays(&room), (device.syncer(Dialect::StateAfter, false), room));
+            if users.len() == 2 {
+                break;
+            }
+        }
+        Ok(Self([false, true].map(|it| users.remove(&it).unwrap())))
+    }
+
+    async fn only_one_waits_for(&mut self, site: &mut Site, lost: &[&str]) -> Result<()> {
+        let [(held_up, away), (spared, room)] = &mut self.0;
+        (held_up.since, spared.since) = (None, None);
+        assert!(timeout(PATIENCE, spared.sync()).await??["rooms"]["join"][&*room].is_object());
+        assert!(site.is_healthy("sync-1").await?);
+        let returning = async {
+            sleep(Duration::from_secs(1)).await;
+            site.start(lost)
+        };
+        let (response, ()) = tokio::try_join!(held_up.sync(), returning)?;
+        assert!(
+            response["rooms"]["join"][&*away].is_object(),
+            "a sync lacked a room that was away"
+        );
+        site.settle().await.map(drop)
+    }
+}
+
 #[tokio::test]
 async fn a_partition_that_waits_stops_no_other_users_sync_after_every_worker_has_restarted()
 -> Result<()> {
     let stores = [&STORES[..], &["store-4"]].concat();
     let mut site = Site::of(&[&LOGS[..1], &stores, &["sync-1"]].concat()).await?;
-    let status = site.settle().await?;
-    let map = ClusterMap { partitions: vec![Default::default(); 4], ..Default::default() };
-    let stays = |owner: &str| {
-        let replicas = &status["groups"][1 + usize::from(map.partition_of(owner).0)]["replicas"];
-        stores[2..].iter().any(|store| replicas[store].is_null())
-    };
-    // Two users whose accounts stay, by whether their one room does.
-    let mut users = BTreeMap::new();
-    let names = (0..).map(|number| format!("user{number}"));
-    for name in names.filter(|name| stays(&format!("@{name}:{SERVER}"))) {
-        let device = site.homeserver.register(&name).await?;
-        let room = device.create_room(json!({})).await?;
-        users.insert(stays(&room), (device.syncer(Dialect::StateAfter, false), room));
-        if users.len() == 2 {
-            break;
-        }
-    }
+    let mut users = TwoUsers::new(&site, &stores[2..]).await?;
     // The copies that remain have then been sent everything.
     for store in &stores[..2] {
         site.stop(store).await?;
@@ -130,17 +159,37 @@ async fn a_partition_that_waits_stops_no_other_users_sync_after_every_worker_has
     }
     site.kill(&[&stores[..], &["sync-1"]].concat()).await?;
     site.start(&[&stores[..2], &["sync-1"]].concat())?;
+    users.only_one_waits_for(&mut site, &stores[2..]).await
+}
 
-    let [(mut held_up, away), (mut spared, room)] =
-        [false, true].map(|it| users.remove(&it).unwrap());
-    assert!(timeout(PATIENCE, spared.sync()).await??["rooms"]["join"][&room].is_object());
-    assert!(site.is_healthy("sync-1").await?);
-    let returning = async {
-        sleep(Duration::from_secs(1)).await;
-        site.start(&stores[2..])
-    };
-    let (response, ()) = tokio::try_join!(held_up.sync(), returning)?;
-    assert!(response["rooms"]["join"][&away].is_object(), "a sync lacked a room that was away");
+#[tokio::test]
+async fn nor_does_one_of_which_no_copy_is_up_even_in_a_new_epoch_or_after_a_split() -> Result<()> {
+    let all = [&LOGS[..], &STORES, &["store-4", "store-5", "sync-1"]].concat();
+    let mut site = Site::planned(&all).await?;
+    site.environment.insert("FAILPOINTS", HURRY.into());
+    site.environment.remove("HALYARD__CLUSTER__REPLACE_AFTER_S");
+    site.start(&all)?;
+    let replicas = &site.settle().await?["groups"][1]["replicas"];
+    let lost = Vec::from_iter(all.iter().copied().filter(|it| !replicas[it].is_null()));
+    let mut users = TwoUsers::new(&site, &lost).await?;
+    for is_renewed in [false, true] {
+        if is_renewed {
+            site.kill(&LOGS).await?;
+            fs::remove_dir_all(site.data(LOGS[0]))?;
+            site.start(&LOGS)?;
+            site.until("force-recovery --accept-lost-writes", "new epoch").await?;
+            site.settle().await?;
+            site.admin("split partition-0").await?;
+            site.settle().await?;
+            let log = || fs::read_to_string(site.path("log"));
+            for seed in (0..5).map(|nth| format!("roster partition={nth}")) {
+                eventually(&seed, async || Ok(log()?.contains(&seed))).await?;
+            }
+        }
+        site.kill(&[&lost[..], &["sync-1"]].concat()).await?;
+        site.start(&["sync-1"])?;
+        users.only_one_waits_for(&mut site, &lost).await?;
+    }
     Ok(())
 }
 
@@ -161,18 +210,5 @@ async fn a_pledge_keeps_its_giver_from_the_peer_that_returns_while_its_keeper_is
     site.start(&["log-3"])?;
     site.until("force-recovery --accept-lost-writes", "new epoch").await?;
     load.take_reset().await?;
-    load.step().await
-}
-
-/// A known issue: this asserts the fault.
-#[tokio::test]
-async fn with_no_copy_of_a_partition_up_a_worker_that_restarts_alone_serves_nobody() -> Result<()> {
-    let mut site = Site::of(&["log-1", "store-1", "sync-1"]).await?;
-    let mut load = Load::new(&site.homeserver).await?;
-    site.kill(&["store-1", "sync-1"]).await?;
-    site.start(&["sync-1"])?;
-    site.until("status", "sync-1 cannot serve (a partition has not yet listed its members)")
-        .await?;
-    site.start(&["store-1"])?;
     load.step().await
 }

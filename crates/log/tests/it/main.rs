@@ -6,4 +6,5 @@ mod harness;
 mod many_nodes;
 mod membership;
 mod partitions;
+mod rosters;
 mod summons;

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, atomic::AtomicU64};
 
-use halyard_cluster::{Cluster, Feed, Source};
+use halyard_cluster::{Cluster, Feed, Source, calls::GetRoster};
 use halyard_model::{
     Commit, CommitNo, Frontier, Hint, Parcel, ParcelId, PartitionId, Record, Result, Role, Roster,
     Shard,
@@ -70,6 +70,11 @@ pub trait Backend: Send + Sync + 'static {
     fn borrow_roster(
         &self,
         wanted: BorrowRoster,
+    ) -> impl Future<Output = Option<Arc<Roster>>> + Send;
+
+    fn roster_from_log(
+        &self,
+        wanted: ReadRoster,
     ) -> impl Future<Output = Option<Arc<Roster>>> + Send;
 
     /// `None` if the log cannot say, or no balancer follows its map.
@@ -161,6 +166,10 @@ impl Backend for Live {
         let holders = map.partitions.get(usize::from(wanted.0.partition.0))?.holders();
         let store = holders.filter_map(|name| map.nodes.get(name)).choose(&mut rand::rng())?;
         network.call(&store.address, ReadRosterOfCopy(wanted.0)).await.ok()?
+    }
+
+    async fn roster_from_log(&self, wanted: ReadRoster) -> Option<Arc<Roster>> {
+        self.cluster.roster(GetRoster(wanted)).await.ok()?
     }
 
     async fn dealt_shards(&self) -> Option<Vec<Shard>> {

@@ -166,7 +166,10 @@ async fn a_worker_that_started_under_a_log_with_commits_of_its_own_is_named() ->
     copy_disks(&mut site, &keepers).await?;
     site.homeserver.register("stranger").await?;
     restart_with_swapped_disks(&mut site, &STORES[..1]).await?;
-    site.until("status", "a partition has not yet listed its members").await?;
+    crate::site::eventually("the worker serves", async || {
+        Ok(site.is_healthy(SYNC[0]).await.unwrap_or(false))
+    })
+    .await?;
 
     swap_disks(&mut site, &LOGS[..1]).await?;
     site.until("status", "the log lacks what was served by sync-1").await?;

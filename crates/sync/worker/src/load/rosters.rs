@@ -1,5 +1,5 @@
-//! Fetches each partition's roster once, from the partition or else from another worker, or from
-//! what this worker knew before it last began anew.
+//! Fetches each partition's roster once, from the partition or else from another worker, from
+//! what this worker knew before it last began anew, or from the log.
 //!
 //! No user can be loaded without every roster, so a dead partition would otherwise stop them all.
 
@@ -28,6 +28,7 @@ const FETCHES_AT_ONCE: usize = 16;
 const NARROW_AFTER: Duration = Duration::from_secs(5);
 const LENDER_WAIT: Duration = Duration::from_secs(1);
 /// In a new epoch the same commits could be others, so the partition's own word comes first.
+/// The log is spared for as long.
 const INHERIT_AFTER: Duration = Duration::from_secs(3);
 
 /// Fetches what the directory's rosters lack, until they are whole or it has been replaced.
@@ -60,7 +61,10 @@ async fn fetch<B: Backend>(shared: &Shared<B>, since: &Arc<Frontier>, partition:
         let began = Instant::now();
         loop {
             pause_after_failure().await;
-            let asked = shared.backend.borrow_roster(BorrowRoster(query()));
+            let asked = match began.elapsed() >= INHERIT_AFTER && rand::random() {
+                true => Either::Left(shared.backend.roster_from_log(query())),
+                false => Either::Right(shared.backend.borrow_roster(BorrowRoster(query()))),
+            };
             // The lender may have been past a split, of which this worker must hear first.
             if let Ok(Some(roster)) = timeout(LENDER_WAIT, asked).await
                 && shared.pass_fence().await.is_ok()

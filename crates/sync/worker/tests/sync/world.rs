@@ -16,7 +16,7 @@ use halyard_model::*;
 use halyard_protocol::{
     At, Query, Stamp,
     accounts::AcknowledgeToDevice,
-    history::RoomsOf,
+    history::{ReadRoster, RoomsOf},
     writers::{ReadPasses, ReadSeats},
 };
 use halyard_worker::{Backend, BorrowRoster, Config, Worker};
@@ -357,6 +357,10 @@ impl Backend for World {
     async fn borrow_roster(&self, wanted: BorrowRoster) -> Option<Arc<Roster>> {
         let lender = self.lock().lender.clone()?;
         lender.lend_roster(wanted).await
+    }
+
+    async fn roster_from_log(&self, _: ReadRoster) -> Option<Arc<Roster>> {
+        None
     }
 
     async fn dealt_shards(&self) -> Option<Vec<Shard>> {
