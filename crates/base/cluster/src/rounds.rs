@@ -163,7 +163,7 @@ impl<'a, C: Fn() -> Candidates> Rounds<'a, C> {
         }
     }
 
-    fn is_under_way(&self, path: &Path) -> bool {
+    pub fn is_under_way(&self, path: &Path) -> bool {
         self.open.contains(path) || self.probes.contains(path)
     }
 }

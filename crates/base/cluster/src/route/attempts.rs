@@ -111,10 +111,7 @@ impl<'a, C: Fn() -> Candidates, H: Fn(&str) -> bool> Attempts<'a, C, H> {
     fn decide(&mut self, now: Instant) -> Option<Step> {
         self.state = State::Waiting;
         let open = self.rounds.open_calls();
-        let is_due = open == 0
-            || now - self.round_began > OVERDUE * open as u32
-            || (open < MAX_OPEN_CALLS && self.memory.hedges.spend(now));
-        if !is_due {
+        if open > 0 && !self.may_hedge(open, now) {
             None
         } else if let Some(path) = self.rounds.next() {
             Some(Step::Call(path))
@@ -126,6 +123,18 @@ impl<'a, C: Fn() -> Candidates, H: Fn(&str) -> bool> Attempts<'a, C, H> {
             self.pause = next_pause(self.pause, now - self.started);
             (!take(&mut self.is_refused)).then_some(Step::RoundFailed)
         }
+    }
+
+    /// A leader that answers other requests is only working off a queue. No other node could answer,
+    /// and a copy of each waiting request would swamp the followers that it needs.
+    fn may_hedge(&self, open: usize, now: Instant) -> bool {
+        let is_our_leader = |path: &Path| self.search.leader_only && self.rounds.is_under_way(path);
+        let stuck_for =
+            self.memory.last_answer_by(is_our_leader).map_or(Duration::MAX, |at| now - at);
+        stuck_for.min(now - self.round_began) > OVERDUE * open as u32
+            || (stuck_for >= self.search.hedge_after
+                && open < MAX_OPEN_CALLS
+                && self.memory.hedges.spend(now))
     }
 
     fn begin_round(&mut self, now: Instant) {
@@ -228,6 +237,28 @@ mod tests {
         let mut next = calling("b", &memory, || panic!("one attempt needs no candidates"), now);
         assert!(!next.hear(to("b"), Ok(Ok(())), now + DETOUR).unwrap().has_strays);
         calling("a", &memory, a_and_b, now + DETOUR);
+    }
+
+    #[test]
+    fn a_write_in_its_leaders_queue_hedges_only_once_that_stops_answering_others() {
+        let search = Search::for_leader("the leader");
+        for next_leader in [None, Some(to("b"))] {
+            let (memory, mut now) = (Memory::default(), Instant::now());
+            let mut write =
+                Attempts::new(&memory, search, Rounds::new("me", a_and_b), |_| true, now);
+            write.wake(now);
+            assert_eq!(write.next(now), Step::Call(to("a")));
+            for _ in 0..25 {
+                now += search.hedge_after;
+                memory.remember(to("a"), now - SLOW);
+                write.wake(now);
+                assert_eq!(write.next(now), Step::Wait(now + search.hedge_after));
+            }
+            now += search.hedge_after;
+            next_leader.into_iter().for_each(|path| memory.remember(path, now));
+            write.wake(now);
+            assert_eq!(write.next(now), Step::Call(to("b")));
+        }
     }
 
     #[test]

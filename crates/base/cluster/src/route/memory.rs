@@ -29,8 +29,15 @@ const HEDGE_EVERY: Duration = Duration::from_millis(500);
 #[derive(Default)]
 pub struct Memory {
     pub hedges: Arc<HedgeBudget>,
-    answered: Mutex<Option<(Path, Instant)>>,
+    answered: Mutex<Option<Answered>>,
     probes: Ration,
+}
+
+#[derive(Clone)]
+struct Answered {
+    path: Path,
+    since: Instant,
+    last: Instant,
 }
 
 impl Memory {
@@ -49,18 +56,22 @@ impl Memory {
         is_heard: impl Fn(&str) -> bool,
         now: Instant,
     ) -> Option<Favourite> {
-        let (mut path, since) = self.answered.lock().clone()?;
+        let Answered { mut path, since, .. } = self.answered.lock().clone()?;
         path.via.take_if(|_| is_heard(&path.to));
         let is_stale = now - since >= DETOUR;
         (search.leader_only || !is_stale).then_some(Favourite { path, is_stale })
     }
 
     pub fn remember(&self, path: Path, now: Instant) {
-        let mut answered = self.answered.lock();
-        let is_known = |(known, since): &(Path, Instant)| *known == path && now - *since < DETOUR;
-        if !answered.as_ref().is_some_and(is_known) {
-            *answered = Some((path, now));
+        match &mut *self.answered.lock() {
+            Some(known) if known.path == path && now - known.since < DETOUR => known.last = now,
+            other => *other = Some(Answered { path, since: now, last: now }),
         }
+    }
+
+    /// When the group last answered, if that was by such a path.
+    pub fn last_answer_by(&self, is_path: impl Fn(&Path) -> bool) -> Option<Instant> {
+        self.answered.lock().as_ref().filter(|it| is_path(&it.path)).map(|it| it.last)
     }
 
     pub fn forget(&self) {
