@@ -92,6 +92,7 @@ async fn lead_when_elected<M: Machine>(
             (replica.pulse.limp(), replica.pulse.commands.lock().read().usual);
         tracing::info!(group = %replica.group, ?limp, ?commands_take, "handing over");
         probations.lock().note_handover(successor);
+        replica.pulse.commands.lock().note_handover();
         is_leaving.store(true, Relaxed);
         proposals.wind_down();
         // A crippled leader's successor ends what is in flight sooner than it could.

@@ -100,7 +100,10 @@ impl Group<'_> {
             let id = report.id.filter(|id| voters.contains(id) && report.can_lead && agrees)?;
             // Far apart, so that neither undoes the other while all nodes are about equally busy.
             let is_well = report.limp <= own.limp.max(LIMPING / 2);
-            let is_much_better = own.limp >= LIMPING.max(MUCH_LESS * report.limp);
+            // A busy leader limps a little, and a node that could not carry the lead does not.
+            let stays_away = report.commands.stays_away_from(own.commands);
+            let borne = if stays_away { 2 * LIMPING } else { LIMPING };
+            let is_much_better = own.limp >= borne.max(MUCH_LESS * report.limp);
             // A leader in doubt takes no writes, which outweighs any limp.
             let (is_well, is_much_better) = match (own.doubt, report.doubt) {
                 (None, Some(_)) => (false, false),
@@ -110,7 +113,7 @@ impl Group<'_> {
             let is_trusted = trusted.contains(&id);
             // Every handover interrupts writes, so a second choice is not worth one.
             let is_its_turn = match rank {
-                0 => !report.commands.stays_away_from(own.commands),
+                0 => !stays_away,
                 _ => is_preferred && own.commands.gives_way_to(report.commands),
             };
             let is_due = must_go || is_much_better || (is_its_turn && is_well && is_trusted);
@@ -151,7 +154,11 @@ mod tests {
     use std::collections::BTreeMap;
 
     use super::*;
-    use crate::{recovery::State, standing::queueing::CommandMeter, types::GroupId};
+    use crate::{
+        recovery::State,
+        standing::queueing::{CommandMeter, CommandTimes},
+        types::GroupId,
+    };
 
     /// Whom `leader` hands over to, among nodes 0, 1 and 2 with these limps. Node 0 is preferred.
     fn successor(leader: u64, limps_ms: [u64; 3]) -> Option<ReplicaId> {
@@ -215,16 +222,44 @@ mod tests {
             }
             let report =
                 |meter: &CommandMeter| Report { commands: meter.read(), ..Report::default() };
-            leader = successor_by(&[0, 1, 2], leader, meters.each_ref().map(report))?;
+            let next = successor_by(&[0, 1, 2], leader, meters.each_ref().map(report))?;
+            meters[std::mem::replace(&mut leader, next) as usize].note_handover();
             Some((second, leader))
         };
         (1..=seconds).filter_map(handover).collect()
     }
 
     #[test]
-    fn a_leader_whose_commands_queue_gives_way_in_three_seconds_and_stays_away_for_a_minute() {
+    fn a_leader_whose_commands_queue_gives_way_in_three_seconds_and_stays_away_ever_longer() {
         let took_ms = |_, node, leads| if node > 0 { 40 } else { 200 * u64::from(leads) };
-        assert_eq!(handovers(100, took_ms), [(3, 1), (65, 0), (68, 1)]);
+        assert_eq!(handovers(400, took_ms), [(3, 1), (65, 0), (68, 1), (190, 0), (193, 1)]);
+    }
+
+    #[test]
+    fn a_leader_that_is_only_three_times_as_slow_stays() {
+        assert_eq!(handovers(100, |_, _, leads| if leads { 210 } else { 70 }), []);
+    }
+
+    #[test]
+    fn a_slight_limp_returns_no_lead_to_a_node_whose_commands_took_longer() {
+        let ms = Duration::from_millis;
+        let report = |limp, usual, remembered| Report {
+            limp: ms(limp),
+            commands: CommandTimes {
+                usual: ms(usual),
+                remembered: ms(remembered),
+                worst: ms(remembered),
+            },
+            ..Report::default()
+        };
+        let successor = |limp| {
+            successor_by(
+                &[0, 1, 2],
+                1,
+                [report(5, 0, 400), report(limp, 190, 190), report(60, 90, 90)],
+            )
+        };
+        assert_eq!([70, 100].map(successor), [None, Some(0)]);
     }
 
     #[test]

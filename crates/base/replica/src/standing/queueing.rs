@@ -13,19 +13,25 @@ use serde::{Deserialize, Serialize};
 use crate::types::GroupId;
 
 /// Commands that usually take this long are queueing. A busy cluster's take two beats.
-const QUEUEING: Duration = Duration::from_millis(100);
-const MUCH_QUICKER: u32 = 2;
+const QUEUEING: Duration = Duration::from_millis(200);
+/// A small store's commands take up to three times as long once it leads a second partition.
+const MUCH_QUICKER: u32 = 4;
 /// A second with fewer says nothing, and counts as zero.
 const FEWEST_COMMANDS: usize = 50;
 const SECONDS_JUDGED: usize = 5;
 /// A node that leads nothing always looks well. So this is how long it stays away.
 const SECONDS_REMEMBERED: usize = 60;
+/// That doubles whenever it gives way again, unless it has not for so long.
+const SECONDS_TO_FORGIVE: usize = 900;
+const MOST_DOUBLINGS: u32 = 3;
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct CommandTimes {
     /// The median of the last seconds.
     pub usual: Duration,
-    /// The worst of those seconds, or of `usual` while that is remembered.
+    /// The worst that `usual` is remembered to have been.
+    pub remembered: Duration,
+    /// The same, or the worst of the last seconds.
     pub worst: Duration,
 }
 
@@ -36,13 +42,13 @@ impl CommandTimes {
 
     /// When all nodes slow down together, the peer's worst second shows that before our usual one does.
     pub fn gives_way_to(self, peer: Self) -> bool {
-        let is_proven = !peer.usual.is_zero() && peer.worst < QUEUEING;
+        let is_proven = !peer.usual.is_zero() && peer.worst < QUEUEING / 2;
         self.is_queueing() && is_proven && self.usual >= MUCH_QUICKER * peer.worst
     }
 
-    /// False once the stand-in does little better, as when the load came with the group.
+    /// False once the stand-in does no better, as when the load came with the group.
     pub fn stays_away_from(self, stand_in: Self) -> bool {
-        self.worst >= QUEUEING.max(MUCH_QUICKER * stand_in.usual)
+        self.remembered > stand_in.usual && self.remembered >= QUEUEING
     }
 }
 
@@ -52,6 +58,8 @@ pub struct CommandMeter {
     /// Both are newest first.
     seconds: [Duration; SECONDS_JUDGED],
     usual: VecDeque<Duration>,
+    doublings: u32,
+    seconds_since_giving_way: Option<usize>,
 }
 
 impl CommandMeter {
@@ -67,13 +75,29 @@ impl CommandMeter {
         self.seconds.rotate_right(1);
         self.seconds[0] = if is_enough { median(&mut medians) } else { Duration::ZERO };
         self.usual.push_front(median(&mut self.seconds.clone()));
-        self.usual.truncate(SECONDS_REMEMBERED);
+        self.usual.truncate(SECONDS_REMEMBERED << self.doublings);
+        self.seconds_since_giving_way.iter_mut().for_each(|seconds| *seconds += 1);
+        if self.seconds_since_giving_way.take_if(|seconds| *seconds > SECONDS_TO_FORGIVE).is_some()
+        {
+            self.doublings = 0;
+        }
+    }
+
+    /// Groups that leave together count once.
+    pub fn note_handover(&mut self) {
+        if self.read().is_queueing()
+            && self.seconds_since_giving_way.replace(0) > Some(SECONDS_JUDGED)
+        {
+            self.doublings = MOST_DOUBLINGS.min(self.doublings + 1);
+        }
     }
 
     pub fn read(&self) -> CommandTimes {
+        let remembered = self.usual.iter().max().copied().unwrap_or_default();
         CommandTimes {
             usual: self.usual.front().copied().unwrap_or_default(),
-            worst: self.usual.iter().chain(&self.seconds).max().copied().unwrap_or_default(),
+            remembered,
+            worst: self.seconds.into_iter().fold(remembered, Duration::max),
         }
     }
 }
