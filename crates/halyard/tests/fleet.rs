@@ -3,7 +3,8 @@
 use std::{
     collections::BTreeSet,
     fs,
-    os::unix::fs::PermissionsExt,
+    io::{BufRead, BufReader},
+    os::unix::{fs::PermissionsExt, process::CommandExt},
     path::Path,
     process::{Child, Command, Stdio},
     thread::sleep,
@@ -11,7 +12,7 @@ use std::{
 };
 
 use nix::{
-    sys::signal::{Signal, kill},
+    sys::signal::{Signal, kill, killpg},
     unistd::Pid,
 };
 use serde_json::Value;
@@ -99,7 +100,7 @@ fn a_small_tern_lived_in_keeps_every_promise_to_devices_pushers_and_servers() {
     fs::write(folder.path().join("workload.toml"), format!("prompt_s = 25\n{workload}")).unwrap();
 
     let line = "local workload.toml log+store:1 sync:2 sim:2 --scale=0.0001 --age=30 --steps=15x4";
-    let line = format!("{line} --first-address={}.1", own_net());
+    let line = format!("{line} --rooms=0.9 --first-address={}.1", own_net());
     let (_, report) = fleet(folder.path(), &Vec::from_iter(line.split(' ')));
     let counters = &report["counters"];
     for counter in ["pushes", "federated_events", "compared_threads", "audited_responses"] {
@@ -130,6 +131,47 @@ fn zones_are_killed_paused_and_cut_off_and_devices_poll_elsewhere() {
     for struck in [1, 4, 7] {
         assert!(polled_again(struck) || polled_again(struck + 1), "{printed}");
     }
+    assert_eq!(report["compared_percent"], 100.0);
+}
+
+#[test]
+fn a_zone_that_lost_power_rejoins_and_both_its_lives_are_reported() {
+    let folder = tempfile::tempdir().unwrap();
+    let smoke = include_str!("../../../workloads/smoke.toml");
+    let plain = &smoke[..smoke.find("leaves_per_s").unwrap()];
+    fs::write(folder.path().join("workload.toml"), format!("prompt_s = 25\n{plain}")).unwrap();
+    let net = own_net();
+    let nodes = format!("log+store+sync zone=a {net}.1 zone=b {net}.2 zone=c {net}.3");
+    fs::write(folder.path().join("hosts"), format!("{nodes}\nsim {net}.4")).unwrap();
+    let fleet = |line: &str| {
+        let mut command = Command::new("python3");
+        command.args(["-B", FLEET]).args(line.split_whitespace()).current_dir(folder.path());
+        command.args(["--halyard", env!("CARGO_BIN_EXE_halyard")]);
+        command.process_group(0).stdout(Stdio::piped()).spawn().unwrap()
+    };
+    let play = |nth: u8, flags: &str| {
+        let folders = format!("--folder=plan --data=data/{nth} --out=out/{nth}");
+        fleet(&format!("play --host={net}.{nth} {folders} {flags}"))
+    };
+    let trial = "--steps=0.3x10 --zone-trials=power --away-s=12";
+    let mut preparing = fleet(&format!("prepare hosts workload.toml --folder=plan {trial}"));
+    assert!(preparing.wait().unwrap().success());
+
+    let mut plays = [1, 2, 3, 4].map(|nth| play(nth, ""));
+    let mut told = BufReader::new(plays[3].stdout.take().unwrap()).lines().map(Result::unwrap);
+    assert!(told.any(|line| line.contains("POWER OFF for zone a")));
+    killpg(Pid::from_raw(plays[0].id() as i32), Signal::SIGKILL).unwrap();
+    plays[0].wait().unwrap();
+    assert!(told.any(|line| line.contains("POWER ON for zone a")));
+    plays[0] = play(1, "--rejoin");
+    let told = Vec::from_iter(told);
+    assert!(plays.iter_mut().all(|play| play.wait().unwrap().success()), "{told:#?}");
+
+    let (printed, report) = finish(folder.path(), fleet("merge out --report=fleet/report"), true);
+    assert!(printed.contains(&format!("{net}.1 was away from ")), "{printed}");
+    assert!(!printed.contains("WAS LOST") && !printed.contains("is missing"), "{printed}");
+    let machines = |phase: usize| &report["usage"][phase]["roles"]["log+store+sync"]["machines"];
+    assert_eq!([0, 2, 3].map(machines), [3.0, 2.0, 3.0]);
     assert_eq!(report["compared_percent"], 100.0);
 }
 
