@@ -17,7 +17,8 @@ fn succeeded(output: Output) -> Vec<u8> {
 }
 
 fn gets_the_answers_that_it_expects(case: &str) {
-    let printed = succeeded(sim(&["time", &case.replace('_', "-"), "--scale", "0.002"]));
+    let scale = if case == "ageing" { "0.0001" } else { "0.002" };
+    let printed = succeeded(sim(&["time", &case.replace('_', "-"), "--scale", scale]));
     let figures: Vec<(String, f64)> = serde_json::from_slice(&printed).unwrap();
     assert!(figures.len() >= 5, "{figures:?}");
 }
@@ -43,6 +44,7 @@ scripted_cases! {
     many_servers,
     slow_readers,
     beyond_memory,
+    ageing,
     overload,
     neighbours,
     mixed_transactions,

@@ -3,18 +3,14 @@
 //! Filling a large machine's memory would take hours. Instead the server's files are dropped from
 //! the kernel's cache several times a second, as on a machine with no memory to spare.
 
-use std::{
-    fs::{self, File},
-    io,
-    path::{Path, PathBuf},
-    time::Duration,
-};
+use std::{path::PathBuf, time::Duration};
 
 use anyhow::{Result, ensure};
 use rand::distr::{Alphanumeric, SampleString};
 
 use super::{
     Args, Figures,
+    files::{bytes_under, evict_all},
     stage::{Stage, all, check_latest, public_room, read, room_path, sync, timed},
     watching::with_peak_bytes,
 };
@@ -55,8 +51,7 @@ pub async fn run(args: &Args) -> Result<Figures> {
         figures.add(format!("the {name} quarter, writes/s"), rate);
     }
     figures.times("a bystander's message", bystander);
-    let sizes = files(&stage.server.data_dir())?.into_iter().flat_map(fs::metadata);
-    figures.mebibytes("on disk", sizes.map(|file| file.len()).sum());
+    figures.mebibytes("on disk", bytes_under(&stage.server.data_dir())?);
     figures.mebibytes("the server's memory", peak);
 
     let (oldest, newest) = (&rounds[0].0, &rounds[MESSAGES_IN_A_ROOM - 1].0);
@@ -85,30 +80,7 @@ pub async fn run(args: &Args) -> Result<Figures> {
 /// Ends only with an error.
 async fn keep_evicting(folder: PathBuf) -> Result<()> {
     loop {
-        let folder = folder.clone();
-        // The server deletes files as it compacts them.
-        let evict_all = move || files(&folder)?.iter().flat_map(File::open).try_for_each(evict);
-        tokio::task::spawn_blocking(evict_all).await??;
+        evict_all(folder.clone()).await?;
         tokio::time::sleep(EVICTION_INTERVAL).await;
     }
-}
-
-#[cfg(target_os = "linux")]
-fn evict(file: File) -> io::Result<()> {
-    use nix::fcntl::{PosixFadviseAdvice::POSIX_FADV_DONTNEED, posix_fadvise};
-    Ok(posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED)?)
-}
-
-#[cfg(not(target_os = "linux"))]
-fn evict(_: File) -> io::Result<()> {
-    Err(io::Error::other("this case needs Linux"))
-}
-
-fn files(folder: &Path) -> io::Result<Vec<PathBuf>> {
-    let mut found = Vec::new();
-    for entry in fs::read_dir(folder)? {
-        let path = entry?.path();
-        found.extend(if path.is_dir() { files(&path)? } else { vec![path] });
-    }
-    Ok(found)
 }

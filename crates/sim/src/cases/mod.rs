@@ -2,10 +2,12 @@
 //!
 //! Each starts a server of its own, checks the answers that it times, and gives named figures.
 
+mod ageing;
 mod backlog;
 mod beyond_memory;
 mod bridge;
 mod crowded_merge;
+mod files;
 mod huge_room;
 mod many_servers;
 mod mass_ban;
@@ -56,6 +58,8 @@ enum Case {
     SlowReaders,
     /// 20,000 messages of 8 KB are written and read while no file stays cached
     BeyondMemory,
+    /// A server grows from one million messages to ten
+    Ageing,
     /// Four times as many messages as a cluster carries are offered for 60 seconds
     Overload,
     /// One account or server keeps 100 costly requests under way
@@ -151,6 +155,7 @@ pub async fn run(args: &Args) -> Result<Figures> {
         Case::Overload => overload::run(args).await,
         Case::Neighbours => neighbours::run(args).await,
         Case::MixedTransactions => mixed_transactions::run(args).await,
+        Case::Ageing => ageing::run(args).await,
         Case::BeyondMemory => beyond_memory::run(args).await,
     }
 }

@@ -174,7 +174,7 @@ pub async fn with_peak_bytes<T>(
     metered(pids, work).await.map(|(done, meter)| (done, meter.peak_bytes))
 }
 
-async fn metered<T>(pids: &[u32], work: impl Future<Output = Result<T>>) -> Result<(T, Meter)> {
+pub async fn metered<T>(pids: &[u32], work: impl Future<Output = Result<T>>) -> Result<(T, Meter)> {
     let (mut meter, mut work) = (Meter::default(), pin!(work));
     let processes = || pids.iter().map(|&pid| (pid, None)).collect();
     meter.sample(processes())?;
