@@ -1,8 +1,8 @@
 //! The commands and the policy of `docs/retention.md`.
 
-use std::{fs, path::Path};
+use std::{fs, iter, path::Path};
 
-use anyhow::Result;
+use anyhow::{Result, bail};
 use futures::future::try_join_all;
 use halyard_sim::{Device, Dialect, escape};
 use rand::distr::{Alphanumeric, SampleString};
@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 
 use crate::{
     load::Load,
-    site::{Site, assert_refused, eventually},
+    site::{LOGS, STORES, SYNCS, Site, assert_refused, eventually},
     splits::{HURRY, split_to},
 };
 
@@ -121,6 +121,94 @@ async fn only_a_policy_lets_a_room_have_its_messages_expire() -> Result<()> {
     eventually("both expire", async || Ok(messages(&ann, &brief).await?.is_empty())).await?;
     assert_eq!(messages(&ann, &lasting).await?, ["hello"]);
     Ok(())
+}
+
+/// Gives the `command` once. Then `nodes` die at the next of the `failpoints` in each of their lives,
+/// until the purge `is_done`. Returns how often they died.
+async fn crash_until_done(
+    site: &mut Site,
+    nodes: &[&str],
+    failpoints: &[&str],
+    command: &str,
+    is_done: impl AsyncFn() -> Result<bool>,
+) -> Result<usize> {
+    let lives = iter::once(&"purge.step=panic").chain(failpoints.iter().cycle());
+    for (crashes, failpoint) in lives.enumerate().take(30) {
+        site.kill(nodes).await?;
+        site.environment.insert("FAILPOINTS", (*failpoint).into());
+        site.start(nodes)?;
+        let earlier = fs::read(site.path("log"))?.len();
+        let has_died = async || {
+            let log = fs::read(site.path("log"))?;
+            Ok(String::from_utf8_lossy(&log[earlier..]).contains("failpoint"))
+        };
+        let finishing = async {
+            if crashes == 0 {
+                site.settle().await?;
+                // It may see the crash before we do.
+                _ = site.admin(command).await;
+            }
+            eventually("the purge is done", &is_done).await
+        };
+        tokio::select! {
+            died = eventually("a node dies", has_died) => died?,
+            done = finishing => {
+                done?;
+                site.kill(nodes).await?;
+                site.environment.remove("FAILPOINTS");
+                site.start(nodes)?;
+                return site.settle().await.map(|_| crashes);
+            }
+        }
+    }
+    bail!("the purge gets no further")
+}
+
+async fn crash_at_every_step(mut site: Site, nodes: &[&str]) -> Result<()> {
+    const AFTER_ONE_STEP: &str = "purge.step=1*off->panic";
+    let (ann, bob) =
+        (site.homeserver.register("ann").await?, site.homeserver.register("bob").await?);
+    let room = bob.join(&ann.create_room(json!({"preset": "public_chat"})).await?).await?;
+    let mut away = bob.syncer(Dialect::StateAfter, false);
+    away.sync().await?;
+    let secret = "secret".repeat(10_000);
+    let fill_three_steps = || try_join_all((0..45).map(|_| ann.say(&room, &secret)));
+    let topic = ann.set_state(&room, "m.room.topic", "", json!({"topic": "stays"})).await?;
+    let is_empty = async || Ok(messages(&ann, &room).await?.is_empty());
+
+    fill_three_steps().await?;
+    let command = format!("rooms purge-history {room} --keep-days 0 --for-good");
+    let crashes = crash_until_done(&mut site, nodes, &[AFTER_ONE_STEP], &command, is_empty).await?;
+    assert!(crashes >= 2, "{crashes}");
+    ann.say(&room, "later").await?;
+    let response = away.sync().await?;
+    assert_eq!(response["rooms"]["join"][&room]["timeline"]["limited"], true);
+    let text = response.to_string();
+    assert!(text.contains(&topic) && text.contains("later") && !text.contains("secret"));
+
+    fill_three_steps().await?;
+    let within_a_step =
+        ["partition.replicated_not_ordered=panic", "partition.ordered_not_recorded=panic"];
+    let failpoints = [&within_a_step[..], &[AFTER_ONE_STEP]].concat();
+    let command = format!("rooms purge {room} --for-good");
+    let crashes = crash_until_done(&mut site, nodes, &failpoints, &command, is_empty).await?;
+    assert!(crashes >= 3, "{crashes}");
+    let response = away.sync().await?;
+    assert!(response["rooms"]["leave"][&room].is_object());
+    assert!(!response.to_string().contains("secret") && is_empty().await?);
+    assert!(bob.join(&room).await.is_err());
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_only_copy_survives_a_crash_at_every_step() -> Result<()> {
+    crash_at_every_step(Site::of(&NODE).await?, &NODE).await
+}
+
+#[tokio::test]
+async fn three_copies_survive_a_crash_at_every_step() -> Result<()> {
+    crash_at_every_step(Site::of(&[&LOGS[..1], &STORES, &SYNCS[..1]].concat()).await?, &STORES)
+        .await
 }
 
 #[tokio::test]
