@@ -286,14 +286,17 @@ pub fn may_stream(may: bool) {
 
 /// In stored bytes.
 pub fn largest_answer() -> usize {
-    match TAB.try_with(|tab| tab.may_stream.get()) {
-        Ok(true) => LARGEST_UNSTREAMED_BYTES,
-        _ => LARGEST_ANSWER_BYTES,
-    }
+    let bytes = if could_stream() { LARGEST_UNSTREAMED_BYTES } else { LARGEST_ANSWER_BYTES };
+    fail::fail_point!("answers.smaller", |_| bytes / 512);
+    bytes
+}
+
+fn could_stream() -> bool {
+    TAB.try_with(|tab| tab.may_stream.get()).unwrap_or(false)
 }
 
 pub fn too_large() -> Error {
-    if largest_answer() < LARGEST_ANSWER_BYTES {
+    if could_stream() {
         return must_stream();
     }
     let most = LARGEST_ANSWER_BYTES >> 20;

@@ -3,6 +3,7 @@
 mod answers;
 mod filters;
 mod flood;
+mod largest_answer;
 mod parked;
 mod raw;
 mod sizes;
