@@ -82,3 +82,21 @@ The p99 is met. The CPU is still twice `tern.toml`'s, a dead worker's devices wa
 **Prompt broke 44 times after the restart**, which we did not trace. All other promises were kept.
 
 Counts on demand were then the most frequent query, at 5,000 a second, and still 3,400 in the second minute of the peak. So putting them off moves much of a restart's work, and does not save it.
+
+## On machines, calls cost more than counts
+
+At 0.22 of the workload on nine machines, with ten rooms each, the stores answered 10,000 queries a second beside 4,600 commits. A commit came to 1,200 µs, where
+`tern.toml`'s takes 500. Counts on demand were 3,700 of those queries, and federation's `ReadQueue` 2,300.
+
+We had taken counting for dear. In a profile it was 1.2% of a store's time, and all queries' own work 11%. The cost is in the calls. And the background read
+took eight users at a time over 18 partitions, so a call had a handful of rooms, and a worker would have needed ten minutes.
+
+| Change | Queries a second, before and after |
+|---|---|
+| The background read gathers users until its calls have 64 rooms each | `CountUnread` and `RoomsOf`: 950, then under 120 |
+| A sender's queues take turns, 8 ms apart | `ReadQueue`: 680, then 600. By arithmetic, 11,000 become 1,900 with 60 busy partitions |
+
+That is one run each, from 45 to 70 s, at a twentieth of the workload with 18 partitions, and beside another benchmark. The stores went from 2.46 cores to 2.06, and the workers
+from 2.16 to 1.89. The costs: the p99 to other servers rose from 90 to 138 ms, and that of the first 45 s, in which the counting now falls, from 78 to 121.
+
+Two commands in three had changed threads there, also on idle machines. We take that for cold caches and reads that sleep, and did not check it.

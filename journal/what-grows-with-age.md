@@ -56,3 +56,9 @@ the disk. That shows no leak, but two samples cannot rule out a small one.
 |---|---|
 | Keep the tail and the parcels for a minute at most | On paper. Memory would level sooner, but a node must have room for the peak anyway, and a paused worker would reload more often |
 | A smaller cache of blocks | On paper. It would make large stores read their disks more |
+
+## Ten million messages
+
+[The figures](../docs/performance.md#ageing) are level from three million to ten, and a message's CPU from the first. But the p99 and a cold sync both grew by half between one
+million and three, which we did not trace. The first figures are also the only ones from a server that had never been restarted, or had its files dropped from the kernel's cache.
+Memory says little on a machine whose caches may take more than all the rows.
