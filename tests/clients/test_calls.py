@@ -225,6 +225,8 @@ def test_bad_requests_and_limits(site: Site) -> None:
         assert schedule(ann, room, "odd", 1, **odd)["status"] == 400
     path = f"/v3/rooms/{room}/send/org.test/1?org.matrix.msc4140.delay=soon"
     assert attempt(ann, "PUT", path, {})["status"] == 400
+    path = f"/v3/rooms/{room}/send/m.room.redaction/1?org.matrix.msc4140.delay=1"
+    assert attempt(ann, "PUT", path, {"redacts": "$unknown"})["status"] == 404
     full = [schedule(ann, room, f"n{nth}", HOUR_MS) for nth in range(101)]
     assert [it["status"] for it in full] == [200] * 100 + [429]
     assert HOUR_MS / 2 < full[-1]["retry_after_ms"] <= HOUR_MS

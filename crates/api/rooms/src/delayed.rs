@@ -5,7 +5,7 @@ mod listing;
 mod sending;
 
 use halyard_http::{
-    ApiError, ApiResult, Client, Ctx, JsonReply, Repeatable, Routes, Sender, endpoint, not_in,
+    ApiError, ApiResult, Client, Ctx, JsonReply, Repeatable, Routes, Sender, endpoint,
 };
 use halyard_model::{Error, Result, Transaction};
 use halyard_protocol::{
@@ -13,7 +13,7 @@ use halyard_protocol::{
         CancelDelayed, Claim, ClaimDelayed, DelayId, MAX_DELAY_MS, Outcome, ReadDelayed,
         RestartDelayed, ScheduleDelayed, Scheduling, Stage, too_late, unknown_delay,
     },
-    rooms::{Draft, PrepareEvent},
+    rooms::{Draft, PrepareEvent, SendEvent},
 };
 use http::StatusCode;
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, TransactionId};
@@ -22,6 +22,7 @@ use serde_json::{Value, json, value::RawValue};
 
 pub use self::sending::send_delayed_events;
 use crate::{
+    membership::as_member,
     send::{check_alias, invitee},
     timing::checked_stickiness,
 };
@@ -116,11 +117,10 @@ fn check_delay(delay_ms: u64) -> ApiResult<()> {
 }
 
 async fn check_allowed(ctx: &Ctx, room: &RoomId, draft: Draft) -> Result<()> {
-    let trial = PrepareEvent { room: room.to_owned(), draft, member_of: Vec::new() };
-    match ctx.cluster.write(trial).await {
-        Err(Error::Refused { status: 404, .. }) => Err(not_in(room)),
-        other => other.map(drop),
-    }
+    let trial = |SendEvent { room, draft, .. }| {
+        ctx.cluster.write(PrepareEvent { room, draft, member_of: Vec::new() })
+    };
+    as_member(SendEvent::new(room.to_owned(), draft), trial).await.map(drop)
 }
 
 async fn manage(ctx: Ctx, Sender(request): Sender<Manage>) -> ApiResult<JsonReply<Value>> {

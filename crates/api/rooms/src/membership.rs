@@ -96,10 +96,10 @@ pub async fn send_as_member(services: &Services, event: SendEvent) -> Result<Own
 }
 
 /// To a sender, a room that we do not hold is one that they are not in.
-pub async fn as_member<Writing: Future<Output = Result<OwnedEventId>>>(
+pub async fn as_member<T, Writing: Future<Output = Result<T>>>(
     event: SendEvent,
     write: impl FnOnce(SendEvent) -> Writing,
-) -> Result<OwnedEventId> {
+) -> Result<T> {
     let room = event.room.clone();
     let is_redaction = event.draft.kind == "m.room.redaction";
     write(event).await.map_err(|error| match error {
