@@ -203,6 +203,7 @@ impl Refresher {
         let logs_in = ["/register", "/login"].iter().any(|end| head.uri.path().ends_with(end));
         if logs_in {
             body = [br#"{"refresh_token":true,"#, &body[1..]].concat().into();
+            head.headers.remove("content-length");
         }
         let given = head.headers.get(AUTHORIZATION).map_or(&[][..], |it| it.as_bytes());
         let session = self.sessions.lock().await.get(given).cloned();
@@ -221,6 +222,7 @@ impl Refresher {
         let mut response = Response::new(());
         (*response.status_mut(), *response.headers_mut()) =
             (answer.status(), answer.headers().clone());
+        response.headers_mut().remove("transfer-encoding");
         let body = answer.bytes().await?;
         if logs_in
             && let tokens = serde_json::from_slice(&body)?
