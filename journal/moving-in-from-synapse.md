@@ -52,6 +52,23 @@ left behind, and a wrong hard logout destroys keys.
 A sliding sync that is refused with `M_UNKNOWN_POS` starts again, and is never told of a room that its user was kicked from meanwhile. So Synapse's
 `pos` gets the reset too. Clients also keep its pagination tokens, for which each commit keeps a list of its events' numbers.
 
+## The crowd
+
+At first a reset had every member, as after a restore. But all of a room's members come at once, so that costs the square of their number. We
+measured it on the benchmark's 20,000 rooms without their messages, with one worker, the stores and the client on four busy cores, once each.
+
+| A lazy device gets | Devices | Took | For each |
+|---|---|---|---|
+| Every member | The first 5,000 | 42 s and 3.0 GiB | 8.4 ms and 628 KiB |
+| **Those who changed since its token** | All 50,000 | 72 s and 1.0 GiB | 1.4 ms and 22 KiB |
+
+The second row includes a device in fifty whose token is too old, and which gets every member. The last pass took 24 s, against 19 s.
+
+The first idea was to find the token's commit here, and to fold our own deltas from there. That loses departures: we go by depth, so a leave that Synapse
+backfilled later, or a join that a later merge undid, can lie before that commit. Synapse keeps its own list of changes to current state, under the
+numbers that its tokens name. So a room with over 20 members brings the last thousand. A token can fall inside one of Synapse's transactions, whose changes
+share a number, so that transaction counts as missed. The price is that we no longer mend what Synapse itself had failed to tell such a client.
+
 ## Speed
 
 On four cores, with 500,000 events, the first pass took 51 s. No function had over 6% of the profile, and PostgreSQL had 13%. But for the last 10 s only the

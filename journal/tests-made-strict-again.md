@@ -27,3 +27,18 @@ one that is at ease reads 1 to 3 ms, whatever its room. We tried to meet both fr
 | Those eight hold 45 each within 25 s of a load that needs them. If they are still slow, a rise in load starts no flapping | It asks for the same share, on five seeds for one, but only when it is needed, and 10 s later |
 | Those machines' worst delay is under 30 ms after the same 20 s, and they are under 92% busy | It bounds what users feel. 85% busy is 13 ms in the model, so this is a lower bar |
 | Moves keep to 307 and ten a second, and that lasts for a second tenth that slows 20 s after the first | The old bound, of four a second, fails this on every seed. It also left a tenth of 77 real workers late for a minute |
+
+## A second reading
+
+| The change | As strict as before? | Now |
+|---|---|---|
+| The rig waits for a pause to act | Yes, but it overlooked a thread that waits for the disk, which was its reason | It waits for that too |
+| The recording bridge decides first, and answers a repeat | Yes. Every attempt is still recorded and judged | |
+| No assertion on three writers | Yes. That rule is gone | It is checked that a quiet cluster has no beats |
+| Patience replaced the cap on delays | No. It lost that ten devices are no crowd, and that the effect ends | Both are checked |
+| The old guide's test became the importer's | No. It lost taken names, bridges' users, erasure, and that a closed account stays closed | All are checked |
+| A move may show a soft-failed state event by its id | The comparison is new. The difference was not in the guide | It is |
+| An aged world's unaudited devices resume from tokens | Yes. Their state was never judged | |
+| The forcing drill waits for the log | Yes, with the schedule that forces old stores | |
+| The chart's client repeats a cut request | No. It bore any number | At most as many as there are workers |
+| A banned moderator's redactions | Yes, but for a message from after the ban | That is back |
