@@ -25,7 +25,7 @@ from pathlib import Path
 from typing import Any
 
 from layout import SERVER_NAME, SIMULATOR, FleetError, Layout, Machine, Port
-from meeting import Meeting, Progress, Stage, say
+from meeting import STRAGGLING_SHARE, Meeting, Progress, Stage, say
 from node import Node
 from prepare import any_config
 from sampler import Sampler
@@ -33,6 +33,8 @@ from zones import TRIALS, Cutter
 
 START_WAIT_S = 180
 CRASHES_ALLOWED = 3
+# Beyond its share of the workers, a slice imports through so many more, in case one vanishes.
+SPARE_ADMINS = 2
 ENDING_SIGNALS = (signal.SIGINT, signal.SIGTERM, signal.SIGHUP)
 LOG_END_BYTES = 200_000
 RESULT, SAMPLES, SUMMARY, LOG = "result.json.xz", "samples.jsonl.gz", "machine.json", "node.log.gz"
@@ -325,6 +327,8 @@ class SlicePart(Part):
     def __init__(self, layout: Layout, machine: Machine, args: Namespace) -> None:
         super().__init__(layout, machine, args)
         self.process: subprocess.Popen[str] | None = None
+        self.slices = layout.with_role(SIMULATOR)
+        self.stand_ins: dict[str, subprocess.Popen[str]] = {}
         self.result = self.data / "result.json"
         self.result.unlink(missing_ok=True)
 
@@ -336,6 +340,7 @@ class SlicePart(Part):
             return
         admin = [self.server, "admin", "--config", any_config(self.layout, self.folder)]
         deadline = time.monotonic() + START_WAIT_S
+        keepers = {it.name for role in ("log", "store") for it in self.layout.with_role(role)}
 
         def is_in_order() -> bool:
             told = subprocess.run(
@@ -346,20 +351,46 @@ class SlicePart(Part):
             planned = {it.name for it in self.layout.machines} - self.meeting.lost.keys()
             for gone in {node["name"] for node in status["nodes"]} - planned:
                 subprocess.run([*admin, "remove", gone], check=False, capture_output=True)
-            if status["problems"] and time.monotonic() > deadline:
-                raise FleetError(f"the cluster is not in order: {status['problems']}")
-            return not status["problems"]
+            # A lost store cannot be removed, and its replicas are not rebuilt for minutes.
+            lost = [it["name"] for it in status["nodes"] if it["name"] in keepers - planned]
+            excused = (*(f"{name} " for name in lost), "short of a ready", "moving") if lost else ()
+            problems = [it for it in status["problems"] if not it.startswith(excused)]
+            if problems and time.monotonic() > deadline:
+                raise FleetError(f"the cluster is not in order: {problems}")
+            return not problems
 
         self.wait_until(is_in_order)
 
     def populate(self) -> None:
-        if self.simulate("world.toml", "--save-world", self.data / "live" / "slice.json") != 0:
+        flags = ["--save-world", self.data / "live" / "slice.json"]
+        if self.simulate("world.toml", *flags) != 0:
             raise FleetError("could not make its part of the world")
+
+    def lost_slices(self) -> list[Machine]:
+        return [it for it in self.slices if it.name in self.meeting.lost]
+
+    def tend(self) -> None:
+        """The conductor makes a lost slice's part of the world, since others share its rooms."""
+        if self.meeting.own.stage != Stage.SETTLED_EMPTY:
+            return
+        for lost in self.lost_slices():
+            if lost.name not in self.stand_ins:
+                process = self.start_slice(lost, "world.toml", "--save-world", os.devnull)
+                self.stand_ins[lost.name] = process
+            elif self.stand_ins[lost.name].poll():
+                raise FleetError(f"could not make {lost.name}'s part of the world")
+
+    def stop(self) -> None:
+        for process in self.stand_ins.values():
+            process.kill()
+            process.wait()
 
     def run(self) -> None:
         flags = ["--world", self.world / "slice.json", "--out", self.result]
+        flags += [f"--without={self.place(lost)}" for lost in self.lost_slices()]
         code = self.simulate("workload.toml", *flags)
-        is_spare = self.meeting.start and self.machine != self.layout.conductor
+        is_one_of_many = STRAGGLING_SHARE * len(self.slices) >= 1
+        is_spare = (self.meeting.start or is_one_of_many) and self.machine != self.layout.conductor
         if not self.result.exists():
             if not is_spare:
                 raise FleetError(f"its slice ended with {code}, and gave no result")
@@ -368,30 +399,41 @@ class SlicePart(Part):
             for cause in json.loads(self.result.read_text())["unfinished"]["examples"]:
                 raise FleetError(cause)
 
-    def simulate(self, workload: str, *flags: str | Path) -> int:
-        layout, slices = self.layout, self.layout.with_role(SIMULATOR)
+    def place(self, machine: Machine) -> str:
+        return f"{self.slices.index(machine) + 1}/{len(self.slices)}"
+
+    def start_slice(
+        self, part: Machine, workload: str, *flags: str | Path
+    ) -> subprocess.Popen[str]:
+        layout, slices, workers = self.layout, self.slices, self.layout.with_role("sync")
 
         def at(machine: Machine, port: int) -> str:
-            if machine == self.machine:
+            if machine == part:
                 return layout.listener(machine, port)
             return f"{socket.gethostbyname(machine.host)}:{layout.port(machine, port)}"
 
         command = [self.halyard, "sim", "run", self.folder / workload, *flags]
-        command += [f"--slice={slices.index(self.machine) + 1}/{len(slices)}", "--name=sim"]
+        command += [f"--slice={self.place(part)}", "--name=sim"]
         command += [f"--scale={layout.scale}", f"--server-name={SERVER_NAME}"]
         command += [f"--clock={at(layout.conductor, Port.CLOCK)}"]
         command += [f"--roll={at(layout.conductor, Port.ROLL)}"]
         # A process that dies closes its connections. A machine, or a zone in a trial, may not.
         if any(machine.zone or not machine.is_loopback for machine in layout.machines):
             command += ["--health-checks"]
-        for worker in layout.with_role("sync"):
-            command += [f"--url=http://{at(worker, Port.CLIENTS)}"]
+        for worker in workers:
+            command += [f"--url=http://{at(worker, Port.CLIENTS)}", f"--node={worker.name}"]
+        first = slices.index(part) * len(workers) // len(slices)
+        in_turn = workers[first:] + workers[:first]
+        for worker in in_turn[: math.ceil(len(workers) / len(slices)) + SPARE_ADMINS]:
             command += [f"--admin=http://{at(worker, Port.ADMIN)}"]
         if self.workload["population"]["polls_by_shard"]:
             command += [f"--front={at(each, Port.FRONTS)}" for each in slices]
         environment = os.environ | {"HALYARD_ADMIN_PASSWORD": layout.admin_password}
-        process = subprocess.Popen(command, env=environment, stderr=subprocess.PIPE, text=True)
-        self.process = process
+        stderr = subprocess.PIPE if part == self.machine else None
+        return subprocess.Popen(command, env=environment, stderr=stderr, text=True)
+
+    def simulate(self, workload: str, *flags: str | Path) -> int:
+        self.process = process = self.start_slice(self.machine, workload, *flags)
         echo = threading.Thread(target=self.echo, args=[process], daemon=True)
         echo.start()
         self.wait_until(lambda: process.poll() is not None)
@@ -408,6 +450,7 @@ class SlicePart(Part):
                 self.meeting.start = time.monotonic() + float(start[1]) - time.time()
 
     def end(self) -> None:
+        self.stop()
         if self.process:
             self.process.terminate()
             try:

@@ -13,7 +13,7 @@ use std::{
 
 use nix::{
     sys::signal::{Signal, kill, killpg},
-    unistd::Pid,
+    unistd::{Pid, gettid},
 };
 use serde_json::Value;
 
@@ -58,15 +58,16 @@ fn await_saying(folder: &Path, playing: &mut Child, host: &str, words: &str) {
     }
 }
 
-fn slice_on(folder: &Path, host: &str) -> Pid {
+/// That of `fleet`, and its node or slice.
+fn processes_on(folder: &Path, host: &str) -> [Pid; 2] {
     let part = fs::read_to_string(folder.join(format!("fleet/data/{host}/play.pid"))).unwrap();
-    let slice = fs::read_to_string(format!("/proc/{0}/task/{0}/children", part.trim())).unwrap();
-    Pid::from_raw(slice.trim().parse().unwrap())
+    let child = fs::read_to_string(format!("/proc/{0}/task/{0}/children", part.trim())).unwrap();
+    [part, child].map(|id| Pid::from_raw(id.trim().parse().unwrap()))
 }
 
 /// The first three numbers of addresses that no other test has.
 fn own_net() -> String {
-    let [high, low] = (std::process::id() as u16).to_be_bytes();
+    let [high, low] = (gettid().as_raw() as u16).to_be_bytes();
     format!("127.{}.{low}", high | 1)
 }
 
@@ -189,7 +190,7 @@ fn a_run_outlives_a_slice_and_fails_only_for_the_share_that_was_compared() {
 
     // Its first line of progress comes after five seconds of the run.
     await_saying(folder.path(), &mut playing, &format!("{net}.3"), "violations; lately");
-    kill(slice_on(folder.path(), &format!("{net}.3")), Signal::SIGKILL).unwrap();
+    kill(processes_on(folder.path(), &format!("{net}.3"))[1], Signal::SIGKILL).unwrap();
 
     let (printed, report) = finish(folder.path(), playing, false);
     assert!(printed.contains("Failed: only "), "{printed}");
@@ -197,6 +198,29 @@ fn a_run_outlives_a_slice_and_fails_only_for_the_share_that_was_compared() {
     assert!(printed.contains("sim-3 WAS LOST"), "{printed}");
     assert_eq!(report["lost_slices"], 1);
     assert!((50.0..90.0).contains(&report["compared_percent"].as_f64().unwrap()), "{printed}");
+}
+
+#[test]
+fn a_world_is_finished_and_played_without_a_slice_and_a_store_that_vanish_meanwhile() {
+    let (scratch, net) = (tempfile::tempdir().unwrap(), own_net());
+    let (folder, smoke) = (scratch.path(), include_str!("../../../workloads/smoke.toml"));
+    let smoke = smoke.replace("audited = 1", "audited = 0.5");
+    fs::write(folder.join("workload.toml"), format!("prompt_s = 25\n{smoke}")).unwrap();
+    let line = "local workload.toml sim:2 store:3 log:1 sync:2 --steps=1x2";
+    let line = format!("{line} --first-address={net}.1");
+    let mut playing = start(folder, &Vec::from_iter(line.split(' ')));
+
+    await_saying(folder, &mut playing, &format!("{net}.2"), "Making accounts");
+    for process in [2, 3].iter().flat_map(|it| processes_on(folder, &format!("{net}.{it}"))) {
+        kill(process, Signal::SIGKILL).unwrap();
+    }
+
+    let (printed, report) = finish(folder, playing, false);
+    for words in ["sim-2 WAS LOST", "store-1 WAS LOST", "Failed: only "] {
+        assert!(printed.contains(words), "{printed}");
+    }
+    assert!(report["counters"]["deliveries"].as_u64() > Some(0), "{printed}");
+    assert_eq!(report["counters"]["compared_devices"], report["counters"]["devices"]);
 }
 
 #[tokio::test]
@@ -213,7 +237,7 @@ async fn all_devices_are_compared_though_a_slice_stands_still_and_another_gives_
     let mut playing = start(folder, &Vec::from_iter(line.split(' ')));
 
     await_saying(folder, &mut playing, &first, "Playing for");
-    let starved = slice_on(folder, &format!("{net}.3"));
+    let [_, starved] = processes_on(folder, &format!("{net}.3"));
     kill(starved, Signal::SIGSTOP).unwrap();
     let mut kept = fs::read_dir(folder.join("fleet/data").join(&first)).unwrap();
     let world = kept.find_map(|it| fs::read(it.ok()?.path().join("slice.json")).ok()).unwrap();

@@ -20,6 +20,7 @@ pub const SHARDS: usize = 4096;
 /// As in the shipped HAProxy set-up.
 const FOLLOW_INTERVAL: Duration = Duration::from_secs(1);
 const RETRIES: usize = 3;
+const FIRST_ATTEMPTS: usize = 10;
 const SLICES_PER_ASKED_WORKER: usize = 16;
 
 #[derive(Default)]
@@ -95,15 +96,23 @@ pub struct MapFollower {
 }
 
 impl MapFollower {
-    /// `None` if there is nothing to follow.
-    pub async fn start(homeserver: &Homeserver, slice: usize) -> Option<Self> {
+    /// `None` if there is nothing to follow. Without `names`, it asks each worker for its own.
+    pub async fn start(homeserver: &Homeserver, slice: usize, names: &[String]) -> Option<Self> {
+        let addresses = homeserver.balancer.read().addresses.clone();
         let mut follower = Self {
             homeserver: homeserver.clone(),
-            names: HashMap::new(),
+            names: addresses.into_iter().zip(names.to_vec()).collect(),
             asked: slice / SLICES_PER_ASKED_WORKER,
         };
-        if homeserver.urls().len() > 1 {
+        if homeserver.urls().len() == 1 {
+            return None;
+        }
+        // Devices that began without the map would be loaded by two workers.
+        for _ in 0..FIRST_ATTEMPTS {
             follower.catch_up().await;
+            if follower.names.is_empty() || !homeserver.balancer.read().holders.is_empty() {
+                break;
+            }
         }
         (!follower.names.is_empty()).then_some(follower)
     }

@@ -59,6 +59,9 @@ pub struct RunArgs {
     /// Play against this running server, instead of the file's target (repeatable)
     #[arg(long = "url", value_name = "URL")]
     pub urls: Vec<String>,
+    /// The name of the node at each `--url` in turn, which spares asking them all (repeatable)
+    #[arg(long = "node", value_name = "NAME", requires = "urls")]
+    pub nodes: Vec<String>,
     /// The running server's name, instead of the file's
     #[arg(long, requires = "urls")]
     pub server_name: Option<String>,
@@ -81,6 +84,9 @@ pub struct RunArgs {
     /// The first slice calls the roll at this UDP address, so that the run outlives any other
     #[arg(long, value_name = "HOST:PORT", requires = "slice")]
     pub roll: Option<String>,
+    /// Tell the first slice that this one is lost already (repeatable)
+    #[arg(long, value_name = "I/N", requires_all = ["roll", "world"])]
+    pub without: Vec<Slice>,
     /// Check the workers all the time, as a load balancer does, and cut requests to one that hangs
     #[arg(long, requires = "roll")]
     pub health_checks: bool,
@@ -198,6 +204,8 @@ fn plan(args: &RunArgs) -> Result<Plan> {
             workload.faults.is_empty() || args.slice.is_some(),
             "its `faults` need a server that the simulator starts, so `--url` cannot be used"
         );
+        let is_named = [0, args.urls.len()].contains(&args.nodes.len());
+        ensure!(is_named, "give one `--node` for each `--url`, or none");
         let target = workload.target.get_mut();
         (target.start, target.urls, target.pids) = (None, args.urls.clone(), args.pids.clone());
         if let Some(name) = &args.server_name {

@@ -20,9 +20,10 @@ pub type Micros = u64;
 
 /// Several times what two machines' clocks drift apart by.
 const FOLLOWER_SLOWER_BY_PPM: u64 = 200;
-const READING_INTERVAL: Duration = Duration::from_millis(200);
+const READING_INTERVAL: Duration = Duration::from_secs(1);
+const READING_WAIT: Duration = Duration::from_millis(200);
 /// Enough for one of them to have had the shortest round trip.
-const FIRST_READINGS: usize = 50;
+const FIRST_READINGS: usize = 20;
 const FIRST_READINGS_WAIT: Duration = Duration::from_secs(120);
 
 struct Clock {
@@ -96,7 +97,7 @@ impl Clock {
             ensure!(began.elapsed() < FIRST_READINGS_WAIT, "no answer");
             match self.read(address) {
                 Ok(reading) => readings.push(reading),
-                Err(_) => thread::sleep(READING_INTERVAL),
+                Err(_) => thread::sleep(READING_WAIT),
             }
         }
         let (mut shortest, at_origin) = readings.into_iter().min().expect("there are readings");
@@ -118,7 +119,7 @@ impl Clock {
     fn read(&self, address: &str) -> std::io::Result<(Micros, Micros)> {
         let socket = UdpSocket::bind("0.0.0.0:0")?;
         socket.connect(address)?;
-        socket.set_read_timeout(Some(READING_INTERVAL))?;
+        socket.set_read_timeout(Some(READING_WAIT))?;
         let (asked, mut time) = (self.elapsed(), [0; 8]);
         socket.send(&time)?;
         socket.recv(&mut time)?;

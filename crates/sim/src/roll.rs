@@ -68,7 +68,6 @@ pub struct Roll {
     own: usize,
     peers: Vec<Peer>,
     writes: Mutex<Writes>,
-    is_playing: AtomicBool,
     /// From the first to the last of the latest answers, of which none was overdue.
     punctual: Mutex<Option<Range<Instant>>>,
     /// Only the first slice keeps it.
@@ -78,9 +77,9 @@ pub struct Roll {
 impl Roll {
     pub fn new(slice: Slice) -> Arc<Self> {
         let peers = (0..slice.count).map(|_| Peer::default()).collect();
-        let (writes, is_playing, punctual) = Default::default();
+        let (writes, punctual) = Default::default();
         let register = Mutex::new(Register::new(slice.count));
-        Arc::new(Self { own: slice.index, peers, writes, is_playing, punctual, register })
+        Arc::new(Self { own: slice.index, peers, writes, punctual, register })
     }
 
     /// Takes the first slice's address. It has a thread of its own, which a busy runtime cannot hold up.
@@ -96,8 +95,8 @@ impl Roll {
         Ok(())
     }
 
-    pub fn start_playing(&self) {
-        self.is_playing.store(true, Relaxed);
+    pub fn go_without(&self, slice: Slice) {
+        self.register.lock().go_without(slice.index);
     }
 
     /// Takes this slice's writes in the schedule's order.
@@ -216,9 +215,7 @@ impl Roll {
                 let Some(answer) = self.register.lock().hear(call) else { return };
                 socket.send_to(&serde_json::to_vec(&answer).unwrap_or_default(), caller).ok();
             });
-            if self.is_playing.load(Relaxed) {
-                self.register.lock().sweep();
-            }
+            self.register.lock().sweep();
         }
     }
 }

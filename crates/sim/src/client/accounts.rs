@@ -49,6 +49,10 @@ impl Homeserver {
         Ok(())
     }
 
+    pub(crate) fn admin_listeners(&self) -> Option<&Self> {
+        self.admin.as_ref().map(|admin| &admin.listeners)
+    }
+
     pub(crate) fn imports_rooms(&self) -> bool {
         self.admin.as_ref().is_some_and(|admin| admin.imports_rooms)
     }

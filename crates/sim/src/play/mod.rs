@@ -80,6 +80,8 @@ pub async fn save_world(plan: Plan, args: &RunArgs, file: &Path) -> Result<()> {
     let target = Target::open(plan.workload.target.get_ref(), &side).await?;
     let homeserver = with_admin(&target, args).await?;
     let (meeting, roll) = (format!("{name}-world"), Roll::new(plan.slice));
+    let checked = [Some(&homeserver), homeserver.admin_listeners()].into_iter().flatten();
+    let _checking = JoinSet::from_iter(checked.map(|it| check_health(it.clone(), roll.clone())));
     let barrier = Barrier::new(&homeserver, &meeting, plan.slice, roll).await?;
     say(began, "Making accounts");
     let world = Arc::new(World::register(plan, &name, homeserver).await?);
@@ -132,6 +134,8 @@ pub async fn run(mut plan: Plan, args: &RunArgs) -> Result<Outcome> {
     let roll = Roll::new(slice);
     homeserver.balancer.write().health.is_constant = args.health_checks;
     args.roll.iter().try_for_each(|address| roll.call(address, &homeserver))?;
+    args.without.iter().for_each(|lost| roll.go_without(*lost));
+    let _checking = JoinSet::from_iter([check_health(homeserver.clone(), roll.clone())]);
     let (mut fronted, mut _passing_on) = (homeserver.clone(), None);
     if !args.fronts.is_empty() {
         let (fronts, tasks) =
@@ -154,8 +158,17 @@ pub async fn run(mut plan: Plan, args: &RunArgs) -> Result<Outcome> {
         let barrier = Barrier::new(&homeserver, &name, slice, roll.clone()).await?;
         let (played, target) = (world.clone(), &mut target);
         let bookmarks = bookmarks.unwrap_or_default();
-        let conductor =
-            Conductor { world, forked, bookmarks, barrier, roll, target, side: &side, began };
+        let conductor = Conductor {
+            world,
+            forked,
+            bookmarks,
+            barrier,
+            roll,
+            target,
+            side: &side,
+            nodes: &args.nodes,
+            began,
+        };
         if args.slice.is_none() {
             return conductor.conduct().await;
         }
@@ -209,6 +222,8 @@ struct Conductor<'a> {
     roll: Arc<Roll>,
     target: &'a mut Target,
     side: &'a Side,
+    /// The workers' names, if they were given.
+    nodes: &'a [String],
     began: Micros,
 }
 
@@ -220,8 +235,8 @@ impl Conductor<'_> {
     async fn conduct(mut self) -> Result<Outcome> {
         let world = self.world.clone();
         let mut following = JoinSet::new();
-        following.spawn(check_health(world.homeserver.clone(), self.roll.clone()));
-        if let Some(follower) = MapFollower::start(&world.homeserver, world.plan.slice.index).await
+        if let Some(follower) =
+            MapFollower::start(&world.homeserver, world.plan.slice.index, self.nodes).await
         {
             let world = world.clone();
             // Every slice sees the same moves.
@@ -238,7 +253,6 @@ impl Conductor<'_> {
         let (mut polling, stops) = self.start_devices(&actors).await?;
         sleep(world.plan.workload.settling()).await;
         let start = self.barrier.meet("polling").await?.at;
-        self.roll.start_playing();
         let parked_bytes = server.sample(self.target.processes())?.saturating_sub(idle_bytes);
         let start = start.max(clock::now());
         self.note_incidents();

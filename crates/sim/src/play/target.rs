@@ -3,6 +3,7 @@
 use std::net::SocketAddr;
 
 use anyhow::{Context, Result, ensure};
+use futures::future::select_ok;
 use nix::{
     sys::signal::{Signal, kill},
     unistd::Pid,
@@ -30,6 +31,9 @@ pub fn nth_address(settings: &RemoteSettings, nth: u16) -> Result<SocketAddr> {
     Ok(SocketAddr::new(first.ip(), port))
 }
 
+/// Of a large cluster, the first may have vanished.
+const URLS_TRIED: usize = 3;
+
 pub struct Target {
     pub homeserver: Homeserver,
     launched: Option<Launched>,
@@ -41,8 +45,12 @@ impl Target {
         let remotes = &side.remotes;
         let Some(topology) = settings.topology() else {
             let homeserver = Homeserver::new(&settings.server_name, &settings.urls)?;
-            let versions = homeserver.request(http::Method::GET, "/_matrix/client/versions", None);
-            let reached = versions.await.and_then(crate::Reply::ok);
+            let reach = async |url| {
+                let worker = Homeserver::new(&settings.server_name, &[url])?;
+                worker.request(http::Method::GET, "/_matrix/client/versions", None).await?.ok()
+            };
+            let tried = settings.urls.iter().take(URLS_TRIED);
+            let reached = select_ok(tried.map(|url| Box::pin(reach(url)))).await.map(drop);
             reached.with_context(|| format!("no Matrix server answers at {}", settings.urls[0]))?;
             remotes.connect(&homeserver);
             return Ok(Self { homeserver, launched: None, given_pids: settings.pids.clone() });

@@ -35,6 +35,8 @@ use crate::{
 /// How many set-up requests are under way at once, over all slices and in one.
 const SETUP_CONCURRENCY: usize = 3072;
 const SETUP_CONCURRENCY_PER_SLICE: usize = 128;
+/// Hundreds of slices stand for a large cluster, and the first has all the forked rooms to make.
+const LEAST_PER_SLICE: usize = 24;
 const ACCOUNTS_PER_IMPORT: usize = 500;
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(5);
 
@@ -104,7 +106,7 @@ pub async fn each<T>(
     plan: &Plan,
     jobs: impl IntoIterator<Item = impl Future<Output = Result<T>>>,
 ) -> Result<Vec<T>> {
-    each_within(SETUP_CONCURRENCY, plan, jobs).await
+    each_within(SETUP_CONCURRENCY.max(LEAST_PER_SLICE * plan.slice.count), plan, jobs).await
 }
 
 /// Over all slices. More workers stand for a larger cluster, and keep each import to about a second.

@@ -18,6 +18,7 @@ const LATE_AFTER: Sweeps = 4;
 const PROBATION: Sweeps = 20;
 /// By then the server has dealt with whatever the slice sent last.
 const LOST_AFTER: Sweeps = 80;
+const NEVER_BEGAN_AFTER: Sweeps = 480;
 /// The largest number that an event may hold.
 const FOR_EVER: Micros = (1 << 53) - 1;
 
@@ -44,7 +45,7 @@ pub struct Answer {
 
 #[derive(Default, Clone)]
 struct Entry {
-    heard: Sweeps,
+    heard: Option<Sweeps>,
     confirmed: Sweeps,
     absent_until: Sweeps,
     acked_before: Micros,
@@ -66,7 +67,8 @@ impl Register {
         let (sweep, entry) = (self.sweep, self.entries.get_mut(call.slice)?);
         let is_lost = entry.is_lost;
         if !is_lost {
-            (entry.heard, entry.confirmed) = (sweep, call.sweep.max(entry.confirmed));
+            let confirmed = entry.heard.replace(sweep).map_or(sweep, |_| call.sweep);
+            entry.confirmed = confirmed.max(entry.confirmed);
             entry.acked_before = call.acked_before.max(entry.acked_before);
         }
         if entry.absent_until <= sweep {
@@ -81,29 +83,40 @@ impl Register {
     pub fn sweep(&mut self) {
         self.sweep += 1;
         let (sweep, count) = (self.sweep, self.entries.len());
-        let is_late = |entry: &Entry| entry.confirmed + LATE_AFTER < sweep;
+        let is_late = |entry: &Entry| entry.heard.is_some() && entry.confirmed + LATE_AFTER < sweep;
         let is_own_fault = 2 * self.entries.iter().filter(|it| is_late(it)).count() > count;
         for (slice, entry) in self.entries.iter_mut().enumerate() {
             let is_absent = match is_own_fault {
-                true => slice == 0 || entry.heard + PROBATION < sweep,
+                true => slice == 0 || entry.heard.is_some_and(|at| at + PROBATION < sweep),
                 false => is_late(entry),
             };
-            if is_absent {
+            if is_absent || entry.is_lost {
                 entry.absent_until = sweep + PROBATION;
             }
         }
     }
 
+    pub fn go_without(&mut self, slice: usize) {
+        if self.entries.get_mut(slice).is_some_and(|it| !std::mem::replace(&mut it.is_lost, true)) {
+            eprintln!("Slice {} is lost, and the run goes on without it", slice + 1);
+        }
+    }
+
     pub fn give_up_on_the_silent(&mut self) -> Vec<Shortfall> {
-        let silent = self.entries.iter_mut().enumerate();
-        let silent = silent.filter(|(_, entry)| entry.heard + LOST_AFTER <= self.sweep);
-        let lose = |(slice, entry): (usize, &mut Entry)| {
-            if !std::mem::replace(&mut entry.is_lost, true) {
-                eprintln!("Slice {} is lost, and the run goes on without it", slice + 1);
+        for slice in 0..self.entries.len() {
+            if self.entries[slice].heard.map_or(NEVER_BEGAN_AFTER, |at| at + LOST_AFTER)
+                <= self.sweep
+            {
+                self.go_without(slice);
             }
-            Shortfall { slice, unacked: entry.acked_before..FOR_EVER, forked: Vec::new() }
+        }
+        let lost = self.entries.iter().enumerate().filter(|(_, entry)| entry.is_lost);
+        let shortfall = |(slice, entry): (usize, &Entry)| Shortfall {
+            slice,
+            unacked: entry.acked_before..FOR_EVER,
+            forked: Vec::new(),
         };
-        silent.map(lose).collect()
+        lost.map(shortfall).collect()
     }
 }
 
@@ -145,6 +158,9 @@ mod tests {
     #[test]
     fn a_slice_is_lost_only_if_it_is_silent_when_the_others_wait_for_it() {
         let mut register = Register::new(4);
+        assert!(play(&mut register, LOST_AFTER, [ON_TIME, None, None, None]).is_empty());
+        assert!(register.give_up_on_the_silent().is_empty(), "they may be reading their worlds");
+        play(&mut register, 1, [ON_TIME; 4]);
         assert_eq!(play(&mut register, 5 * LOST_AFTER, [ON_TIME, None, None, ON_TIME]), [1, 2]);
         play(&mut register, 1, [ON_TIME, ON_TIME, None, ON_TIME]);
         let lost = register.give_up_on_the_silent();
