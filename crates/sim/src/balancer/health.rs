@@ -247,6 +247,13 @@ pub async fn check_health(homeserver: Homeserver, roll: Arc<Roll>) {
 }
 
 async fn keep_checking(homeserver: Homeserver, roll: Arc<Roll>) {
+    let first_round = Instant::now();
+    // Some networks take seconds over the first packet to a peer.
+    let is_unmet = |worker: usize| {
+        let workers = &homeserver.balancer.read().health.workers;
+        first_round.elapsed() < PATIENCE
+            && workers.get(worker).is_some_and(|it| it.answered_at.is_none())
+    };
     let check = async |(worker, address)| {
         let (method, path) = (Method::GET, "/health");
         let call = Call { method, path, authorization: None, body: None, route: 0 };
@@ -258,7 +265,9 @@ async fn keep_checking(homeserver: Homeserver, roll: Arc<Roll>) {
         let found = match reply {
             Ok(Ok(reply)) if reply.status == 200 => State::Up,
             Ok(Ok(_)) => State::Answering,
-            Err(_) if is_late => return homeserver.count(Counter::DiscardedChecks),
+            Err(_) if is_late || is_unmet(worker) => {
+                return homeserver.count(Counter::DiscardedChecks);
+            }
             _ => State::Silent,
         };
         if homeserver.balancer.write().health.hear(worker, found) {

@@ -66,7 +66,7 @@ pub enum Counter {
     ShardMoves,
     /// Times that a worker failed two checks in a row.
     MarkDowns,
-    /// Checks that timed out while their slice was late itself.
+    /// Checks that timed out while their slice was late itself, or had only just begun.
     DiscardedChecks,
     /// Requests that were ended because their worker was down, or their front absent.
     CutRequests,
