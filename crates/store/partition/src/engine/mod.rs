@@ -20,6 +20,7 @@ mod machine;
 mod migrating;
 mod outbox;
 mod pipeline;
+mod precedence;
 mod rosters;
 mod serve;
 mod splitting;

@@ -3,9 +3,11 @@
 use std::{num::NonZero, sync::Arc};
 
 use halyard_model::{Error, Result};
-use tokio::{sync::Semaphore, task::JoinError};
+use tokio::{sync::Semaphore, task::JoinError, time::Instant};
 
-use super::{deciding::Deciding, in_place::InPlace, serve::overloaded, waits::Waits};
+use super::{
+    deciding::Deciding, in_place::InPlace, precedence::Precedence, serve::overloaded, waits::Waits,
+};
 
 const READS_WAITING_MAX: usize = 16_384;
 /// Several even on one core, so that a long piece of work does not hold up a short one.
@@ -37,6 +39,9 @@ pub struct Readers {
     in_place: InPlace,
     /// Of the short work that is meant for these threads, wherever it has run.
     pub waits: Arc<Waits>,
+    /// Is told how long this work waits for its turn.
+    goes_first: Option<Arc<Precedence>>,
+    gives_way: Option<Arc<Precedence>>,
 }
 
 impl Default for Threads {
@@ -48,12 +53,16 @@ impl Default for Threads {
             running: Arc::new(Semaphore::new(threads)),
             in_place: InPlace::new(cores, 1.0),
             waits: Arc::default(),
+            goes_first: None,
+            gives_way: None,
         };
+        let precedence = Some(Arc::default());
+        let yielding = |threads| Readers { gives_way: precedence.clone(), ..readers(threads) };
         Self {
-            queries: readers(threads),
-            giving_way: Readers { in_place: InPlace::new(cores, 0.25), ..readers(threads / 2) },
+            queries: Readers { goes_first: precedence.clone(), ..readers(threads) },
+            giving_way: Readers { in_place: InPlace::new(cores, 0.25), ..yielding(threads / 2) },
             long_queries: readers(cores.div_ceil(CORES_PER_LONG_QUERY)),
-            batches: readers(cores.max(BATCH_THREADS_MIN)),
+            batches: yielding(cores.max(BATCH_THREADS_MIN)),
             bodies: readers(threads),
             deciding: Deciding::new(threads),
             quick_commands: readers((cores * WAITING_COMMANDS_PER_CORE).min(WAITING_COMMANDS_MAX)),
@@ -62,13 +71,21 @@ impl Default for Threads {
 }
 
 impl Readers {
+    fn queued<T, F: FnOnce() -> T>(&self, work: F) -> impl FnOnce() -> T + use<T, F> {
+        let queued = self.goes_first.clone().map(|precedence| (precedence, Instant::now()));
+        move || {
+            queued.inspect(|(precedence, at)| precedence.note_turn(*at));
+            work()
+        }
+    }
+
     /// For short work.
     pub async fn run_in_place<T: Send + 'static>(
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T> {
         let _admitted = self.admitted.try_acquire().map_err(|_| overloaded())?;
-        let waits = self.waits.clone();
+        let (waits, work) = (self.waits.clone(), self.queued(work));
         self.in_place.run(move || waits.observe(work)).await
     }
 
@@ -85,8 +102,43 @@ impl Readers {
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T, JoinError> {
+        let work = self.queued(work);
         let running = self.running.clone().acquire_owned().await;
+        if let Some(precedence) = &self.gives_way {
+            precedence.give_way().await;
+        }
         // The thread is taken until the work ends, even if its caller goes away.
         tokio::task::spawn_blocking(move || (work(), drop(running)).0).await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::{pin::pin, time::Duration};
+
+    use futures::poll;
+    use tokio::time::advance;
+
+    use super::*;
+
+    #[tokio::test(start_paused = true)]
+    async fn a_crowds_reads_are_held_only_after_a_query_has_waited() {
+        let threads = Threads::default();
+        let is_held = async |readers: &Readers| {
+            let began = Instant::now();
+            readers.run(|| Ok(())).await.unwrap();
+            !began.elapsed().is_zero()
+        };
+        for (waited_ms, crowds) in
+            [(10, &threads.batches), (300, &threads.batches), (300, &threads.giving_way)]
+        {
+            let mut query = pin!(threads.queries.run_in_place(|| ()));
+            assert!(poll!(&mut query).is_pending());
+            advance(Duration::from_millis(waited_ms)).await;
+            query.await.unwrap();
+            assert!(!is_held(&threads.queries).await && !is_held(&threads.bodies).await);
+            assert_eq!(is_held(crowds).await, waited_ms > 10);
+            assert!(!is_held(crowds).await);
+        }
     }
 }
