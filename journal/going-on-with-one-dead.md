@@ -49,7 +49,7 @@ restarts needs the keeper anyway. A shorter silence would cover more crashes, an
 
 | Option | Outcome |
 |---|---|
-| The log keeps every roster | Not built. It alone would survive the loss of all copies, but gives the log a row for each user and partition, to be seeded after each upgrade and restore |
+| The log keeps every roster | [Built later](rosters-in-the-log.md). It alone would survive the loss of all copies, but gives the log a row for each user and partition, to be seeded after each upgrade and restore |
 | Workers save theirs | Rejected. A power cut loses the newest members |
 | **Any one copy that holds the log's last commit** | Chosen. It adds the users whom its unapplied entries name |
 
