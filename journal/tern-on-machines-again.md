@@ -88,3 +88,7 @@ This is from the run's files and from reading the code. It recorded neither open
 
 Writes of 5 s at the calm peak were one slow store's. It refused some 500 commands twice, kept the lead for 70 s, and got it back 10 s after handing over,
 since a leader is not judged by its commands' queue.
+
+## On 120 again
+
+**The question** is whether those fixes end the collapse, over ten minutes of the peak and all the trials. A quarter did not collapse before them, so only 120 can say.
