@@ -59,8 +59,8 @@ impl Access {
 }
 
 /// Counts a device that has come with an old token, until the result is dropped.
-pub fn device_returns() -> impl Drop {
-    RETURNING.add(&WRITES)
+pub fn device_returns(is_handover: bool) -> impl Drop {
+    RETURNING.add(&WRITES, is_handover)
 }
 
 /// Whether a crowd of [devices is returning](device_returns), or may have left a backlog of writes.

@@ -10,8 +10,10 @@ use tokio::time::Instant;
 
 use crate::Gate;
 
-/// So many at once are no usual comings and goings.
-const CROWD: usize = 32;
+/// So many at once are no usual comings and goings, and more than the move of a shard brings.
+const CROWD: usize = 256;
+/// What a device counts for unless another worker has just answered it.
+const BEEN_AWAY: isize = 8;
 /// Clients and proxies give a request at least half a minute.
 const LONGEST_WAIT: Duration = Duration::from_secs(20);
 /// A crowd that forms sooner after the last one is the same crowd.
@@ -28,16 +30,17 @@ struct Devices {
 }
 
 /// The device is back when this is dropped.
-pub struct OnItsWay<'a>(&'a Returning, &'a Gate);
+pub struct OnItsWay<'a>(&'a Returning, &'a Gate, isize);
 
 impl Returning {
     pub const fn new() -> Self {
         Self(Mutex::new(Devices { count: 0, crowd: None }))
     }
 
-    pub fn add<'a>(&'a self, writes: &'a Gate) -> OnItsWay<'a> {
-        self.count(1, writes);
-        OnItsWay(self, writes)
+    pub fn add<'a>(&'a self, writes: &'a Gate, is_handover: bool) -> OnItsWay<'a> {
+        let weight = if is_handover { 1 } else { BEEN_AWAY };
+        self.count(weight, writes);
+        OnItsWay(self, writes, weight)
     }
 
     fn count(&self, change: isize, writes: &Gate) {
@@ -56,6 +59,6 @@ impl Returning {
 
 impl Drop for OnItsWay<'_> {
     fn drop(&mut self) {
-        self.0.count(-1, self.1);
+        self.0.count(-self.2, self.1);
     }
 }

@@ -213,7 +213,7 @@ async fn writes_wait_out_a_returning_crowd_and_then_take_all_the_nodes_time() {
         // Catch-ups pass no gate, and take most of the node.
         let device = async |_| {
             sleep(before).await;
-            let _on_its_way = node.returning.add(&node.gate);
+            let _on_its_way = node.returning.add(&node.gate, false);
             let _place = places.acquire().await;
             sleep_until(node.spend(20 * MS)).await;
             back_at.set(node.began.elapsed());
@@ -236,7 +236,7 @@ async fn writes_wait_out_a_returning_crowd_and_then_take_all_the_nodes_time() {
 #[tokio::test(start_paused = true)]
 async fn beside_a_crowd_signals_and_a_flooder_get_short_delays_and_a_lasting_overload_long_ones() {
     let node = Node::behind(10 * MS);
-    let _crowd: Vec<_> = (0..100).map(|_| node.returning.add(&node.gate)).collect();
+    let _crowd: Vec<_> = (0..100).map(|_| node.returning.add(&node.gate, false)).collect();
     let longest_delay = async |seconds, per_s, claim: fn(u32) -> Claim| {
         let told = async |nth| match node.call(claim(nth)).await {
             Err(Error::Overloaded { retry_after_ms }) => retry_after_ms,
@@ -249,7 +249,7 @@ async fn beside_a_crowd_signals_and_a_flooder_get_short_delays_and_a_lasting_ove
         longest_delay(0..20, 300, |nth| Claim { gives_way: true, ..user(nth) }),
         longest_delay(0..20, 10, |_| Claim { work: 100, ..user(0) }),
         longest_delay(90..110, 2000, user),
-        node.each(0..110, 1, async |_| drop(node.returning.add(&node.gate))),
+        node.each(0..110, 1, async |_| drop(node.returning.add(&node.gate, false))),
     );
     assert!(matches!(delays, (..=4000, 1..=4000, 1..=4000, 25_000.., _)), "{delays:?}");
 }
@@ -258,8 +258,10 @@ async fn beside_a_crowd_signals_and_a_flooder_get_short_delays_and_a_lasting_ove
 async fn only_a_crowd_makes_a_gate_patient_and_that_ends_half_a_minute_after_it() {
     let node = Node::behind(MS);
     let come_back =
-        |count| drop(Vec::from_iter((0..count).map(|_| node.returning.add(&node.gate))));
+        |count| drop(Vec::from_iter((0..count).map(|_| node.returning.add(&node.gate, false))));
     come_back(10);
+    // A shard of Tern moves.
+    drop(Vec::from_iter((0..150).map(|_| node.returning.add(&node.gate, true))));
     assert_eq!(node.gate.patience(), None);
     come_back(100);
     assert!(node.gate.patience().is_some());

@@ -39,7 +39,8 @@ impl<B: Backend> Poll<'_, B> {
 
     pub async fn catch_up(&self, user: &Arc<User>, quiet_upto: Position) -> Result<Outcome, Halt> {
         let (shared, fenced) = (self.shared, self.shared.published.now().clone());
-        let _on_its_way = matches!(self.token, Ok(Some(_))).then(budget::device_returns);
+        let _on_its_way =
+            matches!(self.token, Ok(Some(_))).then(|| budget::device_returns(self.is_handover()));
         let upto = fenced.position;
         let own = user.with_account(upto, |account| self.check_in(account, &fenced, quiet_upto));
         shared.follow_rooms(user, own.await??.since.position().unwrap_or_default());
@@ -60,13 +61,17 @@ impl<B: Backend> Poll<'_, B> {
         }
     }
 
+    fn is_handover(&self) -> bool {
+        let lately = Position(self.shared.lately.load(Relaxed));
+        matches!(&self.token, Ok(Some(token)) if token.position > lately)
+    }
+
     async fn work_out_with_permit(
         &self,
         user: &User,
         quiet_upto: Position,
     ) -> Result<Outcome, Halt> {
-        let lately = Position(self.shared.lately.load(Relaxed));
-        let is_handover = matches!(&self.token, Ok(Some(token)) if token.position > lately);
+        let is_handover = self.is_handover();
         let permit = if is_handover {
             self.shared.handovers.acquire().await
         } else {
