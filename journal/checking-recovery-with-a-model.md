@@ -67,4 +67,27 @@ With any one of 14 safeguards left out, it finds a lost commit or two leaders.
 One of the larger searches found a real fault, which an argument on paper had missed. A leader commits a joint membership without C, pledges to C, and then makes a quorum with
 the new member. On an old disk it hears only C, who knows of no change. A pledge now names its giver's membership, and counts only once the keeper has that.
 
-Rivals, founding, the log's doubts and the audit are still outside the model.
+## A log that forgets, founding and rivals
+
+A replica that is [ahead of the log](bugs/recovery/a-child-without-its-parents-grant.md) asks for the generation after its own. That rule came after the model, whose log
+never went back. Founding and rivals were outside it too. Each of those two got a small model of its own, on the same state machine, since they need
+what the first leaves out: empty disks and rounds in several steps, or applied entries and their bytes.
+
+| Has | States in CI | Largest search |
+|---|---|---|
+| A log that forgets its grants | 235,625 | |
+| Founding | 145,962 | |
+| Rivals | 210,227 | 1,706,055 |
+
+Seven more safeguards each yield a fault when left out. No code changed, but the first searches failed in four ways.
+
+| Counterexample | Verdict |
+|---|---|
+| The log forgets a grant. It then orders the commit of a leader that the grant had fenced off, or grants the same generation to an older disk | Real. Each takes all the log's disks going back, a store's too, and a leader that outlives both. By reading, the others' next audit reports the loss. It is a [listed limit](../docs/inherent-limits.md#snapshots), and the search is safe without those two cases |
+| A founder hears B, then A founds, copies its entry to B, and is wiped and restarted, and then the founder hears A | It takes a wipe and a start between two calls that leave together. The model now assumes that away |
+| Two old disks elect a leader in a term that a newer disk has used, and that one follows | The model's own fault. We had guessed that doubt only makes replicas wait, and left it out. It is what keeps the newer disk out |
+| On old disks a leader writes its opening and crashes. A newer disk returns with another opening of that term and index. The first has not applied its own, so it leaves that to Raft, which sees no difference | Real by the code, and [open](../docs/known-issues.md). It takes two restarts after the rollback. In the model only openings differ, since its disks forget no applied entry. A fingerprint that named its term would tell |
+
+The log could learn a forgotten generation from the partition's leader. That was not built: a replica would take such a grant for a fresh one, and the old leader can speak first.
+
+The log's own doubts, the audit, epochs and splits are still outside the models.

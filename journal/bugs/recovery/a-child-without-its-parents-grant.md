@@ -13,4 +13,4 @@ and enters a new generation as any replica would. The rule for anything else tha
 
 The first fault had a second way in: a log that returns to its disks from before a grant, with no commit since, notices no loss and lacks that generation too.
 So may the log of a cluster that an earlier release restored, since its stores chose their generations by their own clocks. A replica that is ahead of the log
-now asks for the generation after its own. The model has no such log, so only a test on real processes covers this.
+now asks for the generation after its own. The model [gained such a log later](../../checking-recovery-with-a-model.md#a-log-that-forgets-founding-and-rivals).

@@ -37,7 +37,8 @@
 //!    its commits that the log ordered.** Its rows are kept for the operator either way.
 //!
 //! `model.rs` checks that 1 to 4 keep Raft safe, in every order of events in a small group. It has
-//! forcing, grants, pledges and a change of members, and no rivals.
+//! forcing, grants, pledges and a change of members. Smaller models check the founding, and 5 and 6
+//! for rivals of one generation.
 
 mod founding;
 pub mod grants;

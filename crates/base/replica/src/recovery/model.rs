@@ -4,16 +4,19 @@
 //! |---|---|
 //! | Recovery, forcing, grants and pledges | The real [`State::next`], [`Bond::next`], `Custody` and `Allegiance` |
 //! | Raft | A [sketch](raft), in which each leader appends one entry, and then changes the members |
-//! | The log | The entries that it has ordered, and its last grant |
+//! | The log | The entries that it has ordered, and its last grant, which it may forget |
 //! | The network | Any call may be lost. A few in each run are held back, and arrive at any later time |
 //!
-//! A round of pre-votes is one step. Only one disk at a time is old, and no replica is a rival.
+//! A round of pre-votes is one step. Only one disk at a time is old. [`founding`] and [`rivals`] have
+//! smaller models of their own.
 //!
 //! [`State::next`]: super::State::next
 //! [`Bond::next`]: super::pledges::Bond::next
 
+mod founding;
 mod hearing;
 mod raft;
+mod rivals;
 mod world;
 
 use stateright::{Checker, Model, Property};
@@ -46,6 +49,11 @@ enum Safeguard {
     FreshGrant,
     /// Only the base begins a generation.
     Base,
+    /// These two are assumed, and nothing enforces them. When the log forgets a grant, no replica
+    /// still leads or campaigns in an earlier generation.
+    NoOldLeader,
+    /// Nor is any disk from before that grant in use, or put back later, after its replica entered it.
+    NoOlderDisk,
 }
 
 /// What may happen. Sets have one replica to a bit.
@@ -66,6 +74,9 @@ struct Group {
     /// With any, the group is a partition, and only what the log has ordered is acknowledged.
     grants: u8,
     may_log_be_silent: bool,
+    /// Once, by returning to its disks from before them. It has ordered nothing since, or that would
+    /// be noticed as lost history.
+    may_log_forget_grants: bool,
     may_be_forced: bool,
     /// With the fault that is then looked for.
     without: Option<(Safeguard, Fault)>,
@@ -104,6 +115,7 @@ impl Model for Group {
         let goes_on = Property::<Self>::sometimes(GOES_ON, |group, world| {
             (world.has_gone_on_short || (group.pledging == 0 && group.grants == 0))
                 && (world.has_new_members() || group.voters.1.is_none())
+                && (world.has_outgrown_a_forgotten_grant() || !group.may_log_forget_grants)
         });
         // The search ends once it has found something for each property.
         if self.without.is_some() { vec![safe] } else { vec![safe, goes_on] }
@@ -125,6 +137,7 @@ const THREE: Group = Group {
     pledging: 0,
     grants: 0,
     may_log_be_silent: true,
+    may_log_forget_grants: false,
     may_be_forced: false,
     without: None,
 };
@@ -153,6 +166,14 @@ const WITNESSED_TWICE: Group =
     Group { grants: 2, restarts: 2, restarting: 0b011, candidates: 0b101, delays: 0, ..WITNESSED };
 const MOVING_AND_WITNESSED: Group =
     Group { grants: 1, last_term: 1, candidates: 0b0001, may_log_be_silent: false, ..MOVING };
+const FORGETTING: Group = Group {
+    may_log_forget_grants: true,
+    may_log_be_silent: false,
+    disks: Disks::FromAnyMoment,
+    restarting: 0b001,
+    candidates: 0b110,
+    ..WITNESSED_TWICE
+};
 const FORCED: Group =
     Group { may_be_forced: true, disks: Disks::Own, last_term: 1, restarts: 2, ..THREE };
 
@@ -190,6 +211,7 @@ safe! {
     a_grant_is_safe_with_a_late_message: WITNESSED;
     two_grants_are_safe: WITNESSED_TWICE;
     a_grant_is_safe_while_the_members_change: MOVING_AND_WITNESSED;
+    a_replica_that_is_ahead_of_a_log_which_forgot_its_grant_is_safe: FORGETTING;
 }
 
 /// Millions of states each: `cargo test --release -p halyard-replica --lib larger -- --ignored`.
@@ -234,4 +256,6 @@ breaks! {
     without_the_fence_the_log_orders_what_the_group_has_given_up: Group { delays: 0, ..WITNESSED }, LogFence => Loss;
     without_a_fresh_grant_a_replica_forgets_part_of_its_generation: Group { restarts: 2, delays: 0, ..WITNESSED }, FreshGrant => TwoLeaders;
     without_the_base_a_generation_begins_without_a_commit: Group { restarting: 0b011, restarts: 2, delays: 0, ..WITNESSED }, Base => Loss;
+    a_log_that_forgot_a_grant_orders_what_an_old_leader_sends: Group { grants: 1, restarts: 1, ..FORGETTING }, NoOldLeader => Loss;
+    a_log_that_forgot_a_grant_repeats_it_for_an_older_disk: Group { grants: 1, disks: Disks::FromTheFounding, ..FORGETTING }, NoOlderDisk => TwoLeaders;
 }

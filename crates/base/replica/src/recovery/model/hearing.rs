@@ -34,7 +34,8 @@ impl Hash for State {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
         discriminant(self).hash(hasher);
         match *self {
-            Self::CatchingUp { floor } => key(floor).hash(hasher),
+            Self::CatchingUp { floor } | Self::Applying { floor } => key(floor).hash(hasher),
+            Self::Dismissed { by } => by.hash(hasher),
             Self::Petitioning { since } => since.hash(hasher),
             Self::Levelling { term } | Self::Fencing { term } => term.hash(hasher),
             _ => {}

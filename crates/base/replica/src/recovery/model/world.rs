@@ -159,6 +159,8 @@ pub struct World {
     restarts: u8,
     delays: u8,
     was_forced: bool,
+    /// The last generation that the log had granted when it went back.
+    forgotten: Generation,
 
     /// The terms that have had a leader, one to a bit.
     led: u64,
@@ -206,6 +208,7 @@ pub enum Event {
         holds_deposit: bool,
     },
     Force(Set),
+    ForgetGrants,
 }
 
 impl Replica {
@@ -244,6 +247,11 @@ impl World {
         Some(())
     }
 
+    fn old_disk(&self, replica: usize) -> (Term, Log) {
+        let copy = self.copy.filter(|copy| copy.0 == replica);
+        copy.map_or(Default::default(), |(_, term, log)| (term, log))
+    }
+
     fn acknowledge(&mut self, log: Log) {
         if log.holds(self.acknowledged) {
             self.acknowledged = log;
@@ -254,6 +262,10 @@ impl World {
 
     pub fn has_new_members(&self) -> bool {
         self.acknowledged.stage() == Stage::New
+    }
+
+    pub fn has_outgrown_a_forgotten_grant(&self) -> bool {
+        self.forgotten > Generation(0) && self.acknowledged.term().generation() > self.forgotten
     }
 
     fn judge(&mut self) {
@@ -371,7 +383,7 @@ impl Group {
             }
             if self.restarting & bit != 0 && world.restarts < self.restarts {
                 events.push(Event::Restart { replica: me, is_disk_old: false });
-                if self.disks != Disks::Own && world.forgetful.is_none_or(|it| it == me) {
+                if self.may_go_back(world, me) {
                     events.push(Event::Restart { replica: me, is_disk_old: true });
                 }
                 if self.disks == Disks::FromAnyMoment && world.copy.is_none() && term > Term(0) {
@@ -384,6 +396,29 @@ impl Group {
             let majorities = subsets(all).filter(|set| self.is_quorum(Log::default(), *set));
             events.extend(majorities.map(Event::Force));
         }
+        events.extend(self.may_forget(world).then_some(Event::ForgetGrants));
+    }
+
+    fn may_go_back(&self, world: &World, replica: usize) -> bool {
+        let is_older = world.old_disk(replica).0.generation() < world.forgotten;
+        self.disks != Disks::Own
+            && world.forgetful.is_none_or(|it| it == replica)
+            && (!is_older || self.lacks(Safeguard::NoOlderDisk))
+    }
+
+    fn may_forget(&self, world: &World) -> bool {
+        let (first, granted) = (Generation(0), world.ledger.generation());
+        let is_old = |it: &Replica| it.role != Role::Follower && it.term.generation() < granted;
+        let is_late = |it: &Message| matches!(it, Message::Commit { .. });
+        let has_old_leader =
+            world.replicas.iter().any(is_old) || world.held.iter().flatten().any(is_late);
+        let has_older_disk =
+            each(self.restarting).any(|it| world.replicas[it].term.generation() < granted);
+        self.may_log_forget_grants
+            && (world.forgotten, world.ledger.ordered.term().generation()) == (first, first)
+            && granted > first
+            && (!has_old_leader || self.lacks(Safeguard::NoOldLeader))
+            && (!has_older_disk || self.lacks(Safeguard::NoOlderDisk))
     }
 
     /// `None` if the event does nothing after all.
@@ -458,6 +493,7 @@ impl Group {
                 each(majority).for_each(|it| replicas[it].is_forced = true);
                 world.was_forced = true;
             }
+            Event::ForgetGrants => world.forgotten = world.ledger.grant.take()?.generation,
         }
         world.forgetful.take_if(|it| world.replicas[*it].state == State::Ready);
         world.judge();
@@ -541,8 +577,7 @@ impl Group {
     fn restart(&self, world: &mut World, replica: usize, is_disk_old: bool) {
         let Replica { mut term, mut log, .. } = world.replicas[replica];
         if is_disk_old {
-            let copy = world.copy.filter(|copy| copy.0 == replica);
-            (term, log) = copy.map_or(Default::default(), |(_, term, log)| (term, log));
+            (term, log) = world.old_disk(replica);
             world.forgetful = Some(replica);
         }
         let state = match self.lacks(Safeguard::FreshGrant) {
