@@ -40,3 +40,16 @@ Three log nodes, three stores and three workers under load, as a debug build on 
 From 150 ms a round trip now counts after three ticks and not five, and the leader does not wait for its proposals in flight. These runs do not show that this
 gains anything. The run of 3.9 s kept no logs. Our guess is that the starved followers limped by over a quarter as much as the leader. Two calls over the slow
 link still come before the handover, and could be one.
+
+## Why round trips of 138 ms still miss 2 s
+
+The fault check's `sick-leaders` seed 3 failed now and then. In three release runs at load averages of 95 to 130, the slowest write took 1,836, 2,051 and 1,888 ms.
+We had suspected the shared disk, but a probe's syncs took at most 27 ms at those moments.
+
+| After the links slow down | |
+|---|---|
+| 1.1 to 1.2 s | The leader decides to go. Below 150 ms that takes five ticks, and then come the two calls |
+| 1.3 to 1.5 s | Its successor leads, after a wait for the proposals in flight |
+| Until then | A message takes 0.5 to 1.4 s. A transaction that fetches parents gets through only a few of its dozen calls, and needs up to 0.6 s for the rest on the busy machine |
+
+Counting 100 ms as crippling would save some 0.4 s. It was not done: [small machines at their peak](leaders-whose-commands-queue.md) limp by 50 to 90 ms, and each handover costs them a backlog.

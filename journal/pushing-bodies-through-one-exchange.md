@@ -81,3 +81,10 @@ leaves such rooms, which has not run at this size.
 | Commands and small reads ride the exchange: up with a worker's ask, back along the parcels' links, and down to the store | About 2,000 packets a second at each store, for some 10 ms more |
 | Keep a writer's membership and a room's servers though nobody syncs | The reads before writes |
 | Fat LTO | 15% of a commit's CPU |
+
+## Records that overtake their parcels
+
+[On 120 machines](tern-on-machines-again.md) a relay's workers fetched 130 bodies a second each, instead of 10, while its host stole 40% of its time. We infer that it woke
+and read the feed before the parcels that had come first. A relay now holds its feed until the wanted parcels are in, for 2 ms at most.
+In the simulation, with such stalls and the worst order of reading, 25% of bodies were fetched before and none is now. A parcel that never comes costs its packet those 2 ms.
+Sending a late parcel afterwards would not help, since its workers have begun to fetch it.
