@@ -31,6 +31,7 @@
 | [A user's own state event left their unread count](an-own-state-event-left-the-count.md) | Model-run test of accounts | Fixed |
 | [A device that was added while its user's invite seemed withdrawn was never announced](an-undone-withdrawal-hid-a-new-device.md) | Model-run test of clients | Fixed |
 | [After a merge deleted `m.room.encryption`, clients heard of no new device](deleted-encryption-hid-new-devices.md) | Model-run test of clients | Fixed |
+| [After a purge, a room came into a sliding range without its state](a-purged-room-came-without-its-state.md) | The independent check | Fixed |
 | [A ban of what is no user id stopped another member's client from syncing](hero-is-no-user.md) | Model-run test of clients | Fixed |
 | [Hidden events cut a timeline short, by how much depending on the worker](hidden-events-cut-a-timeline-short.md) | Property test of sliding sync | Fixed |
 | [Hidden replies took a thread and an edit away, and were counted](hidden-replies-took-a-thread-away.md) | Model-run test of accounts | Fixed |

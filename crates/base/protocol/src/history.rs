@@ -227,7 +227,8 @@ pub struct Changes {
     pub totals: RoomTotals,
 }
 
-/// The last position up to `at` at which the room's timeline or state changed.
+/// The last position up to `at` at which the room's timeline or state changed. Below the room's
+/// floor only state counts: too early a position has a room sent again, and too late a one withholds it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadActivity {
     pub room: OwnedRoomId,

@@ -96,6 +96,53 @@ async fn a_token_from_before_a_purge_gets_exact_state_and_a_limited_timeline() -
     site.admin(&format!("rooms unblock {room}")).await.map(drop)
 }
 
+/// Asks for the topics of the rooms up to place `last`, and for no state of the room `subscribed`.
+async fn slide(device: &Device, pos: &Value, last: u32, subscribed: Option<&str>) -> Result<Value> {
+    let wants = |state| json!({"timeline_limit": 1, "required_state": {"include": state}});
+    let mut body = json!({"pos": pos, "lists": {"all": wants(json!([{"type": "m.room.topic"}]))}});
+    body["lists"]["all"]["range"] = json!([0, last]);
+    if let Some(room) = subscribed {
+        body["room_subscriptions"][room] = wants(json!([]));
+    }
+    device.post("/_matrix/client/v4/sync", body).await
+}
+
+#[tokio::test]
+async fn a_room_that_was_out_of_range_before_a_purge_comes_with_its_state() -> Result<()> {
+    let site = Site::of(&NODE).await?;
+    let ann = site.homeserver.register("ann").await?;
+    let quiet = ann.create_room(json!({"topic": "never sent"})).await?;
+    ann.create_room(json!({})).await?;
+    let first = slide(&ann, &Value::Null, 0, None).await?;
+    assert!(first["rooms"][&quiet].is_null(), "{first}");
+
+    ann.say(&quiet, "goes").await?;
+    site.admin(&format!("rooms purge-history {quiet} --keep-days 0 --for-good")).await?;
+    let entry = &slide(&ann, &first["pos"], 0, None).await?["rooms"][&quiet];
+    assert_eq!(entry["initial"], true, "{entry}");
+    assert_eq!(entry["required_state"][0]["content"]["topic"], "never sent");
+    Ok(())
+}
+
+#[tokio::test]
+async fn workers_agree_on_what_a_list_held_before_a_purge() -> Result<()> {
+    let site = Site::of(&[&LOGS[..1], &STORES[..1], &SYNCS].concat()).await?;
+    let ann = site.homeserver.register("ann").await?;
+    let other = ann.create_room(json!({})).await?;
+    let room = ann.create_room(json!({"topic": "wanted"})).await?;
+    ann.say(&room, "on top").await?;
+    let first = slide(&ann.via(0), &Value::Null, 0, None).await?;
+
+    ann.say(&room, "goes").await?;
+    site.admin(&format!("rooms purge-history {room} --keep-days 0 --for-good")).await?;
+    ann.say(&other, "on top").await?;
+    let second = slide(&ann.via(1), &first["pos"], 0, Some(&room)).await?;
+    assert_eq!(second["rooms"][&room]["initial"], true, "the client drops the topic");
+    let third = slide(&ann.via(0), &second["pos"], 1, Some(&room)).await?;
+    assert_eq!(third["rooms"][&room]["required_state"][0]["content"]["topic"], "wanted", "{third}");
+    Ok(())
+}
+
 #[tokio::test]
 async fn only_a_policy_lets_a_room_have_its_messages_expire() -> Result<()> {
     let mut site = Site::of(&NODE).await?;

@@ -174,6 +174,7 @@ pub fn read_activity(view: &View, ReadActivity { room, at }: ReadActivity) -> Re
     let (room, at) = (&*room, view.commit_at(at));
     let last = last_upto(view, room, at)
         .map(|(commit, _)| commit)
+        .filter(|_| purged_upto(view, room) <= at)
         .max(crate::state::last_changed(view, room, at));
     Ok(last.and_then(|commit| view.position_of(commit)).unwrap_or_default())
 }

@@ -99,7 +99,8 @@ impl<'a, B: Backend> Ranking<'a, B> {
             Some(own) if own.value != Some(Membership::Join) || own.position == bound => {
                 Ok(own.position)
             }
-            _ if last <= at && bound <= as_of => Ok(last),
+            // A later purge changes the store's answer, and all workers must give the same.
+            _ if last <= at && room.changed.min(self.survey.frontier.position) <= as_of => Ok(last),
             _ => Err(bound),
         }
     }
