@@ -6,7 +6,7 @@
 //! those, and the next slice checks its wards.
 //!
 //! A slice that stays silent while the others wait for it is *lost*: its later messages are owed to
-//! nobody. If it comes back, it is told so and ends.
+//! nobody. If it comes back, it is told so and ends. If it had said that it has failed, the run still fails.
 
 mod register;
 
@@ -15,7 +15,7 @@ use std::{
     net::UdpSocket,
     ops::Range,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     thread,
@@ -72,14 +72,15 @@ pub struct Roll {
     punctual: Mutex<Option<Range<Instant>>>,
     /// Only the first slice keeps it.
     register: Mutex<Register>,
+    has_failed: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
 }
 
 impl Roll {
     pub fn new(slice: Slice) -> Arc<Self> {
         let peers = (0..slice.count).map(|_| Peer::default()).collect();
-        let (writes, punctual) = Default::default();
+        let (writes, punctual, has_failed) = Default::default();
         let register = Mutex::new(Register::new(slice.count));
-        Arc::new(Self { own: slice.index, peers, writes, punctual, register })
+        Arc::new(Self { own: slice.index, peers, writes, punctual, register, has_failed })
     }
 
     /// Takes the first slice's address. It has a thread of its own, which a busy runtime cannot hold up.
@@ -93,6 +94,16 @@ impl Roll {
         let take_part = if is_first { Self::lead } else { Self::follow };
         thread::spawn(move || take_part(&roll, &socket, &homeserver));
         Ok(())
+    }
+
+    /// Takes a way to tell whether this slice has seen a promise broken, or has given up on a request.
+    pub fn watch(&self, has_failed: impl Fn() -> bool + Send + Sync + 'static) {
+        self.has_failed.get_or_init(|| Box::new(has_failed));
+    }
+
+    /// The slices that have said so to this one, which must be the first.
+    pub fn failed(&self) -> Vec<usize> {
+        self.register.lock().failed()
     }
 
     pub fn go_without(&self, slice: Slice) {
@@ -149,9 +160,10 @@ impl Roll {
 
     fn next_call(&self, nth: u64, last: &Answer, homeserver: &Homeserver) -> Call {
         let wards = homeserver.balancer.read().health.of_wards();
+        let has_failed = self.has_failed.get().is_some_and(|ask| ask());
         let writes = self.writes.lock();
         let acked_before = writes.unacked.first().map_or(writes.latest, |write| write.0);
-        Call { slice: self.own, nth, sweep: last.sweep, acked_before, wards }
+        Call { slice: self.own, nth, sweep: last.sweep, acked_before, wards, has_failed }
     }
 
     fn adopt(&self, answer: &Answer, homeserver: &Homeserver) {

@@ -155,6 +155,8 @@ pub async fn run(mut plan: Plan, args: &RunArgs) -> Result<Outcome> {
             }
         });
         world.stats.goes_on.store(args.roll.is_some(), Relaxed);
+        let watched = Arc::downgrade(&world);
+        roll.watch(move || watched.upgrade().is_some_and(|world| world.stats.has_failed()));
         let barrier = Barrier::new(&homeserver, &name, slice, roll.clone()).await?;
         let (played, target) = (world.clone(), &mut target);
         let bookmarks = bookmarks.unwrap_or_default();
@@ -305,6 +307,7 @@ impl Conductor<'_> {
             simulator_cpu_s,
             simulator_load: simulator_cpu_s / elapsed / cores,
             digests: digests.filter_map(|(room, digest)| Some((room, digest?))).collect(),
+            failed_slices: self.roll.failed(),
             ..world.outcome()
         })
     }

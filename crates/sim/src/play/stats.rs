@@ -152,6 +152,10 @@ impl Stats {
         Ok(())
     }
 
+    pub fn has_failed(&self) -> bool {
+        !self.outcome.lock().has_passed()
+    }
+
     pub fn violation_count(&self) -> u64 {
         self.outcome.lock().violation_count()
     }

@@ -185,6 +185,8 @@ pub struct Outcome {
     pub unfinished: Breaches,
     /// Writes, devices and forked rooms that failed for good, while their slices went on.
     pub given_up: Breaches,
+    /// Those that told the roll call of a failure, which counts even if their results are lost.
+    pub failed_slices: Vec<usize>,
     pub latencies: Vec<Latencies>,
     /// By the name of the bulk change.
     pub transfers: BTreeMap<String, Transfer>,
@@ -250,6 +252,10 @@ impl Outcome {
         let distinct: BTreeSet<_> = total.slices.iter().map(|slice| slice.index).collect();
         ensure!(distinct.len() == total.slices.len(), "a slice is given twice");
         ensure!(distinct.contains(&0), "the first slice is missing");
+        for lost in total.failed_slices.iter().filter(|slice| !distinct.contains(slice)) {
+            let cause = format!("slice {} had failed before it was lost; see its log", lost + 1);
+            total.unfinished.add(Breaches::one(cause));
+        }
         Ok(total)
     }
 
@@ -275,6 +281,7 @@ impl Outcome {
         }
         self.unfinished.add(other.unfinished);
         self.given_up.add(other.given_up);
+        self.failed_slices.extend(other.failed_slices);
         for (room, digest) in other.digests {
             if *self.digests.entry(room).or_insert(digest) != digest {
                 let detail =
@@ -301,6 +308,14 @@ mod tests {
             counters: [(Counter::Deliveries, 10)].into(),
             digests: [(7, digest)].into(),
             ..Outcome::default()
+        }
+    }
+
+    #[test]
+    fn a_failure_is_not_lost_with_its_slice() {
+        for (failed_slices, passes) in [(vec![], true), (vec![1], false)] {
+            let first = Outcome { failed_slices, ..slice(0, 1) };
+            assert_eq!(Outcome::merge_survivors(vec![first]).unwrap().has_passed(), passes);
         }
     }
 

@@ -31,6 +31,7 @@ pub struct Call {
     /// Since the start of the run.
     pub acked_before: Micros,
     pub wards: States,
+    pub has_failed: bool,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -49,6 +50,7 @@ struct Entry {
     confirmed: Sweeps,
     absent_until: Sweeps,
     acked_before: Micros,
+    has_failed: bool,
     is_lost: bool,
 }
 
@@ -66,6 +68,7 @@ impl Register {
     pub fn hear(&mut self, call: Call) -> Option<Answer> {
         let (sweep, entry) = (self.sweep, self.entries.get_mut(call.slice)?);
         let is_lost = entry.is_lost;
+        entry.has_failed |= call.has_failed;
         if !is_lost {
             let confirmed = entry.heard.replace(sweep).map_or(sweep, |_| call.sweep);
             entry.confirmed = confirmed.max(entry.confirmed);
@@ -94,6 +97,10 @@ impl Register {
                 entry.absent_until = sweep + PROBATION;
             }
         }
+    }
+
+    pub fn failed(&self) -> Vec<usize> {
+        (0..self.entries.len()).filter(|&it| self.entries[it].has_failed).collect()
     }
 
     pub fn go_without(&mut self, slice: usize) {
@@ -148,6 +155,15 @@ mod tests {
         }
         assert_eq!(play(&mut register, PROBATION - 1, [ON_TIME; 4]), [2]);
         assert!(play(&mut register, 1, [ON_TIME; 4]).is_empty());
+    }
+
+    #[test]
+    fn a_call_that_was_overtaken_takes_back_no_failure() {
+        let mut register = Register::new(4);
+        for has_failed in [true, false] {
+            register.hear(Call { slice: 2, has_failed, ..Call::default() });
+        }
+        assert_eq!(register.failed(), [2]);
     }
 
     #[test]
