@@ -37,6 +37,6 @@ admin who asks sends them, or they are listed as failures.
 ## Smaller choices
 
 - A block used to mean "evict at the next step of any purge". With blocks that leave members in, retention would have emptied such rooms, so eviction is now the purge's own flag.
-- A download reads its file's mark from a partition. A set of all marks on each worker would spare that, but has no bound.
-- Registration tokens were stored as hashes. The API lists them, so now they are stored as they are.
-- `synadm user prune-devices` deletes devices whose `last_seen_ts` is old or null. We know only the last login, by which it would have deleted devices in daily use, with their keys. So the API gives the present.
+- A download reads its file's mark from a partition. A set of all marks on each worker would spare that, but has no bound. Serving the file when the partition cannot answer would undo a takedown in each outage, so that gets 503.
+- Registration tokens were stored as hashes. The API's tools read theirs back, so those are stored as they are. The operator's own still need no more than a hash.
+- `synadm user prune-devices` deletes devices whose `last_seen_ts` is old or null. We know only the last login, by which it would have deleted devices in daily use, with their keys. Giving the present kept `--device-id` working, but told an admin who looks into a stolen account that every device was in use. So the field is left out, and that command fails before it deletes anything.

@@ -336,8 +336,10 @@ def test_a_move_from_synapse_keeps_links_and_refresh_tokens(site: Site, tmp_path
     with sqlite3.connect(tmp_path / "synapse.db") as database:
         columns = "user_external_ids (auth_provider, external_id, user_id)"
         database.execute(f"INSERT INTO {columns} VALUES ('oidc', '8:moved', ?)", [ann.id])
-    for _ in range(2):
-        admin(site, "import-synapse", str(old.config))
+        database.execute("INSERT INTO registration_tokens VALUES ('all', 9999999999, 0, 2, NULL)")
+    for flags in [], ["--last"]:
+        admin(site, "import-synapse", str(old.config), *flags)
+    admin(site, "accounts", "revoke-token", "all")
 
     # The answer to the last refresh may have been lost.
     spent, kept, newest = tokens

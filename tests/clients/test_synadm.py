@@ -40,10 +40,12 @@ def synadm(admin: User, tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> Syna
     monkeypatch.setenv("no_proxy", "*")
 
     def run(*words: object) -> Any:
-        result = CliRunner().invoke(
-            cli.root, ["--batch", "-c", file, *map(str, words)], catch_exceptions=False
-        )
-        logging.getLogger("synadm").handlers.clear()
+        try:
+            result = CliRunner().invoke(
+                cli.root, ["--batch", "-c", file, *map(str, words)], catch_exceptions=False
+            )
+        finally:
+            logging.getLogger("synadm").handlers.clear()
         assert result.exit_code == 0, result.output
         return result.stdout if "human" in words else json.loads(result.stdout.splitlines()[-1])
 
@@ -75,8 +77,11 @@ def test_accounts_are_made_changed_and_found(synadm: Synadm, home: Halyard, admi
 
     user = User(home, ids[0], None)
     old, new = log_in_again(user), log_in_again(user)
-    assert synadm("-o", "human", "user", "prune-devices", user.id).count("device_id") == 0
-    synadm("user", "prune-devices", user.id, "-i", old["device_id"])
+    with pytest.raises(KeyError, match="last_seen_ts"):
+        synadm("user", "prune-devices", user.id)
+    devices = f"v2/users/{escaped(user.id)}/devices"
+    assert synadm("raw", devices)["total"] == 2
+    synadm("raw", "-m", "delete", f"{devices}/{old['device_id']}")
     assert refusal(User(home, user.id, old["access_token"])) == "M_UNKNOWN_TOKEN"
     user.token = new["access_token"]
 

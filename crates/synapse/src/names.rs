@@ -32,8 +32,10 @@ async fn copy_alias(
 
 async fn copy_token(
     pass: Arc<Pass>,
-    (uses_allowed, completed, expiry_time, token): (Option<u32>, u32, Option<u64>, String),
+    (uses_allowed, completed, expiry_time, token): (Option<u64>, u32, Option<u64>, String),
 ) -> Result<()> {
+    // SQLite takes any number that an admin typed for "no limit".
+    let uses_allowed = uses_allowed.and_then(|uses| uses.try_into().ok());
     let create = CreateRegistrationToken {
         token_hash: registration_token_hash(&token),
         token: RegistrationToken { token, uses_allowed, completed, expiry_time },

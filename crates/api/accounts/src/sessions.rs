@@ -10,8 +10,8 @@ use halyard_identity::RESERVED_KEY;
 use halyard_model::{AccessToken, Error, Life, Result, Session, now_ms};
 use halyard_protocol::{
     accounts::{
-        CheckedPassword, DeleteDevices, Devices, Login, ReadCredentials, ReadLife, SetPassword,
-        StartSession, name_in_use,
+        CheckedPassword, DeleteDevices, DescribeAccounts, Devices, Login, ReadCredentials,
+        ReadLife, SetPassword, StartSession, name_in_use,
     },
     bridges::StartSessionForBridge,
     sign_on::RedeemTicket,
@@ -260,7 +260,14 @@ async fn bridged_user(
     };
     let outside =
         || Error::refused(403, "M_EXCLUSIVE", "The user is not in this bridge's namespaces");
-    UserId::parse(id).ok().filter(|user| bridge.has_user(user)).ok_or_else(outside)
+    let user = UserId::parse(id).ok().filter(|user| bridge.has_user(user)).ok_or_else(outside)?;
+    // That token would have the rights which the bridge lacks when it acts as the user.
+    let log = services.feed.current();
+    let found = services.cluster.read_each(&log, vec![user.clone()], DescribeAccounts).await?;
+    if user != bridge.sender && found.iter().flatten().any(|account| account.is_admin) {
+        return Err(Error::forbidden("A bridge cannot log in as an admin of this server"));
+    }
+    Ok(user)
 }
 
 /// What allows a session to start.

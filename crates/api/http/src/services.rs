@@ -91,7 +91,7 @@ impl Services {
         }
     }
 
-    /// The room refuses an entry by itself. This keeps another server from hearing of one first.
+    /// The room refuses an entry by itself. This is for what another server or room would take first.
     pub async fn require_unblocked(&self, room: &RoomId) -> Result<()> {
         self.read(ReadBlock { room: room.into() }).await?.map_or(Ok(()), |_| Err(Block::refusal()))
     }

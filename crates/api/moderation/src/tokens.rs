@@ -24,11 +24,26 @@ fn check(token: &str) -> Result<()> {
     }
 }
 
-pub fn random(length: u8) -> String {
+pub(crate) fn random(length: u8) -> String {
     Alphanumeric.sample_string(&mut rand::rng(), length.into())
 }
 
-pub async fn create(cluster: &Cluster, token: RegistrationToken) -> Result<()> {
+/// Gives a random token, of which only the hash is stored, so that no backup admits anyone.
+pub async fn issue(cluster: &Cluster, uses: u32, expires_ts: u64) -> Result<String> {
+    let secret = random(32);
+    let token_hash = registration_token_hash(&secret);
+    let token = RegistrationToken {
+        token: token_hash.clone(),
+        uses_allowed: Some(uses),
+        completed: 0,
+        expiry_time: Some(expires_ts),
+    };
+    cluster.write(CreateRegistrationToken { token_hash, token, replaces: false }).await?;
+    Ok(secret)
+}
+
+/// It is stored as it is, since the admin API's tools read it back.
+pub(crate) async fn create(cluster: &Cluster, token: RegistrationToken) -> Result<()> {
     check(&token.token)?;
     let token_hash = registration_token_hash(&token.token);
     cluster.write(CreateRegistrationToken { token_hash, token, replaces: false }).await
@@ -40,7 +55,7 @@ pub async fn list(cluster: &Cluster) -> Result<Vec<RegistrationToken>> {
     Ok(all)
 }
 
-/// With its hash, which is the only name that an old token has.
+/// With its hash, which is the only name that some have.
 pub(crate) async fn find(cluster: &Cluster, name: &str) -> Result<(String, RegistrationToken)> {
     check(name)?;
     for hash in [registration_token_hash(name), name.to_owned()] {

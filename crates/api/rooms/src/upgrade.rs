@@ -72,6 +72,8 @@ pub async fn upgrade(ctx: Ctx, request: Client<Request>) -> ApiResult<Response> 
     let old = &body.room_id;
     let rules = halyard_identity::rules_of(&body.new_version)?.authorization;
     ctx.require_joined(old, &user).await?;
+    // Its aliases and its place in the directory would lead to a room that is open.
+    ctx.require_unblocked(old).await?;
     let draft = tombstone(&user, old);
     ctx.cluster.write(PrepareEvent { room: old.clone(), draft, member_of: Vec::new() }).await?;
 

@@ -19,8 +19,8 @@ use halyard_model::now_ms;
 use halyard_moderation::{export, tokens};
 use halyard_protocol::{
     accounts::{
-        DeactivateAsOperator, ListAccounts, ListedAccount, ReadCredentials, RegistrationToken,
-        SetAdmin, SetLocked, SetSuspended,
+        DeactivateAsOperator, ListAccounts, ListedAccount, ReadCredentials, SetAdmin, SetLocked,
+        SetSuspended,
     },
     sign_on::{ExternalId, Link},
 };
@@ -91,9 +91,9 @@ pub enum Command {
         #[arg(long, default_value_t = 7, value_parser = clap::value_parser!(u32).range(1..))]
         days: u32,
     },
-    /// Print the registration tokens, one JSON object on each line
+    /// Print the registration tokens, one JSON object on each line. Those made here show as their hashes
     RegistrationTokens,
-    /// Delete a registration token
+    /// Delete a registration token, given as itself or as it is listed
     RevokeToken {
         #[arg(allow_hyphen_values = true)]
         token: String,
@@ -165,12 +165,8 @@ pub async fn run(
             println!("{user} is deactivated, and is leaving their rooms.");
         }
         Command::RegistrationToken { uses, days } => {
-            let expiry_time = Some(now_ms() + (Duration::from_hours(24) * days).as_secs() * 1000);
-            let (token, uses_allowed) = (tokens::random(32), Some(uses));
-            let terms =
-                RegistrationToken { token: token.clone(), uses_allowed, completed: 0, expiry_time };
-            tokens::create(&cluster, terms).await?;
-            println!("{token}");
+            let expires_ts = now_ms() + (Duration::from_hours(24) * days).as_secs() * 1000;
+            println!("{}", tokens::issue(&cluster, uses, expires_ts).await?);
         }
         Command::RegistrationTokens => {
             print_lines(tokens::list(&cluster).await?.iter().map(|it| serde_json::json!(it)))?;

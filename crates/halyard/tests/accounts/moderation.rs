@@ -115,6 +115,26 @@ async fn all_that_a_user_sent_is_redacted_and_nothing_else_whatever_crashes() ->
 }
 
 #[tokio::test]
+async fn words_in_the_reason_of_a_redaction_are_redacted_too() -> Result<()> {
+    let stage = Stage::new().await?;
+    let Stage { ann, bob, .. } = &stage;
+    for version in ["10", "12"] {
+        let settings = json!({ "preset": "public_chat", "room_version": version });
+        let room = ann.join(&bob.create_room(settings).await?).await?;
+        let path = format!("/rooms/{room}/redact/{}/1", escape(&ann.say(&room, "bait").await?));
+        ann.put(&path, json!({ "reason": "buy pills" })).await?;
+        let history = format!("/rooms/{room}/messages?dir=b&limit=50");
+        assert!(bob.get(&history).await?.to_string().contains("buy pills"));
+        for count in [2, 0] {
+            let printed = stage.admin("redact ann --reason spam --for-good").await?;
+            assert_eq!(printed, format!("Redacted {count} events.\n"));
+        }
+        assert!(!bob.get(&history).await?.to_string().contains("buy pills"));
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_denied_server_is_refused_by_every_worker_and_gets_what_it_missed_afterwards()
 -> Result<()> {
     let stage = with_two_workers().await?;
@@ -186,6 +206,22 @@ async fn a_blocked_room_lets_nobody_in_and_goes_on_for_its_members() -> Result<(
 }
 
 #[tokio::test]
+async fn no_upgrade_opens_a_blocked_rooms_alias() -> Result<()> {
+    let stage = Stage::new().await?;
+    let Stage { ann, bob, .. } = &stage;
+    let settings = json!({ "preset": "public_chat", "room_alias_name": "den" });
+    let upgrade = format!("/rooms/{}/upgrade", ann.create_room(settings).await?);
+    let (newer, join) = (json!({ "new_version": "12" }), "/join/%23den:halyard.test");
+    stage.admin("rooms block #den:halyard.test").await?;
+    assert_eq!(attempt(ann, Method::POST, &upgrade, newer.clone()).await?, "403 M_FORBIDDEN");
+    assert_eq!(attempt(bob, Method::POST, join, json!({})).await?, "403 M_FORBIDDEN");
+    stage.admin("rooms unblock #den:halyard.test").await?;
+    let new = ann.post(&upgrade, newer).await?;
+    assert_eq!(bob.post(join, json!({})).await?["room_id"], new["replacement_room"]);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_user_who_blocks_invites_gets_none_and_is_shown_none() -> Result<()> {
     let stage = Stage::new().await?;
     let Stage { ann, bob, far, .. } = &stage;
@@ -238,8 +274,11 @@ async fn an_operator_handles_reports_files_and_tokens_and_exports_only_one_users
     stage.admin(&format!("files quarantine mxc://{bad}")).await?;
     let token = stage.operate("registration-token").await?;
 
-    assert!(stage.operate("registration-tokens").await?.contains(token.trim()));
-    stage.operate(&format!("revoke-token {}", token.trim())).await?;
+    let listed: Value = serde_json::from_str(&stage.operate("registration-tokens").await?)?;
+    assert_ne!(listed["token"], token.trim());
+    for name in [listed["token"].as_str().unwrap(), &stage.operate("registration-token").await?] {
+        stage.operate(&format!("revoke-token {}", name.trim())).await?;
+    }
     assert_eq!(stage.operate("registration-tokens").await?, "");
     assert_eq!(stage.fetch(&format!("download/{bad}")).await?.status(), 404);
 

@@ -71,11 +71,15 @@ pub fn register(builder: &mut Builder, server: &Arc<Server>) {
 }
 
 fn is_due(order: &Order, event: &Event) -> bool {
+    let fields = || event.content.parse::<Map<String, Value>>();
+    // An earlier run of the same order sent such redactions itself.
+    let is_as_ordered = |(name, value): (&String, &Value)| {
+        name == "redacts" || name == "reason" && *value == json!(order.reason)
+    };
     let says_something = || match &event.state_key {
-        None => event.kind != REDACTION,
-        Some(_) if event.kind == MEMBER => {
-            !event.content.parse::<Map<String, Value>>().is_ok_and(|fields| fields.len() == 1)
-        }
+        None if event.kind == REDACTION => !fields().is_ok_and(|it| it.iter().all(is_as_ordered)),
+        None => true,
+        Some(_) if event.kind == MEMBER => !fields().is_ok_and(|it| it.len() == 1),
         Some(_) => SHOWN_STATE.contains(&&*event.kind),
     };
     event.sender == order.user

@@ -204,7 +204,7 @@ pub enum ProfileField {
 /// As the admin API shows it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct RegistrationToken {
-    /// Formats 2 to 4 stored only its hash, which then stands here.
+    /// Of one that `halyard admin` made, only the hash is stored, which then stands here.
     pub token: String,
     pub uses_allowed: Option<u32>,
     pub completed: u32,

@@ -139,6 +139,10 @@ async fn a_bridge_gets_no_admins_rights_from_its_users_and_is_bound_by_their_sus
         refused(403, "M_FORBIDDEN")
     );
     assert_eq!(bridge.bot.get(&look).await?["suspended"], false);
+    let login = |user: &str| json!({ "type": "m.login.application_service", "user": user });
+    let as_ivy = bridge.bot.post("/login", login("irc_ivy")).await;
+    assert_eq!(refusal(as_ivy), refused(403, "M_FORBIDDEN"));
+    bridge.bot.post("/login", login(&bridge.bot.user_id)).await?;
 
     let send = s.path(&format!("send/m.room.message/1?{ivy}"));
     operate(["suspend", "irc_ivy"]);

@@ -9,14 +9,13 @@ use serde_json::{Value, json};
 
 use crate::api::{Answer, Call, answer, done};
 
-/// `synadm` deletes a device whose `last_seen_ts` is old or null. Use is not recorded, and a last login
-/// long ago says nothing of it, so every device counts as in use.
+/// Use is not recorded, so there is no `last_seen_ts`. It must be neither null nor the last login, by
+/// either of which `synadm` would delete devices that are in use.
 fn describe(user: &UserId, device: &DeviceInfo) -> Value {
     json!({
         "user_id": user,
         "device_id": device.device,
         "display_name": device.display_name,
-        "last_seen_ts": halyard_model::now_ms(),
         "last_seen_ip": null,
         "last_seen_user_agent": null,
         "org.halyard.last_login_ts": device.last_login_ts,
