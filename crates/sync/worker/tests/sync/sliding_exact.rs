@@ -202,12 +202,21 @@ struct Case<'a> {
 impl Case<'_> {
     /// Ann's membership, and when it began.
     fn standing(&self, name: Name, at: Position) -> Option<(Membership, Position)> {
+        self.standing_if(self.truth.ignores_eve(at), name, at)
+    }
+
+    fn standing_if(
+        &self,
+        ignores_eve: bool,
+        name: Name,
+        at: Position,
+    ) -> Option<(Membership, Position)> {
         let own = self.history.member_room(&room(name), &user("ann"), at)?;
         let mut standing = None;
         for change in own.memberships {
             let state = self.history.state(&room(name), change.position);
             let sender = state.get(&StateKey::member(user("ann"))).map(|event| &event.sender);
-            if !(self.truth.ignores_eve(at) && sender == Some(&user("eve"))) {
+            if !(ignores_eve && sender == Some(&user("eve"))) {
                 standing = Some((change.value.unwrap_or(Membership::Leave), change.position));
             } else if matches!(standing, Some((Membership::Join, _))) {
                 standing = Some((Membership::Leave, change.position));
@@ -218,8 +227,17 @@ impl Case<'_> {
 
     /// Most recently active first.
     fn listed(&self, filter: Option<(Name, bool)>, now: Position) -> Vec<Name> {
+        self.listed_if(self.truth.ignores_eve(now), filter, now)
+    }
+
+    fn listed_if(
+        &self,
+        ignores_eve: bool,
+        filter: Option<(Name, bool)>,
+        now: Position,
+    ) -> Vec<Name> {
         let active = |name: Name| {
-            let (membership, since) = self.standing(name, now)?;
+            let (membership, since) = self.standing_if(ignores_eve, name, now)?;
             let id = room(name);
             let at = if membership == Membership::Join { now } else { since };
             let is = |what| match what {
@@ -245,16 +263,19 @@ impl Case<'_> {
             let listed = self.listed(filter, self.now);
             assert_eq!(self.response["lists"][list]["count"], listed.len(), "the count of {list}");
             let before = self.last.into_iter().flat_map(|last| self.listed(filter, last));
-            let gone = Vec::from_iter(before.filter(|name| !listed.contains(name)));
+            fallen_out.extend(before.filter(|name| !listed.contains(name)));
             // A room that only `m.direct` or the ignore list moves has nothing new to show.
             if filter.is_some_and(|(what, _)| what != "is_dm")
                 && filter == self.earlier.and_then(|ask| ask.second).map(|it| (it.0, it.1))
-                && Some(self.truth.ignore_list_written()) <= self.last
             {
+                // Earlier ignore lists are not kept, so the client may hold what today's admits.
+                let held = |last| self.listed_if(self.truth.ignores_eve(self.now), filter, last);
+                let held = self.last.into_iter().flat_map(held);
+                let gone = Vec::from_iter(held.filter(|name| !listed.contains(name)));
                 let comes = |name: &Name| self.response["rooms"][room(name).as_str()].is_object();
                 assert!(gone.iter().all(comes), "one of {gone:?} fell out of {list} untold");
+                fallen_out.extend(gone);
             }
-            fallen_out.extend(gone);
             in_range.extend(listed.iter().take(last + 1).map(|name| (*name, list)));
             wanted.extend(listed.into_iter().take(last + 1).map(|name| (name, asked)));
         }
@@ -493,6 +514,27 @@ async fn run(acts: Vec<Act>, kind: Kind, from_every_pos: bool) {
             Fate::Applied | Fate::Restarted => {}
         }
         last = Some(ask);
+    }
+}
+
+/// The server has the same facts whether or not the invite was ignored, and so sent, at `pos`.
+#[test]
+fn an_invite_that_is_accepted_after_a_write_of_the_ignore_list_comes_once_more() {
+    for (kind, was_ignored) in
+        [Kind::Unstable, Kind::Stable].into_iter().flat_map(|it| [(it, true), (it, false)])
+    {
+        let (second, subscriptions) = (Some(("is_invite", true, 0)), BTreeSet::new());
+        let ask = Ask {
+            last: None,
+            second,
+            subscriptions,
+            wants_name: false,
+            fate: Fate::Applied,
+            worker: 0,
+        };
+        let invited = [Act::IgnoreEve(was_ignored), Act::Invite("a", true), Act::Ask(ask)];
+        let accepted = [Act::IgnoreEve(false), Act::Move("a", &["join"], true), Act::Repeat];
+        in_paused_time(run([invited, accepted].concat(), kind, true));
     }
 }
 
