@@ -28,5 +28,12 @@ them among the events that changed, and the worker then asks the store.
 
 **A limit for each sender bounds nothing**, since another server makes up senders freely. The bound is on the room's bytes, and the heaviest server loses first.
 
-**Soft failure stays final.** The spec judges a soft-failed sticky event again whenever state changes. Our verdicts change only in a review, which a late key
-starts. A call member whom this hides is seen with their next event.
+**Soft failure was final at first**, against the spec. Now one row names a room's soft-failed sticky messages, and each change of state in a room with other servers reads it.
+One that passes is listed, but becomes no tip, which the spec allows. As a tip it would bring the state of its branch in without a resolution having been checked.
+The row holds 32, since one commit may have to list them all. Any other is shown once an accepted event cites it. A message that is dated ahead counts its time from that listing.
+
+**Two readers had their own idea of when it ends.** For other servers the graph worked the end out as if the event had just come. So one that was dated ahead
+stayed open to servers that joined after it had expired. The graph now asks the timeline. And a user who joined after its sender's erasure got its empty copy from `/event`, despite the history visibility.
+
+**What held when it was tried.** `/context`, `/relations`, `/threads` and `/messages` give nothing that surrounds it, and nobody who is invited, kicked or banned gets it. A room's list also came whole
+through a split from 16 partitions to 32. That took 40 s, and was not kept as a test.

@@ -101,6 +101,7 @@ impl Viewer<'_> {
     }
 
     pub fn can_see(self, entry: &Entry) -> bool {
+        let sticks = entry.erased.is_none() && entry.event.event.is_still_sticky();
         let (position, entry) = (entry.cursor.position, &entry.event);
         let (earlier, later) = self.memberships.split_at(self.upto(position).memberships.len());
         let after_commit = earlier.last().and_then(|change| change.value);
@@ -116,7 +117,7 @@ impl Viewer<'_> {
         !event.is_purged()
             && entry.audience.includes(self.user, after_commit, later.iter().any(is_join))
             || own_departure()
-            || (event.is_still_sticky() && self.memberships.last().is_some_and(is_join))
+            || (sticks && self.memberships.last().is_some_and(is_join))
     }
 }
 

@@ -174,6 +174,7 @@ impl<'a> Graph<'a> {
         self.unplace_failed_claims();
         self.settle()?;
         self.keep_chain_near_current();
+        let failed_sticky = self.judge_sticky_again();
         self.note_doubts();
         self.seal_turn();
         let change = self.describe_change()?;
@@ -203,6 +204,7 @@ impl<'a> Graph<'a> {
                 doubts,
                 lifted_doubts: self.lifted_doubts.into_iter().collect(),
                 seal: self.seal,
+                failed_sticky,
                 departures,
                 causes,
                 slots,

@@ -49,7 +49,7 @@ pub use change::Change;
 pub use contested::Contested;
 pub use graph::{Graph, Server};
 pub use packed::{EventHash, StoredId, StoredNode, Surroundings};
-pub use receive::Review;
+pub use receive::{FailedSticky, Review};
 pub use resolver::{Conflict, Resolver, StandardResolver};
 pub use storage::{
     AwaitedKey, Caveats, Doubt, EventNo, Ground, Head, Marks, Node, Outset, Revisit, Seal, SlotNo,

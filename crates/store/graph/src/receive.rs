@@ -12,6 +12,7 @@ mod pending;
 pub(crate) mod retrace;
 pub(crate) mod review;
 mod soft_failure;
+mod sticky;
 mod waiting;
 
 use std::{cell::OnceCell, sync::Arc};
@@ -20,6 +21,7 @@ use halyard_model::{Error, Json, Membership, Result, SignedEvent};
 use halyard_protocol::rooms::{ReceiveEvents, Received, Source};
 pub use review::Review;
 use ruma::{EventId, OwnedEventId};
+pub use sticky::FailedSticky;
 
 use crate::{
     EventNo, Graph, Ground, Node, Revisit,
@@ -447,19 +449,29 @@ impl Graph<'_> {
 
     /// Notes how an event is shown, and what that means for its ancestors.
     fn list(&mut self, event: &Node, shown: Shown, gap: bool, intake: &Intake) {
+        self.list_from(intake.source, Some(intake.batch), event, shown, gap);
+    }
+
+    fn list_from(
+        &mut self,
+        source: &Source,
+        batch: Option<&Batch>,
+        event: &Node,
+        shown: Shown,
+        gap: bool,
+    ) {
         let marks = self.marks(event.id());
-        if shown != Shown::Never || marks.late || matches!(intake.source, Source::Backfill) {
+        if shown != Shown::Never || marks.late || matches!(source, Source::Backfill) {
             let precedes = marks.precedes.or((shown != Shown::Never).then_some(event.no));
-            let mut missing =
-                self.mark_late(self.ancestors_of(event), precedes, Some(intake.batch));
+            let mut missing = self.mark_late(self.ancestors_of(event), precedes, batch);
             self.passes_gap |= shown == Shown::Live && !missing.is_empty();
             missing.extend(if gap { self.missing_parents(event.id()) } else { Vec::new() });
             self.note_missing(missing, event);
         }
-        if marks.late || matches!(intake.source, Source::Backfill) {
+        if marks.late || matches!(source, Source::Backfill) {
             self.mark_past_parents(event);
         }
-        let ours = matches!(intake.source, Source::Handshake) && event.is_state();
+        let ours = matches!(source, Source::Handshake) && event.is_state();
         self.placed.push(Placement { event: event.no, shown, gap, ours, transaction: None });
     }
 

@@ -6,7 +6,7 @@ use std::{
     sync::Arc,
 };
 
-use halyard_model::{Error, Membership, Result, SignedEvent, Visibility, now_ms};
+use halyard_model::{Error, Membership, Result, SignedEvent, Visibility};
 use halyard_protocol::rooms::{GraphEvents, Walk};
 use ruma::{
     EventId, OwnedEventId, ServerName,
@@ -265,7 +265,8 @@ impl Graph<'_> {
                 && target.is_some_and(|it| it.is_state() || self.is_visible(&it, members))
         };
         let sticks = || {
-            event.pdu.sticky().is_some_and(|sticky| sticky.until_ts > now_ms())
+            event.pdu.sticky().is_some()
+                && self.storage.is_sticky(event.id())
                 && self.has_member(self.head.current, members, Visibility::Joined)
         };
         match authorises(event)

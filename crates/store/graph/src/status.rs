@@ -3,7 +3,7 @@
 //! | Verdict | In the state after it | Listed for clients | Becomes |
 //! |---|---|---|---|
 //! | `Accepted` | yes | yes | `Revoked` or `Overtaken` |
-//! | `SoftFailed` | yes | no | `Accepted`, if it proves to be history or loses its place; `Cleared` or `Rejected` |
+//! | `SoftFailed` | yes | no | `Accepted`, if it proves to be history or loses its place; `Overtaken`, if it is sticky and passes later; `Cleared` or `Rejected` |
 //! | `Rejected` | no | no | `Cleared` or `SoftFailed` |
 //! | `Waiting` | only a [restriction](crate::restrictions) | no | `Cleared`, `SoftFailed` or `Rejected` |
 //! | `Cleared` | yes | not yet | `Accepted` |
@@ -11,8 +11,8 @@
 //! | `Overtaken` | yes | it stays | `Accepted` or `Revoked` |
 //! | `OutOfBand` | it has no place | no | nothing: if it comes again, it gets a second node |
 //!
-//! The first three are the spec's [outcomes]. But for those of `SoftFailed` to `Accepted`, every
-//! change is made by a [review](crate::receive::review), after a key has come.
+//! The first three are the spec's [outcomes]. But for those of `SoftFailed` to `Accepted` or
+//! `Overtaken`, every change is made by a [review](crate::receive::review), after a key has come.
 //!
 //! [outcomes]: https://spec.matrix.org/latest/server-server-api/#checks-performed-on-receipt-of-a-pdu
 
@@ -35,7 +35,8 @@ pub(crate) enum Verdict {
     Cleared,
     /// It was accepted, and is rejected now that an ancestor which had waited counts.
     Revoked(String),
-    /// It was accepted, and is soft-failed now that an earlier arrival which had waited counts.
+    /// Soft-failed, but listed: it was accepted until an earlier arrival which had waited counted, or
+    /// it is sticky and has passed since.
     Overtaken,
 }
 

@@ -12,7 +12,7 @@ use serde_json::value::RawValue;
 use smallvec::SmallVec;
 
 use crate::{
-    Review,
+    FailedSticky, Review,
     chain::Chain,
     conflict::Resolved,
     pdu::Pdu,
@@ -44,6 +44,10 @@ pub trait Storage {
     fn outset(&self, after: EventNo) -> Outset;
     fn review(&self) -> Option<Review>;
     fn seal(&self) -> Option<Seal>;
+    /// In the order of their arrival.
+    fn failed_sticky(&self) -> Vec<FailedSticky>;
+    /// Whether it still is for our clients, which depends on when it came.
+    fn is_sticky(&self, id: &EventId) -> bool;
     /// The last event that a server could read when a user of its last ceased to be joined in
     /// current state, or 0 if none ever has.
     fn departure(&self, server: &ServerName) -> EventNo;
@@ -81,6 +85,7 @@ pub struct Writes {
     pub may_have_key: bool,
     /// `Some(None)` lifts the seal.
     pub seal: Option<Option<Seal>>,
+    pub failed_sticky: Option<Vec<FailedSticky>>,
     pub departures: BTreeMap<OwnedServerName, EventNo>,
     pub causes: BTreeMap<OwnedServerName, EventNo>,
     pub slots: Vec<(StateKey, SlotNo)>,

@@ -58,7 +58,7 @@ pub use receipts::set_moved as set_moved_receipt;
 pub use rekeyed::{note as note_rekeyed, rekeyed_since};
 pub use relations::check_relation;
 use ruma::ServerName;
-pub use sticky::sticky_from;
+pub use sticky::{if_sticky, sticky_from};
 pub use timeline::{read_event, read_timeline};
 pub use watches::set as set_watches;
 

@@ -106,7 +106,7 @@ pub fn sticky_from(rows: &Rows, room: &RoomId, server: &ServerName) -> Vec<Owned
     own.map(|row| row.value.id).filter(|id| if_sticky(rows, room, id).is_some()).collect()
 }
 
-fn if_sticky(rows: &Rows, room: &RoomId, id: &EventId) -> Option<Arc<Event>> {
+pub fn if_sticky(rows: &Rows, room: &RoomId, id: &EventId) -> Option<Arc<Event>> {
     let mut event = events::find(rows, room, id).filter(|stored| stored.in_timeline)?.shown.event;
     hide_erased(rows, room, [&mut event]);
     event.is_still_sticky().then_some(event)

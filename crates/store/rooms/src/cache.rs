@@ -5,8 +5,8 @@
 use std::{cell::RefCell, collections::HashMap, sync::Arc};
 
 use halyard_graph::{
-    Caveats, Doubt, EventNo, Ground, Head, Marks, Node, Outset, Page, Review, Revisit, Seal,
-    SlotNo, Storage, Surroundings, Writes,
+    Caveats, Doubt, EventNo, FailedSticky, Ground, Head, Marks, Node, Outset, Page, Review,
+    Revisit, Seal, SlotNo, Storage, Surroundings, Writes,
 };
 use halyard_history::HistoryMemo;
 use halyard_model::{Event, StateKey};
@@ -154,6 +154,14 @@ impl Storage for CachedRows<'_> {
 
     fn review(&self) -> Option<Review> {
         self.rows.review()
+    }
+
+    fn failed_sticky(&self) -> Vec<FailedSticky> {
+        self.rows.failed_sticky()
+    }
+
+    fn is_sticky(&self, id: &EventId) -> bool {
+        self.rows.is_sticky(id)
     }
 
     fn seal(&self) -> Option<Seal> {

@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use halyard_graph::{
-    Caveats, Doubt, EventNo, Ground, Head, Marks, Node, Outset, Page, Review, Revisit, Seal,
-    SlotNo, Storage, Writes,
+    Caveats, Doubt, EventNo, FailedSticky, Ground, Head, Marks, Node, Outset, Page, Review,
+    Revisit, Seal, SlotNo, Storage, Writes,
 };
 use halyard_model::{MEMBER, StateKey};
 use halyard_partition::{Rows, Table, TableNo, Txn};
@@ -31,6 +31,7 @@ const REVISITS: Table<(OwnedRoomId, EventNo, u32), Revisit> = Table::new(TableNo
 const OUTSETS: Table<(OwnedRoomId, EventNo), Outset> = Table::new(TableNo::Outsets);
 const REVIEWS: Table<(OwnedRoomId,), Review> = Table::new(TableNo::Reviews).undoable();
 const SEALS: Table<(OwnedRoomId,), Seal> = Table::new(TableNo::Seals).undoable();
+const FAILED_STICKY: Table<(OwnedRoomId,), Vec<FailedSticky>> = Table::new(TableNo::FailedSticky);
 /// Disk format 4 wrote 0 for none.
 pub const ENTRIES: Table<(OwnedRoomId,), EventNo> = Table::new(TableNo::RoomEntries);
 
@@ -78,6 +79,14 @@ impl Storage for RoomRows<'_> {
 
     fn review(&self) -> Option<Review> {
         REVIEWS.get(self.rows, (self.room,))
+    }
+
+    fn failed_sticky(&self) -> Vec<FailedSticky> {
+        FAILED_STICKY.get(self.rows, (self.room,)).unwrap_or_default()
+    }
+
+    fn is_sticky(&self, id: &EventId) -> bool {
+        halyard_history::if_sticky(self.rows, self.room, id).is_some()
     }
 
     fn seal(&self) -> Option<Seal> {
@@ -150,6 +159,11 @@ pub fn write(txn: &mut Txn, room: &RoomId, earlier: &Head, writes: &Writes) {
     match &writes.review {
         Some(Some(review)) => REVIEWS.put(txn, (room,), review),
         Some(None) => REVIEWS.delete(txn, (room,)),
+        None => {}
+    }
+    match &writes.failed_sticky {
+        Some(left) if left.is_empty() => FAILED_STICKY.delete(txn, (room,)),
+        Some(left) => FAILED_STICKY.put(txn, (room,), left),
         None => {}
     }
     match &writes.seal {

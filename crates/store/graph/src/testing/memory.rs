@@ -7,8 +7,8 @@ use ruma::{EventId, OwnedEventId, OwnedRoomId, OwnedServerName, RoomVersionId, S
 
 use super::WholeState;
 use crate::{
-    Caveats, Change, Doubt, EventNo, Graph, Ground, Head, Marks, Node, Outset, Page, Review,
-    Revisit, Seal, Server, SlotNo, Storage, storage::State,
+    Caveats, Change, Doubt, EventNo, FailedSticky, Graph, Ground, Head, Marks, Node, Outset, Page,
+    Review, Revisit, Seal, Server, SlotNo, Storage, storage::State,
 };
 
 #[derive(Clone)]
@@ -27,6 +27,7 @@ pub struct MemoryRoom {
     outsets: HashMap<EventNo, Outset>,
     review: Option<Review>,
     seal: Option<Seal>,
+    failed_sticky: Vec<FailedSticky>,
     entry: Option<EventNo>,
     departures: HashMap<OwnedServerName, EventNo>,
     causes: HashMap<OwnedServerName, EventNo>,
@@ -52,6 +53,7 @@ impl MemoryRoom {
             outsets: HashMap::new(),
             review: None,
             seal: None,
+            failed_sticky: Vec::new(),
             entry: None,
             departures: HashMap::new(),
             causes: HashMap::new(),
@@ -79,6 +81,7 @@ impl MemoryRoom {
         }
         self.outsets.extend(writes.outsets);
         self.review = writes.review.unwrap_or(self.review.take());
+        writes.failed_sticky.into_iter().for_each(|left| self.failed_sticky = left);
         self.seal = writes.seal.unwrap_or(self.seal);
         self.entry = writes.entry.or(self.entry);
         self.departures.extend(writes.departures);
@@ -180,6 +183,14 @@ impl Storage for MemoryRoom {
 
     fn review(&self) -> Option<Review> {
         self.review.clone()
+    }
+
+    fn failed_sticky(&self) -> Vec<FailedSticky> {
+        self.failed_sticky.clone()
+    }
+
+    fn is_sticky(&self, _: &EventId) -> bool {
+        false
     }
 
     fn seal(&self) -> Option<Seal> {

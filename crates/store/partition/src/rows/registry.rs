@@ -107,6 +107,7 @@ pub enum TableNo {
     Departures = 76,
     Doubts = 77,
     Seals = 78,
+    FailedSticky = 746,
     HeldInvites = 79,
     AbandonedRooms = 100,
     LostAliases = 101,
