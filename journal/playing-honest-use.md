@@ -46,6 +46,9 @@ followed the leave, and its user joined. Synapse makes such an invite a parent o
 on every other server, and nothing that they send afterwards cites a parent that Synapse lacks. The seed's graph was not kept, so this is inferred from Synapse's log and source,
 and was then played alone with 1.167.1, behind a proxy that lost the leave: with the invite and join it kept the leaver through four messages, and without them it caught up.
 
+A later release build again passed 999 of 1,000. In seed 855 a user stayed joined on their own server alone, although everyone spoke. Their inviter's join had been undone,
+and [the spec forces both sides' verdicts](bugs/federation/an-undone-joiners-guest-stays.md). The judge still fails such a room.
+
 `--gentle` plays only rooms in which each server keeps a member. CI runs four, which shows that the test works and little else: release 0.2.0 passed 24 of 24.
 
 ## What fails
@@ -55,7 +58,7 @@ and was then played alone with 1.167.1, behind a proxy that lost the leave: with
 | A member who came back could not page to a message that crossed their leave, or a message stayed empty | [Fixed](bugs/history/a-message-that-crossed-a-leave-was-hidden.md). Since then 720 rooms that hide their history have had no fault of history. The empty message was seen once, and never again |
 | With Synapse: a member lacks a message until someone speaks | Twice in 100 rooms since then. Once Synapse wrote it before it knew of the reader's server, and sent it only to the other. Once the reader was on Synapse, which had given a 200 for both of the message's children |
 | A user's own server is behind on an invite, a knock or a leave | Fixed: [a crash in a handshake](bugs/federation/a-crash-in-a-handshake-holds-a-room.md), and [what no event tells](bugs/federation/an-invite-or-knock-differs-from-the-room.md) |
-| A user stays joined on their own server alone | Once in 100 rooms with Synapse, whose merge [undid the join](bugs/sync/a-user-removed-by-a-merge-is-not-told.md), and which then refused every fetch |
+| A user stays joined on their own server alone | Once in 100 rooms with Synapse, whose merge [undid the join](bugs/sync/a-user-removed-by-a-merge-is-not-told.md), and which then refused every fetch. Once in 1,000 among Halyards, as [the guest of an undone joiner](bugs/federation/an-undone-joiners-guest-stays.md) |
 | A join is unknown to a third server until someone speaks | Once in 432 rooms. The joiner's server could not give that server the history behind it, so it was refused with a 200, and was not sent again. It is [now kept](bugs/history/an-event-without-history-is-dropped.md) |
 | A device is not known | Once in 432 rooms, and [fixed](bugs/federation/a-late-server-still-misses-keys.md) |
 | State differs until someone speaks | One cause is [a soft failure](bugs/federation/a-soft-failed-event-wins-elsewhere.md). |

@@ -17,6 +17,7 @@
 | [What waited for a key was lost when our last member left](a-leave-drops-what-waits-for-a-key.md) | Model-run test of the fixes to federation | **Replaced** by [hidden nodes](../../events-that-wait-for-a-key-are-nodes.md) |
 | [A receipt that overtook its sender's join was dropped](a-receipt-overtakes-its-join.md) | Model-run test of clients | Fixed, now by [the inbox](../../an-inbox-without-clocks.md) |
 | [An event that was passed on without its content stayed empty](a-relayed-event-stayed-empty.md) | Model's review of [what peers are trusted with](../../a-dishonest-peer.md#finding-5) | In part |
+| [The guest of an undone joiner stays, on their own server alone](an-undone-joiners-guest-stays.md) | `tests/run interop honest` | Open |
 | [An event that one server soft-fails wins the merge on another](a-soft-failed-event-wins-elsewhere.md) | `tests/run interop honest` | In part |
 | [Outside a room, a user kept an invite or a knock that the room did not have, or lost one that it had](an-invite-or-knock-differs-from-the-room.md) | `tests/run interop honest` | In part |
 | [After a restore, other servers kept the devices that it took away](other-servers-keep-lost-devices.md) | Model's reading of the code | In part |

@@ -169,3 +169,58 @@ async fn a_leave_that_is_refused_for_good_puts_off_only_one_rejoin() -> Result<(
     assert_eq!(section(&s.alice, &room).await?, "leave");
     Ok(())
 }
+
+/// `fork <- {said, Sam joins <- {closing, he invites Sue <- she joins}} <- she speaks`. The merge undoes
+/// Sam's join and keeps Sue's. Once he is out, hers looks like one that he dated back.
+#[tokio::test]
+async fn the_guest_of_an_undone_joiner_is_heard_only_if_she_came_before_the_merge() -> Result<()> {
+    for came_first in [true, false] {
+        let s = Stage::start(Topology::Serve).await?;
+        let [sam, sue] = ["sam", "sue"].map(|name| s.stranger.user(name));
+        let fork = s.alice.set_power(&s.room, &[(FAY, 50), (&sam, 50)]).await?;
+        let undone = s.stranger.join(&s.room, &sam).await?;
+        let said = s.withheld(Draft::message(NED, "the other side"), &fork).await?;
+        let closing = s.withheld(Draft::join_rule(FAY, "invite"), &undone).await?;
+        let invite = Draft::member(&sam, &sue, "invite").after([undone]);
+        let invite = s.stranger.build(&s.room, invite).await?;
+        let join = s.stranger.build(&s.room, Draft::join(&sue).after([&invite])).await?;
+        if came_first {
+            s.stranger.deliver(&s.room, &[&invite, &join]).await?;
+        }
+        s.far.deliver(&s.room, &[&said, &closing]).await?;
+        s.stranger.deliver(&s.room, &[&invite, &join]).await?;
+        let merge = Draft::message(&sue, "hello").after([said, closing, join]);
+        let merge = s.stranger.send(&s.room, merge).await?;
+
+        let state = s.alice.state(&s.room).await?;
+        let is_in = |user: String| state.iter().any(|event| event["state_key"] == user);
+        assert_eq!([sam, sue].map(is_in), [false, came_first]);
+        assert_eq!(s.shown(&merge).await.is_ok(), came_first);
+    }
+    Ok(())
+}
+
+/// The same graph on the guest's server, which cannot tell in what order the others got it.
+#[tokio::test]
+async fn the_guest_of_our_undone_joiner_stays_and_can_be_invited_anew() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let cat = s.server.homeserver.register("cat").await?;
+    for version in ["10", "12"] {
+        let room = s.far.create_room(FAY, version, "public")?;
+        let fork = s.near.build(&room, Draft::join(NED)).await?;
+        s.alice.join_via(&room, s.far.name()).await?;
+        let closing = s.far.build(&room, Draft::join_rule(FAY, "invite")).await?;
+        let said = s.near.build(&room, Draft::message(NED, "the other side").after([fork])).await?;
+        s.alice.moderate(&room, "invite", &cat.user_id).await?;
+        cat.join(&room).await?;
+        s.far.deliver(&room, &[&said, &closing]).await?;
+        until(async || Ok(section(&s.alice, &room).await? != "join")).await?;
+        assert_eq!(section(&cat, &room).await?, "join");
+
+        cat.leave(&room).await?;
+        let invite = Draft::member(FAY, &cat.user_id, "invite").after([said, closing]);
+        s.far.invite_by(&room, FAY, invite).await?;
+        until(async || Ok(section(&cat, &room).await? == "invite")).await?;
+    }
+    Ok(())
+}
