@@ -72,3 +72,27 @@ async fn a_server_that_joins_later_reads_none_that_has_expired_whatever_its_date
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_flood_that_soft_fails_pushes_out_only_its_own() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    s.alice.set_power(&s.room, &[(FAY, -1), (NED, -1)]).await?;
+    let mut sent = vec![stick(&s, Draft::message(NED, "honest"), &s.base, HOUR_MS).await?];
+    for nth in 0..34 {
+        let large = Draft::message(FAY, &format!("{nth:<60000}"));
+        sent.push(stick(&s, large, &s.base, HOUR_MS).await?);
+    }
+    s.alice.set_power(&s.room, &[(FAY, 0), (NED, 0)]).await?;
+    s.alice.say(&s.room, "later").await?;
+
+    let extension = "org.matrix.msc4354.sticky_events";
+    let body = json!({
+        "lists": { "all": { "timeline_limit": 1, "required_state": {} } },
+        "extensions": { extension: { "enabled": true } },
+    });
+    let answer = s.alice.post("/_matrix/client/v4/sync", body).await?;
+    let stuck = answer["extensions"][extension]["rooms"][&s.room]["events"].as_array();
+    sent.drain(1..4);
+    assert_eq!(Vec::from_iter(stuck.into_iter().flatten().map(|it| it["event_id"].clone())), sent);
+    Ok(())
+}
