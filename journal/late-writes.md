@@ -77,6 +77,11 @@ after 4 s and left the connections open. The 2 s were counted from the stamp, an
 its sender's share before that. So they count from its arrival, and a request that has waited longer gets the stamp that it
 would have had before the wait. That is unfenced, but a lower stamp can only be refused more often.
 
+Seed 41004 showed the same wait in another place. A worker was paused for 4.5 s, and two requests lay in its sockets while their clients moved on
+without closing them. It counted from when it read them, and gave them fresh stamps. It now asks the kernel when the last byte came, which costs
+a stamped write one system call. A request that is 2 s old by then is taken for abandoned, and gets 503 even if it had no rival.
+Keeping stamps of the past would spare that one. But two requests in one pause would get the same position, and be ordered as they happened to be read.
+
 ## Requests of several writes
 
 A new room's alias was claimed first, and stayed if the room never came. Now an alias counts only once its room exists.

@@ -35,6 +35,26 @@ impl Connection {
         self.ends_with(self.peek(&mut [0]))
     }
 
+    /// How long ago the kernel took in the client's last byte. A paused worker reads it much later.
+    #[cfg(target_os = "linux")]
+    #[expect(unsafe_code, reason = "`nix` does not wrap `TCP_INFO`")]
+    fn silence(self) -> Duration {
+        use nix::libc::{IPPROTO_TCP, TCP_INFO, getsockopt, socklen_t, tcp_info};
+        let mut length = size_of::<tcp_info>() as socklen_t;
+        // SAFETY: it has only integers, and the kernel writes at most `length` bytes.
+        let info = unsafe {
+            let mut info: tcp_info = std::mem::zeroed();
+            getsockopt(self.0, IPPROTO_TCP, TCP_INFO, (&raw mut info).cast(), &raw mut length);
+            info
+        };
+        Duration::from_millis(info.tcpi_last_data_recv.into())
+    }
+
+    #[cfg(not(target_os = "linux"))]
+    fn silence(self) -> Duration {
+        Duration::ZERO
+    }
+
     /// Also true if so much has been sent behind the request that a hang-up could not be seen.
     fn may_have_ended(self) -> bool {
         self.peek(&mut [0]) != Err(Errno::EAGAIN) && self.ends_or_is_full()
@@ -83,14 +103,16 @@ pub(crate) async fn handle_in_order<X: Extract, R, Handling: Future<Output = Api
     handle: impl Fn(X) -> Handling,
 ) -> ApiResult<R> {
     let (connection, arrived) = (incoming.connection, Instant::now());
-    let may_have_left = || arrived.elapsed() > SURELY_WAITING;
+    let lay_unread = connection.map_or(Duration::ZERO, Connection::silence);
+    let may_have_left = || lay_unread + arrived.elapsed() > SURELY_WAITING;
     for _ in 0..MAX_ROUNDS {
         // A stamp from after a long wait at the gate would outrank what the client sent meanwhile.
         let before_gate = Stamp::of_request(&services.feed.current());
+        let was_read_too_late = may_have_left();
         let extracted = X::extract(services, incoming.clone()).await?;
         let fenced = Stamp::of_request(&services.feed.current());
         let stamp = if may_have_left() { before_gate } else { fenced };
-        let has_hung_up = connection.is_some_and(Connection::may_have_ended);
+        let has_hung_up = was_read_too_late || connection.is_some_and(Connection::may_have_ended);
         let stamp = if has_hung_up { Stamp::ABANDONED } else { stamp };
         let outcome = stamped(Some(stamp), handle(extracted)).await;
         let Err(ApiError::Standard(error)) = &outcome else { return outcome };

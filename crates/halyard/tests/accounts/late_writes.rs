@@ -150,6 +150,19 @@ async fn a_write_that_was_given_up_on_never_lands_over_a_later_one() -> Result<(
     expect_all(&s, &settings, early, "later, false").await
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_that_lay_unread_in_an_open_connection_never_lands_late() -> Result<()> {
+    let s = cluster().await?;
+    let settings = Setting::of_each_kind(&s).await?;
+    let worker = Paused::new(&s, "sync", 0..1)?;
+    let early = try_join_all(settings.iter().map(|it| it.begin(&s, "given up on"))).await?;
+    sleep(Duration::from_secs(3)).await;
+    set_all(&s, &settings, "later").await?;
+    drop(worker);
+    expect_all(&s, &settings, early, "later").await
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_write_whose_hang_up_is_stuck_behind_a_full_socket_never_lands_late() -> Result<()> {
     let s = cluster().await?;
