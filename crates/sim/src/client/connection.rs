@@ -192,7 +192,7 @@ impl Stalled {
             // A gzip stream ends with its plain length.
             let length = answer.body.last_chunk().map_or(0, |length| u32::from_le_bytes(*length));
             let mut plain = Vec::with_capacity(length as usize);
-            working_on(answer.wire_bytes, || answer.plain().read_to_end(&mut plain))?;
+            working_on(answer.wire_bytes, || answer.plain().read_to_end(&mut plain)).await?;
             (answer.body, answer.is_compressed) = (plain.into(), false);
         }
         Ok((answer, connection))
@@ -243,7 +243,7 @@ impl Stalled {
 
 /// Moves the thread's other devices elsewhere while it works on a large body, so that they do not
 /// count that time against the server.
-pub fn working_on<T>(bytes: usize, work: impl FnOnce() -> T) -> T {
+pub async fn working_on<T>(bytes: usize, work: impl FnOnce() -> T) -> T {
     const LARGE_BYTES: usize = 256 << 10;
     // More threads than cores would leave those devices too small a share.
     static PERMITS: LazyLock<Semaphore> =
@@ -251,10 +251,9 @@ pub fn working_on<T>(bytes: usize, work: impl FnOnce() -> T) -> T {
     if bytes < LARGE_BYTES {
         return work();
     }
-    block_in_place(|| {
-        let _permit = Handle::current().block_on(PERMITS.acquire());
-        work()
-    })
+    // First, or each of a crowd would move those devices to yet another thread before any ran.
+    let _permit = Box::pin(PERMITS.acquire()).await;
+    block_in_place(work)
 }
 
 #[cfg(test)]

@@ -205,14 +205,11 @@ impl Poller {
             self.follower.is_partial = list.grow(body)?;
         }
         let slides = self.kind.dialect.slides();
-        let reshape = || {
-            working_on(body.len(), || {
-                sliding::as_sync(self.kind.dialect, body, &self.device.user_id)
-            })
-        };
-        let reshaped = slides.then(reshape).transpose()?;
+        let reshape = || sliding::as_sync(self.kind.dialect, body, &self.device.user_id);
+        let reshaped = if slides { Some(working_on(body.len(), reshape).await?) } else { None };
         let body = reshaped.as_deref().unwrap_or(body);
         let response: Response = working_on(body.len(), || serde_json::from_str(body))
+            .await
             .context("malformed sync response")?;
         let mut gaps = Gaps::new();
         let counts_messages = self.follower.role() != Role::Exposed;
@@ -232,7 +229,8 @@ impl Poller {
         }
 
         let mut findings = Findings::default();
-        working_on(body.len(), || self.follower.observe(&response, &gaps, &timing, &mut findings));
+        working_on(body.len(), || self.follower.observe(&response, &gaps, &timing, &mut findings))
+            .await;
         match is_initial {
             true => self.time_initial(&timing),
             false => self.tally(&findings, &timing, &answer, gaps.len()),
