@@ -26,7 +26,9 @@ use tokio::{
 
 use crate::{
     ballot::SLOW_SYNC,
+    campaign::LEASE,
     machine::Machine,
+    muting::allowance,
     pace::CRIPPLING,
     plan::{FAILING, LIMPING, Step, must_go, next_step},
     proposals::Proposals,
@@ -42,6 +44,8 @@ const RETRY_INTERVAL: Duration = Duration::from_millis(5);
 const TICKS_BETWEEN_STEPS: u32 = 2;
 /// By then the followers will have elected another, if they can.
 const QUORUM_SILENCE: Duration = Duration::from_millis(700);
+/// For a proposal to reach Raft's task on a starved machine.
+const LEASE_TO_SPARE: Duration = Duration::from_millis(30);
 /// How long a handover waits for proposals in flight, and then for the successor.
 const HANDOVER_PATIENCE: Duration = Duration::from_millis(300);
 /// How long a successor's slow disk is given for its vote: the round under way, and the next.
@@ -186,6 +190,7 @@ async fn forward(
                 let writes: Vec<_> = earlier.chain([(last, Some(responder))]).collect();
                 let in_this_term = WriteOption::default().with_leader(opening.leader_id);
                 renew_lease(replica, raft).await;
+                until_lease_will_last(replica, raft).await;
                 if raft.write_many(writes).with_option(in_this_term).await.is_err() {
                     return;
                 }
@@ -201,10 +206,25 @@ async fn forward(
     }
 }
 
+/// A starved leader's lease keeps running out between two answers. A proposal that Raft refused then
+/// would end the spell, and everything pending would be decided again. So it waits for the next answer.
+async fn until_lease_will_last(replica: &Replica, raft: &Raft) {
+    let mut before = LEASE / 2;
+    while !allowance(replica).is_zero() && raft.voter_ids().count() > 1 {
+        let silence = replica.quorums_silence(raft);
+        if silence < std::mem::replace(&mut before, silence).min(LEASE - LEASE_TO_SPARE) {
+            return;
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
+}
+
 async fn quorum_silence(replica: &Replica, raft: &Raft) {
     loop {
         replica.pulse.ticks(1).await;
-        if replica.quorums_silence(raft) > QUORUM_SILENCE && raft.voter_ids().count() > 1 {
+        if replica.quorums_silence(raft) > QUORUM_SILENCE + allowance(replica)
+            && raft.voter_ids().count() > 1
+        {
             return;
         }
     }

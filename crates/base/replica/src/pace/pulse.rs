@@ -21,6 +21,9 @@ const TICKS_IN_A_SECOND: u64 = 10;
 pub const CRIPPLING: Duration = Duration::from_millis(150);
 /// Most of so many ticks must be late, so that a few stalls change nothing.
 const TICKS_JUDGED: usize = 9;
+/// A timer that is later than this has waited for the processor.
+const ON_TIME: Duration = Duration::from_millis(5);
+const TICKS_OF_STARVATION: usize = 30;
 /// A limp is remembered for so many ticks, so that a node must stay well to lead again.
 const TICKS_REMEMBERED: usize = 100;
 
@@ -67,6 +70,11 @@ impl Pulse {
         self.lateness.lock().medians.front_mut().into_iter().for_each(|it| *it = stall.max(*it));
     }
 
+    /// How long its last ticks have waited for the processor, all together. Links and disks play no part.
+    pub fn starvation(&self) -> Duration {
+        self.lateness.lock().starved.iter().sum()
+    }
+
     /// How long this node's work usually waited, in its worst recent spell.
     pub fn limp(&self) -> Duration {
         self.lateness.lock().worst()
@@ -75,7 +83,8 @@ impl Pulse {
 
 #[derive(Default)]
 struct Lateness {
-    /// Both are newest first.
+    /// All three are newest first.
+    starved: VecDeque<Duration>,
     ticks: VecDeque<Duration>,
     medians: VecDeque<Duration>,
     /// The longest since the last tick.
@@ -84,6 +93,8 @@ struct Lateness {
 
 impl Lateness {
     fn note(&mut self, late: Duration) {
+        self.starved.push_front(late.saturating_sub(ON_TIME));
+        self.starved.truncate(TICKS_OF_STARVATION);
         let trip = std::mem::take(&mut self.round_trip);
         // Such trips stop the work, so fewer of them are borne.
         let times = if trip >= CRIPPLING { 2 } else { 1 };
@@ -112,6 +123,19 @@ mod tests {
         };
         assert_eq!([after(4, 5000), after(9, 1)], [0, 1], "a few stalls");
         assert_eq!([after(5, 200), after(100, 1), after(5, 1)], [200, 200, 1]);
+    }
+
+    #[test]
+    fn only_late_timers_are_starvation_and_it_is_soon_forgotten() {
+        let pulse = Pulse::new(Schedule::new(Duration::ZERO, Instant::now().into_std()).into());
+        let after = |ticks, late_ms| {
+            for _ in 0..ticks {
+                pulse.note_round_trip(CRIPPLING);
+                pulse.lateness.lock().note(Duration::from_millis(late_ms));
+            }
+            pulse.starvation().as_millis()
+        };
+        assert_eq!([after(30, 2), after(10, 55), after(30, 2)], [0, 500, 0]);
     }
 
     #[test]
