@@ -1,8 +1,17 @@
 //! One pusher's task: it reads the rooms that are due, pushes, and moves its cursor.
+//!
+//! Each call to the gateway follows a fence, so that it heeds every redaction, lock and logout. That
+//! takes tens of milliseconds, and only a room's own events have an order. So a round goes in turns,
+//! each of which pushes the next event of several rooms together.
 
-use std::{collections::HashSet, convert::identity, sync::Arc, time::Duration};
+use std::{
+    collections::{HashSet, VecDeque},
+    convert::identity,
+    sync::Arc,
+    time::Duration,
+};
 
-use futures::FutureExt;
+use futures::{FutureExt, future::try_join_all};
 use halyard_answer::Viewer;
 use halyard_model::{
     Cursor, Epoch, Error, Frontier, Hint, Json, Membership, PartitionId, Position, Result, StateKey,
@@ -28,7 +37,10 @@ use crate::{
     shared::{RETRY_PAUSE, Shared},
 };
 
+const ROOMS_AT_ONCE: usize = 16;
 const EVENTS_A_PAGE: u32 = 20;
+/// In the pages of all those rooms together.
+const EVENTS_HELD: u32 = 64;
 /// A gateway that has failed for so long gets one attempt for each notification, until it takes one.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(24 * 3600);
 /// Receipts within this time share one notification of the lower counts.
@@ -66,6 +78,25 @@ struct Watched {
     hint: Hint,
     room: OwnedRoomId,
     memberships: Vec<At<Option<Membership>>>,
+}
+
+/// What a round has yet to push of one room.
+struct Backlog {
+    room: Arc<Watched>,
+    waiting: VecDeque<Notification>,
+    /// Where the next page begins, if there is one.
+    after: Option<Cursor>,
+    upto: Position,
+}
+
+/// Of one attempt to push.
+#[derive(PartialEq)]
+enum Outcome {
+    Taken,
+    /// It was withheld, or the gateway will never take it.
+    Dropped,
+    KeyRejected,
+    Failed,
 }
 
 pub async fn serve(shared: &Shared, id: &PusherId, watcher: &Arc<Watcher>) {
@@ -193,23 +224,47 @@ impl<'a> Task<'a> {
         if frontier.position <= self.cursor {
             return self.lower_badge(&frontier).await;
         }
-        for (span, room) in due_rooms {
-            let upto = span.upto.min(frontier.position);
-            let mut after = Some(Cursor::end_of(span.after.max(self.cursor)));
-            while let Some(from) = after {
-                let notifications;
-                (notifications, after) = self.read_page(&frontier, &room, (from, upto)).await?;
-                for notification in notifications {
-                    let badge = self.badge(&frontier).await?;
-                    if !self.push(&notification, badge).await? {
-                        return Ok(false);
-                    }
-                }
-            }
+        if !self.push_rooms(&frontier, due_rooms).await? {
+            return Ok(false);
         }
         rooms.0.clear();
         self.cursor = frontier.position;
         self.lower_badge(&frontier).await
+    }
+
+    /// Returns false once the pusher is gone.
+    async fn push_rooms(
+        &mut self,
+        frontier: &Frontier,
+        due: Vec<(Span, Arc<Watched>)>,
+    ) -> Result<bool> {
+        let (mut due, mut open) = (due.into_iter(), Vec::new());
+        loop {
+            open.extend(due.by_ref().take(ROOMS_AT_ONCE - open.len()).map(|(span, room)| {
+                Backlog {
+                    room,
+                    waiting: VecDeque::new(),
+                    after: Some(Cursor::end_of(span.after.max(self.cursor))),
+                    upto: span.upto.min(frontier.position),
+                }
+            }));
+            if open.is_empty() {
+                return Ok(true);
+            }
+            let limit = EVENTS_A_PAGE.min(EVENTS_HELD / open.len() as u32);
+            let reads = open.iter_mut().map(|it| self.refill(frontier, it, limit));
+            if try_join_all(reads).await?.contains(&true) {
+                bring_forward(&mut self.save_by, SAVE_SILENT_WITHIN);
+            }
+            let turn = Vec::from_iter(open.iter_mut().filter_map(|it| it.waiting.pop_front()));
+            if !turn.is_empty() {
+                let badge = self.badge(frontier).await?;
+                if !self.push(turn, badge).await? {
+                    return Ok(false);
+                }
+            }
+            open.retain(|it| !it.waiting.is_empty() || it.after.is_some());
+        }
     }
 
     async fn badge(&mut self, frontier: &Frontier) -> Result<Option<Badge>> {
@@ -225,7 +280,7 @@ impl<'a> Task<'a> {
         let badge = self.badge(frontier).await?;
         let is_lower = |told: Badge| badge.map(|it| it.unread < told.unread);
         if is_lower(self.told) == Some(true)
-            && !self.push(&Notification::of_counts(), badge).await?
+            && !self.push(vec![Notification::of_counts()], badge).await?
         {
             return Ok(false);
         }
@@ -274,13 +329,12 @@ impl<'a> Task<'a> {
         Ok(stored.filter(|stored| stored.pusher.since == self.since))
     }
 
-    /// What to push of a room's next events up to `upto`, and where to go on if there are more.
-    async fn read_page(
-        &mut self,
-        frontier: &Frontier,
-        Watched { room, memberships, .. }: &Watched,
-        (after, upto): (Cursor, Position),
-    ) -> Result<(Vec<Notification>, Option<Cursor>)> {
+    /// Reads and judges the room's next page, unless some of the last still wait. Returns whether an
+    /// event was judged.
+    async fn refill(&self, frontier: &Frontier, backlog: &mut Backlog, limit: u32) -> Result<bool> {
+        let Backlog { room, waiting, after: next, upto } = backlog;
+        let Some(after) = next.take_if(|_| waiting.is_empty()) else { return Ok(false) };
+        let (Watched { room, memberships, .. }, upto) = (&**room, *upto);
         let (shared, user) = (self.shared, &self.id.user);
         let recall = &shared.recall;
         let place = shared.place_to_read(room.as_str()).await;
@@ -298,7 +352,7 @@ impl<'a> Task<'a> {
             recall.read((frontier, at), room.as_str(), query, |state| state.events)
         };
 
-        let (mut events, mut next) = (Vec::new(), None);
+        let mut events = Vec::new();
         let joined = stay_after(viewer, after.position).map(Cursor::start_of);
         let before = Cursor::end_of(upto);
         if let Some(after) = joined.map(|it| it.max(after)).filter(|after| *after < before) {
@@ -307,11 +361,11 @@ impl<'a> Task<'a> {
                 after,
                 before,
                 backwards: false,
-                limit: EVENTS_A_PAGE,
+                limit,
             });
             let (page, around) =
                 &*recall.read((frontier, upto), room.as_str(), query, identity).await?;
-            next = page.entries.last().filter(|_| page.more).map(|last| last.cursor);
+            *next = page.entries.last().filter(|_| page.more).map(|last| last.cursor);
             let is_news = |(entry, _): &(&Entry, _)| {
                 !entry.event.backfill
                     && viewer.membership_at(entry.cursor.position) == Some(Membership::Join)
@@ -336,7 +390,7 @@ impl<'a> Task<'a> {
             event.sender != *user && event.unsigned.redacted_because.is_none()
         });
         if events.is_empty() {
-            return Ok((Vec::new(), next));
+            return Ok(false);
         }
 
         let (rules, own) = futures::try_join!(self.rules(frontier), own_member())?;
@@ -349,7 +403,6 @@ impl<'a> Task<'a> {
             state: own.iter().chain(&state).cloned().collect(),
         });
         let scenes: Arc<[Scene]> = scenes.collect();
-        bring_forward(&mut self.save_by, SAVE_SILENT_WITHIN);
         drop(place);
         let ways =
             [(&shared.judging, Effort::quick()), (&shared.judging_slowly, Effort::unlimited())];
@@ -357,68 +410,102 @@ impl<'a> Task<'a> {
             let (place, scenes) = (places.take(user.clone()).await, scenes.clone());
             let judge = move || (judge::notifications(&scenes, &effort), drop(place)).0;
             if let Ok(Some(notifications)) = tokio::task::spawn_blocking(judge).await {
-                return Ok((notifications, next));
-            }
-        }
-        Ok((Vec::new(), next))
-    }
-
-    /// Tries until it is taken, refused or given up on. Returns false once the pusher is gone.
-    async fn push(&mut self, notification: &Notification, badge: Option<Badge>) -> Result<bool> {
-        let (ctx, sending) = (&self.shared.ctx, &self.shared.sending);
-        let (mut pause, mut awaited) = (RETRY_PAUSE, None);
-        loop {
-            // Nothing waits between this and the call, so it heeds all that was acknowledged.
-            let is_redacted = self.look_again(notification).await?;
-            let Some(StoredPusher { pusher, is_locked, failing_for, .. }) = self.stored.clone()
-            else {
-                return Ok(false);
-            };
-            if is_locked || is_redacted {
-                count("withheld");
+                *waiting = notifications.into();
                 break;
             }
-            let settings: Value = pusher.settings.parse().unwrap_or_default();
+        }
+        Ok(true)
+    }
+
+    /// Tries until each is taken, refused or given up on: all together, but one that has failed
+    /// alone. No two are of one room. Returns false once the pusher is gone.
+    async fn push(&mut self, mut left: Vec<Notification>, badge: Option<Badge>) -> Result<bool> {
+        let mut last_pause: Option<Duration> = None;
+        while !left.is_empty() {
+            let tried = left.split_off(if last_pause.is_some() { left.len() - 1 } else { 0 });
+            let attempts = try_join_all(tried.iter().map(|it| self.attempt(it, badge))).await?;
+            let (untried, mut failing_for, mut is_taken) = (left.len(), Duration::ZERO, false);
+            let mut rejected = None;
+            for (notification, attempt) in tried.into_iter().zip(attempts) {
+                let Some((stored, outcome)) = attempt else { return Ok(false) };
+                failing_for = stored.failing_for;
+                is_taken |= outcome == Outcome::Taken;
+                if outcome == Outcome::KeyRejected {
+                    rejected = Some(stored.pusher.clone());
+                }
+                // Counts alone must not hold up the events behind them.
+                let may_retry = failing_for < GIVE_UP_AFTER && notification.about.is_some();
+                if may_retry && matches!(outcome, Outcome::KeyRejected | Outcome::Failed) {
+                    left.push(notification);
+                }
+                self.stored = Some(stored);
+            }
+            if let Some(rejected) = rejected {
+                // If it has been set again meanwhile, it stays and is tried again.
+                self.shared.ctx.cluster.write(DropPusher { id: self.id.clone(), rejected }).await?;
+            }
+            if is_taken {
+                self.told = badge.unwrap_or(self.told);
+                if !std::mem::take(&mut failing_for).is_zero() {
+                    self.note_failing(Duration::ZERO).await;
+                }
+            }
+            let pause = last_pause.map_or(RETRY_PAUSE, |last| LONGEST_RETRY_PAUSE.min(last * 2));
+            last_pause = (left.len() > untried).then_some(pause);
+            if last_pause.is_some() {
+                wait_to_retry(pause).await;
+                if pause == LONGEST_RETRY_PAUSE {
+                    self.note_failing(failing_for + pause).await;
+                }
+            }
+        }
+        bring_forward(&mut self.save_by, SAVE_PUSHED_WITHIN);
+        Ok(true)
+    }
+
+    /// Also returns the pusher as it was just before. `None` if that is gone.
+    async fn attempt(
+        &self,
+        notification: &Notification,
+        badge: Option<Badge>,
+    ) -> Result<Option<(StoredPusher, Outcome)>> {
+        let (ctx, sending) = (&self.shared.ctx, &self.shared.sending);
+        let mut awaited = None;
+        loop {
+            // Nothing waits between this and the call, so it heeds all that was acknowledged.
+            let (Some(stored), is_redacted) = self.look_again(notification).await? else {
+                return Ok(None);
+            };
+            if stored.is_locked || is_redacted {
+                count("withheld");
+                return Ok(Some((stored, Outcome::Dropped)));
+            }
+            let settings: Value = stored.pusher.settings.parse().unwrap_or_default();
             let url = settings["data"]["url"].as_str().unwrap_or_default();
             let Some(place) = awaited.take().or_else(|| sending.take(url.into()).now_or_never())
             else {
                 awaited = Some(sending.take(url.into()).await);
                 continue;
             };
-            let body = Json::of(&notification.body(&settings, pusher.set_ts, badge));
+            let body = Json::of(&notification.body(&settings, stored.pusher.set_ts, badge));
             let answer = ctx.peers.notify_gateway(url, &body).await;
             drop(place);
             count(if answer.is_ok() { "sent" } else { "failed" });
-            match answer {
+            let outcome = match answer {
                 Ok(answer) => {
                     let answer: Value = serde_json::from_slice(&answer).unwrap_or_default();
                     let mut rejected = answer["rejected"].as_array().into_iter().flatten();
-                    if !rejected.any(|key| *key == self.id.key) {
-                        self.told = badge.unwrap_or(self.told);
-                        if !failing_for.is_zero() {
-                            self.note_failing(Duration::ZERO).await;
-                        }
-                        break;
-                    }
-                    // If it has been set again meanwhile, it stays and is tried again.
-                    ctx.cluster.write(DropPusher { id: self.id.clone(), rejected: pusher }).await?;
+                    let is_rejected = rejected.any(|key| *key == self.id.key);
+                    if is_rejected { Outcome::KeyRejected } else { Outcome::Taken }
                 }
-                // The gateway will never take this one.
-                Err(Error::Refused { status: 400 | 413, .. }) => break,
-                Err(error) => tracing::debug!(%error, user = %self.id.user, "a push failed"),
-            }
-            // Counts alone must not hold up the events behind them.
-            if failing_for >= GIVE_UP_AFTER || notification.about.is_none() {
-                break;
-            }
-            wait_to_retry(pause).await;
-            if pause == LONGEST_RETRY_PAUSE {
-                self.note_failing(failing_for + pause).await;
-            }
-            pause = LONGEST_RETRY_PAUSE.min(pause * 2);
+                Err(Error::Refused { status: 400 | 413, .. }) => Outcome::Dropped,
+                Err(error) => {
+                    tracing::debug!(%error, user = %self.id.user, "a push failed");
+                    Outcome::Failed
+                }
+            };
+            return Ok(Some((stored, outcome)));
         }
-        bring_forward(&mut self.save_by, SAVE_PUSHED_WITHIN);
-        Ok(true)
     }
 
     /// If this is lost, giving up comes a little later, or the next success makes up for it.
@@ -428,9 +515,12 @@ impl<'a> Task<'a> {
         _ = self.shared.ctx.cluster.write(note).await;
     }
 
-    /// Brings the stored pusher up to date, and says whether the event has been redacted. Each is read
+    /// The pusher as it is now, and whether the event has been redacted. Each is read
     /// only if a record has named the account, or the room, since this round began.
-    async fn look_again(&mut self, Notification { about, .. }: &Notification) -> Result<bool> {
+    async fn look_again(
+        &self,
+        Notification { about, .. }: &Notification,
+    ) -> Result<(Option<StoredPusher>, bool)> {
         let fence = self.shared.ctx.feed.fresh().await?;
         // The same batch of records has woken the registry.
         tokio::task::yield_now().await;
@@ -440,11 +530,9 @@ impl<'a> Task<'a> {
         let about = about
             .as_ref()
             .filter(|(room, _)| is_due(&|due| due.rooms.0.contains_key(&Hint::of(room.as_str()))));
-        let known = self.stored.take().filter(|_| !is_due(&|due| due.account));
+        let known = self.stored.clone().filter(|_| !is_due(&|due| due.account));
         let stored = async { if known.is_some() { Ok(known) } else { self.current().await } };
-        let is_redacted;
-        (self.stored, is_redacted) = futures::try_join!(stored, self.is_redacted(about))?;
-        Ok(is_redacted)
+        futures::try_join!(stored, self.is_redacted(about))
     }
 
     async fn is_redacted(&self, about: Option<&(OwnedRoomId, OwnedEventId)>) -> Result<bool> {

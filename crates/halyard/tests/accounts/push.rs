@@ -1,6 +1,7 @@
 //! Push, to a gateway on loopback that the operator has listed as a peer.
 
 use std::{
+    collections::VecDeque,
     fs,
     os::unix::fs::PermissionsExt,
     sync::{
@@ -10,6 +11,7 @@ use std::{
 };
 
 use axum::{Json, Router, http::StatusCode, routing::post};
+use futures::future::try_join_all;
 use halyard_model::PartitionId;
 use halyard_sim::{Draft, escape};
 use tokio::{
@@ -75,6 +77,20 @@ impl Gateway {
         }
     }
 
+    /// Each must come after those before it in its room, and may come again.
+    async fn take_all(&mut self, mut owed: Vec<VecDeque<String>>) -> Result<()> {
+        while owed.iter().any(|room| !room.is_empty()) {
+            let event = self.next().await?["event_id"].take();
+            for room in &mut owed {
+                if let Some(place) = room.iter().position(|it| event == *it) {
+                    assert_eq!(place, 0, "{event} has overtaken others");
+                    room.pop_front();
+                }
+            }
+        }
+        Ok(())
+    }
+
     async fn next_of_any_kind(&mut self) -> Result<Value> {
         Ok(timeout(Duration::from_secs(60), self.taken.recv()).await?.unwrap())
     }
@@ -99,6 +115,22 @@ async fn keys_of(device: &Device) -> Result<Vec<String>> {
         .into_iter()
         .map(Into::into)
         .collect())
+}
+
+/// Returns each room's events.
+async fn say_in_each(
+    from: &Device,
+    rooms: &[String],
+    times: usize,
+) -> Result<Vec<VecDeque<String>>> {
+    let say = async |room: &String| {
+        let mut events = VecDeque::new();
+        for _ in 0..times {
+            events.push_back(from.say(room, "hello").await?);
+        }
+        Ok(events)
+    };
+    try_join_all(rooms.iter().map(say)).await
 }
 
 async fn mention(from: &Device, room: &str, mentions: Value) -> Result<String> {
@@ -191,6 +223,66 @@ async fn another_worker_takes_over_the_pushers_of_one_that_dies() -> Result<()> 
         waiting.remove(pushed["devices"][0]["pushkey"].as_str().unwrap());
     }
     Ok(())
+}
+
+/// Each turn costs a fence and a call, so their number decides whether a pusher keeps up.
+/// The gateway answers none of a turn's calls until it has them all.
+async fn send_backlog(rooms: usize, messages: usize, turns: &[usize]) -> Result<()> {
+    let (mut gateway, stage) = Gateway::with_stage(Topology::Serve).await?;
+    let rooms = try_join_all((0..rooms).map(|_| stage.room())).await?;
+    stage.bob.post("/pushers/set", slow_pusher("phone")).await?;
+    stage.ann.say(&rooms[0], "holds up the rest").await?;
+    let first = gateway.next_call().await?;
+    let owed = say_in_each(&stage.ann, &rooms, messages).await?;
+    drop(first);
+    gateway.next().await?;
+    for &size in turns {
+        let mut calls = Vec::new();
+        while calls.len() < size {
+            calls.push(gateway.next_call().await?);
+            assert!(!calls[0].is_closed(), "only {} of {size} came together", calls.len() - 1);
+        }
+        // Another call has as long as a fence and a read take.
+        keys_of(&stage.bob).await?;
+        assert!(gateway.waiting.is_empty(), "over {size} came together");
+    }
+    gateway.take_all(owed).await
+}
+
+#[tokio::test]
+async fn a_backlog_is_pushed_sixteen_rooms_at_a_time() -> Result<()> {
+    send_backlog(20, 2, &[16, 16, 4, 4]).await
+}
+
+#[tokio::test]
+async fn one_rooms_backlog_is_pushed_one_event_at_a_time() -> Result<()> {
+    send_backlog(1, 3, &[1, 1, 1]).await
+}
+
+#[tokio::test]
+async fn a_backlog_of_many_rooms_outlasts_calls_that_fail_and_a_worker_that_dies() -> Result<()> {
+    let topology = Topology::Cluster { log: 1, store: 1, relay: 0, sync: 1 };
+    let (mut gateway, stage) = Gateway::with_stage(topology).await?;
+    let rooms = try_join_all((0..20).map(|_| stage.room())).await?;
+    stage.bob.post("/pushers/set", slow_pusher("phone")).await?;
+    let owed = say_in_each(&stage.ann, &rooms, 6).await?;
+    let worker = stage.server.nodes()?.into_iter().rfind(|node| node.client_url.is_some()).unwrap();
+    let mut calls = std::mem::replace(&mut gateway.waiting, mpsc::unbounded_channel().1);
+    let answer = async {
+        for number in 0.. {
+            let call = calls.recv().await.unwrap();
+            match number {
+                10 | 11 | 70 | 72 | 100 => _ = call.send((StatusCode::BAD_GATEWAY, Value::Null)),
+                40 => keys::signal(&worker, nix::sys::signal::SIGKILL)?,
+                _ => {}
+            }
+        }
+        Ok(())
+    };
+    tokio::select! {
+        result = answer => result,
+        result = gateway.take_all(owed) => result,
+    }
 }
 
 #[tokio::test]
