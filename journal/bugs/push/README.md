@@ -14,3 +14,4 @@
 | [A push told a banned user the room's later name](push-tells-later-state.md) | Model-run test of clients and connectors | Fixed |
 | [A hung gateway, slow rules or a dead partition held up other people's pushes](pushers-wait-for-each-other.md) | Model-run test of accounts | Fixed |
 | [A retried push had text that was redacted meanwhile](redacted-text-is-pushed.md) | Model-run test of accounts | Fixed |
+| [The pusher of an account in 3,000 rooms fell minutes behind](a-busy-pusher-falls-behind.md) | Tern, lived in, on 120 cores | Fixed for many rooms. One busy room is a known issue |
