@@ -14,3 +14,7 @@ A new cluster needs no seeding, since the log sees each partition's first commit
 A partition that is down by then still holds everyone up. After a split both halves have the parent's roster until each is read.
 
 Workers ask the log only after 3 s, and it gives ten rosters a second. After a whole restart, 77 workers could otherwise ask its leader for 30 each at once.
+
+**A wrong guess.** We took it that an upgraded log never sees a first commit. But a small one that was killed replays its Raft entries from the start, and so made rosters of an earlier
+release's records, which may name too few. Workers then called themselves healthy while the partitions still migrated, which four tests of old data caught.
+Now only a first commit with a hash, which no earlier release wrote, begins a roster.

@@ -5,7 +5,7 @@
 //! Records name each user whose membership changes, so the log hears of all who are *named* from some
 //! point on. Those from before are the *earlier* ones:
 //!
-//! - At a partition's first commit there are none.
+//! - At a partition's first commit there are none, unless an earlier release made it.
 //! - After a split, each half has all of the parent's, which are too many.
 //! - After an upgrade or in a new epoch they are unknown, and there is no roster to give.
 //!
@@ -14,7 +14,7 @@
 use std::{io, sync::Arc, time::Duration};
 
 use halyard_cluster::{Cluster, calls::GetRoster};
-use halyard_model::{CommitNo, Epoch, Frontier, Hint, PartitionId, Record, Roster};
+use halyard_model::{CommitHash, CommitNo, Epoch, Frontier, Hint, PartitionId, Record, Roster};
 use halyard_protocol::{Declined, history::ReadRoster};
 use halyard_replica::{Batch, View};
 use rand::seq::IteratorRandom;
@@ -151,7 +151,9 @@ impl Rosters {
         for record in ordered {
             let Record::Commit(record) = record else { continue };
             let (id, nth) = (record.partition, usize::from(record.partition.0));
-            if record.commit == CommitNo(1) {
+            // An earlier release's records have no hash, and may name too few. A log that has just
+            // been upgraded can replay them from the very first.
+            if record.commit == CommitNo(1) && record.hash != CommitHash::NONE {
                 self.begin(id, Earlier::Exact(Roster::default()), batch)?;
             }
             if record.room.is_some() {
