@@ -38,6 +38,9 @@ became of each decision.
 | [One schedule](one-schedule.md) | One beat for entries, syncs and asks, a standing fence, and parcels only where wanted | Stands |
 | [Pacing by writers](pacing-by-writers.md) | The period follows the devices that write, and the number of nodes | Stands |
 | [Stubs, and three hops for a body](stubs-and-three-hops.md) | Bodies go from relay to relay, and a worker gets a stub for a commit that it does not want | Stands |
+| [A dealer that holds back](a-dealer-that-holds-back.md) | No shard moves during a restart, or after a spell that passes | Stands |
+| [Rosters in the log](rosters-in-the-log.md) | A partition with no copy up stops nobody else | Stands |
+| [One balancer, which spares the slow](one-balancer.md) | A worker that is only slow is not marked down | Stands |
 
 ## Replicas, disks and recovery
 
@@ -62,6 +65,7 @@ became of each decision.
 | [Judging leaders by progress](judging-leaders-by-progress.md) | One figure for timer, links and disk, and a probation | Stands |
 | [The archive, and copies made of files](the-archive.md) | Raft entries after a daily base of files. Rebuilds copy files too | Stands |
 | [Quiet groups, and an idle node's wake-ups](quiet-groups.md) | Idle groups share one roll call for each pair of nodes | Stands |
+| [Leaders whose commands queue](leaders-whose-commands-queue.md) | Such a leader hands over to a peer that does better | Stands |
 
 ## Writes and stores
 
@@ -92,6 +96,7 @@ became of each decision.
 | [A store's flat profile](a-flat-profile.md) | Commands leave at once, every entry waits for the beat, and buffers grow with their trees | Stands |
 | [Purging up to a floor](purging-up-to-a-floor.md) | What a purge deletes, and how sync learns of it | Stands |
 | [Moving in from Synapse](moving-in-from-synapse.md) | How Synapse's rooms and sessions come in | Stands |
+| [Nodes with cores to spare](cores-to-spare.md) | A node with cores to spare holds nothing back | Stands |
 
 ## Sync
 
@@ -120,6 +125,9 @@ became of each decision.
 | [One thread for a short burst](one-thread-for-a-short-burst.md) | Other threads are woken only for over 4 ms of work | Stands |
 | [Picking up requests, and sending in batches](pickups-and-batches.md) | A busy worker reads requests twice a beat, and sends a burst with one call | Stands |
 | [What a returning device costs](a-returning-device.md) | A returning device's quiet rooms are counted later | Stands |
+| [A worker under a crowd](a-worker-under-a-crowd.md) | Health checks come first, and nobody is loaded in vain | Stands |
+| [Two dialects of sliding sync](two-dialects-of-sliding-sync.md) | One engine serves both | Stands |
+| [A list of sticky events](a-list-of-sticky-events.md) | The room's totals say when no read is needed | Stands |
 
 ## Rooms and federation
 
@@ -165,6 +173,7 @@ became of each decision.
 | [Sign-on without state](sign-on-without-state.md) | Tokens, clients and pages are sealed, so a refresh changes no session | Stands |
 | [Waiting out a crowd](waiting-out-a-crowd.md) | Gates are patient while devices return | Stands |
 | [A delayed event is claimed before it is sent](a-delayed-event-is-claimed.md) | A delayed event is sent once | Stands |
+| [Takedowns without a read](takedowns-without-a-read.md) | A suspended account has no pass, and redacting scans instead of keeping an index | Stands |
 
 ## Testing
 
