@@ -92,3 +92,22 @@ since a leader is not judged by its commands' queue.
 ## On 120 again
 
 **The question** is whether those fixes end the collapse, over ten minutes of the peak and all the trials. A quarter did not collapse before them, so only 120 can say.
+
+**It did not collapse, and it did not keep Prompt.** The layout was the same, with a plain build of `2e0f3f45`. We gave the machines back before noticing that the
+simulators' files had been too large to fetch. So there is no p99 and no verdict of the closing comparison, though that ran. This is from the servers' files, and
+from the progress lines of one simulator in 64.
+
+| | Seen |
+|---|---|
+| The peak | A mean of 150 to 450 ms at first, and about 2 s in the tenth minute. That simulator counted 11 violations by then, and 21 in all |
+| Workers marked down at the peak | Ten times, one at a time, for about a second |
+| After the restart | All 77 workers were up in 19 s. Deliveries stayed under half the peak for over a minute, and the backlog took five minutes |
+
+These hosts were slower, and **the stores filled first.** One that only followed was 40 to 50% busy, so none could lead two partitions. Three slow ones shared the same
+partitions, and took 2 to 8 s a command. Workers sent each late write to both followers too, which kept a store that led nothing at 90%. And
+[handing over](leaders-whose-commands-queue.md) went round in circles. Both are mended.
+
+## A third time
+
+**The question** is what is left with those two mended, a guided build, and the roles dealt as an operator would who knows that machines differ. Shards move away from a slow worker,
+but nothing relieves a slow store. So the quickest machines become stores, and there are more of them.
