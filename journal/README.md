@@ -66,6 +66,7 @@ became of each decision.
 | [The archive, and copies made of files](the-archive.md) | Raft entries after a daily base of files. Rebuilds copy files too | Stands |
 | [Quiet groups, and an idle node's wake-ups](quiet-groups.md) | Idle groups share one roll call for each pair of nodes | Stands |
 | [Leaders whose commands queue](leaders-whose-commands-queue.md) | Such a leader hands over to a peer that does better | Stands |
+| [Starved leaders](starved-leaders.md) | A leader that is short of CPU waits for late answers | Stands |
 
 ## Writes and stores
 
@@ -97,6 +98,7 @@ became of each decision.
 | [Purging up to a floor](purging-up-to-a-floor.md) | What a purge deletes, and how sync learns of it | Stands |
 | [Moving in from Synapse](moving-in-from-synapse.md) | How Synapse's rooms and sessions come in | Stands |
 | [Nodes with cores to spare](cores-to-spare.md) | A node with cores to spare holds nothing back | Stands |
+| [A profile-guided build](a-guided-build.md) | The package is built twice, and trained on a workload of its own | Stands |
 
 ## Sync
 
@@ -213,8 +215,8 @@ These hold measurements and findings, for the builds that they name. [Performanc
 | [Tern on 120 machines](tern-on-120-machines.md) | Release 0.2.0 on 120 and 240 machines, its trials, and what bounds it |
 | [The figures of 0.1.0](figures-of-0.1.0.md) | Every measurement behind that release |
 | [Ten minutes of the peak](ten-minutes-of-the-peak.md) | A sixth of Tern on one machine, in three runs from before [the schedule](one-schedule.md) |
-| [Tern on machines, without the fence](tern-on-machines-again.md) | What bounds Tern on one-core machines now | Stands |
-| [A profile-guided build](a-guided-build.md) | The package is built twice, and trained on a workload of its own | Stands |
+| [Tern on machines, without the fence](tern-on-machines-again.md) | What bounds Tern on one-core machines now |
+| [Tern, lived in, loses a zone's power](losing-a-zone-on-machines.md) | Three plays on machines, and why they miss |
 
 ## Bugs
 
