@@ -30,11 +30,12 @@ fn assert_on_beat(judge: &Judge, period_ms: usize, p50_ms: u128, p99_ms: u128) {
 fn a_busy_cluster_does_everything_once_a_beat_and_has_one_steady_state() {
     // Fewer than twenty nodes have a shorter period.
     let twenty = Shape { workers: 14, ..SMALL };
-    for (shape, period_ms, p50_ms) in
-        [(SMALL, 12, 15), (twenty, 20, 21), (FLAT, 20, 23), (TREE, 20, 24)]
+    // Theirs is played for longer, or the luck of its five slowest entries would be its p99.
+    for (shape, seconds, period_ms, p50_ms) in
+        [(SMALL, 20, 12, 15), (twenty, 4, 20, 21), (FLAT, 4, 20, 23), (TREE, 4, 20, 24)]
     {
         let medians = [1, 2, 3, 4].map(|seed| {
-            let judge = play(shape, 3000.0, 4, seed);
+            let judge = play(shape, 3000.0, seconds, seed);
             assert_on_beat(&judge, period_ms, p50_ms, p50_ms + period_ms as u128 + 2);
             judge.wait_ms(50)
         });
