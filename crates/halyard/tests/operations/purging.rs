@@ -112,7 +112,10 @@ async fn a_room_that_was_out_of_range_before_a_purge_comes_with_its_state() -> R
     let site = Site::of(&NODE).await?;
     let ann = site.homeserver.register("ann").await?;
     let quiet = ann.create_room(json!({"topic": "never sent"})).await?;
+    let old = ann.say(&quiet, "old").await?;
     ann.create_room(json!({})).await?;
+    // This moves the room's partition past the cutoff, but not the room.
+    ann.post(&format!("/rooms/{quiet}/receipt/m.read/{}", escape(&old)), json!({})).await?;
     let first = slide(&ann, &Value::Null, 0, None).await?;
     assert!(first["rooms"][&quiet].is_null(), "{first}");
 
