@@ -216,6 +216,8 @@ These hold measurements and findings, for the builds that they name. [Performanc
 | [The figures of 0.1.0](figures-of-0.1.0.md) | Every measurement behind that release |
 | [Ten minutes of the peak](ten-minutes-of-the-peak.md) | A sixth of Tern on one machine, in three runs from before [the schedule](one-schedule.md) |
 | [Tern on machines, without the fence](tern-on-machines-again.md) | What bounds Tern on one-core machines now |
+| [Half the cost](half-the-cost.md) | The goals that are missed, the roofline that is left, and what to build next |
+| [Figures before 0.4.0](figures-before-0.4.0.md) | Those of 0.2.0 and 0.3.0 |
 | [Tern, lived in, loses a zone's power](losing-a-zone-on-machines.md) | Three plays on machines, and why they miss |
 
 ## Bugs

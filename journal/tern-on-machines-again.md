@@ -111,3 +111,17 @@ partitions, and took 2 to 8 s a command. Workers sent each late write to both fo
 
 **The question** is what is left with those two mended, a guided build, and the roles dealt as an operator would who knows that machines differ. Shards move away from a slow worker,
 but nothing relieves a slow store. So the quickest machines become stores, and there are more of them.
+
+A probe of 15 s ranked the 120: the quickest did three times the slowest's work. In that order they became 3 log nodes, 33 stores, 74 workers and 10 relays. The build was `6a5d5a6d`, guided by the
+profile of a slightly earlier one. [Performance](../docs/performance.md#many-machines) has the table.
+
+**It played to the end, and every device was right. The peak's p99 was 2.5 s, and Prompt broke 2,172 times.** So the run on 1,000 machines, which was to follow one that keeps every promise, was not made.
+
+- Our processes took 29 of the 120 cores. The machines were busy for 82, of which the hosts stole 9. In the first run's good minute the workers' machines were 53% busy, and here 72%.
+- Failed attempts fell from 30,000 a second to 410, and no worker was marked down at the peak.
+- **Ranking did not help for long.** Slow spells moved from store to store, so a command took 150 ms on average, where the first run had about 40. Slow machines as relays were probably a mistake too: workers fetched 7,900 bodies a second, against 1,460.
+- Leaders handed over 375 times, set-up included. A store that led two partitions was mostly 80 to 100% busy. We did not play without handovers, so **whether they help here is unknown**.
+- After the restart the stores were full for 40 s. Half of the devices polled again after 44 s, and the last after 100.
+
+**What we would try next.** Give each store two or three smaller partitions to lead, so that a handover moves a third of a store's work and not all of it. Play the same machines with and without handovers, in turn.
+And play where the network does not take a third of each core, since one machine keeps the same load for each node at a p99 of 48 ms.
