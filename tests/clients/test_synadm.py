@@ -257,6 +257,7 @@ def test_registration_tokens(synadm: Synadm, home: Halyard) -> None:
     made = synadm("regtok", "new", "-n", "welcome", "-u", 2)
     assert is_valid() and made == synadm("regtok", "details", "welcome")
     assert synadm("regtok", "new", "-n", "welcome")["errcode"] == "M_INVALID_PARAM"
+    assert synadm("regtok", "new", "-n", "new")["errcode"] == "M_INVALID_PARAM"
     for change, valid in (
         (["-u", 0], False),
         (["-u", -1], True),

@@ -45,6 +45,10 @@ pub async fn issue(cluster: &Cluster, uses: u32, expires_ts: u64) -> Result<Stri
 /// It is stored as it is, since the admin API's tools read it back.
 pub(crate) async fn create(cluster: &Cluster, token: RegistrationToken) -> Result<()> {
     check(&token.token)?;
+    // Its path would be the one at which tokens are made.
+    if token.token == "new" {
+        return Err(Error::invalid_param("A token cannot be named `new`"));
+    }
     let token_hash = registration_token_hash(&token.token);
     cluster.write(CreateRegistrationToken { token_hash, token, replaces: false }).await
 }
