@@ -82,3 +82,5 @@ Three bare exchanges take 45 µs, and the rows and the decision are reckoned at 
 | Any one other function | Under 1.5% |
 
 [`jemalloc` did no better](answering-in-bursts.md). Tasks move between threads, so we take much of that for cache lines that move with them. We would next keep each partition, with its Raft group, on one thread.
+
+The trials are kept on branches: their switches in `c870b727` and `9a3f7b62`, and earlier pickups in `9b9d18de`.
