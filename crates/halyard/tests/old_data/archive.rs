@@ -10,6 +10,7 @@ use anyhow::{Context, Result, ensure};
 use halyard::config::plan::Plan;
 use halyard_sim::{Launch, Launched, Remotes, SavedRemotes, Topology, free_address};
 use serde::{Serialize, de::DeserializeOwned};
+use serde_json::Value;
 
 use crate::{crashes::Failpoints, gateway::Gateway, story, unfinished, writers::Writers};
 
@@ -33,15 +34,22 @@ pub enum Kind {
     Backup,
     /// A folder of `serve` with [`unfinished`] business, and a backup of that.
     Unfinished,
+    /// A cluster's folder, with its continuous backup instead of its data.
+    Archive,
 }
 
 impl Kind {
+    pub fn is_restored(self) -> bool {
+        matches!(self, Self::Backup | Self::Archive)
+    }
+
     fn ending(self) -> &'static str {
         match self {
             Self::Serve => ".tgz",
             Self::Cluster => "-cluster.tgz",
             Self::Backup => "-backup.tgz",
             Self::Unfinished => "-unfinished.tgz",
+            Self::Archive => "-archive.tgz",
         }
     }
 
@@ -61,7 +69,7 @@ impl Kind {
     async fn launch(self, binary: &Path, remotes: Remotes) -> Result<(Launched, Outside)> {
         let topology = match self {
             Self::Serve | Self::Unfinished => Topology::Serve,
-            Self::Cluster | Self::Backup => Topology::CLUSTER,
+            Self::Cluster | Self::Backup | Self::Archive => Topology::CLUSTER,
         };
         let (mut launch, gateway) = (Launch::new(binary, topology), Gateway::start().await?);
         launch.flags.push(gateway.flag());
@@ -100,7 +108,7 @@ pub fn admin(binary: &Path, server: &Launched, action: &str) -> Result<()> {
 pub async fn keep(binary: &Path) -> Result<()> {
     let version = run(Command::new(binary).arg("--version"))?;
     let version = version.split_whitespace().last().context("no version")?;
-    for kind in [Kind::Serve, Kind::Cluster, Kind::Backup, Kind::Unfinished] {
+    for kind in [Kind::Serve, Kind::Cluster, Kind::Backup, Kind::Unfinished, Kind::Archive] {
         let archive = kind.archive(version);
         if archive.exists() {
             continue;
@@ -126,14 +134,43 @@ async fn tell_story(
         write(&folder.join(KEPT), &unfinished::tell(server, remotes, back_up).await?)?;
         return write(&folder.join(REMOTES), &remotes.save());
     }
+    if kind == Kind::Archive {
+        begin_archiving(server).await?;
+    }
     let mut kept = story::tell(&homeserver, remotes.get("far.test")?).await?;
-    if kind == Kind::Backup {
-        back_up(server)?;
+    match kind {
+        Kind::Backup => back_up(server)?,
+        Kind::Archive => kill_once_archived(server).await?,
+        _ => kept.writers = Some(Writers::cut_short(&homeserver, || server.kill_all()).await?),
+    }
+    if kind.is_restored() {
         fs::remove_dir_all(folder.join("data"))?;
-    } else {
-        kept.writers = Some(Writers::cut_short(&homeserver, || server.kill_all()).await?);
     }
     write(&folder.join(KEPT), &kept)
+}
+
+async fn begin_archiving(server: &mut Launched) -> Result<()> {
+    let folder = server.data_dir();
+    fs::create_dir(folder.join("config/archive"))?;
+    let mut plan = Plan::load(&folder.join("plan.toml"))?;
+    plan.archive.get_or_insert_default().folder = Some("archive".into());
+    fs::write(folder.join("plan.toml"), toml::to_string(&plan)?)?;
+    server.restart().await?;
+    server.settle().await
+}
+
+/// After a split, so that some partitions go on from another's base.
+async fn kill_once_archived(server: &mut Launched) -> Result<()> {
+    server.admin(&["split", "--to", "20"]).await?;
+    server.settle().await?;
+    let status: Value = serde_json::from_str(&server.admin(&["status", "--json"]).await?)?;
+    let archived = async || {
+        let said = server.admin(&["verify", "--archive"]).await.ok()?;
+        said.split_once("position ")?.1.split(',').next()?.parse().ok()
+    };
+    while archived().await < status["position"].as_u64() {}
+    server.kill_all();
+    Ok(())
 }
 
 fn write(path: &Path, value: &impl Serialize) -> Result<()> {

@@ -3,7 +3,7 @@
 use std::{fs, path::Path, time::Duration};
 
 use anyhow::{Result, bail};
-use halyard_replica::FORMAT_VERSION;
+use halyard_model::Format;
 use halyard_sim::Launched;
 use tempfile::NamedTempFile;
 use tokio::{process::Command, time::sleep};
@@ -49,17 +49,29 @@ async fn crash_at(server: &mut Launched, moment: impl Future<Output = Result<()>
     Ok(())
 }
 
+async fn one_is_marked(folder: &Path, format: Format) -> Result<()> {
+    while !formats(folder).contains(&format.0) {
+        sleep(Duration::from_millis(1)).await;
+    }
+    Ok(())
+}
+
+/// As soon as one node has heard of the newest format, so with its migrations still to do.
+pub async fn while_finalizing(server: &mut Launched, failpoints: &Failpoints) -> Result<()> {
+    failpoints.hang_after(1)?;
+    server.restart().await?;
+    server.settle().await?;
+    server.admin(&["finalize"]).await?;
+    one_is_marked(&server.data_dir(), Format::NEWEST).await?;
+    server.kill_all();
+    Ok(fs::write(&failpoints.0, "")?)
+}
+
 /// As soon as one node has marked its directory.
 pub async fn while_marking(server: &mut Launched, failpoints: &Failpoints) -> Result<()> {
     let folder = server.data_dir();
     failpoints.hang_after(0)?;
-    let marked = async {
-        while !formats(&folder).contains(&FORMAT_VERSION) {
-            sleep(Duration::from_millis(1)).await;
-        }
-        Ok(())
-    };
-    crash_at(server, marked).await?;
+    crash_at(server, one_is_marked(&folder, Format::OLDEST_WRITTEN)).await?;
     // What a crash a moment earlier leaves. Every second node also checks its old files whole.
     for (nth, node) in fs::read_dir(folder.join("data"))?.enumerate() {
         let node = node?.path();

@@ -45,3 +45,8 @@ async fn of_a_cluster_of_0_1_0() -> Result<()> {
 async fn of_one_node_of_0_3_0() -> Result<()> {
     upgrade_and_erase(Kind::Serve, "0.3.0").await
 }
+
+#[tokio::test]
+async fn of_one_node_of_0_4_0() -> Result<()> {
+    upgrade_and_erase(Kind::Serve, "0.4.0").await
+}

@@ -61,18 +61,28 @@ archives! {
     serve_of_0_1_0: Serve "0.1.0",
     serve_of_0_2_0: Serve "0.2.0",
     serve_of_0_3_0: Serve "0.3.0",
+    serve_of_0_4_0: Serve "0.4.0",
     killed_cluster_of_0_1_0: Cluster "0.1.0",
     killed_cluster_of_0_2_0: Cluster "0.2.0",
     killed_cluster_of_0_3_0: Cluster "0.3.0",
+    killed_cluster_of_0_4_0: Cluster "0.4.0",
     backup_of_0_1_0: Backup "0.1.0",
     backup_of_0_2_0: Backup "0.2.0",
     backup_of_0_3_0: Backup "0.3.0",
+    backup_of_0_4_0: Backup "0.4.0",
+    archive_of_0_4_0: Archive "0.4.0",
     unfinished_business_of_0_3_0: Unfinished "0.3.0",
+    unfinished_business_of_0_4_0: Unfinished "0.4.0",
 }
 
 #[tokio::test]
 async fn unfinished_business_in_a_backup_of_0_3_0() -> Result<()> {
-    finish_business("0.3.0", true).await
+    finish_business(Kind::Backup, "0.3.0").await
+}
+
+#[tokio::test]
+async fn unfinished_business_in_a_backup_of_0_4_0() -> Result<()> {
+    finish_business(Kind::Backup, "0.4.0").await
 }
 
 #[tokio::test]
@@ -84,12 +94,27 @@ async fn a_release_keeps_no_archive_that_is_not_opened() -> Result<()> {
     Ok(())
 }
 
-async fn upgrade(server: &mut Launched, outside: &Outside, from_backup: bool) -> Result<()> {
-    match from_backup {
-        true => admin(archive::THIS_RELEASE.as_ref(), server, "restore")?,
-        false => crashes::while_marking(server, &outside.failpoints).await?,
+async fn upgrade(
+    server: &mut Launched,
+    outside: &Outside,
+    from: Kind,
+    release: &str,
+) -> Result<()> {
+    let migrates_before_it_serves = ["0.1.0", "0.2.0", "0.3.0"].contains(&release);
+    match from {
+        Kind::Backup => admin(archive::THIS_RELEASE.as_ref(), server, "restore")?,
+        Kind::Archive => drop(server.admin(&["restore", "--archive"]).await?),
+        _ if migrates_before_it_serves => {
+            crashes::while_marking(server, &outside.failpoints).await?
+        }
+        _ => {}
     }
-    crashes::while_migrating(server, &outside.failpoints).await?;
+    if migrates_before_it_serves {
+        crashes::while_migrating(server, &outside.failpoints).await?;
+        server.restart().await?;
+        server.settle().await?;
+    }
+    crashes::while_finalizing(server, &outside.failpoints).await?;
     server.restart().await?;
     server.settle().await?;
     let formats = crashes::formats(&server.data_dir());
@@ -97,22 +122,22 @@ async fn upgrade(server: &mut Launched, outside: &Outside, from_backup: bool) ->
     Ok(())
 }
 
-async fn finish_business(release: &str, from_backup: bool) -> Result<()> {
+async fn finish_business(from: Kind, release: &str) -> Result<()> {
     let (mut server, outside, kept) =
         archive::unpack::<Unfinished>(Kind::Unfinished, release).await?;
-    if from_backup {
+    if from.is_restored() {
         fs::remove_dir_all(server.data_dir().join("data"))?;
     }
-    upgrade(&mut server, &outside, from_backup).await?;
-    kept.finish(&server.homeserver.login("ann").await?, &outside.remotes, from_backup).await
+    upgrade(&mut server, &outside, from, release).await?;
+    kept.finish(&server.homeserver.login("ann").await?, &outside.remotes, from.is_restored()).await
 }
 
 async fn open(kind: Kind, release: &str) -> Result<()> {
     if kind == Kind::Unfinished {
-        return finish_business(release, false).await;
+        return finish_business(kind, release).await;
     }
     let (mut server, outside, kept) = archive::unpack::<Kept>(kind, release).await?;
-    upgrade(&mut server, &outside, kind == Kind::Backup).await?;
+    upgrade(&mut server, &outside, kind, release).await?;
     compare(kind, release, &server, outside, kept).await
 }
 
@@ -130,12 +155,12 @@ async fn compare(
     let mut ann = server.homeserver.login("ann").await.context("the old password")?;
     ann.access_token = kept.access_token;
     for (path, then) in kept.answers {
-        if kind == Kind::Backup && (path.contains("since=") || path.contains("from=")) {
+        if kind.is_restored() && (path.contains("since=") || path.contains("from=")) {
             ensure_cut_off(&ann, &path).await?;
             continue;
         }
         let now = ann.call(Method::GET, &path, None).await?;
-        let then = if kind == Kind::Backup { with_no_keys_left(then) } else { then };
+        let then = if kind.is_restored() { with_no_keys_left(then) } else { then };
         let then = match is_first_release {
             true => with_state_at_start(then, path.contains("since=").then_some(&now)),
             false => then,
@@ -143,18 +168,18 @@ async fn compare(
         ensure!(covers(&now, &then), "GET {path} gave\n{then}\nand now gives\n{now}");
     }
     for (path, body, then) in kept.queries {
-        if kind == Kind::Backup && path.contains("pos=") {
+        if kind.is_restored() && path.contains("pos=") {
             let reply = ann.request(Method::POST, &path, Some(&body)).await?;
             ensure!(reply.body["org.halyard.reset"] == true, "POST {path} gives {}", reply.body);
             continue;
         }
         let now = ann.post(&path, body).await?;
-        if kind == Kind::Backup && path == "/keys/claim" {
+        if kind.is_restored() && path == "/keys/claim" {
             let nothing = serde_json::json!({ "failures": {}, "one_time_keys": {} });
             ensure!(now == nothing, "a claim after a restore gives {now}");
             continue;
         }
-        let then = if kind == Kind::Backup { with_no_keys_left(then) } else { then };
+        let then = if kind.is_restored() { with_no_keys_left(then) } else { then };
         ensure!(covers(&now, &then), "POST {path} gave\n{then}\nand now gives\n{now}");
     }
     if let Some(writers) = kept.writers {
