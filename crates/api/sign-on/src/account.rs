@@ -61,7 +61,7 @@ pub async fn serve(known: Known<'_>, wish: &Wish) -> Result<Response> {
         "password" if !checked.0.is_empty() => {
             ctx.guess_limiter.check_logged_in(&user)?;
             let password_hash = hash_password(filled.password.clone()).await?;
-            let log_out = Devices::These(Vec::new());
+            let log_out = filled.keep.as_ref().map_or(Devices::All, |_| Devices::These(Vec::new()));
             ctx.cluster
                 .write(SetPassword { user, checked: Some(checked), password_hash, log_out })
                 .await?;
@@ -147,6 +147,9 @@ async fn overview(known: Known<'_>, notice: Option<&str>) -> Result<Response> {
             h2 { "New password" }
             (form(html! {
                 (page::password_field("new-password"))
+                p { "This signs out all your devices. Afterwards you can read old encrypted "
+                    "messages only with your recovery key." }
+                label { input type="checkbox" name="keep"; "Keep my devices signed in" }
                 button name="act" value="password" { "Change password" }
             }))
         }

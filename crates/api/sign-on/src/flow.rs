@@ -56,6 +56,7 @@ pub struct Filled {
     token: String,
     pub device: String,
     pub erase: Option<String>,
+    pub keep: Option<String>,
 }
 
 impl Visit {
