@@ -1,7 +1,7 @@
 //! Listing, renaming and deleting a user's own devices. A bridge can also make one, and needs no password.
 
 use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes, WithStatus};
-use halyard_model::{Error, Life, Result, Session};
+use halyard_model::{Error, Holder, Life, Result, Session};
 use halyard_protocol::{
     accounts::{DeleteDevices, DeviceInfo, Devices, ListDevices, RenameDevice},
     bridges::StartSessionForBridge,
@@ -64,8 +64,13 @@ async fn rename(
     let (device, display_name) = (body.device_id, body.display_name);
     check_name(display_name.as_deref())?;
     if bridge.is_some() {
-        let (mut login, _) =
-            new_login(&user, Some(device.clone()), display_name.clone(), Life(rand::random()))?;
+        let (mut login, _) = new_login(
+            &user,
+            Some(device.clone()),
+            display_name.clone(),
+            Life(rand::random()),
+            Holder::Bridge,
+        )?;
         login.session = Session::without_token(device.clone(), rand::random());
         if ctx.cluster.write(StartSessionForBridge { user: user.clone(), login }).await? {
             return Ok(WithStatus(StatusCode::CREATED, update_device::v3::Response::new()));

@@ -2,21 +2,28 @@
 //!
 //! An access token is derived from the caller's secret, the user and the device. So a repeated
 //! import finds the accounts as it would have made them, and gives the same tokens again, without
-//! any token having been stored, and to nobody else. The secret of `halyard admin` is the cluster's.
+//! any token having been stored, and to nobody else.
+//!
+//! The secret of `halyard admin` is the cluster's, which must not open accounts by itself. So its
+//! tokens are *salted*: they also depend on their device's [`Life`], which is random.
 
-use std::sync::{Arc, OnceLock};
+use std::{
+    collections::HashMap,
+    sync::{Arc, OnceLock},
+};
 
 use axum::Router;
+use futures::{StreamExt, TryStreamExt, stream};
 use halyard_cluster::Cluster;
 use halyard_http::admin_post;
-use halyard_model::{Error, Result};
-use halyard_protocol::accounts::{AccountStatus, ImportAccount};
+use halyard_model::{AccessToken, Error, Holder, Life, Result};
+use halyard_protocol::accounts::{AccountStatus, ImportAccount, LoadAccounts, ReadLife};
 use itertools::Itertools;
 use ruma::{DeviceId, OwnedDeviceId, OwnedServerName, OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
 use serde_json::{json, value::RawValue};
 
-use crate::{passwords, registration::new_user_id, sessions::login_with_secret};
+use crate::{FAN_OUT, passwords, registration::new_user_id, sessions::login_with_secret};
 
 pub const MAX_BATCH: usize = 1000;
 const SHORTEST_SECRET: usize = 16;
@@ -68,12 +75,35 @@ pub struct ImportedDevice {
 pub struct Importer {
     server_name: OwnedServerName,
     token_key: [u8; 32],
+    is_salted: bool,
+}
+
+/// The life and the token's hash of each device.
+pub type Sessions = HashMap<(OwnedUserId, OwnedDeviceId), (Life, [u8; 32])>;
+
+pub async fn sessions_of(cluster: &Cluster, users: Vec<OwnedUserId>) -> Result<Sessions> {
+    let log = &*cluster.frontier().await?;
+    let accounts = cluster.read_each(log, users.clone(), |users| LoadAccounts { users }).await?;
+    let mut reads = Vec::new();
+    for (user, account) in users.iter().zip(accounts) {
+        reads.extend(account.unwrap_or_default().devices.into_iter().map(|it| async move {
+            let query = ReadLife { user: user.clone(), device: it.session.device };
+            let life = cluster.read(log, query.clone()).await?.unwrap_or_default();
+            Ok(((query.user, query.device), (life, it.session.token_hash)))
+        }));
+    }
+    stream::iter(reads).buffer_unordered(FAN_OUT).try_collect().await
+}
+
+/// A token without a salt keeps its form, so that its import can be repeated.
+fn holder(salt: Life) -> Holder {
+    if salt == Life::default() { Holder::Unknown } else { Holder::Owner }
 }
 
 impl Importer {
     pub fn new(server_name: OwnedServerName, cluster_secret: &[u8; 32]) -> Self {
         let token_key = blake3::derive_key("halyard imported access tokens 1", cluster_secret);
-        Self { server_name, token_key }
+        Self { server_name, token_key, is_salted: true }
     }
 
     /// Without a secret nobody gets its tokens again.
@@ -86,7 +116,7 @@ impl Importer {
             }
             Some(secret) => blake3::keyed_hash(&self.token_key, secret.as_bytes()).into(),
         };
-        Ok(Self { token_key, ..self.clone() })
+        Ok(Self { token_key, is_salted: false, ..self.clone() })
     }
 
     /// Gives each entry's account or refusal, in order. Any other failure ends the batch, which
@@ -96,9 +126,13 @@ impl Importer {
         cluster: &Cluster,
         entries: Vec<Result<Entry>>,
     ) -> Result<Vec<Result<Imported>>> {
+        let salted = entries.iter().flatten().filter(|it| self.is_salted && !it.devices.is_empty());
+        let salted = Vec::from_iter(salted.filter_map(|it| self.user_id(&it.user).ok()));
+        let known =
+            if salted.is_empty() { Sessions::new() } else { sessions_of(cluster, salted).await? };
         let mut commands = Vec::new();
         let prepare = |entry: Result<Entry>| {
-            let (command, imported) = self.prepare(entry?)?;
+            let (command, imported) = self.prepare(entry?, &known)?;
             commands.push(command);
             Ok(imported)
         };
@@ -108,7 +142,7 @@ impl Importer {
         Ok(prepared.into_iter().map(|each| each.and_then(&mut conclude)).collect())
     }
 
-    fn prepare(&self, entry: Entry) -> Result<(ImportAccount, Imported)> {
+    fn prepare(&self, entry: Entry, known: &Sessions) -> Result<(ImportAccount, Imported)> {
         let Entry { user: name, password_hash, devices, status } = entry;
         let user = self.user_id(&name)?;
         if name != user.as_str() && name != user.localpart() {
@@ -126,9 +160,11 @@ impl Importer {
             return Err(Error::invalid_param(format!("The device {device} is listed twice")));
         }
         let log_in = |device_id: OwnedDeviceId| {
-            let secret = self.token_secret(&user, &device_id);
+            let new = || Life(if self.is_salted { rand::random() } else { 0 });
+            let salt = known.get(&(user.clone(), device_id.clone())).map_or_else(new, |it| it.0);
+            let secret = self.token_secret(&user, &device_id, salt);
             let (login, access_token) =
-                login_with_secret(&user, device_id.clone(), None, secret, Default::default())?;
+                login_with_secret(&user, device_id.clone(), None, secret, salt, holder(salt))?;
             Ok((login, ImportedDevice { device_id, access_token }))
         };
         let (logins, devices) = devices.into_iter().map(log_in).collect::<Result<_>>()?;
@@ -145,9 +181,16 @@ impl Importer {
         }
     }
 
-    fn token_secret(&self, user: &UserId, device: &DeviceId) -> u128 {
+    /// That of the token which an import gives this device.
+    pub fn token_hash(&self, user: &UserId, device: &DeviceId, salt: Life) -> [u8; 32] {
+        let secret = self.token_secret(user, device, salt);
+        AccessToken::hash(&AccessToken::issue_for(user, secret, salt, holder(salt)))
+    }
+
+    fn token_secret(&self, user: &UserId, device: &DeviceId, salt: Life) -> u128 {
         // A user's id holds no space, so no two pairs give the same text.
-        let hash = blake3::keyed_hash(&self.token_key, format!("{user} {device}").as_bytes());
+        let text = format!("{} {device}", salt.scope(user.as_str()));
+        let hash = blake3::keyed_hash(&self.token_key, text.as_bytes());
         u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
     }
 

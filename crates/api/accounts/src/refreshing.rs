@@ -160,8 +160,7 @@ async fn refresh_foreign(services: &Services, text: &str) -> Result<Tokens> {
 pub async fn revoke(services: &Services, text: &str) -> Result<()> {
     let own = RefreshToken::open(services, text).map(|given| given.token);
     let Ok(token) = parse_token(own.as_deref().unwrap_or(text)) else { return Ok(()) };
-    services
-        .cluster
-        .write(Revoke { user: token.user, session: SessionOf::Token { hash: token.hash } })
-        .await
+    // It can end no later session, and an app that is closing may not wait for the answer.
+    let revoke = Revoke { user: token.user, session: SessionOf::Token { hash: token.hash } };
+    halyard_cluster::stamped(None, services.cluster.write(revoke)).await
 }

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 
 use futures::future::OptionFuture;
 use halyard_http::{ApiResult, Ctx, Open, Routes, Services, WithToken};
-use halyard_model::{Error, Membership, Result, now_ms};
+use halyard_model::{Error, Holder, Membership, Result, now_ms};
 use halyard_protocol::accounts::{
     CheckedPassword, CreateAccount, FindRegistrationToken, IsAdmitted, Login, ReadCredentials,
     RefundRegistrationToken, SpendRegistrationToken, name_in_use,
@@ -63,8 +63,13 @@ async fn register(
         Some(name) => free_user_id(&ctx, name).await?,
         None => UserId::new(&ctx.server_name),
     };
-    let (login, token) =
-        new_login(&user, body.device_id, body.initial_device_display_name, Default::default())?;
+    let (login, token) = new_login(
+        &user,
+        body.device_id,
+        body.initial_device_display_name,
+        Default::default(),
+        Holder::Owner,
+    )?;
     let registration_token = match (ctx.settings.open_registration, &body.auth) {
         (true, Some(AuthData::Dummy(_))) => None,
         (true, _) => return Err(challenge(AuthType::Dummy, None)),
@@ -162,6 +167,7 @@ async fn register_for_bridge(
         request.device_id,
         request.initial_device_display_name,
         Default::default(),
+        bridge.holder_for(&user),
     )?;
     let (login, response) =
         answer(services, &user, (!request.inhibit_login).then_some(login), request.refresh_token);

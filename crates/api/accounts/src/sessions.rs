@@ -7,7 +7,7 @@ use halyard_http::{
     sign_on::Directory,
 };
 use halyard_identity::RESERVED_KEY;
-use halyard_model::{AccessToken, Error, Life, Result, Session, now_ms};
+use halyard_model::{AccessToken, Error, Holder, Life, Result, Session, now_ms};
 use halyard_protocol::{
     accounts::{
         CheckedPassword, DeleteDevices, DescribeAccounts, Devices, Login, ReadCredentials,
@@ -51,9 +51,10 @@ pub fn new_login(
     device: Option<OwnedDeviceId>,
     display_name: Option<String>,
     life: Life,
+    holder: Holder,
 ) -> Result<(Login, String)> {
     let device = device.unwrap_or_else(DeviceId::new);
-    login_with_secret(user, device, display_name, rand::random(), life)
+    login_with_secret(user, device, display_name, rand::random(), life, holder)
 }
 
 pub fn login_with_secret(
@@ -62,10 +63,11 @@ pub fn login_with_secret(
     display_name: Option<String>,
     secret: u128,
     life: Life,
+    holder: Holder,
 ) -> Result<(Login, String)> {
     check_device_id(&device)?;
     check_name(display_name.as_deref())?;
-    let token = AccessToken::issue_for(user, secret, life);
+    let token = AccessToken::issue_for(user, secret, life, holder);
     let session = Session { device, token_hash: AccessToken::hash(&token) };
     Ok((Login { session, display_name, ts: now_ms(), life }, token))
 }
@@ -209,7 +211,7 @@ async fn log_in(
     body.device_id.as_deref().map_or(Ok(()), check_device_id)?;
     let warrant = match &body.login_info {
         login::v3::LoginInfo::ApplicationService(given) => {
-            Warrant::Bridge(bridged_user(&ctx, &token?, given).await?)
+            warrant_of_bridge(&ctx, &token?, given).await?
         }
         login::v3::LoginInfo::Password(given) => {
             #[expect(deprecated, reason = "bots and scripts still send the `user` field")]
@@ -241,11 +243,11 @@ async fn log_in(
     Ok(response)
 }
 
-async fn bridged_user(
+async fn warrant_of_bridge(
     services: &Services,
     token: &str,
     given: &login::v3::ApplicationService,
-) -> Result<OwnedUserId> {
+) -> Result<Warrant> {
     let bridge = services.bridges.authenticate(token).await?;
     #[expect(deprecated, reason = "bridges still send the `user` field")]
     let name = match (&given.identifier, &given.user) {
@@ -261,28 +263,32 @@ async fn bridged_user(
     let outside =
         || Error::refused(403, "M_EXCLUSIVE", "The user is not in this bridge's namespaces");
     let user = UserId::parse(id).ok().filter(|user| bridge.has_user(user)).ok_or_else(outside)?;
-    // That token would have the rights which the bridge lacks when it acts as the user.
+    // A worker of format 5 would give that token an admin's rights.
     let log = services.feed.current();
     let found = services.cluster.read_each(&log, vec![user.clone()], DescribeAccounts).await?;
     if user != bridge.sender && found.iter().flatten().any(|account| account.is_admin) {
         return Err(Error::forbidden("A bridge cannot log in as an admin of this server"));
     }
-    Ok(user)
+    Ok(Warrant::Bridge(bridge.holder_for(&user), user))
 }
 
 /// What allows a session to start.
 pub enum Warrant {
     Password(Proof),
     Ticket(Ticket),
-    Bridge(OwnedUserId),
+    Bridge(Holder, OwnedUserId),
 }
 
 impl Warrant {
     fn user(&self) -> &UserId {
         match self {
             Self::Password(proof) | Self::Ticket(Ticket { proof, .. }) => &proof.user,
-            Self::Bridge(user) => user,
+            Self::Bridge(_, user) => user,
         }
+    }
+
+    fn holder(&self) -> Holder {
+        if let Self::Bridge(holder, _) = self { *holder } else { Holder::Owner }
     }
 }
 
@@ -301,7 +307,7 @@ pub async fn start_session(
         }
         None => Life::default(),
     };
-    let (login, token) = new_login(&owner, device, display_name, life)?;
+    let (login, token) = new_login(&owner, device, display_name, life, warrant.holder())?;
     let device = login.session.device.clone();
     match warrant {
         Warrant::Password(Proof { user, checked }) => {
@@ -314,7 +320,7 @@ pub async fn start_session(
             let start = StartSession { user: user.clone(), checked, login };
             ctx.cluster.write(RedeemTicket { user, ticket, expires_ts, start }).await?
         }
-        Warrant::Bridge(user) => {
+        Warrant::Bridge(_, user) => {
             _ = ctx.cluster.write(StartSessionForBridge { user, login }).await?
         }
     }

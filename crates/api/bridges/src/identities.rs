@@ -112,6 +112,7 @@ impl Bridges {
         let BridgedSession { token_hash: hash, is_suspended } =
             self.recall(&self.known.sessions, &query, &query).await?;
         let token = AccessToken {
+            holder: bridge.holder_for(&query.user),
             user: query.user,
             hash,
             life: Life::of_bridge(&bridge.id),

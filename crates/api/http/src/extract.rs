@@ -12,7 +12,7 @@ use bytes::Bytes;
 use halyard_bridges::Registration;
 use halyard_budget::{Party, contain};
 use halyard_identity::{MAX_NESTING, RESERVED_KEY, breaks_parsers, nests_too_deeply};
-use halyard_model::{AccessToken, Error, Life, Result};
+use halyard_model::{AccessToken, Error, Holder, Life, Result};
 use halyard_worker::{Device, IfLocked};
 use http::{Extensions, HeaderMap, HeaderValue, Method, Uri, header::AUTHORIZATION};
 use ruma::{
@@ -73,6 +73,10 @@ impl Incoming {
     ) -> Self {
         let connection = request.extensions().get().copied();
         Self { request, path_args, connection, token, is_repeat: false, parsed_bytes: cost.bytes }
+    }
+
+    pub(crate) fn attempt(&self, is_repeat: bool) -> Self {
+        Self { is_repeat, ..self.clone() }
     }
 
     /// Some clients send no body at all where every field is optional.
@@ -215,6 +219,7 @@ pub struct Client<R> {
     /// Empty if a bridge has named none.
     pub device: OwnedDeviceId,
     pub bridge: Option<Arc<Registration>>,
+    pub holder: Holder,
     pub is_suspended: bool,
     pub body: R,
 }
@@ -285,7 +290,18 @@ impl<R: IncomingRequest + 'static> Client<R> {
         if matches!(incoming.access(), halyard_budget::Access::Write) {
             services.cluster.note_writer((&user, &device));
         }
-        Ok(Self { user, device, bridge, is_suspended, body: incoming.decode_from_client()? })
+        let holder = match &bridge {
+            Some(bridge) => bridge.holder_for(&user),
+            None => incoming.token.as_ref().map_or(Holder::Unknown, |token| token.holder),
+        };
+        Ok(Self {
+            user,
+            device,
+            bridge,
+            holder,
+            is_suspended,
+            body: incoming.decode_from_client()?,
+        })
     }
 }
 

@@ -40,7 +40,7 @@ pub use extract::{
 pub use interactive_auth::aim_of_session;
 pub use limiter::{GuessLimiter, Limiter, client_of};
 pub use message::{Proof, Speaker};
-pub use ordering::Connection;
+pub use ordering::{Connection, in_order};
 pub use routes::{JsonReply, PeerAddress, Reply, Routes, SpeltOut, WithStatus};
 pub use seal::Seal;
 pub use services::{Ctx, Services, Settings, not_in};

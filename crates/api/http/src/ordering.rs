@@ -17,8 +17,6 @@ use tokio::time::Instant;
 
 use crate::{ApiError, ApiResult, Extract, Incoming, Services};
 
-/// In each round one of the competing writes wins.
-const MAX_ROUNDS: usize = 64;
 /// After this long a client may have given up over a connection whose end never reached us.
 const SURELY_WAITING: Duration = Duration::from_secs(2);
 /// A socket that holds this much may be full, and the end of its stream kept back at the client.
@@ -95,21 +93,37 @@ impl Connection {
     }
 }
 
-/// A write that raced with another to the same key is handled again from the start, with a new
-/// stamp, if its client is still waiting.
 pub(crate) async fn handle_in_order<X: Extract, R, Handling: Future<Output = ApiResult<R>>>(
     services: &Services,
-    mut incoming: Incoming,
+    incoming: Incoming,
     handle: impl Fn(X) -> Handling,
 ) -> ApiResult<R> {
-    let (connection, arrived) = (incoming.connection, Instant::now());
+    let extract = |is_repeat| X::extract(services, incoming.attempt(is_repeat));
+    in_order(services, incoming.connection, extract, handle).await
+}
+
+/// Handles a request that may write. `admit` must pass the fence, and is told whether it has run before.
+///
+/// A write that raced with another to the same key is handled again from the start, with a new
+/// stamp, if its client is still waiting.
+pub async fn in_order<X, R, Admitting, Handling>(
+    services: &Services,
+    connection: Option<Connection>,
+    admit: impl Fn(bool) -> Admitting,
+    handle: impl Fn(X) -> Handling,
+) -> ApiResult<R>
+where
+    Admitting: Future<Output = ApiResult<X>>,
+    Handling: Future<Output = ApiResult<R>>,
+{
+    let arrived = Instant::now();
     let lay_unread = connection.map_or(Duration::ZERO, Connection::silence);
     let may_have_left = || lay_unread + arrived.elapsed() > SURELY_WAITING;
-    for _ in 0..MAX_ROUNDS {
+    for round in 0..Disorder::MAX_ROUNDS {
         // A stamp from after a long wait at the gate would outrank what the client sent meanwhile.
         let before_gate = Stamp::of_request(&services.feed.current());
         let was_read_too_late = may_have_left();
-        let extracted = X::extract(services, incoming.clone()).await?;
+        let extracted = admit(round > 0).await?;
         let fenced = Stamp::of_request(&services.feed.current());
         let stamp = if may_have_left() { before_gate } else { fenced };
         let has_hung_up = was_read_too_late || connection.is_some_and(Connection::may_have_ended);
@@ -119,7 +133,7 @@ pub(crate) async fn handle_in_order<X: Extract, R, Handling: Future<Output = Api
         match Disorder::of(error) {
             None => return outcome,
             Some(_) if has_hung_up || may_have_left() => break,
-            Some(_) => incoming.is_repeat = true,
+            Some(_) => {}
         }
     }
     Err(Error::unavailable("a later request has written the same thing").into())

@@ -2,10 +2,11 @@
 
 use std::{net::IpAddr, sync::Arc};
 
+use futures::TryFutureExt;
 use halyard_bridges::Bridges;
 use halyard_cluster::{Cluster, Feed};
 use halyard_identity::Identity;
-use halyard_model::{Error, INVITE_PERMISSION, Result, blocks_invites};
+use halyard_model::{Error, Holder, INVITE_PERMISSION, Result, blocks_invites};
 use halyard_peers::Peers;
 use halyard_protocol::{
     Owned, Query,
@@ -14,7 +15,7 @@ use halyard_protocol::{
 };
 use halyard_worker::Worker;
 use ipnetwork::IpNetwork;
-use ruma::{OwnedServerName, RoomId, UserId};
+use ruma::{OwnedServerName, OwnedUserId, RoomId, UserId};
 
 use crate::{Client, GuessLimiter, Limiter};
 
@@ -67,16 +68,32 @@ impl Services {
         self.worker.is_joined(user, room).await?.then_some(()).ok_or_else(|| not_in(room))
     }
 
-    /// A bridge counts only as its own bot, since its namespaces may hold an admin.
     pub fn is_admin<R>(
         &self,
         client: &Client<R>,
     ) -> impl Future<Output = Result<bool>> + use<'_, R> {
-        let user = client.user.clone();
-        let is_own = client.bridge.as_ref().is_none_or(|bridge| bridge.sender == user);
-        async move {
-            Ok(is_own && self.cluster.read(&self.feed.current(), MayAdminister { user }).await?)
+        self.why_no_admin(client.user.clone(), client.holder).map_ok(|why| why.is_none())
+    }
+
+    /// `None` for an admin. No token that a bridge may have got for that user has their rights.
+    pub async fn why_no_admin(
+        &self,
+        user: OwnedUserId,
+        holder: Holder,
+    ) -> Result<Option<&'static str>> {
+        let query = MayAdminister { user: user.clone() };
+        if holder == Holder::Bridge || !self.cluster.read(&self.feed.current(), query).await? {
+            return Ok(Some("You are not an admin of this server"));
         }
+        let is_doubtful = holder == Holder::Unknown
+            && self
+                .bridges
+                .registry()
+                .await?
+                .all()
+                .any(|it| it.has_user(&user) && it.holder_for(&user) == Holder::Bridge);
+        Ok(is_doubtful
+            .then_some("A bridge may have got this token. Log in again to act as an admin"))
     }
 
     /// For a local user.

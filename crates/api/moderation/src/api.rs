@@ -129,8 +129,8 @@ fn mount<R: IncomingRequest + Send + 'static>(
     handler: Handler,
 ) -> Routes {
     routes.ruma_at(path, move |ctx: Ctx, client: Client<R>| async move {
-        if !ctx.is_admin(&client).await? {
-            return Err(Error::forbidden("You are not an admin of this server").into());
+        if let Some(why) = ctx.why_no_admin(client.user.clone(), client.holder).await? {
+            return Err(Error::forbidden(why).into());
         }
         // A scan or a purge takes long, and must not pass for a sign of overload.
         halyard_budget::leave_gate();

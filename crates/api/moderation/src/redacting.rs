@@ -2,9 +2,12 @@
 
 use std::collections::BTreeSet;
 
-use halyard_cluster::Cluster;
+use halyard_cluster::{Cluster, current_stamp};
 use halyard_model::{Error, Result};
-use halyard_protocol::redacting::{Order, Outcome, ReadRedactions, RedactAll};
+use halyard_protocol::{
+    Stamp,
+    redacting::{Order, Outcome, ReadRedactions, RedactAll},
+};
 use ruma::OwnedRoomId;
 
 use crate::{read_all, rooms_of, write_all};
@@ -21,7 +24,13 @@ pub async fn begin(
         return Err(Error::too_large(format!("A reason has at most {LONGEST_REASON_BYTES} bytes")));
     }
     if rooms.is_empty() {
-        rooms.extend(rooms_of(cluster, &order.user).await?.into_iter().map(|it| it.room));
+        // In a room that the user entered after this request, its retry may have left no stamp.
+        let asked = current_stamp().and_then(Stamp::seen).map(|(_, position)| position);
+        let mut all = rooms_of(cluster, &order.user).await?;
+        all.retain(|room| {
+            room.memberships.first().zip(asked).is_none_or(|(it, at)| it.position <= at)
+        });
+        rooms.extend(all.into_iter().map(|it| it.room));
     }
     let task = format!("{:016x}-{}", rand::random::<u64>(), rooms.len());
     let command = |room| RedactAll { room, task: task.clone(), order: order.clone() };

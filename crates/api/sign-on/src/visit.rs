@@ -10,10 +10,11 @@ use axum::{
     routing::{MethodFilter, MethodRouter, on},
 };
 use cookie::{Cookie, SameSite};
-use halyard_http::{ApiError, Connection, Ctx, client_address, read_body};
+use futures::TryFutureExt;
+use halyard_http::{ApiError, Connection, Ctx, client_address, in_order, read_body};
 use halyard_model::{Error, Result};
 use http::{
-    HeaderMap,
+    HeaderMap, Method,
     header::{CACHE_CONTROL, COOKIE, REFERRER_POLICY, SET_COOKIE},
     request::Parts,
 };
@@ -32,6 +33,7 @@ pub enum Audience {
     Program,
 }
 
+#[derive(Clone)]
 pub struct Visit {
     pub ctx: Ctx,
     pub site: Arc<Site>,
@@ -83,10 +85,13 @@ pub fn handler<Handling: Future<Output = Result<Response>> + Send + 'static>(
         let handled = async {
             let (body, _charge) = read_body(&ctx, &head, body, BODY_LIMIT).await?;
             let address = client_address(&ctx.settings, &head.headers, &head.extensions);
-            let (ctx, browser, provider) = (ctx.clone(), cookie.value().to_owned(), path.pop());
-            Ok::<_, ApiError>(
-                handle(Visit { ctx, site, address, browser, provider, head, body }).await?,
-            )
+            let (browser, provider) = (cookie.value().to_owned(), path.pop());
+            let visit = Visit { ctx: ctx.clone(), site, address, browser, provider, head, body };
+            if visit.head.method != Method::POST {
+                return Ok(handle(visit).await?);
+            }
+            let admit = |_| async { Ok(ctx.feed.fresh().await.map(|_| visit.clone())?) };
+            in_order(&ctx, visit.connection(), admit, |visit| handle(visit).err_into()).await
         };
         let response = match handled.await {
             Ok(response) => response,

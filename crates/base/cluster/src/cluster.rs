@@ -13,7 +13,7 @@ use halyard_model::{
     ClusterMap, Commit, CommitNo, Error, Frontier, Node, Parcel, PartitionId, Record, ReignKind,
     Result, Roster, Seen, Shard, TypingRecord,
 };
-use halyard_protocol::{Command, Disorder, Owned, Query, Stamp, Write, licences::Voucher};
+use halyard_protocol::{Command, Disorder, Order, Owned, Query, Stamp, Write, licences::Voucher};
 use halyard_wire::{Message, Network};
 use tokio::{
     sync::watch,
@@ -138,7 +138,10 @@ impl Cluster {
     /// may have, or may yet, but not over a write with a later [stamp](crate::stamped).
     pub async fn write<C: Command>(&self, command: C) -> Result<C::Reply> {
         let writing = async {
-            let reply = self.have_decided(&command, None).await?.reply?;
+            let reply = match C::ORDER == Order::ByKey && !stamps::is_chosen() {
+                true => Box::pin(self.stamp_and_have_decided(&command)).await?,
+                false => self.have_decided(&command, None).await?.reply?,
+            };
             if command.ends_sessions() {
                 Box::pin(self.enforce_logouts(command.owner())).await?;
             }

@@ -1,7 +1,8 @@
 //! Access tokens: `hly_<shard>_<secret>_<user>`.
 //!
 //! The shard is in plain sight for load balancers, and the user says which partition holds the
-//! session. Only the hash is stored. The secret may end with the [`Life`] of its device.
+//! session. Only the hash is stored. The secret may begin with a letter for its [`Holder`], and end
+//! with the [`Life`] of its device. The hash covers both, so nobody can change them.
 //!
 //! A session that was moved in from Synapse keeps its token, which names its user too.
 
@@ -44,11 +45,33 @@ impl Life {
     }
 }
 
+/// Whom a token was given to.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Holder {
+    Owner,
+    /// One that logged in as another user than its bot.
+    Bridge,
+    /// Either, since the token does not say.
+    Unknown,
+}
+
+impl Holder {
+    /// None is a hexadecimal digit.
+    fn mark(self) -> &'static str {
+        match self {
+            Self::Owner => "o",
+            Self::Bridge => "p",
+            Self::Unknown => "",
+        }
+    }
+}
+
 #[derive(Clone)]
 pub struct AccessToken {
     pub user: OwnedUserId,
     pub hash: [u8; 32],
     pub life: Life,
+    pub holder: Holder,
     pub expires_ts: u64,
 }
 
@@ -67,11 +90,11 @@ impl AccessToken {
 
     /// The text to give the client.
     pub fn issue(user: &UserId, secret: u128) -> String {
-        Self::issue_for(user, secret, Life::default())
+        Self::issue_for(user, secret, Life::default(), Holder::Unknown)
     }
 
-    pub fn issue_for(user: &UserId, secret: u128, life: Life) -> String {
-        let secret = life.scope(&format!("{secret:032x}"));
+    pub fn issue_for(user: &UserId, secret: u128, life: Life, holder: Holder) -> String {
+        let secret = life.scope(&format!("{}{secret:032x}", holder.mark()));
         format!("hly_{}_{secret}_{}", Shard::of(user), URL_SAFE_NO_PAD.encode(user.as_str()))
     }
 
@@ -113,6 +136,7 @@ impl AccessToken {
                 user,
                 hash: Self::hash(text),
                 life: Life::default(),
+                holder: Holder::Unknown,
                 expires_ts: Self::LASTING,
             });
         };
@@ -120,9 +144,13 @@ impl AccessToken {
             let encoded = fields.splitn(3, '_').nth(2)?;
             String::from_utf8(URL_SAFE_NO_PAD.decode(encoded).ok()?).ok()?.try_into().ok()
         };
-        let life = || u64::from_str_radix(text.split('_').nth(2)?.split_once('-')?.1, 16).ok();
+        let secret = fields.split('_').nth(1).unwrap_or_default();
+        let holder =
+            [Holder::Owner, Holder::Bridge].into_iter().find(|it| secret.starts_with(it.mark()));
+        let holder = holder.unwrap_or(Holder::Unknown);
+        let life = || u64::from_str_radix(secret.split_once('-')?.1, 16).ok();
         let (user, life) = (user().ok_or_else(Self::unknown)?, Life(life().unwrap_or(0)));
-        Ok(Self { user, hash: Self::hash(text), life, expires_ts: Self::LASTING })
+        Ok(Self { user, hash: Self::hash(text), life, holder, expires_ts: Self::LASTING })
     }
 
     /// For a token that Halyard cannot have made, such as one of the server that had our name before.

@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use halyard_model::{
-    ClusterMap, CommitNo, Cursor, Epoch, Event, Hint, Json, KeyCounts, Position, Receipt, Replaced,
-    StateKey,
+    ClusterMap, CommitNo, Cursor, Epoch, Event, Hint, Holder, Json, KeyCounts, Position, Receipt,
+    Replaced, StateKey,
 };
 use halyard_wire::Message;
 use regex::Regex;
@@ -94,6 +94,11 @@ impl Registration {
     pub fn has_user(&self, user: &UserId) -> bool {
         user == self.sender
             || user.server_name() == self.sender.server_name() && self.users.hold(user)
+    }
+
+    /// A bridge owns only its bot, since its namespaces may hold an admin.
+    pub fn holder_for(&self, user: &UserId) -> Holder {
+        if user == self.sender { Holder::Owner } else { Holder::Bridge }
     }
 
     pub fn reserves_user(&self, user: &UserId) -> bool {

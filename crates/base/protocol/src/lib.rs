@@ -22,6 +22,7 @@ pub mod moving;
 #[cfg(next_release)]
 pub mod next_release;
 pub mod notary;
+mod order;
 pub mod outgoing;
 pub mod oversight;
 pub mod purging;
@@ -40,6 +41,7 @@ pub mod upgrades;
 mod viewer;
 pub mod writers;
 
+pub use order::{HasOrder, Order};
 pub use request::*;
 pub use stamp::{Disorder, Stamp};
 pub use viewer::Viewer;

@@ -5,7 +5,7 @@ use halyard_model::{Commit, CommitNo, Error, Horizon, PartitionId, Position};
 use halyard_wire::{Lane, Message};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
-use crate::{Stamp, licences::Voucher};
+use crate::{HasOrder, Stamp, licences::Voucher};
 
 /// The owner of what concerns a whole partition. Such a command goes to a partition that its caller picks.
 pub const PARTITION_ITSELF: &str = "the partition";
@@ -20,7 +20,7 @@ pub trait Owned {
     fn owner(&self) -> &str;
 }
 
-pub trait Command: Owned + Portable {
+pub trait Command: Owned + HasOrder + Portable {
     const NAME: &'static str;
     const LANE: Lane = Lane::Quick;
     /// In a busy partition it lets other commands pass, and is refused before them.
@@ -36,7 +36,8 @@ pub trait Command: Owned + Portable {
     }
 
     /// Whether an access token of its owner's may be allowed less afterwards. It is then acknowledged
-    /// only once no worker can [vouch](crate::licences) for that token in ignorance.
+    /// only once no worker can [vouch](crate::licences) for that token in ignorance. A repeat commits
+    /// nothing and must wait too, so this is said here. Debug builds check it against each commit.
     fn ends_sessions(&self) -> bool {
         false
     }

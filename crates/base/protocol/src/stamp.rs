@@ -44,6 +44,9 @@ pub enum Disorder {
 }
 
 impl Disorder {
+    /// How often a write is tried. In each round one of the competing ones wins.
+    pub const MAX_ROUNDS: usize = 64;
+
     pub fn of(error: &Error) -> Option<Self> {
         matches!(error, Error::Refused { code, .. } if code == OVERTAKEN).then_some(Self::Overtaken)
     }

@@ -183,8 +183,13 @@ fn is(holds: bool) -> &'static str {
     if holds { "is" } else { "is not" }
 }
 
-async fn list(cluster: &Cluster, json: bool) -> Result<()> {
-    for partition in cluster.map().partition_ids() {
+/// Gives all accounts to `take`, some at a time.
+pub async fn each_page(
+    cluster: &Cluster,
+    mut take: impl AsyncFnMut(Vec<ListedAccount>) -> Result<()>,
+) -> Result<()> {
+    // The child of a split gets the next id, so none is missed.
+    for partition in (0..).map_while(|nth| cluster.map().partition_ids().nth(nth)) {
         let mut after = None;
         loop {
             // Fresh for each page, since a reader such as `less` may pause for long.
@@ -192,13 +197,22 @@ async fn list(cluster: &Cluster, json: bool) -> Result<()> {
             let page = cluster.read_partition(&frontier, partition, ListAccounts { after }).await?;
             let Some(last) = page.last() else { break };
             after = Some(last.user.clone());
-            match page.iter().try_for_each(|account| print_listed(account, json)) {
-                Err(error) if error.kind() == io::ErrorKind::BrokenPipe => return Ok(()),
-                printed => printed?,
-            }
+            take(page).await?;
         }
     }
     Ok(())
+}
+
+async fn list(cluster: &Cluster, json: bool) -> Result<()> {
+    let print = async |page: Vec<_>| Ok(page.iter().try_for_each(|it| print_listed(it, json))?);
+    match each_page(cluster, print).await {
+        Err(error)
+            if error.downcast_ref().map(io::Error::kind) == Some(io::ErrorKind::BrokenPipe) =>
+        {
+            Ok(())
+        }
+        printed => printed,
+    }
 }
 
 fn print_listed(account: &ListedAccount, json: bool) -> io::Result<()> {

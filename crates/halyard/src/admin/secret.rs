@@ -3,11 +3,20 @@
 //! Each step rewrites the local `cluster.key`, and the operator copies that to the other machines. A
 //! new secret never travels under the old one, which may be in the wrong hands.
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, TryStreamExt, stream};
+use halyard_account_api::import::{Importer, sessions_of};
+use halyard_model::Life;
+use halyard_protocol::sign_on::{Revoke, SessionOf};
 use itertools::Itertools;
 
-use super::remote::{Remote, Survey};
+use super::{
+    accounts::each_page,
+    remote::{Remote, Survey},
+};
 use crate::config::{cluster_key::ClusterKey, secrets};
+
+const LOGOUTS_AT_ONCE: usize = 256;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -15,6 +24,8 @@ pub enum Command {
     Add,
     /// Take the old secret out of cluster.key, once every running node has the new one
     DropOld,
+    /// After a leak: log out each device whose token `accounts import` made under an old secret
+    LogOutImported,
 }
 
 pub async fn run(remote: &Remote, command: Command) -> Result<()> {
@@ -36,13 +47,53 @@ pub async fn run(remote: &Remote, command: Command) -> Result<()> {
                 path.display()
             );
             require_newest_everywhere(remote, &remote.survey().await?)?;
+            let ending = log_out_imported(remote, &key, |salt| salt == Life::default());
+            ending.await.context("cannot look for tokens that the old secret would give")?;
             key.admitting.truncate(1);
             "A node refuses the old secret and password from the moment that it has read the file."
+        }
+        Command::LogOutImported => {
+            ensure!(
+                *key.newest() != key.founding,
+                "there is no old secret. Begin with `halyard admin secret add`"
+            );
+            log_out_imported(remote, &key, |_| true).await?;
+            println!("No token follows from an old secret in {}.", path.display());
+            return Ok(());
         }
     };
     secrets::replace(path, &key.to_file())?;
     println!("Copy {} to every machine. No node needs a restart.\n{next}", path.display());
     Ok(())
+}
+
+/// Ends each session that an import began under one of `key`'s old secrets, if its salt `is_known`.
+async fn log_out_imported(
+    remote: &Remote,
+    key: &ClusterKey,
+    is_known: fn(Life) -> bool,
+) -> Result<()> {
+    let old = key.admitting[1..].iter().chain([&key.founding]).unique();
+    let old = Vec::from_iter(old.map(|it| Importer::new(remote.config.server_name.clone(), it)));
+    let cluster = &remote.visit().await?;
+    each_page(cluster, async |page| {
+        let mut sessions =
+            sessions_of(cluster, page.into_iter().map(|it| it.user).collect()).await?;
+        sessions.retain(|(user, device), (salt, hash)| {
+            is_known(*salt) && old.iter().any(|it| it.token_hash(user, device, *salt) == *hash)
+        });
+        let logouts = stream::iter(sessions).map(|((user, device), (_, hash))| async move {
+            cluster
+                .write(Revoke { user: user.clone(), session: SessionOf::Token { hash } })
+                .await?;
+            println!(
+                "{device} of {user} is logged out, since its token followed from an old secret."
+            );
+            Ok(())
+        });
+        logouts.buffer_unordered(LOGOUTS_AT_ONCE).try_collect().await
+    })
+    .await
 }
 
 fn require_newest_everywhere(remote: &Remote, survey: &Survey) -> Result<()> {

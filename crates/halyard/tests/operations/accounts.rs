@@ -1,5 +1,7 @@
 //! Accounts that an operator makes while registration is closed.
 
+mod credentials;
+
 use std::{fs, time::Duration};
 
 use anyhow::Result;

@@ -19,6 +19,7 @@ const STORES: [&str; 3] = ["store-1", "store-2", "store-3"];
 struct Who {
     owner: String,
 }
+halyard_protocol::ordered!(Adds: Who);
 request!(Command Who by owner -> String);
 
 #[derive(Clone, Serialize, Deserialize)]

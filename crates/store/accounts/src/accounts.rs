@@ -161,6 +161,7 @@ pub fn start_session(txn: &mut Txn, user: &UserId, login: Login) -> Result<()> {
 fn set_password(txn: &mut Txn, command: SetPassword) -> Result<()> {
     require_unchanged(txn, &command.user, command.checked)?;
     let mut account = active(txn, &command.user)?;
+    txn.in_order(&["password"])?;
     account.credentials.password_hash = Some(command.password_hash);
     ACCOUNTS.put(txn, &command.user, &account);
     devices::delete(txn, &command.user, command.log_out)

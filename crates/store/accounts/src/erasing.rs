@@ -16,6 +16,7 @@ const DELETED_A_COMMIT: usize = 100;
 struct ErasePrivateData {
     user: OwnedUserId,
 }
+halyard_protocol::ordered!(ByState: ErasePrivateData);
 request!(Command ErasePrivateData by user -> bool);
 
 impl Job for ErasePrivateData {

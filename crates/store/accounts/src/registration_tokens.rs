@@ -13,9 +13,13 @@ use crate::tables::{ADMITTED, REGISTRATION_TOKENS, SHARERS, TokenRow};
 /// Here `completed` counts only the uses on the homeserver that we took over from.
 const TERMS: Table<String, RegistrationToken> = Table::new(TableNo::TokenTerms).undoable();
 
+/// Orders whatever makes, changes or deletes a token.
+const TERMS_KEY: &str = "limits";
+
 pub fn register(builder: &mut Builder) {
     builder
         .slow_command(|txn, CreateRegistrationToken { token_hash, token, replaces }| {
+            txn.in_order(&[TERMS_KEY])?;
             if !replaces && REGISTRATION_TOKENS.contains(txn, &token_hash) {
                 return Err(Error::invalid_param("That registration token exists already"));
             }
@@ -23,7 +27,7 @@ pub fn register(builder: &mut Builder) {
             Ok(())
         })
         .slow_command(|txn, LimitRegistrationToken { token_hash, uses_allowed, expiry_time }| {
-            txn.in_order(&["limits"])?;
+            txn.in_order(&[TERMS_KEY])?;
             let Some(mut token) = terms(txn, &token_hash) else { return Ok(None) };
             token.uses_allowed = uses_allowed.unwrap_or(token.uses_allowed);
             token.expiry_time = expiry_time.unwrap_or(token.expiry_time);
@@ -31,6 +35,7 @@ pub fn register(builder: &mut Builder) {
             Ok(describe(txn, &token_hash))
         })
         .slow_command(|txn, DeleteRegistrationToken { token_hash }| {
+            txn.in_order(&[TERMS_KEY])?;
             REGISTRATION_TOKENS.delete(txn, &token_hash);
             TERMS.delete(txn, &token_hash);
             ADMITTED.clear(txn, (&token_hash,));

@@ -45,6 +45,7 @@ struct CopyRoomSettings {
     old: OwnedRoomId,
     new: OwnedRoomId,
 }
+halyard_protocol::ordered!(ByState: CopyRoomSettings);
 request!(Command CopyRoomSettings by user -> ());
 
 pub fn register(builder: &mut Builder, server_name: &ServerName) {

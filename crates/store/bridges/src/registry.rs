@@ -71,6 +71,7 @@ fn number_of(registry: &Registry, id: &str) -> Option<BridgeNo> {
 }
 
 fn add(txn: &mut Txn, AddBridge(new): AddBridge) -> Result<BridgeNo> {
+    txn.in_order(&["bridge", &new.id])?;
     let registry = read(txn);
     let shares_token =
         |it: &&Arc<Registration>| it.id != new.id && it.as_token_hash == new.as_token_hash;
@@ -86,6 +87,7 @@ fn add(txn: &mut Txn, AddBridge(new): AddBridge) -> Result<BridgeNo> {
 }
 
 fn remove(txn: &mut Txn, RemoveBridge(id): RemoveBridge) -> Result<()> {
+    txn.in_order(&["bridge", &id])?;
     let registry = read(txn);
     let unknown = || Error::not_found(format!("no bridge has the id {id:?}"));
     let number = number_of(&registry, &id).ok_or_else(unknown)?;

@@ -60,6 +60,7 @@ struct Indexed {
 pub struct SweepPeople {
     room: OwnedRoomId,
 }
+halyard_protocol::ordered!(ByState: SweepPeople);
 request!(Command SweepPeople by room -> bool {
     const GIVES_WAY: bool = true;
 });

@@ -77,8 +77,11 @@ impl Builder {
     ) -> &mut Self {
         self.mounts.push(serve_command::<C>);
         let consume = self.consume.clone();
-        let decide = move |txn: &mut Txn, command| {
+        let decide = move |txn: &mut Txn, command: C| {
+            let may_end_sessions = command.ends_sessions();
             let reply = decide(txn, command)?;
+            debug_assert!(may_end_sessions || !txn.ends_sessions(), "{} ends sessions", C::NAME);
+            txn.keep_order_of::<C>()?;
             consume.get().map_or(Ok(()), |consume| consume(txn)).map(|()| reply)
         };
         self.register::<Decide<C>>(C::NAME, Arc::new(decide))

@@ -1,6 +1,6 @@
 //! Refuses the vouchers of barred licences. `halyard_cluster::licences` has the protocol.
 
-use halyard_model::{Frontier, Result};
+use halyard_model::{AccountChange, Commit, Frontier, Result};
 use halyard_protocol::licences::{Bar, Voucher};
 
 use crate::{Table, TableNo, Txn};
@@ -19,4 +19,16 @@ pub(crate) fn bar(txn: &mut Txn, Bar(licences): Bar) -> Result<()> {
 
 pub(crate) fn check(txn: &Txn, voucher: Voucher, log: &Frontier) -> Result<()> {
     voucher.require_valid(BARRED.get(txn, voucher.licence.process()), log)
+}
+
+impl Txn {
+    /// Whether this commit allows a device's token less than before.
+    pub(crate) fn ends_sessions(&self) -> bool {
+        let restricts = |change: &AccountChange| match change {
+            AccountChange::SessionEnded(device) => *device != "",
+            AccountChange::Locked(is_so) | AccountChange::Suspended(is_so) => *is_so,
+            _ => false,
+        };
+        matches!(self.body(), Commit::Account(body) if body.changes.iter().any(restricts))
+    }
 }

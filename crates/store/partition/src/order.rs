@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use halyard_model::{CommitNo, Frontier, Ordered, Position, Result};
-use halyard_protocol::Stamp;
+use halyard_protocol::{Command, Order, Stamp};
 
 use crate::{Table, TableNo, Txn, positions};
 
@@ -33,6 +33,15 @@ impl Txn {
         self.check_order(key)?;
         self.stamping.iter_mut().for_each(|it| it.keys.push(key.join("\0")));
         Ok(())
+    }
+
+    /// Ends a command. One that is ordered by key, and has written without naming any, is its own key.
+    pub(crate) fn keep_order_of<C: Command>(&mut self) -> Result<()> {
+        let is_unchecked = self.stamping.as_ref().is_some_and(|it| it.keys.is_empty());
+        match C::ORDER == Order::ByKey && is_unchecked && self.wrote() {
+            true => self.in_order(&[C::NAME]),
+            false => Ok(()),
+        }
     }
 
     /// Refuses as [`Self::in_order`] does, but leaves no stamp.

@@ -75,6 +75,18 @@ impl MemoryPartition {
         self.transact(command.owner(), |txn| decide(txn, decode(&encode(&command))))
     }
 
+    /// As a request that saw the log at `position`.
+    pub fn write_as_of<C: Command>(&mut self, position: u64, command: C) -> Result<C::Reply> {
+        let decide: Decide<C> = self.builder.handler(C::NAME);
+        let mut log = halyard_model::Frontier::new(halyard_model::Epoch(1), Default::default());
+        log.position = Position(position);
+        let (stamp, log) = (halyard_protocol::Stamp::of_request(&log), Arc::new(log));
+        let stamping = || Some(crate::Stamping::new(stamp, log.clone(), Arc::default()));
+        self.transact(command.owner(), |txn| {
+            txn.stamped(stamping(), |txn| decide(txn, command.clone()))
+        })
+    }
+
     /// Runs `decide` as if it were one of `owner`'s commands.
     pub fn transact<R>(
         &mut self,

@@ -41,6 +41,7 @@ struct GoOnRedacting {
     room: OwnedRoomId,
     task: String,
 }
+halyard_protocol::ordered!(ByState: GoOnRedacting);
 request!(Command GoOnRedacting by room -> () {
     const GIVES_WAY: bool = true;
 });
@@ -55,6 +56,7 @@ impl Job for GoOnRedacting {
 pub fn register(builder: &mut Builder, server: &Arc<Server>) {
     builder
         .command(|txn, RedactAll { room, task, order }| {
+            txn.in_order(&["redact", order.user.as_str()])?;
             let outcome = Outcome { is_under_way: true, ..Outcome::default() };
             TASKS.put(txn, (&task, &room), &Task { order, reached: None, outcome });
             txn.enqueue(&GoOnRedacting { room, task });

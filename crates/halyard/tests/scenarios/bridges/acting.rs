@@ -132,14 +132,19 @@ async fn a_bridge_gets_no_admins_rights_from_its_users_and_is_bound_by_their_sus
         assert!(admin.status().unwrap().success());
     };
     let look = format!("/_matrix/client/v1/admin/suspend/{}", escape(&s.alice.user_id));
+    let login = |user: &str| json!({ "type": "m.login.application_service", "user": user });
+    let mut puppet = bridge.bot.clone();
+    let earlier = bridge.bot.post("/login", login("irc_ivy")).await?;
+    puppet.access_token = earlier["access_token"].as_str().expect("a token").into();
     operate(["make-admin", "irc_ivy"]);
+    assert_eq!(refusal(puppet.get(&look).await), refused(403, "M_FORBIDDEN"));
+    puppet.get("/account/whoami").await?;
     operate(["make-admin", &bridge.bot.user_id]);
     assert_eq!(
         refusal(bridge.bot.get(&format!("{look}?{ivy}")).await),
         refused(403, "M_FORBIDDEN")
     );
     assert_eq!(bridge.bot.get(&look).await?["suspended"], false);
-    let login = |user: &str| json!({ "type": "m.login.application_service", "user": user });
     let as_ivy = bridge.bot.post("/login", login("irc_ivy")).await;
     assert_eq!(refusal(as_ivy), refused(403, "M_FORBIDDEN"));
     bridge.bot.post("/login", login(&bridge.bot.user_id)).await?;

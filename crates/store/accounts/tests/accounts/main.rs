@@ -5,6 +5,7 @@ mod cross_signing;
 mod data;
 mod keys;
 mod old_rows;
+mod order;
 mod sessions;
 mod to_device;
 

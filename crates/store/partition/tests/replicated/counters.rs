@@ -39,6 +39,9 @@ pub struct Add {
     /// Leaves a job that never ends, before any other.
     pub stuck: bool,
 }
+halyard_protocol::ordered! { Adds:
+    Add, ReadBadSector, ReadBadSectorSlowly, AddFromSlowDisk, AwaitForEver, Announce,
+}
 request!(Command Add by counter -> u64);
 
 /// The first [`ReadBadSector`] waits while a test holds this, on the leader's own task, as for a read that hangs.
@@ -208,7 +211,10 @@ fn decide(txn: &mut Txn, add: Add) -> Result<u64> {
     for row in 0..add.ballast {
         BALLAST.put(txn, (&add.counter, THIS_COMMIT, row), &"ballast ".repeat(25));
     }
-    txn.publish_account(&add.counter, AccountChange::SessionEnded(count.to_string().into()));
+    txn.publish_account(
+        &add.counter,
+        AccountChange::KeyCounts(count.to_string().into(), Default::default()),
+    );
     if add.stuck {
         txn.enqueue(&Stuck);
     }

@@ -55,7 +55,10 @@ async fn a_hot_owner_is_decided_in_turn_and_read_as_of_any_position() {
         rig.client.quick_bodies(PARTITION, Source::Leader, (2..=502).map(CommitNo).collect()).await;
     for (count, body) in (1..).zip(bodies.unwrap()) {
         let Some(Commit::Account(body)) = body else { panic!("not an account's body: {body:?}") };
-        assert_eq!(body.changes, [AccountChange::SessionEnded(format!("{count}").into())]);
+        assert_eq!(
+            body.changes,
+            [AccountChange::KeyCounts(format!("{count}").into(), Default::default())]
+        );
     }
 }
 

@@ -25,6 +25,7 @@ struct Swap {
     key: String,
     value: u64,
 }
+halyard_protocol::ordered!(ByKey: Swap);
 request!(Command Swap by key -> Option<u64>);
 
 pub fn register(builder: &mut Builder) {
@@ -151,4 +152,13 @@ async fn no_read_is_answered_as_of_another_log() {
     let own = frontier(&rig).await;
     until(async || is_answered(&own).await.then_some(())).await;
     assert!(!is_answered(&Frontier { epoch: Epoch(!own.epoch.0), ..(*own).clone() }).await);
+}
+
+#[tokio::test]
+async fn a_write_whose_caller_gave_no_stamp_still_keeps_a_late_one_out() {
+    let (_shared, rig) = (PROCESS.read().await, Rig::start().await);
+    let late = Stamp::of_request(&*frontier(&rig).await);
+    assert_eq!(rig.client.write(swap(1)).await, Ok(None));
+    let refusal = write(&rig, late, 666).await.unwrap_err();
+    assert_eq!(Disorder::of(&refusal), Some(Disorder::Overtaken));
 }
