@@ -241,9 +241,9 @@ impl Rows {
     /// It follows the cluster's format in a commit of its own, so it never falls, whoever leads. Every
     /// command that saw the earlier one is over before a migration of the later one begins.
     pub fn format(&self) -> Format {
-        let mut later = (Format::OLDEST_WRITTEN.0..Format::NEWEST.0).map(|it| Format(it + 1));
+        let mut later = (self.least_format.0..Format::NEWEST.0).map(|it| Format(it + 1));
         let reached = later.rfind(|format| PROGRESS.get(self, &*row_of(*format)).is_some());
-        reached.unwrap_or(Format::OLDEST_WRITTEN)
+        reached.unwrap_or(self.least_format)
     }
 }
 
@@ -273,8 +273,10 @@ impl Migrations {
 
     /// What a partition's first commit carries. Its command saw this format.
     pub fn founding_rows(&self, format: Format) -> Vec<Change> {
+        let reached = || PROGRESS.change(&*row_of(format), Some(&Progress::Done));
         self.allowed(format)
             .map(|it| PROGRESS.change(it.name, Some(&Progress::NotNeeded)))
+            .chain((format > Format::OLDEST_WRITTEN).then(reached))
             .collect()
     }
 }

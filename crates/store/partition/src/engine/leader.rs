@@ -11,7 +11,7 @@ use futures::{
     stream::{FuturesOrdered, FuturesUnordered},
 };
 use halyard_budget::contain;
-use halyard_model::{CommitNo, Error, Parcel, ParcelId, Result};
+use halyard_model::{CommitNo, Error, Format, Parcel, ParcelId, Result};
 use halyard_replica::{Leadership, ProposeError, erasure_wait};
 use itertools::Itertools;
 use tokio::{
@@ -213,6 +213,7 @@ impl<'a> Leader<'a> {
 
     fn rows(&mut self, owner: &str) -> Rows {
         Rows::new(Arc::new(self.hosted.group.view()), self.pipeline.overlay(owner), THIS_COMMIT)
+            .of_format(self.pipeline.format)
     }
 
     fn has_work(&self) -> bool {
@@ -250,7 +251,7 @@ impl<'a> Leader<'a> {
     /// For another thread. Only its reads are watched, since its work may rightly take long.
     fn watched_rows(&mut self, owner: &str) -> Rows {
         let view = Arc::new(self.hosted.group.view().watched());
-        Rows::new(view, self.pipeline.overlay(owner), THIS_COMMIT)
+        Rows::new(view, self.pipeline.overlay(owner), THIS_COMMIT).of_format(self.pipeline.format)
     }
 
     fn conclude(&mut self, Decided { task, memo, outcome }: Decided) {
@@ -362,8 +363,11 @@ pub(super) fn resume_pipeline(store: &Store, hosted: &Hosted, rows: &Rows) -> Pi
     let head = HEAD.get(rows, ()).unwrap_or_default();
     let hash = hashes::of(rows, head.commit).expect("the newest commit is recent");
     let abandoned = DEFERRED.scan(rows, ()).map(|row| row.key).collect();
+    let is_new = head.commit == CommitNo(0);
     let mut pipeline = Pipeline::new(hosted.id, head, hash, abandoned);
-    pipeline.founding_rows = store.0.builder.migrations.founding_rows(rows.format());
+    pipeline.format =
+        if is_new { store.0.cluster.format().min(Format::NEWEST) } else { rows.format() };
+    pipeline.founding_rows = store.0.builder.migrations.founding_rows(pipeline.format);
     pipeline.founding_rows.push(undo::founding_row());
     pipeline
 }

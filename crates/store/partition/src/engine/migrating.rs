@@ -84,6 +84,23 @@ pub(super) fn serve(store: &Store) {
 
 /// Lasts for one leadership. The next leader goes on from the rows.
 pub(super) async fn run(store: &Store, hosted: &Hosted) -> Infallible {
+    let terms = store.0.cluster.network().terms();
+    // Only a command may make a partition's first commit, which has the format that its leader began in.
+    tokio::select! {
+        biased;
+        () = first_commit(hosted) => migrate(store, hosted).await,
+        _ = terms.format_after(terms.format()) => lead_afresh(store, hosted).await,
+    }
+    std::future::pending().await
+}
+
+async fn first_commit(hosted: &Hosted) {
+    while hosted.reach(CommitNo(1)).await.is_err() {
+        sleep(RETRY_PAUSE).await;
+    }
+}
+
+async fn migrate(store: &Store, hosted: &Hosted) {
     let format = hosted.rows(THIS_COMMIT).format();
     while let Some((migration, migrating)) = next_due(store, hosted, format) {
         Run::begin(hosted, migration, migrating).finish().await;
@@ -92,21 +109,20 @@ pub(super) async fn run(store: &Store, hosted: &Hosted) -> Infallible {
     if later <= Format::NEWEST {
         raise_format(store, hosted, later).await;
     }
-    std::future::pending().await
 }
 
 /// Ends the leadership, and with it each command that is still being decided in the earlier format.
 async fn raise_format(store: &Store, hosted: &Hosted, format: Format) {
-    // Only a command may make a partition's first commit.
-    while hosted.reach(CommitNo(1)).await.is_err() {
-        sleep(RETRY_PAUSE).await;
-    }
     let migration = Migration::of_partition("raise-format", |_, _: Option<()>| Ok(None));
     let raise = move |_: &Migration, txn: &mut Txn| {
         crate::migration::raise_format(txn, format);
         Ok(())
     };
     Run { hosted, migration, left: 0.0 }.decide(PARTITION_ITSELF, raise).await;
+    lead_afresh(store, hosted).await;
+}
+
+async fn lead_afresh(store: &Store, hosted: &Hosted) {
     store.0.host.lead_afresh(halyard_replica::GroupId(hosted.id.0.into())).await;
 }
 

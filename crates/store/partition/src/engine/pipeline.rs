@@ -7,7 +7,9 @@
 
 use std::{collections::VecDeque, mem::take, sync::Arc};
 
-use halyard_model::{Added, CommitHash, CommitNo, CommitRecord, PartitionId, Position, Result};
+use halyard_model::{
+    Added, CommitHash, CommitNo, CommitRecord, Format, PartitionId, Position, Result,
+};
 
 use super::{bodies::Body, turns::Caller, unapplied::Unapplied};
 use crate::{
@@ -101,6 +103,8 @@ pub struct Pipeline {
     staging: VecDeque<(Prepared, Owed)>,
     /// For the partition's first commit to carry.
     pub founding_rows: Vec<Change>,
+    /// The partition's as this leadership began, or the cluster's if it had no commit.
+    pub format: Format,
 }
 
 impl Pipeline {
@@ -120,6 +124,7 @@ impl Pipeline {
             consequences: Consequences::default(),
             staging: VecDeque::new(),
             founding_rows: Vec::new(),
+            format: Format::OLDEST_WRITTEN,
         }
     }
 

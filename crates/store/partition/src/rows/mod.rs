@@ -21,7 +21,7 @@ use std::{
 
 use bytes::Bytes;
 pub(crate) use change::{Change, Packed, Written, unstamp};
-use halyard_model::CommitNo;
+use halyard_model::{CommitNo, Format};
 pub use key::{AsKey, Key, StartsWith, THIS_COMMIT};
 pub(crate) use key::{KEY_BYTES_MAX, TableName, decode_key, table_of, user_and_table};
 pub(crate) use owners::{owner_of, queue_apart};
@@ -97,6 +97,8 @@ pub struct Rows {
     halves: OnceCell<Halves>,
     /// Looking up a row of an owner that has moved fails the query.
     is_guarded: bool,
+    /// Their [format](Self::format) while no row names a later one.
+    pub(crate) least_format: Format,
 }
 
 impl Rows {
@@ -116,6 +118,7 @@ impl Rows {
             ahead: OnceCell::new(),
             halves: OnceCell::new(),
             is_guarded: false,
+            least_format: Format::OLDEST_WRITTEN,
         }
     }
 
@@ -141,6 +144,11 @@ impl Rows {
     /// As they were before this command wrote any.
     pub(crate) fn afresh(&self) -> Self {
         Self::new(self.applied.clone(), self.pending.clone(), self.upto)
+            .of_format(self.least_format)
+    }
+
+    pub(crate) fn of_format(self, least_format: Format) -> Self {
+        Self { least_format, ..self }
     }
 
     /// The newest commit that the reader is meant to see: its horizon's in a query, and

@@ -84,6 +84,8 @@ const LISTED: &[(Whose, &[TableNo])] = {
                 BarredLicences,
                 LateSweep,
                 CommitTimes,
+                TimeNotes,
+                EarliestStarts,
                 HasStandings,
                 Retold,
                 BridgeRegistryCopy,

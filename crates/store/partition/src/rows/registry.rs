@@ -102,7 +102,8 @@ pub enum TableNo {
     Shutdowns = 770,
     Evicted = 771,
     RedactionTasks = 772,
-    CommitTimes = 658,
+    TimeNotes = 780,
+    EarliestStarts = 781,
     Caveats = 75,
     Departures = 76,
     Doubts = 77,
@@ -223,6 +224,7 @@ pub enum TableNo {
     Rekeyed = 185,
     SignedUsers = 126,
     DeliveryOrder = 134,
+    CommitTimes = 658,
 
     // For tests
     Test1 = 240,
