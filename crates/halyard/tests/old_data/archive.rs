@@ -8,6 +8,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use halyard::config::plan::Plan;
+use halyard_log::Origin;
 use halyard_sim::{Launch, Launched, Remotes, SavedRemotes, Topology, free_address};
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::Value;
@@ -200,6 +201,11 @@ pub async fn unpack<K: DeserializeOwned>(
     fs::remove_dir_all(&folder)?;
     fs::create_dir(&folder)?;
     run(&mut tar("--extract", archive, &folder))?;
+    // An upgrade finds its folders in place, and would take these for copies.
+    let nodes = fs::read_dir(folder.join("data")).into_iter().flatten().flatten();
+    for node in nodes.filter(|node| node.path().join("origin").exists()) {
+        Origin::of(&node.path()).renew()?;
+    }
     // The folder's own ports may be taken here.
     let mut plan = Plan::load(&folder.join("plan.toml"))?;
     for node in &mut plan.nodes {
