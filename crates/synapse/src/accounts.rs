@@ -2,19 +2,24 @@
 
 mod data;
 mod keys;
+mod sending;
 mod sign_on;
 mod stores;
 
-use std::{collections::HashMap, sync::Arc};
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
 use anyhow::Result;
 use futures::future::try_join_all;
-use halyard_model::{AccessToken, Json, now_ms};
+use halyard_model::{AccessToken, Json, Session, now_ms};
 use halyard_protocol::{
     accounts::{AccountStatus, LoadAccounts, Profile},
     moving::{AccountPart, Notes},
 };
 use itertools::Itertools;
+use parking_lot::Mutex;
 use ruma::{OwnedDeviceId, OwnedUserId};
 use serde_json::Value;
 
@@ -22,11 +27,12 @@ use crate::{
     Pass,
     database::Parameter,
     files,
-    target::{NewNotes, STEP_BYTES, Steps, digest, unless_refused},
+    target::{Steps, unless_refused},
 };
 
 const USERS_A_BATCH: usize = 100;
 const BATCHES_AT_ONCE: usize = 8;
+const IDENTITY: &str = "identity";
 /// Starts the name of a device's part. Its id ends that, and the names of its other parts.
 const DEVICE: &str = "device ";
 
@@ -53,13 +59,18 @@ struct Account<'a> {
     user: OwnedUserId,
     notes: Notes,
     steps: Steps<'a>,
-    unsent: Vec<(Vec<AccountPart>, NewNotes)>,
+    unsent: Vec<sending::Unsent>,
+    /// The names of which the cluster has refused a part.
+    refused: HashSet<String>,
     /// Neither deactivated nor a guest's.
     may_have_devices: bool,
     is_erased: bool,
     /// Each with its number of one-time keys.
     devices: HashMap<OwnedDeviceId, usize>,
 }
+
+/// The accounts that the cluster has not taken.
+type Refused = Arc<Mutex<HashSet<OwnedUserId>>>;
 
 struct Batch<'a> {
     pass: &'a Pass,
@@ -69,14 +80,18 @@ struct Batch<'a> {
 }
 
 pub async fn copy(pass: &Arc<Pass>) -> Result<()> {
-    let users: Vec<(OwnedUserId,)> = pass.database.rows("SELECT name FROM users", &[]).await?;
+    let rows: Vec<(OwnedUserId,)> = pass.database.rows("SELECT name FROM users", &[]).await?;
+    let users = rows.into_iter().map(|(user,)| user.into()).chain(pass.target.moved("@").await?);
+    let (users, refused) = (Vec::<String>::from_iter(users.unique()), Refused::default());
     pass.report.advance("accounts", 0, users.len());
-    let batches =
-        users.chunks(USERS_A_BATCH).map(|some| some.iter().map(|it| it.0.to_string()).collect());
-    pass.for_each(BATCHES_AT_ONCE, Vec::from_iter(batches), copy_batch).await
+    let batches = Vec::from_iter(users.chunks(USERS_A_BATCH).map(Vec::from));
+    pass.for_each(BATCHES_AT_ONCE, batches, |pass, users| copy_batch(pass, users, refused.clone()))
+        .await?;
+    let refused = std::mem::take(&mut *refused.lock());
+    if pass.is_last { sign_on::copy_links(pass, refused).await } else { Ok(()) }
 }
 
-async fn copy_batch(pass: Arc<Pass>, users: Vec<String>) -> Result<()> {
+async fn copy_batch(pass: Arc<Pass>, users: Vec<String>, refused: Refused) -> Result<()> {
     let mut batch = Batch::read(&pass, &users).await?;
     let signatures = batch.signatures().await?;
     batch.add_devices(&signatures).await?;
@@ -88,13 +103,14 @@ async fn copy_batch(pass: Arc<Pass>, users: Vec<String>) -> Result<()> {
     let mut stores = batch.stores().await?;
     let sending = batch.accounts.values_mut().map(|account| {
         let (stores, pass) = (stores.remove(&account.user).unwrap_or_default(), &*pass);
+        let refused = &refused;
         async move {
             let sent = account.send_with(pass, stores).await;
+            refused.lock().extend(sent.is_err().then(|| account.user.clone()));
             unless_refused(pass, &account.user, sent)
         }
     });
     try_join_all(Vec::from_iter(sending)).await?;
-    batch.link_external_ids().await?;
     if pass.is_last {
         batch.compare().await?;
     }
@@ -128,8 +144,15 @@ impl<'a> Batch<'a> {
             .zip(pass.target.notes(names.to_vec()).await?)
             .collect();
         let (users, mut accounts) = ([Parameter::texts(names)], HashMap::new());
-        for row in pass.database.rows::<Row>(&USERS.replace("{files}", files::KEPT), &users).await?
+        let sql = USERS.replace("{files}", files::KEPT);
+        let mut rows = pass.database.rows::<Row>(&sql, &users).await?;
+        // A name whose row has been deleted, or cannot be read, comes deactivated.
+        for name in names.iter().filter(|name| rows.iter().all(|row| row.0 != **name)).collect_vec()
         {
+            let (no, user) = (false, name.as_str().try_into()?);
+            rows.push((user, None, true, no, no, no, no, None, no, None, None, None, None, None));
+        }
+        for row in rows {
             let (
                 user,
                 hash,
@@ -164,6 +187,7 @@ impl<'a> Batch<'a> {
                 steps: pass.target.steps_for(&user),
                 user: user.clone(),
                 unsent: Vec::new(),
+                refused: HashSet::new(),
                 may_have_devices,
                 is_erased: status == AccountStatus::Erased,
                 devices: HashMap::new(),
@@ -179,7 +203,10 @@ impl<'a> Batch<'a> {
                 uploaded_bytes: bytes.unwrap_or(0),
                 key_stream: keys.unwrap_or(0),
             };
-            pass.report.brought("accounts", account.set("identity", vec![identity]).into());
+            if account.is_erased {
+                account.spoil(|it| data::NAMES.contains(&&**it) || it.starts_with(stores::BACKUP));
+            }
+            pass.report.brought("accounts", account.set(IDENTITY, vec![identity]).into());
             if status == AccountStatus::Locked {
                 pass.report.changed(format!("{user} is under a sanction, and comes locked"));
             }
@@ -205,9 +232,10 @@ impl<'a> Batch<'a> {
                 );
                 continue;
             };
+            let hash = Session::hash_until(AccessToken::hash(&token), expiry);
             if expiry.is_some_and(|it| it < now_ms()) {
                 report.left_behind("access tokens that have expired", 1);
-            } else if tokens.insert((user, device), AccessToken::hash(&token)).is_some() {
+            } else if tokens.insert((user, device), hash).is_some() {
                 report.left_behind("access tokens of devices that have a newer one", 1);
             }
         }
@@ -224,8 +252,9 @@ impl<'a> Batch<'a> {
             else {
                 continue;
             };
-            let hashes = refresh_tokens.remove(&(user.clone(), device.clone()));
-            let refreshes = hashes.map(|it| AccountPart::RefreshTokens(device.clone(), it));
+            let refreshes = refresh_tokens.remove(&(user.clone(), device.clone()));
+            let refreshes =
+                refreshes.map(|it| AccountPart::LimitedRefreshTokens(device.clone(), it));
             let part = AccountPart::Device {
                 device: device.clone(),
                 keys: keys.map(|keys| {
@@ -241,13 +270,14 @@ impl<'a> Batch<'a> {
                 .brought("devices", account.set(format!("{DEVICE}{device}"), parts).into());
             account.devices.insert(device, 0);
         }
-        for Account { notes, devices, unsent, .. } in self.accounts.values_mut() {
-            let sent =
-                notes.keys().filter_map(|name| name.strip_prefix(DEVICE)).map(OwnedDeviceId::from);
-            for gone in sent.filter(|device| !devices.contains_key(device)) {
-                let names =
-                    [DEVICE, keys::PRE_KEYS, stores::MAIL].map(|it| (format!("{it}{gone}"), None));
-                unsent.push((vec![AccountPart::NoDevice(gone)], names.into()));
+        for account in self.accounts.values_mut() {
+            let sent = account.notes.keys().filter_map(|it| Some(it.strip_prefix(DEVICE)?.into()));
+            let is_gone = |device: &OwnedDeviceId| !account.devices.contains_key(device);
+            for gone in Vec::from_iter(sent.filter(is_gone)) {
+                let [own, others @ ..] = names_of(gone.as_str());
+                account.spoil(|name| others.contains(name));
+                account.push(&own, AccountPart::NoDevice(gone));
+                account.note(own, None);
             }
         }
         Ok(())
@@ -275,51 +305,7 @@ impl<'a> Batch<'a> {
     }
 }
 
-impl Account<'_> {
-    /// Has `parts` sent, unless they are what was last sent under this name. Says whether they are new.
-    fn set(&mut self, name: impl Into<String>, parts: Vec<AccountPart>) -> bool {
-        let (name, digest) = (name.into(), digest(&parts));
-        let is_new = !parts.is_empty() && self.notes.get(&name) != Some(&digest);
-        if is_new {
-            self.unsent.extend(parts.into_iter().map(|part| (vec![part], Vec::new())));
-            self.note(name, Some(digest));
-        }
-        is_new
-    }
-
-    /// It is left with the last part, and only if that is taken.
-    fn note(&mut self, name: String, value: Option<i64>) {
-        match self.unsent.last_mut() {
-            Some((_, notes)) => notes.push((name, value)),
-            None => self.unsent.push((Vec::new(), vec![(name, value)])),
-        }
-    }
-
-    /// Sends many parts in each step. If one is refused, the rest go one by one.
-    async fn flush(&mut self, pass: &Pass) -> Result<()> {
-        let (unsent, mut bytes) = (std::mem::take(&mut self.unsent), 0);
-        let (mut steps, mut starts) = (Vec::<(Vec<_>, NewNotes)>::new(), Vec::new());
-        for (nth, (parts, notes)) in unsent.iter().enumerate() {
-            if nth == 0 || bytes > STEP_BYTES {
-                steps.push(Default::default());
-                starts.push(nth);
-                bytes = 0;
-            }
-            bytes += postcard::experimental::serialized_size(parts)?;
-            let step = steps.last_mut().expect("one has been begun");
-            step.0.extend_from_slice(parts);
-            step.1.extend_from_slice(notes);
-        }
-        let Some((nth, _)) = self.steps.send(&steps).await? else { return Ok(()) };
-        let mut rest = &unsent[starts[nth]..];
-        while let Some((nth, refusal)) = self.steps.send(rest).await? {
-            if matches!(rest[nth].0[..], [AccountPart::Identity { .. }]) {
-                return Err(refusal.into());
-            }
-            let name = rest[nth..].iter().flat_map(|it| &it.1).take(1).map(|it| &it.0).join("");
-            pass.report.damaged(format!("{}, {name}", self.user), refusal);
-            rest = &rest[nth + 1..];
-        }
-        Ok(())
-    }
+/// Those of all a device's parts.
+fn names_of(device: &str) -> [String; 3] {
+    [DEVICE, keys::PRE_KEYS, stores::MAIL].map(|start| format!("{start}{device}"))
 }

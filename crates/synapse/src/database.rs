@@ -6,16 +6,21 @@ pub mod postgres;
 mod row;
 mod sqlite;
 
-use std::{path::PathBuf, sync::Arc};
+use std::{fs::File, path::PathBuf, sync::Arc};
 
 use anyhow::{Context, Result};
 use parking_lot::Mutex;
-pub use row::{Cell, FromRow, Parameter};
+pub use row::{Cell, FromCell, FromRow, Parameter};
 use tokio::sync::Semaphore;
 
 use crate::Report;
 
 const CONNECTIONS: usize = 8;
+/// A role sees the kind of another's connection as null.
+const OTHER_WRITERS: &str = "SELECT CAST(usename AS TEXT), count(*) FROM pg_stat_activity
+    WHERE datname = current_database() AND application_name <> $1
+    AND COALESCE(backend_type, 'client backend') = 'client backend'
+    AND has_table_privilege(usesysid, 'events', 'INSERT') GROUP BY 1 ORDER BY 1";
 
 #[derive(Clone)]
 pub enum Address {
@@ -29,15 +34,32 @@ enum Connection {
 }
 
 pub struct Database {
-    pub address: Address,
+    address: Address,
     idle: Mutex<Vec<Connection>>,
     turns: Semaphore,
+    /// SQLite's file, opened to look for locks. Closing it would free our connections' own.
+    probed: Mutex<Vec<File>>,
     report: Arc<Report>,
 }
 
 impl Database {
     pub fn new(address: Address, report: Arc<Report>) -> Self {
-        Self { address, idle: Mutex::default(), turns: Semaphore::new(CONNECTIONS), report }
+        let (idle, probed) = Default::default();
+        Self { address, idle, turns: Semaphore::new(CONNECTIONS), probed, report }
+    }
+
+    /// Describes who else has the database open and may write to it, however idle they are.
+    pub async fn other_writers(&self) -> Result<Vec<String>> {
+        let Address::Sqlite(path) = &self.address else {
+            let ours = [Parameter::text(postgres::APPLICATION_NAME)];
+            let roles: Vec<(String, i64)> = self.rows(OTHER_WRITERS, &ours).await?;
+            let describe = |(role, count)| format!("{count} connections of the role {role}");
+            return Ok(roles.into_iter().map(describe).collect());
+        };
+        let file = File::open(path).context("cannot open Synapse's database")?;
+        let holder = sqlite::lock_holder(&file);
+        self.probed.lock().push(file);
+        Ok(Vec::from_iter(holder?))
     }
 
     /// A row that does not have the type `R` is reported by its first column, which must be no secret.

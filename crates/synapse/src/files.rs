@@ -6,7 +6,11 @@ use anyhow::{Context, Result, ensure};
 use halyard_protocol::files::{FileKey, Mark, MarkFile, Marking, NoteUpload, Upload};
 use ruma::ServerName;
 
-use crate::{Pass, database::Parameter};
+use crate::{
+    Pass,
+    database::Parameter,
+    entries::{self, Entry},
+};
 
 /// Starts the name of a file's owner.
 const PREFIX: &str = "file/";
@@ -39,12 +43,16 @@ pub async fn copy(pass: &Arc<Pass>) -> Result<()> {
         pass.for_each(AT_ONCE, Vec::from_iter(new.map(|(file, _)| file)), copy_one).await?;
         pass.report.advance("files", count, 0);
     }
-    pass.for_each(AT_ONCE, gone, take_back).await
+    pass.for_each(AT_ONCE, gone.clone(), take_back).await?;
+    if pass.is_last { copy_marks(pass, gone).await } else { Ok(()) }
 }
 
 async fn copy_one(pass: Arc<Pass>, (id, length, kind, name, user, ts): File) -> Result<()> {
     let bytes = read(&pass, &id, length).await;
     let Some(bytes) = pass.report.sound(format!("the file {id}"), bytes) else { return Ok(()) };
+    // From now on it is listed, so that it can be taken back even if this pass is cut short.
+    let mut steps = pass.target.steps_for(format!("{PREFIX}{id}"));
+    steps.note(COPIED, None).await?;
     if let Some(media) = pass.target.media {
         let stored = media.move_in(&id, kind.as_deref(), name.as_deref(), bytes).await;
         let upload = Upload {
@@ -56,7 +64,7 @@ async fn copy_one(pass: Arc<Pass>, (id, length, kind, name, user, ts): File) -> 
         }
     }
     pass.report.brought("files", 1);
-    pass.target.steps_for(format!("{PREFIX}{id}")).note(COPIED, Some(1)).await
+    steps.note(COPIED, Some(1)).await
 }
 
 async fn read(pass: &Pass, id: &str, length: u64) -> Result<Vec<u8>> {
@@ -77,36 +85,31 @@ async fn read(pass: &Pass, id: &str, length: u64) -> Result<Vec<u8>> {
 
 /// For one that Synapse has deleted or quarantined since an earlier pass.
 async fn take_back(pass: Arc<Pass>, owner: String) -> Result<()> {
+    pass.target.steps_for(&owner).note(COPIED, None).await?;
     if let Some(media) = pass.target.media {
         media.delete(&owner[PREFIX.len()..]).await?;
     }
-    if pass.is_last {
-        let file = FileKey::new(&pass.settings.server_name, &owner[PREFIX.len()..]);
-        pass.target.write(MarkFile { file, marking: Marking::Set(Mark::Deleted) }).await?;
-    }
-    pass.target.steps_for(owner).note(COPIED, None).await
+    Ok(())
 }
 
-/// A quarantined file of ours stays behind, and needs no mark.
-pub async fn copy_marks(pass: &Arc<Pass>) -> Result<()> {
+/// A quarantined file of ours stays behind. One that is `gone` is still in its user's list of uploads.
+async fn copy_marks(pass: &Arc<Pass>, gone: HashSet<String>) -> Result<()> {
     let sql = "SELECT media_id, media_origin, quarantined_by FROM remote_media_cache
             WHERE quarantined_by IS NOT NULL
         UNION ALL SELECT media_id, NULL, NULL FROM local_media_repository WHERE safe_from_quarantine";
-    pass.for_each(AT_ONCE, pass.database.rows(sql, &[]).await?, copy_mark).await
-}
-
-async fn copy_mark(
-    pass: Arc<Pass>,
-    (id, origin, by): (String, Option<String>, Option<String>),
-) -> Result<()> {
-    let (server, mark) = match origin.map(ServerName::parse) {
-        None => (pass.settings.server_name.clone(), Mark::Protected),
-        Some(Ok(server)) => (server, Mark::Quarantined(by.and_then(|it| it.try_into().ok()))),
-        // Nobody can ask for it here.
-        Some(Err(_)) => return Ok(()),
-    };
-    pass.report.brought("quarantines and protections of files", 1);
-    pass.target
-        .write(MarkFile { file: FileKey::new(&server, &id), marking: Marking::Set(mark) })
-        .await
+    let rows: Vec<(String, Option<String>, Option<String>)> = pass.database.rows(sql, &[]).await?;
+    let ours = &pass.settings.server_name;
+    let marks = rows.into_iter().filter_map(|(id, origin, by)| {
+        let Some(origin) = origin else { return Some((FileKey::new(ours, &id), Mark::Protected)) };
+        // Otherwise nobody can ask for it here.
+        let file = FileKey::new(&ServerName::parse(origin).ok()?, &id);
+        Some((file, Mark::Quarantined(by.and_then(|it| it.try_into().ok()))))
+    });
+    let mut marks = Vec::from_iter(marks);
+    pass.report.brought("quarantines and protections of files", marks.len());
+    marks.extend(gone.iter().map(|it| (FileKey::new(ours, &it[PREFIX.len()..]), Mark::Deleted)));
+    let marks = marks.into_iter().map(|(file, mark)| {
+        (Entry::Mark(file.clone()), MarkFile { file, marking: Marking::Set(mark) })
+    });
+    entries::write(pass, marks.collect()).await
 }

@@ -8,12 +8,15 @@
 //! | A room's events and receipts, which only accumulate | How far in Synapse's streams the room has come |
 //! | Each part of an account, which is overwritten | A digest of it |
 //! | A file | That it was copied |
+//! | An [entry](entries), which only a last pass writes | That the next pass is to take it back |
 //!
 //! So no pass needs a snapshot or holds a lock, and one that is cut short is simply run again.
+//! Any series of passes ends as one pass into an empty cluster would.
 //! Only the last makes rooms writable, starts pushes and sends anything to other servers.
 
 mod accounts;
 mod database;
+mod entries;
 mod files;
 mod names;
 mod pushers;
@@ -30,6 +33,7 @@ use anyhow::{Result, ensure};
 use halyard_cluster::Cluster;
 use halyard_media::Media;
 use halyard_model::now_ms;
+use halyard_protocol::moving::FORMAT;
 use ruma::UserId;
 use tokio::task::JoinSet;
 
@@ -39,6 +43,8 @@ pub use crate::{report::Report, settings::Settings};
 /// The owner of the notes on the move as a whole.
 const MOVE: &str = "the move";
 const PASS: &str = "pass";
+/// Absent if the importer of format 5 began the move, whose notes lack what must be taken back.
+const BEGUN_IN: &str = "begun in format";
 const HAS_ENDED: &str = "has ended";
 const PROGRESS_EVERY: Duration = Duration::from_secs(5);
 
@@ -71,19 +77,36 @@ pub async fn import(
     media: &'static Media,
     stage: Stage,
 ) -> Result<Arc<Report>> {
-    let mut target = Target { cluster: Some(cluster), media: Some(media), pass: 0 };
-    let notes = target.notes(vec![MOVE.into()]).await?.remove(0);
+    let mut target = Target { cluster: Some(cluster), media: Some(media), ..Target::default() };
+    let notes = target.notes_of(MOVE).await?;
     ensure!(
         !notes.contains_key(HAS_ENDED),
         "the move into this cluster has ended. Another pass could bring back sessions and keys that \
          have been used up since. To move again, start with an empty cluster"
     );
+    ensure!(
+        notes.is_empty() || notes.contains_key(BEGUN_IN),
+        "an earlier release of Halyard began the move into this cluster, and may have left what \
+         Synapse has since removed. Start again with an empty cluster"
+    );
+    let log = target.call(|cluster| async move {
+        let whole_since = cluster.frontier().await?.whole_since;
+        Ok((cluster.format() >= FORMAT, whole_since))
+    });
+    let (is_new_enough, whole_since) = log.await?;
+    ensure!(
+        is_new_enough,
+        "the cluster's upgrade is unfinished. Run `halyard admin finalize` first"
+    );
+    target.whole_since = whole_since;
     target.pass = now_ms().max(notes.get(PASS).map_or(0, |last| *last as u64 + 1));
     let pass = Pass::open(settings, target, stage != Stage::Ahead).await?;
     let before =
         if pass.is_last { Some(schema::require_rest(&pass.database).await?) } else { None };
     let mut whole = pass.target.steps_for(MOVE);
-    whole.note(PASS, Some(pass.target.pass as i64)).await?;
+    let begun = [(PASS, pass.target.pass as i64), (BEGUN_IN, FORMAT.0.into())];
+    whole.take((), begun.map(|(name, value)| (name.into(), Some(value))).into()).await?;
+    entries::take_back_all(&pass).await?;
     pass.copy_all().await?;
     if let Stage::Last { accepts_damage } = stage {
         ensure!(
@@ -113,8 +136,8 @@ impl Pass {
             accounts::copy(self).await?;
             tokio::try_join!(rooms::copy(self), files::copy(self))?;
             if self.is_last {
-                names::copy(self).await?;
-                files::copy_marks(self).await?;
+                names::copy_aliases(self).await?;
+                names::copy_registration_tokens(self).await?;
                 // After the rooms, whose history would otherwise be pushed.
                 pushers::copy(self).await?;
                 servers::copy_debts(self).await?;

@@ -8,9 +8,11 @@ use halyard_protocol::push::{Pusher, PusherId, SetPusher};
 use ruma::{OwnedDeviceId, OwnedUserId};
 use serde_json::{Value, json};
 
-use crate::{Pass, target::unless_refused};
+use crate::{
+    Pass,
+    entries::{self, Entry},
+};
 
-const AT_ONCE: usize = 512;
 /// An old one names its session, and not its device.
 const PUSHERS: &str = "SELECT p.user_name, d.device_id, p.app_id, p.pushkey, p.ts, p.data,
         p.app_display_name, p.device_display_name, p.lang, p.profile_tag
@@ -32,10 +34,10 @@ pub async fn copy(pass: &Arc<Pass>) -> Result<()> {
         cluster.frontier().await.map(|log| (log.position, log.epoch))
     });
     let now = now.await?;
-    pass.for_each(AT_ONCE, rows, |pass, row| copy_one(pass, row, now)).await
+    entries::write(pass, rows.into_iter().map(|row| entry(row, now)).collect()).await
 }
 
-async fn copy_one(pass: Arc<Pass>, row: Row, (now, epoch): (Position, Epoch)) -> Result<()> {
+fn entry(row: Row, (now, epoch): (Position, Epoch)) -> (Entry, SetPusher) {
     let (user, device, app, key, set_ts, data, app_name, device_name, lang, tag) = row;
     let settings = Json::of(&json!({
         "kind": "http",
@@ -47,8 +49,7 @@ async fn copy_one(pass: Arc<Pass>, row: Row, (now, epoch): (Position, Epoch)) ->
         "lang": lang.unwrap_or_default(),
         "profile_tag": tag.unwrap_or_default(),
     }));
-    let what = format!("a pusher of {user}");
     let pusher = Some((Pusher { device, settings, set_ts, since: now, cursor: now }, epoch));
-    let set = SetPusher { id: PusherId { user, app, key }, pusher };
-    unless_refused(&pass, what, pass.target.write(set).await)
+    let id = PusherId { user, app, key };
+    (Entry::Pusher(id.clone()), SetPusher { id, pusher })
 }

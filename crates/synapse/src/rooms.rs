@@ -106,8 +106,7 @@ pub async fn copy(pass: &Arc<Pass>) -> Result<()> {
     .await?;
     if pass.is_last {
         pass.for_each(ROOMS_AT_ONCE, gone, cut::close).await?;
-        let sql = "SELECT room_id, user_id FROM blocked_rooms";
-        pass.for_each(ROOMS_AT_ONCE, pass.database.rows(sql, &[]).await?, cut::block).await?;
+        cut::copy_blocks(pass).await?;
     }
     Ok(())
 }

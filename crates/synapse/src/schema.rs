@@ -2,10 +2,7 @@
 
 use anyhow::{Result, ensure};
 
-use crate::{
-    Pass,
-    database::{Address, Database, Parameter, postgres::APPLICATION_NAME},
-};
+use crate::{Pass, database::Database};
 
 /// The schema that the queries were written for, and a release that has it.
 const SCHEMA: i64 = 96;
@@ -31,13 +28,14 @@ const LEFT_BEHIND: [(&str, &str); 15] = [
 ];
 
 /// Between them they change with whatever a client or another server can write.
-const SIGNS_OF_LIFE: [&str; 9] = [
+const SIGNS_OF_LIFE: [&str; 10] = [
     "max(stream_ordering) FROM events",
     "max(stream_id) FROM receipts_linearized",
     "max(stream_id) FROM device_inbox",
     "max(stream_id) FROM device_lists_stream",
     "max(stream_id) FROM account_data",
     "max(id) FROM access_tokens",
+    "count(*) FROM access_tokens",
     "max(created_ts) FROM local_media_repository",
     "max(last_seen) FROM devices",
     "count(*) FROM e2e_one_time_keys_json",
@@ -61,16 +59,13 @@ pub async fn require_known(database: &Database) -> Result<()> {
 
 /// Fails if Synapse is seen to run. What it returns stays the same while Synapse does not.
 pub async fn require_rest(database: &Database) -> Result<Vec<i64>> {
-    if matches!(database.address, Address::Postgres(_)) {
-        let sql = "SELECT count(*) FROM pg_stat_activity WHERE datname = current_database()
-            AND usename = current_user AND backend_type = 'client backend' AND application_name <> $1";
-        let others = database.number(sql, &[Parameter::text(APPLICATION_NAME)]).await?;
-        ensure!(
-            others == 0,
-            "Synapse's database has {others} other connections. Stop Synapse and all its workers \
-             before the last pass"
-        );
-    }
+    let others = database.other_writers().await?;
+    ensure!(
+        others.is_empty(),
+        "Synapse's database is in use by {}. Stop Synapse and all its workers, and whatever else \
+         can write to it, before the last pass",
+        others.join(", ")
+    );
     let mut signs = Vec::new();
     for sign in SIGNS_OF_LIFE {
         signs.push(database.number(&format!("SELECT {sign}"), &[]).await?);

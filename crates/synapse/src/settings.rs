@@ -17,7 +17,8 @@ use serde_norway::Value;
 use crate::database::{Address, postgres};
 
 /// Users would miss what these turn on, so the report names each that is set.
-const FEATURES: [&str; 15] = [
+const FEATURES: [&str; 20] = [
+    "account_validity",
     "app_service_config_files",
     "auto_join_rooms",
     "cas_config",
@@ -25,14 +26,18 @@ const FEATURES: [&str; 15] = [
     "jwt_config",
     "matrix_rtc",
     "modules",
+    "nonrefreshable_access_token_lifetime",
     "oidc_config",
     "oidc_providers",
     "password_providers",
+    "refresh_token_lifetime",
     "retention",
     "saml2_config",
     "server_notices",
+    "session_lifetime",
     "turn_uris",
     "url_preview_enabled",
+    "user_consent",
 ];
 
 pub struct Settings {

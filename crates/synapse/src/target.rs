@@ -1,17 +1,19 @@
 //! The way to the cluster. Every call outlasts a failover or an overload, and a dry run makes none.
 
-use std::time::Duration;
+use std::{collections::HashMap, time::Duration};
 
 use anyhow::{Context, Result};
 use halyard_cluster::Cluster;
 use halyard_media::Media;
-use halyard_model::Error;
+use halyard_model::{Error, Position};
 use halyard_protocol::{
     Command, Query,
     moving::{ListMoved, Move, Notes, ReadNotes, Step},
 };
+use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
+use xxhash_rust::xxh3::xxh3_128;
 
 const PATIENCE: Duration = Duration::from_secs(120);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
@@ -26,6 +28,10 @@ pub struct Target {
     pub cluster: Option<Cluster>,
     pub media: Option<&'static Media>,
     pub pass: u64,
+    /// Where the cluster last lost history, as the pass began.
+    pub whole_since: Position,
+    /// How many steps each owner has taken in this pass, by a hash of its name.
+    pub taken: Mutex<HashMap<u128, u64>>,
 }
 
 /// One owner's steps in this pass.
@@ -86,6 +92,10 @@ impl Target {
         Ok(notes)
     }
 
+    pub async fn notes_of(&self, owner: &str) -> Result<Notes> {
+        Ok(self.notes(vec![owner.into()]).await?.remove(0))
+    }
+
     /// The owners that earlier passes have sent steps.
     pub async fn moved(&self, prefix: &str) -> Result<Vec<String>> {
         self.call(|cluster| async move {
@@ -107,9 +117,19 @@ impl Target {
         .await
     }
 
-    /// Only once in a pass for each owner.
+    /// An owner has one of these at a time.
     pub fn steps_for(&self, owner: impl ToString) -> Steps<'_> {
-        Steps { target: self, owner: owner.to_string(), taken: 0 }
+        let owner = owner.to_string();
+        let taken = self.taken.lock().remove(&xxh3_128(owner.as_bytes())).unwrap_or(0);
+        Steps { target: self, owner, taken }
+    }
+}
+
+impl Drop for Steps<'_> {
+    fn drop(&mut self) {
+        if self.taken > 0 {
+            self.target.taken.lock().insert(xxh3_128(self.owner.as_bytes()), self.taken);
+        }
     }
 }
 
@@ -142,7 +162,11 @@ impl Steps<'_> {
     }
 
     pub async fn note(&mut self, name: &str, value: Option<i64>) -> Result<()> {
-        let refused = self.send(&[((), vec![(name.into(), value)])]).await?;
+        self.take((), vec![(name.into(), value)]).await
+    }
+
+    pub async fn take(&mut self, step: impl Step, notes: NewNotes) -> Result<()> {
+        let refused = self.send(&[(step, notes)]).await?;
         refused.map_or(Ok(()), |(_, refusal)| Err(refusal.into()))
     }
 }

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use ruma::{OwnedDeviceId, OwnedRoomId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
-use crate::Json;
+use crate::{AccessToken, Json, Result, now_ms};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct AccountCommit {
@@ -92,6 +92,9 @@ pub struct Session {
 
 /// No token hashes to anything that starts with these.
 const NO_TOKEN: &[u8; 16] = b"it has no token.";
+/// Nor with these. Half of the token's hash follows them, and then the time of the session's end.
+const ENDS: &[u8; 8] = b"it ends.";
+const KEPT_OF_HASH: std::ops::Range<usize> = 8..24;
 
 impl Session {
     /// Stands for a token's hash when a bridge acts as a user and names no device.
@@ -101,6 +104,30 @@ impl Session {
     pub fn without_token(device: OwnedDeviceId, random: u128) -> Self {
         let token_hash = [*NO_TOKEN, random.to_le_bytes()].concat().try_into();
         Self { device, token_hash: token_hash.expect("each half has 16 bytes") }
+    }
+
+    /// For a session whose end is not in its token, as with one that was moved in. What stands for
+    /// the token's hash holds the time, so whatever passes [`Self::check`] by does not find the session.
+    pub fn hash_until(token_hash: [u8; 32], ends_ts: Option<u64>) -> [u8; 32] {
+        let Some(ends_ts) = ends_ts else { return token_hash };
+        let parts = [&ENDS[..], &token_hash[KEPT_OF_HASH], &ends_ts.to_le_bytes()];
+        parts.concat().try_into().expect("they have 32 bytes")
+    }
+
+    /// Whether the token that hashes to `given` is that of the session, which may have ended.
+    pub fn is_of(token_hash: &[u8; 32], given: &[u8; 32]) -> bool {
+        token_hash == given
+            || token_hash.starts_with(ENDS) && token_hash[KEPT_OF_HASH] == given[KEPT_OF_HASH]
+    }
+
+    /// Refuses unless that token opens the session now.
+    pub fn check(token_hash: &[u8; 32], given: &[u8; 32]) -> Result<()> {
+        let ends_ts = || u64::from_le_bytes(*token_hash.last_chunk().expect("it is longer"));
+        match Self::is_of(token_hash, given) {
+            true if token_hash == given || now_ms() < ends_ts() => Ok(()),
+            true => Err(AccessToken::expired()),
+            false => Err(AccessToken::refusal(given)),
+        }
     }
 
     pub fn has_token(token_hash: &[u8; 32]) -> bool {

@@ -10,7 +10,7 @@
 
 use std::collections::BTreeMap;
 
-use halyard_model::{AccountData, Cursor, Json, Receipt, SignedEvent, StateKey};
+use halyard_model::{AccountData, Cursor, Format, Json, Receipt, SignedEvent, StateKey};
 use ruma::{OwnedDeviceId, OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomVersionId};
 use serde::{Deserialize, Serialize};
 
@@ -19,6 +19,9 @@ use crate::{
     accounts::{AccountStatus, Backup, PreKey, Profile, SigningKeys},
     request,
 };
+
+/// The importer sends nothing to a cluster of an earlier one.
+pub const FORMAT: Format = Format(6);
 
 pub type Notes = BTreeMap<String, i64>;
 
@@ -55,6 +58,22 @@ impl<S: Step> Import for Move<S> {
 /// It only leaves notes.
 impl Step for () {
     const NAME: &'static str = "Command.MoveNotes";
+}
+
+/// Its owner, an [`ExternalId`](crate::sign_on::ExternalId), opens no account from now on.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Unlink;
+
+impl Step for Unlink {
+    const NAME: &'static str = "Command.MoveUnlink";
+}
+
+/// Its owner, a [`FileKey`](crate::files::FileKey), loses any mark.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Unmark;
+
+impl Step for Unmark {
+    const NAME: &'static str = "Command.MoveUnmark";
 }
 
 /// Each owner's, in the order asked for. All must be on one partition. They may be from after the horizon.
@@ -185,14 +204,14 @@ pub enum AccountPart {
     },
     Device {
         device: OwnedDeviceId,
-        /// `None` if nobody is logged in to it.
+        /// `None` if nobody is logged in to it. It may hold [an end](halyard_model::Session::hash_until).
         token_hash: Option<[u8; 32]>,
         display_name: Option<String>,
         last_seen_ts: u64,
         keys: Option<Json>,
     },
     NoDevice(OwnedDeviceId),
-    /// Their hashes. It follows the device's own part.
+    /// Their hashes, as format 5 sends them.
     RefreshTokens(OwnedDeviceId, Vec<[u8; 32]>),
     PreKeys {
         device: OwnedDeviceId,
@@ -219,6 +238,27 @@ pub enum AccountPart {
         continues: bool,
         keys: Vec<(String, Json)>,
     },
+    /// It follows the device's own part.
+    LimitedRefreshTokens(OwnedDeviceId, Vec<MovedRefreshToken>),
+    /// They are given out after those of earlier steps.
+    LaterOneTimeKeys(OwnedDeviceId, Vec<PreKey>),
+    /// Deletes all account data but push rules and these pieces, by room and type.
+    NoOtherData(Vec<(Option<OwnedRoomId>, String)>),
+}
+
+/// Part of the disk format.
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+pub struct MovedRefreshToken {
+    pub hash: [u8; 32],
+    pub expires_ts: Option<u64>,
+    /// No refresh takes the session past it.
+    pub session_ends_ts: Option<u64>,
+}
+
+impl MovedRefreshToken {
+    pub fn is_live_at(&self, ts: u64) -> bool {
+        self.expires_ts.into_iter().chain(self.session_ends_ts).all(|end| ts < end)
+    }
 }
 
 impl Step for Vec<AccountPart> {

@@ -108,14 +108,39 @@ pub fn set(txn: &mut Txn, user: &UserId, data: AccountData) -> Result<()> {
 /// Deletes up to `most` pieces and as many filters, and says how many. No device is left to be told.
 pub fn erase(txn: &mut Txn, user: &UserId, most: usize) -> usize {
     let pieces = Vec::from_iter(DATA_BY_COMMIT.scan(txn, (user,)).take(most).map(|row| row.key));
-    for (_, written, room, kind) in &pieces {
-        DATA_BY_COMMIT.delete(txn, (user, written, room, kind));
-        DATA_REVISIONS.delete(txn, (user, room, kind));
-        (0..REVISIONS_KEPT).for_each(|slot| DATA_CONTENTS.delete(txn, (user, room, kind, slot)));
-    }
+    pieces.iter().for_each(|(_, written, room, kind)| delete(txn, user, *written, room, kind));
     let filters = Vec::from_iter(FILTERS.scan(txn, (user,)).take(most).map(|row| row.key));
     filters.iter().for_each(|key| FILTERS.delete(txn, key));
     pieces.len() + filters.len()
+}
+
+/// For an account that is being moved in, whose devices have been told nothing yet. Push rules stay.
+pub fn keep_only(
+    txn: &mut Txn,
+    user: &UserId,
+    kept: &[(Option<OwnedRoomId>, String)],
+) -> Result<()> {
+    let kept = kept.iter().map(|(room, kind)| (room_key(room), &**kind));
+    let kept = std::collections::HashSet::<_>::from_iter(kept.chain([("", PUSH_RULES)]));
+    let all = DATA_BY_COMMIT.scan(txn, (user,)).map(|row| row.key);
+    for (_, written, room, kind) in Vec::from_iter(all.filter(|it| !kept.contains(&(&it.2, &it.3))))
+    {
+        let id = room.as_str().try_into().ok();
+        count(txn, user, get(txn, user, &id, &kind).map_or(0, |(_, content)| kib(&content)), 0)?;
+        delete(txn, user, written, &room, &kind);
+        // A worker may hold it.
+        if id.is_none() && SETTINGS.contains(&&*kind) {
+            let data = AccountData { room: None, kind, content: Json::empty_object() };
+            txn.publish_account(user, AccountChange::Data(data));
+        }
+    }
+    Ok(())
+}
+
+fn delete(txn: &mut Txn, user: &UserId, written: CommitNo, room: &str, kind: &str) {
+    DATA_BY_COMMIT.delete(txn, (user, written, room, kind));
+    DATA_REVISIONS.delete(txn, (user, room, kind));
+    (0..REVISIONS_KEPT).for_each(|slot| DATA_CONTENTS.delete(txn, (user, room, kind, slot)));
 }
 
 /// Rounded up, so that a small piece, such as a read marker, changes without changing the total.

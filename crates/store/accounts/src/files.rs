@@ -5,6 +5,7 @@ use halyard_partition::{Builder, Rows, Table, TableNo, Txn};
 use halyard_protocol::{
     accounts::{CountUpload, HasUploads, RefundUpload},
     files::{ListUploads, Mark, MarkFile, Marking, NoteUpload, ReadMarks, Upload},
+    moving::Unmark,
 };
 use ruma::{OwnedUserId, UserId};
 
@@ -29,6 +30,10 @@ pub fn register(builder: &mut Builder) {
             Ok(())
         })
         .command(mark)
+        .step(|txn, file, Unmark| {
+            MARKS.delete(txn, file);
+            Ok(())
+        })
         .query(|view, HasUploads| {
             Ok(UPLOADED_BYTES.users(view, None).any(|user| uploaded_bytes(view, &user) > 0))
         })

@@ -17,7 +17,8 @@ use crate::{
     signed::SignedKey,
     tables::{
         ACCOUNTS, ADMINS, AccountRow, BACKUP_KEYS, BACKUPS, CREATED_TS, DEVICES, DeviceRow, ERASED,
-        FILTERS, KEY_STREAMS, LOCKED, SIGNED_MASTER_KEYS, SIGNING_KEYS, SUSPENDED, UPLOADED_BYTES,
+        FILTERS, KEY_COUNTS, KEY_STREAMS, LOCKED, SIGNED_MASTER_KEYS, SIGNING_KEYS, SUSPENDED,
+        UPLOADED_BYTES,
     },
 };
 
@@ -77,6 +78,9 @@ fn take(txn: &mut Txn, user: &UserId, part: AccountPart) -> Result<()> {
         AccountPart::RefreshTokens(device, hashes) => {
             REFRESHES.put(txn, (user, &device), &Refreshes::Foreign(hashes));
         }
+        AccountPart::LimitedRefreshTokens(device, tokens) => {
+            REFRESHES.put(txn, (user, &device), &Refreshes::Moved(tokens));
+        }
         AccountPart::NoDevice(device) => {
             let mut others = devices::all(txn, user);
             others.retain(|other| *other != device);
@@ -86,6 +90,12 @@ fn take(txn: &mut Txn, user: &UserId, part: AccountPart) -> Result<()> {
         AccountPart::PreKeys { device, one_time, fallback } => {
             devices::find(txn, user, &device)?;
             pre_keys::replace(txn, (user, &device), one_time, fallback)?;
+        }
+        AccountPart::LaterOneTimeKeys(device, keys) => {
+            let (owner, mut counts) =
+                ((user, &*device), KEY_COUNTS.get(txn, (user, &device)).unwrap_or_default());
+            pre_keys::add(txn, owner, keys, Vec::new(), &mut counts)?;
+            pre_keys::set_counts(txn, owner, counts);
         }
         AccountPart::Mail { device, continues, events } => {
             devices::find(txn, user, &device)?;
@@ -99,12 +109,14 @@ fn take(txn: &mut Txn, user: &UserId, part: AccountPart) -> Result<()> {
                 SignedKey::parse(key)?;
             }
             SIGNING_KEYS.put(txn, user, &own);
+            SIGNED_MASTER_KEYS.clear(txn, (user,));
             for (owner, master) in signed {
                 let master = SignedKey::parse(&master)?;
                 SIGNED_MASTER_KEYS.put(txn, (user, &owner, master.digest()), &master.to_json());
             }
         }
         AccountPart::Data(data) => account_data::set(txn, user, data)?,
+        AccountPart::NoOtherData(kept) => account_data::keep_only(txn, user, &kept)?,
         AccountPart::Filter(id, filter) => FILTERS.put(txn, (user, &id), &filter),
         AccountPart::Backup(version, None) => backup::discard(txn, user, version),
         AccountPart::Backup(version, backup) => BACKUPS.put(txn, (user, version), &backup),

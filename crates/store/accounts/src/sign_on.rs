@@ -4,6 +4,7 @@ use halyard_model::{AccessToken, Error, Life, Result, Session};
 use halyard_partition::{Builder, Table, TableNo, Txn};
 use halyard_protocol::{
     accounts::{CreateAccount, Devices, Login},
+    moving::{MovedRefreshToken, Unlink},
     sign_on::{
         CheckProof, CreateAccountFor, ExternalId, LeaveDecision, Lineage, Link, ReadDecision,
         ReadLink, RedeemTicket, Refresh, RefreshForeign, Revoke, SessionOf, spent_refresh_token,
@@ -36,6 +37,19 @@ pub enum Refreshes {
     LastUsed(Lineage),
     /// The hashes of Synapse's refresh tokens. They work until one of ours has been used.
     Foreign(Vec<[u8; 32]>),
+    /// The same with their limits, from format 6 on.
+    Moved(Vec<MovedRefreshToken>),
+}
+
+impl Refreshes {
+    fn foreign(&self, hash: [u8; 32]) -> Option<MovedRefreshToken> {
+        let unlimited = MovedRefreshToken { hash, expires_ts: None, session_ends_ts: None };
+        match self {
+            Self::LastUsed(_) => None,
+            Self::Foreign(hashes) => hashes.contains(&hash).then_some(unlimited),
+            Self::Moved(tokens) => tokens.iter().find(|token| token.hash == hash).copied(),
+        }
+    }
 }
 
 pub fn register(builder: &mut Builder) {
@@ -52,6 +66,10 @@ pub fn register(builder: &mut Builder) {
             }
             LINKS.put(txn, &id, &user);
             Ok(user)
+        })
+        .step(|txn, id, Unlink| {
+            LINKS.delete(txn, id);
+            Ok(())
         })
         .command(leave_decision)
         .quick_query(|view, CheckProof { user, checked }| {
@@ -73,9 +91,7 @@ pub fn forget_refreshes(txn: &mut Txn, user: &UserId, device: &DeviceId) {
 
 fn refresh(txn: &mut Txn, Refresh { user, device, token_hash, lineage }: Refresh) -> Result<()> {
     let key = (&user, &device);
-    if SESSIONS.get(txn, key) != Some(token_hash) {
-        return Err(AccessToken::unknown());
-    }
+    Session::check(&SESSIONS.get(txn, key).ok_or_else(AccessToken::unknown)?, &token_hash)?;
     if matches!(REFRESHES.get(txn, key), Some(Refreshes::LastUsed(used)) if !lineage.may_follow(used))
     {
         return Err(spent_refresh_token());
@@ -89,11 +105,12 @@ fn refresh(txn: &mut Txn, Refresh { user, device, token_hash, lineage }: Refresh
 
 fn refresh_foreign(txn: &mut Txn, command: RefreshForeign) -> Result<Device> {
     let RefreshForeign { user, refresh_hash, token_hash, ts } = command;
-    let row = REFRESHES
+    let (token, row) = REFRESHES
         .scan(txn, (&user,))
-        .find(|row| matches!(&row.value, Refreshes::Foreign(all) if all.contains(&refresh_hash)))
+        .find_map(|row| Some((row.value.foreign(refresh_hash)?, row)))
+        .filter(|(token, _)| token.is_live_at(ts))
         .ok_or_else(AccessToken::foreign)?;
-    let device = row.key.1;
+    let (device, token_hash) = (row.key.1, Session::hash_until(token_hash, token.session_ends_ts));
     let session = Session { device: device.clone(), token_hash };
     accounts::start_session(txn, &user, Login { session, display_name: None, ts, life: Life(0) })?;
     REFRESHES.put(txn, (&user, &device), &row.value);
@@ -106,7 +123,8 @@ fn revoke(txn: &mut Txn, Revoke { user, session }: Revoke) -> Result<()> {
         SessionOf::Ticket { id, expires_ts } => SPENT_TICKETS.get(txn, (&user, expires_ts, id)),
     };
     let mut found = devices::all(txn, &user);
-    found.retain(|device| hash.is_some() && SESSIONS.get(txn, (&user, device)) == hash);
+    let is_meant = |(stored, given)| Session::is_of(&stored, &given);
+    found.retain(|device| SESSIONS.get(txn, (&user, device)).zip(hash).is_some_and(is_meant));
     devices::delete(txn, &user, Devices::These(found))
 }
 

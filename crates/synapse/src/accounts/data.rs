@@ -10,8 +10,13 @@ use itertools::Itertools;
 use ruma::{OwnedRoomId, OwnedUserId, UserId, push::Ruleset};
 use serde_json::{Value, json};
 
-use super::Batch;
+use super::{Account, Batch};
 use crate::Report;
+
+const DATA_NAME: &str = "pieces of account data";
+const FILTERS_NAME: &str = "filters";
+const RULES_NAME: &str = "sets of push rules";
+pub const NAMES: [&str; 3] = [DATA_NAME, FILTERS_NAME, RULES_NAME];
 
 const DATA: &str = "SELECT user_id, room_id, account_data_type, content FROM room_account_data
     WHERE user_id = ANY($1)
@@ -39,7 +44,8 @@ enum Edit {
 
 impl Batch<'_> {
     pub(super) async fn add_data(&mut self) -> Result<()> {
-        let mut all: Vec<(_, _, String, _)> = self.pass.database.rows(DATA, &self.users).await?;
+        let mut all: Vec<(OwnedUserId, _, String, _)> =
+            self.pass.database.rows(DATA, &self.users).await?;
         let mut tags = BTreeMap::<(OwnedUserId, OwnedRoomId), BTreeMap<String, Value>>::new();
         for (user, room, tag, content) in self.pass.database.rows(TAGS, &self.users).await? {
             tags.entry((user, room)).or_default().extend(Option::zip(tag, content));
@@ -48,10 +54,16 @@ impl Batch<'_> {
         all.extend(tags.into_iter().map(|((user, room), tags)| {
             (user, Some(room), "m.tag".into(), Json::of(&json!({ "tags": tags })))
         }));
+        let mut kept =
+            all.iter().map(|it| (it.0.clone(), (it.1.clone(), it.2.clone()))).into_group_map();
+        for account in self.accounts.values().filter(|it| it.notes.contains_key(DATA_NAME)) {
+            kept.entry(account.user.clone()).or_default();
+        }
+        let removals = kept.into_iter().map(|(user, kept)| (user, AccountPart::NoOtherData(kept)));
         let parts = all.into_iter().map(|(user, room, kind, content)| {
             (user, AccountPart::Data(AccountData { room, kind, content }))
         });
-        self.set_each("pieces of account data", parts);
+        self.set_each(DATA_NAME, removals.chain(parts));
         Ok(())
     }
 
@@ -59,12 +71,11 @@ impl Batch<'_> {
         let rows: Vec<(_, i64, _)> = self.pass.database.rows(FILTERS, &self.users).await?;
         let parts =
             rows.into_iter().map(|(user, id, it)| (user, AccountPart::Filter(id.to_string(), it)));
-        self.set_each("filters", parts);
+        self.set_each(FILTERS_NAME, parts);
         Ok(())
     }
 
     pub(super) async fn add_push_rules(&mut self) -> Result<()> {
-        const NAME: &str = "sets of push rules";
         let rules = self.pass.database.rows(RULES, &self.users).await?;
         let switches = self.pass.database.rows(SWITCHES, &self.users).await?;
         let rules = rules
@@ -73,7 +84,7 @@ impl Batch<'_> {
         let switches =
             switches.into_iter().map(|(user, id, is_on)| (user, (id, Edit::Switch(is_on))));
         let mut edits = rules.chain(switches).into_group_map();
-        for account in self.accounts.values().filter(|it| it.notes.contains_key(NAME)) {
+        for account in self.accounts.values().filter(|it| it.notes.contains_key(RULES_NAME)) {
             edits.entry(account.user.clone()).or_default();
         }
         let report = &self.pass.report;
@@ -81,7 +92,7 @@ impl Batch<'_> {
             let content = Json::of(&json!({ "global": push_rules(&user, edits, report) }));
             (user, AccountPart::Data(AccountData { room: None, kind: PUSH_RULES.into(), content }))
         });
-        self.set_each(NAME, parts);
+        self.set_each(RULES_NAME, parts);
         Ok(())
     }
 
@@ -91,7 +102,9 @@ impl Batch<'_> {
         parts: impl Iterator<Item = (OwnedUserId, AccountPart)>,
     ) {
         for (user, parts) in parts.into_group_map() {
-            let (count, account) = (parts.len(), self.accounts.get_mut(&user));
+            let count =
+                parts.iter().filter(|it| !matches!(it, AccountPart::NoOtherData(_))).count();
+            let account = self.accounts.get_mut(&user);
             if account.is_some_and(|account| !account.is_erased && account.set(name, parts)) {
                 self.pass.report.brought(name, count);
             }

@@ -13,7 +13,10 @@ use ruma::{OwnedDeviceId, OwnedUserId, UserId};
 use serde_json::{Value, json};
 
 use super::Batch;
-use crate::database::Parameter;
+use crate::{
+    database::{FromCell, Parameter},
+    target::digest,
+};
 
 pub const PRE_KEYS: &str = "one-time keys of ";
 
@@ -41,6 +44,20 @@ fn name_of(key: &Value) -> Option<String> {
     key["keys"].as_object()?.values().next()?.as_str().map(Into::into)
 }
 
+/// The keys of one step are given out by name, so a new step begins where a name is out of order.
+fn oldest_first(
+    device: OwnedDeviceId,
+    by_age: Vec<(PreKey, i64)>,
+    fallback: Vec<(PreKey, bool)>,
+) -> Vec<AccountPart> {
+    let runs = by_age.chunk_by(|one, next| one.0.name <= next.0.name);
+    let mut runs = runs.map(|run| Vec::from_iter(run.iter().map(|it| it.0.clone())));
+    let one_time = runs.next().unwrap_or_default();
+    let first = AccountPart::PreKeys { device: device.clone(), one_time, fallback };
+    let later = runs.map(|run| AccountPart::LaterOneTimeKeys(device.clone(), run));
+    [first].into_iter().chain(later).collect()
+}
+
 impl Batch<'_> {
     pub(super) async fn signatures(&self) -> Result<Signatures> {
         let sql = "SELECT user_id, target_user_id, target_device_id, key_id, signature
@@ -55,19 +72,22 @@ impl Batch<'_> {
     }
 
     pub(super) async fn add_pre_keys(&mut self) -> Result<()> {
-        let mut one_time = self.pre_keys("FALSE FROM e2e_one_time_keys_json").await?;
+        let mut one_time = self.pre_keys("ts_added_ms FROM e2e_one_time_keys_json").await?;
         let mut fallback = self.pre_keys("used FROM e2e_fallback_keys_json").await?;
         for account in self.accounts.values_mut() {
             for device in Vec::from_iter(account.devices.keys().cloned()) {
                 let (name, id) =
                     (format!("{PRE_KEYS}{device}"), (account.user.clone(), device.clone()));
-                let one_time =
-                    Vec::from_iter(one_time.remove(&id).into_iter().flatten().map(|it| it.0));
+                let one_time = one_time.remove(&id).unwrap_or_default();
                 let (count, fallback) = (one_time.len(), fallback.remove(&id).unwrap_or_default());
                 account.devices.insert(device.clone(), count);
-                if (count + fallback.len() > 0 || account.notes.contains_key(&name))
-                    && account.set(name, vec![AccountPart::PreKeys { device, one_time, fallback }])
-                {
+                if count + fallback.len() == 0 && !account.notes.contains_key(&name) {
+                    continue;
+                }
+                let parts = oldest_first(device, one_time, fallback);
+                // The cluster gives out no key that it got before a loss of history.
+                let digest = digest(&(&parts, self.pass.target.whole_since));
+                if account.set_as(name, digest, parts) {
                     self.pass.report.brought("one-time keys", count);
                 }
             }
@@ -75,19 +95,21 @@ impl Batch<'_> {
         Ok(())
     }
 
-    async fn pre_keys(
+    async fn pre_keys<T: FromCell + Ord>(
         &self,
         source: &str,
-    ) -> Result<HashMap<(OwnedUserId, OwnedDeviceId), Vec<(PreKey, bool)>>> {
+    ) -> Result<HashMap<(OwnedUserId, OwnedDeviceId), Vec<(PreKey, T)>>> {
         let sql = format!(
             "SELECT user_id, device_id, algorithm, key_id, key_json, {source} WHERE user_id = ANY($1)"
         );
         let rows = self.pass.database.rows(&sql, &self.users).await?.into_iter();
-        let keys = rows.map(|(user, device, algorithm, name, key, is_used)| {
-            ((user, device), (PreKey { algorithm, name, key }, is_used))
+        let keys = rows.map(|(user, device, algorithm, name, key, more): (_, _, _, _, _, T)| {
+            ((user, device), (PreKey { algorithm, name, key }, more))
         });
         let mut keys = keys.into_group_map();
-        keys.values_mut().for_each(|keys| keys.sort_by(|one, other| one.0.name.cmp(&other.0.name)));
+        for keys in keys.values_mut() {
+            keys.sort_by(|one, other| (&one.1, &one.0.name).cmp(&(&other.1, &other.0.name)));
+        }
         Ok(keys)
     }
 

@@ -19,6 +19,7 @@ use crate::{
 };
 
 pub const MAIL: &str = "inbox of ";
+pub const BACKUP: &str = "backup ";
 const ROWS_A_PART: usize = 200;
 const ROWS_A_FLUSH: usize = 2000;
 /// How many accounts have a page in memory.
@@ -66,7 +67,18 @@ impl Batch<'_> {
                     Backup { version, algorithm, auth_data, count: 0, etag: etag.unwrap_or(0) };
                 (user, Store::Backup(version, (!is_deleted).then_some(backup)))
             });
-        Ok(inboxes.chain(backups).into_group_map())
+        let mut stores = inboxes.chain(backups).into_group_map();
+        // A deactivation leaves no row of a backup.
+        for Account { user, notes, .. } in self.accounts.values() {
+            for sent in notes.keys().filter_map(|it| it.strip_prefix(BACKUP)?.parse::<u64>().ok()) {
+                let own = stores.entry(user.clone()).or_default();
+                if !own.iter().any(|it| matches!(it, Store::Backup(version, _) if *version == sent))
+                {
+                    own.push(Store::Backup(sent, None));
+                }
+            }
+        }
+        Ok(stores)
     }
 }
 
@@ -78,7 +90,7 @@ impl Account<'_> {
             let (name, summary) = match &store {
                 Store::Inbox(device, _) if !self.devices.contains_key(device) => continue,
                 Store::Inbox(device, summary) => (format!("{MAIL}{device}"), *summary),
-                Store::Backup(version, backup) => (format!("backup {version}"), digest(backup)),
+                Store::Backup(version, backup) => (format!("{BACKUP}{version}"), digest(backup)),
             };
             if self.is_erased || self.notes.get(&name) == Some(&summary) {
                 continue;
@@ -87,12 +99,17 @@ impl Account<'_> {
                 reading = Some(READERS.acquire().await?);
             }
             match store {
-                Store::Inbox(device, _) => self.add_inbox(pass, device).await?,
-                Store::Backup(version, mut backup) => {
-                    if let Some(backup) = &mut backup {
-                        backup.count = self.add_backup_keys(pass, version).await?;
-                    }
-                    self.push(AccountPart::Backup(version, backup));
+                Store::Inbox(device, _) => self.add_inbox(pass, &name, device).await?,
+                Store::Backup(version, None) => {
+                    let of_rooms = format!("{name} ");
+                    self.spoil(|it| *it == name || it.starts_with(&of_rooms));
+                    self.push(&name, AccountPart::Backup(version, None));
+                }
+                Store::Backup(version, Some(mut backup)) => {
+                    // First, since the keys of a deleted version are swept away.
+                    self.push(&name, AccountPart::Backup(version, Some(backup.clone())));
+                    backup.count = self.add_backup_keys(pass, version).await?;
+                    self.push(&name, AccountPart::Backup(version, Some(backup)));
                 }
             }
             self.note(name, Some(summary));
@@ -100,11 +117,7 @@ impl Account<'_> {
         self.flush(pass).await
     }
 
-    fn push(&mut self, part: AccountPart) {
-        self.unsent.push((vec![part], Vec::new()));
-    }
-
-    async fn add_inbox(&mut self, pass: &Pass, device: OwnedDeviceId) -> Result<()> {
+    async fn add_inbox(&mut self, pass: &Pass, name: &str, device: OwnedDeviceId) -> Result<()> {
         let mut after = None;
         loop {
             let (from, limit) = (Number(after.unwrap_or(i64::MIN)), Number(ROWS_A_PART as i64));
@@ -112,11 +125,10 @@ impl Account<'_> {
             let (ids, events): (Vec<_>, Vec<_>) =
                 pass.database.rows::<(i64, Json)>(MESSAGES, &page).await?.into_iter().unzip();
             pass.report.brought("to-device messages", events.len());
-            self.push(AccountPart::Mail {
-                device: device.clone(),
-                continues: after.is_some(),
-                events,
-            });
+            self.push(
+                name,
+                AccountPart::Mail { device: device.clone(), continues: after.is_some(), events },
+            );
             after = ids.last().copied();
             if after.is_none() {
                 return Ok(());
@@ -130,7 +142,7 @@ impl Account<'_> {
     async fn add_backup_keys(&mut self, pass: &Pass, version: u64) -> Result<u64> {
         let (backup, prefix) = (
             [Parameter::text(&self.user), Number(version as i64)],
-            format!("backup {version} of "),
+            format!("{BACKUP}{version} of "),
         );
         let rooms: Vec<(OwnedRoomId,)> = pass.database.rows(BACKED_UP_ROOMS, &backup).await?;
         let sent = self.notes.keys().filter_map(|name| name.strip_prefix(&prefix)?.try_into().ok());

@@ -1,12 +1,13 @@
 //! Puts a query to SQLite.
 
-use std::{path::Path, time::Duration};
+use std::{fs::File, path::Path, time::Duration};
 
 use anyhow::{Context, Result};
 use rusqlite::{
     Connection, OpenFlags,
     types::{Value, ValueRef},
 };
+use rustix::process::{Flock, FlockType, fcntl_getlk};
 use serde_json::json;
 
 use super::{Cell, Parameter};
@@ -19,6 +20,15 @@ pub fn open(file: &Path) -> Result<Connection> {
         Connection::open_with_flags(file, flags).context("cannot open Synapse's database")?;
     connection.busy_timeout(LOCK_PATIENCE)?;
     Ok(connection)
+}
+
+/// Synapse keeps a write-ahead log, and so a lock on the file for as long as it runs.
+pub fn lock_holder(file: &File) -> Result<Option<String>> {
+    let lock = fcntl_getlk(file, &Flock::from(FlockType::WriteLock));
+    Ok(lock.context("cannot look for locks on Synapse's database")?.map(|lock| match lock.pid {
+        Some(id) => format!("process {}", id.as_raw_nonzero()),
+        None => "a process in another container".into(),
+    }))
 }
 
 pub fn query(

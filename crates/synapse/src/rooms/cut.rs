@@ -16,6 +16,7 @@ use super::{Common, Room};
 use crate::{
     Pass,
     database::Parameter,
+    entries::{self, Entry},
     target::{NewNotes, digest, unless_refused},
 };
 
@@ -190,7 +191,15 @@ pub async fn close(pass: Arc<Pass>, room: String) -> Result<()> {
     unless_refused(&pass, &room, closing.await)
 }
 
-pub async fn block(pass: Arc<Pass>, (room, by): (OwnedRoomId, String)) -> Result<()> {
-    pass.report.brought("blocks on rooms", 1);
-    pass.target.write(SetBlock { room, block: Some(Block { by: by.try_into().ok() }) }).await
+pub async fn copy_blocks(pass: &Arc<Pass>) -> Result<()> {
+    let sql = "SELECT room_id, user_id FROM blocked_rooms";
+    let rows: Vec<(OwnedRoomId, String)> = pass.database.rows(sql, &[]).await?;
+    pass.report.brought("blocks on rooms", rows.len());
+    let blocks = rows.into_iter().map(|(room, by)| {
+        (
+            Entry::Block(room.clone()),
+            SetBlock { room, block: Some(Block { by: by.try_into().ok() }) },
+        )
+    });
+    entries::write(pass, blocks.collect()).await
 }

@@ -127,11 +127,13 @@ impl<B: Backend> Worker<B> {
         let (user, frontier) = (self.0.user(&token.user)?, self.0.published.now().clone());
         let device = user.with_account(frontier.position, |account| {
             let is_suspended = account.is_suspended;
-            account.admit(&token.hash, if_locked).map(|it| ((*it.id).to_owned(), is_suspended))
+            let it = account.admit(&token.hash, if_locked)?;
+            let session = Session { device: (*it.id).to_owned(), token_hash: it.token_hash };
+            Result::<_>::Ok((session, is_suspended))
         });
-        let (device, is_suspended) = device.await??;
+        let (session, is_suspended) = device.await??;
+        let device = session.device.clone();
         if matches!(if_locked, IfLocked::Refuse) && !is_suspended {
-            let session = Session { device: device.clone(), token_hash: token.hash };
             let pass = Pass::new(&token.user, session);
             self.0.note_writers(&frontier, |writers| writers.add_pass(frontier.position, pass));
         }

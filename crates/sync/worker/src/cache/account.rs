@@ -44,7 +44,7 @@ pub enum IfLocked {
 pub struct DeviceState {
     pub id: Arc<OwnedDeviceId>,
     pub tag: DeviceTag,
-    token_hash: [u8; 32],
+    pub token_hash: [u8; 32],
     pub key_counts: At<Arc<KeyCounts>>,
     pub inbox: Inbox,
     /// The one that it last asked for.
@@ -101,7 +101,7 @@ impl Account {
     }
 
     pub fn session(&mut self, token_hash: &[u8; 32]) -> Option<&mut DeviceState> {
-        self.devices.iter_mut().find(|device| device.token_hash == *token_hash)
+        self.devices.iter_mut().find(|device| Session::is_of(&device.token_hash, token_hash))
     }
 
     /// The device that may act with this token.
@@ -118,6 +118,7 @@ impl Account {
         }
         let is_refused = self.is_locked && matches!(if_locked, IfLocked::Refuse);
         let device = self.session(token_hash).ok_or_else(|| AccessToken::refusal(token_hash))?;
+        Session::check(&device.token_hash, token_hash)?;
         if is_refused { Err(Error::locked()) } else { Ok(device) }
     }
 
