@@ -12,7 +12,8 @@
 //!
 //! So no pass needs a snapshot or holds a lock, and one that is cut short is simply run again.
 //! Any series of passes ends as one pass into an empty cluster would.
-//! Only the last makes rooms writable, starts pushes and sends anything to other servers.
+//! Only a last one makes rooms writable and starts pushes. What cannot be taken back, such as
+//! purging or sending to other servers, waits until it has found no damage.
 
 mod accounts;
 mod database;
@@ -62,12 +63,14 @@ struct Pass {
     target: Target,
     report: Arc<Report>,
     is_last: bool,
+    ending: rooms::Ending,
 }
 
 /// Reads all that a move would, and writes nothing.
 pub async fn dry_run(settings: Settings) -> Result<Arc<Report>> {
     let pass = Pass::open(settings, Target::default(), true).await?;
     pass.copy_all().await?;
+    servers::copy_debts(&pass).await?;
     Ok(pass.report.clone())
 }
 
@@ -113,7 +116,15 @@ pub async fn import(
             before == Some(schema::require_rest(&pass.database).await?),
             "Synapse's database changed during the last pass. Stop Synapse, and run this again"
         );
-        if accepts_damage || !pass.report.has_damage() {
+        let may_end = || accepts_damage || !pass.report.has_damage();
+        if may_end() {
+            servers::copy_debts(&pass).await?;
+        }
+        if may_end() {
+            rooms::end(&pass).await?;
+        }
+        if may_end() {
+            servers::ask_again(&pass).await?;
             whole.note(HAS_ENDED, Some(1)).await?;
         }
     }
@@ -125,7 +136,14 @@ impl Pass {
         let report = Arc::new(Report::new(settings.features.clone()));
         let database = Database::new(settings.database.clone(), report.clone());
         schema::require_known(&database).await?;
-        Ok(Arc::new(Self { settings, database, target, report, is_last }))
+        Ok(Arc::new(Self {
+            settings,
+            database,
+            target,
+            report,
+            is_last,
+            ending: Default::default(),
+        }))
     }
 
     async fn copy_all(self: &Arc<Self>) -> Result<()> {
@@ -140,7 +158,7 @@ impl Pass {
                 names::copy_registration_tokens(self).await?;
                 // After the rooms, whose history would otherwise be pushed.
                 pushers::copy(self).await?;
-                servers::copy_debts(self).await?;
+                servers::find_events_owed(self).await?;
             }
             Ok(())
         };

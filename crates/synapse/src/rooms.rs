@@ -6,25 +6,24 @@
 
 mod batches;
 mod cut;
+mod ending;
 mod event;
 mod history;
+mod purged;
 mod state_groups;
 
-use std::{
-    collections::{HashMap, HashSet},
-    ops::RangeInclusive,
-    sync::Arc,
-};
+use std::{collections::HashSet, ops::RangeInclusive, sync::Arc};
 
 use anyhow::{Result, ensure};
 use halyard_model::Receipt;
-use halyard_protocol::moving::{Notes, RoomStep};
+use halyard_protocol::moving::{EVENTS_PLACED, Notes, RoomStep};
 use itertools::Itertools;
 use ruma::{
     OwnedEventId, OwnedRoomId, OwnedUserId, RoomVersionId, room_version_rules::RoomVersionRules,
 };
 use serde_json::Value;
 
+pub use self::ending::{Ending, end};
 use self::{history::History, state_groups::StateGroups};
 use crate::{
     Pass,
@@ -75,7 +74,6 @@ struct Room {
     /// Each with where in the stream it got its place.
     former_outliers: Vec<(i64, Place)>,
     last_receipt: i64,
-    owed: Vec<RoomStep>,
 }
 
 pub async fn copy(pass: &Arc<Pass>) -> Result<()> {
@@ -107,6 +105,8 @@ pub async fn copy(pass: &Arc<Pass>) -> Result<()> {
     if pass.is_last {
         pass.for_each(ROOMS_AT_ONCE, gone, cut::close).await?;
         cut::copy_blocks(pass).await?;
+        pass.ending.add_hidden(pass).await?;
+        pass.ending.add_requests(pass).await?;
     }
     Ok(())
 }
@@ -131,8 +131,6 @@ async fn list(pass: &Pass, gone: &mut HashSet<String>) -> Result<Vec<Room>> {
     let placed: Vec<(OwnedRoomId, _, _, _)> = database.rows(FORMER_OUTLIERS, &stream).await?;
     let mut placed =
         placed.into_iter().map(|(room, at, depth, no)| (room, (at, (depth, no)))).into_group_map();
-    let mut owed =
-        if pass.is_last { crate::servers::events_owed(pass).await? } else { HashMap::new() };
 
     let (mut rooms, mut after) = (Vec::new(), String::new());
     loop {
@@ -159,7 +157,6 @@ async fn list(pass: &Pass, gone: &mut HashSet<String>) -> Result<Vec<Room>> {
                 continue;
             };
             let (span, last_receipt) = (lowest..=highest, receipt.unwrap_or(0));
-            let owed = owed.remove(&id).unwrap_or_default();
             rooms.push(Room {
                 id,
                 version,
@@ -169,7 +166,6 @@ async fn list(pass: &Pass, gone: &mut HashSet<String>) -> Result<Vec<Room>> {
                 span,
                 former_outliers,
                 last_receipt,
-                owed,
             });
         }
     }
@@ -216,7 +212,13 @@ impl Room {
             return send(pass, &mut steps, unsent).await;
         }
         let cut = cut::Cut::read(pass, self).await?;
-        unsent.extend(cut.steps(common, self, self.span_held() != Some(span)));
+        // Synapse has deleted it, and was then invited again.
+        let is_hollow = cut.placed == 0 && self.notes.get(EVENTS_PLACED).is_some_and(|it| *it > 0);
+        if is_hollow {
+            unsent.extend(cut::emptying(pass, &self.id).await?);
+        }
+        unsent.extend(cut.steps(common, self, is_hollow || self.span_held() != Some(span)));
+        pass.ending.add(&self.id, cut.erasures(common));
         send(pass, &mut steps, unsent).await?;
         cut.compare(pass, self).await
     }

@@ -9,8 +9,7 @@ const SCHEMA: i64 = 96;
 const RELEASE: &str = "1.167";
 
 /// Each with the rows that are counted.
-const LEFT_BEHIND: [(&str, &str); 15] = [
-    ("bans that also hide their target's messages", "room_ban_redactions"),
+const LEFT_BEHIND: [(&str, &str); 14] = [
     ("copies of other servers' files", "remote_media_cache WHERE quarantined_by IS NULL"),
     ("dehydrated devices", "dehydrated_devices"),
     ("delayed events", "delayed_events"),

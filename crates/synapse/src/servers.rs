@@ -16,6 +16,13 @@ use serde_json::json;
 use crate::{Pass, database::Parameter, target::unless_refused};
 
 const AT_ONCE: usize = 256;
+/// How far Synapse's sender has come.
+const SEEN: &str = "(SELECT min(stream_id) FROM federation_stream_position WHERE type = 'events' AND stream_id > 0)";
+/// Whose join has left a room's state since then, and at which ordering. All do with our last member.
+const DEPARTED: &str = "SELECT d.state_key, COALESCE(e.stream_ordering, d.stream_id)
+    FROM current_state_delta_stream d JOIN room_memberships m ON m.event_id = d.prev_event_id
+    LEFT JOIN events e ON e.event_id = d.event_id AND e.stream_ordering > d.stream_id
+    WHERE d.room_id = $1 AND d.stream_id > {seen} AND m.membership = 'join'";
 
 /// Synapse's own become our old keys. Those of others may be all that is left of a server.
 pub async fn copy_keys(pass: &Arc<Pass>) -> Result<()> {
@@ -40,31 +47,41 @@ async fn adopt(pass: &Pass, server: &ServerName, keys: &[ServerKey]) -> Result<(
 }
 
 /// For each room, the newest event of Synapse's that each server has yet to take. It fetches the rest.
-pub async fn events_owed(pass: &Pass) -> Result<HashMap<OwnedRoomId, Vec<RoomStep>>> {
+pub async fn find_events_owed(pass: &Pass) -> Result<()> {
     let queued = "SELECT r.room_id, e.stream_ordering, e.event_id, r.destination
         FROM destination_rooms r JOIN destinations d ON d.destination = r.destination
         JOIN events e ON e.stream_ordering = r.stream_ordering
         WHERE r.stream_ordering > COALESCE(d.last_successful_stream_ordering, 0)";
     let mut owed: Vec<(OwnedRoomId, i64, OwnedEventId, OwnedServerName)> =
         pass.database.rows(queued, &[]).await?;
-    // Those that Synapse's sender had not yet looked at.
-    let unseen = "SELECT e.room_id, e.stream_ordering, e.event_id, e.sender FROM events e
-        WHERE NOT e.outlier AND e.stream_ordering >
-            (SELECT min(stream_id) FROM federation_stream_position WHERE type = 'events' AND stream_id > 0)
-        ORDER BY e.stream_ordering DESC";
-    let unseen: Vec<(OwnedRoomId, i64, OwnedEventId, OwnedUserId)> =
-        pass.database.rows(unseen, &[]).await?;
-    let newest = unseen.into_iter().filter(|it| pass.is_local(&it.3)).unique_by(|it| it.0.clone());
-    for (room, ordering, event, _) in Vec::from_iter(newest) {
-        let servers = others_in(pass, &room).await?.into_iter();
-        owed.extend(servers.map(|server| (room.clone(), ordering, event.clone(), server)));
+    // Those that Synapse's sender had not yet looked at. It also passes on joins that it has hosted.
+    let unseen = "SELECT e.room_id, e.stream_ordering, e.event_id, e.sender,
+            j.internal_metadata LIKE '%send_on_behalf_of%'
+        FROM events e JOIN event_json j ON j.event_id = e.event_id
+        WHERE NOT e.outlier AND e.rejection_reason IS NULL AND e.stream_ordering > {seen}
+        ORDER BY e.stream_ordering";
+    let unseen: Vec<(OwnedRoomId, i64, OwnedEventId, OwnedUserId, bool)> =
+        pass.database.rows(&unseen.replace("{seen}", SEEN), &[]).await?;
+    let ours = unseen.into_iter().filter(|it| pass.is_local(&it.3) || it.4);
+    for (room, events) in ours.map(|it| (it.0, (it.1, it.2))).into_group_map() {
+        let departed: Vec<(OwnedUserId, i64)> = pass
+            .database
+            .rows(&DEPARTED.replace("{seen}", SEEN), &[Parameter::text(&room)])
+            .await?;
+        let departed = departed.into_iter().filter(|(user, _)| !pass.is_local(user));
+        let departed = departed.map(|(user, at)| (user.server_name().to_owned(), at));
+        let present = others_in(pass, &room).await?.into_iter().map(|server| (server, i64::MAX));
+        for (server, upto) in departed.chain(present).into_grouping_map().max() {
+            let newest = events.iter().rfind(|(ordering, _)| *ordering <= upto).cloned();
+            owed.extend(newest.map(|(ordering, event)| (room.clone(), ordering, event, server)));
+        }
     }
     pass.report.brought("events owed to other servers", owed.len());
     let by_event = owed.into_iter().sorted().dedup().chunk_by(|it| (it.0.clone(), it.2.clone()));
-    let steps = by_event.into_iter().map(|((room, event), owed)| {
-        (room, RoomStep::Owe(event, owed.map(|(.., server)| server).collect()))
-    });
-    Ok(steps.into_group_map())
+    for ((room, event), owed) in &by_event {
+        pass.ending.add(&room, [RoomStep::Owe(event, owed.map(|(.., server)| server).collect())]);
+    }
+    Ok(())
 }
 
 async fn others_in(pass: &Pass, room: &OwnedRoomId) -> Result<Vec<OwnedServerName>> {
@@ -75,7 +92,7 @@ async fn others_in(pass: &Pass, room: &OwnedRoomId) -> Result<Vec<OwnedServerNam
     Ok(remote.map(|(user,)| user.server_name().to_owned()).unique().collect())
 }
 
-/// All but the [events](events_owed), which go with their rooms.
+/// All but the [events](find_events_owed), which go with their rooms.
 pub async fn copy_debts(pass: &Arc<Pass>) -> Result<()> {
     let sql = "SELECT DISTINCT destination FROM device_federation_outbox";
     pass.for_each(AT_ONCE, pass.database.rows(sql, &[]).await?, queue_messages).await?;
@@ -96,9 +113,11 @@ pub async fn copy_debts(pass: &Arc<Pass>) -> Result<()> {
         let edu = fetch_keys_again(user.as_str(), 0);
         pass.target.write(QueueEdu { owner: user.into(), destinations, edu }).await
     })
-    .await?;
+    .await
+}
 
-    // Synapse acknowledged these and never judged them, so nobody will send them again unasked.
+/// Synapse acknowledged some events and never judged them, so nobody will send them again unasked.
+pub async fn ask_again(pass: &Arc<Pass>) -> Result<()> {
     let sql = "SELECT DISTINCT room_id FROM federation_inbound_events_staging";
     pass.for_each(AT_ONCE, pass.database.rows(sql, &[]).await?, |pass, (room,)| async move {
         pass.target.write(FollowRoom { room, us: pass.settings.server_name.clone() }).await

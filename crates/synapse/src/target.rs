@@ -7,7 +7,7 @@ use halyard_cluster::Cluster;
 use halyard_media::Media;
 use halyard_model::{Error, Position};
 use halyard_protocol::{
-    Command, Query,
+    Command, Owned, Query,
     moving::{ListMoved, Move, Notes, ReadNotes, Step},
 };
 use parking_lot::Mutex;
@@ -72,6 +72,15 @@ impl Target {
     pub async fn write<C: Command>(&self, command: C) -> Result<()> {
         let command = &command;
         self.call(|cluster| async move { cluster.write(command.clone()).await.map(drop) }).await
+    }
+
+    /// `None` in a dry run.
+    pub async fn read<Q: Query + Owned>(&self, query: Q) -> Result<Option<Q::Reply>> {
+        let query = &query;
+        self.call(
+            |it| async move { it.read(&*it.frontier().await?, query.clone()).await.map(Some) },
+        )
+        .await
     }
 
     /// Asks about each owner. A dry run gets no answers.

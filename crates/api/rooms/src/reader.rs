@@ -3,17 +3,17 @@
 
 use std::sync::Arc;
 
-use halyard_answer::{PageToken, Viewer, render_event, synapse_ordering};
+use halyard_answer::{PageToken, Viewer, render_event, synapse_depth, synapse_ordering};
 use halyard_http::{Ctx, not_in};
 use halyard_model::{
-    Cursor, Error, Event, Frontier, HISTORY_VISIBILITY, Life, Membership, Position, Result,
+    Added, Cursor, Error, Event, Frontier, HISTORY_VISIBILITY, Life, Membership, Position, Result,
     StateKey, Visibility,
 };
 use halyard_protocol::{
     Owned, Query,
     deferred::Deferring,
     history::{Entry, MemberRoom, ReadEvent, ReadState, RoomOf, State},
-    moving::FindMoved,
+    moving::{Bearing, FindMoved},
 };
 use ruma::{DeviceId, EventId, OwnedDeviceId, OwnedRoomId, OwnedUserId, UserId, serde::Raw};
 
@@ -132,12 +132,19 @@ impl Reader {
         Raw::from_json(render_event(event, Some(&self.room), reader))
     }
 
-    /// Some clients send a token empty instead of leaving it out.
-    pub async fn parse_token(&self, text: Option<&str>) -> Result<Option<PageToken>> {
+    /// Some clients send a token empty instead of leaving it out. It `is_upper_bound` if what precedes
+    /// it is to be read.
+    pub async fn parse_token(
+        &self,
+        text: Option<&str>,
+        is_upper_bound: bool,
+    ) -> Result<Option<PageToken>> {
         let tokens = self.ctx.worker.tokens();
         let text = text.filter(|text| !text.is_empty());
         if let Some(ordering) = text.and_then(synapse_ordering) {
-            let find = FindMoved { room: self.room.clone(), ordering };
+            let bearing = Bearing { depth: text.and_then(synapse_depth), is_upper_bound };
+            let bearing = Added::if_allowed(self.ctx.cluster.format(), bearing);
+            let find = FindMoved { room: self.room.clone(), ordering, bearing };
             let next = self.ctx.cluster.read(&self.frontier, find).await?;
             return Ok(Some(next.map_or(
                 PageToken::after(Cursor::end_of(self.frontier.position)),

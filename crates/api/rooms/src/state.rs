@@ -74,7 +74,7 @@ async fn members(
     check_choice("membership", body.membership.as_ref(), &memberships)?;
     check_choice("not_membership", body.not_membership.as_ref(), &memberships)?;
     let reader = Reader::open(ctx, body.room_id, user).await?;
-    let at = reader.parse_token(body.at.as_deref()).await?.map(|token| token.position());
+    let at = reader.parse_token(body.at.as_deref(), true).await?.map(|token| token.position());
     let parse = |name: MembershipState| serde_json::from_value(name.as_str().into()).ok();
     let [is, is_not] = [body.membership, body.not_membership]
         .map(|name| name.filter(|name| !name.as_str().is_empty()).map(parse));

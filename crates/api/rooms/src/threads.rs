@@ -30,7 +30,7 @@ pub async fn list(ctx: Ctx, request: Repeatable<Client<Request>>) -> ApiResult<R
     }
     let reader = Reader::open(ctx, body.room_id, user).await?.on_device(&device, life);
     let at = reader.reach().await?;
-    let from = reader.parse_token(body.from.as_deref()).await?;
+    let from = reader.parse_token(body.from.as_deref(), true).await?;
     let before = from.map_or(Cursor::end_of(at), PageToken::upper_bound);
     let (room, limit) = (reader.room.clone(), limit.min(MOST_THREADS));
     let query = ReadThreads { room, at, before, limit, reader: reader.viewer().into() };

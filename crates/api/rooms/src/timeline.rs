@@ -197,10 +197,10 @@ async fn walk<'a>(
 ) -> Result<Walk<'a>> {
     let backwards = direction == Direction::Backward;
     let edge = if backwards { Cursor::end_of(reader.reach().await?) } else { Cursor::START };
-    let from = reader.parse_token(from).await?.unwrap_or(PageToken::after(edge));
+    let from = reader.parse_token(from, backwards).await?.unwrap_or(PageToken::after(edge));
     Ok(Walk {
         from,
-        to: reader.parse_token(to).await?,
+        to: reader.parse_token(to, !backwards).await?,
         backwards,
         limit,
         filter,

@@ -10,7 +10,9 @@
 
 use std::collections::BTreeMap;
 
-use halyard_model::{AccountData, Cursor, Format, Json, Receipt, SignedEvent, StateKey};
+use halyard_model::{
+    AccountData, Added, Cursor, Format, Json, Receipt, SignedEvent, StateKey, Transaction,
+};
 use ruma::{OwnedDeviceId, OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomVersionId};
 use serde::{Deserialize, Serialize};
 
@@ -18,6 +20,7 @@ use crate::{
     At, Import, Owned, Portable,
     accounts::{AccountStatus, Backup, PreKey, Profile, SigningKeys},
     request,
+    rooms::Draft,
 };
 
 /// The importer sends nothing to a cluster of an earlier one.
@@ -25,9 +28,11 @@ pub const FORMAT: Format = Format(6);
 
 pub type Notes = BTreeMap<String, i64>;
 
-/// Notes that a room leaves by itself: how many events it has got, and in how many keys the
-/// resolution of its tips differs from the state that it was [shown](RoomStep::Show).
+/// Notes that a room leaves by itself: how many events it has got, how many of those are
+/// [placed](HeldEvent::is_placed), and in how many keys the resolution of
+/// its tips differs from the state that it was [shown](RoomStep::Show).
 pub const EVENTS_HELD: &str = "events held";
+pub const EVENTS_PLACED: &str = "events placed";
 pub const KEYS_RESOLVED_ANEW: &str = "keys resolved anew";
 
 pub trait Step: Portable {
@@ -91,13 +96,40 @@ pub struct ListMoved {
 }
 request!(Query ListMoved in Bulk -> Vec<String>);
 
-/// The place of the first event that the old server got after `ordering`, which its tokens name.
+/// The place that follows a pagination token of the old server's, which names an `ordering`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindMoved {
     pub room: OwnedRoomId,
     pub ordering: i64,
+    pub bearing: Added<Bearing, 6>,
 }
 request!(Query FindMoved by room -> Option<Cursor>);
+
+/// Where a room was forked, events from before and after a token lie among each other here.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Bearing {
+    /// If the token names one.
+    pub depth: Option<u64>,
+    /// The reader must miss nothing that precedes the token. Otherwise, nothing that follows it.
+    pub is_upper_bound: bool,
+}
+
+/// Some of a room's events in the order in which it got them, after the first `skipped`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListHeld {
+    pub room: OwnedRoomId,
+    pub skipped: u32,
+}
+request!(Query ListHeld in Bulk by room -> Vec<HeldEvent>);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HeldEvent {
+    pub id: OwnedEventId,
+    /// It is neither an outlier nor rejected.
+    pub is_placed: bool,
+    /// The length of its text, if it is a state event.
+    pub state_bytes: Option<usize>,
+}
 
 /// The last changes of a room's members at the old server, newest first, each with its ordering.
 /// The changes of one transaction share an ordering, and a token may fall inside that transaction.
@@ -150,6 +182,16 @@ pub enum RoomStep {
     Forget(OwnedUserId),
     /// Queues an event for servers that have not got it.
     Owe(OwnedEventId, Vec<OwnedServerName>),
+    /// Erases the content of events. Without an event as its cause, they count as purged.
+    Prune {
+        events: Vec<OwnedEventId>,
+        cause: Option<OwnedEventId>,
+    },
+    /// Takes so many events off the start of the timeline, if that fits in one step of a purge. The
+    /// messages among them must have been [pruned](Self::Prune).
+    Unlist(usize),
+    /// Requests that a client may repeat, each with the event that it made.
+    Sent(Vec<(Draft, Transaction, OwnedEventId)>),
 }
 
 impl Step for RoomStep {

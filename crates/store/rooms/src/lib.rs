@@ -54,7 +54,7 @@ pub fn register(builder: &mut Builder, server: Server) {
     unsent::register(builder);
     let moved_to = server.clone();
     builder.step(move |txn, room, step| moving::take(&moved_to, txn, room, step));
-    builder.query(moving::find).query(moving::member_changes);
+    builder.query(moving::find).query(moving::list_held).query(moving::member_changes);
     purging::register(builder, &server);
     redacting::register(builder, &server);
     shutting::register(builder, &server);

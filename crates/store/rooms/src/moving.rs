@@ -1,6 +1,9 @@
 //! A room's steps in a [move from another homeserver](halyard_protocol::moving).
 
+use std::cell::Cell;
+
 use halyard_graph::{EventNo, Head, Server, Surroundings};
+use halyard_history::PurgeStep;
 use halyard_model::{Cursor, Error, Result};
 use halyard_partition::{Table, TableNo, Txn, View};
 use halyard_protocol::{
@@ -9,12 +12,13 @@ use halyard_protocol::{
     finding::SetListed,
     history::{Forget, ReadEvent},
     moving::{
-        EVENTS_HELD, FindMoved, KEYS_RESOLVED_ANEW, MemberChanges, ReadMemberChanges, RoomStep,
+        Bearing, EVENTS_HELD, EVENTS_PLACED, FindMoved, HeldEvent, KEYS_RESOLVED_ANEW, ListHeld,
+        MemberChanges, ReadMemberChanges, RoomStep,
     },
 };
 use ruma::{OwnedRoomId, RoomId};
 
-use crate::{tables::RoomRows, turn::Turn, unsent};
+use crate::{nodes, tables::RoomRows, transactions::Request, turn::Turn, unsent};
 
 /// The listed events of one step by their orderings, under the highest of those.
 const ORDERINGS: Table<(OwnedRoomId, i64), Vec<(i64, EventNo)>> =
@@ -22,7 +26,8 @@ const ORDERINGS: Table<(OwnedRoomId, i64), Vec<(i64, EventNo)>> =
 pub const MEMBER_CHANGES: Table<OwnedRoomId, MemberChanges> =
     Table::new(TableNo::MovedMemberChanges);
 /// Steps go by depth, so the orderings of neighbours overlap where the room was forked.
-const RUNS_SEARCHED: usize = 8;
+const RUNS_SEARCHED: usize = 32;
+const LISTED_AT_ONCE: usize = 500;
 /// The room's last event after its last step.
 const LAST_EVENT: &str = "last event";
 
@@ -36,13 +41,15 @@ pub fn take(server: &Server, txn: &mut Txn, room: &str, step: RoomStep) -> Resul
     match step {
         RoomStep::Events(version, events) => {
             let mut turn = turn.with_version(&version)?;
-            let (new, mut listed) = turn.run_quietly(|graph| graph.move_in(&events))?;
+            let (counts, mut listed) = turn.run_quietly(|graph| graph.move_in(&events))?;
             listed.sort_unstable();
             if let Some((highest, _)) = listed.last() {
                 ORDERINGS.put(turn.txn, (&room, *highest), &listed);
             }
-            let (held, last) = (turn.txn.note(EVENTS_HELD), turn.head().map(Head::last_event));
-            turn.txn.leave_note(EVENTS_HELD, Some(held.unwrap_or(0) + new));
+            for (name, more) in [EVENTS_HELD, EVENTS_PLACED].into_iter().zip(counts) {
+                turn.txn.leave_note(name, Some(turn.txn.note(name).unwrap_or(0) + more));
+            }
+            let last = turn.head().map(Head::last_event);
             turn.txn.leave_note(LAST_EVENT, last.map(Into::into));
             Ok(())
         }
@@ -81,17 +88,63 @@ pub fn take(server: &Server, txn: &mut Txn, room: &str, step: RoomStep) -> Resul
             }
             Ok(())
         }
+        RoomStep::Prune { events, cause } => {
+            turn.run_quietly(|graph| graph.prune_moved(&events, cause.as_deref()))
+        }
+        RoomStep::Unlist(count) => {
+            let met = &Cell::new(0);
+            PurgeStep::next(turn.txn, &room, |_, _| met.replace(met.get() + 1) < count)
+                .commit(turn.txn, &room);
+            Ok(())
+        }
+        RoomStep::Sent(requests) => {
+            for (draft, transaction, event) in requests {
+                Request::new(&room, &draft, &transaction).remember(turn.txn, &event);
+            }
+            Ok(())
+        }
     }
 }
 
-pub fn find(view: &View, FindMoved { room, ordering }: FindMoved) -> Result<Option<Cursor>> {
-    let runs = ORDERINGS.range(view, (&room, ordering.saturating_add(1))..=(&room, i64::MAX));
-    let later = runs.take(RUNS_SEARCHED).flat_map(|run| run.value).filter(|it| it.0 > ordering);
-    let Some((_, no)) = later.min() else { return Ok(None) };
-    let event = RoomRows { rows: view, room: &room }.id_of(no);
-    let entry = halyard_history::read_event(view, ReadEvent { room, event })?;
-    // If it has been purged, so has all before it.
-    Ok(Some(entry.map_or(Cursor::START, |entry| entry.cursor)))
+pub fn find(view: &View, query: FindMoved) -> Result<Option<Cursor>> {
+    let FindMoved { room, ordering, bearing } = query;
+    let Bearing { depth, is_upper_bound } = bearing.into_inner().unwrap_or_default();
+    let (rows, next) = (RoomRows { rows: view, room: &room }, ordering.saturating_add(1));
+    let earlier = ORDERINGS.range(view, (&room, i64::MIN)..(&room, next)).rev().take(RUNS_SEARCHED);
+    let later = ORDERINGS.range(view, (&room, next)..=(&room, i64::MAX)).take(RUNS_SEARCHED);
+    let runs = Vec::from_iter(earlier.chain(later).map(|run| run.value));
+    let before = |no| {
+        let read = ReadEvent { room: room.clone(), event: rows.id_of(no) };
+        // If it has been purged, so has all before it.
+        Ok(halyard_history::read_event(view, read)?.map_or(Cursor::START, |entry| entry.cursor))
+    };
+    let after = |no| before(no).map(|at: Cursor| Cursor { index: at.index + 1, ..at });
+
+    // A token with a depth lies next to the event that ended a page.
+    let named = |wanted| {
+        let (_, no) = runs.iter().flatten().find(|event| event.0 == wanted)?;
+        nodes::get(&rows, *no, &rows).has_depth(depth?).then_some(*no)
+    };
+    if let Some(place) = named(next).map(before).or_else(|| named(ordering).map(after)) {
+        return place.map(Some);
+    }
+    // An event's number tells its place in a run, unless it went ahead as state.
+    let (mut first_later, mut last_earlier) = (Vec::new(), Vec::new());
+    for run in &runs {
+        let (earlier, later) = run.split_at(run.partition_point(|event| event.0 < next));
+        let firsts = later.first().into_iter().chain(later.iter().min_by_key(|event| event.1));
+        first_later.extend(firsts.map(|event| before(event.1)));
+        let lasts = earlier.last().into_iter().chain(earlier.iter().max_by_key(|event| event.1));
+        last_earlier.extend(lasts.map(|event| after(event.1)));
+    }
+    let early = Result::<Vec<_>>::from_iter(first_later)?.into_iter().min();
+    let late = Result::<Vec<_>>::from_iter(last_earlier)?.into_iter().max();
+    Ok(if is_upper_bound { early.max(late) } else { early.or(late) })
+}
+
+pub fn list_held(view: &View, ListHeld { room, skipped }: ListHeld) -> Result<Vec<HeldEvent>> {
+    let rows = RoomRows { rows: view, room: &room };
+    Ok(nodes::from(&rows, skipped + 1).take(LISTED_AT_ONCE).map(|node| node.as_held()).collect())
 }
 
 pub fn member_changes(view: &View, query: ReadMemberChanges) -> Result<Option<At<MemberChanges>>> {

@@ -10,7 +10,7 @@ use itertools::Itertools;
 use ruma::{OwnedRoomId, OwnedUserId, UserId, push::Ruleset};
 use serde_json::{Value, json};
 
-use super::{Account, Batch};
+use super::Batch;
 use crate::Report;
 
 const DATA_NAME: &str = "pieces of account data";

@@ -6,16 +6,11 @@
 //! |---|---|
 //! | Holds a local user's departure alone | They keep the state before that commit, and history up to its end |
 //! | Has one member event of each local user, and few in all | Each event lists those whose membership differs at the end |
-//! | Has no local join after an erased user's event | Only those who were joined at the event may read it |
+//! | Has a local join only as its first event | An author may be erased before a later pass. Then only those who were joined at an event may read it |
 //! | Begins after a gap | The hole is listed before the commit |
 
-use std::collections::HashSet;
-
 use halyard_model::Membership;
-use halyard_protocol::{
-    erased_users::subject,
-    moving::{MovedEvent, StateBefore},
-};
+use halyard_protocol::moving::{MovedEvent, StateBefore};
 use ruma::{OwnedUserId, ServerName};
 
 use super::event::Event;
@@ -25,7 +20,6 @@ const MOST_LOCAL_MEMBERS: usize = 32;
 
 pub struct Batches<'a> {
     ours: &'a ServerName,
-    erased: &'a HashSet<OwnedUserId>,
     closed: Vec<Vec<MovedEvent>>,
     open: Open,
 }
@@ -35,12 +29,11 @@ struct Open {
     events: Vec<MovedEvent>,
     bytes: usize,
     local_members: Vec<OwnedUserId>,
-    has_erased: bool,
 }
 
 impl<'a> Batches<'a> {
-    pub fn new(ours: &'a ServerName, erased: &'a HashSet<OwnedUserId>) -> Self {
-        Self { ours, erased, closed: Vec::new(), open: Open::default() }
+    pub fn new(ours: &'a ServerName) -> Self {
+        Self { ours, closed: Vec::new(), open: Open::default() }
     }
 
     pub fn add(&mut self, event: &Event, state: Option<StateBefore>, follows_gap: bool) {
@@ -48,18 +41,16 @@ impl<'a> Batches<'a> {
             event.member().filter(|user| state.is_some() && user.server_name() == self.ours);
         let departs = local.is_some()
             && matches!(event.membership, Some(Membership::Leave | Membership::Ban));
-        let Open { local_members, has_erased, .. } = &self.open;
+        let Open { local_members, .. } = &self.open;
         let is_crowded = local.is_some_and(|user| {
-            *has_erased
+            event.membership == Some(Membership::Join)
                 || local_members.len() == MOST_LOCAL_MEMBERS
                 || local_members.iter().any(|it| it == user)
         });
         if departs || is_crowded || follows_gap && state.is_some() {
             self.close();
         }
-        let (open, fields) = (&mut self.open, &event.fields);
-        let about = subject(&fields.kind, fields.state_key.as_deref(), &fields.sender);
-        open.has_erased |= about.is_some_and(|user| self.erased.contains(user));
+        let open = &mut self.open;
         open.local_members.extend(local.map(Into::into));
         open.bytes += event.signed.pdu.as_str().len();
         open.events.push(event.moved(state));

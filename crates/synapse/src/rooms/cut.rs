@@ -6,13 +6,15 @@ use anyhow::Result;
 use halyard_model::{Event, Json, MEMBER};
 use halyard_protocol::{
     history::ReadState,
-    moving::{EVENTS_HELD, KEYS_RESOLVED_ANEW, MemberChanges, Notes, ReadNotes, RoomStep},
-    purging::{Block, SetBlock, ShutRoom},
+    moving::{
+        EVENTS_HELD, EVENTS_PLACED, KEYS_RESOLVED_ANEW, MemberChanges, Notes, ReadNotes, RoomStep,
+    },
+    purging::{Block, SetBlock},
 };
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, UserId};
 use serde_json::Value;
 
-use super::{Common, Room};
+use super::{Common, Room, purged};
 use crate::{
     Pass,
     database::Parameter,
@@ -22,18 +24,26 @@ use crate::{
 
 /// Holds a digest of the cut that the room has got, until it gets more events.
 pub const NOTE: &str = "cut";
+/// Starts the note on a user who was in the state that the room has lost.
+const TO_FORGET: &str = "to be forgotten by ";
 
 const STATE: &str =
     "SELECT event_id FROM current_state_events WHERE room_id = $1 ORDER BY type, state_key";
 const TIPS: &str =
     "SELECT event_id FROM event_forward_extremities WHERE room_id = $1 ORDER BY event_id";
-const MEMBERS: &str = "SELECT c.user_id, c.event_id, c.membership, m.forgotten,
+/// A ban does not give back a room that was forgotten.
+const MEMBERS: &str = "SELECT c.user_id, c.event_id, c.membership,
+        m.forgotten = 1 OR (c.membership = 'ban' AND 1 = (SELECT min(forgotten) FROM room_memberships f
+            WHERE f.user_id = c.user_id AND f.room_id = c.room_id AND f.membership NOT IN ('leave', 'ban'))),
         CASE WHEN c.membership IN ('invite', 'knock')
             THEN (SELECT json FROM event_json j WHERE j.event_id = c.event_id) END
     FROM local_current_membership c LEFT JOIN room_memberships m ON m.event_id = c.event_id
     WHERE c.room_id = $1 ORDER BY c.user_id";
 const MEMBER_CHANGES: &str = "SELECT stream_id, state_key FROM current_state_delta_stream
     WHERE room_id = $1 AND type = 'm.room.member' ORDER BY room_id DESC, stream_id DESC LIMIT $2";
+const COUNTS: &str =
+    "SELECT count(*), count(*) FILTER (WHERE NOT outlier AND rejection_reason IS NULL)
+    FROM events WHERE room_id = $1";
 
 pub struct Cut {
     /// Synapse keeps none for a room that it is not in.
@@ -43,6 +53,8 @@ pub struct Cut {
     members: Vec<(OwnedUserId, OwnedEventId, String, bool, Option<Value>)>,
     member_changes: Option<MemberChanges>,
     events: i64,
+    /// How many of them are neither outliers nor rejected.
+    pub placed: i64,
 }
 
 impl Cut {
@@ -55,12 +67,14 @@ impl Cut {
             true => Some(MemberChanges(database.rows(MEMBER_CHANGES, &newest).await?)),
             false => None,
         };
+        let (events, placed) = database.rows(COUNTS, id).await?.pop().unwrap_or_default();
         let cut = Self {
             state,
             member_changes,
             tips: ids(database.rows(TIPS, id).await?),
             members: database.rows(MEMBERS, id).await?,
-            events: database.number("SELECT count(*) FROM events WHERE room_id = $1", id).await?,
+            events,
+            placed,
         };
         if cut.tips.is_empty() && !cut.state.is_empty() {
             pass.report.damaged(&room.id, "it has no forward extremity, so nobody can write to it");
@@ -93,12 +107,10 @@ impl Cut {
                 let stripped_state = stripped.map(|events| Json::of(&stripped_state(events)));
                 steps.push(RoomStep::Outside { event: event.clone(), stripped_state });
             }
-            steps.extend(common.erased.contains(user).then(|| RoomStep::Erase(user.clone())));
             if *has_forgotten && ["leave", "ban"].contains(&membership.as_str()) {
                 steps.push(RoomStep::Forget(user.clone()));
             }
         }
-        steps.extend(room.owed.iter().cloned());
         let digest = digest(&steps);
         if !has_new_events && room.notes.get(NOTE) == Some(&digest) {
             return Vec::new();
@@ -108,11 +120,16 @@ impl Cut {
         steps
     }
 
+    pub fn erasures(&self, common: &Common) -> impl Iterator<Item = RoomStep> {
+        let users = self.members.iter().map(|member| &member.0);
+        users.filter(|user| common.erased.contains(*user)).cloned().map(RoomStep::Erase)
+    }
+
     /// Reads the room's state back as a worker would.
     pub async fn compare(&self, pass: &Pass, room: &Room) -> Result<()> {
         let Some((state, notes)) = read_back(pass, &room.id).await? else { return Ok(()) };
-        let [held, resolved_anew] =
-            [EVENTS_HELD, KEYS_RESOLVED_ANEW].map(|it| notes.get(it).copied().unwrap_or(0));
+        let [held, placed, resolved_anew] = [EVENTS_HELD, EVENTS_PLACED, KEYS_RESOLVED_ANEW]
+            .map(|it| notes.get(it).copied().unwrap_or(0));
         let ours = HashSet::<_>::from_iter(state.iter().map(|event| &event.id));
         let own = HashSet::<_>::from_iter(self.members.iter().map(|member| &member.1));
         let theirs = HashSet::<_>::from_iter(&self.state);
@@ -121,6 +138,9 @@ impl Cut {
             && theirs.difference(&ours).count() <= own.difference(&theirs).count()
             && (theirs.is_empty() || ours.difference(&theirs).all(|id| own.contains(id)));
         let (id, events, report) = (&room.id, self.events, &pass.report);
+        let purging = purged::steps(pass, room, placed - self.placed).await?;
+        let is_purged = !purging.is_empty();
+        pass.ending.add(id, purging);
         if held < events {
             report.damaged(id, format!("it has {held} of Synapse's {events} events"));
         } else if !is_same && resolved_anew > 0 {
@@ -129,10 +149,9 @@ impl Cut {
             ));
         } else if !is_same {
             report.damaged(id, "its state differs from Synapse's");
-        } else if held > events {
+        } else if is_purged {
             report.changed(format!(
-                "{id} keeps {} events that Synapse purged after they were copied",
-                held - events
+                "{id}: history was purged after it was copied. It is purged here too"
             ));
         } else {
             report.agrees();
@@ -172,23 +191,31 @@ async fn read_back(pass: &Pass, room: &OwnedRoomId) -> Result<Option<(Vec<Arc<Ev
         .await
 }
 
-/// For a room that Synapse has deleted since an earlier pass. It loses its state, and its users forget it.
-pub async fn close(pass: Arc<Pass>, room: String) -> Result<()> {
-    let Some((state, _)) = read_back(&pass, &room.as_str().try_into()?).await? else {
-        return Ok(());
-    };
+/// The room loses its state, and its users forget it.
+pub async fn emptying(pass: &Pass, room: &OwnedRoomId) -> Result<Vec<(RoomStep, NewNotes)>> {
+    let (state, notes) = read_back(pass, room).await?.unwrap_or_default();
     let members = state.iter().filter(|event| event.kind == MEMBER);
-    let users = members.filter_map(|event| UserId::parse(event.state_key.as_ref()?).ok());
-    let forgets = users.filter(|user| pass.is_local(user)).map(RoomStep::Forget);
-    let steps = [RoomStep::Show(Vec::new())].into_iter().chain(forgets);
-    let steps = Vec::from_iter(steps.map(|step| (step, vec![(NOTE.into(), None)])));
-    pass.report
-        .changed(format!("{room} was deleted after it was copied. It is purged and blocked here"));
-    let closing = async {
-        super::send(&pass, &mut pass.target.steps_for(&room), steps).await?;
-        pass.target.write(ShutRoom::for_good(room.as_str().try_into()?)).await
-    };
-    unless_refused(&pass, &room, closing.await)
+    let members = members.filter_map(|event| event.state_key.as_deref());
+    let noted = notes.keys().filter_map(|name| name.strip_prefix(TO_FORGET));
+    let users = members.chain(noted).filter_map(|user| UserId::parse(user).ok());
+    let users = Vec::from_iter(users.filter(|user| pass.is_local(user)));
+    let note = |user: &_, value| (format!("{TO_FORGET}{user}"), value);
+    let notes = users.iter().map(|user| note(user, Some(1))).chain([(NOTE.into(), None)]).collect();
+    let forgets = users.iter().map(|user| (RoomStep::Forget(user.clone()), vec![note(user, None)]));
+    Ok([(RoomStep::Show(Vec::new()), notes)].into_iter().chain(forgets).collect())
+}
+
+/// For a room that Synapse has deleted since an earlier pass.
+pub async fn close(pass: Arc<Pass>, room: String) -> Result<()> {
+    let room = OwnedRoomId::try_from(room)?;
+    if pass.target.notes_of(room.as_str()).await?.get(EVENTS_HELD).is_none_or(|held| *held == 0) {
+        return Ok(());
+    }
+    pass.report.changed(format!("{room} was deleted after it was copied. It is purged here too"));
+    let steps = emptying(&pass, &room).await?;
+    let emptied = super::send(&pass, &mut pass.target.steps_for(&room), steps).await;
+    pass.ending.deleted.lock().extend(emptied.is_ok().then(|| room.clone()));
+    unless_refused(&pass, &room, emptied)
 }
 
 pub async fn copy_blocks(pass: &Arc<Pass>) -> Result<()> {

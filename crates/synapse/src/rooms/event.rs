@@ -32,6 +32,8 @@ pub struct Event {
     pub signed: SignedEvent,
     pub fields: Fields,
     pub place: Place,
+    /// Where in the stream it got its place. An outlier keeps its own number when it does.
+    pub ordering: i64,
     pub fate: Fate,
     pub membership: Option<Membership>,
     /// The state group after it. An outlier has none.
@@ -46,7 +48,8 @@ pub struct Event {
 /// All that a room's graph must be able to read.
 #[derive(Deserialize)]
 pub struct Fields {
-    pub sender: OwnedUserId,
+    #[serde(rename = "sender")]
+    _sender: OwnedUserId,
     #[serde(rename = "type")]
     pub kind: String,
     pub state_key: Option<String>,
@@ -127,6 +130,7 @@ impl Event {
         Ok(Self {
             signed,
             place: (depth, ordering),
+            ordering,
             fate,
             membership: content().and_then(|content| content.get("membership")),
             group,
@@ -153,6 +157,6 @@ impl Event {
 
     pub fn moved(&self, state_before: Option<StateBefore>) -> MovedEvent {
         let (event, fate, has_power) = (self.signed.clone(), self.fate, self.has_power);
-        MovedEvent { event, fate, state_before, ordering: self.place.1, has_power }
+        MovedEvent { event, fate, state_before, ordering: self.ordering, has_power }
     }
 }

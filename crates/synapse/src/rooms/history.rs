@@ -35,6 +35,8 @@ pub struct History<'a> {
     room: &'a Room,
     /// Of the new events, in order.
     places: Vec<Place>,
+    /// By its place, where in the stream Synapse backfilled an event that the room has as an outlier.
+    backfilled: HashMap<Place, i64>,
     /// How many of them have been read.
     read: usize,
     /// Some of the events that the room has got, each with its state group unless it is an outlier there.
@@ -53,10 +55,12 @@ impl<'a> History<'a> {
     pub async fn open(pass: &'a Pass, common: &'a Common, room: &'a Room) -> Result<Self> {
         let (lowest, highest) = room.span.clone().into_inner();
         let (mut places, mut spans) = (Vec::new(), vec![(lowest, highest)]);
+        let mut backfilled = HashMap::new();
         if let Some(held) = room.span_held() {
-            places.extend(
-                room.former_outliers.iter().filter(|it| !held.contains(&it.0)).map(|it| it.1),
-            );
+            for &(at, place) in room.former_outliers.iter().filter(|it| !held.contains(&it.0)) {
+                places.push(place);
+                backfilled.extend((at < 0).then_some((place, at)));
+            }
             spans = vec![(lowest, held.start() - 1), (held.end() + 1, highest)];
         }
         for (mut from, to) in spans {
@@ -69,13 +73,14 @@ impl<'a> History<'a> {
         }
         places.sort_unstable();
         places.dedup();
-        let batches = Batches::new(&pass.settings.server_name, &common.erased);
+        let batches = Batches::new(&pass.settings.server_name);
         let (held, ahead, absent) = Default::default();
         Ok(Self {
             pass,
             common,
             room,
             places,
+            backfilled,
             read: 0,
             held,
             ahead,
@@ -104,7 +109,8 @@ impl<'a> History<'a> {
             events.iter().flat_map(|it| it.fields.prev_events.iter().chain(&it.fields.auth_events));
         let cited = self.unknown(cited.filter(|id| !here.contains(id)));
         self.look_up(cited).await?;
-        for event in events {
+        for mut event in events {
+            event.ordering = self.backfilled.get(&event.place).copied().unwrap_or(event.ordering);
             self.add(event).await?;
         }
         self.read += count;

@@ -68,6 +68,11 @@ pub fn synapse_ordering(text: &str) -> Option<i64> {
     ordering.parse().ok().filter(|_| is_plain && others.split('_').count() >= SYNAPSE_STREAMS)
 }
 
+/// The depth in such a token, if it has one.
+pub fn synapse_depth(text: &str) -> Option<u64> {
+    text.strip_prefix('t')?.split_once('-')?.0.parse().ok()
+}
+
 /// A hash of a user and a device, so that a borrowed token acknowledges no to-device message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DeviceTag(u64);

@@ -7,7 +7,7 @@
 use std::{cell::LazyCell, sync::Arc};
 
 use halyard_model::{Error, Json, Result, SignedEvent};
-use halyard_protocol::moving::{Fate, MovedEvent, StateBefore};
+use halyard_protocol::moving::{Fate, HeldEvent, MovedEvent, StateBefore};
 use ruma::{EventId, OwnedEventId};
 use ruma_state_res::Event;
 
@@ -20,10 +20,28 @@ use crate::{
     storage::State,
 };
 
+type Orderings = Vec<(i64, EventNo)>;
+
+impl Node {
+    pub fn as_held(&self) -> HeldEvent {
+        HeldEvent {
+            id: self.id().clone(),
+            is_placed: self.states.is_some() && !self.is_rejected(),
+            state_bytes: self.is_state().then(|| self.signed().pdu.as_str().len()),
+        }
+    }
+
+    pub fn has_depth(&self, depth: u64) -> bool {
+        self.pdu.fields.depth == depth
+    }
+}
+
 impl Graph<'_> {
-    /// Returns how many of the events are new, and the orderings of those that are now listed.
-    pub fn move_in(&mut self, events: &[MovedEvent]) -> Result<(i64, Vec<(i64, EventNo)>)> {
-        let (mut state, mut new, mut listed) = (self.head.published, 0, Vec::new());
+    /// Returns how many of the events are new and how many newly placed, and the orderings of those
+    /// that are now listed.
+    pub fn move_in(&mut self, events: &[MovedEvent]) -> Result<([i64; 2], Orderings)> {
+        let (mut state, mut listed) = (self.head.published, Vec::new());
+        let (mut new, mut placed) = (0, 0);
         let storage = self.storage;
         let missing_depth = LazyCell::new(|| storage.missing_depth(None));
         for moved in events {
@@ -43,6 +61,7 @@ impl Graph<'_> {
             if event.states.is_none() {
                 continue;
             }
+            placed += i64::from(!event.is_rejected());
             let is_past = moved.ordering < 0;
             let is_late = marks.late || is_past && event.pdu.fields.depth < *missing_depth;
             let shown = match (may_be_shown, is_late) {
@@ -62,7 +81,7 @@ impl Graph<'_> {
         }
         self.head.tips.clear();
         self.set_state(state);
-        Ok((new, listed))
+        Ok(([new, placed], listed))
     }
 
     /// Events that we lack are left out.
@@ -100,6 +119,19 @@ impl Graph<'_> {
         let entry = event.slot.map(|slot| (slot, event.no));
         self.head.published = self.forest.with(self.head.published, entry);
         (self.stripped_state, self.is_moving) = (stripped_state, true);
+        Ok(())
+    }
+
+    /// Events that we lack are left out.
+    pub fn prune_moved(&mut self, events: &[OwnedEventId], cause: Option<&EventId>) -> Result<()> {
+        let cause = cause.map(|id| self.find(id).ok_or_else(|| absent(id))).transpose()?;
+        for event in Vec::from_iter(events.iter().filter_map(|id| self.find(id))) {
+            self.erase(&self.node(event.no), cause.as_ref().unwrap_or(&event));
+            if cause.is_none() && !event.is_state() {
+                self.store(Node::clone(&event.purged(&self.rules)));
+            }
+        }
+        self.is_moving = true;
         Ok(())
     }
 

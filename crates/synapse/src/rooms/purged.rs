@@ -1,0 +1,71 @@
+//! Finds what Synapse has purged of a room since it was copied.
+
+use std::collections::HashSet;
+
+use anyhow::Result;
+use halyard_model::Cursor;
+use halyard_protocol::{
+    history::ReadTimeline,
+    moving::{ListHeld, RoomStep},
+};
+use itertools::Itertools;
+use ruma::OwnedEventId;
+
+use super::{Room, ending::pruning, event};
+use crate::{Pass, database::Parameter};
+
+/// They fit in one step of a purge, however large they are.
+const UNLISTED_A_STEP: usize = 16;
+const ENTRIES_A_PAGE: u32 = 500;
+
+/// The steps that purge it here too. The room has placed `surplus` more events than Synapse now has.
+pub async fn steps(pass: &Pass, room: &Room, mut surplus: i64) -> Result<Vec<RoomStep>> {
+    let (mut unplaced, mut pruned, mut skipped) = (HashSet::new(), Vec::new(), 0);
+    while surplus != 0 {
+        let held = pass.target.read(ListHeld { room: room.id.clone(), skipped }).await?;
+        let Some(mut held) = held.filter(|held| !held.is_empty()) else { break };
+        skipped += held.len() as u32;
+        let sql = "SELECT event_id FROM events WHERE event_id = ANY($1) AND NOT outlier";
+        let placed =
+            pass.database.rows(sql, &[Parameter::texts(held.iter().map(|it| &it.id))]).await?;
+        let placed = HashSet::<OwnedEventId>::from_iter(placed.into_iter().map(|(id,)| id));
+        held.retain(|event| event.is_placed && !placed.contains(&event.id));
+        surplus -= held.len() as i64;
+        unplaced.extend(held.iter().map(|event| event.id.clone()));
+
+        // A purge keeps state. But it may have taken a redaction which had already cut that down.
+        let state = held.iter().filter(|it| it.state_bytes.is_some()).map(|it| &it.id);
+        let kept = event::read(pass, room, "event_id", Parameter::texts(state)).await?;
+        let kept =
+            kept.iter().map(|it| (it.id(), it.signed.pdu.as_str().len())).into_grouping_map().min();
+        held.retain(|it| {
+            it.state_bytes.is_none_or(|ours| kept.get(&it.id).is_some_and(|it| *it < ours))
+        });
+        pruned.extend(held.into_iter().map(|event| event.id));
+    }
+    let oldest = count_oldest(pass, room, &unplaced).await?;
+    let unlisting = (0..oldest)
+        .step_by(UNLISTED_A_STEP)
+        .map(|done| RoomStep::Unlist(UNLISTED_A_STEP.min(oldest - done)));
+    Ok(pruning(&pruned, None).chain(unlisting).collect())
+}
+
+/// How many of these events the timeline begins with. Any that came late stays in it, without content.
+async fn count_oldest(pass: &Pass, room: &Room, events: &HashSet<OwnedEventId>) -> Result<usize> {
+    let (mut after, mut count) = (Cursor::START, 0);
+    while count < events.len() {
+        let page = pass.target.call(|cluster| async move {
+            let log = cluster.frontier().await?;
+            let (room, before) = (room.id.clone(), Cursor::end_of(log.position));
+            let next =
+                ReadTimeline { room, after, before, backwards: false, limit: ENTRIES_A_PAGE };
+            Ok(cluster.read(&log, next).await?.entries)
+        });
+        let page = page.await?;
+        let found = page.iter().take_while(|it| events.contains(&it.event.event.id)).count();
+        count += found;
+        let Some(last) = page.last().filter(|_| found == page.len()) else { break };
+        after = last.cursor;
+    }
+    Ok(count)
+}
