@@ -92,7 +92,10 @@ impl Database {
         let rows = match &mut connection {
             Connection::Postgres(it) => it.query(sql, parameters).await,
             Connection::Sqlite(it) => {
-                tokio::task::block_in_place(|| sqlite::query(it, sql, parameters))
+                let rows = tokio::task::block_in_place(|| sqlite::query(it, sql, parameters));
+                // The pass may have failed meanwhile, and the runtime have lost its timers.
+                tokio::task::yield_now().await;
+                rows
             }
         };
         self.idle.lock().push(connection);

@@ -219,6 +219,7 @@ impl Room {
         }
         unsent.extend(cut.steps(common, self, is_hollow || self.span_held() != Some(span)));
         pass.ending.add(&self.id, cut.erasures(common));
+        pass.ending.add(&self.id, purged::expired(pass, self).await?);
         send(pass, &mut steps, unsent).await?;
         cut.compare(pass, self).await
     }

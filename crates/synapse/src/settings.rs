@@ -17,11 +17,12 @@ use serde_norway::Value;
 use crate::database::{Address, postgres};
 
 /// Users would miss what these turn on, so the report names each that is set.
-const FEATURES: [&str; 20] = [
+const FEATURES: [&str; 21] = [
     "account_validity",
     "app_service_config_files",
     "auto_join_rooms",
     "cas_config",
+    "enable_ephemeral_messages",
     "federation_domain_whitelist",
     "jwt_config",
     "matrix_rtc",
@@ -49,6 +50,7 @@ pub struct Settings {
     /// What it appends to a password. `None` if it checks none against its own hashes.
     pub(crate) pepper: Option<String>,
     pub(crate) accounts_expire: bool,
+    pub(crate) messages_expire: bool,
     pub(crate) features: Vec<&'static str>,
 }
 
@@ -115,6 +117,7 @@ impl Settings {
             keys: current.chain(old).try_collect()?,
             pepper: has_passwords.then(|| text(&passwords["pepper"]).unwrap_or_default()),
             accounts_expire: switch(&all["account_validity"]["enabled"]) == Some(true),
+            messages_expire: switch(&all["enable_ephemeral_messages"]) == Some(true),
             features: FEATURES.into_iter().filter(|name| is_on(name, &all[name])).collect(),
             server_name,
         })

@@ -55,24 +55,27 @@ impl Account<'_> {
         }
     }
 
-    /// Sends many parts in each step. If one is refused, the rest go one by one, but none of its name.
+    /// Sends many parts in each step. If one is refused, the rest go one by one.
     pub async fn flush(&mut self, pass: &Pass) -> Result<()> {
         let mut most_bytes = STEP_BYTES;
         loop {
             let mut unsent = std::mem::take(&mut self.unsent);
-            unsent.retain(|it| !self.refused.contains(&it.name));
+            for later in unsent.iter_mut().filter(|it| self.refused.contains(&it.name)) {
+                later.note = Some(INCOMPLETE);
+            }
             let steps = steps(&unsent, most_bytes)?;
             let Some((nth, refusal)) = self.steps.send(&steps).await? else { return Ok(()) };
             self.unsent = unsent.split_off(steps[..nth].iter().map(|(_, notes)| notes.len()).sum());
             if std::mem::take(&mut most_bytes) > 0 {
                 continue;
             }
-            let name = self.unsent[0].name.clone();
+            let name = self.unsent.remove(0).name;
             if name == IDENTITY {
                 return Err(refusal.into());
             }
             // It must not keep the session that an earlier pass gave it.
             if let Some(device) = name.strip_prefix(DEVICE) {
+                self.unsent.retain(|it| it.name != name);
                 let part = vec![AccountPart::NoDevice(device.into())];
                 self.steps.take(part, super::names_of(device).map(|it| (it, None)).into()).await?;
             }

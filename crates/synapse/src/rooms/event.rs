@@ -151,6 +151,12 @@ impl Event {
         Some(StateKey::new(&self.fields.kind, key))
     }
 
+    /// Whether it still asks to lose its content at some time, as MSC2228 has it.
+    pub fn destroys_itself(&self) -> bool {
+        self.fields.state_key.is_none()
+            && self.signed.pdu.as_str().contains(r#""org.matrix.self_destruct_after":"#)
+    }
+
     pub fn member(&self) -> Option<&UserId> {
         self.membership.and(self.fields.state_key.as_deref()?.try_into().ok())
     }

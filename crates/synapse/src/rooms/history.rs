@@ -16,6 +16,7 @@ use super::{
     batches::Batches,
     cut,
     event::{self, Event},
+    purged::EXPIRING,
 };
 use crate::{
     Pass,
@@ -109,6 +110,10 @@ impl<'a> History<'a> {
             events.iter().flat_map(|it| it.fields.prev_events.iter().chain(&it.fields.auth_events));
         let cited = self.unknown(cited.filter(|id| !here.contains(id)));
         self.look_up(cited).await?;
+        let expiring =
+            events.iter().filter(|it| self.pass.settings.messages_expire && it.destroys_itself());
+        let mut notes =
+            Vec::from_iter(expiring.map(|it| (format!("{EXPIRING}{}", it.id()), Some(1))));
         for mut event in events {
             event.ordering = self.backfilled.get(&event.place).copied().unwrap_or(event.ordering);
             self.add(event).await?;
@@ -120,7 +125,8 @@ impl<'a> History<'a> {
             self.held.clear();
         }
         let step = |events| {
-            (RoomStep::Events(self.room.version.clone(), events), vec![(cut::NOTE.into(), None)])
+            notes.push((cut::NOTE.into(), None));
+            (RoomStep::Events(self.room.version.clone(), events), std::mem::take(&mut notes))
         };
         Ok(self.batches.take().into_iter().map(step).collect())
     }

@@ -14,6 +14,8 @@ use ruma::OwnedEventId;
 use super::{Room, ending::pruning, event};
 use crate::{Pass, database::Parameter};
 
+/// Starts the note on a message that Synapse is to cut down in place.
+pub const EXPIRING: &str = "expiring ";
 /// They fit in one step of a purge, however large they are.
 const UNLISTED_A_STEP: usize = 16;
 const ENTRIES_A_PAGE: u32 = 500;
@@ -48,6 +50,18 @@ pub async fn steps(pass: &Pass, room: &Room, mut surplus: i64) -> Result<Vec<Roo
         .step_by(UNLISTED_A_STEP)
         .map(|done| RoomStep::Unlist(UNLISTED_A_STEP.min(oldest - done)));
     Ok(pruning(&pruned, None).chain(unlisting).collect())
+}
+
+/// The steps for the messages that have expired since an earlier pass.
+pub async fn expired(pass: &Pass, room: &Room) -> Result<Vec<RoomStep>> {
+    let noted = Vec::from_iter(room.notes.keys().filter_map(|name| name.strip_prefix(EXPIRING)));
+    let mut expired = Vec::new();
+    for some in noted.chunks(ENTRIES_A_PAGE as usize) {
+        let events = event::read(pass, room, "event_id", Parameter::texts(some)).await?;
+        expired
+            .extend(events.into_iter().filter(|it| !it.destroys_itself()).map(|it| it.signed.id));
+    }
+    Ok(pruning(&expired, None).collect())
 }
 
 /// How many of these events the timeline begins with. Any that came late stays in it, without content.

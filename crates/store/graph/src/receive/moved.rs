@@ -47,6 +47,12 @@ impl Graph<'_> {
         for moved in events {
             let is_new = self.number(&moved.event.id).is_none();
             let held = if is_new { None } else { self.find(&moved.event.id) };
+            // The old server has purged it, and then fetched a copy without content.
+            if let Some(held) = held.as_ref().filter(|it| it.states.is_some() && !it.is_state())
+                && moved.event.pdu.as_str().len() < held.signed().pdu.as_str().len()
+            {
+                self.erase(held, held);
+            }
             let has_all = |held: &Arc<Node>| held.states.is_some() || moved.state_before.is_none();
             if held.as_ref().is_some_and(has_all) || !is_new && moved.fate == Fate::OutOfBand {
                 continue;
