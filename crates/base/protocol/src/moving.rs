@@ -127,8 +127,7 @@ pub struct HeldEvent {
     pub id: OwnedEventId,
     /// It is neither an outlier nor rejected.
     pub is_placed: bool,
-    /// The length of its text, if it is a state event.
-    pub state_bytes: Option<usize>,
+    pub is_state: bool,
 }
 
 /// The last changes of a room's members at the old server, newest first, each with its ordering.
@@ -182,11 +181,13 @@ pub enum RoomStep {
     Forget(OwnedUserId),
     /// Queues an event for servers that have not got it.
     Owe(OwnedEventId, Vec<OwnedServerName>),
-    /// Erases the content of events. Without an event as its cause, they count as purged.
+    /// Erases the content of events. Without an event as its cause, they are messages that were purged.
     Prune {
         events: Vec<OwnedEventId>,
         cause: Option<OwnedEventId>,
     },
+    /// Erases the content of each that is longer here, since the old server has cut it down in place.
+    CutDown(Vec<(OwnedEventId, usize)>),
     /// Takes so many events off the start of the timeline, if that fits in one step of a purge. The
     /// messages among them must have been [pruned](Self::Prune).
     Unlist(usize),

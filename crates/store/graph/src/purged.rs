@@ -21,7 +21,7 @@ impl Node {
     }
 
     pub fn is_purged(&self) -> bool {
-        self.redacted_by == Some(self.no)
+        self.redacted_by == Some(self.no) && !self.is_state()
     }
 
     /// Whether it is a message with its content, which no review has yet to judge or list.

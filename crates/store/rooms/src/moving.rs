@@ -91,6 +91,10 @@ pub fn take(server: &Server, txn: &mut Txn, room: &str, step: RoomStep) -> Resul
         RoomStep::Prune { events, cause } => {
             turn.run_quietly(|graph| graph.prune_moved(&events, cause.as_deref()))
         }
+        RoomStep::CutDown(events) => turn.run_quietly(|graph| {
+            events.iter().for_each(|(id, bytes)| graph.cut_down_moved(id, *bytes));
+            Ok(())
+        }),
         RoomStep::Unlist(count) => {
             let met = &Cell::new(0);
             PurgeStep::next(turn.txn, &room, |_, _| met.replace(met.get() + 1) < count)

@@ -13,7 +13,7 @@ use serde_json::json;
 use super::ROOMS_AT_ONCE;
 use crate::{Pass, target::unless_refused};
 
-const EVENTS_A_STEP: usize = 128;
+pub const EVENTS_A_STEP: usize = 128;
 const REQUESTS: &str =
     "SELECT t.room_id, t.event_id, t.user_id, t.device_id, t.txn_id, e.type, r.redacts
     FROM event_txn_id_device_id t JOIN events e ON e.event_id = t.event_id

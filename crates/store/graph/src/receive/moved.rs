@@ -27,7 +27,7 @@ impl Node {
         HeldEvent {
             id: self.id().clone(),
             is_placed: self.states.is_some() && !self.is_rejected(),
-            state_bytes: self.is_state().then(|| self.signed().pdu.as_str().len()),
+            is_state: self.is_state(),
         }
     }
 
@@ -48,10 +48,8 @@ impl Graph<'_> {
             let is_new = self.number(&moved.event.id).is_none();
             let held = if is_new { None } else { self.find(&moved.event.id) };
             // The old server has purged it, and then fetched a copy without content.
-            if let Some(held) = held.as_ref().filter(|it| it.states.is_some() && !it.is_state())
-                && moved.event.pdu.as_str().len() < held.signed().pdu.as_str().len()
-            {
-                self.erase(held, held);
+            if held.as_ref().is_some_and(|it| it.states.is_some() && !it.is_state()) {
+                self.cut_down_moved(&moved.event.id, moved.event.pdu.as_str().len());
             }
             let has_all = |held: &Arc<Node>| held.states.is_some() || moved.state_before.is_none();
             if held.as_ref().is_some_and(has_all) || !is_new && moved.fate == Fate::OutOfBand {
@@ -133,12 +131,21 @@ impl Graph<'_> {
         let cause = cause.map(|id| self.find(id).ok_or_else(|| absent(id))).transpose()?;
         for event in Vec::from_iter(events.iter().filter_map(|id| self.find(id))) {
             self.erase(&self.node(event.no), cause.as_ref().unwrap_or(&event));
-            if cause.is_none() && !event.is_state() {
+            if cause.is_none() {
                 self.store(Node::clone(&event.purged(&self.rules)));
             }
         }
         self.is_moving = true;
         Ok(())
+    }
+
+    /// Erases an event's content, if its text has more than `bytes`.
+    pub fn cut_down_moved(&mut self, id: &EventId, bytes: usize) {
+        let event = self.find(id).filter(|it| it.slot != Some(CREATE));
+        if let Some(event) = event.filter(|it| it.signed().pdu.as_str().len() > bytes) {
+            self.erase(&event, &event);
+            self.is_moving = true;
+        }
     }
 
     pub fn as_sent(&self, id: &EventId) -> Result<SignedEvent> {
