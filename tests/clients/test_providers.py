@@ -9,6 +9,7 @@ import time
 from collections.abc import Iterator
 from contextlib import ExitStack
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 from types import SimpleNamespace
 from urllib.parse import parse_qsl, urlencode, urlsplit
 
@@ -51,27 +52,35 @@ class Provider(BaseHTTPRequestHandler):
         self.answer({"access_token": "a", "token_type": "Bearer", "id_token": token})
 
 
+def start_site(
+    running: ExitStack, folder: Path, server_name: str, more: str = ""
+) -> SimpleNamespace:
+    """`more` are further lines of the plan's `[clients]`."""
+    provider = running.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), Provider))
+    threading.Thread(target=provider.serve_forever).start()
+    running.callback(provider.shutdown)
+    node = Node("all", ["log", "store", "sync"])
+    url, issuer = node.for_clients.url, f"http://127.0.0.1:{provider.server_port}"
+    (secret := folder / "secret").write_text(SECRET)
+    settings = f'server_name = "{server_name}"\npartitions = 1\n[clients]\npublic_url = "{url}"\n'
+    settings += more
+    for name, creates in ("staff", "true"), ("anyone", "false"):
+        settings += f"""[[sign_on.providers]]
+            id = "{name}"
+            name = "{name}"
+            issuer = "{issuer}"
+            client_id = "halyard"
+            client_secret_file = "{secret}"
+            creates_accounts = {creates}
+        """
+    start_planned(running, Halyard(server_name).binary, folder, [node], settings)
+    return SimpleNamespace(url=url, issuer=issuer, config=node.config(folder))
+
+
 @pytest.fixture(scope="module")
 def site(tmp_path_factory: pytest.TempPathFactory) -> Iterator[SimpleNamespace]:
     with ExitStack() as running:
-        provider = running.enter_context(ThreadingHTTPServer(("127.0.0.1", 0), Provider))
-        threading.Thread(target=provider.serve_forever).start()
-        running.callback(provider.shutdown)
-        folder, node = tmp_path_factory.mktemp("site"), Node("all", ["log", "store", "sync"])
-        url, issuer = node.for_clients.url, f"http://127.0.0.1:{provider.server_port}"
-        (secret := folder / "secret").write_text(SECRET)
-        settings = f'server_name = "home.test"\npartitions = 1\n[clients]\npublic_url = "{url}"\n'
-        for name, creates in ("staff", "true"), ("anyone", "false"):
-            settings += f"""[[sign_on.providers]]
-                id = "{name}"
-                name = "{name}"
-                issuer = "{issuer}"
-                client_id = "halyard"
-                client_secret_file = "{secret}"
-                creates_accounts = {creates}
-            """
-        start_planned(running, Halyard("home.test").binary, folder, [node], settings)
-        yield SimpleNamespace(url=url, issuer=issuer)
+        yield start_site(running, tmp_path_factory.mktemp("site"), "home.test")
 
 
 def title_after(site: SimpleNamespace, provider: str, **claims: object) -> str:
