@@ -87,6 +87,13 @@ groups:
         annotations:
           summary: "Redacted text may outlast seven days on {{ $labels.instance }}. Its disk probably lacks room for a rewrite."
 
+      - alert: HalyardHeldBack
+        expr: halyard_held_back > 0
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: "The cluster reaches no other server, bridge or push gateway. `halyard admin status` says why."
+
       - alert: HalyardArchiveBehind
         expr: halyard_archive_lag_seconds > 10
         for: 1m

@@ -2,8 +2,31 @@
 
 use std::time::Duration;
 
-use halyard_wire::Message;
+use halyard_wire::{Message, Network};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
+
+use crate::{Objects, gathering::SILENCE};
+
+/// Answered by each log and store node that has an archive, unless that fails or hangs.
+#[derive(Serialize, Deserialize)]
+pub struct ReadArchiveId;
+
+impl Message for ReadArchiveId {
+    const NAME: &'static str = "archive.ReadId";
+    /// `Some(None)` if its folder or bucket holds none.
+    type Reply = Option<Option<u64>>;
+}
+
+pub fn tell_id(network: &Network, objects: Objects) {
+    network.on(move |ReadArchiveId| {
+        let objects = objects.clone();
+        async move {
+            let label = timeout(SILENCE, objects.label()).await.ok()?.ok()?;
+            Some(label.map(|(label, _)| label.id))
+        }
+    });
+}
 
 /// Answered by a log node that has an archive.
 #[derive(Serialize, Deserialize)]

@@ -2,8 +2,8 @@
 //!
 //! ```text
 //! halyard-archive                                  whose it is, and a random id
-//! claim                                            which epoch writes to it
-//! rehearsals/EPOCH                                 one that must not
+//! claim                                            which cluster writes to it, and how far its log has come
+//! ages                                             how old the cuts are at least
 //! span-00000007/cuts/NUMBER-TIME-whole-RANDOM      or `-partial-`
 //! span-00000007/slices/NUMBER-RANDOM               one store's slices of that round
 //! span-00000007/bases/NUMBER-PARTITION-RANDOM/     a listing, and each file in parts, by its hash
@@ -15,14 +15,15 @@ use std::{collections::BTreeMap, fmt, ops::Range};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
-use halyard_model::{CommitNo, Epoch, Format, Frontier, PartitionId, WithoutReigns};
+use halyard_model::{CommitNo, Epoch, Era, Format, Frontier, PartitionId, WithoutReigns};
 use halyard_replica::{Generation, Part};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::{
     Objects,
-    objects::sealed,
+    objects::{Reserve, sealed, unless_damaged},
+    standing::Seat,
     tracks::{Base, Extent, Track},
 };
 
@@ -88,6 +89,12 @@ pub struct Cut {
     /// The latest of any group.
     pub generation: Generation,
     pub tracks: BTreeMap<PartitionId, Track>,
+    /// Release 0.4.0 writes none of these, and passes over them. The first is also in the label.
+    pub owner: Option<Owner>,
+    /// See [`history_of`](crate::opening::history_of).
+    pub history: Option<Era>,
+    /// That of its writer.
+    pub seat: Option<Seat>,
 }
 
 pub fn span_folder(span: u32) -> String {
@@ -147,6 +154,11 @@ impl Cut {
         self.replaced.iter().copied().chain([self.frontier.epoch])
     }
 
+    /// Whether no history was given up between this cut and a log with these.
+    pub fn is_of(&self, epoch: Epoch, history: Option<Era>) -> bool {
+        self.frontier.epoch == epoch && self.history.zip(history).is_none_or(|(a, b)| a == b)
+    }
+
     /// The first span that a restore to this cut or a later one reads.
     pub fn first_span(&self) -> u32 {
         let bases = self.tracks.values().flat_map(Track::bases);
@@ -155,13 +167,18 @@ impl Cut {
 }
 
 impl Objects {
-    pub(crate) async fn label(&self) -> Result<Option<Label>> {
-        let found = self.find(LABEL, None).await?;
-        Ok(found.map(|label| serde_json::from_slice(&label)).transpose()?)
+    /// With its [print](Self::find_with_print).
+    pub(crate) async fn label(&self) -> Result<Option<(Label, u64)>> {
+        let Some((label, print)) = self.find_with_print(LABEL, None).await? else {
+            return Ok(None);
+        };
+        Ok(Some((serde_json::from_slice(&label)?, print)))
     }
 
-    pub(crate) async fn put_label(&self, label: &Label) -> Result<()> {
-        self.put(LABEL, sealed(vec![serde_json::to_vec(label)?.into()])).await
+    /// Returns its print.
+    pub(crate) async fn put_label(&self, label: &Label) -> Result<u64> {
+        self.put(LABEL, sealed(vec![serde_json::to_vec(label)?.into()]), Reserve::NONE).await?;
+        Ok(self.label().await?.with_context(|| format!("{self} has been emptied"))?.1)
     }
 
     pub(crate) async fn spans(&self) -> Result<Vec<u32>> {
@@ -184,11 +201,29 @@ impl Objects {
         Ok(None)
     }
 
+    pub(crate) async fn newest_readable(&self, test: fn(&CutName) -> bool) -> Result<Option<Cut>> {
+        for span in self.spans().await?.into_iter().rev() {
+            for name in self.cuts_in(span).await?.into_iter().rev() {
+                if test(&name)
+                    && let Some(cut) = unless_damaged(self.cut(name).await)?
+                {
+                    return Ok(Some(cut));
+                }
+            }
+        }
+        Ok(None)
+    }
+
     /// The cluster's format, the step, and the rest as compressed JSON.
     pub(crate) async fn put_cut(&self, step: &Step, cut: &Cut) -> Result<()> {
         let start = postcard::to_stdvec(&(cut.frontier.map.format(), step))?;
         let rest = lz4_flex::compress_prepend_size(&serde_json::to_vec(cut)?);
-        self.put(&cut.name.to_string(), sealed(vec![start.into(), rest.into()])).await
+        self.put(
+            &cut.name.to_string(),
+            sealed(vec![start.into(), rest.into()]),
+            Reserve::FOR_RENEWAL,
+        )
+        .await
     }
 
     pub(crate) async fn step(&self, name: CutName) -> Result<(Step, Bytes)> {

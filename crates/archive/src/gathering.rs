@@ -7,7 +7,7 @@ use std::{
 };
 
 use anyhow::{Context, anyhow};
-use futures::future::join_all;
+use futures::future::{join_all, try_join_all};
 use halyard_model::{Frontier, PartitionId};
 use halyard_replica::Generation;
 use halyard_wire::Network;
@@ -15,6 +15,7 @@ use itertools::Itertools;
 use tokio::time::{Instant, timeout};
 
 use crate::{
+    Objects,
     cuts::{Cut, Round, Step},
     orders::{Order, Outcome, Progress, Want},
     tracks::{Base, Track},
@@ -42,6 +43,7 @@ pub struct Stores {
 
 /// One round, while it gathers what the stores have written.
 pub struct Draft {
+    pub objects: Objects,
     pub archive: u64,
     pub round: Round,
     pub time_ms: u64,
@@ -62,14 +64,13 @@ impl Stores {
         draft.tracks.retain(|id, _| usize::from(id.0) < frontier.partitions.len());
         let mut untried = BTreeMap::new();
         for (id, target) in frontier.map.partition_ids().zip(&frontier.partitions) {
+            // Also if no replica is up to write its next base.
+            draft.proven.extend(draft.tracks.get(&id).filter(|it| it.is_at(target)).map(|_| id));
             match draft.tracks.get(&id) {
                 Some(it)
                     if it.is_at(target)
                         && it.pending.is_none()
-                        && !it.needs_base(draft.time_ms) =>
-                {
-                    draft.proven.insert(id);
-                }
+                        && !it.needs_base(draft.time_ms) => {}
                 None if tip.is_some_and(|tip| may_yet_be_split_off(tip, id)) => {}
                 track => drop(untried.insert(id, self.candidates(&frontier, id, track))),
             }
@@ -139,12 +140,20 @@ impl Stores {
                 order,
                 SILENCE,
             );
+            let (objects, round) = (draft.objects.clone(), draft.round);
             calls.push(async move {
                 let reply = async {
                     let reply = timeout(patience, call).await.context("it takes too long")?;
-                    reply.context("it is down, or has no [archive]")?.map_err(|it| anyhow!(it))
+                    let outcomes = reply
+                        .context("it is down, or has no [archive]")?
+                        .map_err(|it| anyhow!(it))?;
+                    let names = reported(round, &bases, &outcomes);
+                    let found = try_join_all(names.iter().map(|name| objects.require(name))).await;
+                    found.context("it has another archive than the log's leader")?;
+                    anyhow::Ok(outcomes)
                 };
-                (node, bases, reply.await, began.elapsed())
+                let reply = reply.await;
+                (node, bases, reply, began.elapsed())
             });
         }
         let (replies, mut results) = (join_all(calls).await, Vec::new());
@@ -220,6 +229,23 @@ impl Draft {
         self.tracks.insert(id, track);
         self.proven.insert(id);
     }
+}
+
+/// The objects that a store says it has written. A base's listing is written after its parts.
+fn reported(
+    round: Round,
+    bases: &[(PartitionId, Option<Base>)],
+    outcomes: &BTreeMap<PartitionId, Outcome>,
+) -> BTreeSet<String> {
+    let mut names = BTreeSet::new();
+    for (id, base) in bases {
+        let Some(Outcome::Done(progress)) = outcomes.get(id) else { continue };
+        names.extend(progress.slice.as_ref().map(|slice| round.slices(slice.object)));
+        if let (Some(base), Some(Ok(extent))) = (base, &progress.base) {
+            names.insert(base.listing(extent));
+        }
+    }
+    names
 }
 
 /// Whether a partition without a track may get one from its parent's, which spares it a base.

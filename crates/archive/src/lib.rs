@@ -15,7 +15,8 @@
 //! the new slices, each partition's base, and the name of the cut before. A cut is *whole* if every
 //! partition has a base and all its entries, and a restore takes the cluster to a whole cut.
 //!
-//! - **One cluster writes**, the one that holds the [claim](claim).
+//! - **One cluster writes**, the one that [is the server](standing) and holds the [claim](claim).
+//! - **A cut names only what its writer has seen there.** A store's folder may be another, or a copy.
 //! - **Nothing else is overwritten.** Every object has a name of its own, and counts only once a cut names
 //!   it. A deposed leader's cut is as true as its successor's, and no later cut follows it.
 //! - **Histories cannot mix.** A replica gives only entries that follow the archive's last, and only
@@ -25,20 +26,26 @@
 //!   begins again too.
 //! - **All that matters is in the newest cut.** So any node may fail or restart at any point.
 
+mod ages;
+mod choice;
 mod claim;
 mod condition;
 mod cuts;
 mod expiry;
 mod gathering;
 mod objects;
+mod opening;
 mod orders;
 mod restore;
 mod rounds;
 mod source;
+pub mod standing;
 mod tracks;
+mod verdict;
 
 pub use self::{
-    condition::{Condition, ReadCondition, report},
+    choice::time_text,
+    condition::{Condition, ReadArchiveId, ReadCondition, report, tell_id},
     cuts::Owner,
     objects::Objects,
     restore::Moment,

@@ -1,33 +1,62 @@
 //! The folder or bucket. No call waits for ever, and every object and slice ends with its checksum.
 
-use std::{fmt, fs, ops::Range, path::PathBuf, sync::Arc, time::Duration};
+use std::{
+    fmt, fs,
+    ops::Range,
+    path::PathBuf,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
 use anyhow::{Context, Result, bail, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use halyard_bucket::{Place, is_absent};
 use object_store::{
-    GetOptions, ObjectStore, ObjectStoreExt, PutPayload, local::LocalFileSystem, path::Path,
+    GetOptions, GetResultPayload, ObjectStore, ObjectStoreExt, PutPayload, local::LocalFileSystem,
+    path::Path,
 };
-use tokio::{sync::Semaphore, task::spawn_blocking, time::timeout};
+use tokio::{
+    sync::Semaphore,
+    task::spawn_blocking,
+    time::{Instant, timeout},
+};
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
 
-/// A first attempt gets this long, and a second more for each mebibyte. A connection can die in
-/// silence, so two more follow, each with twice the time.
+/// A first attempt gets this long, and more for each mebibyte. A connection can die in silence, so
+/// two more follow, each with twice the time. A read goes on for as long as bytes arrive.
 const PATIENCE: Duration = Duration::from_secs(2);
 const ATTEMPTS: u32 = 3;
-/// For calls whose size is not known, in the same terms.
-const READ_BYTES: u64 = 8 << 20;
-const DELETE_BYTES: u64 = 120 << 20;
+const READ_S: u64 = 8;
+const DELETE_S: u64 = 120;
+const SLOWEST_S_PER_MIB: u64 = 60;
 /// A folder that hangs holds no more than these of the threads that the disk needs too.
 const FOLDER_THREADS: usize = 32;
-/// A node that shares the folder's disk stops taking messages with half of this left.
-const DISK_RESERVE_BYTES: u64 = 1 << 30;
+
+/// The mebibytes that a folder's disk must have free for a write. A node that shares the disk stops
+/// taking messages at 512.
+#[derive(Clone, Copy)]
+pub(crate) struct Reserve(u128);
+
+impl Reserve {
+    pub const FULL: Self = Self(1024);
+    /// For new bases and what they need to count, since only then can the old ones expire.
+    pub const FOR_RENEWAL: Self = Self(768);
+    /// For the small objects that are overwritten, without which nothing expires.
+    pub const NONE: Self = Self(0);
+}
 
 #[derive(Clone)]
 pub struct Objects {
     home: Home,
+    /// That of a bucket, if it is not Amazon's.
+    endpoint: Option<String>,
     threads: Arc<Semaphore>,
+    /// Nothing shows how far a write has come, so it gets twice what the last large one took.
+    write_s_per_mib: Arc<AtomicU64>,
 }
 
 #[derive(Clone)]
@@ -45,6 +74,23 @@ impl fmt::Display for Objects {
     }
 }
 
+#[derive(Debug)]
+struct Damaged(String);
+
+impl fmt::Display for Damaged {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} is damaged", self.0)
+    }
+}
+
+/// `None` if an object that was read does not match its checksum.
+pub(crate) fn unless_damaged<T>(read: Result<T>) -> Result<Option<T>> {
+    match read {
+        Err(error) if error.is::<Damaged>() => Ok(None),
+        read => read.map(Some),
+    }
+}
+
 pub(crate) fn sealed(mut pieces: Vec<Bytes>) -> Vec<Bytes> {
     let mut hash = Xxh3::new();
     pieces.iter().for_each(|piece| hash.update(piece));
@@ -54,15 +100,34 @@ pub(crate) fn sealed(mut pieces: Vec<Bytes>) -> Vec<Bytes> {
 
 impl Objects {
     pub fn open(place: Place) -> Result<Self> {
-        let home = match place {
-            Place::Folder(path) => Home::Folder(path),
-            Place::Bucket(bucket) => Home::Bucket(bucket.name.clone(), bucket.open()?),
+        let (endpoint, home) = match place {
+            Place::Folder(path) => (None, Home::Folder(path)),
+            Place::Bucket(it) => (it.endpoint.clone(), Home::Bucket(it.name.clone(), it.open()?)),
         };
-        Ok(Self { home, threads: Arc::new(Semaphore::new(FOLDER_THREADS)) })
+        let threads = Arc::new(Semaphore::new(FOLDER_THREADS));
+        Ok(Self { home, endpoint, threads, write_s_per_mib: Arc::new(1.into()) })
     }
 
-    /// Runs work that moves about so many `bytes`.
-    async fn run<T, F>(&self, bytes: u64, work: impl Fn(Arc<dyn ObjectStore>) -> F) -> Result<T>
+    /// Differs whenever the configuration names another.
+    pub(crate) fn place(&self) -> String {
+        self.endpoint.as_ref().map_or(self.to_string(), |endpoint| format!("{self} at {endpoint}"))
+    }
+
+    async fn run<T, F>(&self, extra_s: u64, work: impl Fn(Arc<dyn ObjectStore>) -> F) -> Result<T>
+    where
+        T: Send + 'static,
+        F: Future<Output = Result<T>> + Send + 'static,
+    {
+        self.run_while(&AtomicBool::new(false), extra_s, work).await
+    }
+
+    /// An attempt gets its time again if it has set `has_moved` meanwhile.
+    async fn run_while<T, F>(
+        &self,
+        has_moved: &AtomicBool,
+        extra_s: u64,
+        work: impl Fn(Arc<dyn ObjectStore>) -> F,
+    ) -> Result<T>
     where
         T: Send + 'static,
         F: Future<Output = Result<T>> + Send + 'static,
@@ -77,33 +142,49 @@ impl Objects {
                 tokio::spawn(async move { (work.await, permit).0 }).await?
             }
         };
-        let patience = PATIENCE + Duration::from_secs(bytes >> 20);
+        let patience = PATIENCE + Duration::from_secs(extra_s);
         for doublings in 0..ATTEMPTS {
-            if let Ok(outcome) = timeout(patience * (1 << doublings), attempt()).await {
-                return outcome;
+            let mut attempt = std::pin::pin!(attempt());
+            loop {
+                match timeout(patience * (1 << doublings), &mut attempt).await {
+                    Ok(outcome) => return outcome,
+                    Err(_) if has_moved.swap(false, Relaxed) => {}
+                    Err(_) => break,
+                }
             }
         }
         bail!("{self} does not answer")
     }
 
-    /// Returns once the object would survive a loss of power. It is made of [`sealed`] bytes.
-    pub(crate) async fn put(&self, name: &str, pieces: Vec<Bytes>) -> Result<()> {
-        let payload = PutPayload::from_iter(pieces);
-        let put = |objects: Arc<dyn ObjectStore>| {
-            let (home, path, payload) = (self.home.clone(), Path::from(name), payload.clone());
+    pub(crate) async fn require_room(&self, Reserve(mib): Reserve) -> Result<()> {
+        let Home::Folder(folder) = &self.home else { return Ok(()) };
+        let measure = |_| {
+            let folder = folder.clone();
             async move {
-                if let Home::Folder(folder) = home {
-                    let disk =
-                        spawn_blocking(move || nix::sys::statvfs::statvfs(&folder)).await??;
-                    let free =
-                        u128::from(disk.blocks_available()) * u128::from(disk.fragment_size());
-                    ensure!(free >= DISK_RESERVE_BYTES.into(), "its disk has under 1 GiB free");
-                }
-                Ok(objects.put(&path, payload).await?)
+                let disk = spawn_blocking(move || nix::sys::statvfs::statvfs(&folder)).await??;
+                let free = u128::from(disk.blocks_available()) * u128::from(disk.fragment_size());
+                ensure!(free >= mib << 20, "its disk has under 1 GiB free");
+                Ok(())
             }
         };
+        self.run(0, measure).await.with_context(|| format!("cannot write to {self}"))
+    }
+
+    /// Returns once the object would survive a loss of power. It is made of [`sealed`] bytes.
+    pub(crate) async fn put(&self, name: &str, pieces: Vec<Bytes>, reserve: Reserve) -> Result<()> {
+        self.require_room(reserve).await?;
+        let payload = PutPayload::from_iter(pieces);
+        let put = |objects: Arc<dyn ObjectStore>| {
+            let (path, payload) = (Path::from(name), payload.clone());
+            async move { Ok(objects.put(&path, payload).await?) }
+        };
         let bytes = payload.content_length() as u64;
-        self.run(bytes, put).await.with_context(|| format!("cannot write to {self}"))?;
+        let (mib, began) = (bytes >> 20, Instant::now());
+        let outcome = self.run((bytes * self.write_s_per_mib.load(Relaxed)) >> 20, put).await;
+        if let Some(pace) = (2 * began.elapsed().as_secs()).checked_div(mib) {
+            self.write_s_per_mib.store(pace.clamp(1, SLOWEST_S_PER_MIB), Relaxed);
+        }
+        outcome.with_context(|| format!("cannot write to {self}"))?;
         metrics::counter!("halyard_archive_objects_total").increment(1);
         metrics::counter!("halyard_archive_bytes_total").increment(bytes);
         Ok(())
@@ -115,21 +196,59 @@ impl Objects {
         name: &str,
         range: Option<Range<u64>>,
     ) -> Result<Option<Bytes>> {
+        Ok(self.find_with_print(name, range).await?.map(|(bytes, _)| bytes))
+    }
+
+    /// The *print* is of the object's time and its tag or inode, so a copy has another.
+    pub(crate) async fn find_with_print(
+        &self,
+        name: &str,
+        range: Option<Range<u64>>,
+    ) -> Result<Option<(Bytes, u64)>> {
+        let has_moved = Arc::new(AtomicBool::new(false));
         let get = |objects: Arc<dyn ObjectStore>| {
+            let has_moved = has_moved.clone();
             let (path, options) = (Path::from(name), GetOptions::new().with_range(range.clone()));
             async move {
                 match objects.get_opts(&path, options).await {
                     Err(error) if is_absent(&error) => Ok(None),
-                    found => Ok(Some(found?.bytes().await?)),
+                    found => {
+                        let mut found = found?;
+                        let (time, tag) = (found.meta.last_modified.timestamp(), &found.meta.e_tag);
+                        let print =
+                            xxh3_64(format!("{time} {}", tag.as_deref().unwrap_or("")).as_bytes());
+                        if let GetResultPayload::Stream(pieces) = found.payload {
+                            let pieces = pieces.inspect(move |_| has_moved.store(true, Relaxed));
+                            found.payload = GetResultPayload::Stream(pieces.boxed());
+                        }
+                        Ok(Some((found.bytes().await?, print)))
+                    }
                 }
             }
         };
-        let found = self.run(READ_BYTES, get).await;
+        let found = self.run_while(&has_moved, READ_S, get).await;
         let found = found.with_context(|| format!("cannot read {name} in {self}"))?;
-        let Some(mut bytes) = found else { return Ok(None) };
+        let Some((mut bytes, print)) = found else { return Ok(None) };
         let hash = bytes.split_off(bytes.len().saturating_sub(size_of::<u64>()));
-        ensure!(*hash == xxh3_64(&bytes).to_le_bytes(), "{name} in {self} is damaged");
-        Ok(Some(bytes))
+        ensure!(*hash == xxh3_64(&bytes).to_le_bytes(), Damaged(format!("{name} in {self}")));
+        Ok(Some((bytes, print)))
+    }
+
+    /// Fails unless it is there.
+    pub(crate) async fn require(&self, name: &str) -> Result<()> {
+        let head = |objects: Arc<dyn ObjectStore>| {
+            let path = Path::from(name);
+            async move { Ok(objects.head(&path).await.map(drop)?) }
+        };
+        self.run(0, head).await.with_context(|| format!("cannot find {name} in {self}"))
+    }
+
+    pub(crate) async fn delete(&self, name: &str) -> Result<()> {
+        let delete = |objects: Arc<dyn ObjectStore>| {
+            let path = Path::from(name);
+            async move { Ok(objects.delete(&path).await?) }
+        };
+        self.run(0, delete).await.with_context(|| format!("cannot delete in {self}"))
     }
 
     pub(crate) async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Bytes> {
@@ -143,8 +262,7 @@ impl Objects {
             let path = Path::from(folder);
             async move { Ok(objects.list_with_delimiter(Some(&path)).await?) }
         };
-        let found =
-            self.run(READ_BYTES, list).await.with_context(|| format!("cannot list {self}"))?;
+        let found = self.run(READ_S, list).await.with_context(|| format!("cannot list {self}"))?;
         let paths = found.objects.into_iter().map(|it| it.location).chain(found.common_prefixes);
         let mut names = Vec::from_iter(paths.filter_map(|path| path.filename().map(Into::into)));
         names.sort_unstable();
@@ -166,7 +284,7 @@ impl Objects {
                 Ok(objects.delete_stream(paths).try_for_each(async |_| Ok(())).await?)
             }
         };
-        self.run(DELETE_BYTES, delete).await.with_context(|| format!("cannot delete in {self}"))
+        self.run(DELETE_S, delete).await.with_context(|| format!("cannot delete in {self}"))
     }
 }
 

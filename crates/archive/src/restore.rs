@@ -17,8 +17,11 @@ use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
     Objects, Owner,
+    choice::{self, time_text},
     cuts::{Cut, PART_BYTES, Round, Slice, part_name},
+    objects::unless_damaged,
     source::group,
+    standing::Site,
     tracks::Written,
 };
 
@@ -30,8 +33,11 @@ const PARTITIONS_AT_ONCE: usize = 4;
 /// A whole cut.
 pub struct Moment {
     objects: Objects,
-    cut: Cut,
-    pub owner: Owner,
+    cut: Box<Cut>,
+    /// `None` if the label is lost, and release 0.4.0 wrote the last cut.
+    pub owner: Option<Owner>,
+    /// Where the server last ran, which may be long after this moment.
+    pub site: Site,
     /// The log's state. It counts as replaced all that the archive has seen since.
     pub frontier: Frontier,
     pub generation: Generation,
@@ -74,17 +80,19 @@ impl fmt::Display for Moment {
 }
 
 impl Moment {
-    /// The newest, or the newest that was taken by `at_ms`.
+    /// The newest, or the last that was taken by `at_ms`.
     pub async fn find(objects: Objects, at_ms: Option<u64>) -> Result<Self> {
-        let label =
-            objects.label().await?.with_context(|| format!("{objects} holds no archive"))?;
-        let newest = objects.newest(|_| true).await?;
-        let name = objects.newest(|it| it.is_whole && at_ms.is_none_or(|at| it.time_ms <= at));
-        let (name, newest) = name.await?.zip(newest).with_context(|| match at_ms {
-            Some(_) => format!("{objects} holds no moment that is so early"),
-            None => format!("{objects} holds no whole moment yet"),
-        })?;
-        let (cut, newest) = (objects.cut(name).await?, objects.cut(newest).await?);
+        let (label, newest) =
+            (unless_damaged(objects.label().await)?.flatten(), objects.newest(|_| true).await?);
+        ensure!(label.is_some() || newest.is_some(), "{objects} holds no archive");
+        let cut = choice::cut(&objects, at_ms).await?;
+        let newest = objects.newest_readable(|_| true).await?.unwrap_or_else(|| cut.clone());
+        ensure!(
+            at_ms.is_some() || cut.is_of(newest.frontier.epoch, newest.history),
+            "the last whole moment in {objects} is from before a restore, a forced recovery or a \
+             rollback, so it may hold what was given up then. To take it, add --at {}",
+            time_text(cut.name.time_ms)
+        );
         ensure!(
             objects.spans().await?.first() <= Some(&cut.first_span()),
             "that moment has expired from {objects}"
@@ -93,7 +101,9 @@ impl Moment {
         let replaced = replaced.filter(|epoch| *epoch != cut.frontier.epoch).collect();
         let frontier = Frontier { replaced, ..cut.frontier.clone() };
         let generation = cut.generation.max(newest.generation);
-        Ok(Self { objects, cut, owner: label.owner, frontier, generation })
+        let owner = label.map(|(label, _)| label.owner).or(newest.owner);
+        let site = Site::of(&newest.frontier.map, newest.seat);
+        Ok(Self { objects, cut: cut.into(), owner, site, frontier, generation })
     }
 
     pub fn time_ms(&self) -> u64 {

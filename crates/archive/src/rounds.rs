@@ -8,9 +8,9 @@ use std::{
 };
 
 use anyhow::{Result, ensure};
-use halyard_cluster::Cluster;
-use halyard_model::{Frontier, ReignKind};
-use halyard_replica::{Generation, GroupId, Host};
+use halyard_cluster::{Cluster, outlet::Acting};
+use halyard_model::ReignKind;
+use halyard_replica::Generation;
 use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -18,12 +18,14 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::{
     Condition, DAY_MS, Objects, Owner, ReadCondition,
     claim::Claimant,
-    cuts::{Cut, CutName, Label, Round, Step},
+    cuts::{Cut, CutName, Round, Step},
     expiry,
     gathering::{Draft, SILENCE, Stores},
     now_ms,
+    opening::{Opened, history_of},
     orders::Keep,
     report,
+    standing::Warden,
 };
 
 const INTERVAL: Duration = Duration::from_secs(2);
@@ -31,21 +33,30 @@ const INTERVAL: Duration = Duration::from_secs(2);
 const SHORT_INTERVAL: Duration = Duration::from_millis(100);
 const LEAD_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 const COMPLAIN_EVERY: Duration = Duration::from_secs(60);
+/// After a start, the archive gets so long to show that this cluster is not the server.
+const FIRST_LOOK: Duration = Duration::from_secs(5);
+pub const UNPROVEN: &str = "the log has yet to agree with every partition";
 
-struct Leader<'a> {
+pub struct Leader<'a> {
     cluster: &'a Cluster,
-    host: &'a Host,
-    objects: &'a Objects,
-    owner: &'a Owner,
-    claimant: &'a Claimant<'a>,
+    pub warden: &'a Warden,
+    pub objects: &'a Objects,
+    pub owner: &'a Owner,
+    pub claimant: &'a Claimant<'a>,
     condition: &'a Mutex<Option<Condition>>,
-    /// The archive's id and its last cut, unless they have to be read again.
-    tip: Option<(u64, Option<Cut>)>,
+    /// As the last round left it, unless it has to be read again.
+    pub last: Option<Opened>,
     stores: Stores,
 }
 
 /// Runs the rounds whenever this node leads the log.
-pub async fn lead(cluster: Cluster, host: Host, objects: Objects, owner: Owner, keep_days: u16) {
+pub async fn lead(
+    cluster: Cluster,
+    warden: Arc<Warden>,
+    objects: Objects,
+    owner: Owner,
+    keep_days: u16,
+) {
     let condition = Arc::new(Mutex::new(None));
     let now = {
         let condition = condition.clone();
@@ -54,7 +65,7 @@ pub async fn lead(cluster: Cluster, host: Host, objects: Objects, owner: Owner, 
     let answering = now.clone();
     cluster.network().on(move |ReadCondition| std::future::ready(answering()));
     let until = async |leads: bool| {
-        while log_term(&host).is_some() != leads {
+        while warden.log_term().is_some() != leads {
             report(now());
             sleep(LEAD_CHECK_INTERVAL).await;
         }
@@ -62,15 +73,12 @@ pub async fn lead(cluster: Cluster, host: Host, objects: Objects, owner: Owner, 
     loop {
         until(true).await;
         *condition.lock() = Some(Condition { since_ms: now_ms(), ..Condition::default() });
-        let (cluster, host, objects, owner, condition) =
-            (&cluster, &host, &objects, &owner, &*condition);
-        let (stores, claimant) = (Stores::default(), &Claimant::new(objects));
+        let (cluster, warden, objects, owner, condition) =
+            (&cluster, &*warden, &objects, &owner, &*condition);
+        let (stores, claimant) = (Stores::default(), &Claimant::new(objects, cluster, warden));
         let leader =
-            Leader { cluster, host, objects, owner, claimant, condition, tip: None, stores };
-        let is_ours = || {
-            claimant.held().is_some()
-                && condition.lock().as_ref().is_some_and(|it| it.whole_at_ms.is_some())
-        };
+            Leader { cluster, warden, objects, owner, claimant, condition, last: None, stores };
+        let is_ours = || claimant.is_entitled();
         let note = |trouble| {
             condition.lock().iter_mut().for_each(|it| it.expiry_trouble.clone_from(&trouble))
         };
@@ -78,15 +86,16 @@ pub async fn lead(cluster: Cluster, host: Host, objects: Objects, owner: Owner, 
             () = until(false) => {}
             never = leader.run() => match never {},
             never = claimant.renew() => match never {},
+            () = async {
+                sleep(FIRST_LOOK).await;
+                warden.note_silent_archive();
+                std::future::pending().await
+            } => {}
             never = expiry::run(objects, keep_days, is_ours, note) => match never {},
         }
         *condition.lock() = None;
+        warden.note_by_archive(Acting::Undecided);
     }
-}
-
-/// `None` unless this node leads the log.
-fn log_term(host: &Host) -> Option<u64> {
-    host.source(GroupId::LOG)?.leads_in()
 }
 
 impl Leader<'_> {
@@ -107,66 +116,35 @@ impl Leader<'_> {
         }
     }
 
-    fn note(&self, edit: impl FnOnce(&mut Condition)) {
+    pub fn note(&self, edit: impl FnOnce(&mut Condition)) {
         self.condition.lock().as_mut().map(edit);
-    }
-
-    /// The archive's id and last cut. They are read again after a failure, since a write that
-    /// seemed to fail may not have, and if someone has emptied, exchanged or claimed the archive.
-    async fn open(&mut self, log: &Frontier) -> Result<(u64, Option<Cut>)> {
-        let (objects, known) = (self.objects, self.tip.take());
-        let label = match objects.label().await? {
-            Some(label) => label,
-            None => {
-                let label = Label { owner: self.owner.clone(), id: rand::random() };
-                self.note(|condition| condition.whole_at_ms = None);
-                objects.put_label(&label).await.map(|()| label)?
-            }
-        };
-        if let Some(known) = known.filter(|(id, _)| *id == label.id)
-            && self.claimant.held() == Some(log.epoch)
-        {
-            return Ok(known);
-        }
-        let foreign = || {
-            format!(
-                "{objects} holds the history of another cluster, or of this one before its disks \
-                 were emptied. Restore from it, or name an empty archive"
-            )
-        };
-        ensure!(label.owner == *self.owner, foreign());
-        let Some(name) = objects.newest(|_| true).await? else {
-            return self.claimant.take(log.epoch).await.map(|()| (label.id, None));
-        };
-        let tip = objects.cut(name).await?;
-        ensure!(tip.lineage().any(|epoch| log.lineage().contains(&epoch)), foreign());
-        self.claimant.take(log.epoch).await?;
-        // One of an earlier epoch would bring back what was given up.
-        if let Some(whole) = objects.newest(|it| it.is_whole).await?
-            && objects.cut(whole).await?.frontier.epoch == log.epoch
-        {
-            self.note(|condition| _ = condition.whole_at_ms.get_or_insert(whole.time_ms));
-        }
-        Ok((label.id, Some(tip)))
     }
 
     /// Returns whether the next round should follow at once, and why some partition made no progress.
     async fn round(&mut self) -> Result<(bool, Option<String>)> {
         let (frontier, time_ms) = (self.cluster.frontier().await?, now_ms());
+        let opened = self.open(&frontier).await;
+        self.warden.note_silent_archive();
+        let Opened { archive, newest, mut tip, is_copy } = opened?;
+        let written = tip.iter().flat_map(|tip| tip.tracks.values()).flat_map(|it| &it.written);
+        let oldest_ms = written.map(|it| it.base.time_ms).min();
+        self.note(|it| it.has_old_base = oldest_ms.is_some_and(|it| it + 2 * DAY_MS < time_ms));
         // Otherwise it may lack commits on which others build.
         ensure!(
             frontier.reign_kind == ReignKind::Ordinary && frontier.unproven.is_empty(),
-            "the log has yet to agree with every partition"
+            UNPROVEN
         );
-        let (archive, tip) = self.open(&frontier).await?;
         let after = tip.as_ref().map(|tip| tip.name);
-        let terms = frontier.least_terms.iter().copied().chain(log_term(self.host));
+        let terms = frontier.least_terms.iter().copied().chain(self.warden.log_term());
         let generations = terms.map(Generation::of).chain(tip.as_ref().map(|tip| tip.generation));
+        let generation = generations.max().unwrap_or_default();
+        tip.take_if(|_| is_copy);
         let mut draft = Draft {
-            archive,
-            round: Round::after(after, time_ms),
+            objects: self.objects.clone(),
+            archive: archive.id,
+            round: Round::after(newest, time_ms),
             time_ms,
-            generation: generations.max().unwrap_or_default(),
+            generation,
             tracks: tip.as_ref().map(|tip| tip.tracks.clone()).unwrap_or_default(),
             step: Step { after, slices: Vec::new() },
             proven: BTreeSet::new(),
@@ -188,29 +166,40 @@ impl Leader<'_> {
         let cut = Cut {
             name: CutName { round, time_ms, is_whole, random: rand::random() },
             replaced: frontier.replaced.to_vec(),
+            owner: Some(self.owner.clone()),
+            history: Some(history_of(&frontier)),
+            seat: self.warden.site.seat.clone(),
             frontier: Arc::unwrap_or_clone(frontier),
             generation,
             tracks,
         };
         let is_repeat = |tip: &Cut| {
-            (&tip.tracks, tip.frontier.epoch) == (&cut.tracks, cut.frontier.epoch)
+            Some(tip.name) == newest
+                && (&tip.tracks, tip.history) == (&cut.tracks, cut.history)
                 && tip.frontier.partitions.len() == cut.frontier.partitions.len()
                 && (!is_whole
                     || (tip.name.is_whole && tip.frontier.position == cut.frontier.position))
         };
         let tip = match tip.filter(is_repeat) {
             Some(tip) => tip,
-            None => self.objects.put_cut(&step, &cut).await.map(|()| cut)?,
+            None => {
+                // The archive's own disk may have gone back.
+                if let Some(after) = after {
+                    self.objects.require(&after.to_string()).await?;
+                }
+                self.objects.put_cut(&step, &cut).await.map(|()| cut)?
+            }
         };
+        if is_copy {
+            self.remember(archive).await?;
+        }
         if is_whole {
             self.note(|condition| condition.whole_at_ms = Some(time_ms));
         }
-        let mut written = tip.tracks.values().filter_map(|track| track.written.as_ref());
-        let has_old_base = written.any(|it| it.base.time_ms + 2 * DAY_MS < time_ms);
-        self.note(|condition| condition.has_old_base = has_old_base);
         let trouble = troubles.first_key_value().map(|(id, why)| format!("partition-{id}: {why}"));
         self.release_entries(&tip);
-        self.tip = Some((archive, Some(tip)));
+        self.last =
+            Some(Opened { archive, newest: Some(tip.name), tip: Some(tip), is_copy: false });
         Ok((is_behind && !step.slices.is_empty(), trouble))
     }
 

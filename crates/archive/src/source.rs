@@ -29,7 +29,7 @@ use tokio_util::task::AbortOnDropHandle;
 use crate::{
     Objects,
     cuts::{PART_BYTES, Slice, part_name},
-    objects::sealed,
+    objects::{Reserve, sealed},
     orders::{Keep, Order, Outcome, Progress, Want},
     tracks::{Base, Cursor, Extent},
 };
@@ -93,7 +93,7 @@ impl Store {
     async fn obey(self: Arc<Self>, order: Order) -> Result<BTreeMap<PartitionId, Outcome>> {
         let (objects, bytes) = (&self.objects, ORDER_BYTES / order.wants.len().max(1));
         ensure!(
-            objects.label().await?.is_some_and(|label| label.id == order.archive),
+            objects.label().await?.is_some_and(|(label, _)| label.id == order.archive),
             "{objects} is not the archive that the log's leader writes to. All log and store nodes \
              must share one"
         );
@@ -119,7 +119,9 @@ impl Store {
             outcomes.insert(partition, outcome);
         }
         if !pieces.is_empty() {
-            objects.put(&order.round.slices(object), pieces).await?;
+            let is_renewing = order.wants.values().any(|want| want.base.is_some());
+            let reserve = if is_renewing { Reserve::FOR_RENEWAL } else { Reserve::FULL };
+            objects.put(&order.round.slices(object), pieces, reserve).await?;
         }
         Ok(outcomes)
     }
@@ -212,13 +214,15 @@ async fn write_base(
     let missing = files.listing().parts(PART_BYTES).filter(|it| !present.contains(&part_name(*it)));
     let write = async |part| {
         let pieces = host.disk().read_part(&files, part).await?;
-        objects.put(&format!("{folder}/{}", part_name(part)), sealed(pieces)).await
+        objects
+            .put(&format!("{folder}/{}", part_name(part)), sealed(pieces), Reserve::FOR_RENEWAL)
+            .await
     };
     let writes = Vec::from_iter(missing.map(write));
     stream::iter(writes).buffer_unordered(PARTS_AT_ONCE).try_collect::<()>().await?;
     fail::fail_point!("archive.end_of_base", |_| anyhow::bail!("a test refuses it"));
     let listing = sealed(vec![postcard::to_stdvec(files.listing())?.into()]);
-    objects.put(&base.listing(&extent), listing).await?;
+    objects.put(&base.listing(&extent), listing, Reserve::FOR_RENEWAL).await?;
     tracing::info!(partition = %base.partition, bytes = files.listing().bytes(), "wrote a base");
     Ok(extent)
 }

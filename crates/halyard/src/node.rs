@@ -4,11 +4,12 @@ use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
 use halyard_account_api::import::Importer;
+use halyard_archive::standing::Warden;
 use halyard_bridges::Bridges;
 use halyard_cluster::{Cluster, Feed};
 use halyard_http::{GuessLimiter, Limiter, Services, Settings};
 use halyard_identity::Identity;
-use halyard_log::{Origin, copies::Folder, doubts};
+use halyard_log::{Origin, copies::Folder, doubts, recovery::Peek};
 use halyard_model::{ClusterMap, Placement, Role};
 use halyard_peers::{PeerSettings, Peers};
 use halyard_replica::{Disk, DiskConfig, GroupId, Host, Member};
@@ -74,6 +75,7 @@ pub struct Node {
     network: Network,
     storage: Option<(Disk, Host)>,
     folder: Option<Folder>,
+    warden: Option<Arc<Warden>>,
     vitals: Vitals,
     monitor: Monitor,
     draining: CancellationToken,
@@ -93,9 +95,15 @@ impl Node {
         let disk = config.node.keeps_data().then(|| open_disk(&config)).transpose()?;
         upgrades::mark_disk(&network, disk.clone())?;
         let origin = Origin::of(&config.node.data_dir);
+        let is_copy = origin.is_copy();
         let folder = disk.is_some().then(|| Folder::serve(origin, &network));
         let storage = disk.map(|disk| (disk.clone(), Host::new(disk, network.clone())));
         let host = storage.as_ref().map(|(_, host)| host.clone());
+        let warden = host.clone().filter(|_| config.node.has(Role::Log)).map(|host| {
+            let (dir, has_archive) = (&config.node.data_dir, config.archive.is_some());
+            Warden::serve(&network, host, dir, config.site(), is_copy, has_archive)
+        });
+        let warden = warden.transpose()?;
         let monitor =
             Monitor::start(&key.founding, network.clone(), config.log_addresses(), host.clone());
         monitor.set_secrets(&key.admitting);
@@ -122,6 +130,7 @@ impl Node {
             network,
             storage,
             folder,
+            warden,
             vitals,
             monitor,
             draining,
@@ -145,11 +154,15 @@ impl Node {
         if let Some((host, (objects, _))) = host(Role::Store).zip(archive.clone()) {
             halyard_archive::serve(network, host, objects);
         }
+        archive.iter().for_each(|(objects, _)| halyard_archive::tell_id(network, objects.clone()));
         self.vitals.host.iter().for_each(doubts::raise);
         let mut log = None;
         if let Some(host) = host(Role::Log) {
             let replace_after = Duration::from_secs(config.cluster.replace_after_s.into());
             log = Some(halyard_log::start(host, network, config.bootstrap(), replace_after).await?);
+        }
+        if let Some(warden) = &self.warden {
+            warden.recall(&network.call(network.address(), Peek).await?.frontier.map).await;
         }
 
         let mut entry = halyard_model::Node::new(node.address.to_string(), node.roles.clone());
@@ -166,9 +179,10 @@ impl Node {
             network.spawn(folder.keep_original(host.clone(), cluster.clone()));
         }
         halyard_archive::report(None);
-        if let Some((host, (objects, keep_days))) = host(Role::Log).zip(archive) {
-            let (cluster, host, owner) = (cluster.clone(), host.clone(), config.owner()?);
-            network.spawn(halyard_archive::lead(cluster, host, objects, owner, keep_days.get()));
+        self.warden.iter().for_each(|it| network.spawn(it.clone().keep_shared(cluster.clone())));
+        if let Some((warden, (objects, keep_days))) = self.warden.clone().zip(archive) {
+            let (cluster, owner) = (cluster.clone(), config.owner()?);
+            network.spawn(halyard_archive::lead(cluster, warden, objects, owner, keep_days.get()));
         }
         if node.has(Role::Store) || node.has(Role::Sync) {
             signing_key::require_shared(&cluster, &self.identity).await?;
@@ -205,6 +219,8 @@ impl Node {
                 let services = self.start_worker(cluster.clone(), feed, sign_on)?;
                 let site = site.map(|it| it.into_router(services.clone())).unwrap_or_default();
                 signing_key::keep_archived(&cluster, &services.feed, &services.peers).await;
+                // By then the archive has shown whether history is lost.
+                drop(cluster.outlet().require_open().await);
                 halyard_push::start(services.clone());
                 halyard_room_api::send_delayed_events(services.clone());
                 let policy = config.retention.map(|it| it.policy());
@@ -235,6 +251,8 @@ impl Node {
             notaries: federation.notaries,
         };
         let peers = Peers::new(self.identity.clone(), &settings, cluster.clone())?;
+        cluster.guard_outlet();
+        peers.send_through(cluster.outlet().clone());
         let worker_config = halyard_worker::Config::new(&self.founding_secret);
         let limiter = |burst, interval_ms| match clients.rate_limits {
             true => Limiter::new(burst, Duration::from_millis(interval_ms)),

@@ -2,6 +2,7 @@
 
 use std::{fmt, sync::OnceLock, time::Duration};
 
+use halyard_cluster::outlet::Outlet;
 use halyard_protocol::bridges::Registration;
 use reqwest::{Client, Method, RequestBuilder, Url, header::CONTENT_TYPE, redirect::Policy};
 
@@ -38,9 +39,11 @@ impl From<reqwest::Error> for Failure {
     }
 }
 
-/// Made on first use, since that reads the system's certificates.
-#[derive(Default)]
-pub struct Caller(OnceLock<reqwest::Result<Client>>);
+pub struct Caller {
+    outlet: Outlet,
+    /// Made on first use, since that reads the system's certificates.
+    client: OnceLock<reqwest::Result<Client>>,
+}
 
 pub struct Call<'a> {
     pub method: Method,
@@ -52,7 +55,12 @@ pub struct Call<'a> {
 }
 
 impl Caller {
+    pub fn new(outlet: Outlet) -> Self {
+        Self { outlet, client: OnceLock::new() }
+    }
+
     pub async fn call(&self, bridge: &Registration, call: Call<'_>) -> Result<Vec<u8>, Failure> {
+        self.outlet.require_open().await.map_err(|why| Failure::Unreachable(why.to_string()))?;
         let (mut response, mut body) = (self.request(bridge, call)?.send().await?, Vec::new());
         while body.len() < LARGEST_ANSWER
             && let Some(chunk) = response.chunk().await?
@@ -70,7 +78,7 @@ impl Caller {
             bridge.url.as_ref().and_then(|it| Url::parse(it).ok()).ok_or(Failure::NoUrl)?;
         let path = ["_matrix", "app", "v1"].iter().chain(call.path);
         url.path_segments_mut().map_err(|()| Failure::NoUrl)?.pop_if_empty().extend(path);
-        let client = self.0.get_or_init(|| {
+        let client = self.client.get_or_init(|| {
             let client =
                 Client::builder().user_agent(concat!("Halyard/", env!("CARGO_PKG_VERSION")));
             client.connect_timeout(CONNECTED_WITHIN).redirect(Policy::none()).no_proxy().build()

@@ -33,7 +33,7 @@ pub struct Bridges {
 impl Bridges {
     /// Its couriers run until the cluster's network closes.
     pub fn start(cluster: Cluster, feed: Feed, worker: Worker) -> Arc<Self> {
-        let (caller, known) = Default::default();
+        let (caller, known) = (calls::Caller::new(cluster.outlet().clone()), Default::default());
         let bridges =
             Arc::new(Self { cluster: cluster.clone(), feed: feed.clone(), worker, caller, known });
         // Ahead of need, so that the registry's partition need not be up for a registration.

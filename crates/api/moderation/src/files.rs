@@ -112,6 +112,8 @@ pub async fn delete(
     if file.server != ours {
         return Err(Error::invalid_param("Another server's file can only be quarantined"));
     }
+    // A rehearsal may share the server's folder or bucket.
+    cluster.acting().await?.require_server()?;
     let marks = cluster.read_each(&*cluster.frontier().await?, vec![file.key()], ReadMarks).await?;
     if marks == [None] && media.read(&file.id).await?.is_none() {
         return Err(Error::not_found(format!("There is no {file}")));

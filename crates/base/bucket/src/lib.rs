@@ -4,7 +4,7 @@ use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use object_store::{ClientOptions, ObjectStore, RetryConfig, aws::AmazonS3Builder};
 
-const NO_BUCKET: &str = "<Code>NoSuchBucket</Code>";
+const NO_KEY: &str = "<Code>NoSuchKey</Code>";
 /// For the library's own retries, of requests that fail at once.
 const RETRY_TIME: Duration = Duration::from_secs(10);
 
@@ -44,8 +44,10 @@ impl Bucket {
     }
 }
 
-/// Whether it is only the object that is missing, and not its bucket.
+/// Whether a folder or a bucket itself says that it lacks the object. Any other 404 may be for a
+/// missing bucket, or from a proxy whose backend is down.
 pub fn is_absent(error: &object_store::Error) -> bool {
+    let object_store::Error::NotFound { source, .. } = error else { return false };
     // The library keeps only the text of a bucket's answer.
-    matches!(error, object_store::Error::NotFound { .. }) && !error.to_string().contains(NO_BUCKET)
+    source.is::<std::io::Error>() || error.to_string().contains(NO_KEY)
 }

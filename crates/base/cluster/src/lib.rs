@@ -14,6 +14,7 @@ mod feed;
 mod heartbeats;
 pub mod licences;
 mod links;
+pub mod outlet;
 mod pauses;
 mod reads;
 mod rounds;

@@ -69,6 +69,7 @@ pub struct Links {
     go_betweens: RwLock<Arc<[String]>>,
     to_log: Route,
     pub exchange: Exchange,
+    pub outlet: crate::outlet::Outlet,
     partitions: PerPartition<PartitionRoutes>,
     /// All partitions share these budgets of hedges. With one for each, a node that has just started
     /// could hedge all its first few thousand queries.
@@ -107,6 +108,7 @@ impl Links {
             configured_log: RwLock::new(seeds.log),
             go_betweens: RwLock::default(),
             to_log: Route::default(),
+            outlet: Default::default(),
             partitions: PerPartition::default(),
             budgets: Default::default(),
         }

@@ -14,6 +14,8 @@
 //! Two workers can own a slot for a moment, and work is dropped at any `await` when its slot moves.
 //! So all of it must be safe to repeat. What needs no worker and ends within moments is a
 //! partition's job instead.
+//!
+//! None of it runs in a cluster that [is not the server](halyard_cluster::outlet).
 
 mod places;
 mod retry;

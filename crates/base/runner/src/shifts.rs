@@ -16,7 +16,7 @@ pub async fn in_shifts<Work: Future<Output = ()>>(
     loop {
         let slots = own(&maps.borrow());
         tokio::select! {
-            () = work(slots.clone()), if !slots.is_empty() => {}
+            () = cluster.outlet().while_open(|| work(slots.clone())), if !slots.is_empty() => {}
             is_open = async { maps.wait_for(|map| own(map) != slots).await.is_ok() } => {
                 if !is_open {
                     return;

@@ -65,10 +65,10 @@ struct Runner<T: Tasks> {
 
 impl<T: Tasks> Runner<T> {
     fn start(&self, id: T::Id) -> Option<Arc<Notify>> {
-        let tasks = self.tasks.clone();
+        let (tasks, outlet) = (self.tasks.clone(), self.cluster.outlet().clone());
         self.running.start(id.clone(), move |changed| {
-            let (tasks, id) = (tasks.clone(), id.clone());
-            async move { tasks.run(&id, &changed).await }
+            let (tasks, outlet, id) = (tasks.clone(), outlet.clone(), id.clone());
+            async move { outlet.while_open(|| tasks.run(&id, &changed)).await }
         })
     }
 

@@ -22,6 +22,7 @@ use std::{
 
 pub use events::{Checked, Pdu};
 use futures::future::BoxFuture;
+use halyard_cluster::outlet::Outlet;
 use halyard_identity::Identity;
 #[cfg(doc)]
 use halyard_model::Error;
@@ -69,7 +70,9 @@ pub struct Peers(Arc<Shared>);
 
 struct Shared {
     identity: Identity,
+    /// Requests take it from [`Peers::transport`].
     transport: Transport,
+    outlet: OnceLock<Outlet>,
     keyring: Keyring,
     /// One permit a core for checking signatures in bulk.
     cores: Arc<Semaphore>,
@@ -99,6 +102,7 @@ impl Peers {
         Ok(Self(Arc::new(Shared {
             identity,
             transport,
+            outlet: OnceLock::new(),
             keyring: Keyring::new(archive, settings.notaries.clone()),
             cores: Arc::new(Semaphore::new(
                 std::thread::available_parallelism().map_or(1, usize::from),
@@ -113,6 +117,18 @@ impl Peers {
     /// Only its keys are still fetched, to check those of its events that other servers pass on.
     pub fn obey(&self, policy: ReadPolicy) {
         assert!(self.0.policy.set(policy).is_ok(), "there is one policy");
+    }
+
+    /// From now on no request leaves while `outlet` is closed.
+    pub fn send_through(&self, outlet: Outlet) {
+        assert!(self.0.outlet.set(outlet).is_ok(), "there is one outlet");
+    }
+
+    async fn transport(&self) -> Result<&Transport> {
+        if let Some(outlet) = self.0.outlet.get() {
+            outlet.require_open().await?;
+        }
+        Ok(&self.0.transport)
     }
 
     pub async fn admit(&self, server: &ServerName) -> Result<()> {

@@ -65,7 +65,7 @@ impl Peers {
         step_aside();
         on_a_tab(async {
             let response =
-                self.0.transport.exchange(self.identity(), server, request, limits).await?;
+                self.transport().await?.exchange(self.identity(), server, request, limits).await?;
             let (parts, body) = response.into_parts();
             let decode = by_size(body.len(), move || {
                 contain("answer", || {
@@ -86,8 +86,8 @@ impl Peers {
     pub async fn download(&self, server: &ServerName, uri: &str) -> Result<Download> {
         self.admit(server).await?;
         let request = (Method::GET, uri, Bytes::new());
-        self.0
-            .transport
+        self.transport()
+            .await?
             .begin(self.identity(), server, request, DOWNLOAD_TIME)
             .await
             .map(Into::into)
@@ -95,7 +95,7 @@ impl Peers {
 
     /// The same, unsigned, from a URL that `server` gave.
     pub async fn download_from(&self, server: &ServerName, url: &str) -> Result<Download> {
-        self.0.transport.follow(server, url, DOWNLOAD_TIME).await.map(Into::into)
+        self.transport().await?.follow(server, url, DOWNLOAD_TIME).await.map(Into::into)
     }
 
     /// Events are canonical already. An EDU may have been queued with its fractions in any form.
@@ -128,7 +128,7 @@ impl Peers {
         let request = (Method::PUT, uri.as_str(), body.into());
         on_a_tab(async {
             let attempt =
-                self.0.transport.attempt(self.identity(), server, request, TRANSACTION.time);
+                self.transport().await?.attempt(self.identity(), server, request, TRANSACTION.time);
             let response = attempt.await?;
             match (response.status().as_u16(), successful(server, response).await) {
                 (_, Ok(response)) => {

@@ -36,7 +36,7 @@ use std::{
 
 use anyhow::{Context, Result, bail};
 use chrono::DateTime;
-use halyard_cluster::admin::Request;
+use halyard_cluster::{admin::Request, outlet::Decision};
 use halyard_media::Media;
 
 use self::remote::Remote;
@@ -115,7 +115,16 @@ enum Command {
     /// Check that a backup or the archive is whole; this needs no cluster
     Verify(backup::Choice),
     /// Fill the empty data directories of a stopped cluster from a backup or the archive
-    Restore(backup::Choice),
+    Restore {
+        #[command(flatten)]
+        choice: backup::Choice,
+        #[command(flatten)]
+        purpose: backup::Purpose,
+    },
+    /// Make this cluster the server, if it is a rehearsal. Stop any other first
+    TakeOver,
+    /// Go on with what the archive's folder or bucket holds now, even if that is nothing
+    AcceptArchive,
     /// Say that the data directories of stopped nodes have returned to a snapshot
     RolledBack,
     /// Go on without nodes or history that are gone for good. Says what that risks
@@ -218,12 +227,20 @@ pub async fn run(Args { config, dir, command }: Args) -> Result<()> {
             source.verify().await?;
             println!("{source} is whole.");
         }
-        Command::Restore(choice) => {
+        Command::Restore { choice, purpose } => {
             let source = choice.open(archive).await?;
-            if let Some(dir) = &dir {
-                local::prepare_for_restore(dir, source.plan()?, source.is_of_first_release())?;
+            if let Some((dir, plan)) = dir.as_ref().zip(source.plan()?) {
+                local::prepare_for_restore(dir, plan, source.is_of_first_release())?;
             }
-            backup::restore(&configs()?, &source).await?;
+            backup::restore(&configs()?, &source, &purpose).await?;
+        }
+        Command::TakeOver => {
+            remote()?.visit().await?.decide(Decision::TakeOver).await?;
+            println!("This cluster is now the server.");
+        }
+        Command::AcceptArchive => {
+            remote()?.visit().await?.decide(Decision::AcceptArchive).await?;
+            println!("`halyard admin status --wait 3600` ends once the archive can be restored.");
         }
         Command::RolledBack => rolled_back::mark(&configs()?)?,
         Command::ForceRecovery { accept_lost_writes } => {

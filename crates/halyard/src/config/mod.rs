@@ -20,7 +20,10 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use axum::http::Uri;
-use halyard_archive::Owner;
+use halyard_archive::{
+    Owner,
+    standing::{Seat, Site},
+};
 use halyard_cluster::Seeds;
 use halyard_log::Bootstrap;
 use halyard_model::{Role, Zones};
@@ -318,6 +321,13 @@ impl Config {
         let (server_name, cluster) =
             (self.server_name.to_string(), self.fingerprint()?.to_string());
         Ok(Owner { server_name, cluster })
+    }
+
+    pub fn site(&self) -> Site {
+        Site {
+            log: self.log_addresses(),
+            seat: Some(Seat::here(&self.node.name, &self.node.data_dir)),
+        }
     }
 
     pub fn bootstrap(&self) -> Bootstrap {

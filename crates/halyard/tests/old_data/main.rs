@@ -25,7 +25,7 @@ use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::{
-    archive::{Kind, Outside, admin},
+    archive::{Kind, Outside},
     unfinished::Unfinished,
     writers::Writers,
 };
@@ -101,9 +101,11 @@ async fn upgrade(
     release: &str,
 ) -> Result<()> {
     let migrates_before_it_serves = ["0.1.0", "0.2.0", "0.3.0"].contains(&release);
+    let backup = server.data_dir().join("backup").display().to_string();
+    // It has other addresses than it had.
     match from {
-        Kind::Backup => admin(archive::THIS_RELEASE.as_ref(), server, "restore")?,
-        Kind::Archive => drop(server.admin(&["restore", "--archive"]).await?),
+        Kind::Backup => drop(server.admin(&["restore", &backup, "--take-over"]).await?),
+        Kind::Archive => drop(server.admin(&["restore", "--archive", "--take-over"]).await?),
         _ if migrates_before_it_serves => {
             crashes::while_marking(server, &outside.failpoints).await?
         }

@@ -20,12 +20,12 @@ use crate::{
     site::{LOGS, STORES, SYNCS, Site, assert_refused, copy_dir, eventually, halyard, output},
 };
 
-const ONE: [&str; 1] = ["node-1"];
+pub const ONE: [&str; 1] = ["node-1"];
 /// A restored cluster does not watch for the one that it replaces.
 pub const AT_ONCE: &str = "archive.takes_over_at_once=return";
 const PROMISED: Duration = Duration::from_secs(10);
 
-async fn archiving(nodes: &[&str]) -> Result<Site> {
+pub async fn archiving(nodes: &[&str]) -> Result<Site> {
     let mut site = with_archive(nodes).await?;
     site.start(nodes)?;
     site.settle().await?;
@@ -71,7 +71,7 @@ fn files(dir: &Path) -> Vec<PathBuf> {
     paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
 }
 
-fn files_of(site: &Site, kind: &str) -> Vec<PathBuf> {
+pub fn files_of(site: &Site, kind: &str) -> Vec<PathBuf> {
     let all = files(&site.path("archive")).into_iter();
     all.filter(|path| path.to_string_lossy().contains(&format!("/{kind}"))).collect()
 }
@@ -520,7 +520,7 @@ async fn a_rehearsal_beside_the_real_cluster_leaves_the_archive_alone() -> Resul
     rehearsal.admin("restore --archive").await?;
     rehearsal.start(&ONE)?;
     // The real one is idle meanwhile.
-    rehearsal.until("status", "taken for a rehearsal").await?;
+    rehearsal.until("status", "is a rehearsal").await?;
     load.step().await?;
     archived(&site).await?;
 
@@ -530,7 +530,7 @@ async fn a_rehearsal_beside_the_real_cluster_leaves_the_archive_alone() -> Resul
     let before = files_of(&site, "").len();
     rehearsal.kill(&ONE).await?;
     rehearsal.start(&ONE)?;
-    rehearsal.until("status", "taken for a rehearsal").await?;
+    rehearsal.until("status", "is a rehearsal").await?;
     rehearsal.homeserver.login("counter0").await?.say(&load.0[0].room, "77").await?;
     assert_eq!(files_of(&site, "").len(), before);
     fs::remove_dir_all(site.path("data"))?;
@@ -542,7 +542,7 @@ async fn a_rehearsal_beside_the_real_cluster_leaves_the_archive_alone() -> Resul
 
     // The status names the way to hand the archive over.
     site.kill(&ONE).await?;
-    fs::remove_dir_all(site.path("archive/rehearsals"))?;
+    rehearsal.admin("take-over").await?;
     rehearsal.settle().await?;
     archived(&rehearsal).await?;
     rehearsal.environment.clone_from(&site.environment);

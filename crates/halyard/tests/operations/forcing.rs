@@ -434,7 +434,7 @@ async fn so_does_a_machine_from_before_a_restore_on_others() -> Result<()> {
     site.admin("backup backup").await?;
     site.kill(&MACHINES).await?;
     site.replan(&others, &MACHINES).await?;
-    site.admin("restore backup").await?;
+    site.admin("restore backup --take-over").await?;
     site.start(&others)?;
     site.settle().await?;
     site.replan(&["node-3"], &[]).await?;

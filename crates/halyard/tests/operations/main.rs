@@ -2,6 +2,7 @@
 
 mod accounts;
 mod archive;
+mod archive_faults;
 mod backups;
 mod combined;
 mod configuration;
@@ -22,4 +23,5 @@ mod pushing;
 mod secrets;
 mod site;
 mod splits;
+mod twins;
 mod zones;

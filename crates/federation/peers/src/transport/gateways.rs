@@ -43,7 +43,7 @@ impl Peers {
 
     /// The body of the gateway's answer.
     pub async fn notify_gateway(&self, url: &str, body: &Json) -> Result<Bytes> {
-        let (client, name, url) = self.0.transport.gateway(url)?;
+        let (client, name, url) = self.transport().await?.gateway(url)?;
         let request = client.post(url).header(CONTENT_TYPE, "application/json");
         let response = succeed(&name, request.body(body.as_str().to_owned()).timeout(PATIENCE));
         Ok(read_body(response.await?, ANSWER_BYTES).await?.into_body())

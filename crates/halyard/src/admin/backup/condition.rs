@@ -1,9 +1,12 @@
-//! What `status` says of the archive.
+//! What `status` says of the archive, and of a cluster that is not the server.
 
 use std::time::Duration;
 
-use halyard_archive::ReadCondition;
+use futures::future::join_all;
+use halyard_archive::{ReadArchiveId, ReadCondition};
+use halyard_cluster::outlet::{Acting, GetActing};
 use halyard_replica::GroupId;
+use itertools::Itertools;
 
 use crate::admin::remote::{Remote, Survey};
 
@@ -11,6 +14,15 @@ const PROMISED: Duration = Duration::from_secs(10);
 
 pub async fn archive_problems(remote: &Remote, survey: &Survey) -> Vec<String> {
     let Some(leader) = survey.leader(GroupId::LOG) else { return Vec::new() };
+    let standing = match remote.call(survey.address(leader), GetActing).await {
+        Ok(Ok(Acting::HeldBack(why))) => Some(why),
+        Ok(Ok(Acting::Undecided) | Err(_)) => Some("the log's leader is starting".into()),
+        Ok(Ok(Acting::AsServer)) | Err(_) => None,
+    };
+    standing.into_iter().chain(of_archive(remote, survey, leader).await).collect()
+}
+
+async fn of_archive(remote: &Remote, survey: &Survey, leader: &str) -> Vec<String> {
     let condition = match remote.call(survey.address(leader), ReadCondition).await {
         Ok(Some(condition)) => condition,
         Err(_) if remote.config.archive.is_none() => return Vec::new(),
@@ -27,5 +39,15 @@ pub async fn archive_problems(remote: &Remote, survey: &Survey) -> Vec<String> {
     };
     let expiry =
         condition.expiry_trouble().map(|why| format!("the archive keeps old data ({why})"));
-    lag.into_iter().chain(expiry).collect()
+    lag.into_iter().chain(expiry).chain(strays(remote, survey, leader).await).collect()
+}
+
+/// The other replicas stand in for such a node, so nothing else would show it.
+async fn strays(remote: &Remote, survey: &Survey, leader: &str) -> Option<String> {
+    let read = async |name| remote.call(survey.address(name), ReadArchiveId).await.ok().flatten();
+    let wanted = read(leader).await??;
+    let found = join_all(survey.answering().map(async |(name, _)| (name, read(name).await))).await;
+    let strays = found.iter().filter(|(_, id)| id.is_some_and(|id| id != Some(wanted)));
+    let names = strays.map(|(name, _)| name).join(", ");
+    (!names.is_empty()).then(|| format!("the archive of {leader} is not shared with {names}"))
 }

@@ -77,6 +77,7 @@ pub async fn create(remote: &Remote, folder: &Path) -> Result<()> {
         frontier: Arc::unwrap_or_clone(frontier),
         hashes: hashes.into_values().collect(),
         generation: cut.generation,
+        seat: remote.config.site().seat,
     };
     let backup = Backup::finish(folder, contents, remote.network.terms().format())?;
     // The folder's own name, and those of the parents that were made for it.

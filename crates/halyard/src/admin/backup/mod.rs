@@ -5,6 +5,7 @@
 mod choice;
 mod condition;
 mod create;
+mod purpose;
 mod restore;
 mod source;
 
@@ -15,6 +16,7 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
+use halyard_archive::standing::Seat;
 use halyard_model::{Epoch, Format, Frontier, PartitionId, WithoutReigns};
 use halyard_replica::{FORMAT_VERSION, Generation, OLDEST_FORMAT_VERSION};
 use ruma::OwnedServerName;
@@ -25,6 +27,7 @@ pub use self::{
     choice::Choice,
     condition::archive_problems,
     create::create,
+    purpose::Purpose,
     restore::{Source, end_restore, restore},
     source::serve,
 };
@@ -56,6 +59,9 @@ struct Contents {
     /// See [`Frontier::replaced`].
     #[serde(default)]
     replaced: Vec<Epoch>,
+    /// Of the node whose file the command was given. Release 0.4.0 writes none, and passes over it.
+    #[serde(default)]
+    seat: Option<Seat>,
 }
 
 /// A backup whose manifest has been checked, or has just been written.

@@ -13,14 +13,17 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use chrono::{DateTime, SecondsFormat};
-use halyard_archive::{Moment, Owner};
+use halyard_archive::{
+    Moment, Owner,
+    standing::{Site, Standing, note_restore},
+    time_text,
+};
 use halyard_log::Bootstrap;
 use halyard_model::{ClusterMap, Format, Frontier, PartitionId};
 use halyard_replica::{Disk, Generation, GroupId};
 use itertools::Itertools;
 
-use super::{Backup, rows_file};
+use super::{Backup, Purpose, rows_file};
 use crate::{
     config::{Config, plan::Plan, secrets},
     node::open_disk,
@@ -37,13 +40,22 @@ pub enum Source {
 }
 
 impl Source {
-    fn owner(&self) -> Owner {
+    fn owner(&self) -> Option<Owner> {
         match self {
-            Self::Backup(Backup { contents, .. }) => Owner {
+            Self::Backup(Backup { contents, .. }) => Some(Owner {
                 server_name: contents.server_name.to_string(),
                 cluster: contents.cluster.clone(),
-            },
+            }),
             Self::Archive(moment) => moment.owner.clone(),
+        }
+    }
+
+    fn site(&self) -> Site {
+        match self {
+            Self::Backup(Backup { contents, .. }) => {
+                Site::of(&contents.frontier.map, contents.seat.clone())
+            }
+            Self::Archive(moment) => moment.site.clone(),
         }
     }
 
@@ -74,9 +86,10 @@ impl Source {
     }
 
     /// That of the server which was backed up, with no nodes.
-    pub fn plan(&self) -> Result<Plan> {
+    pub fn plan(&self) -> Result<Option<Plan>> {
+        let Some(owner) = self.owner() else { return Ok(None) };
         let partitions = self.log().0.map.roots().try_into()?;
-        Ok(Plan { partitions, ..Plan::new(self.owner().server_name.try_into()?) })
+        Ok(Some(Plan { partitions, ..Plan::new(owner.server_name.try_into()?) }))
     }
 
     pub fn is_of_first_release(&self) -> bool {
@@ -112,16 +125,15 @@ impl fmt::Display for Source {
         match self {
             Self::Backup(backup) => backup.fmt(f),
             Self::Archive(moment) => {
-                let (name, position) = (&moment.owner.server_name, moment.frontier.position);
-                let time = DateTime::from_timestamp_millis(moment.time_ms().cast_signed());
-                let time = time.unwrap_or_default().to_rfc3339_opts(SecondsFormat::Millis, true);
+                let name = moment.owner.as_ref().map_or("an unnamed server", |it| &it.server_name);
+                let (position, time) = (moment.frontier.position, time_text(moment.time_ms()));
                 write!(f, "The archive of {name} at position {position}, as of {time},")
             }
         }
     }
 }
 
-pub async fn restore(configs: &[Config], source: &Source) -> Result<()> {
+pub async fn restore(configs: &[Config], source: &Source, purpose: &Purpose) -> Result<()> {
     let configs: Vec<_> = configs.iter().filter(|config| config.node.keeps_data()).collect();
     ensure!(!configs.is_empty(), "this node keeps no data; restore on the log and store nodes");
     let (log, generation) = source.log();
@@ -140,12 +152,16 @@ pub async fn restore(configs: &[Config], source: &Source) -> Result<()> {
     dirs()
         .try_for_each(|dir| secrets::write_private(&dir.join(UNFINISHED_FILE), &source.name()))?;
     fail::fail_point!("restore.step");
+    let standing = purpose.standing(&configs, &source.site());
     for (config, (held, map)) in configs.iter().zip(shares) {
         let (name, has_log) = (&config.node.name, map.log.replicas.contains(&config.node.name));
         let fill = async {
             let disk = open_disk(config)?;
             disk.raise_format(map.format())?;
             disk.supersede(generation)?;
+            if config.node.has(halyard_model::Role::Log) {
+                note_restore(&config.node.data_dir, config.site(), standing, generation)?;
+            }
             if has_log {
                 halyard_log::recovery::restore(&disk, &log, &map, generation)?;
                 fail::fail_point!("restore.step");
@@ -161,6 +177,12 @@ pub async fn restore(configs: &[Config], source: &Source) -> Result<()> {
         fail::fail_point!("restore.step");
     }
     println!("{source} is restored. Start the cluster once every log and store node has it.");
+    if standing == Standing::Rehearsal {
+        println!(
+            "It starts as a rehearsal, which reaches no other server and writes no archive. To \
+             make it the server, run `halyard admin take-over` once it has started."
+        );
+    }
     Ok(())
 }
 
@@ -183,7 +205,11 @@ pub fn end_restore(data_dir: &Path) -> Result<()> {
 }
 
 fn check(config: &Config, source: &Source) -> Result<()> {
-    let (ours, theirs) = (config.owner()?, source.owner());
+    let ours = config.owner()?;
+    let theirs = source.owner().unwrap_or_else(|| {
+        eprintln!("The archive's label is lost, so the server's name and secret are not checked.");
+        ours.clone()
+    });
     ensure!(
         ours.server_name == theirs.server_name,
         "this is a backup of {}, not of {}",

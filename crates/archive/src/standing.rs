@@ -1,0 +1,313 @@
+//! Whether this cluster is the server, of which a restore or a copy of the folders makes a twin.
+//!
+//! | The data starts | The cluster is |
+//! |---|---|
+//! | On its own disks, at its own [site](Site) | The server |
+//! | Restored or copied at that site, or on its own disks at another | The server, once the archive's [claim](crate::claim) shows no other |
+//! | Restored or copied at another site | A rehearsal, until an operator says otherwise |
+//!
+//! That is a fact about folders, and must hold in a cluster of any format. So it is not in the log,
+//! which a copy carries over, but in a file of each log node. The log's leader exchanges it with a
+//! majority before its first answer, and with each change.
+
+mod record;
+mod site;
+
+use std::{
+    path::{Path, PathBuf},
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
+
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, stream::FuturesUnordered};
+use halyard_cluster::{
+    Cluster,
+    outlet::{Acting, Decision, GetActing},
+};
+use halyard_model::ClusterMap;
+use halyard_protocol::Declined;
+use halyard_replica::{GroupId, Host};
+use halyard_wire::{Message, Network, WireError};
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::{
+    task::spawn_blocking,
+    time::{Instant, sleep},
+};
+
+use self::record::Saved;
+pub(crate) use self::record::{Known, Mandate, Record};
+pub use self::{
+    record::{Standing, note_restore},
+    site::{Seat, Site},
+};
+use crate::gathering::SILENCE;
+
+/// For nodes that have joined or restarted.
+const SHARE_EVERY: Duration = Duration::from_secs(2);
+const ELSEWHERE: Declined = Declined::Elsewhere { leader: None };
+
+/// The cluster's time since all its log nodes last started. It is only in memory, so no copy has it.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Run {
+    pub id: u64,
+    pub age: Duration,
+    pub has_held_claim: bool,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+struct Share {
+    /// `None` from a new folder, which has no say.
+    record: Option<Record>,
+    run: Run,
+}
+
+impl Message for Share {
+    const NAME: &'static str = "standing.Share";
+    /// `None` from a node that is not yet part of the log. Its folder may be of another history.
+    type Reply = Option<Self>;
+}
+
+/// One log node's part.
+pub struct Warden {
+    host: Host,
+    cluster: OnceLock<Cluster>,
+    data_dir: PathBuf,
+    pub(crate) site: Site,
+    is_copy: bool,
+    has_archive: bool,
+    state: Mutex<State>,
+    saved: Arc<tokio::sync::Mutex<Option<Saved>>>,
+}
+
+struct State {
+    record: Option<Record>,
+    /// As it was at that moment.
+    run: (Run, Instant),
+    /// The log's term in which this node last heard a majority.
+    shared_in: Option<u64>,
+    /// What the archive has shown, while this node leads.
+    by_archive: Acting,
+}
+
+/// For an operator. It says what is held back, and how to end that.
+pub(crate) fn held_back(why: &str) -> Acting {
+    Acting::HeldBack(format!(
+        "{why}. So it reaches no other server, bridge or push gateway, deletes no file and leaves the \
+         archive alone. If it is to be the server, stop any other and run `halyard admin take-over`"
+    ))
+}
+
+impl Warden {
+    /// To be called before the node listens, since a node that lacks these calls is of release 0.4.0.
+    pub fn serve(
+        network: &Network,
+        host: Host,
+        data_dir: &Path,
+        site: Site,
+        is_copy: bool,
+        has_archive: bool,
+    ) -> Result<Arc<Self>> {
+        let saved = Saved::read(data_dir).context("cannot read the file `standing`")?;
+        let run = Run { id: rand::random(), age: Duration::ZERO, has_held_claim: false };
+        let state = Mutex::new(State {
+            record: saved.clone().map(|saved| saved.record_at(&site, is_copy)),
+            run: (run, Instant::now()),
+            shared_in: None,
+            by_archive: Acting::Undecided,
+        });
+        let (cluster, data_dir, saved) = (OnceLock::new(), data_dir.into(), Arc::new(saved.into()));
+        let warden =
+            Arc::new(Self { host, cluster, data_dir, site, is_copy, has_archive, state, saved });
+        let [sharing, asked, told] = [(); 3].map(|()| warden.clone());
+        network.on(move |theirs: Share| {
+            let warden = sharing.clone();
+            async move {
+                warden.host.source(GroupId::LOG)?;
+                warden.take_in(theirs).await;
+                Some(warden.own_share())
+            }
+        });
+        network.on(move |GetActing| {
+            let warden = asked.clone();
+            async move { warden.acting().await.map_err(|_| ELSEWHERE) }
+        });
+        network.on(move |decision: Decision| {
+            let warden = told.clone();
+            async move { warden.obey(decision).await.map_err(|_| ELSEWHERE) }
+        });
+        Ok(warden)
+    }
+
+    /// To be called with the map that is on the disk, which shows where a folder of release 0.4.0 ran.
+    pub async fn recall(&self, map: &ClusterMap) {
+        if self.is_copy && map.version > 0 {
+            let earlier = Saved { site: Site::of(map, None), record: Record::default() };
+            self.state.lock().record.get_or_insert(earlier.record_at(&self.site, true));
+        }
+        if let Some(Record { standing: standing @ Standing::Heir, .. }) =
+            &mut self.state.lock().record
+            && !self.has_archive
+        {
+            *standing = Standing::Server;
+        }
+        self.save().await;
+    }
+
+    pub async fn keep_shared(self: Arc<Self>, cluster: Cluster) {
+        self.cluster.get_or_init(|| cluster);
+        let gauge = metrics::gauge!("halyard_held_back");
+        loop {
+            drop(self.share().await);
+            let is_held = matches!(self.acting().await, Ok(Acting::HeldBack(_)));
+            gauge.set(f64::from(is_held));
+            sleep(SHARE_EVERY).await;
+        }
+    }
+
+    /// `None` unless this node leads the log.
+    pub(crate) fn log_term(&self) -> Option<u64> {
+        self.host.source(GroupId::LOG)?.leads_in()
+    }
+
+    pub(crate) fn run(&self) -> Run {
+        let (run, at) = self.state.lock().run;
+        Run { age: run.age + at.elapsed(), ..run }
+    }
+
+    pub(crate) fn note_claim_held(&self) {
+        self.state.lock().run.0.has_held_claim = true;
+    }
+
+    pub(crate) fn note_by_archive(&self, acting: Acting) {
+        self.state.lock().by_archive = acting;
+    }
+
+    /// The server does not wait for an archive that is down.
+    pub(crate) fn note_silent_archive(&self) {
+        let by_archive = &mut self.state.lock().by_archive;
+        if *by_archive == Acting::Undecided {
+            *by_archive = Acting::AsServer;
+        }
+    }
+
+    /// Fails unless this node leads.
+    pub(crate) async fn record(&self) -> Result<Record> {
+        if self.log_term().is_none_or(|term| self.state.lock().shared_in != Some(term)) {
+            self.share().await?;
+        }
+        Ok(self.state.lock().record.clone().unwrap_or_default())
+    }
+
+    /// Fails if the record is no longer the one that was `read`.
+    pub(crate) async fn change(&self, read: &Record, edit: impl FnOnce(&mut Record)) -> Result<()> {
+        let mut new = read.clone();
+        edit(&mut new);
+        if new == *read {
+            return Ok(());
+        }
+        {
+            let record = &mut self.state.lock().record;
+            ensure!(record.as_ref() == Some(read), "the cluster's standing has just changed");
+            *record = Some(Record { serial: read.serial + 1, ..new });
+        }
+        self.share().await
+    }
+
+    async fn obey(&self, decision: Decision) -> Result<()> {
+        let edit = |it: &mut Record| match decision {
+            Decision::TakeOver => (it.standing, it.mandate) = (Standing::Server, Mandate::New),
+            Decision::AcceptArchive => it.archives.clear(),
+        };
+        self.change(&self.record().await?, edit).await?;
+        // An earlier attempt may have changed only this node's.
+        self.share().await
+    }
+
+    pub(crate) async fn acting(&self) -> Result<Acting> {
+        let Record { standing, mandate, .. } = self.record().await?;
+        Ok(match standing {
+            Standing::Rehearsal => {
+                held_back("this cluster is a rehearsal, on restored or copied data")
+            }
+            Standing::Displaced => {
+                held_back("another cluster has the archive, and this one is taken for a rehearsal")
+            }
+            _ if !self.has_archive || mandate == Mandate::New => Acting::AsServer,
+            Standing::Heir => held_back(crate::claim::WATCHING),
+            Standing::Server => match &*self.state.lock() {
+                State { by_archive: Acting::Undecided, run, .. } if run.0.has_held_claim => {
+                    Acting::AsServer
+                }
+                State { by_archive, .. } => by_archive.clone(),
+            },
+        })
+    }
+
+    fn own_share(&self) -> Share {
+        let run = self.run();
+        Share { record: self.state.lock().record.clone(), run }
+    }
+
+    async fn share(&self) -> Result<()> {
+        let (term, cluster) =
+            self.log_term().zip(self.cluster.get()).context("this node does not lead the log")?;
+        let (map, own, mut heard) = (cluster.map(), self.own_share(), Vec::new());
+        let nodes = map.log.holders().filter_map(|name| map.nodes.get_key_value(name));
+        let mut calls = FuturesUnordered::new();
+        for (name, node) in nodes {
+            let call = cluster.network().call_unless_silent(&node.address, own.clone(), SILENCE);
+            let name = name.clone();
+            // In a task, so that it also reaches those who are not waited for.
+            calls.push(tokio::spawn(async { (name, call.await) }));
+        }
+        // The first exchange of a term hears every node, since one original outranks any copies.
+        while let Some((name, reply)) = calls.next().await.transpose()? {
+            match reply {
+                Ok(Some(theirs)) => self.take_in(theirs).await,
+                Err(WireError::Unhandled) => {}
+                Ok(None) | Err(_) => continue,
+            }
+            heard.push(name);
+            if self.state.lock().shared_in == Some(term) && has_majority(&map, &heard) {
+                break;
+            }
+        }
+        ensure!(has_majority(&map, &heard), "too few of the log's nodes answer");
+        self.state.lock().record.get_or_insert_default();
+        self.save().await;
+        self.state.lock().shared_in = Some(term);
+        Ok(())
+    }
+
+    async fn take_in(&self, Share { record, run }: Share) {
+        let own = self.run();
+        {
+            let mut state = self.state.lock();
+            state.record = record.max(state.record.take());
+            if (run.has_held_claim, run.age) > (own.has_held_claim, own.age) {
+                state.run = (run, Instant::now());
+            }
+        }
+        self.save().await;
+    }
+
+    /// A node with a full disk must go on. It tries again with each exchange.
+    async fn save(&self) {
+        let mut saved = self.saved.clone().lock_owned().await;
+        let Some(record) = self.state.lock().record.clone() else { return };
+        let (new, data_dir) = (Saved { site: self.site.clone(), record }, self.data_dir.clone());
+        if saved.as_ref() != Some(&new) {
+            let write = move || match new.write(&data_dir) {
+                Ok(()) => *saved = Some(new),
+                Err(error) => tracing::warn!(%error, "cannot write the file `standing`"),
+            };
+            drop(spawn_blocking(write).await);
+        }
+    }
+}
+
+fn has_majority(map: &ClusterMap, heard: &[String]) -> bool {
+    map.log.has_majority(|name| heard.iter().any(|it| it == name))
+}

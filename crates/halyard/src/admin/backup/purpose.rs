@@ -1,0 +1,27 @@
+//! Whether a restored cluster is to be the server.
+
+use halyard_archive::standing::{Site, Standing};
+
+use crate::config::Config;
+
+#[derive(clap::Args)]
+pub struct Purpose {
+    /// Make it the server wherever it runs. The old cluster must be gone
+    #[arg(long)]
+    take_over: bool,
+    /// Keep it from acting as the server, even at the old cluster's addresses
+    #[arg(long, conflicts_with = "take_over")]
+    rehearsal: bool,
+}
+
+impl Purpose {
+    pub fn standing(&self, configs: &[&Config], old: &Site) -> Standing {
+        if self.take_over {
+            Standing::Server
+        } else if !self.rehearsal && configs.iter().all(|config| config.site().replaces(old)) {
+            Standing::Heir
+        } else {
+            Standing::Rehearsal
+        }
+    }
+}

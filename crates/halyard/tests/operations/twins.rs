@@ -1,0 +1,120 @@
+//! Of a cluster and its restores and copies, only one acts as the server.
+
+use std::fs;
+
+use anyhow::Result;
+use halyard_sim::{Device, Remotes};
+use reqwest::Method;
+use serde_json::json;
+
+use crate::{
+    archive::{ONE, archived, archiving, files_of, restore},
+    site::{LOGS, Site, assert_refused, copy_dir, eventually},
+};
+
+/// With the same keys and archive, at other addresses.
+async fn twin_of(site: &Site, nodes: &[&str]) -> Result<Site> {
+    let mut twin = Site::planned(nodes).await?;
+    for key in ["config/cluster.key", "config/signing.key"] {
+        fs::copy(site.path(key), twin.path(key))?;
+    }
+    (twin.environment, twin.peers) = (site.environment.clone(), site.peers.clone());
+    twin.replan(&[], &[]).await.map(|()| twin)
+}
+
+async fn history(ann: &Device, room: &str) -> Result<String> {
+    Ok(ann.get(&format!("/rooms/{room}/messages?dir=b")).await?.to_string())
+}
+
+#[tokio::test]
+async fn a_copy_and_a_restore_elsewhere_stay_rehearsals_while_the_server_is_down() -> Result<()> {
+    let mut site = archiving(&ONE).await?;
+    archived(&site).await?;
+    site.stop("node-1").await?;
+    let before = (files_of(&site, "").len(), fs::read(site.path("archive/claim"))?);
+
+    let mut copy = twin_of(&site, &ONE).await?;
+    copy_dir(&site.path("data"), &copy.path("data")).await?;
+    let nodes = [&LOGS[..], &["store-1", "sync-1"]].concat();
+    let mut restored = twin_of(&site, &nodes).await?;
+    assert!(restored.admin("restore --archive").await?.contains("take-over"));
+    for (twin, nodes) in [(&mut copy, &ONE[..]), (&mut restored, &nodes)] {
+        for _ in 0..2 {
+            twin.start(nodes)?;
+            twin.until("status", "is a rehearsal").await?;
+            twin.homeserver.register(&format!("ann{}", rand::random::<u32>())).await?;
+            twin.kill(nodes).await?;
+        }
+    }
+    assert_eq!((files_of(&site, "").len(), fs::read(site.path("archive/claim"))?), before);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_rehearsal_asks_no_other_server_until_it_takes_over() -> Result<()> {
+    let remotes = Remotes::start(&["far.test"]).await?;
+    let site = Site::among(&ONE, &remotes).await?;
+    site.admin("backup backup").await?;
+    let mut twin = twin_of(&site, &ONE).await?;
+    twin.admin(&format!("restore {}", site.path("backup").display())).await?;
+    twin.start(&ONE)?;
+    let ann = twin.homeserver.register("ann").await?;
+    let is_held_back = async || {
+        let reply = ann.request_once(Method::GET, "/profile/@zed:far.test", None).await?;
+        anyhow::Ok(reply.status >= 500)
+    };
+    assert!(is_held_back().await?);
+    let delete = "files delete mxc://halyard.test/abcdef --for-good";
+    assert_refused(twin.admin(delete).await, "does not act as the server");
+
+    twin.admin("take-over").await?;
+    twin.settle().await?;
+    eventually("it asks", async || Ok(!is_held_back().await?)).await
+}
+
+#[tokio::test]
+async fn a_server_that_returns_after_another_took_over_yields_even_if_that_is_down() -> Result<()> {
+    let mut site = archiving(&ONE).await?;
+    archived(&site).await?;
+    site.kill(&ONE).await?;
+    let mut heir = twin_of(&site, &ONE).await?;
+    heir.admin("restore --archive --take-over").await?;
+    heir.start(&ONE)?;
+    heir.settle().await?;
+    heir.kill(&ONE).await?;
+
+    site.start(&ONE)?;
+    site.until("status", "another cluster has the archive").await?;
+    heir.start(&ONE)?;
+    heir.settle().await.map(drop)
+}
+
+#[tokio::test]
+async fn the_archive_shows_a_return_to_a_snapshot_and_keeps_what_that_lost() -> Result<()> {
+    let mut site = archiving(&ONE).await?;
+    let ann = site.homeserver.register("ann").await?;
+    let room = ann.create_room(json!({})).await?;
+    ann.post("/keys/upload", json!({ "one_time_keys": { "curve25519:a": "key" } })).await?;
+    site.stop("node-1").await?;
+    copy_dir(&site.data("node-1"), &site.path("copy")).await?;
+    // The folder whose copy has run since is as a snapshot would be.
+    fs::rename(site.data("node-1"), site.path("snapshot"))?;
+    fs::rename(site.path("copy"), site.data("node-1"))?;
+    site.start(&ONE)?;
+    ann.say(&room, "later").await?;
+    site.settle().await?;
+    archived(&site).await?;
+    site.kill(&ONE).await?;
+    fs::remove_dir_all(site.data("node-1"))?;
+    fs::rename(site.path("snapshot"), site.data("node-1"))?;
+
+    site.start(&ONE)?;
+    let counts = ann.post("/keys/upload", json!({})).await?;
+    assert_ne!(counts["one_time_key_counts"]["curve25519"], 1);
+    site.until("status", "the archive has later history").await?;
+    ann.say(&room, "astray").await?;
+    restore(&mut site, &ONE, "").await?;
+    let history = history(&ann, &room).await?;
+    assert!(history.contains("later") && !history.contains("astray"));
+    Ok(())
+}

@@ -1,0 +1,19 @@
+# Over a slow link, no base was written or restored
+
+Found by the model-run test of the operator's tools.
+
+## How it showed
+
+At 2 MB/s each restore from a bucket failed after 70 s. At 0.6 MB/s no base was ever stored, and the attempts filled the link.
+
+## Cause
+
+Each part had a fixed time, however its bytes flowed, and many parts shared the link.
+
+## Fix
+
+A read goes on while bytes arrive. The library shows nothing of a write's progress, so a write gets twice the time that the last large one took for each mebibyte, up to a minute.
+
+## Test
+
+`slow_link_never_restores.py`, with and without `--upload`.
