@@ -48,6 +48,10 @@ impl Database {
         Self { address, idle, turns: Semaphore::new(CONNECTIONS), probed, report }
     }
 
+    pub fn may_have_workers(&self) -> bool {
+        matches!(self.address, Address::Postgres(_))
+    }
+
     /// Describes who else has the database open and may write to it, however idle they are.
     pub async fn other_writers(&self) -> Result<Vec<String>> {
         let Address::Sqlite(path) = &self.address else {

@@ -3,7 +3,9 @@
 
 use std::sync::Arc;
 
-use halyard_answer::{PageToken, Viewer, render_event, synapse_depth, synapse_ordering};
+use halyard_answer::{
+    PageToken, Viewer, render_event, synapse_depth, synapse_ordering, synapse_writers,
+};
 use halyard_http::{Ctx, not_in};
 use halyard_model::{
     Added, Cursor, Error, Event, Frontier, HISTORY_VISIBILITY, Life, Membership, Position, Result,
@@ -142,7 +144,8 @@ impl Reader {
         let tokens = self.ctx.worker.tokens();
         let text = text.filter(|text| !text.is_empty());
         if let Some(ordering) = text.and_then(synapse_ordering) {
-            let bearing = Bearing { depth: text.and_then(synapse_depth), is_upper_bound };
+            let writers = text.into_iter().flat_map(synapse_writers).collect();
+            let bearing = Bearing { writers, depth: text.and_then(synapse_depth), is_upper_bound };
             let bearing = Added::if_allowed(self.ctx.cluster.format(), bearing);
             let find = FindMoved { room: self.room.clone(), ordering, bearing };
             let next = self.ctx.cluster.read(&self.frontier, find).await?;

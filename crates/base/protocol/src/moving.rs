@@ -34,6 +34,8 @@ pub type Notes = BTreeMap<String, i64>;
 pub const EVENTS_HELD: &str = "events held";
 pub const EVENTS_PLACED: &str = "events placed";
 pub const KEYS_RESOLVED_ANEW: &str = "keys resolved anew";
+/// A room's note of the number by which the old server's tokens name the writer of its events.
+pub const WRITER: &str = "writer";
 
 pub trait Step: Portable {
     const NAME: &'static str;
@@ -106,8 +108,10 @@ pub struct FindMoved {
 request!(Query FindMoved by room -> Option<Cursor>);
 
 /// Where a room was forked, events from before and after a token lie among each other here.
-#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Bearing {
+    /// The ordering of each [`WRITER`] that was further than the token's own.
+    pub writers: BTreeMap<i64, i64>,
     /// If the token names one.
     pub depth: Option<u64>,
     /// The reader must miss nothing that precedes the token. Otherwise, nothing that follows it.

@@ -5,7 +5,7 @@ use std::ops::Bound;
 use halyard_model::{Error, Result};
 use halyard_protocol::moving::{ListMoved, Move, ReadNotes, Step};
 
-use crate::{Builder, Table, TableNo, Txn};
+use crate::{Builder, Rows, Table, TableNo, Txn};
 
 /// Each owner's newest pass, and how many of its steps have been taken.
 const TAKEN: Table<(String,), (u64, u64)> = Table::new(TableNo::MoveSteps);
@@ -50,6 +50,12 @@ impl Builder {
     }
 }
 
+impl Rows {
+    pub fn note_of(&self, owner: &str, name: &str) -> Option<i64> {
+        NOTES.get(self, (owner, name))
+    }
+}
+
 impl Txn {
     /// Whether the owner has had an earlier step.
     pub fn has_moved_in(&self) -> bool {
@@ -57,7 +63,7 @@ impl Txn {
     }
 
     pub fn note(&self, name: &str) -> Option<i64> {
-        NOTES.get(self, (&*self.owner, name))
+        self.note_of(&self.owner, name)
     }
 
     pub fn leave_note(&mut self, name: &str, value: Option<i64>) {

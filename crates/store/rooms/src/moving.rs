@@ -13,7 +13,7 @@ use halyard_protocol::{
     history::{Forget, ReadEvent},
     moving::{
         Bearing, EVENTS_HELD, EVENTS_PLACED, FindMoved, HeldEvent, KEYS_RESOLVED_ANEW, ListHeld,
-        MemberChanges, ReadMemberChanges, RoomStep,
+        MemberChanges, ReadMemberChanges, RoomStep, WRITER,
     },
 };
 use ruma::{OwnedRoomId, RoomId};
@@ -112,7 +112,9 @@ pub fn take(server: &Server, txn: &mut Txn, room: &str, step: RoomStep) -> Resul
 
 pub fn find(view: &View, query: FindMoved) -> Result<Option<Cursor>> {
     let FindMoved { room, ordering, bearing } = query;
-    let Bearing { depth, is_upper_bound } = bearing.into_inner().unwrap_or_default();
+    let Bearing { writers, depth, is_upper_bound } = bearing.into_inner().unwrap_or_default();
+    let own = view.note_of(room.as_str(), WRITER).and_then(|writer| writers.get(&writer));
+    let ordering = *own.unwrap_or(&ordering);
     let (rows, next) = (RoomRows { rows: view, room: &room }, ordering.saturating_add(1));
     let earlier = ORDERINGS.range(view, (&room, i64::MIN)..(&room, next)).rev().take(RUNS_SEARCHED);
     let later = ORDERINGS.range(view, (&room, next)..=(&room, i64::MAX)).take(RUNS_SEARCHED);

@@ -8,6 +8,7 @@ use halyard_protocol::{
     history::ReadState,
     moving::{
         EVENTS_HELD, EVENTS_PLACED, KEYS_RESOLVED_ANEW, MemberChanges, Notes, ReadNotes, RoomStep,
+        WRITER,
     },
     purging::{Block, SetBlock},
 };
@@ -44,6 +45,8 @@ const MEMBER_CHANGES: &str = "SELECT stream_id, state_key FROM current_state_del
 const COUNTS: &str =
     "SELECT count(*), count(*) FILTER (WHERE NOT outlier AND rejection_reason IS NULL)
     FROM events WHERE room_id = $1";
+const LAST_WRITER: &str = "SELECT instance_id FROM instance_map WHERE instance_name =
+    (SELECT instance_name FROM events WHERE room_id = $1 ORDER BY room_id DESC, stream_ordering DESC LIMIT 1)";
 
 pub struct Cut {
     /// Synapse keeps none for a room that it is not in.
@@ -55,6 +58,7 @@ pub struct Cut {
     events: i64,
     /// How many of them are neither outliers nor rejected.
     pub placed: i64,
+    writer: Option<i64>,
 }
 
 impl Cut {
@@ -68,6 +72,10 @@ impl Cut {
             false => None,
         };
         let (events, placed) = database.rows(COUNTS, id).await?.pop().unwrap_or_default();
+        let writer = match database.may_have_workers() {
+            true => database.rows(LAST_WRITER, id).await?.pop().map(|(number,)| number),
+            false => None,
+        };
         let cut = Self {
             state,
             member_changes,
@@ -75,6 +83,7 @@ impl Cut {
             members: database.rows(MEMBERS, id).await?,
             events,
             placed,
+            writer,
         };
         if cut.tips.is_empty() && !cut.state.is_empty() {
             pass.report.damaged(&room.id, "it has no forward extremity, so nobody can write to it");
@@ -116,7 +125,8 @@ impl Cut {
             return Vec::new();
         }
         let mut steps = Vec::from_iter(steps.into_iter().map(|step| (step, NewNotes::new())));
-        steps.last_mut().expect("one settles the room").1.push((NOTE.into(), Some(digest)));
+        let notes = [(NOTE.into(), Some(digest)), (WRITER.into(), self.writer)];
+        steps.last_mut().expect("one settles the room").1.extend(notes);
         steps
     }
 

@@ -51,6 +51,8 @@ pub use source::{Few, OUTLINE, RoomSource, Selection, Several, Stretch};
 pub use step::{Placed, Prepared, Step, is_present};
 pub use talk::{Lately, Talk, Terms};
 pub use timeline::{MOST_TIMELINE_BYTES, Timeline};
-pub use token::{DeviceTag, PageToken, SyncToken, Tokens, synapse_depth, synapse_ordering};
+pub use token::{
+    DeviceTag, PageToken, SyncToken, Tokens, synapse_depth, synapse_ordering, synapse_writers,
+};
 pub use typing::{SentTyping, ShownTyping, TypingRooms};
 pub use update::{AccountNews, Question, Since, Update};

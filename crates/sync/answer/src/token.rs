@@ -73,6 +73,14 @@ pub fn synapse_depth(text: &str) -> Option<u64> {
     text.strip_prefix('t')?.split_once('-')?.0.parse().ok()
 }
 
+/// The `~<writer>.<ordering>` parts of such a token.
+pub fn synapse_writers(text: &str) -> impl Iterator<Item = (i64, i64)> {
+    text.split('_').take(1).flat_map(|events| events.split('~')).filter_map(|part| {
+        let (writer, ordering) = part.split_once('.')?;
+        writer.parse().ok().zip(ordering.parse().ok())
+    })
+}
+
 /// A hash of a user and a device, so that a borrowed token acknowledges no to-device message.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct DeviceTag(u64);
