@@ -17,7 +17,7 @@ pub fn routes() -> Routes {
 
 async fn upload_keys(
     ctx: Ctx,
-    WithToken(token, Client { user, bridge, body, .. }): WithToken<
+    WithToken(token, Client { user, bridge, auth_session, body, .. }): WithToken<
         Client<upload_signing_keys::v3::Request>,
     >,
 ) -> ApiResult<upload_signing_keys::v3::Response> {
@@ -35,7 +35,7 @@ async fn upload_keys(
         let is_of_oauth = Envelope::open(&token?).is_some_and(|it| it.is_of_oauth);
         let checked = Some(match ctx.sign_on.account_page.as_ref().filter(|_| is_of_oauth) {
             Some(page) => require_leave_to_reset(&ctx, &upload.user, page).await?,
-            None => require_password(&ctx, &upload.user, body.auth.as_ref()).await?,
+            None => require_password(&ctx, &upload.user, body.auth.as_ref(), auth_session).await?,
         });
         ctx.cluster.write(UploadSigningKeys { checked, ..upload }).await?;
     }

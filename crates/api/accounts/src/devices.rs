@@ -82,11 +82,11 @@ async fn rename(
 
 async fn delete_one(
     ctx: Ctx,
-    Client { user, bridge, body, .. }: Client<delete_device::v3::Request>,
+    Client { user, bridge, auth_session, body, .. }: Client<delete_device::v3::Request>,
 ) -> ApiResult<delete_device::v3::Response> {
     let checked = match bridge {
         Some(_) => None,
-        None => Some(require_password(&ctx, &user, body.auth.as_ref()).await?),
+        None => Some(require_password(&ctx, &user, body.auth.as_ref(), auth_session).await?),
     };
     let devices = Devices::These(vec![body.device_id]);
     ctx.cluster.write(DeleteDevices { user, checked, devices }).await?;
@@ -95,11 +95,11 @@ async fn delete_one(
 
 async fn delete_several(
     ctx: Ctx,
-    Client { user, bridge, body, .. }: Client<delete_devices::v3::Request>,
+    Client { user, bridge, auth_session, body, .. }: Client<delete_devices::v3::Request>,
 ) -> ApiResult<delete_devices::v3::Response> {
     let checked = match bridge {
         Some(_) => None,
-        None => Some(require_password(&ctx, &user, body.auth.as_ref()).await?),
+        None => Some(require_password(&ctx, &user, body.auth.as_ref(), auth_session).await?),
     };
     ctx.cluster
         .write(DeleteDevices { user, checked, devices: Devices::These(body.devices) })

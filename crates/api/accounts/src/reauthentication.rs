@@ -3,7 +3,7 @@
 //! Every flow has one stage, so the request that passes it also does the work. `halyard_http` adds
 //! the session to a challenge, and completes the request that answers it.
 
-use halyard_http::{ApiError, ApiResult, Services};
+use halyard_http::{ApiError, ApiResult, OwnSession, Services};
 use halyard_model::Error;
 use halyard_protocol::accounts::{CheckedPassword, ReadCredentials};
 use http::StatusCode;
@@ -33,9 +33,10 @@ pub async fn require_password(
     services: &Services,
     user: &UserId,
     auth: Option<&AuthData>,
+    session: Option<OwnSession>,
 ) -> ApiResult<CheckedPassword> {
     let Some(AuthData::Password(given)) = auth else {
-        return require_confirmation(services, user, auth.and_then(AuthData::session)).await;
+        return require_confirmation(services, user, session).await;
     };
     if identified_user(services, &given.identifier).await?.as_deref() != Some(user) {
         return Err(Error::forbidden("The password must be that of the logged-in user").into());
@@ -48,7 +49,7 @@ pub async fn require_password(
 async fn require_confirmation(
     services: &Services,
     user: &UserId,
-    session: Option<&str>,
+    session: Option<OwnSession>,
 ) -> ApiResult<CheckedPassword> {
     if services.sign_on.providers.is_empty() {
         return Err(challenge(AuthType::Password, None));
@@ -58,7 +59,7 @@ async fn require_confirmation(
         return Err(challenge(AuthType::Password, None));
     }
     if let Some(session) = session
-        && let Some(checked) = Topic::Request(user, session).approval(services).await?
+        && let Some(checked) = Topic::Request(user, session.id()).approval(services).await?
     {
         return Ok(checked);
     }

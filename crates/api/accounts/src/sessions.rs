@@ -359,9 +359,9 @@ async fn whoami(
 
 async fn change_password(
     ctx: Ctx,
-    Client { user, device, body, .. }: Client<change_password::v3::Request>,
+    Client { user, device, auth_session, body, .. }: Client<change_password::v3::Request>,
 ) -> ApiResult<change_password::v3::Response> {
-    let checked = require_password(&ctx, &user, body.auth.as_ref()).await;
+    let checked = require_password(&ctx, &user, body.auth.as_ref(), auth_session).await;
     // A client that retries takes a refusal of its old password to mean that the first attempt took effect.
     if checked.is_err() && body.auth.is_some() {
         ctx.cluster.enforce_logouts(user.as_str()).await?;

@@ -35,7 +35,7 @@ use serde_json::{
 };
 
 use crate::{
-    ApiResult, Connection, Limiter, PeerAddress, Services, Settings, body::Charge,
+    ApiResult, Connection, Limiter, OwnSession, PeerAddress, Services, Settings, body::Charge,
     bridged::token_text_in, interactive_auth,
 };
 
@@ -48,6 +48,7 @@ pub struct Incoming {
     token: Result<AccessToken>,
     /// It is being handled again, and has been admitted already.
     pub(crate) is_repeat: bool,
+    pub(crate) auth_session: Option<OwnSession>,
     /// What its body could grow into.
     pub(crate) parsed_bytes: usize,
 }
@@ -72,7 +73,15 @@ impl Incoming {
         cost: &Charge,
     ) -> Self {
         let connection = request.extensions().get().copied();
-        Self { request, path_args, connection, token, is_repeat: false, parsed_bytes: cost.bytes }
+        Self {
+            request,
+            path_args,
+            connection,
+            token,
+            is_repeat: false,
+            auth_session: None,
+            parsed_bytes: cost.bytes,
+        }
     }
 
     pub(crate) fn attempt(&self, is_repeat: bool) -> Self {
@@ -220,6 +229,7 @@ pub struct Client<R> {
     pub device: OwnedDeviceId,
     pub bridge: Option<Arc<Registration>>,
     pub holder: Holder,
+    pub auth_session: Option<OwnSession>,
     pub is_suspended: bool,
     pub body: R,
 }
@@ -299,6 +309,7 @@ impl<R: IncomingRequest + 'static> Client<R> {
             device,
             bridge,
             holder,
+            auth_session: incoming.auth_session.clone(),
             is_suspended,
             body: incoming.decode_from_client()?,
         })

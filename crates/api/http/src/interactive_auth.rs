@@ -53,6 +53,17 @@ pub fn aim_of_session(id: &str) -> Option<&'static str> {
     ENDPOINTS.iter().find(|it| it.1 == word).map(|it| it.2)
 }
 
+/// The id of a session that was made for the very request that has brought it. What a user has
+/// confirmed in a browser holds for no other.
+#[derive(Clone)]
+pub struct OwnSession(Box<str>);
+
+impl OwnSession {
+    pub fn id(&self) -> &str {
+        &self.0
+    }
+}
+
 pub struct AuthSession<'a> {
     seal: &'a Seal,
     word: &'static str,
@@ -77,7 +88,7 @@ impl<'a> AuthSession<'a> {
         let parsed = check_client_json(incoming.request.body()).and_then(|()| incoming.json());
         // Decoding refuses it later, after the check of the access token.
         let Ok::<JsonObject, _>(mut fields) = parsed else { return Ok(session) };
-        let mut auth = fields.remove("auth").unwrap_or_default();
+        let auth = fields.remove("auth").unwrap_or_default();
         let id = auth["session"].as_str();
         let earlier = id.and_then(|id| session.open(id));
         if id.is_some() && !matches!(earlier, Some(Some(_))) && fields.is_empty() {
@@ -95,10 +106,7 @@ impl<'a> AuthSession<'a> {
         let fits = json!(fields).to_string().len() <= MOST_REMEMBERED_BYTES;
         session.fields = fits.then(|| fields.clone());
         session.id = id.filter(|_| earlier.as_ref() == Some(&session.fields)).map(Into::into);
-        // What a user has confirmed in a browser holds only for the request that they were asked about.
-        if let Some(auth) = auth.as_object_mut().filter(|_| session.id.is_none()) {
-            auth.remove("session");
-        }
+        incoming.auth_session = session.id.as_deref().map(|id| OwnSession(id.into()));
         fields.insert("auth".into(), auth);
         *incoming.request.body_mut() = Value::from(fields).to_string().into();
         Ok(session)

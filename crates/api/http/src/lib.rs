@@ -37,7 +37,7 @@ pub use extract::{
     Client, Extract, Incoming, Open, Repeatable, Sender, access_token, check_client_json,
     client_address,
 };
-pub use interactive_auth::aim_of_session;
+pub use interactive_auth::{OwnSession, aim_of_session};
 pub use limiter::{GuessLimiter, Limiter, client_of};
 pub use message::{Proof, Speaker};
 pub use ordering::{Connection, in_order};

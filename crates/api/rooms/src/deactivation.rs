@@ -19,9 +19,9 @@ const ROOMS_AT_ONCE: usize = 16;
 
 pub async fn deactivate(
     ctx: Ctx,
-    Client { user, body, .. }: Client<deactivate::Request>,
+    Client { user, auth_session, body, .. }: Client<deactivate::Request>,
 ) -> ApiResult<deactivate::Response> {
-    let checked = require_password(&ctx, &user, body.auth.as_ref()).await?;
+    let checked = require_password(&ctx, &user, body.auth.as_ref(), auth_session).await?;
     close_account(ctx, Deactivate { user, checked, erases: body.erase }).await?;
     // The spec asks for "success" when there was nothing to unbind.
     Ok(deactivate::Response::new(ThirdPartyIdRemovalStatus::Success))
