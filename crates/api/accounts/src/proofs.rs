@@ -51,11 +51,11 @@ impl Ticket {
 
     /// For `m.login.token`.
     pub fn to_login_token(&self, services: &Services) -> String {
-        services.sign_on.brief_seal.close("login token", self)
+        services.brief_seal().close("login token", self)
     }
 
     pub(crate) fn of_login_token(services: &Services, text: &str) -> Option<Self> {
-        services.sign_on.brief_seal.open("login token", text)
+        services.brief_seal().open("login token", text)
     }
 }
 
@@ -76,7 +76,7 @@ pub enum Decision {
 
 impl Topic<'_> {
     fn place(self, services: &Services) -> ReadDecision {
-        let topic = services.sign_on.brief_seal.digest(&match self {
+        let topic = services.brief_seal().digest(&match self {
             Self::UserCode(code) => format!("code {code}"),
             Self::Request(user, session) => format!("request {user} {session}"),
             Self::CrossSigningReset(user) => format!("reset {user}"),
@@ -86,7 +86,7 @@ impl Topic<'_> {
 
     pub async fn decide(self, services: &Services, decision: Decision) -> Result<()> {
         let ReadDecision { shelf, topic } = self.place(services);
-        let sealed = services.sign_on.brief_seal.close(topic.to_le_bytes(), &decision);
+        let sealed = services.brief_seal().close(topic.to_le_bytes(), &decision);
         let (now_ts, replaces) = (now_ms(), !matches!(self, Self::UserCode(_)));
         let expires_ts = now_ts + TICKET_LIFETIME_MS;
         services
@@ -98,7 +98,7 @@ impl Topic<'_> {
     pub async fn decision(self, services: &Services) -> Result<Option<Decision>> {
         let place = self.place(services);
         let (purpose, sealed) = (place.topic.to_le_bytes(), services.read(place).await?);
-        Ok(sealed.and_then(|sealed| services.sign_on.brief_seal.open(purpose, &sealed)))
+        Ok(sealed.and_then(|sealed| services.brief_seal().open(purpose, &sealed)))
     }
 
     /// `None` unless it has been allowed in the last few minutes.

@@ -24,6 +24,11 @@ impl Seal {
         Self::new(identity.key_pair().sign(b"seal").as_bytes())
     }
 
+    /// One that takes the secrets of both.
+    pub fn and(&self, other: &Self) -> Self {
+        Self::new([self.digest_key, other.digest_key].as_flattened())
+    }
+
     /// A hash that only we can compute.
     pub fn digest(&self, text: &str) -> u128 {
         let hash = blake3::keyed_hash(&self.digest_key, text.as_bytes());

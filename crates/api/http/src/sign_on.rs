@@ -7,19 +7,20 @@
 use std::{sync::OnceLock, time::Duration};
 
 use futures::future::BoxFuture;
-use halyard_model::{AccessToken, Result, Shard};
+use halyard_model::{AccessToken, Format, Result, Shard};
 use halyard_protocol::sign_on::ExternalId;
 use ruma::UserId;
 use serde::{Deserialize, Serialize};
 
-use crate::Seal;
+use crate::{Seal, Services};
 
 /// A process is one node, and so has one secret.
 static LASTING_SEAL: OnceLock<Seal> = OnceLock::new();
 
 pub struct SignOn {
-    /// For what proves who someone is. That lasts minutes, and ends with the signing key.
-    pub brief_seal: Seal,
+    /// One of these is the [brief seal](Services::brief_seal).
+    pub seal_of_both_keys: Seal,
+    pub seal_of_signing_key: Seal,
     /// For what must outlast a change of keys. Nothing under it may be worth forging.
     pub lasting_seal: &'static Seal,
     pub token_lifetime: Duration,
@@ -28,6 +29,17 @@ pub struct SignOn {
     pub directory: Option<Box<dyn Directory>>,
     /// The address of the account page, if the OAuth API is on.
     pub account_page: Option<String>,
+}
+
+impl Services {
+    /// For what proves who someone is. That lasts minutes, and ends with the signing key. Forging it
+    /// takes the founding secret too, but for as long as workers of format 5 must open it.
+    pub fn brief_seal(&self) -> &Seal {
+        match self.cluster.format() >= Format(6) {
+            true => &self.sign_on.seal_of_both_keys,
+            false => &self.sign_on.seal_of_signing_key,
+        }
+    }
 }
 
 /// Checks the passwords that we do not keep.

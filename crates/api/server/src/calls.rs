@@ -56,15 +56,13 @@ async fn openid_token(
     if request.body.user_id != request.user {
         return Err(Error::forbidden("You can only get a token for yourself").into());
     }
-    let token =
-        ctx.sign_on.brief_seal.close(OPENID, &(request.user, now_ms() + OPENID_LIFETIME_MS));
+    let token = ctx.brief_seal().close(OPENID, &(request.user, now_ms() + OPENID_LIFETIME_MS));
     let lifetime = Duration::from_millis(OPENID_LIFETIME_MS);
     Ok(openid::Response::new(token, TokenType::Bearer, ctx.server_name.clone(), lifetime))
 }
 
 async fn user_info(ctx: Ctx, request: Open<userinfo::Request>) -> ApiResult<userinfo::Response> {
-    let opened =
-        ctx.sign_on.brief_seal.open::<(OwnedUserId, u64)>(OPENID, &request.body.access_token);
+    let opened = ctx.brief_seal().open::<(OwnedUserId, u64)>(OPENID, &request.body.access_token);
     if let Some((user, expires_ts)) = opened
         && now_ms() < expires_ts
         && ctx.read(MayAct { user: user.clone() }).await?

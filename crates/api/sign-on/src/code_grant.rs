@@ -97,7 +97,7 @@ pub fn serve(known: Known, asked: &Authorization) -> Result<Response> {
         }
         Some(true) => {
             let code = (&asked.terms, Ticket::new(known.proof.clone()));
-            ("code", known.visit.ctx.sign_on.brief_seal.close("code", &code))
+            ("code", known.visit.ctx.brief_seal().close("code", &code))
         }
         Some(false) => ("error", "access_denied".into()),
     };
@@ -121,7 +121,7 @@ pub fn redeem(visit: &Visit, client: &Client, answer: &mut Value) -> Result<(Tic
         code_verifier: String,
     }
     let (request, bad) = (visit.form::<Request>()?, |why| Err(refusal("invalid_grant", why)));
-    let code: Option<(Terms, Ticket)> = visit.ctx.sign_on.brief_seal.open("code", &request.code);
+    let code: Option<(Terms, Ticket)> = visit.ctx.brief_seal().open("code", &request.code);
     let Some((terms, ticket)) = code.filter(|(terms, _)| terms.client == client.tag) else {
         return bad("The code was not given to this client");
     };

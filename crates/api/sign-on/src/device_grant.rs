@@ -41,8 +41,7 @@ fn letters(number: u128, count: usize) -> String {
 }
 
 fn with_check(visit: &Visit, random: &str, made_ts: u64) -> String {
-    let check =
-        visit.ctx.sign_on.brief_seal.digest(&format!("check {random} {}", made_ts / LIFETIME_MS));
+    let check = visit.ctx.brief_seal().digest(&format!("check {random} {}", made_ts / LIFETIME_MS));
     format!("{random}{}", letters(check, CHECK_LETTERS))
 }
 
@@ -66,7 +65,7 @@ pub async fn begin(visit: Visit) -> Result<Response> {
     };
     let (page, shown) = (visit.site.url("link"), grouped(&code.user_code));
     answer(json!({
-        "device_code": visit.ctx.sign_on.brief_seal.close("device code", &code),
+        "device_code": visit.ctx.brief_seal().close("device code", &code),
         "user_code": shown,
         "verification_uri": page,
         "verification_uri_complete": format!("{page}?code={shown}"),
@@ -115,7 +114,7 @@ pub async fn redeem(visit: &Visit, client: &Client) -> Result<(Ticket, Scope)> {
         device_code: String,
     }
     let (ctx, request) = (&visit.ctx, visit.form::<Request>()?);
-    let code: Option<DeviceCode> = ctx.sign_on.brief_seal.open("device code", &request.device_code);
+    let code: Option<DeviceCode> = ctx.brief_seal().open("device code", &request.device_code);
     let code = code.filter(|code| code.client == client.tag);
     let code =
         code.ok_or_else(|| refusal("invalid_grant", "The code was not given to this client"))?;

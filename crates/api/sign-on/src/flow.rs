@@ -62,11 +62,11 @@ pub struct Filled {
 impl Visit {
     /// Only this browser can bring it back.
     pub fn seal(&self, what: &str, value: &impl Serialize) -> String {
-        self.ctx.sign_on.brief_seal.close(format!("{what} of {}", self.browser), value)
+        self.ctx.brief_seal().close(format!("{what} of {}", self.browser), value)
     }
 
     pub fn unseal<T: DeserializeOwned>(&self, what: &str, text: &str) -> Result<T> {
-        let value = self.ctx.sign_on.brief_seal.open(format!("{what} of {}", self.browser), text);
+        let value = self.ctx.brief_seal().open(format!("{what} of {}", self.browser), text);
         value.ok_or_else(|| {
             invalid("This was begun in another browser, or cookies are switched off")
         })

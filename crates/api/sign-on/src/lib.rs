@@ -53,7 +53,7 @@ pub struct Site {
 pub fn open(
     settings: &Settings,
     public_url: Option<String>,
-    brief_seal: Seal,
+    seal_of_signing_key: Seal,
     lasting_seal: &'static Seal,
 ) -> Result<(SignOn, Option<Site>)> {
     let is_https = public_url.as_ref().is_some_and(|url| url.starts_with("https:"));
@@ -70,7 +70,8 @@ pub fn open(
     let site = site.transpose()?;
     let directory = settings.ldap.as_ref().map(ldap::Ldap::open).transpose()?;
     let sign_on = SignOn {
-        brief_seal,
+        seal_of_both_keys: seal_of_signing_key.and(lasting_seal),
+        seal_of_signing_key,
         lasting_seal,
         token_lifetime: std::time::Duration::from_secs(settings.token_lifetime_s.get().into()),
         providers: settings.providers.iter().map(|it| (it.id.clone(), it.name.clone())).collect(),

@@ -73,3 +73,19 @@ async fn no_token_that_follows_from_an_old_secret_outlives_it() -> Result<()> {
     assert_eq!(status(&site, WHOAMI, &after).await?, 200);
     Ok(())
 }
+
+#[tokio::test]
+async fn the_signing_key_alone_makes_no_proof_of_who_someone_is() -> Result<()> {
+    let (real, mut thief) = (Site::of(&["node-1"]).await?, Site::planned(&["node-1"]).await?);
+    fs::copy(real.signing_key("node-1")?, thief.signing_key("node-1")?)?;
+    thief.start(&["node-1"])?;
+    thief.settle().await?;
+    for (maker, due) in [(&real, 200), (&thief, 401)] {
+        let ann = maker.homeserver.register("ann").await?;
+        let path = format!("/user/{}/openid/request_token", escape(&ann.user_id));
+        let proof = ann.post(&path, json!({})).await?;
+        let proof = proof["access_token"].as_str().expect("a token");
+        assert_eq!(status(&real, "/_matrix/federation/v1/openid/userinfo", proof).await?, due);
+    }
+    Ok(())
+}
