@@ -9,7 +9,7 @@ import sqlite3
 import subprocess
 import uuid
 from collections.abc import Iterator
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from pathlib import Path
 from urllib.parse import urlencode
 
@@ -21,7 +21,7 @@ from old_server import Synapse
 from rigs.launch import Node
 from rigs.synapse import Authority
 from servers import PASSWORD, Program, User, eventually
-from sign_on import DEVICE_GRANT, App, Site, fetch, parameters
+from sign_on import DEVICE_GRANT, GUIDE, App, Site, fetch, parameters
 
 MARKUP = '<img src=x onerror="alert(1)">' + "W" * 40
 
@@ -337,6 +337,13 @@ def test_a_move_from_synapse_keeps_links_and_refresh_tokens(site: Site, tmp_path
         columns = "user_external_ids (auth_provider, external_id, user_id)"
         database.execute(f"INSERT INTO {columns} VALUES ('oidc', '8:moved', ?)", [ann.id])
         database.execute("INSERT INTO registration_tokens VALUES ('all', 9999999999, 0, 2, NULL)")
+    with closing(sqlite3.connect(tmp_path / "synapse.db")) as trial:
+        others = [("@listed:a", None, None), ("@own:a", "$2b", None), ("@puppet:a", "", "irc")]
+        columns = "users (name, password_hash, appservice_id)"
+        trial.execute("UPDATE users SET password_hash = NULL")
+        trial.executemany(f"INSERT INTO {columns} VALUES (?, ?, ?)", others)
+        (to_link,) = re.findall('psql .*?"(.*?)"', GUIDE, re.DOTALL)
+        assert trial.execute(to_link).fetchall() == [("@listed:a",)]
     for flags in [], ["--last"]:
         admin(site, "import-synapse", str(old.config), *flags)
     admin(site, "accounts", "revoke-token", "all")

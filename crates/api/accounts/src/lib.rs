@@ -39,7 +39,8 @@ pub use passwords::hash as hash_password;
 pub use profiles::checked as checked_profile_field;
 pub use reauthentication::require_password;
 pub use registration::{
-    check_registration_possible, free_user_id, sign_up, token_hash as registration_token_hash,
+    check_registration_possible, free_user_id, has_ever_joined, sign_up,
+    token_hash as registration_token_hash,
 };
 pub use remote::ask as ask_server;
 use ruma::UserId;

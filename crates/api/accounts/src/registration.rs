@@ -5,9 +5,13 @@ use std::net::IpAddr;
 use futures::future::OptionFuture;
 use halyard_http::{ApiResult, Ctx, Open, Routes, Services, WithToken};
 use halyard_model::{Error, Holder, Membership, Result, now_ms};
-use halyard_protocol::accounts::{
-    CheckedPassword, CreateAccount, FindRegistrationToken, IsAdmitted, Login, ReadCredentials,
-    RefundRegistrationToken, SpendRegistrationToken, name_in_use,
+use halyard_protocol::{
+    accounts::{
+        CheckedPassword, CreateAccount, FindRegistrationToken, IsAdmitted, Login, ReadCredentials,
+        RefundRegistrationToken, SpendRegistrationToken, name_in_use,
+    },
+    bridges::Registration,
+    history::MemberRoom,
 };
 use ruma::{
     OwnedUserId, ServerName, UserId,
@@ -161,7 +165,7 @@ async fn register_for_bridge(
     let user = user
         .filter(|it| it.localpart() == name && it.validate_historical().is_ok())
         .ok_or_else(invalid)?;
-    services.bridges.check_user(Some(&bridge), &user).await?;
+    require_free(services, Some(&bridge), &user).await?;
     let login = new_login(
         &user,
         request.device_id,
@@ -221,21 +225,29 @@ async fn find_token(services: &Services, token_hash: Option<String>) -> Result<b
 
 pub async fn free_user_id(services: &Services, name: &str) -> Result<OwnedUserId> {
     let user = new_user_id(name, &services.server_name)?;
-    services.bridges.check_user(None, &user).await?;
-    if services.read(ReadCredentials { user: user.clone() }).await?.is_some()
-        || has_ever_joined(services, &user).await?
-    {
-        return Err(name_in_use(&user));
+    require_free(services, None, &user).await.map(|()| user)
+}
+
+/// Everyone but the operator gets a name by this rule.
+async fn require_free(services: &Services, by: Option<&Registration>, user: &UserId) -> Result<()> {
+    services.bridges.check_user(by, user).await?;
+    // No person can have had it, and a bridge must be able to make a lost user of its own again.
+    if by.is_some_and(|bridge| bridge.reserves_user(user)) {
+        return Ok(());
     }
-    Ok(user)
+    if services.read(ReadCredentials { user: user.into() }).await?.is_some()
+        || has_ever_joined(&services.worker.rooms_of(user).await?)
+    {
+        return Err(name_in_use(user));
+    }
+    Ok(())
 }
 
 /// Rooms outlive an account whose history was lost, and would let in whoever took its name. Only a
 /// join counts, since anyone can invite or ban a name.
-async fn has_ever_joined(services: &Services, user: &UserId) -> Result<bool> {
-    let rooms = services.worker.rooms_of(user).await?;
+pub fn has_ever_joined(rooms: &[MemberRoom]) -> bool {
     let mut changes = rooms.iter().flat_map(|room| &room.memberships);
-    Ok(changes.any(|change| change.value == Some(Membership::Join)))
+    changes.any(|change| change.value == Some(Membership::Join))
 }
 
 #[cfg(test)]

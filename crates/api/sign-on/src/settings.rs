@@ -77,6 +77,11 @@ impl Settings {
         self.oauth == Some(true) || !self.providers.is_empty()
     }
 
+    /// Whether an account without a password may yet be somebody's.
+    pub fn has_outside_logins(&self) -> bool {
+        self.ldap.is_some() || !self.providers.is_empty()
+    }
+
     pub fn check(&self, has_public_url: bool) -> Result<()> {
         ensure!(
             has_public_url || !self.needs_pages(),

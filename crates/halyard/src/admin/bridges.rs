@@ -2,9 +2,15 @@
 
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
+use halyard_account_api::has_ever_joined;
 use halyard_cluster::Cluster;
-use halyard_protocol::bridges::{AddBridge, BridgeNo, ReadRegistry, Registration, RemoveBridge};
+use halyard_model::Position;
+use halyard_protocol::{
+    accounts::{ListDevices, ReadCredentials},
+    bridges::{AddBridge, BridgeNo, ReadRegistry, Registration, RemoveBridge},
+    history::RoomsOf,
+};
 use tokio::time::{sleep, timeout};
 
 use super::remote::Remote;
@@ -18,6 +24,9 @@ pub enum Command {
     Add {
         #[arg(required = true, value_name = "FILE")]
         files: Vec<PathBuf>,
+        /// Give a bridge the account of its `sender_localpart`, although that may be somebody's
+        #[arg(long)]
+        take_over: bool,
     },
     /// Print each bridge's id, user and URL
     List,
@@ -27,7 +36,7 @@ pub enum Command {
 
 pub async fn run(remote: &Remote, command: Command) -> Result<()> {
     match command {
-        Command::Add { files } => add(remote, &files).await?,
+        Command::Add { files, take_over } => add(remote, &files, take_over).await?,
         Command::List => {
             let cluster = remote.cluster().await?;
             for bridge in cluster.read(&*cluster.frontier().await?, ReadRegistry).await?.all() {
@@ -47,7 +56,7 @@ pub async fn run(remote: &Remote, command: Command) -> Result<()> {
     Ok(())
 }
 
-async fn add(remote: &Remote, files: &[PathBuf]) -> Result<()> {
+async fn add(remote: &Remote, files: &[PathBuf], takes_over: bool) -> Result<()> {
     let mut bridges: Vec<Arc<Registration>> = Vec::new();
     let cannot_add = |file: &PathBuf| format!("cannot add {}", file.display());
     for file in files {
@@ -63,6 +72,14 @@ async fn add(remote: &Remote, files: &[PathBuf]) -> Result<()> {
     }
     let cluster = remote.cluster().await?;
     for (file, bridge) in files.iter().zip(bridges) {
+        if !takes_over && let Some(sign) = sign_of_an_owner(remote, &cluster, &bridge).await? {
+            bail!(
+                "{}: sender_localpart: {} {sign}, and the bridge would act as it. Choose another \
+                 name, or add --take-over if that account is the bridge's",
+                cannot_add(file),
+                bridge.sender
+            );
+        }
         let number =
             cluster.write(AddBridge(bridge.clone())).await.with_context(|| cannot_add(file))?;
         let late = || {
@@ -78,6 +95,37 @@ async fn add(remote: &Remote, files: &[PathBuf]) -> Result<()> {
         println!("{} is registered, as {}.", bridge.id, bridge.sender);
     }
     Ok(())
+}
+
+/// Why the name of the bridge's bot may be somebody else's.
+async fn sign_of_an_owner(
+    remote: &Remote,
+    cluster: &Cluster,
+    new: &Registration,
+) -> Result<Option<&'static str>> {
+    let (log, user) = (&*cluster.frontier().await?, || new.sender.clone());
+    let registry = cluster.read(log, ReadRegistry).await?;
+    if registry.all().any(|it| it.id == new.id && it.sender == new.sender) {
+        return Ok(None);
+    }
+    let Some(credentials) = cluster.read(log, ReadCredentials { user: user() }).await? else {
+        let is_lost = log.may_have_lost_after(Position(0))
+            && has_ever_joined(
+                &cluster.read_all(log, RoomsOf::uncounted(vec![user()])).await?.concat().concat(),
+            );
+        return Ok(is_lost.then_some("was lost, but has rooms"));
+    };
+    let signs = [
+        (credentials.password_hash.is_some(), "has a password"),
+        (halyard_moderation::account(cluster, &new.sender).await?.is_admin, "is an admin"),
+        (!cluster.read(log, ListDevices { user: user() }).await?.is_empty(), "has devices"),
+        (
+            registry.all().any(|it| it.id != new.id && it.reserves_user(&new.sender)),
+            "is another bridge's",
+        ),
+        (remote.config.sign_on.has_outside_logins(), "may log in by [sign_on]"),
+    ];
+    Ok(signs.into_iter().find_map(|(holds, sign)| holds.then_some(sign)))
 }
 
 async fn until_settled(cluster: &Cluster, number: BridgeNo) -> Result<()> {

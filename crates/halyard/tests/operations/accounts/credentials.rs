@@ -89,3 +89,22 @@ async fn the_signing_key_alone_makes_no_proof_of_who_someone_is() -> Result<()> 
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_bridge_gets_somebodys_account_only_if_the_operator_says_so() -> Result<()> {
+    let site = closed_site().await?;
+    site.admin_with_input("accounts create ann", Device::PASSWORD).await?;
+    imported_token(&site, "cron").await?;
+    write_bridge(&site, "first", "bot")?;
+    for command in ["add", "add", "remove", "add"] {
+        site.admin(&format!("bridges {command} first")).await?;
+    }
+    for (name, sign) in [("ann", "a password"), ("bot", "another bridge's"), ("cron", "devices")] {
+        write_bridge(&site, "second", name)?;
+        assert_refused(site.admin("bridges add second").await, sign);
+        assert_eq!(status(&site, WHOAMI, "second").await?, 401);
+    }
+    site.admin("bridges add second --take-over").await?;
+    assert_eq!(status(&site, WHOAMI, "second").await?, 200);
+    Ok(())
+}
