@@ -117,12 +117,18 @@ pub async fn callback(visit: Visit) -> Result<Response> {
     }
     let code = request.code.ok_or_else(|| invalid(format!("{place} has not signed you in")))?;
     let (person, name) = provider.reporting(provider.identify(code, nonce, verifier)).await?;
+    let creates = creates_accounts.unwrap_or(visit.ctx.settings.open_registration);
     match external::recognise(&visit.ctx, &person).await? {
         Some(proof) => flow.go_on_as(&visit, proof).await,
-        None if *creates_accounts && !flow.is_reauthentication() => {
-            flow.welcome(&visit, person, name).await
+        None if creates && !flow.is_reauthentication() => flow.welcome(&visit, person, name).await,
+        None => {
+            if !creates && creates_accounts.is_none() {
+                tracing::warn!(
+                    "{id:?} of [[sign_on.providers]] needs `creates_accounts = true` to let a newcomer in"
+                );
+            }
+            Err(Error::forbidden(format!("No account here is linked to yours at {place}")))
         }
-        None => Err(Error::forbidden(format!("No account here is linked to yours at {place}"))),
     }
 }
 

@@ -29,8 +29,8 @@ pub struct Provider {
     pub issuer: String,
     pub client_id: String,
     pub client_secret_file: Option<PathBuf>,
-    #[serde(default = "yes")]
-    pub creates_accounts: bool,
+    /// Unless it is set, it follows `open_registration`.
+    pub creates_accounts: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -44,10 +44,6 @@ pub struct Ldap {
     pub user_attribute: String,
     pub name_attribute: String,
     pub id_attribute: String,
-}
-
-fn yes() -> bool {
-    true
 }
 
 impl Default for Settings {
