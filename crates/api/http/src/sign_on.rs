@@ -64,6 +64,10 @@ pub fn lasting_seal(founding_secret: &[u8]) -> &'static Seal {
     LASTING_SEAL.get_or_init(|| Seal::new(founding_secret))
 }
 
+pub fn opened_lasting_seal() -> &'static Seal {
+    LASTING_SEAL.get().expect("a worker or `halyard admin` opens it at its start")
+}
+
 #[derive(Serialize, Deserialize)]
 pub struct Envelope {
     pub token: String,

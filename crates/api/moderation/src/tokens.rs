@@ -1,15 +1,15 @@
 //! Registration tokens, by the names under which they are listed.
 
-use halyard_account_api::registration_token_hash;
+use halyard_account_api::{registration_token_hash, token_texts};
 use halyard_cluster::Cluster;
-use halyard_model::{Error, Result};
+use halyard_model::{Error, Format, Result};
 use halyard_protocol::accounts::{
     CreateRegistrationToken, DeleteRegistrationToken, ListRegistrationTokens,
-    ReadRegistrationToken, RegistrationToken,
+    ReadRegistrationToken, RegistrationToken, SealRegistrationToken,
 };
 use rand::distr::{Alphanumeric, SampleString};
 
-use crate::{read, read_all};
+use crate::{read, read_all, write_all};
 
 /// As the spec says.
 const LONGEST: usize = 64;
@@ -42,7 +42,7 @@ pub async fn issue(cluster: &Cluster, uses: u32, expires_ts: u64) -> Result<Stri
     Ok(secret)
 }
 
-/// It is stored as it is, since the admin API's tools read it back.
+/// Its text is kept, since the admin API's tools read it back.
 pub(crate) async fn create(cluster: &Cluster, token: RegistrationToken) -> Result<()> {
     check(&token.token)?;
     // Its path would be the one at which tokens are made.
@@ -50,11 +50,28 @@ pub(crate) async fn create(cluster: &Cluster, token: RegistrationToken) -> Resul
         return Err(Error::invalid_param("A token cannot be named `new`"));
     }
     let token_hash = registration_token_hash(&token.token);
+    let token =
+        RegistrationToken { token: token_texts::seal(cluster.format(), token.token), ..token };
     cluster.write(CreateRegistrationToken { token_hash, token, replaces: false }).await
 }
 
+/// Seals those that were stored before the cluster's `format` allowed that.
+pub async fn seal_earlier(cluster: &Cluster, format: Format) -> Result<()> {
+    if format < Format(6) {
+        return Ok(());
+    }
+    let all = read_all(cluster, ListRegistrationTokens).await?.concat();
+    let seals =
+        all.into_iter().filter(|it| !token_texts::is_sealed(it)).map(|it| SealRegistrationToken {
+            token_hash: registration_token_hash(&it.token),
+            sealed: token_texts::seal(format, it.token),
+        });
+    write_all(cluster, seals.collect()).await.map(drop)
+}
+
 pub async fn list(cluster: &Cluster) -> Result<Vec<RegistrationToken>> {
-    let mut all = read_all(cluster, ListRegistrationTokens).await?.concat();
+    let all = read_all(cluster, ListRegistrationTokens).await?.concat();
+    let mut all = Vec::from_iter(all.into_iter().map(token_texts::open));
     all.sort_unstable_by(|a, b| a.token.cmp(&b.token));
     Ok(all)
 }
@@ -66,7 +83,7 @@ pub(crate) async fn find(cluster: &Cluster, name: &str) -> Result<(String, Regis
         if let Some(token) =
             read(cluster, ReadRegistrationToken { token_hash: hash.clone() }).await?
         {
-            return Ok((hash, token));
+            return Ok((hash, token_texts::open(token)));
         }
     }
     Err(unknown())

@@ -58,6 +58,7 @@ impl Remote {
     }
 
     pub fn new(config: Config) -> Result<Self> {
+        halyard_http::sign_on::lasting_seal(&config.cluster_key()?.founding);
         Ok(Self { network: config.network("operator")?, config })
     }
 

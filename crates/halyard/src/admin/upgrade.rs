@@ -1,7 +1,8 @@
 //! Where an upgrade stands, and the step that ends it.
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use halyard_cluster::admin::Request;
+use halyard_model::Format;
 use itertools::Itertools;
 
 use super::remote::{Remote, Survey};
@@ -13,14 +14,20 @@ pub async fn finalize(remote: &Remote) -> Result<()> {
     let newest = survey.answering().map(|(_, node)| node.format).max();
     let Some(format) = newest.filter(|newest| *newest > present) else {
         println!("The cluster has format {present}, and no running node knows a later one.");
-        return Ok(());
+        return seal_tokens(remote, present).await;
     };
     let map = &remote.ask_log(Request::RaiseFormat(format)).await?.map;
     println!("The cluster has format {format}. No earlier release can run in it from now on.");
     for (name, _) in map.nodes.iter().filter(|(_, node)| !node.live) {
         println!("{name} is down, and can return only with the new release.");
     }
-    Ok(())
+    seal_tokens(remote, format).await
+}
+
+/// No migration can do this, since it takes a secret that partitions do not have.
+async fn seal_tokens(remote: &Remote, format: Format) -> Result<()> {
+    let sealed = halyard_moderation::tokens::seal_earlier(&remote.visit().await?, format).await;
+    sealed.context("registration tokens may still be stored in the clear. Run this again")
 }
 
 /// What is left to do, if a node knows a later format than the cluster's.

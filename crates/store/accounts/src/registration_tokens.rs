@@ -5,7 +5,7 @@ use halyard_partition::{Builder, Rows, Table, TableNo, Txn};
 use halyard_protocol::accounts::{
     CreateRegistrationToken, DeleteRegistrationToken, FindRegistrationToken, IsAdmitted,
     LimitRegistrationToken, ListRegistrationTokens, ReadRegistrationToken, RefundRegistrationToken,
-    RegistrationToken, SpendRegistrationToken,
+    RegistrationToken, SealRegistrationToken, SpendRegistrationToken,
 };
 
 use crate::tables::{ADMITTED, REGISTRATION_TOKENS, SHARERS, TokenRow};
@@ -40,6 +40,12 @@ pub fn register(builder: &mut Builder) {
             TERMS.delete(txn, &token_hash);
             ADMITTED.clear(txn, (&token_hash,));
             SHARERS.clear(txn, (&token_hash,));
+            Ok(())
+        })
+        .command(|txn, SealRegistrationToken { token_hash, sealed }| {
+            if let Some(terms) = TERMS.get(txn, &token_hash) {
+                TERMS.put(txn, &token_hash, &RegistrationToken { token: sealed, ..terms });
+            }
             Ok(())
         })
         .query(|view, ReadRegistrationToken { token_hash }| Ok(describe(view, &token_hash)))

@@ -1,5 +1,6 @@
 //! Registration tokens.
 
+use halyard_account_api::token_texts;
 use halyard_model::now_ms;
 use halyard_protocol::accounts::{LimitRegistrationToken, RegistrationToken};
 use ruma::JsOption;
@@ -62,7 +63,8 @@ pub async fn limit(call: Call) -> Answer {
         uses_allowed: body.uses_allowed.into_nested_option(),
         expiry_time: body.expiry_time.into_nested_option(),
     };
-    answer(describe(&call.cluster().write(limit).await?.ok_or_else(tokens::unknown)?))
+    let stored = call.cluster().write(limit).await?.ok_or_else(tokens::unknown)?;
+    answer(describe(&token_texts::open(stored)))
 }
 
 pub async fn delete(call: Call) -> Answer {

@@ -230,6 +230,15 @@ pub struct LimitRegistrationToken {
 }
 request!(Command LimitRegistrationToken by token_hash -> Option<RegistrationToken>);
 
+/// Replaces the stored text of a token, if it exists. From format 6 on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SealRegistrationToken {
+    pub token_hash: String,
+    pub sealed: String,
+}
+request!(Command SealRegistrationToken by token_hash -> ());
+crate::ordered!(ByState: SealRegistrationToken);
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DeleteRegistrationToken {
     pub token_hash: String,

@@ -108,3 +108,27 @@ async fn a_bridge_gets_somebodys_account_only_if_the_operator_says_so() -> Resul
     assert_eq!(status(&site, WHOAMI, "second").await?, 200);
     Ok(())
 }
+
+#[tokio::test]
+async fn no_backup_holds_a_registration_token() -> Result<()> {
+    const TOKEN: &str = "Zq8xW3vKj7mR2tYp";
+    let site = Site::of(&["node-1"]).await?;
+    let (ann, api) =
+        (site.homeserver.register("ann").await?, "/_synapse/admin/v1/registration_tokens");
+    site.admin("accounts make-admin ann").await?;
+    for (method, name) in [(Method::POST, "new"), (Method::PUT, TOKEN)] {
+        let (path, body) =
+            (format!("{api}/{name}?access_token={}", ann.access_token), json!({ "token": TOKEN }));
+        assert_eq!(
+            site.homeserver.request(method, &path, Some(&body)).await?.ok()?["token"],
+            TOKEN
+        );
+    }
+    assert!(site.admin("accounts registration-tokens").await?.contains(TOKEN));
+    site.admin("backup copy").await?;
+    let holds = |text: &str| {
+        std::process::Command::new("grep").args(["-rqF", text]).arg(site.path("copy")).status()
+    };
+    assert!(holds(&ann.device_id)?.success() && !holds(TOKEN)?.success());
+    Ok(())
+}
