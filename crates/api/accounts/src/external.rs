@@ -6,13 +6,13 @@
 use halyard_http::{Services, sign_on::Person};
 use halyard_model::{Error, Result};
 use halyard_protocol::{
-    accounts::{CheckedPassword, ReadCredentials},
+    accounts::{CheckedPassword, ReadCredentials, name_in_use},
     sign_on::{CreateAccountFor, Link, ReadLink},
 };
-use ruma::OwnedUserId;
+use ruma::{OwnedUserId, UserId};
 
 use crate::{
-    proofs::Proof,
+    proofs::{Decision, Proof, Topic},
     registration::{free_user_id, new_user_id},
     sessions::deactivated,
 };
@@ -27,8 +27,11 @@ pub async fn recognise(services: &Services, person: &Person) -> Result<Option<Pr
     }
 }
 
-/// Makes their account. It is refused if the name is another's.
+/// Makes their account, unless they have one. It is refused if the name is another's.
 pub async fn enrol(services: &Services, person: Person, name: &str) -> Result<Proof> {
+    if let Some(proof) = recognise(services, &person).await? {
+        return Ok(proof);
+    }
     let user = new_user_id(name, &services.server_name)?;
     // Of an account that exists, only its store can say whether an earlier attempt made it.
     if services.read(ReadCredentials { user: user.clone() }).await?.is_none() {
@@ -36,11 +39,32 @@ pub async fn enrol(services: &Services, person: Person, name: &str) -> Result<Pr
     }
     let Person { id, display_name } = person;
     let display_name = display_name.filter(|it| (1..=MAX_DISPLAY_NAME_BYTES).contains(&it.len()));
-    services
-        .cluster
-        .write(CreateAccountFor { user: user.clone(), id: id.clone(), display_name })
-        .await?;
+    // Of requests that race, each makes the account that the first has chosen.
+    let mut lost = 0;
+    let user = loop {
+        let chosen = choose(services, Topic::Name(&id, lost), &user).await?;
+        let create = CreateAccountFor {
+            user: chosen.clone(),
+            id: id.clone(),
+            display_name: display_name.clone(),
+        };
+        match services.cluster.write(create).await {
+            Err(error) if chosen != user && error == name_in_use(&chosen) => lost += 1,
+            made => break made.map(|()| chosen)?,
+        }
+    };
     prove(services, services.cluster.write(Link { id, user, replaces: false }).await?).await
+}
+
+/// `wish`, unless a name has been chosen before.
+async fn choose(services: &Services, topic: Topic<'_>, wish: &UserId) -> Result<OwnedUserId> {
+    let Err(error) = topic.decide(services, Decision::Named(wish.into())).await else {
+        return Ok(wish.into());
+    };
+    match topic.decision(services).await? {
+        Some(Decision::Named(chosen)) => Ok(chosen),
+        _ => Err(error),
+    }
 }
 
 async fn prove(services: &Services, user: OwnedUserId) -> Result<Proof> {

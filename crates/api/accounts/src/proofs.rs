@@ -2,15 +2,16 @@
 //! or as a decision on a [`Topic`], which waits in a store until the client asks.
 
 use halyard_http::Services;
-use halyard_model::{Result, now_ms};
+use halyard_model::{Error, Result, now_ms};
 use halyard_protocol::{
     accounts::CheckedPassword,
-    sign_on::{CheckProof, LeaveDecision, ReadDecision, Revoke, SessionOf},
+    sign_on::{CheckProof, ExternalId, LeaveDecision, ReadDecision, Revoke, SessionOf},
 };
 use ruma::{OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
 
 const TICKET_LIFETIME_MS: u64 = 5 * 60_000;
+pub const DEVICE_CODE_LIFETIME_MS: u64 = 15 * 60_000;
 const SHELVES: u128 = 256;
 
 /// Someone has shown that the account is theirs. A new password makes it void.
@@ -44,6 +45,10 @@ impl Ticket {
         self.expires_ts <= now_ms()
     }
 
+    pub fn expired() -> Error {
+        Error::forbidden("The code has expired")
+    }
+
     pub fn revocation(&self) -> Revoke {
         let session = SessionOf::Ticket { id: self.id, expires_ts: self.expires_ts };
         Revoke { user: self.proof.user.clone(), session }
@@ -66,12 +71,15 @@ pub enum Topic<'a> {
     /// Whether the request of this session of user-interactive authentication may go ahead.
     Request(&'a UserId, &'a str),
     CrossSigningReset(&'a UserId),
+    /// Which name a newcomer is to get, after so many that others took first.
+    Name(&'a ExternalId, usize),
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum Decision {
     Allowed(Ticket),
     Denied,
+    Named(OwnedUserId),
 }
 
 impl Topic<'_> {
@@ -80,6 +88,7 @@ impl Topic<'_> {
             Self::UserCode(code) => format!("code {code}"),
             Self::Request(user, session) => format!("request {user} {session}"),
             Self::CrossSigningReset(user) => format!("reset {user}"),
+            Self::Name(id, lost) => format!("name {} {lost}", id.as_ref()),
         });
         ReadDecision { shelf: format!("decisions/{}", topic % SHELVES), topic }
     }
@@ -87,8 +96,10 @@ impl Topic<'_> {
     pub async fn decide(self, services: &Services, decision: Decision) -> Result<()> {
         let ReadDecision { shelf, topic } = self.place(services);
         let sealed = services.brief_seal().close(topic.to_le_bytes(), &decision);
-        let (now_ts, replaces) = (now_ms(), !matches!(self, Self::UserCode(_)));
-        let expires_ts = now_ts + TICKET_LIFETIME_MS;
+        let (now_ts, replaces) = (now_ms(), !matches!(self, Self::UserCode(_) | Self::Name(..)));
+        // A final one must outlast what it answers, also by the clock of another worker.
+        let expires_ts =
+            now_ts + if replaces { TICKET_LIFETIME_MS } else { 4 * DEVICE_CODE_LIFETIME_MS };
         services
             .cluster
             .write(LeaveDecision { shelf, topic, sealed, now_ts, expires_ts, replaces })

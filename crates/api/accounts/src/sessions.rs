@@ -135,11 +135,7 @@ async fn check_in_directory(
     password: &str,
 ) -> Result<Option<CheckedPassword>> {
     let Some(person) = directory.check(user.localpart(), password).await? else { return Ok(None) };
-    let proof = match external::recognise(services, &person).await? {
-        Some(proof) => Ok(proof),
-        None => external::enrol(services, person, user.localpart()).await,
-    };
-    match proof {
+    match external::enrol(services, person, user.localpart()).await {
         Ok(proof) if proof.user == user => Ok(Some(proof.checked)),
         Err(error) if error != name_in_use(user) => Err(error),
         _ => Err(Error::forbidden(format!(
@@ -314,7 +310,7 @@ pub async fn start_session(
             ctx.cluster.write(StartSession { user, checked, login }).await?
         }
         Warrant::Ticket(ticket) if ticket.has_expired() => {
-            return Err(Error::forbidden("The code has expired"));
+            return Err(Ticket::expired());
         }
         Warrant::Ticket(Ticket { proof: Proof { user, checked }, id: ticket, expires_ts }) => {
             let start = StartSession { user: user.clone(), checked, login };

@@ -4,8 +4,10 @@
 //! is one of ours, recent, and typed right.
 
 use axum::response::Response;
-use halyard_account_api::proofs::{Decision, Ticket, Topic};
-use halyard_model::{Result, now_ms};
+use halyard_account_api::proofs::{
+    DEVICE_CODE_LIFETIME_MS as LIFETIME_MS, Decision, Ticket, Topic,
+};
+use halyard_model::{Format, Result, now_ms};
 use maud::html;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -18,7 +20,8 @@ use crate::{
     visit::{Visit, answer, refusal},
 };
 
-const LIFETIME_MS: u64 = 15 * 60_000;
+/// The worker that made a code may be ahead of the one that checks it.
+const CLOCK_SLACK_MS: u64 = 5 * 60_000;
 const INTERVAL_S: u64 = 2;
 /// They make no words, and none looks like another.
 const LETTERS: &[u8; 20] = b"BCDFGHJKLMNPQRSTVWXZ";
@@ -40,8 +43,20 @@ fn letters(number: u128, count: usize) -> String {
         .collect()
 }
 
+/// How exactly a user code tells when it was made.
+fn step_ms(visit: &Visit) -> u64 {
+    if visit.ctx.cluster.format() >= Format(6) { 15_000 } else { LIFETIME_MS }
+}
+
+fn is_current(visit: &Visit, user_code: &str) -> bool {
+    let (random, now) = (user_code.get(..RANDOM_LETTERS).unwrap_or_default(), now_ms());
+    let mut times = (now - LIFETIME_MS..=now + CLOCK_SLACK_MS).step_by(step_ms(visit) as usize);
+    times.any(|made_ts| with_check(visit, random, made_ts) == user_code)
+}
+
 fn with_check(visit: &Visit, random: &str, made_ts: u64) -> String {
-    let check = visit.ctx.brief_seal().digest(&format!("check {random} {}", made_ts / LIFETIME_MS));
+    let check =
+        visit.ctx.brief_seal().digest(&format!("check {random} {}", made_ts / step_ms(visit)));
     format!("{random}{}", letters(check, CHECK_LETTERS))
 }
 
@@ -82,8 +97,7 @@ pub async fn link(visit: Visit) -> Result<Response> {
     }
     let typed = visit.query::<Request>()?.code;
     let user_code = typed.replace(|c: char| !c.is_ascii_alphanumeric(), "").to_ascii_uppercase();
-    let random = user_code.get(..RANDOM_LETTERS).unwrap_or_default();
-    if [0, LIFETIME_MS].iter().any(|ago| with_check(&visit, random, now_ms() - ago) == user_code) {
+    if is_current(&visit, &user_code) {
         return Flow::new(Purpose::LinkDevice { user_code }).greet(&visit, false).await;
     }
     let body = html! {
@@ -101,6 +115,9 @@ pub async fn serve(known: Known<'_>, user_code: &str) -> Result<Response> {
         return known
             .ask_for_access(html! { "The device that shows " code { (grouped(user_code)) } });
     };
+    if !is_current(known.visit, user_code) {
+        return Err(Ticket::expired());
+    }
     known.visit.decide(Topic::UserCode(user_code), known.proof, is_allowed).await?;
     Ok(page::last(
         &known.visit.ctx,
@@ -126,7 +143,7 @@ pub async fn redeem(visit: &Visit, client: &Client) -> Result<(Ticket, Scope)> {
         .map_err(|_| refusal("slow_down", "Ask less often"))?;
     match Topic::UserCode(&code.user_code).decision(ctx).await? {
         Some(Decision::Allowed(ticket)) => Ok((ticket, code.scope)),
-        Some(Decision::Denied) => Err(refusal("access_denied", "The user has declined")),
+        Some(_) => Err(refusal("access_denied", "The user has declined")),
         None => Err(refusal("authorization_pending", "The user has not answered yet")),
     }
 }

@@ -101,7 +101,10 @@ pub async fn token(visit: Visit) -> Result<Response> {
             let revoke = ticket.revocation();
             match log_in(&visit, client, ticket, device).await {
                 // A device's polls may overlap.
-                Err(error) if error == spent_ticket() && request.grant_type == CODE_GRANT => {
+                Err(error)
+                    if [spent_ticket(), Ticket::expired()].contains(&error)
+                        && request.grant_type == CODE_GRANT =>
+                {
                     refreshing::end_replayed(&visit.ctx, revoke, visit.connection())
                         .await
                         .and(Err(error))

@@ -11,9 +11,10 @@ use halyard_model::{Error, Result};
 use halyard_protocol::sign_on::ExternalId;
 use maud::{Markup, html};
 use openidconnect::{
-    AsyncHttpClient, AuthType, AuthorizationCode, ClientId, ClientSecret, CsrfToken,
-    EndpointMaybeSet, EndpointNotSet, EndpointSet, HttpRequest, HttpResponse, IssuerUrl, Nonce,
-    OAuth2TokenResponse, PkceCodeChallenge, PkceCodeVerifier, RedirectUrl, Scope, TokenResponse,
+    AsyncHttpClient, AuthType, AuthorizationCode, ClaimsVerificationError, ClientId, ClientSecret,
+    CsrfToken, EndpointMaybeSet, EndpointNotSet, EndpointSet, HttpRequest, HttpResponse, IssuerUrl,
+    Nonce, OAuth2TokenResponse, PkceCodeChallenge, PkceCodeVerifier, RedirectUrl, Scope,
+    TokenResponse,
     core::{
         CoreAuthPrompt, CoreAuthenticationFlow, CoreClient, CoreClientAuthMethod,
         CoreJwsSigningAlgorithm, CoreProviderMetadata, CoreUserInfoClaims,
@@ -34,6 +35,8 @@ use crate::{
 const PATIENCE: Duration = Duration::from_secs(15);
 /// Short, because it holds the provider's keys.
 const METADATA_KEPT: Duration = Duration::from_secs(30);
+/// A login at the provider that is older confirms nothing.
+const FRESH_FOR_S: i64 = 20 * 60;
 const LONGEST_ANSWER_BYTES: usize = 1 << 20;
 
 type Client = CoreClient<
@@ -77,7 +80,7 @@ fn find<'a>(visit: &'a Visit, id: &str) -> Result<&'a Provider> {
 
 pub async fn send_to(visit: &Visit, id: &str, flow: Flow) -> Result<Response> {
     let provider = find(visit, id)?;
-    let client = provider.client(provider.reporting(provider.metadata()).await?);
+    let client = provider.client(provider.reporting(provider.metadata(METADATA_KEPT)).await?);
     let ((challenge, verifier), nonce) =
         (PkceCodeChallenge::new_random_sha256(), Nonce::new_random());
     let is_reauthentication = flow.is_reauthentication();
@@ -116,7 +119,9 @@ pub async fn callback(visit: Visit) -> Result<Response> {
         );
     }
     let code = request.code.ok_or_else(|| invalid(format!("{place} has not signed you in")))?;
-    let (person, name) = provider.reporting(provider.identify(code, nonce, verifier)).await?;
+    let (person, name) = provider
+        .reporting(provider.identify(code, nonce, verifier, flow.is_reauthentication()))
+        .await?;
     let creates = creates_accounts.unwrap_or(visit.ctx.settings.open_registration);
     match external::recognise(&visit.ctx, &person).await? {
         Some(proof) => flow.go_on_as(&visit, proof).await,
@@ -157,9 +162,9 @@ impl Provider {
         )
     }
 
-    async fn metadata(&self) -> anyhow::Result<CoreProviderMetadata> {
+    async fn metadata(&self, max_age: Duration) -> anyhow::Result<CoreProviderMetadata> {
         let mut kept = self.metadata.lock().await;
-        if let Some((_, metadata)) = kept.as_ref().filter(|it| it.0.elapsed() < METADATA_KEPT) {
+        if let Some((_, metadata)) = kept.as_ref().filter(|it| it.0.elapsed() < max_age) {
             return Ok(metadata.clone());
         }
         let issuer = IssuerUrl::new(self.settings.issuer.clone())?;
@@ -186,19 +191,33 @@ impl Provider {
         code: String,
         nonce: Nonce,
         verifier: PkceCodeVerifier,
+        must_be_fresh: bool,
     ) -> anyhow::Result<(Person, Option<String>)> {
-        let metadata = self.metadata().await?;
-        let mut algorithms = metadata.id_token_signing_alg_values_supported().clone();
-        algorithms.retain(|it| *it != CoreJwsSigningAlgorithm::None);
-        let client = self.client(metadata);
+        let metadata = self.metadata(METADATA_KEPT).await?;
+        let client = self.client(metadata.clone());
         let exchange =
             client.exchange_code(AuthorizationCode::new(code))?.set_pkce_verifier(verifier);
         let tokens = exchange.request_async(&self.http).await;
         let tokens = tokens.context("the code, `client_id` or `client_secret_file` is refused")?;
         let id_token = tokens.id_token().context("it gave no ID token")?;
-        // Some also name the client's project, or its sister clients.
-        let verifier = client.id_token_verifier().set_other_audience_verifier_fn(|_| true);
-        let claims = id_token.claims(&verifier.set_allowed_algs(algorithms), &nonce)?;
+        let verify = |metadata: CoreProviderMetadata| {
+            let mut algorithms = metadata.id_token_signing_alg_values_supported().clone();
+            algorithms.retain(|it| *it != CoreJwsSigningAlgorithm::None);
+            let client = self.client(metadata);
+            // Some also name the client's project, or its sister clients.
+            let verifier = client.id_token_verifier().set_other_audience_verifier_fn(|_| true);
+            id_token.claims(&verifier.set_allowed_algs(algorithms), &nonce)
+        };
+        let claims = match verify(metadata) {
+            // It may have a new key. Only the provider itself can send us here.
+            Err(ClaimsVerificationError::SignatureVerification(_)) => {
+                verify(self.metadata(Duration::ZERO).await?)
+            }
+            verified => verified,
+        }?;
+        let age_s =
+            claims.auth_time().map_or(0, |it| claims.issue_time().timestamp() - it.timestamp());
+        ensure!(!must_be_fresh || age_s <= FRESH_FOR_S, "it has ignored `prompt=login`");
         let is_ours = claims.authorized_party().is_none_or(|it| **it == self.settings.client_id);
         ensure!(is_ours, "its ID token was issued to another `client_id`");
         let (mut name, mut display_name) =

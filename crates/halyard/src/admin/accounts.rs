@@ -42,7 +42,12 @@ pub enum Command {
         file: PathBuf,
     },
     /// Set a password, asked for or read from standard input, and log out the user's devices
-    ResetPassword { name: String },
+    ResetPassword {
+        name: String,
+        /// Give one also to an account that may log in through a provider or the directory
+        #[arg(long)]
+        own: bool,
+    },
     /// Print each account's id, status, number of devices and uploaded bytes, in no fixed order
     List {
         /// One JSON object on each line
@@ -115,8 +120,11 @@ pub async fn run(
             println!("{user}");
         }
         Command::Import { file } => import(&cluster, &importer, &file).await?,
-        Command::ResetPassword { name } => {
+        Command::ResetPassword { name, own } => {
             let user = remote.local_user(&name)?;
+            if config.sign_on.has_outside_logins() && !own {
+                admin::require_own_password(&cluster, &user).await?;
+            }
             admin::reset_password(&cluster, user.clone(), password()?).await?;
             println!("{user} has a new password, and all of their devices are logged out.");
         }

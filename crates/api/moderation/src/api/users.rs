@@ -3,7 +3,7 @@
 pub mod devices;
 
 use futures::future::OptionFuture;
-use halyard_account_api::{checked_profile_field, free_user_id, hash_password};
+use halyard_account_api::{admin, checked_profile_field, free_user_id, hash_password};
 use halyard_http::{JsonReply, WithStatus};
 use halyard_model::{Error, Membership, Result};
 use halyard_protocol::{
@@ -169,6 +169,9 @@ async fn set_password(
     password_hash: String,
     logs_out: Option<bool>,
 ) -> Result<()> {
+    if call.ctx.sign_on.directory.is_some() || !call.ctx.sign_on.providers.is_empty() {
+        admin::require_own_password(call.cluster(), &user).await?;
+    }
     let log_out = if logs_out == Some(false) { Devices::These(Vec::new()) } else { Devices::All };
     call.cluster().write(SetPassword { user, checked: None, password_hash, log_out }).await
 }

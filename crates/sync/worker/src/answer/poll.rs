@@ -138,6 +138,7 @@ impl<'a, B: Backend> Poll<'a, B> {
                 () = patience.as_mut() => true,
                 () = rung => false,
             };
+            self.access.check_expiry()?;
         }
     }
 
