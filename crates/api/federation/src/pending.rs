@@ -3,12 +3,15 @@
 //! Such a room's events do not reach us, and a merge can end a membership, or bring one back, with no
 //! event at all. So we [ask](crate::standing). The server may be behind, so a membership that
 //! is ended on its word comes back on its word too.
+//!
+//! Those of a deactivated account are declined.
 
 use std::time::Duration;
 
 use halyard_http::Services;
 use halyard_model::{Membership, Result};
 use halyard_protocol::{
+    accounts::ReadCredentials,
     errands::{Errand, Pending, ReadErrand, ShowPending, Task},
     handshakes::Cause,
     rooms::{ReadRoomVersion, RecordMembership, RecordOwnMembership},
@@ -18,7 +21,7 @@ use ruma::{OwnedEventId, OwnedServerName, OwnedUserId, RoomId};
 use serde_json::json;
 
 use crate::{
-    guest::{Guest, SERVERS_TRIED, own_leave},
+    guest::{Guest, SERVERS_TRIED, leave, own_leave},
     room::{is_resident, member_event},
     standing::{Answer, Door, Question},
     watched::{FIRST_ASKED_AFTER, watch},
@@ -45,7 +48,9 @@ pub async fn confirm(
     age: Duration,
 ) -> Result<Vec<Pending>> {
     items.drain(..items.len().saturating_sub(ITEMS_KEPT));
-    if age < FIRST_ASKED_AFTER {
+    let account = services.read(ReadCredentials { user: user.clone() }).await?;
+    let is_deactivated = account.is_some_and(|it| it.deactivated);
+    if age < FIRST_ASKED_AFTER && !is_deactivated {
         return Ok(items);
     }
     let own = member_event(services, room, &user).await?;
@@ -61,6 +66,9 @@ pub async fn confirm(
     };
     if is_over || is_resident(services, room).await? {
         return Ok(Vec::new());
+    }
+    if is_pending && is_deactivated {
+        return leave(services, room, own_leave(&user)).await.map(|()| items);
     }
     // A decline that is still owed is for whichever invite the room has.
     let owed = ReadErrand { errand: Errand::new(room, Task::Leave, &user) };

@@ -30,7 +30,6 @@ mod upgrade;
 
 use halyard_http::Routes;
 
-pub use deactivation::close_account;
 pub use delayed::send_delayed_events;
 pub use import::{import_members, import_rooms};
 pub use new_room::DEFAULT_VERSION;

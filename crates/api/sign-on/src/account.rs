@@ -69,7 +69,7 @@ pub async fn serve(known: Known<'_>, wish: &Wish) -> Result<Response> {
         }
         "close" => {
             let command = Deactivate { user, checked, erases: filled.erase.is_some() };
-            halyard_room_api::close_account(ctx.clone(), command).await?;
+            ctx.cluster.write(command).await?;
             return Ok(page::last(ctx, "Your account is closed"));
         }
         "reset" => {

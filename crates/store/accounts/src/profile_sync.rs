@@ -11,13 +11,14 @@ use std::{
 
 use halyard_cluster::{Cluster, stamped};
 use halyard_model::{
-    Delta, Extra, Frontier, Json, MEMBER, Membership, Position, Result, TimelineEvent,
+    Delta, Error, Extra, Frontier, Json, MEMBER, Membership, Position, Result, TimelineEvent,
 };
 use halyard_partition::{Builder, Job, Txn};
 use halyard_protocol::{
     Stamp,
     accounts::{Likeness, Profile},
     erased_users::EraseUser,
+    errands::{AddErrand, Errand, Task},
     push::{ForRooms, ReadForRooms},
     rooms::{Draft, SendEvent},
 };
@@ -194,11 +195,19 @@ pub async fn show(
         user: user.to_owned(),
         position,
     });
-    let send = SendEvent { target_is, ..SendEvent::new(room, draft) };
-    match (stamped(stamp, cluster.write(send)).await, erase) {
+    let send = SendEvent { target_is, ..SendEvent::new(room.clone(), draft) };
+    let mut sent = stamped(stamp, cluster.write(send)).await.map(drop);
+    if let (Likeness::Deactivated { .. }, Err(Error::Refused { status: 404, .. })) =
+        (likeness, &sent)
+    {
+        // Only other servers are in the room. This wakes the errand that watches an invite or a knock.
+        let errand = Errand::new(&room, Task::Confirm, user);
+        sent = cluster.write(AddErrand { errand, items: Vec::new() }).await;
+    }
+    match (sent, erase) {
         (Err(error), _) if !error.is_refusal() => Err(error),
         // After the leave, which tells workers the profile once more as its `prev_content`.
         (_, Some(erase)) => cluster.write(erase).await,
-        (sent, None) => sent.map(drop),
+        (sent, None) => sent,
     }
 }

@@ -7,7 +7,6 @@ use halyard_protocol::{
     accounts::{AccountFacts, DeactivateAsOperator, SetLocked, SetSuspended},
     redacting::Order,
 };
-use halyard_room_api::close_account;
 use ruma::{OwnedRoomId, OwnedUserId, UserId};
 use serde::Deserialize;
 use serde_json::json;
@@ -73,7 +72,7 @@ pub async fn deactivate(call: Call) -> Answer {
     }
     let (erases, user) = (call.body::<Body>()?.erase, call.account().await?.user);
     require_other(&call, &user)?;
-    close_account(call.ctx, DeactivateAsOperator { user, erases }).await?;
+    call.cluster().write(DeactivateAsOperator { user, erases }).await?;
     answer(json!({"id_server_unbind_result": "success"}))
 }
 

@@ -15,7 +15,6 @@ use halyard_protocol::{
     finding::folded,
     listing::Ranked,
 };
-use halyard_room_api::close_account;
 use http::StatusCode;
 use ruma::{OwnedUserId, UserId};
 use serde::Deserialize;
@@ -130,7 +129,10 @@ pub async fn put(call: Call) -> Result<WithStatus<JsonReply<Value>>> {
     };
     let is_deactivated = found.as_ref().is_some_and(AccountFacts::is_deactivated);
     changes.check(&call, &id, is_deactivated)?;
+    let deactivate = DeactivateAsOperator { user: user(), erases: false };
     if is_deactivated {
+        // A repeat must wait for the workers, as the first attempt may still be doing.
+        cluster.write(deactivate).await?;
         return Ok(WithStatus(StatusCode::OK, get(call).await?));
     }
     let name = changes.displayname.map(Some).map(checked_profile_field).transpose()?;
@@ -157,8 +159,7 @@ pub async fn put(call: Call) -> Result<WithStatus<JsonReply<Value>>> {
         cluster.write(SetLocked { user: user(), is_locked }).await?;
     }
     if changes.deactivated == Some(true) {
-        close_account(call.ctx.clone(), DeactivateAsOperator { user: user(), erases: false })
-            .await?;
+        cluster.write(deactivate).await?;
     }
     Ok(WithStatus(found.map_or(StatusCode::CREATED, |_| StatusCode::OK), get(call).await?))
 }
