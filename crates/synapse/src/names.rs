@@ -1,9 +1,9 @@
 //! Room aliases and registration tokens.
 
-use std::sync::Arc;
+use std::{future::ready, sync::Arc};
 
 use anyhow::Result;
-use halyard_account_api::registration_token_hash;
+use halyard_account_api::{registration_token_hash, token_texts};
 use halyard_protocol::accounts::{CreateAlias, CreateRegistrationToken, RegistrationToken};
 use ruma::{OwnedRoomAliasId, OwnedRoomId, UserId};
 
@@ -31,13 +31,19 @@ pub async fn copy_registration_tokens(pass: &Arc<Pass>) -> Result<()> {
     let sql = "SELECT uses_allowed, completed, expiry_time, token FROM registration_tokens";
     let rows: Vec<(Option<u64>, u32, Option<u64>, String)> = pass.database.rows(sql, &[]).await?;
     pass.report.brought("registration tokens", rows.len());
-    let tokens = rows.into_iter().map(|(uses_allowed, completed, expiry_time, token)| {
-        // SQLite takes any number that an admin typed for "no limit".
-        let uses_allowed = uses_allowed.and_then(|uses| uses.try_into().ok());
-        let token_hash = registration_token_hash(&token);
-        let token = RegistrationToken { token, uses_allowed, completed, expiry_time };
-        let entry = Entry::RegistrationToken(token_hash.clone());
-        (entry, CreateRegistrationToken { token_hash, token, replaces: true })
-    });
+    // A dry run has no secret to seal them with, and gets none.
+    let seal =
+        |format| Vec::from_iter(rows.iter().map(|row| token_texts::seal(format, row.3.clone())));
+    let sealed = pass.target.call(|cluster| ready(Ok(seal(cluster.format())))).await?;
+    let tokens = rows.into_iter().zip(sealed).map(
+        |((uses_allowed, completed, expiry_time, text), token)| {
+            // SQLite takes any number that an admin typed for "no limit".
+            let uses_allowed = uses_allowed.and_then(|uses| uses.try_into().ok());
+            let token_hash = registration_token_hash(&text);
+            let token = RegistrationToken { token, uses_allowed, completed, expiry_time };
+            let entry = Entry::RegistrationToken(token_hash.clone());
+            (entry, CreateRegistrationToken { token_hash, token, replaces: true })
+        },
+    );
     entries::write(pass, tokens.collect()).await
 }
