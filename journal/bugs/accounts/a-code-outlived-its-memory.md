@@ -17,6 +17,8 @@ was spent. A user code told its time only to a quarter of an hour.
 A final answer is kept four times as long as a device's code lasts. An expired code ends the session that it began, if any. A user code tells its time
 to 15 s, from format 6 on, and is checked again when its user answers.
 
+A spent code was forgotten after a day. It is now kept for as long as its session.
+
 ## Cost
 
 A mistyped code passes the check once in 2,000 times, and not once in 80,000. It then belongs to no device.

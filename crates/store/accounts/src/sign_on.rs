@@ -1,5 +1,7 @@
 //! Refresh tokens, spent tickets, links to providers, and decisions made in a browser.
 
+use std::collections::HashSet;
+
 use halyard_model::{AccessToken, Error, Life, Result, Session};
 use halyard_partition::{Builder, Table, TableNo, Txn};
 use halyard_protocol::{
@@ -20,6 +22,7 @@ use crate::{
 };
 
 /// A spent ticket is remembered for this long after its end, since workers' clocks differ.
+/// It stays while its session does, which a replay must end.
 const CLOCK_SLACK_MS: u64 = 24 * 3_600_000;
 const CLEARED_A_COMMIT: usize = 64;
 
@@ -134,8 +137,12 @@ fn redeem(txn: &mut Txn, command: RedeemTicket) -> Result<()> {
     if SPENT_TICKETS.contains(txn, (&user, expires_ts, ticket)) {
         return Err(spent_ticket());
     }
-    let spent = SPENT_TICKETS.scan(txn, (&user,)).map(|row| row.key).take(CLEARED_A_COMMIT);
-    for key in Vec::from_iter(spent.take_while(|key| key.1 + CLOCK_SLACK_MS < start.login.ts)) {
+    let live = HashSet::<_>::from_iter(SESSIONS.scan(txn, (&user,)).map(|row| row.value));
+    let old = SPENT_TICKETS
+        .scan(txn, (&user,))
+        .take_while(|row| row.key.1 + CLOCK_SLACK_MS < start.login.ts);
+    let done = old.filter(|row| !live.contains(&row.value)).map(|row| row.key);
+    for key in Vec::from_iter(done.take(CLEARED_A_COMMIT)) {
         SPENT_TICKETS.delete(txn, key);
     }
     SPENT_TICKETS.put(txn, (&user, expires_ts, ticket), &start.login.session.token_hash);

@@ -172,3 +172,25 @@ fn passes_are_read_as_of_the_horizon_and_a_record_tells_of_each_change_to_them()
     let wanted = [(true, vec![0]), (true, vec![7]), (false, vec![7]), (true, vec![])];
     assert_eq!(Vec::from_iter(steps), wanted);
 }
+
+#[test]
+fn a_code_ends_its_session_however_late_it_comes_again() {
+    use halyard_protocol::sign_on::{RedeemTicket, Revoke, SessionOf};
+    let mut store = with_devices(&[]);
+    for (nth, device) in [(1, "OLD"), (2, "NEW")] {
+        let ts = u64::from(nth) * 365 * 86_400_000;
+        let start = StartSession {
+            user: ann(),
+            checked: checked(),
+            login: Login { ts, ..login(device, nth) },
+        };
+        store
+            .write(RedeemTicket { user: ann(), ticket: nth.into(), expires_ts: 0, start })
+            .unwrap();
+    }
+    store
+        .write(Revoke { user: ann(), session: SessionOf::Ticket { id: 1, expires_ts: 0 } })
+        .unwrap();
+    let left = load_at(&store, store.position()).devices;
+    assert_eq!(Vec::from_iter(left.iter().map(|it| it.session.device.as_str())), ["NEW"]);
+}
