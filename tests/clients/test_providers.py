@@ -4,9 +4,11 @@ import base64
 import hmac
 import json
 import re
+import subprocess
 import threading
 import time
 from collections.abc import Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
@@ -64,14 +66,14 @@ def start_site(
     (secret := folder / "secret").write_text(SECRET)
     settings = f'server_name = "{server_name}"\npartitions = 1\n[clients]\npublic_url = "{url}"\n'
     settings += more
-    for name, creates in ("staff", "true"), ("anyone", "false"):
+    for name, creates in ("staff", "true"), ("anyone", "false"), ("unsaid", ""):
         settings += f"""[[sign_on.providers]]
             id = "{name}"
             name = "{name}"
             issuer = "{issuer}"
             client_id = "halyard"
             client_secret_file = "{secret}"
-            creates_accounts = {creates}
+            {creates and "creates_accounts = " + creates}
         """
     start_planned(running, Halyard(server_name).binary, folder, [node], settings)
     return SimpleNamespace(url=url, issuer=issuer, config=node.config(folder))
@@ -114,3 +116,17 @@ def test_only_a_token_for_us_logs_in(site: SimpleNamespace, claims: dict, title:
 def test_a_subject_counts_only_at_its_own_provider(site: SimpleNamespace) -> None:
     assert title_after(site, "staff", name="Ann") == "Allow access?"
     assert title_after(site, "anyone", name="Ann") == "That did not work"
+
+
+def test_a_provider_does_not_open_a_closed_registration_unasked(site: SimpleNamespace) -> None:
+    assert title_after(site, "unsaid", preferred_username="stranger") == "That did not work"
+
+
+def test_first_logins_that_race_make_one_account(site: SimpleNamespace) -> None:
+    def log_in(nth: int) -> str:
+        return title_after(site, "staff", sub="racer", name="R", preferred_username=f"racer{nth}")
+
+    with ThreadPoolExecutor(8) as pool:
+        assert set(pool.map(log_in, range(8))) == {"Allow access?"}
+    command = [Halyard("home.test").binary, "admin", "--config", site.config, "accounts", "list"]
+    assert subprocess.check_output(command, text=True).count("@racer") == 1
