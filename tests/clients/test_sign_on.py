@@ -333,7 +333,7 @@ def test_a_move_from_synapse_keeps_links_and_refresh_tokens(site: Site, tmp_path
         tokens = [old.call("POST", "/login", login | {"refresh_token": True})]
         for _ in range(2):
             tokens.append(old.call("POST", "/refresh", tokens[-1]))
-    with sqlite3.connect(tmp_path / "synapse.db") as database:
+    with closing(sqlite3.connect(tmp_path / "synapse.db")) as database, database:
         columns = "user_external_ids (auth_provider, external_id, user_id)"
         database.execute(f"INSERT INTO {columns} VALUES ('oidc', '8:moved', ?)", [ann.id])
         database.execute("INSERT INTO registration_tokens VALUES ('all', 9999999999, 0, 2, NULL)")
