@@ -131,7 +131,13 @@ async fn finish_business(from: Kind, release: &str) -> Result<()> {
         fs::remove_dir_all(server.data_dir().join("data"))?;
     }
     upgrade(&mut server, &outside, from, release).await?;
-    kept.finish(&server.homeserver.login("ann").await?, &outside.remotes, from.is_restored()).await
+    kept.finish(
+        &server.homeserver.login("ann").await?,
+        &outside.remotes,
+        release,
+        from.is_restored(),
+    )
+    .await
 }
 
 async fn open(kind: Kind, release: &str) -> Result<()> {

@@ -184,7 +184,13 @@ async fn until(what: &str, expected: Value, read: impl AsyncFn() -> Result<Value
 }
 
 impl Unfinished {
-    pub async fn finish(self, ann: &Device, remotes: &Remotes, is_restored: bool) -> Result<()> {
+    pub async fn finish(
+        self,
+        ann: &Device,
+        remotes: &Remotes,
+        release: &str,
+        is_restored: bool,
+    ) -> Result<()> {
         let (host, (room, counts)) = (remotes.get(MOD)?, self.threads);
         assert_eq!(unread_counts(ann, &room).await?, counts);
 
@@ -200,9 +206,10 @@ impl Unfinished {
         let (room, token, seen) = self.half_fetched;
         let all = Vec::from_iter(long_history().chain(["Unsent".into()]).rev());
         if !is_restored {
-            // The upgrade reorders a gap, so a token from within one starts again at its end.
+            // The upgrade from 0.3.0 reorders a gap, so a token from within one starts again at its end.
             assert!(all[1..].starts_with(&seen));
-            assert_eq!(history(ann, &room, Some(token)).await?, all[1..]);
+            let passed = if release == "0.3.0" { 0 } else { seen.len() };
+            assert_eq!(history(ann, &room, Some(token)).await?, all[1 + passed..]);
         }
         assert_eq!(history(ann, &room, None).await?, all);
         let is_sent =
