@@ -50,12 +50,13 @@ const POWER_LEVELS: &str = "m.room.power_levels";
 const JOIN_RULES: &str = "m.room.join_rules";
 const CANONICAL_ALIAS: &str = "m.room.canonical_alias";
 pub const TOMBSTONE: &str = "m.room.tombstone";
-const CARRIED_OVER: [&str; 9] = [
+const CARRIED_OVER: [&str; 10] = [
     "m.room.avatar",
     ENCRYPTION,
     "m.room.guest_access",
     "m.room.history_visibility",
     "m.room.name",
+    halyard_protocol::purging::RETENTION,
     "m.room.server_acl",
     "m.room.topic",
     "m.space.child",
