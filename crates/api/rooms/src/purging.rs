@@ -6,17 +6,21 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use halyard_cluster::Cluster;
-use halyard_model::{CommitNo, PartitionId, Result};
+use halyard_model::{PartitionId, Result};
 use halyard_protocol::{
     Command,
-    purging::{FindExpired, NoteTime, Policy, Progress, PurgeHistory, ReadPurge, ShutRoom},
+    purging::{
+        CountTime, ExpireHistory, FindExpired, Policy, Progress, PurgeHistory, REST, ReadPurge,
+        ShutRoom,
+    },
     tasks::Duty,
 };
 use halyard_runner::{in_shifts, persist};
 use ruma::RoomId;
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 const DUTY: Duty = Duty::by_partition("retention");
+const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_hours(1);
 const ASK_EVERY: Duration = Duration::from_millis(200);
 
@@ -52,7 +56,7 @@ pub async fn until_purged(cluster: &Cluster, room: &RoomId) -> Progress {
     }
 }
 
-/// Without a policy, a round only notes the time, for the sake of later purges.
+/// Without a policy, a round only counts the time, for the sake of later purges.
 pub fn apply_retention(cluster: Cluster, policy: Option<Policy>) {
     cluster.network().clone().spawn(async move {
         let rounds = |slot| make_rounds(&cluster, PartitionId(slot), policy);
@@ -62,27 +66,33 @@ pub fn apply_retention(cluster: Cluster, policy: Option<Policy>) {
 }
 
 async fn make_rounds(cluster: &Cluster, partition: PartitionId, policy: Option<Policy>) {
-    let pause = policy.map_or(LONGEST_PAUSE, |it| Duration::from_millis(it.min_ms / 24));
-    let mut noted = CommitNo(0);
+    while cluster.format() < CountTime::SINCE {
+        sleep(SHORTEST_PAUSE).await;
+    }
+    let usual = policy.map_or(LONGEST_PAUSE, |it| Duration::from_millis(it.min_ms / 24));
+    // The first pauses are short, since one that a restart cuts short is not counted.
+    let mut pause = if policy.is_some() { Duration::ZERO } else { LONGEST_PAUSE };
+    let mut last: Option<(u64, Instant)> = None;
     loop {
+        sleep(pause).await;
+        pause = (pause * 2).min(usual).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+        let count = last.map_or_else(CountTime::default, |(after_ms, at)| CountTime {
+            after_ms,
+            waited_ms: at.elapsed().as_millis() as u64,
+        });
+        let running_ms = persist(|| cluster.write_partition(partition, count.clone())).await;
+        last = Some((running_ms, Instant::now()));
         if let Some(policy) = policy {
             purge_expired(cluster, partition, policy).await;
         }
-        sleep(pause.clamp(Duration::from_secs(1), LONGEST_PAUSE)).await;
-        noted = persist(|| note_time(cluster, partition, noted)).await;
     }
 }
 
-/// Unless the partition has been idle since the commit `noted`. Returns its last commit.
-async fn note_time(cluster: &Cluster, partition: PartitionId, noted: CommitNo) -> Result<CommitNo> {
-    let last = || async {
-        let log = cluster.frontier().await?;
-        Ok(log.partitions.get(usize::from(partition.0)).map_or(noted, |it| it.commit))
-    };
-    if last().await? != noted {
-        cluster.write_partition(partition, NoteTime).await?;
+async fn expire(cluster: &Cluster, step: ExpireHistory) -> Result<()> {
+    while cluster.write(step.clone()).await? {
+        sleep(REST).await;
     }
-    last().await
+    Ok(())
 }
 
 /// One room at a time.
@@ -94,9 +104,9 @@ async fn purge_expired(cluster: &Cluster, partition: PartitionId, policy: Policy
             cluster.read_partition(&*cluster.frontier().await?, partition, query).await
         };
         let page = persist(find).await;
-        for purge in page.purges {
-            let room = purge.room.clone();
-            if let Err(error) = purge_history(cluster, purge).await {
+        for room in page.rooms.into_inner().unwrap_or_default() {
+            if let Err(error) = expire(cluster, ExpireHistory { room: room.clone(), policy }).await
+            {
                 tracing::warn!(%room, %error, "expired history stays until the next round");
             }
         }

@@ -1,11 +1,13 @@
 //! Deleting old history, by an operator's word or by a policy. `halyard_history` says how.
 
-use halyard_model::{Error, Event};
+use std::time::Duration;
+
+use halyard_model::{Added, Error, Event, Format};
 use ruma::{OwnedRoomId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
-use crate::{Owned, PARTITION_ITSELF, request};
+use crate::{Owned, PARTITION_ITSELF, ordered, request};
 
 /// Purges a room's timeline up to its first event from `before_ms` or later. The room goes on with
 /// that by itself, whatever crashes.
@@ -104,8 +106,31 @@ pub struct Progress {
     pub bytes: u64,
 }
 
-/// Has a partition note that its commits so far were made by now. That bounds the age of their
-/// events, whatever their authors claim.
+/// Has a partition note that its commits so far were made by now, and answers with its *running
+/// time*. That tells the age of their events, whatever their authors or any clock may claim.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct CountTime {
+    /// The last answer that the sender got, and for how long at least it has waited since.
+    pub after_ms: u64,
+    pub waited_ms: u64,
+}
+request!(Command CountTime -> u64 {
+    const GIVES_WAY: bool = true;
+});
+
+ordered!(ByState: CountTime, ExpireHistory);
+
+impl CountTime {
+    pub const SINCE: Format = Format(6);
+}
+
+impl Owned for CountTime {
+    fn owner(&self) -> &str {
+        PARTITION_ITSELF
+    }
+}
+
+/// What workers of format 5 send instead. It does nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NoteTime;
 request!(Command NoteTime -> () {
@@ -132,10 +157,25 @@ request!(Query FindExpired -> Expired {
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Expired {
+    /// Unused since format 6.
     pub purges: Vec<PurgeHistory>,
     /// Where to go on, unless the page was the last.
     pub next: Option<OwnedRoomId>,
+    pub rooms: Added<Vec<OwnedRoomId>, 6>,
 }
+
+/// Purges a little of what has outlived its lifetime, and answers whether more has.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ExpireHistory {
+    pub room: OwnedRoomId,
+    pub policy: Policy,
+}
+request!(Command ExpireHistory by room -> bool {
+    const GIVES_WAY: bool = true;
+});
+
+/// Between two steps of a purge.
+pub const REST: Duration = Duration::from_millis(20);
 
 pub const RETENTION: &str = "m.room.retention";
 

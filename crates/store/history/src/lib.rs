@@ -41,7 +41,7 @@ mod watches;
 
 pub use commit::{RoomChange, commit, forget};
 pub use erased_users::{erase as erase_user, hide_erased};
-pub use events::{event_if_held, is_stored, stored_event};
+pub use events::{Place, event_if_held, is_stored, stored_event};
 pub use finding::{have_changed, set_listed, setting};
 pub use gaps::{
     holes::{missing_depth, read as read_holes},

@@ -77,33 +77,45 @@ pub fn fill_if_purged(rows: &Rows, commit: CommitNo, body: &mut RoomCommit) {
     }
 }
 
-/// The timeline from its start, for as long as `is_old` holds of each event's commit and date.
+/// The timeline from its start, for as long as `is_old` holds of each event's place and date. Where
+/// it cannot say, the next event decides, if that comes within a step.
 fn oldest(
     rows: &Rows,
     room: &RoomId,
-    is_old: impl Fn(CommitNo, u64) -> bool,
+    is_old: impl Fn(Place, u64) -> Option<bool>,
 ) -> impl Iterator<Item = Stored> {
     let start = floor(rows, room).map_or(Place { commit: CommitNo(0), index: 0 }, |it| it.place);
-    timeline::after(rows, room, start)
-        .take_while(move |it| is_old(it.place.commit, it.shown.event.origin_server_ts))
+    let mut events = timeline::after(rows, room, start).take(EVENTS_A_STEP);
+    let next_run = move || {
+        let mut run = Vec::new();
+        loop {
+            let event = events.next()?;
+            let verdict = is_old(event.place, event.shown.event.origin_server_ts);
+            run.push(event);
+            if let Some(is_old) = verdict {
+                return is_old.then_some(run);
+            }
+        }
+    };
+    std::iter::from_fn(next_run).flatten()
 }
 
 /// The events that one commit purges.
 pub struct PurgeStep(Vec<Stored>);
 
 impl PurgeStep {
-    pub fn is_due(rows: &Rows, room: &RoomId, is_old: impl Fn(CommitNo, u64) -> bool) -> bool {
+    pub fn is_due(rows: &Rows, room: &RoomId, is_old: impl Fn(Place, u64) -> Option<bool>) -> bool {
         oldest(rows, room, is_old).next().is_some()
     }
 
-    pub fn next(rows: &Rows, room: &RoomId, is_old: impl Fn(CommitNo, u64) -> bool) -> Self {
+    pub fn next(rows: &Rows, room: &RoomId, is_old: impl Fn(Place, u64) -> Option<bool>) -> Self {
         let mut bytes = 0;
         let fits = |it: &Stored| {
             let before = bytes;
             bytes += it.shown.event.bytes();
             before < BYTES_A_STEP
         };
-        Self(oldest(rows, room, is_old).take(EVENTS_A_STEP).take_while(fits).collect())
+        Self(oldest(rows, room, is_old).take_while(fits).collect())
     }
 
     /// Those that will have no row. Their nodes must cease to share it first.

@@ -8,7 +8,7 @@ use std::{collections::HashMap, sync::Arc, time::Instant};
 
 use bytes::Bytes;
 use halyard_model::{
-    Commit, CommitNo, CommitRecord, Horizon, Ordered, PartitionId, Position, Result, Split,
+    Commit, CommitNo, CommitRecord, Format, Horizon, Ordered, PartitionId, Position, Result, Split,
 };
 use halyard_protocol::{Command, Query};
 
@@ -19,7 +19,7 @@ use crate::{
     halves::{self, Halving},
     ledger::{COMMITS, Entry, Head, JOBS, Sealed, Summary, Target},
     memo::Memo,
-    migration::PARTITION_ITSELF,
+    migration::{PARTITION_ITSELF, raise_format},
     rows::{Applied, Overlay, Stamped, Written, decode, encode, owner_of},
     shard_index::ShardIndex,
     staging,
@@ -63,6 +63,15 @@ impl MemoryPartition {
         register(&mut builder);
         let (applied, head, memos, translations, shard_index) = Default::default();
         Self { builder, applied, head, memos, translations, shard_index }
+    }
+
+    /// Lets its commands write the newest format, by a commit of its own.
+    pub fn finalize(&mut self) {
+        let raise = |txn: &mut Txn| {
+            raise_format(txn, Format::NEWEST);
+            Ok(())
+        };
+        self.transact(PARTITION_ITSELF, raise).expect("it refuses nothing");
     }
 
     pub fn import<C: halyard_protocol::Import>(&mut self, command: C) -> Result<()> {

@@ -4,8 +4,8 @@ use std::cell::Cell;
 
 use halyard_graph::{EventNo, Head, Server, Surroundings};
 use halyard_history::PurgeStep;
-use halyard_model::{Cursor, Error, Result};
-use halyard_partition::{Table, TableNo, Txn, View};
+use halyard_model::{CommitNo, Cursor, Error, Result};
+use halyard_partition::{Rows, Table, TableNo, Txn, View};
 use halyard_protocol::{
     At,
     erased_users::{BEFORE_THE_MOVE, EraseUser},
@@ -97,7 +97,7 @@ pub fn take(server: &Server, txn: &mut Txn, room: &str, step: RoomStep) -> Resul
         }),
         RoomStep::Unlist(count) => {
             let met = &Cell::new(0);
-            PurgeStep::next(turn.txn, &room, |_, _| met.replace(met.get() + 1) < count)
+            PurgeStep::next(turn.txn, &room, |_, _| Some(met.replace(met.get() + 1) < count))
                 .commit(turn.txn, &room);
             Ok(())
         }
@@ -151,6 +151,11 @@ pub fn find(view: &View, query: FindMoved) -> Result<Option<Cursor>> {
 pub fn list_held(view: &View, ListHeld { room, skipped }: ListHeld) -> Result<Vec<HeldEvent>> {
     let rows = RoomRows { rows: view, room: &room };
     Ok(nodes::from(&rows, skipped + 1).take(LISTED_AT_ONCE).map(|node| node.as_held()).collect())
+}
+
+/// The commit that brought the newest of the room's moved events.
+pub fn last_commit(rows: &Rows, room: &RoomId) -> Option<CommitNo> {
+    Some(ORDERINGS.scan(rows, (room,)).next_back()?.commit)
 }
 
 pub fn member_changes(view: &View, query: ReadMemberChanges) -> Result<Option<At<MemberChanges>>> {

@@ -7,21 +7,25 @@
 //! 2. [purges](halyard_history::PurgeStep) the oldest events of the timeline, and cuts down their
 //!    [nodes](Node::purged) and the copies that other servers are still owed;
 //! 3. does the same to old messages that were never listed, such as rejected ones.
+//!
+//! A policy needs no job: its rounds ask for each step, which judges anew what has expired.
 
 mod age;
 
 use std::{sync::Arc, time::Duration};
 
 use halyard_graph::{EventNo, Head, Node, Server, Writes};
-use halyard_history::PurgeStep;
-use halyard_model::{CommitNo, Result, now_ms};
+use halyard_history::{Place, PurgeStep};
+use halyard_model::{Added, Result, now_ms};
 use halyard_partition::{Builder, Job, Rows, Table, TableNo, Txn, View};
 use halyard_protocol::purging::{
-    ContinuePurge, Expired, FindExpired, Progress, PurgeHistory, ReadPurge,
+    ContinuePurge, ExpireHistory, Expired, FindExpired, NoteTime, Policy, Progress, PurgeHistory,
+    REST, ReadPurge,
 };
 use ruma::{OwnedEventId, OwnedRoomId, RoomId};
 use serde::{Deserialize, Serialize};
 
+use self::age::IsOld;
 use crate::{
     command, nodes,
     shutting::evict,
@@ -56,14 +60,16 @@ impl Job for GoOnPurging {
     const NAME: &'static str = "GoOnPurging";
     const RUNS_APART: bool = true;
     const MERGES: bool = true;
-    const DELAY: Duration = Duration::from_millis(20);
+    const DELAY: Duration = REST;
 }
 
 pub fn register(builder: &mut Builder, server: &Arc<Server>) {
     builder
         .slow_command(command(server, purge_history))
         .slow_command(command(server, go_on))
-        .command(age::note_time)
+        .slow_command(command(server, expire))
+        .command(|txn, count| age::count_time(txn, count, now_ms()))
+        .command(|_, NoteTime| Ok(()))
         .quick_query(|view, ReadPurge { room }| Ok(progress(view, &room)))
         .query(find_expired)
         .job(|cluster, GoOnPurging(room)| async move {
@@ -78,14 +84,43 @@ fn progress(rows: &Rows, room: &RoomId) -> Progress {
 
 fn find_expired(view: &View, FindExpired { policy, after }: FindExpired) -> Result<Expired> {
     let rooms = Vec::from_iter(view.rooms(after.as_deref()).take(ROOMS_A_PAGE));
-    let due = |room: &OwnedRoomId| {
-        let setting = halyard_history::retention_setting(view, room);
-        let before_ms = now_ms().checked_sub(policy.lifetime_ms(setting.as_deref())?)?;
-        PurgeStep::is_due(view, room, age::is_before(view, before_ms))
-            .then(|| PurgeHistory { room: room.clone(), before_ms })
+    let is_due = |room: &OwnedRoomId| {
+        has_expired(view, room, policy).is_some_and(|is_old| PurgeStep::is_due(view, room, is_old))
     };
     let next = rooms.get(ROOMS_A_PAGE - 1).cloned();
-    Ok(Expired { purges: rooms.iter().filter_map(due).collect(), next })
+    let rooms = Added::if_allowed(view.format(), rooms.into_iter().filter(is_due).collect());
+    Ok(Expired { purges: Vec::new(), next, rooms })
+}
+
+fn has_expired(rows: &Rows, room: &RoomId, policy: Policy) -> Option<impl IsOld + use<>> {
+    let lifetime_ms =
+        policy.lifetime_ms(halyard_history::retention_setting(rows, room).as_deref())?;
+    age::has_outlived(rows, lifetime_ms, crate::moving::last_commit(rows, room))
+}
+
+fn expire(
+    server: &Server,
+    txn: &mut Txn,
+    ExpireHistory { room, policy }: ExpireHistory,
+) -> Result<bool> {
+    let Some(is_old) = has_expired(txn, &room, policy) else { return Ok(false) };
+    let mut turn = Turn::new(server, txn, &room);
+    let head = turn.head().cloned().ok_or_else(unknown_room)?;
+    turn.forget_messages();
+    drop(turn);
+    let mut purge = PURGES.get(txn, &room).unwrap_or_default();
+    let is_more_left = delete_oldest(txn, &room, &head, &mut purge, is_old);
+    if !is_more_left {
+        free_space(txn, &mut purge);
+    }
+    PURGES.put(txn, &room, &purge);
+    Ok(is_more_left)
+}
+
+fn free_space(txn: &mut Txn, purge: &mut Purge) {
+    if std::mem::take(&mut purge.bytes) >= BYTES_FREED_AT_ONCE {
+        txn.note_late_erasure();
+    }
 }
 
 fn purge_history(server: &Server, txn: &mut Txn, command: PurgeHistory) -> Result<()> {
@@ -117,15 +152,14 @@ pub fn step(
     turn.forget_messages();
     drop(turn);
 
+    let is_old = age::is_before(txn, purge.before_ms, now_ms());
     purge.progress.is_under_way =
-        has_evicted || (purge.before_ms > 0 && delete_oldest(txn, room, &head, &mut purge));
+        has_evicted || (purge.before_ms > 0 && delete_oldest(txn, room, &head, &mut purge, is_old));
     if purge.progress.is_under_way {
         txn.enqueue(&GoOnPurging(room.into()));
     } else {
-        if purge.bytes >= BYTES_FREED_AT_ONCE {
-            txn.note_late_erasure();
-        }
-        (purge.before_ms, purge.bytes, purge.evicts) = (0, 0, false);
+        free_space(txn, &mut purge);
+        (purge.before_ms, purge.evicts) = (0, false);
     }
     if purge != was {
         PURGES.put(txn, room, &purge);
@@ -134,8 +168,13 @@ pub fn step(
 }
 
 /// Returns whether more is left to do.
-fn delete_oldest(txn: &mut Txn, room: &RoomId, head: &Head, purge: &mut Purge) -> bool {
-    let is_old = age::is_before(txn, purge.before_ms);
+fn delete_oldest(
+    txn: &mut Txn,
+    room: &RoomId,
+    head: &Head,
+    purge: &mut Purge,
+    is_old: impl IsOld,
+) -> bool {
     let step = PurgeStep::next(txn, room, is_old);
     for message in step.messages() {
         let no = nodes::EVENT_NUMBERS.get(txn, (&message.id, room));
@@ -157,14 +196,15 @@ fn sweep_unlisted(
     room: &RoomId,
     head: &Head,
     purge: &mut Purge,
-    is_old: impl Fn(CommitNo, u64) -> bool,
+    is_old: impl IsOld,
 ) -> bool {
     let floor = halyard_history::purged_upto(txn, room);
     for no in (purge.swept + 1..=head.last_event()).take(NODES_A_STEP) {
         let rows = RoomRows { rows: txn, room };
         let node = nodes::get(&rows, no, &rows);
         let (came, _) = nodes::EVENT_NUMBERS.stamped(txn, (node.id(), room)).unwrap_or_default();
-        if came > floor && !is_old(came, node.written_ms()) {
+        if came > floor && is_old(Place { commit: came, index: 0 }, node.written_ms()) != Some(true)
+        {
             return false;
         }
         if node.may_be_purged() && !halyard_history::is_stored(txn, room, node.id()) {

@@ -254,7 +254,7 @@ impl Play {
     fn purge(&mut self) {
         let (before, room) = (self.room.0.position(), room_id());
         let step = self.room.0.transact(room.as_str(), |txn| {
-            let step = PurgeStep::next(txn, &room, |_, _| true);
+            let step = PurgeStep::next(txn, &room, |_, _| Some(true));
             let count = step.messages().count();
             step.commit(txn, &room);
             Ok(count)

@@ -6,7 +6,8 @@ use halyard_model::{Cursor, Transaction, now_ms};
 use halyard_protocol::{
     history::{Entry, ReadEvent, ReadTimeline},
     purging::{
-        ContinuePurge, FindExpired, NoteTime, Policy, PurgeHistory, ReadPurge, SetBlock, ShutRoom,
+        ContinuePurge, CountTime, ExpireHistory, FindExpired, Policy, PurgeHistory, ReadPurge,
+        SetBlock, ShutRoom,
     },
     rooms::{ReadGraph, Walk},
 };
@@ -177,13 +178,17 @@ fn a_purge_goes_on_after_a_change_of_leader_and_a_split_at_every_step() {
 fn a_policy_finds_the_rooms_that_ask_for_it_and_a_noted_time_purges_nothing_newer() {
     let (mut scene, _) = Scene::joined(V12);
     let policy = Policy { default_ms: None, min_ms: 1, max_ms: None };
-    let due =
-        |scene: &Scene| scene.partition.read(FindExpired { policy, after: None }).unwrap().purges;
+    let due = |scene: &Scene| {
+        let expired = scene.partition.read(FindExpired { policy, after: None }).unwrap();
+        expired.rooms.into_inner().unwrap_or_default()
+    };
     assert!(due(&scene).is_empty());
     scene.remote(setting(ADMIN, "retention", json!({"max_lifetime": 3_600_000})));
     let fresh = scene.send(message(ANN, "fresh")).unwrap();
-    scene.partition.write(NoteTime).unwrap();
-    scene.purge_before(due(&scene)[0].before_ms);
+    scene.partition.finalize();
+    scene.partition.write(CountTime::default()).unwrap();
+    let step = ExpireHistory { room: due(&scene).remove(0), policy };
+    while scene.partition.write(step.clone()).unwrap() {}
     assert_eq!(scene.listed_ids(), [fresh].into());
     assert!(due(&scene).is_empty());
 }
@@ -196,11 +201,22 @@ fn an_event_that_is_dated_ahead_keeps_no_history() {
         scene.push(&[&event]);
         scene.send(message(ANN, "secret")).unwrap();
         if ahead_ms == 3_600_000 {
-            scene.partition.write(NoteTime).unwrap();
+            scene.partition.finalize();
+            scene.partition.write(CountTime::default()).unwrap();
         }
         scene.purge_before(between());
         assert_eq!(scene.listed_ids(), [].into());
     }
+}
+
+/// That is how all new events look to a clock that is behind.
+#[test]
+fn events_that_are_dated_ahead_stay_unless_an_old_one_follows() {
+    let (mut scene, _) = Scene::joined(V12);
+    let event = scene.history.append_dated(message(BOB, "ahead"), now_ms() + (1 << 40));
+    scene.push(&[&event]);
+    scene.purge_before(between());
+    assert_eq!(scene.listed_ids(), [event].into());
 }
 
 #[test]
