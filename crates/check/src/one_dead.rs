@@ -1,4 +1,4 @@
-//! One machine is dead, and the others restart. No operator helps, and no token may be reset.
+//! One machine is dead, and the others restart. Nothing is forced, and no token may be reset.
 
 use anyhow::Result;
 use rand::RngExt;
@@ -35,7 +35,7 @@ impl Session {
                 self.restart(name, true).await?;
             }
         } else {
-            self.cut_power(&old).await?;
+            self.cut_power(&old, &dead[1]).await?;
         }
 
         let start = self.workload.now();
@@ -79,13 +79,20 @@ impl Session {
         Ok(())
     }
 
-    async fn cut_power(&mut self, old: &[String]) -> Result<()> {
+    /// The log mends itself. The partitions wait for `dead_store`, which is started, and lost again.
+    async fn cut_power(&mut self, old: &[String], dead_store: &str) -> Result<()> {
         let start = self.workload.now();
         self.rig.kill_all().await?;
         for name in old {
             self.rig.node(name).roll_back().await?;
         }
         self.rig.repair().await?;
+        self.rig.until_waiting_for(&[dead_store.into()]).await?;
+        sleep(CALM).await;
+        self.rig.until_waiting_for(&[dead_store.into()]).await?;
+        self.rig.node(dead_store).start()?;
+        self.rig.until_served().await?;
+        self.rig.node(dead_store).lose().await?;
         self.rig.until_served().await?;
         sleep(CALM).await;
         self.note(format!("Cut the power, and roll {old:?} back"), Severity::Beyond, start);

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 
 use halyard_cluster::calls::Petition;
-use halyard_model::{Error, ReignKind};
+use halyard_model::{Error, Ground, ReignKind};
 use halyard_protocol::Declined;
 use halyard_wire::Network;
 
@@ -17,12 +17,17 @@ use crate::{copies, leader::Leader};
 pub async fn hear(
     leader: &Arc<Leader>,
     network: &Network,
-    Petition { partition, epoch, grant }: Petition,
+    Petition { partition, epoch, grant, ground }: Petition,
 ) -> Result<(), Declined> {
     let log = leader.fence().await?;
-    // A log that has restarted whole hears from a partition only once that has a leader.
-    let is_sure = log.is_sure_of(partition) || copies::vouch_for_log(network, &log.map).await;
-    if !is_sure || leader.due_reign() == ReignKind::AfterLoss || epoch != leader.frontier().epoch {
+    let is_sound = match ground.into_inner() {
+        Some(Ground::Peers) => true,
+        _ if leader.due_reign() == ReignKind::AfterLoss => false,
+        Some(Ground::Proof) => log.is_sure_of(partition),
+        // It may be either. Only a store of release 0.4.0 asks with neither.
+        None => log.is_sure_of(partition) || copies::vouch_for_log(network, &log.map).await,
+    };
+    if !is_sound || epoch != leader.frontier().epoch {
         return Err(Declined::Failed(Error::unavailable("the log may lack acknowledged commits")));
     }
     leader.grants.lock().entry(partition).or_insert(grant);

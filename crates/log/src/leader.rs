@@ -161,6 +161,18 @@ impl Leader {
     /// One exchange with a quorum, which orders `records` after those of earlier calls. An entry
     /// that it commits proves leadership as a bare round trip does, so it is also a fence.
     pub fn order(self: &Arc<Self>, mut records: Vec<Record>) -> (Round, Refused) {
+        let (log, asked) = (self.frontier(), records.len());
+        let is_known = |id| log.is_sure_of(id) || self.proofs.lock().has_heard(id);
+        records.retain(|record| !matches!(record, Record::Commit(it) if !is_known(it.partition)));
+        let (is_whole, round) = (records.len() == asked, self.order_known(records));
+        if is_whole {
+            round
+        } else {
+            failing(round, "the log has yet to hear a partition's leader")
+        }
+    }
+
+    fn order_known(self: &Arc<Self>, mut records: Vec<Record>) -> (Round, Refused) {
         let is_commit = |record: &Record| matches!(record, Record::Commit(_));
         let is_in_doubt = self.doubts.now().is_some();
         if !records.iter().any(is_commit) || (!is_in_doubt && self.group.has_room()) {

@@ -33,6 +33,11 @@ impl Proofs {
         *self = Self { awaited: BTreeMap::new(), is_closed: true };
     }
 
+    /// Until then the log may have forgotten a grant, and cannot tell a leader that it fenced off.
+    pub fn has_heard(&self, partition: PartitionId) -> bool {
+        self.is_closed || self.awaited.contains_key(&partition)
+    }
+
     pub fn is_proven(&self, partition: PartitionId, log: &Frontier) -> bool {
         let awaited = self.awaited.get(&partition);
         self.is_closed || awaited.is_some_and(|awaited| *awaited <= ordered(partition, log))

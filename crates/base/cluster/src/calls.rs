@@ -6,8 +6,8 @@ use std::{collections::BTreeMap, sync::Arc};
 use bytes::Bytes;
 use halyard_exchange::{Mark, Tail};
 use halyard_model::{
-    ClusterMap, CommitNo, Epoch, Era, Format, Frontier, Grant, Licence, MapChange, Node,
-    PartitionId, Position,
+    Added, ClusterMap, CommitNo, Epoch, Era, Format, Frontier, Grant, Ground, Licence, MapChange,
+    Node, PartitionId, Position,
 };
 use halyard_protocol::Declined;
 use halyard_wire::{Lane, Message};
@@ -36,11 +36,12 @@ impl Message for ReportLoss {
 }
 
 /// Asks for a [`Grant`].
-#[derive(Clone, Copy, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Petition {
     pub partition: PartitionId,
     pub epoch: Epoch,
     pub grant: Grant,
+    pub ground: Added<Ground, 6>,
 }
 
 impl Message for Petition {

@@ -43,6 +43,15 @@ pub struct Grant {
     pub hash: CommitHash,
 }
 
+/// Why a [`Grant`] loses nothing that was acknowledged.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Ground {
+    /// Enough replicas were heard, so the log stands in for none.
+    Peers,
+    /// The log [is sure](Frontier::is_sure_of) of its last commit.
+    Proof,
+}
+
 /// What a reign says of a log that has restarted whole.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum ReignKind {

@@ -86,6 +86,11 @@ impl<M: Machine> Group<M> {
         self.0.replica.later_generation.notify_one();
     }
 
+    /// Whether the group waits because none of its replicas holds the log's last commit.
+    pub fn has_found_loss(&self) -> bool {
+        self.0.replica.has_found_loss.load(SeqCst)
+    }
+
     /// `Some` while this replica leads. On any change, drop whatever was built on pending proposals.
     pub fn leadership(&self) -> watch::Receiver<Option<Leadership>> {
         self.0.proposals.leadership().subscribe()

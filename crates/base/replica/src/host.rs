@@ -11,6 +11,7 @@ use std::{
 };
 
 use futures::{FutureExt, future::join_all};
+use halyard_model::Ground;
 use halyard_wire::Network;
 use parking_lot::{Mutex, RwLock};
 use tokio::time::{sleep, timeout};
@@ -162,11 +163,13 @@ impl Host {
     }
 
     /// Says how to ask the log for a grant. Its outcome is read from the witness.
-    pub fn set_grantor<F>(&self, ask: impl Fn(GroupId, Witness, Grant) -> F + Send + Sync + 'static)
-    where
+    pub fn set_grantor<F>(
+        &self,
+        ask: impl Fn(GroupId, Witness, Grant, Ground) -> F + Send + Sync + 'static,
+    ) where
         F: Future<Output = ()> + Send + 'static,
     {
-        let boxed = move |group, witness, grant| ask(group, witness, grant).boxed();
+        let boxed = move |group, witness, grant, ground| ask(group, witness, grant, ground).boxed();
         self.0.outside.grantor.get_or_init(|| Box::new(boxed));
     }
 

@@ -51,6 +51,7 @@ pub mod rivals;
 mod tests;
 mod verdict;
 
+use halyard_model::Ground;
 use serde::{Deserialize, Serialize};
 
 use self::grants::Grant;
@@ -120,7 +121,9 @@ pub enum Action {
     /// The same, when no node holds any of the group.
     WaitForLeave,
     /// Ask the log for this grant, in place of these nodes.
-    Petition(Grant, Vec<Member>),
+    Petition(Grant, Ground, Vec<Member>),
+    /// Say that no replica holds the log's last commit. No leader can, since a grant has left all behind.
+    ReportLoss,
     /// Tell these rivals to stop.
     Dismiss(Vec<Member>),
     /// Have the peers enter `term`.

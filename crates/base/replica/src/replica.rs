@@ -12,6 +12,7 @@ use std::{
 
 use arc_swap::ArcSwapOption;
 use futures::future::{BoxFuture, join_all};
+use halyard_model::Ground;
 use halyard_wire::Network;
 use openraft::{Instant, RaftMetrics, async_runtime::WatchReceiver, raft::VoteRequest};
 use parking_lot::Mutex;
@@ -75,7 +76,8 @@ pub struct Status {
 }
 
 pub type AskWitness = Box<dyn Fn(GroupId) -> BoxFuture<'static, Option<Witness>> + Send + Sync>;
-type Petition = Box<dyn Fn(GroupId, Witness, Grant) -> BoxFuture<'static, ()> + Send + Sync>;
+type Petition =
+    Box<dyn Fn(GroupId, Witness, Grant, Ground) -> BoxFuture<'static, ()> + Send + Sync>;
 type FindMark = fn(View, &[Proposal], Option<u64>) -> io::Result<Option<Mark>>;
 
 /// What a node's replicas learn from beyond their own groups.
@@ -121,6 +123,8 @@ pub struct Replica {
     /// It was outvoted, and has set its rows aside.
     pub spent: CancellationToken,
     pub may_found: AtomicBool,
+    /// It has heard its peers, and none holds the log's last commit.
+    pub has_found_loss: AtomicBool,
     /// See [`Machine::may_use_reserve`].
     pub may_use_reserve: fn(&Proposal) -> bool,
     find_mark: FindMark,
@@ -178,6 +182,7 @@ impl Replica {
             custodies: Mutex::default(),
             spent: CancellationToken::new(),
             may_found: AtomicBool::new(!M::NEEDS_LEAVE_TO_FOUND),
+            has_found_loss: AtomicBool::new(false),
             may_use_reserve: |proposal| unpack(proposal).is_ok_and(|it| M::may_use_reserve(&it)),
             find_mark: |rows, unapplied, number| {
                 let unapplied: io::Result<Vec<_>> = unapplied.iter().map(unpack).collect();

@@ -3,6 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::join_all;
+use halyard_model::Ground;
 use halyard_wire::{Message, Network};
 use tokio::{sync::OnceCell, time::timeout};
 
@@ -106,20 +107,20 @@ impl<'a> Survey<'a> {
         self.call(node, Nudge(self.probe(node))).await;
     }
 
-    pub async fn petition(&self, witness: Witness, grant: Grant) {
+    pub async fn petition(&self, witness: Witness, grant: Grant, ground: Ground) {
         if let Some(grantor) = self.asker.and_then(|asker| asker.outside.grantor.get()) {
-            drop(timeout(OPERATOR_PATIENCE, grantor(self.group, witness, grant)).await);
+            drop(timeout(OPERATOR_PATIENCE, grantor(self.group, witness, grant, ground)).await);
         }
     }
 
-    /// Whether the Raft log that `report` describes holds `mark`. It may have changed since.
+    /// Whether the Raft log that `report` describes holds `mark`. `None` if it has changed since.
     pub async fn still_holds(&self, place: Place<'_>, report: &Report, mark: Mark) -> Option<bool> {
         let holds = self.holds(place, Some(mark)).await?;
         let now = match place {
             Place::Here(replica) => replica.report().ok()?,
             Place::At(node) => self.report(node).await?,
         };
-        Some(holds && (now.life, now.last()) == (report.life, report.last()))
+        ((now.life, now.last()) == (report.life, report.last())).then_some(holds)
     }
 
     async fn fingerprint(&self, place: Place<'_>, index: u64) -> Option<Fingerprint> {

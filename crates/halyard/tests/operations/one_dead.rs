@@ -70,21 +70,37 @@ async fn once_the_dead_one_has_long_been_silent_the_others_may_crash_too() -> Re
 }
 
 #[tokio::test]
-async fn with_a_log_of_five_a_power_cut_that_takes_a_machine_and_a_disk_mends_itself() -> Result<()>
-{
+async fn with_a_log_of_five_only_partitions_wait_for_what_a_power_cut_took() -> Result<()> {
     let all = [&MACHINES[..], &LOGS[..2]].concat();
     let mut site = Site::of(&all).await?;
     let mut load = Load::new(&site.homeserver).await?;
     site.kill(&all).await?;
     site.start(&all[1..])?;
-    load.step().await?;
+    until_only_partitions_wait(&site, "node-1").await?;
     site.start(&["node-1"])?;
+    load.step().await?;
     site.settle().await?;
 
     site.kill(&all).await?;
     fs::remove_dir_all(site.data("node-3"))?;
     site.start(&all)?;
+    until_only_partitions_wait(&site, "node-3").await?;
+    let said = load.said();
+    site.until("force-recovery --accept-lost-writes", "new epoch").await?;
+    load.take_reset().await?;
+    assert_eq!(load.said(), said);
     load.during(site.settle()).await.map(drop)
+}
+
+async fn until_only_partitions_wait(site: &Site, awaited: &str) -> Result<()> {
+    let all = "partition-0, partition-1, partition-2, partition-3";
+    eventually("the log has a leader, and the partitions wait", async || {
+        let status = site.admin("status").await.unwrap_or_default();
+        Ok(status.contains(&format!("waiting for {awaited}: {all}"))
+            && status.contains(&format!("Start {awaited} with its data"))
+            && !status.contains("without a leader"))
+    })
+    .await
 }
 
 #[tokio::test]

@@ -18,9 +18,14 @@
 //! - **No replica has forgotten anything of it.** One that hears too few peers uses only a grant
 //!   that was made after it started, or that is later than the generation it was running in.
 //!
+//! The log's disks may have gone back too, and it cannot tell that from a power cut. So after it has
+//! restarted whole, its word stands in for nobody until a leader with a quorum has *proven* it. That
+//! leader first reminds it of a grant that it has forgotten, and until then it orders no commit.
+//!
 //! If A had applied entries beyond the base, it is a [rival](super::rivals). The log never ordered
 //! them, so it sets its rows aside and copies the others'.
 
+use halyard_model::Ground;
 use serde::{Deserialize, Serialize};
 
 use super::{Action, Hearing, Report, State, Verdict, rivals::Witness};
@@ -33,11 +38,12 @@ pub struct Grant {
     pub base: (u64, u64),
 }
 
-/// What the log says, and whether the most recent Raft log that was heard holds its last commit.
+/// What the log says.
 #[derive(Clone, Copy, Debug)]
 pub struct Testimony {
     pub witness: Witness,
-    pub is_held: bool,
+    /// Whether the most recent Raft log that was heard holds its last commit, if that is known.
+    pub is_held: Option<bool>,
 }
 
 fn end(last: LogId) -> (u64, u64) {
@@ -46,7 +52,7 @@ fn end(last: LogId) -> (u64, u64) {
 
 impl Witness {
     /// The generation that the group is in, or must enter.
-    fn newest(&self) -> Generation {
+    pub fn newest(&self) -> Generation {
         self.grant.map_or(self.generation, |grant| grant.generation)
     }
 
@@ -69,18 +75,22 @@ impl Hearing<'_> {
         let own = &self.reports[self.me];
         let Testimony { witness, is_held } =
             self.testimony.filter(|it| it.witness.speaks_for(own))?;
-        let (newest, is_overtaken) = (witness.newest(), witness.has_overtaken(own));
+        let newest = witness.newest();
         let went_on = |it: &Report| it.leads_without_doubt() && it.generation() == newest;
-        if is_overtaken && self.reports.values().any(|it| it.is_rival() && went_on(it)) {
+        if witness.has_overtaken(own)
+            && self.reports.values().any(|it| it.is_rival() && went_on(it))
+        {
             return Some((state, Action::StartAfresh));
         }
         let (term, floor) = self.majority_of_allies()?;
-        if Generation::of(term) > newest.max(own.generation()) {
+        // The log need not know the allies' generation: its disks may be from before that grant, and
+        // earlier releases chose generations by the clock. That is no grant, so the replica asks for the next.
+        let (is_ahead, newest) = (Generation::of(term) > newest, newest.max(Generation::of(term)));
+        let is_foreign = |it: &Report| it.generation() == newest && !witness.speaks_for(it);
+        let is_overtaken = own.generation() < newest;
+        if is_ahead && is_overtaken && self.reports.values().any(is_foreign) {
             return None;
         }
-        // The log need not know this replica's generation: its disks may be from before that grant, and
-        // earlier releases chose generations by the clock. That is no grant, so the replica asks for the next.
-        let (is_ahead, newest) = (own.generation() > newest, newest.max(own.generation()));
         let is_entered = Generation::of(floor.leader_id.term) == newest
             || witness.grant.is_some_and(|grant| grant.base == end(floor));
         let since = match state {
@@ -100,11 +110,16 @@ impl Hearing<'_> {
         }
         // A peer that is led may be getting by with the voter that is silent here.
         let is_led = self.reports.values().any(|it| it.is_led && it.generation() == newest);
-        if is_led || !is_held {
-            return Some((state, Action::Wait(awaited)));
-        }
+        let ground =
+            is_covered.then_some(Ground::Peers).or(witness.is_sure.then_some(Ground::Proof));
         let grant = Grant { generation: newest.next(), base: end(floor) };
-        Some((State::Petitioning { since }, Action::Petition(grant, awaited)))
+        Some(match (ground, is_held) {
+            (Some(ground), Some(true)) if !is_led => {
+                (State::Petitioning { since }, Action::Petition(grant, ground, awaited))
+            }
+            (Some(Ground::Peers), Some(false)) if !is_led => (state, Action::ReportLoss),
+            _ => (state, Action::Wait(awaited)),
+        })
     }
 
     /// Whether a replica that has heard enough peers may enter their later generation.

@@ -4,7 +4,7 @@
 //! |---|---|
 //! | Recovery, forcing, grants and pledges | The real [`State::next`], [`Bond::next`], `Custody` and `Allegiance` |
 //! | Raft | A [sketch](raft), in which each leader appends one entry, and then changes the members |
-//! | The log | The entries that it has ordered, and its last grant, which it may forget |
+//! | The log | The entries that it has ordered and its last grant, which it may forget |
 //! | The network | Any call may be lost. A few in each run are held back, and arrive at any later time |
 //!
 //! A round of pre-votes is one step. Only one disk at a time is old. [`founding`] and [`rivals`] have
@@ -49,11 +49,14 @@ enum Safeguard {
     FreshGrant,
     /// Only the base begins a generation.
     Base,
-    /// These two are assumed, and nothing enforces them. When the log forgets a grant, no replica
-    /// still leads or campaigns in an earlier generation.
-    NoOldLeader,
-    /// Nor is any disk from before that grant in use, or put back later, after its replica entered it.
-    NoOlderDisk,
+    /// A log that has restarted whole stands in for nobody until a leader has proven it.
+    Proof,
+    /// Nor does it order anything.
+    Withholding,
+    /// That leader still has a quorum.
+    Barrier,
+    /// It reminds the log of its generation.
+    Reminder,
 }
 
 /// What may happen. Sets have one replica to a bit.
@@ -77,6 +80,8 @@ struct Group {
     /// Once, by returning to its disks from before them. It has ordered nothing since, or that would
     /// be noticed as lost history.
     may_log_forget_grants: bool,
+    /// Once, by returning to its first disks.
+    may_log_forget_commits: bool,
     may_be_forced: bool,
     /// With the fault that is then looked for.
     without: Option<(Safeguard, Fault)>,
@@ -138,6 +143,7 @@ const THREE: Group = Group {
     grants: 0,
     may_log_be_silent: true,
     may_log_forget_grants: false,
+    may_log_forget_commits: false,
     may_be_forced: false,
     without: None,
 };
@@ -174,6 +180,7 @@ const FORGETTING: Group = Group {
     candidates: 0b110,
     ..WITNESSED_TWICE
 };
+const ROLLED_BACK: Group = Group { may_log_forget_commits: true, delays: 0, ..WITNESSED };
 const FORCED: Group =
     Group { may_be_forced: true, disks: Disks::Own, last_term: 1, restarts: 2, ..THREE };
 
@@ -212,6 +219,7 @@ safe! {
     two_grants_are_safe: WITNESSED_TWICE;
     a_grant_is_safe_while_the_members_change: MOVING_AND_WITNESSED;
     a_replica_that_is_ahead_of_a_log_which_forgot_its_grant_is_safe: FORGETTING;
+    a_log_and_a_replica_that_go_back_together_are_safe: ROLLED_BACK;
 }
 
 /// Millions of states each: `cargo test --release -p halyard-replica --lib larger -- --ignored`.
@@ -256,6 +264,9 @@ breaks! {
     without_the_fence_the_log_orders_what_the_group_has_given_up: Group { delays: 0, ..WITNESSED }, LogFence => Loss;
     without_a_fresh_grant_a_replica_forgets_part_of_its_generation: Group { restarts: 2, delays: 0, ..WITNESSED }, FreshGrant => TwoLeaders;
     without_the_base_a_generation_begins_without_a_commit: Group { restarting: 0b011, restarts: 2, delays: 0, ..WITNESSED }, Base => Loss;
-    a_log_that_forgot_a_grant_orders_what_an_old_leader_sends: Group { grants: 1, restarts: 1, ..FORGETTING }, NoOldLeader => Loss;
-    a_log_that_forgot_a_grant_repeats_it_for_an_older_disk: Group { grants: 1, disks: Disks::FromTheFounding, ..FORGETTING }, NoOlderDisk => TwoLeaders;
+    without_a_proof_an_old_log_vouches_for_an_old_disk: ROLLED_BACK, Proof => Loss;
+    without_withholding_an_old_leader_speaks_first: Group { grants: 1, restarts: 1, ..FORGETTING }, Withholding => Loss;
+    without_a_barrier_an_old_leader_proves_the_log: Group { grants: 1, restarts: 1, ..FORGETTING }, Barrier => Loss;
+    without_a_reminder_the_log_orders_what_an_old_leader_sends: Group { grants: 1, restarts: 1, ..FORGETTING }, Reminder => Loss;
+    without_a_reminder_the_log_repeats_a_grant_for_an_older_disk: Group { grants: 1, disks: Disks::FromTheFounding, ..FORGETTING }, Reminder => TwoLeaders;
 }

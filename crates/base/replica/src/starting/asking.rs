@@ -3,7 +3,7 @@
 use std::{
     collections::BTreeMap,
     io,
-    sync::{Arc, Weak},
+    sync::{Arc, Weak, atomic::Ordering::SeqCst},
     time::Duration,
 };
 
@@ -85,8 +85,9 @@ pub async fn wait_for_peers(
             enter(replica, state);
         }
         let own = &reports[replica.name()];
-        if let (Action::Petition(grant, _), Some(witness)) = (&action, witness) {
-            Survey::by(replica).petition(witness, *grant).await;
+        replica.has_found_loss.store(action == Action::ReportLoss, SeqCst);
+        if let (Action::Petition(grant, ground, _), Some(witness)) = (&action, witness) {
+            Survey::by(replica).petition(witness, *grant, *ground).await;
             if state != before {
                 continue;
             }
@@ -109,7 +110,8 @@ pub async fn wait_for_peers(
                 }
             }
             Action::WaitForLeave => drop(replica.phase.send_replace(Phase::Empty)),
-            Action::Wait(nodes) | Action::Petition(_, nodes) => {
+            Action::ReportLoss => drop(replica.phase.send_replace(Phase::Waiting(Vec::new()))),
+            Action::Wait(nodes) | Action::Petition(.., nodes) => {
                 let names = Vec::from_iter(nodes.into_iter().map(|node| node.name));
                 let rivals = reports.iter().filter(|(_, report)| report.is_rival());
                 let rivals = Vec::from_iter(rivals.map(|(name, _)| name.clone()));
@@ -241,7 +243,7 @@ pub async fn hear(replica: &Replica, round: Round) -> io::Result<Heard> {
         while let Some(answer) = answers.next().await {
             reports.extend(answer);
             // With a grant it need not wait for the silent.
-            let testimony = witness.map(|witness| Testimony { witness, is_held: false });
+            let testimony = witness.map(|witness| Testimony { witness, is_held: None });
             let hearing = Hearing { reports: &reports, forced, testimony, ..peers_only };
             if is_petitioning
                 && let (state, action @ Action::Join { .. }) = own.state.next(Input::Heard(hearing))
@@ -301,10 +303,11 @@ async fn testimony(
     hearing: &Hearing<'_>,
     witness: Witness,
 ) -> Testimony {
-    let mut is_held = true;
+    let mut is_held = Some(true);
     for (name, report) in Vec::from_iter(hearing.most_recent()) {
         let place = place(replica, asked, name);
-        is_held &= survey.still_holds(place, report, witness.ordered).await == Some(true);
+        let holds = survey.still_holds(place, report, witness.ordered).await;
+        is_held = is_held.zip(holds).map(|(others, this)| others && this);
     }
     Testimony { witness, is_held }
 }

@@ -3,6 +3,7 @@
 mod clocks;
 mod doubt;
 mod forcing;
+mod grants;
 mod keys;
 pub mod last_commits;
 mod noticing;

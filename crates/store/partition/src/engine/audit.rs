@@ -24,8 +24,8 @@ use halyard_cluster::{
     calls::Petition,
 };
 use halyard_model::{
-    CommitHash, CommitNo, Epoch, Era, Error, Frontier, Horizon, Ordered, PartitionId, Position,
-    ReignKind, Result,
+    Added, CommitHash, CommitNo, Epoch, Era, Error, Format, Frontier, Ground, Horizon, Ordered,
+    PartitionId, Position, ReignKind, Result,
 };
 use halyard_protocol::{Declined, Stamp};
 use halyard_replica::{Generation, Grant, Mark, Phase, Witness};
@@ -185,6 +185,9 @@ impl Hosted {
             let is_lost = were_all_founded(store).await.ok()? && is_empty();
             return is_lost.then_some(Testimony::Lost(Loss::InPartition));
         }
+        if self.group.has_found_loss() {
+            return Some(Testimony::Lost(Loss::InPartition));
+        }
         if !self.group.status().rivals.is_empty() {
             return Some(Testimony::Disputed);
         }
@@ -192,10 +195,30 @@ impl Hosted {
             return self.holds_all_ordered(store).await?.then_some(Testimony::Held);
         }
         match audit(&store.0.cluster, self).await.ok()? {
-            Finding::Agrees => Some(Testimony::Agrees(self.newest_commit())),
+            Finding::Agrees => {
+                self.establish_lead(&store.0.cluster).await?;
+                Some(Testimony::Agrees(self.newest_commit()))
+            }
             Finding::Lost(loss) => Some(Testimony::Lost(loss)),
             Finding::Behind => None,
         }
+    }
+
+    /// A log that has restarted whole takes this leader's word for all that it may have forgotten. So
+    /// the leader must still have its quorum, and the log must refuse those of earlier generations.
+    async fn establish_lead(&self, cluster: &Cluster) -> Option<()> {
+        if self.findings.log().ok()?.is_sure_of(self.id) {
+            return Some(());
+        }
+        self.group.read_barrier().await.ok()?;
+        let (own, log) = (self.group.status(), witness(cluster.clone(), self.id).await?);
+        let generation = Generation::of(own.term);
+        if generation <= log.newest() || cluster.format() < Format(6) {
+            return Some(());
+        }
+        let reminder = Grant { generation, base: (own.term, own.last_index) };
+        petition(cluster.clone(), self.id, log, reminder, Ground::Peers).await;
+        (witness(cluster.clone(), self.id).await?.newest() == generation).then_some(())
     }
 
     /// Counts entries that are not applied, since only a leader could say that they are committed.
@@ -322,11 +345,18 @@ async fn witness(cluster: Cluster, partition: PartitionId) -> Option<Witness> {
     Some(Witness { ordered, is_sure, epoch, generation, grant })
 }
 
-async fn petition(cluster: Cluster, partition: PartitionId, witness: Witness, grant: Grant) {
+async fn petition(
+    cluster: Cluster,
+    partition: PartitionId,
+    witness: Witness,
+    grant: Grant,
+    ground: Ground,
+) {
     let (Grant { generation: Generation(generation), base }, ordered) = (grant, witness.ordered);
     let (commit, hash) = (CommitNo(ordered.number), CommitHash(ordered.hash));
     let grant = halyard_model::Grant { generation, base, commit, hash };
-    let petition = Petition { partition, epoch: Epoch(witness.epoch), grant };
+    let ground = Added::if_allowed(cluster.format(), ground);
+    let petition = Petition { partition, epoch: Epoch(witness.epoch), grant, ground };
     if let Err(error) = cluster.petition(petition).await {
         tracing::debug!(%partition, %error, "the log grants no generation");
     }
@@ -339,8 +369,8 @@ pub(super) fn serve(store: &Store) {
         async move { witness(cluster, PartitionId(number?)).await }
     });
     let cluster = store.0.cluster.clone();
-    store.0.host.set_grantor(move |group, witness, grant| {
-        petition(cluster.clone(), PartitionId(group.0 as u16), witness, grant)
+    store.0.host.set_grantor(move |group, witness, grant, ground| {
+        petition(cluster.clone(), PartitionId(group.0 as u16), witness, grant, ground)
     });
     let serving = store.clone();
     store.0.cluster.network().on(move |Audit| {

@@ -10,7 +10,7 @@ use std::{
 
 use halyard_cluster::{Cluster, Seeds};
 use halyard_log::{Bootstrap, Origin, copies::Folder, doubts};
-use halyard_model::{Error, Node, PartitionId, Role};
+use halyard_model::{Error, Format, Node, PartitionId, Role};
 use halyard_partition::{Migration, Store};
 use halyard_protocol::{Declined, Write};
 use halyard_replica::{Disk, DiskConfig, Host, OpenError, Phase, Status};
@@ -102,7 +102,7 @@ impl Rig {
         self.running.iter().filter_map(|(name, it)| Some((&**name, status(it)?))).collect()
     }
 
-    async fn until(&self, is_so: impl Fn(BTreeMap<&str, Status>) -> Option<bool>) {
+    pub async fn until(&self, is_so: impl Fn(BTreeMap<&str, Status>) -> Option<bool>) {
         soon(async {
             while is_so(self.statuses()) != Some(true) {
                 tokio::time::sleep(Duration::from_millis(10)).await;
@@ -228,6 +228,7 @@ fn launch(
     let (bootstrap, name, dir) = (bootstrap.clone(), name.to_owned(), dir.path().join(name));
     let node = bootstrap.nodes[&name].clone();
     let network = Network::new(&SECRET, &node.address);
+    network.terms().learn_format(Format::NEWEST).unwrap();
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime.worker_threads(2).thread_name(&name).enable_all().build().unwrap();
     let (handle, opened) = (network.clone(), Arc::<OnceLock<Host>>::default());

@@ -7,6 +7,7 @@ use std::{
     mem::discriminant,
 };
 
+use halyard_model::Ground;
 use rustc_hash::FxHashMap;
 
 use super::{
@@ -62,6 +63,7 @@ pub struct Said {
 pub struct Ledger {
     pub ordered: Log,
     pub grant: Option<Grant>,
+    pub is_unproven: bool,
 }
 
 impl Ledger {
@@ -84,7 +86,7 @@ pub struct Answer {
     pub state: State,
     pub join: Option<(Term, Option<Bond>)>,
     pub fence: Option<Term>,
-    pub petition: Option<Grant>,
+    pub petition: Option<(Grant, Ground)>,
 }
 
 impl Group {
@@ -109,7 +111,7 @@ impl Group {
             &Members { wanted: (0..self.size).map(member).collect(), ..Members::default() };
         let hearing =
             Hearing { me: &member(asker).name, members, reports, forced, testimony: None };
-        let testimony = ledger.map(|Ledger { ordered, mut grant }| {
+        let testimony = ledger.map(|Ledger { ordered, mut grant, is_unproven }| {
             let bases =
                 hearing.most_recent().map(|(name, _)| heard[name.parse::<usize>().unwrap()]);
             let bases = Vec::from_iter(bases.flatten().map(|said| said.log));
@@ -120,7 +122,9 @@ impl Group {
             }
             let is_held =
                 bases.iter().all(|base| base.holds(ordered)) || self.lacks(Safeguard::LastCommit);
-            Testimony { witness: Witness { grant, ..Witness::default() }, is_held }
+            let is_sure = !is_unproven || self.lacks(Safeguard::Proof);
+            let witness = Witness { grant, is_sure, ..Witness::default() };
+            Testimony { witness, is_held: Some(is_held) }
         });
         let (state, action) = state.next(Input::Heard(Hearing { testimony, ..hearing }));
         let answer = Answer { state, ..Answer::default() };
@@ -130,7 +134,9 @@ impl Group {
                 ..answer
             },
             Action::Fence { term } => Answer { fence: Some(Term::of(term)), ..answer },
-            Action::Petition(grant, _) => Answer { petition: Some(grant), ..answer },
+            Action::Petition(grant, ground, _) => {
+                Answer { petition: Some((grant, ground)), ..answer }
+            }
             _ => answer,
         }
     }

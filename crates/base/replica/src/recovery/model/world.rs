@@ -2,6 +2,8 @@
 
 use std::hash::{Hash, Hasher};
 
+use halyard_model::Ground;
+
 use super::{
     Disks, Group, Safeguard,
     hearing::{Ledger, Question, Said, Weighing},
@@ -125,6 +127,7 @@ pub enum Message {
     },
     Petition {
         grant: Grant,
+        ground: Ground,
         ordered: Log,
     },
 }
@@ -159,6 +162,7 @@ pub struct World {
     restarts: u8,
     delays: u8,
     was_forced: bool,
+    has_log_gone_back: bool,
     /// The last generation that the log had granted when it went back.
     forgotten: Generation,
 
@@ -209,6 +213,8 @@ pub enum Event {
     },
     Force(Set),
     ForgetGrants,
+    ForgetCommits,
+    Prove(usize),
 }
 
 impl Replica {
@@ -332,6 +338,12 @@ impl Group {
             if own.role == COMMITTED && self.grants > 0 && !world.ledger.ordered.holds(log) {
                 send(events, Message::Commit { generation: term.generation(), log });
             }
+            if own.role == COMMITTED && world.ledger.is_unproven {
+                let followers = peers(&|it| it.term == term && it.state.runs_raft());
+                let leads = self.is_quorum(log, followers | bit) || self.lacks(Safeguard::Barrier);
+                events
+                    .extend((leads && log.holds(world.ledger.ordered)).then_some(Event::Prove(me)));
+            }
             if own.role == COMMITTED && self.voters.1.is_some() && log.stage() != Stage::New {
                 events.push(Event::ChangeMembers(me));
             }
@@ -396,29 +408,15 @@ impl Group {
             let majorities = subsets(all).filter(|set| self.is_quorum(Log::default(), *set));
             events.extend(majorities.map(Event::Force));
         }
-        events.extend(self.may_forget(world).then_some(Event::ForgetGrants));
+        if !world.has_log_gone_back {
+            let is_unused = world.ledger.ordered.term().generation() == Generation(0);
+            events.extend((self.may_log_forget_grants && is_unused).then_some(Event::ForgetGrants));
+            events.extend(self.may_log_forget_commits.then_some(Event::ForgetCommits));
+        }
     }
 
     fn may_go_back(&self, world: &World, replica: usize) -> bool {
-        let is_older = world.old_disk(replica).0.generation() < world.forgotten;
-        self.disks != Disks::Own
-            && world.forgetful.is_none_or(|it| it == replica)
-            && (!is_older || self.lacks(Safeguard::NoOlderDisk))
-    }
-
-    fn may_forget(&self, world: &World) -> bool {
-        let (first, granted) = (Generation(0), world.ledger.generation());
-        let is_old = |it: &Replica| it.role != Role::Follower && it.term.generation() < granted;
-        let is_late = |it: &Message| matches!(it, Message::Commit { .. });
-        let has_old_leader =
-            world.replicas.iter().any(is_old) || world.held.iter().flatten().any(is_late);
-        let has_older_disk =
-            each(self.restarting).any(|it| world.replicas[it].term.generation() < granted);
-        self.may_log_forget_grants
-            && (world.forgotten, world.ledger.ordered.term().generation()) == (first, first)
-            && granted > first
-            && (!has_old_leader || self.lacks(Safeguard::NoOldLeader))
-            && (!has_older_disk || self.lacks(Safeguard::NoOlderDisk))
+        self.disks != Disks::Own && world.forgetful.is_none_or(|it| it == replica)
     }
 
     /// `None` if the event does nothing after all.
@@ -493,7 +491,22 @@ impl Group {
                 each(majority).for_each(|it| replicas[it].is_forced = true);
                 world.was_forced = true;
             }
-            Event::ForgetGrants => world.forgotten = world.ledger.grant.take()?.generation,
+            Event::ForgetGrants => {
+                world.forgotten = world.ledger.grant.take()?.generation;
+                (world.ledger.is_unproven, world.has_log_gone_back) = (true, true);
+            }
+            Event::ForgetCommits => {
+                world.ledger = Ledger { is_unproven: true, ..Ledger::default() };
+                world.has_log_gone_back = true;
+            }
+            Event::Prove(leader) => {
+                let Replica { term, log, .. } = replicas[leader];
+                let (generation, base) = (term.generation(), (term.real(), log.len().into()));
+                if generation > world.ledger.generation() && !self.lacks(Safeguard::Reminder) {
+                    world.ledger.grant = Some(Grant { generation, base });
+                }
+                world.ledger.is_unproven = generation < world.ledger.generation();
+            }
         }
         world.forgetful.take_if(|it| world.replicas[*it].state == State::Ready);
         world.judge();
@@ -560,11 +573,14 @@ impl Group {
             }
             Message::Commit { generation, log } => {
                 ensure(generation >= world.ledger.generation() || self.lacks(Safeguard::LogFence))?;
+                ensure(!world.ledger.is_unproven || self.lacks(Safeguard::Withholding))?;
                 ensure(log.holds(world.ledger.ordered))?;
                 world.ledger.ordered = log;
                 world.acknowledge(log);
             }
-            Message::Petition { grant, ordered } => {
+            Message::Petition { grant, ground, ordered } => {
+                let is_sure = !world.ledger.is_unproven || self.lacks(Safeguard::Proof);
+                ensure(is_sure || ground == Ground::Peers)?;
                 ensure(ordered == world.ledger.ordered || self.lacks(Safeguard::GrantCondition))?;
                 ensure(grant.generation > world.ledger.generation())?;
                 world.ledger.grant = Some(grant);
@@ -661,8 +677,13 @@ impl Group {
         }
         own.state = answer.state;
         own.progress();
-        let grant = answer.petition.filter(|grant| grant.generation.0 <= self.grants.into());
-        Some(grant.zip(ledger).map(|(grant, it)| Message::Petition { grant, ordered: it.ordered }))
+        let grant = answer.petition.filter(|(grant, _)| grant.generation.0 <= self.grants.into());
+        let petition = |((grant, ground), Ledger { ordered, .. })| Message::Petition {
+            grant,
+            ground,
+            ordered,
+        };
+        Some(grant.zip(ledger).map(petition))
     }
 
     /// Returns a deposit, if it makes one.
