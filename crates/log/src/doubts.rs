@@ -5,6 +5,9 @@
 //! So a node is in doubt from its start until every partition has agreed with the log. Meanwhile
 //! it orders no commit if it leads the log, and decides none if it leads a partition.
 //!
+//! A node of the log that runs on is in doubt again once most of the others have restarted. It may have
+//! lagged, and they may have gone back.
+//!
 //! A partition without a leader may be the only one that would show the loss. So it stops holding
 //! up the others only once one of its copies has shown all that the log has ordered, and none has
 //! a rival.
@@ -18,8 +21,12 @@ use halyard_cluster::{
     Cluster,
     admin::{Audited, Testimony},
 };
+use halyard_model::{Frontier, ReignKind};
 use halyard_replica::{Doubt, Host};
-use tokio::time::{Instant, sleep, timeout, timeout_at};
+use tokio::{
+    task::JoinSet,
+    time::{Instant, sleep, timeout, timeout_at},
+};
 
 use crate::{Log, audits::ANSWER_WAIT, copies, leader::Leader, lineage};
 
@@ -32,10 +39,48 @@ pub fn raise(host: &Host) {
     host.set_doubt(Some(Doubt { since: Instant::now(), is_loss_known: false }));
 }
 
-/// Ends when the doubt has, for good.
+/// Ends the node's doubt, and on a node of the log each later one.
 pub async fn settle(host: Host, cluster: Cluster, log: Option<Log>) {
     cluster.network().spawn(lineage::follow(host.clone(), cluster.clone()));
-    let leader = log.map(|Log(leader)| leader);
+    let Some(Log(leader)) = log else {
+        return inquire(&host, &cluster, None, &mut JoinSet::new()).await;
+    };
+    let mut warnings = host.warnings();
+    loop {
+        let mut tasks = JoinSet::new();
+        let settling = async {
+            inquire(&host, &cluster, Some(leader.clone()), &mut tasks).await;
+            until_another_leader_doubts(&leader, &cluster).await;
+        };
+        let warning = tokio::select! {
+            Some(warning) = warnings.recv() => Some(warning),
+            () = settling => None,
+        };
+        tasks.shutdown().await;
+        if host.doubt().is_none() {
+            raise(&host);
+        }
+        leader.forget_proofs();
+        warning.into_iter().for_each(|heeded| _ = heeded.send(()));
+    }
+}
+
+/// As a node finds that was out of reach while the others restarted.
+async fn until_another_leader_doubts(leader: &Leader, cluster: &Cluster) {
+    let cleared_at = cluster.frontier().await.map(|log| log.position).unwrap_or_default();
+    let mut tail = leader.tail.subscribe();
+    let is_sure = |log: &Frontier| log.reign_kind == ReignKind::Ordinary && log.unproven.is_empty();
+    drop(tail.wait_for(|it| it.frontier.position >= cleared_at && is_sure(&it.frontier)).await);
+    drop(tail.wait_for(|tail| !is_sure(&tail.frontier)).await);
+}
+
+/// Ends when every partition has agreed with the log.
+async fn inquire(
+    host: &Host,
+    cluster: &Cluster,
+    leader: Option<Arc<Leader>>,
+    tasks: &mut JoinSet<()>,
+) {
     let mut provisional = leader.clone();
     let (since, mut inquiry) = (Instant::now(), Inquiry::new(cluster.map().partitions.len()));
     loop {
@@ -60,7 +105,7 @@ pub async fn settle(host: Host, cluster: Cluster, log: Option<Log>) {
             && ((may_order && host.doubt().is_some())
                 || (inquiry.has_given_up && provisional.is_some()))
         {
-            copies::judge_start(leader, &cluster).await;
+            copies::judge_start(leader, cluster).await;
         }
         let doubt = |is_loss_known| host.set_doubt(Some(Doubt { since, is_loss_known }));
         match standing {
@@ -73,7 +118,7 @@ pub async fn settle(host: Host, cluster: Cluster, log: Option<Log>) {
         if (may_order || inquiry.has_given_up)
             && let Some(leader) = provisional.take()
         {
-            cluster.network().spawn(catch_up(leader, cluster.clone(), may_order));
+            tasks.spawn(catch_up(leader, cluster.clone(), may_order));
         }
         if standing == Some(Standing::Cleared) && leader.as_deref().is_none_or(has_proven_all) {
             leader.iter().for_each(|leader| leader.proofs.lock().close());

@@ -87,6 +87,13 @@ impl Leader {
         self.has_caught_up.store(true, Ordering::SeqCst);
     }
 
+    /// For a node that is in doubt again, whose next reign is then provisional.
+    pub fn forget_proofs(&self) {
+        let mut reign = self.reign.lock();
+        self.has_caught_up.store(false, Ordering::SeqCst);
+        (*reign, *self.proofs.lock()) = Default::default();
+    }
+
     /// This node's next ordinary reign says that history may be lost, unless one after `log` has.
     pub fn note_loss(&self, log: &Frontier, sign: &str) {
         if self.loss.lock().replace(log.position).is_none_or(|it| log.may_have_lost_after(it)) {
@@ -310,7 +317,7 @@ impl Leader {
             .reign
             .lock()
             .as_ref()
-            .is_some_and(|(_, reign)| reign.kind == ReignKind::Provisional);
+            .is_none_or(|(_, reign)| reign.kind == ReignKind::Provisional);
         if is_provisional && !frontier.is_provisional() {
             return Err(Declined::Failed(Error::unavailable("the log has not begun its reign")));
         }

@@ -29,9 +29,9 @@ impl Doubts {
         Self { of_node, is_vouched_for: Arc::default() }
     }
 
-    /// For a replica that starts beside a peer in no doubt, so that its group did not go back whole.
-    pub(crate) fn vouch(&self) {
-        self.is_vouched_for.store(true, SeqCst);
+    /// For a replica that starts beside peers in no doubt, so that its group did not go back.
+    pub(crate) fn set_vouched_for(&self, is_vouched_for: bool) {
+        self.is_vouched_for.store(is_vouched_for, SeqCst);
     }
 
     pub fn now(&self) -> Option<Doubt> {

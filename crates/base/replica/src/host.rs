@@ -3,6 +3,7 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io, mem,
+    ops::Range,
     sync::{
         Arc, OnceLock, Weak,
         atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
@@ -14,7 +15,10 @@ use futures::{FutureExt, future::join_all};
 use halyard_model::Ground;
 use halyard_wire::Network;
 use parking_lot::{Mutex, RwLock};
-use tokio::time::{sleep, timeout};
+use tokio::{
+    sync::{mpsc, oneshot},
+    time::{sleep, timeout},
+};
 
 use crate::{
     disk::{Disk, View},
@@ -31,7 +35,7 @@ use crate::{
         Report, Reports,
         grants::Grant,
         keeps_majority,
-        rivals::{Fingerprint, Witness},
+        rivals::{Digests, Fingerprint, Witness},
     },
     replica::{Outside, Phase, Replica, Status, StopGuard, stored_report},
     starting,
@@ -202,6 +206,14 @@ impl Host {
         }
     }
 
+    /// Each says that most of the log's replicas have restarted, and is answered once the node is in
+    /// doubt again. Only the first caller gets any.
+    pub fn warnings(&self) -> mpsc::UnboundedReceiver<oneshot::Sender<()>> {
+        let (sender, warnings) = mpsc::unbounded_channel();
+        self.0.outside.warnings.get_or_init(|| sender);
+        warnings
+    }
+
     pub fn doubt(&self) -> Option<Doubt> {
         *self.0.outside.doubt.borrow()
     }
@@ -346,6 +358,14 @@ impl Replicas {
             Found::Open(replica) => replica.storage.fingerprint(index).await?,
             Found::Stored(Some(storage), _changing) => storage.fingerprint(index).await?,
             Found::Stored(None, _) => Fingerprint::default(),
+        })
+    }
+
+    pub async fn digests(&self, probe: Probe, range: Range<u64>) -> Result<Digests, Refusal> {
+        Ok(match self.find(probe).await? {
+            Found::Open(replica) => replica.storage.digests(range).await?,
+            Found::Stored(Some(storage), _changing) => storage.digests(range).await?,
+            Found::Stored(None, _) => Digests::new(),
         })
     }
 

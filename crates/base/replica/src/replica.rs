@@ -17,7 +17,7 @@ use halyard_wire::Network;
 use openraft::{Instant, RaftMetrics, async_runtime::WatchReceiver, raft::VoteRequest};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::sync::{Notify, watch};
+use tokio::sync::{Notify, mpsc, oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 use crate::{
@@ -84,6 +84,8 @@ type FindMark = fn(View, &[Proposal], Option<u64>) -> io::Result<Option<Mark>>;
 #[derive(Default)]
 pub struct Outside {
     pub doubt: watch::Sender<Option<Doubt>>,
+    /// See [`Host::warnings`](crate::Host::warnings).
+    pub warnings: OnceLock<mpsc::UnboundedSender<oneshot::Sender<()>>>,
     /// The log's.
     pub lineage: watch::Sender<Option<Lineage>>,
     pub witness: OnceLock<AskWitness>,
@@ -118,6 +120,8 @@ pub struct Replica {
     pub bond: Arc<Mutex<Option<Bond>>>,
     /// The node of the bond's keeper, which may since have left the group.
     pub keeper: Mutex<Option<Member>>,
+    /// The voters that do not share its doubt yet. It neither follows nor elects them.
+    pub unwarned: Mutex<BTreeMap<ReplicaId, Member>>,
     /// By giver.
     pub custodies: Mutex<BTreeMap<ReplicaId, Custody>>,
     /// It was outvoted, and has set its rows aside.
@@ -179,6 +183,7 @@ impl Replica {
             later_generation: Notify::new(),
             bond: Arc::default(),
             keeper: Mutex::default(),
+            unwarned: Mutex::default(),
             custodies: Mutex::default(),
             spent: CancellationToken::new(),
             may_found: AtomicBool::new(!M::NEEDS_LEAVE_TO_FOUND),

@@ -6,6 +6,7 @@ mod asking;
 mod pledging;
 mod purging;
 mod setting_aside;
+mod warning;
 
 use std::{
     convert::Infallible,
@@ -22,6 +23,7 @@ use self::{
     asking::{Admission, Heard, Round, WIDER_TRY, hear, nudge, wait_for_peers},
     pledging::pledge_while_a_peer_is_silent,
     purging::purge_old_entries,
+    warning::warn_peers,
 };
 use crate::{
     backoff::hold_back_hasty_elections,
@@ -200,7 +202,15 @@ async fn serve<M: Machine>(
         (send_heartbeats(replica, &raft, roll), purge_old_entries(replica, &raft, &rebuilds));
     let pledging = pledge_while_a_peer_is_silent(replica);
     let muting = mute_without_quorum(replica, &raft);
-    let (never, ..) = tokio::try_join!(muting, leading, following, heartbeats, purging, pledging)?;
+    let (never, ..) = tokio::try_join!(
+        muting,
+        leading,
+        following,
+        heartbeats,
+        purging,
+        pledging,
+        warn_peers(replica)
+    )?;
     Ok(never)
 }
 

@@ -1,9 +1,9 @@
 //! Asks nodes about their replicas of a group, whether or not those are open.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use futures::future::join_all;
-use halyard_model::Ground;
+use halyard_model::{Format, Ground};
 use halyard_wire::{Message, Network};
 use tokio::{sync::OnceCell, time::timeout};
 
@@ -11,8 +11,8 @@ use crate::{
     generation::Generation,
     leading::Fitness,
     net::{
-        AskFingerprint, AskFounding, AskMark, Deposit, Dismiss, EnterTerm, Nudge, Probe, Recall,
-        Refusal, Rehearse,
+        AskDigests, AskFingerprint, AskFounding, AskMark, Deposit, Dismiss, EnterTerm, Nudge,
+        Probe, Recall, Refusal, Rehearse, Warn,
     },
     recovery::{
         Report, Reports,
@@ -20,8 +20,8 @@ use crate::{
         has_majority,
         pledges::Custody,
         rivals::{
-            Comparison, Fingerprint, Holders, Mark, Rivalry, Witness, compare, defends_unapplied,
-            must_be_held,
+            Comparison, Digests, Fingerprint, Holders, Mark, Rivalry, Witness, compare,
+            defends_unapplied, have_twins, must_be_held, unsettled,
         },
     },
     replica::Replica,
@@ -107,6 +107,10 @@ impl<'a> Survey<'a> {
         self.call(node, Nudge(self.probe(node))).await;
     }
 
+    pub async fn warn(&self, node: &Member) -> Option<()> {
+        self.call(node, Warn(self.probe(node))).await
+    }
+
     pub async fn petition(&self, witness: Witness, grant: Grant, ground: Ground) {
         if let Some(grantor) = self.asker.and_then(|asker| asker.outside.grantor.get()) {
             drop(timeout(OPERATOR_PATIENCE, grantor(self.group, witness, grant, ground)).await);
@@ -149,6 +153,26 @@ impl<'a> Survey<'a> {
         Some(self.fingerprint(one, index).await?.differs_from(theirs))
     }
 
+    async fn digests(&self, place: Place<'_>, range: Range<u64>) -> Option<Digests> {
+        match place {
+            Place::Here(replica) => replica.storage.digests(range).await.ok(),
+            Place::At(node) => self.call(node, AskDigests(self.probe(node), range)).await,
+        }
+    }
+
+    async fn have_twins(
+        &self,
+        one: Place<'_>,
+        other: Place<'_>,
+        range: Range<u64>,
+    ) -> Option<bool> {
+        if range.is_empty() || self.network.terms().format() < Format(6) {
+            return Some(false);
+        }
+        let theirs = self.digests(other, range.clone()).await?;
+        Some(have_twins(&self.digests(one, range).await?, &theirs))
+    }
+
     pub async fn witness(&self) -> Option<Witness> {
         let ask = self.asker?.outside.witness.get()?;
         let asking = || async { timeout(self.patience, ask(self.group)).await.ok()? };
@@ -163,6 +187,7 @@ impl<'a> Survey<'a> {
             Comparison::Rivals => true,
             Comparison::DependsOn { applied, unapplied } => {
                 self.differ(asker, peer, applied).await?
+                    || self.have_twins(asker, peer, unsettled(own, &report)).await?
                     || (self.differ(asker, peer, unapplied).await?
                         && self.defends_unapplied(asker, peer, &report).await?)
             }
@@ -192,7 +217,10 @@ impl<'a> Survey<'a> {
         let (here, there) = (Place::Here(self.asker?), Place::At(rival));
         let needed = must_be_held(self.witness().await, self.mark(there, None).await?);
         let holds_our_commits = self.holds(there, self.mark(here, None).await?).await?;
-        let mut rivalry = Rivalry { holds_our_commits, ..Rivalry::default() };
+        let own = self.asker?.report().ok()?;
+        let backs_us = |log: Witness| log.speaks_for(&own) && log.newest() == own.generation();
+        let does_log_back_us = self.witness().await.is_some_and(backs_us);
+        let mut rivalry = Rivalry { holds_our_commits, does_log_back_us, ..Rivalry::default() };
         for &(place, ally) in allies {
             if self.compared(place, ally, rival).await?.is_rival() {
                 rivalry.opponents.extend(ally.id);

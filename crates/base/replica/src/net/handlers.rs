@@ -11,11 +11,12 @@ use openraft::{
     async_runtime::WatchReceiver,
     raft::{AppendEntriesRequest, TransferLeaderResponse, VoteResponse},
 };
+use tokio::sync::oneshot;
 
 use super::{
-    Append, Appended, AskFingerprint, AskFounding, AskMark, AskVote, Deposit, Dismiss, EnterTerm,
-    HasRoom, LargeAppend, ListPartitions, Nudge, Probe, Recall, Refusal, Rehearse, RollCall,
-    StillLeads, TakeOver, To, snapshots,
+    Append, Appended, AskDigests, AskFingerprint, AskFounding, AskMark, AskVote, Deposit, Dismiss,
+    EnterTerm, HasRoom, LargeAppend, ListPartitions, Nudge, Probe, Recall, Refusal, Rehearse,
+    RollCall, StillLeads, TakeOver, To, Warn, snapshots,
 };
 use crate::{
     campaign::LEASE,
@@ -36,6 +37,11 @@ pub fn register(network: &Network, host: &Weak<Replicas>) {
     on(network, host, |host, AskFingerprint(probe, index)| async move {
         host.fingerprint(probe, index).await
     });
+    on(
+        network,
+        host,
+        |host, AskDigests(probe, range)| async move { host.digests(probe, range).await },
+    );
     on(network, host, |host, ListPartitions| async move { Ok(host.disk.partitions()?) });
     on(network, host, |host, AskMark(probe, number)| async move {
         Ok(named(&host, &probe)?.mark(number).await?)
@@ -53,6 +59,7 @@ pub fn register(network: &Network, host: &Weak<Replicas>) {
     on(network, host, |host, Nudge(probe)| async move {
         named(&host, &probe).map(|replica| replica.later_generation.notify_one())
     });
+    on(network, host, warn);
     on(network, host, dismiss);
     on(network, host, enter_term);
     on(network, host, rehearse);
@@ -115,7 +122,9 @@ pub(super) fn led(
 
 /// Again before the reply, so that whatever a shunned peer can count was done before the pledge.
 pub fn ensure_not_shunned(replica: &Replica, caller: &Vote) -> Result<(), Refusal> {
-    (!shuns(&replica.bond, caller.leader_id.voted_for)).then_some(()).ok_or(Refusal::Shunned)
+    let caller = caller.leader_id.voted_for;
+    let is_shunned = shuns(&replica.bond, caller) || replica.unwarned.lock().contains_key(&caller);
+    (!is_shunned).then_some(()).ok_or(Refusal::Shunned)
 }
 
 /// For a rival that the replica did not meet when it started. It will at its next start.
@@ -182,6 +191,16 @@ async fn enter_term(host: Arc<Replicas>, EnterTerm(to, term): EnterTerm) -> Resu
         return Err(Refusal::Recovering);
     }
     Ok(replica.enter_term(term).await?)
+}
+
+async fn warn(host: Arc<Replicas>, Warn(to): Warn) -> Result<(), Refusal> {
+    named(&host, &to)?.doubts.set_vouched_for(false);
+    if let Some(warnings) = host.outside.warnings.get() {
+        let (heeded, heeding) = oneshot::channel();
+        warnings.send(heeded).map_err(failed)?;
+        heeding.await.map_err(failed)?;
+    }
+    Ok(())
 }
 
 async fn dismiss(host: Arc<Replicas>, Dismiss { to, rival, by }: Dismiss) -> Result<(), Refusal> {

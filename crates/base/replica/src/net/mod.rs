@@ -7,7 +7,7 @@ mod handlers;
 mod peer;
 mod snapshots;
 
-use std::io;
+use std::{io, ops::Range};
 
 use bytes::Bytes;
 use halyard_wire::{Lane, Message};
@@ -29,7 +29,7 @@ use crate::{
     recovery::{
         Report,
         pledges::Custody,
-        rivals::{Fingerprint, Mark},
+        rivals::{Digests, Fingerprint, Mark},
     },
     storage::Founding,
     types::{GroupId, LogId, Member, ReplicaId, Types, Vote},
@@ -76,6 +76,14 @@ pub struct Probe {
 /// Of the entry at this index.
 #[derive(Serialize, Deserialize)]
 pub struct AskFingerprint(pub Probe, pub u64);
+
+/// Of the entries at these indexes. Since format 6.
+#[derive(Serialize, Deserialize)]
+pub struct AskDigests(pub Probe, pub Range<u64>);
+
+/// Puts a replica's node in [doubt](crate::doubt). Since format 6.
+#[derive(Serialize, Deserialize)]
+pub struct Warn(pub Probe);
 
 /// See [`Machine::mark`](crate::Machine::mark).
 #[derive(Serialize, Deserialize)]
@@ -217,6 +225,8 @@ macro_rules! messages {
 messages! {
     Probe: "replica.probe", Urgent -> Report;
     AskFingerprint: "replica.fingerprint", Urgent -> Fingerprint;
+    AskDigests: "replica.digests", Urgent -> Digests;
+    Warn: "replica.warn", Urgent -> ();
     AskMark: "replica.mark", Urgent -> Option<Mark>;
     Dismiss: "replica.dismiss", Urgent -> ();
     Recall: "replica.recall", Urgent -> Option<(ReplicaId, Custody)>;

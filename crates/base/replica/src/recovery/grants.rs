@@ -105,7 +105,11 @@ impl Hearing<'_> {
             Verdict::Wait(nodes) => (nodes.clone(), nodes.is_empty()),
             _ => (Vec::new(), true),
         };
-        if is_covered && (!is_overtaken || (is_entered && Generation::of(term) == newest)) {
+        let needs_grant = match is_ahead {
+            true => is_overtaken || self.is_outlived(),
+            false => is_overtaken && !(is_entered && Generation::of(term) == newest),
+        };
+        if is_covered && !needs_grant {
             return None;
         }
         // A peer that is led may be getting by with the voter that is silent here.

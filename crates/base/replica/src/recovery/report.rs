@@ -142,9 +142,13 @@ impl Report {
     }
 
     /// Whether its epoch is that of `other`, or replaced that.
-    fn descends_from(&self, other: &Self) -> bool {
+    pub(super) fn descends_from(&self, other: &Self) -> bool {
         let includes = |epoch| self.lineage.as_ref().is_some_and(|it| it.includes(epoch));
         other.lineage.as_ref().is_none_or(|theirs| includes(theirs.epoch))
+    }
+
+    pub(super) fn shares_epoch_with(&self, other: &Self) -> bool {
+        self.lineage.as_ref().zip(other.lineage.as_ref()).is_none_or(|(a, b)| a.epoch == b.epoch)
     }
 
     /// Two restores of one backup are not.

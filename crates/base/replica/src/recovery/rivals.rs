@@ -15,13 +15,16 @@
 //!
 //! The log's own group has no marks, so its rivals are never outvoted. No IO happens here.
 
-use std::collections::BTreeSet;
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    ops::Range,
+};
 
 use openraft::{EntryPayload, LogIdOptionExt};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::{Office, Report, grants::Grant};
+use super::{Office, Report, State, grants::Grant};
 use crate::{
     generation::Generation,
     types::{Entry, LogId, ReplicaId, encode},
@@ -58,6 +61,8 @@ pub struct Rivalry {
     pub is_dispensable: bool,
     /// The rival holds the asker's newest commit.
     pub holds_our_commits: bool,
+    /// The asker is in the epoch and the generation that the log has for the group.
+    pub does_log_back_us: bool,
 }
 
 /// By a majority that is to go on without a rival, whose newest commit is `rivals`.
@@ -131,13 +136,39 @@ pub fn are_apart(one: LogId, other: LogId) -> bool {
     low.leader_id.term > high.leader_id.term || (low.index == high.index && low != high)
 }
 
+/// A later generation alone does not show that, since a history that was given up may have had grants.
+fn has_left_behind(own: &Report, peer: &Report) -> bool {
+    let has_gone_on = peer.is_led || matches!(own.state, State::Dismissed { .. });
+    peer.generation() < own.generation()
+        && if own.shares_epoch_with(peer) { !has_gone_on } else { own.descends_from(peer) }
+}
+
+/// The id and the hash of each of a run of entries.
+pub type Digests = Vec<(LogId, u64)>;
+
+/// Whether the two have different entries under one id. Raft would take those for the same, and so
+/// replace neither.
+pub fn have_twins(ours: &Digests, theirs: &Digests) -> bool {
+    let theirs = BTreeMap::from_iter(theirs.iter().copied());
+    ours.iter().any(|(id, hash)| theirs.get(id).is_some_and(|other| other != hash))
+}
+
+/// The indexes of the entries that both hold, and that one has not applied.
+pub fn unsettled(own: &Report, peer: &Report) -> Range<u64> {
+    let both = own.history.as_ref().zip(peer.history.as_ref());
+    both.filter(|_| !has_left_behind(own, peer)).map_or(0..0, |(ours, theirs)| {
+        let end = ours.last.next_index().min(theirs.last.next_index());
+        ours.applied_count.min(theirs.applied_count)..end
+    })
+}
+
 /// `peer` must have been taken after `own`.
 pub fn compare(own: &Report, peer: &Report) -> Comparison {
     let (Some(ours), Some(theirs)) = (&own.history, &peer.history) else {
         return Comparison::Alike;
     };
     // A replica that was left behind is dealt with when a leader calls it.
-    if peer.generation() < own.generation() && peer.is_related_to(own) {
+    if has_left_behind(own, peer) {
         return Comparison::Alike;
     }
     // A leader has every entry that was committed before it, and would spread all of its own.

@@ -3,7 +3,7 @@
 //! Only the newest membership needs covering. Nothing newer was committed, or one of the peers
 //! heard would have it; and a change always passes through a joint membership that names both sides.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::{Office, Report, Reports, State, founding, grants::Testimony, pledges::Pledge};
 use crate::{
@@ -75,6 +75,12 @@ impl Hearing<'_> {
             .is_some_and(|voters| voters.allies().any(|it| it.generation() < own))
     }
 
+    /// Whether the others go on in an earlier generation than the asker's.
+    pub fn is_outlived(&self) -> bool {
+        let own = self.reports[self.me].generation();
+        self.reports.values().any(|it| it.leads_without_doubt() && it.generation() < own)
+    }
+
     /// The highest term and the most recent log of allies that could go on by themselves, and are
     /// where the cluster's map has the group.
     pub(super) fn majority_of_allies(&self) -> Option<(u64, LogId)> {
@@ -132,7 +138,9 @@ impl Hearing<'_> {
         let floor =
             voters.allies().filter_map(Report::last).chain(pledge.and_then(|it| it.last)).max();
         // A dismissed rival speaks for its votes, and not for its log.
-        let heard = voters.allies().chain(outvoted.iter().filter_map(|id| voters.report(*id)));
+        let dismissed = outvoted.iter().filter_map(|id| voters.report(*id));
+        let heard =
+            voters.allies().chain(dismissed.filter(|it| it.generation() <= own.generation()));
         let term =
             heard.map(Report::term).chain(pledge.map(|it| it.term)).max().unwrap_or_default();
         let is_left_behind = own.last().is_some() && own.generation() < Generation::of(term);
@@ -155,6 +163,23 @@ pub fn keeps_majority(mut reports: Reports) -> bool {
     let newest = reports.values().map(Report::generation).max();
     reports.retain(|_, it| it.is_ready() && !it.may_give_way && Some(it.generation()) == newest);
     has_majority(&reports)
+}
+
+/// Of a group with no witness. `None` if every quorum has a voter that is known to have all that it
+/// had. Otherwise all may have gone back or lagged, and these voters may be running unaware of that.
+pub fn unaware_of_doubt(me: &str, reports: &Reports) -> Option<BTreeMap<ReplicaId, Member>> {
+    let (voters, own) = (Voters::newest(reports)?, reports[me].id?);
+    let is_whole = |id: ReplicaId| match id == own {
+        true => voters.pledge().is_some(),
+        false => voters.ally(id).is_some_and(|it| it.state.runs_raft() && it.doubt.is_none()),
+    };
+    let may_have_lost = voters.membership.get_joint_config().iter().any(|side| {
+        side.contains(&own) && side.iter().filter(|id| !is_whole(**id)).count() > side.len() / 2
+    });
+    let is_unaware = |id: &ReplicaId| {
+        voters.report(*id).is_none_or(|it| it.state.runs_raft() && !it.knows_of_loss())
+    };
+    may_have_lost.then(|| voters.ids().filter(is_unaware).map(|id| (id, voters.node(id))).collect())
 }
 
 /// The newest membership that the asker or an ally knows. An *ally* is a voter that is no rival.
@@ -227,15 +252,18 @@ impl<'a> Voters<'a> {
     }
 
     /// Whether a quorum differs from this rival, and loses nothing acknowledged by going on.
-    /// One with other voters or of another generation may have a quorum of its own.
+    /// One with other voters may have a quorum of its own. Between generations only the log can choose.
     fn outvote(&self, own: &Report, id: ReplicaId) -> bool {
         let Some(rival) = self.report(id).filter(|it| it.id == Some(id)) else { return false };
         let (Some(rivalry), Some(history)) = (&rival.rivalry, &rival.history) else { return false };
+        let is_in_line = match rival.generation() == own.generation() {
+            true => rival.is_related_to(own),
+            false => rivalry.does_log_back_us && rival.shares_epoch_with(own),
+        };
         rivalry.is_dispensable
             && self.most_allies(|it| it.id.is_some_and(|id| rivalry.opponents.contains(&id)))
             && history.membership.get_joint_config() == self.membership.get_joint_config()
-            && rival.generation() == own.generation()
-            && rival.is_related_to(own)
+            && is_in_line
     }
 
     /// Those who might overwrite the asker's log, or draw it into a history that is not the right one.

@@ -8,6 +8,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
+use halyard_model::Format;
 use tokio::time::{Instant, sleep};
 
 use super::{enter, setting_aside::set_rows_aside};
@@ -16,7 +17,7 @@ use crate::{
     host::Replicas,
     recovery::{
         Action, Hearing, Input, Report, Reports, State, Verdict, grants::Testimony, pledges::Bond,
-        rivals::Witness,
+        rivals::Witness, unaware_of_doubt,
     },
     replica::{Phase, Replica},
     survey::{Place, Survey},
@@ -65,7 +66,7 @@ pub async fn wait_for_peers(
     host: &Weak<Replicas>,
 ) -> io::Result<Admission> {
     if replica.storage.take_birthright() {
-        replica.doubts.vouch();
+        replica.doubts.set_vouched_for(true);
         enter(replica, State::CatchingUp { floor: None });
         return Ok(Admission::Born);
     }
@@ -158,9 +159,7 @@ async fn found(replica: &Replica, members: Membership, reports: &Reports) -> io:
 
 async fn join(replica: &Replica, term: u64, reports: &Reports) -> io::Result<Admission> {
     *replica.started_with.lock() = Some(reports.values().map(|it| it.life).collect());
-    if reports.values().any(Report::vouches) {
-        replica.doubts.vouch();
-    }
+    judge_doubt(replica, reports);
     let _starting = replica.starting.lock().await;
     keep_seed_if_same(replica, reports).await?;
     replica.storage.drop_seed().await?;
@@ -174,6 +173,19 @@ async fn join(replica: &Replica, term: u64, reports: &Reports) -> io::Result<Adm
         nudge(replica);
     }
     Ok(Admission::Joined)
+}
+
+/// One peer can vouch for a partition, whose leader is compared with the log anyway, and for a forced
+/// log, which records a loss.
+fn judge_doubt(replica: &Replica, reports: &Reports) {
+    let has_no_witness = replica.pledges() && replica.allegiance.lock().invited_to.is_none();
+    match unaware_of_doubt(replica.name(), reports).filter(|_| has_no_witness) {
+        None if reports.values().any(Report::vouches) => replica.doubts.set_vouched_for(true),
+        Some(unaware) if replica.network.terms().format() >= Format(6) => {
+            *replica.unwarned.lock() = unaware;
+        }
+        _ => {}
+    }
 }
 
 /// A replica that imported the same rows as the founder begins as that did, and needs no snapshot.
@@ -263,7 +275,7 @@ pub async fn hear(replica: &Replica, round: Round) -> io::Result<Heard> {
     let is_due = round.is_impatient || reports.values().any(|it| it.state.runs_raft());
     if round.may_ask_log
         && is_due
-        && matches!(hearing.verdict(), Verdict::Wait(_))
+        && (matches!(hearing.verdict(), Verdict::Wait(_)) || hearing.is_outlived())
         && own.last().is_some()
     {
         witness = survey.witness().await;

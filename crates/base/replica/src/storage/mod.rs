@@ -10,7 +10,7 @@ mod state_machine;
 #[cfg(test)]
 mod tests;
 
-use std::io;
+use std::{io, ops::Range};
 
 use openraft::{EntryPayload, LogIdOptionExt, RaftLogReader, storage::RaftLogStorage};
 
@@ -27,7 +27,7 @@ use crate::{
     generation::{Generation, Lineage},
     recovery::{
         History,
-        rivals::{Fingerprint, hash},
+        rivals::{Digests, Fingerprint, hash},
     },
     types::{
         Entry, GroupId, LogId, Membership, NOBODY, Proposal, ReplicaId, StoredMembership, Vote,
@@ -102,6 +102,12 @@ impl Storage {
             Ok(Fingerprint { entry: entries.first().map(hash), landmark })
         })
         .await
+    }
+
+    /// Of those entries that the log still has.
+    pub async fn digests(&self, range: Range<u64>) -> io::Result<Digests> {
+        let entries = self.log.clone().try_get_log_entries(range).await?;
+        blocking(move || Ok(entries.iter().map(|it| (it.log_id, hash(it))).collect())).await
     }
 
     /// The rows, and the proposals that follow them in the log, committed or not.

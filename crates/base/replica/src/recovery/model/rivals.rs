@@ -12,7 +12,7 @@
 
 use std::collections::BTreeMap;
 
-use stateright::{Checker, HasDiscoveries, Model, Property};
+use stateright::{Checker, Model, Property};
 
 use super::raft::{id, member};
 use crate::{
@@ -20,14 +20,13 @@ use crate::{
         Action, Doubted, Hearing, History, Input, Office, Report, State,
         rivals::{
             Comparison, Fingerprint, Holders, Mark, Rivalry, Witness, are_apart, compare,
-            defends_unapplied, must_be_held,
+            defends_unapplied, have_twins, must_be_held, unsettled,
         },
     },
     types::{LogId, Members, StoredMembership},
 };
 
 const ALL: [usize; 3] = [0, 1, 2];
-const LAST_TERM: u8 = 4;
 
 /// Each number stands for an entry's bytes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -56,6 +55,8 @@ const EXITED: u8 = u8::MAX;
 #[derive(Clone, Copy, PartialEq)]
 enum Safeguard {
     Fingerprints,
+    /// Entries that are not applied are compared too.
+    Twins,
     /// A node says that it has not yet agreed with the log.
     Doubt,
     /// A majority goes on only once its rival has stopped.
@@ -82,6 +83,9 @@ struct Partition {
     logs: &'static [(Option<u8>, bool)],
     /// How often a replica restarts, on its own disk or on any other.
     restarts: u8,
+    /// How many of those may be on another.
+    swaps: u8,
+    last_term: u8,
     without: Option<Safeguard>,
     /// Otherwise any is looked for.
     only: Option<Fault>,
@@ -107,7 +111,7 @@ struct World {
     ordered: Option<u8>,
     is_log_sure: bool,
     restarts: u8,
-    is_disk_swapped: bool,
+    swaps: u8,
     fault: Option<Fault>,
 }
 
@@ -229,11 +233,21 @@ impl Partition {
         let holds = |replica: &Replica| witness.is_some_and(|it| replica.holds(it.ordered));
         let (report, holders) =
             (other.report(peer), Holders { asker: holds(own), peer: holds(other) });
+        let digests = |replica: &Replica| {
+            let range = unsettled(&own.report(asker), &report);
+            let range = range
+                .filter(|_| !self.lacks(Safeguard::Twins) && !self.lacks(Safeguard::Fingerprints));
+            Vec::from_iter(
+                range
+                    .map(|at| (replica.id_at(at as usize), replica.fingerprint(at).entry.unwrap())),
+            )
+        };
         match compare(&own.report(asker), &report) {
             Comparison::Alike => false,
             Comparison::Rivals => true,
             Comparison::DependsOn { applied, unapplied } => {
                 differ(applied)
+                    || have_twins(&digests(own), &digests(other))
                     || (differ(unapplied) && defends_unapplied(&report, witness, holders))
             }
         }
@@ -252,6 +266,7 @@ impl Partition {
             is_dispensable: is_held || self.lacks(Safeguard::HeldMark),
             holds_our_commits: other.holds(mark(own.commit()))
                 || self.lacks(Safeguard::HeldCommits),
+            does_log_back_us: witness.is_some(),
         }
     }
 
@@ -341,7 +356,7 @@ impl World {
         let may_be_acknowledged = |it: &u8| !self.is_log_sure || self.ordered == Some(*it);
         let mut commits =
             self.replicas.iter().filter_map(Replica::commit).filter(may_be_acknowledged);
-        if !self.is_disk_swapped && commits.any(|it| self.replicas[me].commit() != Some(it)) {
+        if self.swaps == 0 && commits.any(|it| self.replicas[me].commit() != Some(it)) {
             self.fault = Some(Fault::Loss);
         }
         Some(())
@@ -381,7 +396,8 @@ impl Model for Partition {
                 add(own.leads, Event::Append { to: peer });
             }
             for disk in self.disks.iter().copied().map(Some).chain([None]) {
-                add(world.restarts < self.restarts, Event::Restart { disk });
+                let is_allowed = disk.is_none() || world.swaps < self.swaps;
+                add(world.restarts < self.restarts && is_allowed, Event::Restart { disk });
             }
         }
     }
@@ -394,13 +410,13 @@ impl Model for Partition {
             Event::Append { to } => world.append(me, to)?,
             Event::Restart { disk } => {
                 world.restarts += 1;
-                world.is_disk_swapped |= disk.is_some();
+                world.swaps += u8::from(disk.is_some());
                 world.replicas[me] = disk.map_or(world.replicas[me].clone(), Replica::on);
                 world.replicas[me].restart(world.restarts);
             }
         }
         world.replicas.iter_mut().for_each(Replica::progress);
-        world.replicas.iter().all(|it| it.term <= LAST_TERM).then_some(world)
+        world.replicas.iter().all(|it| it.term <= self.last_term).then_some(world)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
@@ -421,12 +437,16 @@ const ANY_MIX: Partition = Partition {
     disks: &[0, 1, 2, 3, 4, 5],
     logs: &[(None, false), (None, true), (Some(2), false), (Some(2), true)],
     restarts: 0,
+    swaps: u8::MAX,
+    last_term: 4,
     without: None,
     only: None,
 };
 /// Under this log, any rival may be outvoted.
 const SWAPPING: Partition =
     Partition { disks: &[0, 2, 3], logs: &[(None, true)], restarts: 1, ..ANY_MIX };
+const CRASHING: Partition =
+    Partition { disks: &[0, 3], restarts: 2, swaps: 1, last_term: 2, ..SWAPPING };
 
 fn assert_safe(partition: Partition) {
     let checker = partition.checker().spawn_bfs().join();
@@ -450,18 +470,14 @@ fn larger_with_any_disk_swapped() {
     assert_safe(Partition { restarts: 1, ..ANY_MIX });
 }
 
-/// A known issue: this asserts the fault. An entry that is not applied is left for Raft to replace,
-/// which it does not if the other history's has the same term and index.
 #[test]
-fn a_leader_that_crashed_before_it_applied_its_opening_passes_for_one_of_another_history() {
-    let only = Some(Fault::TwinOpenings);
-    let partition = Partition { disks: &[0, 3], restarts: 2, only, ..SWAPPING };
-    partition
-        .checker()
-        .finish_when(HasDiscoveries::AnyFailures)
-        .spawn_bfs()
-        .join()
-        .assert_any_discovery(SAFE);
+fn a_leader_that_crashes_before_it_has_applied_its_opening_is_safe() {
+    assert_safe(CRASHING);
+}
+
+#[test]
+fn without_unapplied_entries_a_crashed_leader_passes_for_one_of_another_history() {
+    assert_breaks(CRASHING, Safeguard::Twins, Fault::TwinOpenings);
 }
 
 fn assert_breaks(partition: Partition, safeguard: Safeguard, fault: Fault) {

@@ -163,6 +163,8 @@ pub struct World {
     delays: u8,
     was_forced: bool,
     has_log_gone_back: bool,
+    /// What the leader held whom the log has heard since. It is proven once it has ordered that.
+    awaited: Option<Log>,
     /// The last generation that the log had granted when it went back.
     forgotten: Generation,
 
@@ -338,7 +340,7 @@ impl Group {
             if own.role == COMMITTED && self.grants > 0 && !world.ledger.ordered.holds(log) {
                 send(events, Message::Commit { generation: term.generation(), log });
             }
-            if own.role == COMMITTED && world.ledger.is_unproven {
+            if own.role == COMMITTED && world.ledger.is_unproven && world.awaited.is_none() {
                 let followers = peers(&|it| it.term == term && it.state.runs_raft());
                 let leads = self.is_quorum(log, followers | bit) || self.lacks(Safeguard::Barrier);
                 events
@@ -505,10 +507,13 @@ impl Group {
                 if generation > world.ledger.generation() && !self.lacks(Safeguard::Reminder) {
                     world.ledger.grant = Some(Grant { generation, base });
                 }
-                world.ledger.is_unproven = generation < world.ledger.generation();
+                world.awaited = Some(log).filter(|_| generation >= world.ledger.generation());
             }
         }
         world.forgetful.take_if(|it| world.replicas[*it].state == State::Ready);
+        if world.awaited.take_if(|it| world.ledger.ordered.holds(*it)).is_some() {
+            world.ledger.is_unproven = false;
+        }
         world.judge();
         // A replica that is overtaken again and again could use up terms without end.
         world.replicas.iter().all(|it| it.term.in_generation() <= self.last_term + 2).then_some(())
@@ -573,7 +578,8 @@ impl Group {
             }
             Message::Commit { generation, log } => {
                 ensure(generation >= world.ledger.generation() || self.lacks(Safeguard::LogFence))?;
-                ensure(!world.ledger.is_unproven || self.lacks(Safeguard::Withholding))?;
+                let has_heard = !world.ledger.is_unproven || world.awaited.is_some();
+                ensure(has_heard || self.lacks(Safeguard::Withholding))?;
                 ensure(log.holds(world.ledger.ordered))?;
                 world.ledger.ordered = log;
                 world.acknowledge(log);
