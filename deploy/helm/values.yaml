@@ -17,7 +17,7 @@ clusterDomain: cluster.local
 monitoredFrom: []
 
 log:
-  # Five mend themselves after a power cut from which one does not return.
+  # Five mend themselves after a power cut from which one log node does not return.
   replicas: 5
   storage: 10Gi
   storageClassName: ""

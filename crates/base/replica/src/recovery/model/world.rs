@@ -507,7 +507,9 @@ impl Group {
                 if generation > world.ledger.generation() && !self.lacks(Safeguard::Reminder) {
                     world.ledger.grant = Some(Grant { generation, base });
                 }
-                world.awaited = Some(log).filter(|_| generation >= world.ledger.generation());
+                // Entries that were not acknowledged may hold no commit at all.
+                let commits = if log.holds(world.acknowledged) { world.acknowledged } else { log };
+                world.awaited = Some(commits).filter(|_| generation >= world.ledger.generation());
             }
         }
         world.forgetful.take_if(|it| world.replicas[*it].state == State::Ready);
