@@ -43,6 +43,24 @@ left within one would lose the shared history before it. `rooms/batches.rs` has 
   everyone who had joined since. So such an erasure goes by Synapse's rule, of who was joined at the event.
 - The first version noted a room's span although an event in it was damaged, so mending the row changed nothing.
 
+## Any series of passes
+
+At first a pass mostly added, and [what Synapse removed came through](bugs/move/a-failed-last-pass-keeps-what-is-revoked.md). The rule is now that any
+series of passes ends as one pass into an empty cluster would.
+
+| For | Way | Verdict |
+|---|---|---|
+| Links, aliases, tokens, pushers, blocks and marks | Compare digests, as for accounts | Not built. Each kind would need its own way to change a value, and a pusher would keep an old cursor |
+| | **Write them in the last pass, and take all back at the start of any pass** | Chosen. It needs one removal for each kind, and no comparison |
+| Rooms | Delete a room's rows and copy it anew | Not built. It would be exact. But the bodies of old commits are rebuilt from those rows, and a daily retention job would have most rooms copied while Synapse is stopped |
+| | **Find what Synapse has lost, and purge it once the move is sure to end** | Chosen. It errs only towards showing less |
+
+A seeded test changes a real Synapse at random, and compares a series with a single pass. Reading the code had missed three things that it found. Synapse prunes
+an erased user's member events in place. Deleting a room deletes backed-up keys, and changes no `etag`. And a purged event can come back from another server without content.
+
+These differences remain. A stay in history that was fetched again after a pass is not recorded, and the test allows for that. Events that are concurrent may be listed
+in another order. And if the importer dies while it ends the move, and Synapse then runs again, the erasures and purges that it had made stay.
+
 ## Tokens
 
 Synapse's access tokens name their user, so they need no table and no further read. They leave out the server's name, which a process

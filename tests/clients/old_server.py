@@ -5,8 +5,9 @@ import re
 import subprocess
 import time
 import uuid
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from functools import partial
+from importlib import import_module
 from pathlib import Path
 from types import SimpleNamespace
 
@@ -39,6 +40,13 @@ class Synapse(Halyard):
         how = {"peers": peers, "authority": self.authority, "database": self.database}
         self.launch = partial(start_synapse, self.running, **where, **how, **settings)
         self.process = self.launch()
+
+    def sql(self, statement: str, *values: object) -> list:
+        """The first column of its rows."""
+        connect = import_module(self.database["name"]).connect
+        with closing(connect(**self.database["args"])) as connection, connection:
+            (cursor := connection.cursor()).execute(statement, values)
+            return [row[0] for row in cursor] if cursor.description else []
 
     def start_successor(self, directory: Path, peers: dict[str, str], *options: str) -> None:
         self.successor = Halyard(self.name)
@@ -83,11 +91,12 @@ class Synapse(Halyard):
         keys = self.exchange("GET", "/_matrix/key/v2/server", None, None).json()["verify_keys"]
         self.successor.stop()
         expiry = {"expired_ts": time.time_ns() // 1_000_000}
-        self.process = self.launch(
-            old_signing_keys={name: key | expiry for name, key in keys.items()}
-        )
+        self.start_again(old_signing_keys={name: key | expiry for name, key in keys.items()})
+
+    def start_again(self, **settings: object) -> None:
+        self.process = self.launch(**settings)
         for link in self.for_clients, self.for_servers:
-            link.target = self.port.number
+            link.target, link.is_cut = self.port.number, False
         POOL.clear()
 
 

@@ -2,10 +2,8 @@
 
 import subprocess
 from collections.abc import Iterator
-from contextlib import closing
 from pathlib import Path
 
-import psycopg2
 import pytest
 from pymacaroons import Macaroon
 
@@ -33,35 +31,28 @@ def home(tmp_path: Path) -> Iterator[Synapse]:
         yield home
 
 
-def sql(home: Synapse, statement: str, *values: object) -> list:
-    """The first column of its rows."""
-    with closing(psycopg2.connect(**home.database["args"])) as connection, connection:
-        (cursor := connection.cursor()).execute(statement, values)
-        return [row[0] for row in cursor] if cursor.description else []
-
-
 def test_an_import_that_is_killed_goes_on_and_brings_each_event_once(home: Synapse) -> None:
     home.shut_down()
     Generator(home.database, home.name).fill(SIZE)
-    [room] = sql(home, "SELECT room_id FROM events GROUP BY 1 ORDER BY count(*) DESC LIMIT 1")
+    [room] = home.sql("SELECT room_id FROM events GROUP BY 1 ORDER BY count(*) DESC LIMIT 1")
     joined = (
         "SELECT user_id FROM local_current_membership WHERE room_id = %s AND membership = 'join'"
     )
-    member = sql(home, joined, room)[0]
+    member = home.sql(joined, room)[0]
     user = User(home.successor, member, token_of(member[1:].split(":")[0], "PHONE"))
 
     many = f"FROM generate_series(1, {MANY}) n"
     message = "json_build_object('type', 'a', 'content', json_build_object('n', n))"
-    sql(home, f"INSERT INTO device_inbox SELECT %s, 'PHONE', n, {message} {many}", member)
-    sql(home, "INSERT INTO e2e_room_keys_versions VALUES (%s, 7, 'a', '{}', 0, 1)", member)
+    home.sql(f"INSERT INTO device_inbox SELECT %s, 'PHONE', n, {message} {many}", member)
+    home.sql("INSERT INTO e2e_room_keys_versions VALUES (%s, 7, 'a', '{}', 0, 1)", member)
     key = "%s, '!r' || n %% 3 || ':a', n, 7, 0, 0, TRUE, '{}'"
-    sql(home, f"INSERT INTO e2e_room_keys SELECT {key} {many}", member)
+    home.sql(f"INSERT INTO e2e_room_keys SELECT {key} {many}", member)
     old_token = (
         Macaroon(home.name, "key", "secret")
         .add_first_party_caveat(f"user_id = {member}")
         .serialize()
     )
-    sql(home, "UPDATE access_tokens SET token = %s WHERE token = %s", old_token, user.token)
+    home.sql("UPDATE access_tokens SET token = %s WHERE token = %s", old_token, user.token)
     user.token = old_token
 
     with subprocess.Popen(home.import_command()) as importer:
@@ -70,9 +61,9 @@ def test_an_import_that_is_killed_goes_on_and_brings_each_event_once(home: Synap
         importer.kill()
     assert attempt(user, "PUT", f"/rooms/{room}/send/org.example/early", {}).keys() >= {"errcode"}
 
-    sql(home, "DELETE FROM device_inbox WHERE stream_id <= 100")
-    sql(home, "DELETE FROM e2e_room_keys WHERE room_id = '!r0:a'")
-    sql(home, "UPDATE e2e_room_keys_versions SET etag = 2")
+    home.sql("DELETE FROM device_inbox WHERE stream_id <= 100")
+    home.sql("DELETE FROM e2e_room_keys WHERE room_id = '!r0:a'")
+    home.sql("UPDATE e2e_room_keys_versions SET etag = 2")
     assert f"{SIZE.rooms} rooms agree" in home.copy("--last")
     backed_up = user.call("GET", "/room_keys/keys?version=7")["rooms"].values()
     assert [len(it["sessions"]) for it in backed_up] == [MANY // 3] * 2
@@ -83,7 +74,7 @@ def test_an_import_that_is_killed_goes_on_and_brings_each_event_once(home: Synap
         answer = user.call("GET", f"{path}&since={answer['next_batch']}")
     assert received == list(range(101, MANY + 1))
     newest_first = "SELECT event_id FROM events WHERE room_id = %s ORDER BY stream_ordering DESC"
-    assert [event for event, _ in history(user, room)] == sql(home, newest_first, room)
+    assert [event for event, _ in history(user, room)] == home.sql(newest_first, room)
     say(user, room, "it is writable")
     assert "has ended" in home.copy(succeeds=False)
 
@@ -123,6 +114,33 @@ def test_a_lazy_device_is_told_only_of_the_members_that_it_missed(home: Synapse)
         assert len(whole) == 28 and whole[left.id] == "leave"
 
 
+def test_a_page_goes_on_where_synapses_token_lay(home: Synapse) -> None:
+    ann = home.register("ann")
+    room = ann.create_room(False)
+    for body in "abcdef":
+        say(ann, room, body)
+    path = f'/rooms/{room}/messages?limit=2&filter={{"types":["m.room.message"]}}'
+    forward = ann.call("GET", f"{path}&dir=f")["end"]
+    backward = ann.call("GET", f"{path}&dir=b")["end"]
+    newest, others = ann.call("GET", "/sync")["next_batch"][1:].split("_", 1)
+    home.shut_down()
+    home.sql("INSERT INTO instance_map VALUES (77, 'writer')")
+    home.sql("UPDATE events SET instance_name = 'writer'")
+    home.copy("--last")
+    home.hand_over()
+    say(ann, room, "g")
+
+    def around(token: str) -> list[str]:
+        pages = [ann.call("GET", f"{path}&dir={it}&from={token}")["chunk"] for it in "bf"]
+        return ["".join(event["content"]["body"] for event in page) for page in pages]
+
+    assert around(forward) == ["ba", "cd"]
+    assert around(backward) == ["dc", "ef"]
+    assert around(f"s{newest}_{others}") == ["fe", "g"]
+    for writer, wanted in (77, ["ed", "fg"]), (78, ["cb", "de"]):
+        assert around(f"m{int(newest) - 3}~{writer}.{int(newest) - 1}_{others}") == wanted
+
+
 def test_what_cannot_come_is_named(home: Synapse, tmp_path: Path) -> None:
     ann, bob, erased = map(home.register, ["ann", "bob", "erased"])
     marked = {change: home.register("marked") for change in [*LOGIN_AFTER, *SILENCED]}
@@ -142,16 +160,15 @@ def test_what_cannot_come_is_named(home: Synapse, tmp_path: Path) -> None:
         ("compat_version", 99, "too new"),
     ]:
         change = f"UPDATE schema_{column} SET {column} = {column} + %s"
-        sql(home, change, by)
+        home.sql(change, by)
         assert advice in home.copy(succeeds=False)
-        sql(home, change, -by)
+        home.sql(change, -by)
 
-    sql(home, "UPDATE event_json SET json = '!' || json WHERE event_id IN %s", (lost, mended))
-    sql(home, "INSERT INTO account_data VALUES (%s, 'org.example', 1, '{')", bob.id)
-    sql(home, "INSERT INTO user_threepids VALUES (%s, 'email', 'ann@a.test', 1, 1)", ann.id)
+    home.sql("UPDATE event_json SET json = '!' || json WHERE event_id IN %s", (lost, mended))
+    home.sql("INSERT INTO account_data VALUES (%s, 'org.example', 1, '{')", bob.id)
+    home.sql("INSERT INTO user_threepids VALUES (%s, 'email', 'ann@a.test', 1, 1)", ann.id)
     capital = f"@Old:{home.name}"
-    sql(
-        home,
+    home.sql(
         "INSERT INTO users SELECT %s, password_hash FROM users WHERE name = %s",
         capital,
         bob.id,
@@ -162,35 +179,31 @@ def test_what_cannot_come_is_named(home: Synapse, tmp_path: Path) -> None:
     assert attempt(ann, "GET", "/account/whoami")["soft_logout"]
     assert lost in home.copy(succeeds=False)
 
-    sql(home, "UPDATE event_json SET json = substr(json, 2) WHERE event_id = %s", mended)
+    home.sql("UPDATE event_json SET json = substr(json, 2) WHERE event_id = %s", mended)
     for change, user in marked.items():
-        sql(home, f"UPDATE users SET {change} WHERE name = %s", user.id)
-    sql(home, "UPDATE users SET deactivated = 1 WHERE name = %s", erased.id)
-    sql(home, "INSERT INTO erased_users VALUES (%s)", erased.id)
-    sql(
-        home,
+        home.sql(f"UPDATE users SET {change} WHERE name = %s", user.id)
+    home.sql("UPDATE users SET deactivated = 1 WHERE name = %s", erased.id)
+    home.sql("INSERT INTO erased_users VALUES (%s)", erased.id)
+    home.sql(
         "UPDATE local_media_repository SET quarantined_by = 'an admin' WHERE media_id = %s",
         quarantined,
     )
-    sql(home, "UPDATE local_media_repository SET safe_from_quarantine = media_id = %s", protected)
-    sql(
-        home,
+    home.sql("UPDATE local_media_repository SET safe_from_quarantine = media_id = %s", protected)
+    home.sql(
         "INSERT INTO remote_media_cache (media_origin, media_id, quarantined_by) "
         "VALUES ('a.test', 'bad', 'x')",
     )
-    sql(home, "INSERT INTO registration_tokens VALUES ('welcome', 5, 0, 2, NULL)")
-    sql(home, "UPDATE users SET admin = 1 WHERE name = %s", ann.id)
-    sql(
-        home,
+    home.sql("INSERT INTO registration_tokens VALUES ('welcome', 5, 0, 2, NULL)")
+    home.sql("UPDATE users SET admin = 1 WHERE name = %s", ann.id)
+    home.sql(
         "SET session_replication_role = replica; DELETE FROM rooms WHERE room_id = %s",
         deleted,
     )
-    sql(
-        home,
+    home.sql(
         "DELETE FROM current_state_events WHERE room_id = %s AND type = 'm.room.join_rules'",
         reset,
     )
-    sql(home, "INSERT INTO blocked_rooms VALUES ('!spam:a.test', %s), (%s, 'x')", ann.id, room)
+    home.sql("INSERT INTO blocked_rooms VALUES ('!spam:a.test', %s), (%s, 'x')", ann.id, room)
     assert f"{room}: it has" in home.copy("--last", succeeds=False)
     report = home.copy("--last", "--accept-damage")
     assert f"{deleted} was deleted" in report
