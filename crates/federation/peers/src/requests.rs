@@ -31,13 +31,14 @@ const DOWNLOAD_TIME: std::time::Duration = std::time::Duration::from_secs(120);
 
 pub type Download = http::Response<reqwest::Body>;
 
-/// A server's answer to a transaction, if it may depend on what the transaction holds.
+/// A server's answer to a transaction, unless it gave none or asks us to come back later.
 #[derive(Debug)]
 pub enum Receipt {
     Taken,
     Refused(Error),
-    /// It could not check our signature. It may lack our key, or write a payload otherwise than we do.
-    Unverified(Error),
+    /// That may pass or not. It may lack our key, or write a payload otherwise than we do. It may have
+    /// a fault of its own, or stumble over a payload.
+    Failed(Error),
 }
 
 impl Peers {
@@ -135,8 +136,8 @@ impl Peers {
                     read_body(response, TRANSACTION.response_bytes).await.map(|_| Receipt::Taken)
                 }
                 (400 | 413, Err(error)) => Ok(Receipt::Refused(error)),
-                (401, Err(error)) => Ok(Receipt::Unverified(error)),
-                (_, Err(error)) => Err(error),
+                (408 | 429 | 502..=504, Err(error)) => Err(error),
+                (_, Err(error)) => Ok(Receipt::Failed(error)),
             }
         })
         .await

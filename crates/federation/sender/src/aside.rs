@@ -41,6 +41,10 @@ impl Aside {
         self.due
     }
 
+    pub fn has_refused(&self) -> bool {
+        self.refusing_since.is_some()
+    }
+
     pub fn precedes_transaction(&self, now: Instant) -> bool {
         self.due.is_some_and(|due| due <= now)
             || self.refusing_since.is_some_and(|since| now < since + EAGER_FOR)

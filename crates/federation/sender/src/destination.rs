@@ -39,9 +39,11 @@ const KEPT_FOR_MS: u64 = 7 * 24 * 3600 * 1000;
 const TRIED_AT_LEAST: Duration = Duration::from_secs(3600);
 /// However often a failing server is heard from, it is tried no more often than this.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
-/// A 401 may pass, as when some of a server's workers have our key and others do not. So a payload
-/// is set aside only after this many in a row.
-const UNVERIFIED_TRIES: usize = 10;
+/// A failure may pass, as when some of a server's workers have our key and others do not. So a
+/// payload is set aside only after this many in a row.
+const TRIES: usize = 10;
+/// For so long a server that is silent or busy is only waited for. One may well wait two minutes for a key.
+const BUSY_FOR: Duration = Duration::from_secs(180);
 /// How long a transaction waits to learn whether anything is set aside that should go first.
 const ASIDE_READ_WITHIN: Duration = Duration::from_secs(2);
 
@@ -109,7 +111,7 @@ impl Destination {
                     () = self.changed.notified() => {}
                     () = self.is_up.notified() => has_failed = false,
                     () = sleep_until(due.unwrap_or_else(Instant::now)), if due.is_some() => {
-                        has_failed = self.offer_aside(sender, &mut aside).await.is_err();
+                        has_failed = self.offer_aside(sender, &mut aside, false).await.is_err();
                     }
                 }
                 continue;
@@ -193,12 +195,13 @@ impl Destination {
         let (id, started) = (rand::random(), Instant::now());
         let mut place = None;
         let outcome = loop {
+            let is_overdue = failing_since.is_some_and(|since| since.elapsed() > busy_for());
             let attempt = async {
                 if aside.precedes_transaction(Instant::now()) {
-                    self.offer_aside(sender, aside).await?;
+                    self.offer_aside(sender, aside, is_overdue).await?;
                 }
-                let tries = if transaction.held > 1 { 1 } else { UNVERIFIED_TRIES };
-                self.offer(sender, id, &transaction.payloads, tries).await
+                let tries = if transaction.held > 1 { 1 } else { TRIES };
+                self.offer(sender, id, &transaction.payloads, tries, is_overdue).await
             };
             let error = match attempt.await {
                 Ok(outcome) => break outcome,
@@ -227,7 +230,9 @@ impl Destination {
             }
             self.backlog().refresh(transaction);
         };
-        *failing_since = None;
+        if matches!(outcome, Outcome::Done) {
+            *failing_since = None;
+        }
         metrics::counter!("halyard_federation_transactions_sent_total").increment(1);
         if std::mem::take(&mut self.backlog().stalled) {
             tracing::info!(server = %self.server, "delivering again");
@@ -236,8 +241,13 @@ impl Destination {
     }
 
     /// Goes on with a round, to its end or to a payload that is refused. Fails if the server does.
-    async fn offer_aside(&self, sender: &Sender, aside: &mut Aside) -> Result<()> {
-        let mut most = usize::MAX;
+    async fn offer_aside(
+        &self,
+        sender: &Sender,
+        aside: &mut Aside,
+        is_overdue: bool,
+    ) -> Result<()> {
+        let (mut most, is_overdue) = (usize::MAX, is_overdue || aside.has_refused());
         loop {
             let Some(mut taken) = self.read_aside(sender, aside).await else {
                 aside.unreadable(Instant::now());
@@ -253,7 +263,7 @@ impl Destination {
                 aside.unreadable(Instant::now());
                 return Ok(());
             };
-            match self.offer(sender, rand::random(), &payloads, 1).await? {
+            match self.offer(sender, rand::random(), &payloads, 1, is_overdue).await? {
                 Outcome::Indigestible if taken.len() > 1 => most = taken.len() / 2,
                 Outcome::Indigestible => {
                     aside.after = last;
@@ -282,22 +292,25 @@ impl Destination {
             .ok()
     }
 
-    /// A refusal counts against the payloads only if an empty transaction is then taken. A
-    /// misconfigured server refuses everything, and must keep its order.
+    /// A failure counts against the payloads only if an empty transaction is then taken. A
+    /// misconfigured server refuses everything, and must keep its order. Silence, or a plea to come
+    /// back later, counts only once the server `is_overdue`.
     async fn offer(
         &self,
         sender: &Sender,
         id: u128,
         payloads: &[Payload],
         tries: usize,
+        is_overdue: bool,
     ) -> Result<Outcome> {
         let send = |id, payloads| sender.peers.send_transaction(&self.server, id, payloads);
         for _ in 0..tries {
             sender.pace.take_turn().await;
-            let (error, is_final) = match send(id, payloads).await? {
-                Receipt::Taken => return Ok(Outcome::Done),
-                Receipt::Refused(error) => (error, true),
-                Receipt::Unverified(error) => (error, false),
+            let (error, is_final) = match send(id, payloads).await {
+                Ok(Receipt::Taken) => return Ok(Outcome::Done),
+                Ok(Receipt::Refused(error)) => (error, true),
+                Err(error) if !is_overdue => return Err(error),
+                Ok(Receipt::Failed(error)) | Err(error) => (error, false),
             };
             if !matches!(send(rand::random(), &[]).await, Ok(Receipt::Taken)) {
                 return Err(error);
@@ -328,6 +341,11 @@ impl Destination {
     pub fn remind(&self) {
         self.is_up.notify_one();
     }
+}
+
+fn busy_for() -> Duration {
+    fail::fail_point!("sender.overdue_at_once", |_| Duration::ZERO);
+    BUSY_FOR
 }
 
 fn is_expired(age_ms: u64, failing_for: Duration) -> bool {

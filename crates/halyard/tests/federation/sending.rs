@@ -109,13 +109,26 @@ async fn only_so_many_failing_strangers_are_retried_and_none_loses_a_message() -
 
 #[tokio::test]
 async fn a_payload_that_a_server_refuses_for_a_while_reaches_it_afterwards() -> Result<()> {
-    let s = Stage::start(Topology::Serve).await?;
+    for status in [413, 403, 500] {
+        others_pass_a_payload_that_gets(status, Stage::start(Topology::Serve).await?).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_payload_for_which_a_server_is_busy_for_good_holds_up_no_other() -> Result<()> {
+    let mut launch = Launch::new(env!("CARGO_BIN_EXE_halyard"), Topology::Serve);
+    launch.wrapper = ["env", "FAILPOINTS=sender.overdue_at_once=return"].map(Into::into).into();
+    others_pass_a_payload_that_gets(502, Stage::launch(launch).await?).await
+}
+
+async fn others_pass_a_payload_that_gets(status: u16, s: Stage) -> Result<()> {
     let send = async |text: &str| {
         let messages = json!({ "messages": { s.far.user("fay"): { "*": { "text": text } } } });
         s.alice.put(&format!("/sendToDevice/org.test/{}", text.len()), messages).await
     };
     let has = |text| s.far.received_edus().iter().any(|edu| edu.to_string().contains(text));
-    s.far.limit_requests(10_000);
+    s.far.fail_requests_over(10_000, status);
     send(&"long".repeat(5000)).await?;
     send("short").await?;
     eventually("the short one arrives", || has("short")).await?;

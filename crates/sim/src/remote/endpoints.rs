@@ -73,8 +73,9 @@ async fn respond(
     if server.0.offline.load(Relaxed) {
         return refuse(StatusCode::SERVICE_UNAVAILABLE, "M_UNKNOWN", "offline".into());
     }
-    if body.len() > server.0.request_bytes.load(Relaxed) {
-        return refuse(StatusCode::PAYLOAD_TOO_LARGE, "M_TOO_LARGE", "too large".into());
+    let (bytes, status) = *server.0.largest_request.lock();
+    if body.len() > bytes {
+        return refuse(status, "M_TOO_LARGE", "too large".into());
     }
     if server.listening().note(&body) {
         return (StatusCode::OK, Json(json!({"pdus": {}})));
@@ -120,7 +121,11 @@ impl RemoteServer {
 
     /// It answers larger requests with 413, as a proxy does.
     pub fn limit_requests(&self, bytes: usize) {
-        self.0.request_bytes.store(bytes, Relaxed);
+        self.fail_requests_over(bytes, 413);
+    }
+
+    pub fn fail_requests_over(&self, bytes: usize, status: u16) {
+        *self.0.largest_request.lock() = (bytes, status.try_into().expect("it is a status"));
     }
 
     /// Gives a fixed answer at a path relative to `/_matrix/federation`, such as

@@ -3,16 +3,13 @@
 use std::{
     collections::{HashMap, VecDeque},
     net::SocketAddr,
-    sync::{
-        Arc, OnceLock,
-        atomic::{AtomicBool, AtomicUsize},
-    },
+    sync::{Arc, OnceLock, atomic::AtomicBool},
 };
 
 use anyhow::{Context, Result, bail, ensure};
 use axum::{body::Bytes, response::Response};
 use futures::future::BoxFuture;
-use http::Method;
+use http::{Method, StatusCode};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use ruma::{
@@ -40,7 +37,8 @@ pub(super) struct Inner {
     pub shared: Arc<Shared>,
     pub offline: AtomicBool,
     pub withholds_keys: AtomicBool,
-    pub request_bytes: AtomicUsize,
+    /// In bytes, with the status that a larger one gets.
+    pub largest_request: Mutex<(usize, StatusCode)>,
     listening: Listening,
     pub received_pdus: Mutex<VecDeque<Arc<Pdu>>>,
     pub received_edus: Mutex<VecDeque<Value>>,
@@ -85,7 +83,7 @@ impl RemoteServer {
             shared,
             offline: AtomicBool::new(false),
             withholds_keys: AtomicBool::new(false),
-            request_bytes: AtomicUsize::new(usize::MAX),
+            largest_request: Mutex::new((usize::MAX, StatusCode::PAYLOAD_TOO_LARGE)),
             listening: Listening::default(),
             received_pdus: Mutex::default(),
             received_edus: Mutex::default(),
