@@ -1,11 +1,18 @@
 //! Where an upgrade stands, and the step that ends it.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result};
 use halyard_cluster::admin::Request;
+use halyard_model::Error;
 use halyard_model::Format;
 use itertools::Itertools;
+use tokio::time::{Instant, sleep};
 
 use super::remote::{Remote, Survey};
+
+/// By a log's leader that is new.
+const ALL_HEARD_WITHIN: Duration = Duration::from_secs(20);
 
 /// Raises the cluster's format to the newest that any node knows. The log refuses if one lacks it.
 pub async fn finalize(remote: &Remote) -> Result<()> {
@@ -16,7 +23,15 @@ pub async fn finalize(remote: &Remote) -> Result<()> {
         println!("The cluster has format {present}, and no running node knows a later one.");
         return seal_tokens(remote, present).await;
     };
-    let map = &remote.ask_log(Request::RaiseFormat(format)).await?.map;
+    let deadline = Instant::now() + ALL_HEARD_WITHIN;
+    let map = loop {
+        let raised = remote.ask_log(Request::RaiseFormat(format)).await;
+        let failure = raised.as_ref().err().and_then(|error| error.downcast_ref::<Error>());
+        if failure.is_none_or(Error::is_refusal) || Instant::now() > deadline {
+            break raised?.map.clone();
+        }
+        sleep(Duration::from_millis(200)).await;
+    };
     println!("The cluster has format {format}. No earlier release can run in it from now on.");
     for (name, _) in map.nodes.iter().filter(|(_, node)| !node.live) {
         println!("{name} is down, and can return only with the new release.");

@@ -55,9 +55,12 @@ fn remove(map: &mut ClusterMap, name: &str) -> Result<()> {
 fn raise_format(map: &mut ClusterMap, format: Format, liveness: &Liveness) -> Result<()> {
     let mut running = map.nodes.iter().filter(|(_, node)| node.live);
     if let Some((name, _)) = running.find(|(name, _)| liveness.format_of(name) < Some(format)) {
-        return Err(Error::forbidden(format!(
-            "{name} is not running a release that knows format {format}; upgrade it or stop it"
-        )));
+        return Err(match liveness.format_of(name) {
+            None => Error::unavailable(format!("{name} has yet to say which release it runs")),
+            Some(_) => Error::forbidden(format!(
+                "{name} is not running a release that knows format {format}; upgrade it or stop it"
+            )),
+        });
     }
     map.raise_format(format);
     Ok(())
@@ -97,6 +100,13 @@ mod tests {
         assert_eq!(raise_after(&[("a", new)], new), (false, old));
         assert_eq!(raise_after(&[("a", new), ("b", new)], new), (true, new));
         assert_eq!(raise_after(&[("a", new), ("b", new)], old), (true, new));
+    }
+
+    #[test]
+    fn a_new_leader_does_not_take_a_node_that_it_has_yet_to_hear_for_an_old_one() {
+        let nodes = [("a".into(), Node::new("", [Role::Store]))].into();
+        let mut map = ClusterMap { nodes, ..ClusterMap::default() };
+        assert!(!apply(&mut map, &Request::RaiseFormat(Format::NEWEST)).unwrap_err().is_refusal());
     }
 
     #[test]
