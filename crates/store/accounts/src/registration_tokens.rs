@@ -44,7 +44,7 @@ pub fn register(builder: &mut Builder) {
         })
         .command(|txn, SealRegistrationToken { token_hash, sealed }| {
             if let Some(terms) = TERMS.get(txn, &token_hash) {
-                TERMS.put(txn, &token_hash, &RegistrationToken { token: sealed, ..terms });
+                TERMS.restate(txn, &token_hash, &RegistrationToken { token: sealed, ..terms });
             }
             Ok(())
         })

@@ -194,3 +194,26 @@ fn a_code_ends_its_session_however_late_it_comes_again() {
     let left = load_at(&store, store.position()).devices;
     assert_eq!(Vec::from_iter(left.iter().map(|it| it.session.device.as_str())), ["NEW"]);
 }
+
+#[test]
+fn sealing_a_registration_token_keeps_no_copy_of_its_text() {
+    let (mut store, token_hash) = (with_devices(&[]), || String::from("hash"));
+    let token = RegistrationToken {
+        token: "welcome".into(),
+        uses_allowed: Some(3),
+        completed: 1,
+        expiry_time: None,
+    };
+    store
+        .write(CreateRegistrationToken {
+            token_hash: token_hash(),
+            token: token.clone(),
+            replaces: false,
+        })
+        .unwrap();
+    assert!(store.contains("welcome"));
+    store.write(SealRegistrationToken { token_hash: token_hash(), sealed: "x".into() }).unwrap();
+    assert!(!store.contains("welcome"));
+    let kept = store.read(ReadRegistrationToken { token_hash: token_hash() }).unwrap();
+    assert_eq!(kept, Some(RegistrationToken { token: "x".into(), ..token }));
+}
