@@ -18,6 +18,11 @@ const DELIMITERS: [char; 4] = ['\t', ';', '|', ','];
 const LINES_SEARCHED_FOR_HEADER: usize = 10;
 /// What a spreadsheet calls the rows that it adds.
 const TOTALS: [&str; 5] = ["total", "totals", "subtotal", "sum", "count"];
+/// What may head a column of names, and may as well be one of them.
+const POSSIBLE_HEADINGS: &str = "benutzer benutzername nutzer konto mitglied utilisateur utilisateurs nom \
+    identifiant compte usuario usuarios nombre cuenta utente utenti nome gebruiker gebruikersnaam naam \
+    uzytkownik nazwa namn navn nimi email e-mail mail cn samaccountname userprincipalname nick person \
+    people employee employees student students value column1";
 
 /// An entry or its refusal, by the number of its line.
 pub type Numbered = (usize, halyard_model::Result<Entry>);
@@ -84,10 +89,12 @@ impl AccountList {
         let is_table = lines.iter().any(|(_, line)| is_json(line) || delimiter(line).is_some());
         let rules = rules_or_names(&decorations, header).filter(|_| !is_table);
         let rules = rules.map(|number| (number, Err(may_be("a rule"))));
+        let unknown_header = lines.first().filter(|_| header.is_none() && may_be_headed(&lines));
         let entry = |&(number, line): &(usize, &str)| {
             let (cells, columns) = (splitter.cells(line), columns.as_deref());
             let entry = match Some(number).cmp(&header) {
                 _ if is_json(line) => Entry::parse(line),
+                _ if unknown_header.is_some_and(|it| it.0 == number) => Err(may_be("a header")),
                 Ordering::Less => entry_above_header(cells, columns)?,
                 Ordering::Equal => return None,
                 // Two exports in one file.
@@ -110,6 +117,19 @@ fn may_be(reading: &str) -> Error {
     Error::invalid_param(format!(
         "It may be an account or {reading}. Remove the line, or write the user as @name:server"
     ))
+}
+
+/// Whether the first line is a word for names, or lacks what all the others have.
+fn may_be_headed(lines: &[(usize, &str)]) -> bool {
+    let [(_, first), rest @ ..] = lines else { return false };
+    let is_account = |line: &str| line.contains(['@', '$']);
+    let word = first.trim_matches(|it: char| !it.is_alphanumeric());
+    !rest.is_empty()
+        && !is_account(first)
+        && (POSSIBLE_HEADINGS.split(' ').any(|it| it == word)
+            || delimiter(first).is_none()
+                && rest.len() > 1
+                && rest.iter().all(|(_, line)| is_account(line) && !is_json(line)))
 }
 
 /// What a row below the header may be, other than an account.
@@ -379,6 +399,14 @@ mod tests {
         assert_eq!(accounts("name,devices\nann,A\nuser,device"), ["ann", "?"]);
         assert_eq!(accounts("name\nname\nann"), ["?", "ann"]);
         assert_eq!(accounts("name,hash\ntotal,$a\nname,$a\nname,"), ["total", "name", "name"]);
+    }
+
+    #[test]
+    fn a_first_line_that_may_be_an_unknown_heading_is_refused() {
+        assert_eq!(accounts("benutzer\nann\nnom"), ["?", "ann", "nom"]);
+        assert_eq!(accounts("kayttaja\n@ann:a\n@bob:a"), ["?", "@ann:a", "@bob:a"]);
+        assert_eq!(accounts("@benutzer:a\nann"), ["@benutzer:a", "ann"]);
+        assert_eq!(accounts("ann,\nbob,$b"), ["ann", "bob"]);
     }
 
     #[test]
