@@ -119,7 +119,7 @@ pub async fn moderates(services: &Services, user: &UserId, room: &RoomId) -> Res
 
 async fn create(
     ctx: Ctx,
-    Client { mut user, bridge, body, .. }: Client<create_alias::v3::Request>,
+    Client { user, bridge, body, .. }: Client<create_alias::v3::Request>,
 ) -> ApiResult<create_alias::v3::Response> {
     let (alias, room) = (body.room_alias, body.room_id);
     if alias.server_name() != ctx.server_name {
@@ -127,12 +127,8 @@ async fn create(
         return Err(Error::invalid_param(message).into());
     }
     ctx.bridges.check_alias(bridge.as_deref(), &alias).await?;
-    if !ctx.worker.is_joined(&user, &room).await? {
-        // A bridge may name any room. Its creator then stands as the alias's maker.
-        let create = setting(&ctx, &room, "m.room.create").await?.filter(|_| bridge.is_some());
-        user = create.ok_or_else(|| not_in(&room))?.sender.clone();
-    }
-    claim_alias(&ctx, &alias, &room, &user).await?;
+    let maker = ctx.bridges.member_for(user, bridge.as_deref(), &room).await?;
+    claim_alias(&ctx, &alias, &room, &maker.ok_or_else(|| not_in(&room))?).await?;
     Ok(create_alias::v3::Response::new())
 }
 

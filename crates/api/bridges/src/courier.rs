@@ -16,11 +16,13 @@
 //! | Only the newest transaction is ever repeated | Storing the next one is the record that it was taken |
 //! | A courier that was paused or cut off sends nothing old | It sends only what the log has just shown to be the newest |
 //! | Two couriers at once skip and reorder nothing | Only one can store the next. The other reads it |
+//! | A bridge gets nothing from after its removal | The registry is read again once a record has named it |
 //! | An item is deleted only once it was taken | Queues are trimmed up to the stored beginning |
 //!
 //! Each attempt reads its items anew, so nothing waits in memory, and nothing redacted is sent.
 
 mod body;
+mod briefing;
 mod gather;
 mod heard;
 mod typing;
@@ -29,7 +31,7 @@ mod upkeep;
 use std::{convert::Infallible, time::Duration};
 
 use halyard_cluster::stamped;
-use halyard_model::{Cursor, Error, Frontier, PartitionId, Position, Result};
+use halyard_model::{Added, Cursor, Error, Format, Frontier, PartitionId, Position, Result};
 use halyard_protocol::{
     At, Command, Stamp,
     bridges::{
@@ -40,8 +42,9 @@ use halyard_protocol::{
 };
 use halyard_runner::{RETRY_PAUSE, Tasks, back_off};
 use reqwest::Method;
+use ruma::{OwnedRoomId, OwnedUserId};
 use tokio::{
-    sync::{Notify, watch},
+    sync::{Notify, mpsc, watch},
     time::{Instant, sleep, timeout},
 };
 
@@ -92,6 +95,7 @@ impl Bridges {
         if bridge.settled_in != Some(log.epoch) {
             self.settle(&log, &registry, bridge).await?;
         }
+        let changed_in = bridge.changed_in;
         let Some(bridge) = bridge.registration.as_deref().filter(|it| it.url.is_some()) else {
             return Ok(());
         };
@@ -101,12 +105,18 @@ impl Bridges {
         if records.frontier().epoch != log.epoch {
             return Err(Error::unavailable("the log is in another epoch"));
         }
+        let ((departures, departed), taken) = (mpsc::unbounded_channel(), Default::default());
         let courier =
-            Courier { bridges: self, number, bridge, heard, taken: watch::Sender::default() };
+            Courier { bridges: self, number, bridge, changed_in, heard, taken, departures };
+        let owner = number.owner();
+        let stored = self.cluster.read(&courier.log(), ReadTransaction { owner }).await?;
+        let briefing = stored.as_ref().and_then(|it| it.value.briefing.into_inner());
+        courier.heard.send_modify(|heard| heard.briefing = briefing);
         let Err(error) = tokio::try_join!(
-            courier.keep_delivering(),
+            courier.keep_delivering(stored),
+            courier.keep_briefing(),
             courier.follow_log(records),
-            courier.follow_typing(),
+            courier.follow_typing(departed),
             courier.keep_trimming()
         );
         Err(error)
@@ -118,13 +128,24 @@ impl Bridges {
     }
 }
 
+enum Delivery {
+    Taken {
+        end: Cursor,
+        had_any: bool,
+    },
+    /// It is larger than its stored sizes said, and was not sent.
+    FitsOnlyUntil(Cursor),
+}
+
 struct Courier<'a> {
     bridges: &'a Bridges,
     number: BridgeNo,
     bridge: &'a Registration,
+    changed_in: u32,
     heard: watch::Sender<Heard>,
     /// The bridge is on record as having everything up to here.
     taken: watch::Sender<Position>,
+    departures: mpsc::UnboundedSender<typing::Departure>,
 }
 
 impl Courier<'_> {
@@ -136,8 +157,8 @@ impl Courier<'_> {
         drop(self.heard.subscribe().wait_for(is_so).await);
     }
 
-    async fn keep_delivering(&self) -> Result<Infallible> {
-        let (mut current, mut newest_at) = (self.resume().await?, None);
+    async fn keep_delivering(&self, stored: Option<At<Transaction>>) -> Result<Infallible> {
+        let (mut current, mut newest_at) = (self.resume(stored).await?, None);
         loop {
             let after = current.value.after;
             let is_whole = after == Cursor::end_of(after.position);
@@ -146,7 +167,14 @@ impl Courier<'_> {
             } else {
                 after.position.previous()
             });
-            let (end, had_any) = self.deliver(&current, newest_at).await?;
+            let (end, had_any) = match self.deliver(&current, newest_at).await? {
+                Delivery::Taken { end, had_any } => (end, had_any),
+                Delivery::FitsOnlyUntil(end) => {
+                    let Transaction { id, typing, .. } = current.value;
+                    current = self.store(Some(id), after, Some(end), typing).await?;
+                    continue;
+                }
+            };
             let patience = if had_any { RECORDED_WITHIN } else { Duration::MAX };
             _ = timeout(patience, self.until(|heard| heard.has_news_after(end))).await;
             newest_at = Some(Instant::now());
@@ -154,9 +182,9 @@ impl Courier<'_> {
         }
     }
 
-    async fn resume(&self) -> Result<At<Transaction>> {
-        let (log, owner) = (self.log(), self.number.owner());
-        match self.bridges.cluster.read(&log, ReadTransaction { owner }).await? {
+    async fn resume(&self, stored: Option<At<Transaction>>) -> Result<At<Transaction>> {
+        let log = self.log();
+        match stored {
             None => self.begin(None, Cursor::end_of(Position(0))).await,
             Some(stored) if stored.value.epoch == log.epoch || stored.position <= log.inherited => {
                 Ok(stored)
@@ -169,11 +197,31 @@ impl Courier<'_> {
     }
 
     async fn begin(&self, follows: Option<u64>, after: Cursor) -> Result<At<Transaction>> {
-        let (log, mut typing) = (self.log(), Vec::new());
-        self.heard.send_modify(|heard| (typing, heard.begun) = (heard.take_typing(), None));
+        let mut typing = Vec::new();
+        self.heard.send_modify(|heard| typing = heard.take_typing());
+        self.store(follows, after, None, typing).await
+    }
+
+    async fn store(
+        &self,
+        follows: Option<u64>,
+        after: Cursor,
+        until: Option<Cursor>,
+        typing: Vec<(OwnedRoomId, Vec<OwnedUserId>)>,
+    ) -> Result<At<Transaction>> {
+        let (log, format) = (self.log(), self.bridges.cluster.format());
+        self.heard.send_modify(|heard| heard.begun = None);
+        let briefing = self.heard.borrow().briefing;
         // Random, so that neither a restore nor an earlier homeserver has used it.
         let id = rand::random_range(1 << 40..1 << 53);
-        let value = Transaction { id, epoch: log.epoch, after, typing };
+        let value = Transaction {
+            id,
+            epoch: log.epoch,
+            after,
+            typing,
+            until: until.map(|it| Added::if_allowed(format, it)).unwrap_or_default(),
+            briefing: briefing.map(|it| Added::if_allowed(format, it)).unwrap_or_default(),
+        };
         let (owner, bridge) = (self.number.owner(), self.number);
         let begin = BeginTransaction { owner, bridge, follows, next: value.clone() };
         if !self.bridges.write_within(&log, begin).await? {
@@ -192,25 +240,46 @@ impl Courier<'_> {
         Ok(asked)
     }
 
-    /// Tries until the bridge has it. Returns where it ended, and whether it held anything.
+    /// Fails if the bridge has been changed or removed by now. The announcement may come much later.
+    async fn check_registration(&self) -> Result<()> {
+        if !self.heard.send_if_modified(|heard| std::mem::take(&mut heard.doubts_registry)) {
+            return Ok(());
+        }
+        let registry = self.bridges.cluster.read(&self.log(), ReadRegistry).await?;
+        match registry.get(self.number).is_some_and(|it| it.changed_in == self.changed_in) {
+            true => Ok(()),
+            false => Err(Error::unavailable("the bridge's registration has changed")),
+        }
+    }
+
+    /// Tries until the bridge has it.
     async fn deliver(
         &self,
         transaction: &At<Transaction>,
         mut newest_at: Option<Instant>,
-    ) -> Result<(Cursor, bool)> {
-        let Transaction { id, after, typing, .. } = &transaction.value;
+    ) -> Result<Delivery> {
+        let Transaction { id, after, typing, until, .. } = &transaction.value;
         let (name, mut failing_since) = (&self.bridge.id, None);
         loop {
-            let (items, end) = self.gather(*after, transaction.position).await?;
-            let count = items.len();
-            let json = body::render(items, typing);
+            self.check_registration().await?;
+            let until = until.into_inner().unwrap_or(Cursor::end_of(transaction.position));
+            let (items, end) = self.gather(*after, until).await?;
+            self.note_departures(&items);
+            let (had_any, json) = (!items.is_empty(), body::render(&items, typing));
+            if !body::fits(json.as_deref())
+                && items.len() > 1
+                && self.bridges.cluster.format() >= Format(6)
+            {
+                return Ok(Delivery::FitsOnlyUntil(body::cut(&items, typing)));
+            }
+            drop(items);
             while newest_at.is_none_or(|at| at.elapsed() > NEWEST_FOR) {
                 newest_at = Some(self.catch_up().await?);
             }
             if self.heard.borrow().last_begun > transaction.position {
                 return Err(Error::unavailable("another worker has delivered this transaction"));
             }
-            let Some(json) = json else { return Ok((end, count > 0)) };
+            let Some(json) = json else { return Ok(Delivery::Taken { end, had_any }) };
             let (path, json) = (&["transactions", &id.to_string()], Some(json));
             let call = Call { method: Method::PUT, path, query: &[], json, timeout: TAKEN_WITHIN };
             let sent = self.bridges.caller.call(self.bridge, call).await;
@@ -218,7 +287,7 @@ impl Courier<'_> {
             metrics::counter!("halyard_bridge_transactions_total", "bridge" => name.clone(), "outcome" => outcome).increment(1);
             let Err(error) = sent else {
                 failing_since.inspect(|_| tracing::info!(bridge = name, "delivering again"));
-                return Ok((end, true));
+                return Ok(Delivery::Taken { end, had_any: true });
             };
             let since = failing_since.get_or_insert_with(|| {
                 tracing::warn!(bridge = name, %error, "cannot deliver; will keep trying");

@@ -5,13 +5,14 @@
 
 use std::{hash::Hash, sync::Arc};
 
-use halyard_model::{AccessToken, Era, Error, Hint, Life, Position, Result};
+use halyard_model::{AccessToken, Era, Error, Hint, Life, Membership, Position, Result};
 use halyard_protocol::{
     Owned, Query,
     bridges::{BridgedSession, ReadRegistry, ReadSessionForBridge, Registration, Registry},
+    history::ReadState,
 };
 use quick_cache::sync::Cache;
-use ruma::{OwnedDeviceId, RoomAliasId, UserId};
+use ruma::{OwnedDeviceId, OwnedUserId, RoomAliasId, RoomId, UserId};
 
 use crate::Bridges;
 
@@ -124,6 +125,25 @@ impl Bridges {
             is_suspended,
             device: query.device.unwrap_or_else(|| "".into()),
         })
+    }
+
+    /// `user` if they are joined to the room, or else any user of the bridge who is.
+    pub async fn member_for(
+        &self,
+        user: OwnedUserId,
+        by: Option<&Registration>,
+        room: &RoomId,
+    ) -> Result<Option<OwnedUserId>> {
+        if self.worker.is_joined(&user, room).await? {
+            return Ok(Some(user));
+        }
+        let (Some(bridge), log) = (by, self.feed.current()) else { return Ok(None) };
+        let (room, at, keys) = (room.to_owned(), log.position, Vec::new());
+        let query = ReadState { room, at, non_members: false, members: true, keys, deleted: false };
+        let members = self.cluster.read(&log, query).await?.events;
+        // A join's sender is its member.
+        let joined = members.iter().filter(|it| it.membership == Some(Membership::Join));
+        Ok(joined.map(|it| &it.sender).find(|it| bridge.has_user(it)).cloned())
     }
 
     /// Whether a bridge, or else a person, may register that user.

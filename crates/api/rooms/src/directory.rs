@@ -5,8 +5,10 @@ use std::cmp::Reverse;
 use futures::future::join_all;
 use halyard_account_api::{ask_server, moderates};
 use halyard_http::{ApiResult, Client, Ctx, Open, Routes, Services, check_choice};
-use halyard_model::{Error, Result};
-use halyard_protocol::finding::{DescribeRoom, Rank, ReadDirectory, SetListed, SetListedOnNetwork};
+use halyard_model::{Error, Format, Result};
+use halyard_protocol::finding::{
+    DescribeRoom, ListNetworks, Rank, ReadDirectory, SetListed, SetListedOnNetwork,
+};
 use ruma::{
     RoomId,
     api::{
@@ -40,6 +42,25 @@ pub fn routes() -> Routes {
 pub async fn is_listed(services: &Services, room: &RoomId) -> Result<bool> {
     let found = services.read(DescribeRoom { room: room.to_owned(), with_children: false }).await?;
     Ok(found.ok_or_else(|| Error::not_found("There is no such room"))?.is_listed)
+}
+
+/// Gives `new` the place of `old` in our own directory and in each network's.
+pub async fn move_listings(services: &Services, old: &RoomId, new: &RoomId) -> Result<()> {
+    let moves = || [(new.to_owned(), true), (old.to_owned(), false)];
+    if is_listed(services, old).await? {
+        for (room, is_listed) in moves() {
+            services.cluster.write(SetListed { room, is_listed }).await?;
+        }
+    }
+    if services.cluster.format() >= Format(6) {
+        for network in services.read(ListNetworks { room: old.to_owned() }).await? {
+            for (room, is_listed) in moves() {
+                let network = network.clone();
+                services.cluster.write(SetListedOnNetwork { room, network, is_listed }).await?;
+            }
+        }
+    }
+    Ok(())
 }
 
 async fn get_visibility(ctx: Ctx, request: Open<get::Request>) -> ApiResult<get::Response> {

@@ -95,8 +95,10 @@ async fn members(
 }
 
 async fn joined_members(ctx: Ctx, request: Client<joined::Request>) -> ApiResult<joined::Response> {
-    let Client { user, body, .. } = request;
-    let reader = Reader::open(ctx, body.room_id, user).await?;
+    let Client { user, bridge, body, .. } = request;
+    let member = ctx.bridges.member_for(user, bridge.as_deref(), &body.room_id).await?;
+    let member = member.ok_or_else(|| not_in(&body.room_id))?;
+    let reader = Reader::open(ctx, body.room_id, member).await?;
     if !reader.is_joined() {
         return Err(not_in(&reader.room).into());
     }

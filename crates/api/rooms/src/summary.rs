@@ -7,7 +7,7 @@ use halyard_http::{ApiResult, Client, Ctx, Extract, Incoming, Open, Services};
 use halyard_model::{Error, Event, Membership, Result};
 use halyard_protocol::{
     accounts::ResolveAlias,
-    finding::{DescribeRoom, shown_join_rule},
+    finding::{DescribeRoom, is_open, shown_join_rule},
     history::{ReadServers, RoomOf},
 };
 use ruma::{
@@ -59,20 +59,19 @@ impl Asker<'_> {
 
     /// Whether the asker is in the room, or could read it, join it or knock.
     pub async fn may_see(self, services: &Services, room: &RoomSummary) -> Result<bool> {
-        use JoinRuleSummary::{Knock, KnockRestricted, Public, Restricted};
         match self.standing(services, &room.room_id).await? {
             Some(Membership::Join | Membership::Invite) => return Ok(true),
             Some(Membership::Ban) => return Ok(false),
             _ => {}
         }
-        if let Restricted(rule) = &room.join_rule {
+        if let JoinRuleSummary::Restricted(rule) = &room.join_rule {
             for allowed in rule.allowed_room_ids.iter().take(MOST_ALLOWED_ROOMS) {
                 if self.standing(services, allowed).await? == Some(Membership::Join) {
                     return Ok(true);
                 }
             }
         }
-        Ok(room.world_readable || matches!(room.join_rule, Public | Knock | KnockRestricted(_)))
+        Ok(is_open(room))
     }
 }
 

@@ -19,7 +19,7 @@ use halyard_model::{
 use halyard_protocol::{
     Disorder,
     accounts::{CreateAlias, ListAliases},
-    finding::{ReadBans, SetListed},
+    finding::ReadBans,
     history::{ReadState, ReadTimeline},
     rooms::{CreateRoom, Draft, PrepareEvent, SendEvents, Settings},
     upgrades::{ReplaceRoom, Upgrade},
@@ -37,7 +37,7 @@ use serde_json::{Value, json};
 
 use crate::{
     create::create_event,
-    directory::is_listed,
+    directory::move_listings,
     membership::MemberChange,
     new_room::{CREATORS_TOMBSTONE_LEVEL, NewRoom},
     settling::{UnderWay, give_up, pointed_at, settle},
@@ -412,12 +412,7 @@ pub async fn move_addresses(
             moved => moved?,
         }
     }
-    if is_listed(services, old).await? {
-        for (room, is_listed) in [(new.into(), true), (old.into(), false)] {
-            services.cluster.write(SetListed { room, is_listed }).await?;
-        }
-    }
-    Ok(())
+    move_listings(services, old, new).await
 }
 
 fn find<'a>(state: &'a [Arc<Event>], kind: &str) -> Option<&'a Arc<Event>> {

@@ -151,9 +151,10 @@ async fn answer(ctx: &Ctx, draining: &CancellationToken, request: Request) -> Re
     let (body, charge) = read_body(ctx, &parts, body, LARGEST_BODY).await?;
     let authorization = parts.headers.get(header::AUTHORIZATION).map(HeaderValue::as_bytes);
     let (query, sliding) = (parts.uri.query().unwrap_or_default(), dialect_at(parts.uri.path()));
-    let access = match access_token(authorization, query) {
-        Ok(access) => access,
-        Err(_) => ctx.authenticate_bridge(&parts.headers, &parts.uri).await?.token,
+    let of_bridge = || ctx.authenticate_bridge(&parts.headers, &parts.uri);
+    let (access, is_bridge) = match access_token(authorization, query) {
+        Ok(access) => (access, false),
+        Err(_) => (of_bridge().await?.token, true),
     };
     let mut asked = Asked::parse(query, access, false, sliding)?;
     if let Some(dialect) = sliding {
@@ -176,5 +177,9 @@ async fn answer(ctx: &Ctx, draining: &CancellationToken, request: Request) -> Re
         }
         body => body?.pieces.concat().into(),
     };
+    if is_bridge {
+        // Its user's session outlasts a change of the registry.
+        of_bridge().await?;
+    }
     Ok(([(header::CONTENT_TYPE, "application/json")], body).into_response())
 }

@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use halyard_model::{
-    ClusterMap, CommitNo, Cursor, Epoch, Event, Hint, Holder, Json, KeyCounts, Position, Receipt,
-    Replaced, StateKey,
+    Added, ClusterMap, CommitNo, Cursor, Epoch, Era, Event, Hint, Holder, Json, KeyCounts,
+    Position, Receipt, Replaced, StateKey,
 };
 use halyard_wire::Message;
 use regex::Regex;
@@ -15,7 +15,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     At, Owned,
     accounts::{Login, SigningKeys},
-    request,
+    ordered, request,
     tasks::{Duty, Slot, TaskId},
 };
 
@@ -214,7 +214,7 @@ pub struct CopyRegistry {
 }
 request!(Command CopyRegistry by queue -> ());
 
-/// A partition's aliases that are in a bridge's namespace, and whose rooms have not been told.
+/// A partition's aliases whose rooms are yet to be told that they have gained or lost a bridge's.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct FindBridgedAliases;
 request!(Query FindBridgedAliases in Bulk -> Vec<OwnedRoomAliasId>);
@@ -233,6 +233,8 @@ pub struct NoteBridgedAlias {
     pub room: OwnedRoomId,
     pub alias: OwnedRoomAliasId,
     pub is_held: bool,
+    /// The member who made it. Format 5 let a bridge make one in another's name, so its aliases have none.
+    pub sponsor: Added<OwnedUserId, 6>,
 }
 request!(Command NoteBridgedAlias by room -> ());
 
@@ -260,7 +262,7 @@ pub enum Item<E = Arc<Event>, M = Json> {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Queued {
     pub cursor: Cursor,
-    /// Its size in a transaction, as it was when queued.
+    /// At least its size in a transaction, as it was when queued.
     pub bytes: u32,
     /// `None` if it has since been purged or acknowledged.
     pub item: Option<Item>,
@@ -302,7 +304,45 @@ pub struct Transaction {
     pub epoch: Epoch,
     pub after: Cursor,
     pub typing: Vec<(OwnedRoomId, Vec<OwnedUserId>)>,
+    /// It ends here at the latest, since its items proved larger than their stored sizes.
+    pub until: Added<Cursor, 6>,
+    /// The last one that was finished.
+    pub briefing: Added<Briefing, 6>,
 }
+
+/// An occasion to tell a bridge anew of all the keys that concern it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Briefing {
+    pub changed_in: u32,
+    pub last_loss: Option<Era>,
+}
+
+/// Among a page of a partition's rooms and users, those for a [`BriefBridge`], and where to go on.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct FindUnbriefed {
+    pub bridge: BridgeNo,
+    pub after: Option<String>,
+}
+request!(Query FindUnbriefed in Bulk -> (Vec<String>, Option<String>));
+
+/// Queues a room's members as having changed their keys, or a user's key counts.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct BriefBridge {
+    pub owner: String,
+    pub bridge: BridgeNo,
+}
+request!(Command BriefBridge by owner -> ());
+ordered!(Adds: BriefBridge);
+
+/// Deletes just these to-device messages. A bridge may not have been sent earlier ones.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct DeleteTakenMail {
+    pub user: OwnedUserId,
+    pub device: OwnedDeviceId,
+    pub numbers: Vec<u64>,
+}
+request!(Command DeleteTakenMail by user -> ());
+ordered!(ByState: DeleteTakenMail);
 
 /// Replies false, and does nothing, unless `follows` is the current one's id.
 #[derive(Clone, Serialize, Deserialize)]

@@ -34,6 +34,13 @@ pub struct SetListedOnNetwork {
 }
 request!(Command SetListedOnNetwork by room -> ());
 
+/// The networks that list a room. Since format 6.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListNetworks {
+    pub room: OwnedRoomId,
+}
+request!(Query ListNetworks by room -> Vec<String>);
+
 /// `None` unless one of our users is joined, since our state may otherwise be stale.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DescribeRoom {
@@ -59,6 +66,12 @@ pub fn shown_join_rule(rule: JoinRuleSummary) -> JoinRuleSummary {
         Knock | KnockRestricted(_) | Private | Public | Restricted(_) => rule,
         _ => Invite,
     }
+}
+
+/// Whether anybody could read the room, join it or knock.
+pub fn is_open(room: &RoomSummary) -> bool {
+    use JoinRuleSummary::{Knock, KnockRestricted, Public};
+    room.world_readable || matches!(room.join_rule, Public | Knock | KnockRestricted(_))
 }
 
 /// A room's place in the directory: the most joined members first, then by id.

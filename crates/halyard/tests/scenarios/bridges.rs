@@ -3,6 +3,8 @@
 mod acting;
 mod encryption;
 mod lookups;
+mod privacy;
+mod sizes;
 
 use std::{collections::BTreeMap, process::Stdio, time::Duration};
 

@@ -1,19 +1,24 @@
 //! What a bridge may do to its users' accounts without a password, and what its queue reads of them.
 
-use halyard_model::{Error, Json, Result, Session};
+use halyard_model::{Error, Json, KeyCounts, Result, Session};
 use halyard_partition::{Builder, Rows, Txn, View};
 use halyard_protocol::bridges::{
-    BridgedSession, ReadSessionForBridge, StartSessionForBridge, UploadSigningKeysForBridge,
+    BridgedSession, DeleteTakenMail, ReadSessionForBridge, StartSessionForBridge,
+    UploadSigningKeysForBridge,
 };
-use ruma::{DeviceId, OwnedRoomAliasId, OwnedRoomId, RoomAliasId, UserId};
+use ruma::{
+    DeviceId, OwnedDeviceId, OwnedRoomAliasId, OwnedRoomId, OwnedUserId, RoomAliasId, UserId,
+};
 
 use crate::{
-    accounts, cross_signing,
-    tables::{ACCOUNTS, ALIASES, DEVICES, INBOXES, LOCKED, SESSIONS, SUSPENDED},
+    accounts, cross_signing, devices,
+    tables::{
+        ACCOUNTS, ACKNOWLEDGED, ALIASES, DEVICES, INBOXES, KEY_COUNTS, LOCKED, SESSIONS, SUSPENDED,
+    },
 };
 
 pub fn register(builder: &mut Builder) {
-    builder.quick_query(read_session).command(start_session).command(
+    builder.quick_query(read_session).command(delete_taken).command(start_session).command(
         |txn, UploadSigningKeysForBridge { user, keys }| {
             accounts::active(txn, &user)?;
             cross_signing::store_keys(txn, user, keys, true).map(drop)
@@ -60,6 +65,39 @@ fn start_session(
     Ok(is_new)
 }
 
+fn delete_taken(txn: &mut Txn, command: DeleteTakenMail) -> Result<()> {
+    txn.check_era()?;
+    let DeleteTakenMail { user, device, numbers } = command;
+    let emptied_upto =
+        waiting_mail(txn, &user, &device).take_while(|it| numbers.contains(it)).last();
+    if let Some(last) = emptied_upto {
+        ACKNOWLEDGED.put(txn, (&user, &device), &last);
+    }
+    for number in numbers {
+        INBOXES.without_undo().delete(txn, (&user, &device, number));
+    }
+    Ok(())
+}
+
+/// The numbers of the messages in an inbox, oldest first.
+pub fn waiting_mail(rows: &Rows, user: &UserId, device: &DeviceId) -> impl Iterator<Item = u64> {
+    let after = ACKNOWLEDGED.get(rows, (user, device)).unwrap_or(0);
+    INBOXES.range(rows, (user, device, after + 1)..=(user, device, u64::MAX)).map(|row| row.key.2)
+}
+
+/// Of each device that has uploaded any. Keys from before a loss of history count as claimed.
+pub fn key_counts(txn: &Txn, user: &UserId) -> Vec<(OwnedDeviceId, KeyCounts)> {
+    let counted = devices::all(txn, user).into_iter().filter_map(|device| {
+        let (commit, counts) = KEY_COUNTS.stamped(txn, (user, &device))?;
+        Some((device, if txn.may_have_lost_after(commit) { KeyCounts::default() } else { counts }))
+    });
+    counted.collect()
+}
+
+pub fn users_after(rows: &Rows, after: Option<&UserId>) -> impl Iterator<Item = OwnedUserId> {
+    ACCOUNTS.users(rows, after)
+}
+
 pub fn has_token(rows: &Rows, user: &UserId, device: &DeviceId) -> bool {
     SESSIONS.get(rows, (user, device)).is_none_or(|hash| Session::has_token(&hash))
 }
@@ -73,8 +111,8 @@ pub fn to_device_message(
     INBOXES.without_undo().get(rows, (user, device, number))
 }
 
-pub fn room_of_alias(rows: &Rows, alias: &RoomAliasId) -> Option<OwnedRoomId> {
-    ALIASES.get(rows, alias).map(|(room, _)| room)
+pub fn room_and_maker(rows: &Rows, alias: &RoomAliasId) -> Option<(OwnedRoomId, OwnedUserId)> {
+    ALIASES.get(rows, alias)
 }
 
 pub fn all_aliases(rows: &Rows) -> impl Iterator<Item = OwnedRoomAliasId> {

@@ -44,7 +44,10 @@ mod watches;
 mod whereabouts;
 
 pub use announcements::{AnnounceKeys, AnnounceProfile, LeaveRooms};
-pub use for_bridges::{all_aliases, has_token, room_of_alias, to_device_message};
+pub use for_bridges::{
+    all_aliases, has_token, key_counts, room_and_maker, to_device_message, users_after,
+    waiting_mail,
+};
 use halyard_model::{Error, Result};
 use halyard_partition::Builder;
 pub use introductions::{IntroduceDevices, ResendDevices};

@@ -5,46 +5,47 @@
 //! queues in the order of the log.
 
 mod aliases;
+mod briefing;
 mod followers;
 mod items;
 mod queue;
 mod registry;
+mod sight;
 
 use std::sync::Arc;
 
 use halyard_model::{Commit, Result};
 use halyard_partition::{Builder, Txn};
-use halyard_protocol::bridges::Registry;
 
 use crate::registry::Copies;
 
 pub fn register(builder: &mut Builder) {
     let copies = Arc::<Copies>::default();
     aliases::register(builder, &copies);
+    briefing::register(builder, copies.clone());
     followers::register(builder, copies.clone());
     queue::register(builder);
     registry::register(builder);
-    builder.consume_commits(move |txn| {
-        let is_of_alias = txn.owner().starts_with('#');
-        match (is_of_alias || !matches!(txn.body(), Commit::Silent))
-            .then(|| copies.of(txn))
-            .flatten()
-        {
-            Some((edition, registry)) => consume(txn, edition, &registry),
-            None => Ok(()),
-        }
-    });
+    builder.consume_commits(move |txn| consume(txn, &copies));
 }
 
-fn consume(txn: &mut Txn, edition: registry::Edition, registry: &Registry) -> Result<()> {
+fn consume(txn: &mut Txn, copies: &Copies) -> Result<()> {
     match txn.body().clone() {
         Commit::Room(commit) => {
-            let interests = followers::update(txn, edition, registry, &commit)?;
+            let Some((edition, registry)) = copies.of(txn) else { return Ok(()) };
+            let interests = followers::update(txn, edition, &registry, &commit)?;
             for ((number, bridge), interest) in registry.numbered().zip(interests) {
-                queue::push(txn, number, items::of_room(bridge, interest, &commit));
+                let is_joined = |user: &_| followers::is_joined(txn, &commit.room, user);
+                let mut items = items::of_room(bridge, &interest, &commit, is_joined);
+                if interest.lacks_keys(bridge, &commit) {
+                    followers::allow_for_members(txn, &commit)?;
+                    items.extend(briefing::of_room(txn, &commit.room));
+                }
+                queue::push(txn, number, items);
             }
         }
         Commit::Account(commit) => {
+            let Some((_, registry)) = copies.of(txn) else { return Ok(()) };
             for (number, bridge) in registry.numbered() {
                 let has_token = |device: &_| halyard_accounts::has_token(txn, &commit.user, device);
                 let items = items::of_account(bridge, &commit, has_token);
@@ -53,7 +54,8 @@ fn consume(txn: &mut Txn, edition: registry::Edition, registry: &Registry) -> Re
         }
         Commit::Silent => {
             if let Ok(alias) = txn.owner().try_into() {
-                aliases::review(txn, registry, alias);
+                let (_, registry) = copies.of(txn).unwrap_or_default();
+                aliases::review(txn, &registry, alias);
             }
         }
     }

@@ -2,13 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use halyard_model::{CommitNo, Cursor, Error, Result};
+use halyard_model::{CommitNo, Cursor, Error, Format, Result};
 use halyard_partition::{Builder, Job, Row, Rows, THIS_COMMIT, Table, TableNo, Txn, View};
 use halyard_protocol::{
     accounts::AcknowledgeToDevice,
     bridges::{
-        BeginTransaction, BridgeNo, FindQueuedUpTo, Item, Queued, ReadBridgeQueue, ReadTransaction,
-        Transaction, TrimBridgeQueue,
+        BeginTransaction, BridgeNo, DeleteTakenMail, FindQueuedUpTo, Item, Queued, ReadBridgeQueue,
+        ReadTransaction, Transaction, TrimBridgeQueue,
     },
 };
 use ruma::{OwnedDeviceId, OwnedUserId};
@@ -27,6 +27,16 @@ const TRANSACTIONS: Table<String, Transaction> = Table::new(TableNo::BridgeTrans
 const TRIMMED_A_COMMIT: usize = 1024;
 
 #[derive(Clone, Serialize, Deserialize)]
+struct DeleteForBridge(DeleteTakenMail);
+
+impl Job for DeleteForBridge {
+    const NAME: &'static str = "DeleteForBridge";
+    const IS_STAMPED: bool = true;
+    const RUNS_APART: bool = true;
+}
+
+/// What format 5 has instead. It deletes every message up to that number.
+#[derive(Clone, Serialize, Deserialize)]
 struct AcknowledgeForBridge(OwnedUserId, OwnedDeviceId, u64);
 
 impl Job for AcknowledgeForBridge {
@@ -44,6 +54,7 @@ pub fn register(builder: &mut Builder) {
             Ok(oldest(view, bridge, commit).next().map(|_| commit))
         })
         .slow_command(trim)
+        .job(|cluster, DeleteForBridge(taken)| async move { cluster.write(taken).await })
         .job(|cluster, AcknowledgeForBridge(user, device, upto)| async move {
             cluster.write(AcknowledgeToDevice { user, device, upto }).await
         })
@@ -134,18 +145,25 @@ fn trim(
     let rows = Vec::from_iter(oldest(txn, bridge, upto).take(TRIMMED_A_COMMIT));
     let Some(&Row { key: (_, commit, place), .. }) = rows.last() else { return Ok(false) };
     STARTS.put(txn, bridge.0, &(commit, place + 1));
-    let (has_more, mut inboxes) = (rows.len() == TRIMMED_A_COMMIT, BTreeMap::new());
+    let (has_more, mut inboxes) = (rows.len() == TRIMMED_A_COMMIT, BTreeMap::<_, Vec<_>>::new());
     for row in rows {
         QUEUE.delete(txn, row.key);
         if let Item::ToDevice(user, device, mail) = row.value.item
             && mail.is_only_for_bridge
             && are_taken
         {
-            inboxes.insert((user, device), mail.number);
+            inboxes.entry((user, device)).or_default().push(mail.number);
         }
     }
-    for ((user, device), upto) in inboxes {
-        txn.enqueue(&AcknowledgeForBridge(user, device, upto));
+    for ((user, device), numbers) in inboxes {
+        if txn.format() >= Format(6) {
+            txn.enqueue(&DeleteForBridge(DeleteTakenMail { user, device, numbers }));
+            continue;
+        }
+        let waiting = halyard_accounts::waiting_mail(txn, &user, &device);
+        if let Some(upto) = waiting.take_while(|it| numbers.contains(it)).last() {
+            txn.enqueue(&AcknowledgeForBridge(user, device, upto));
+        }
     }
     Ok(has_more)
 }

@@ -11,8 +11,8 @@ use std::{
 use halyard_model::{CommitNo, Event, Json, Membership, Result, StateKey};
 use halyard_partition::{Rows, Table, TableNo, Txn, View};
 use halyard_protocol::finding::{
-    DescribeRoom, Description, Directory, Rank, ReadBans, ReadDirectory, SearchMembers, SetListed,
-    SetListedOnNetwork, folded, shown_join_rule,
+    DescribeRoom, Description, Directory, ListNetworks, Rank, ReadBans, ReadDirectory,
+    SearchMembers, SetListed, SetListedOnNetwork, folded, is_open, shown_join_rule,
 };
 use halyard_protocol::rooms::Settings;
 use halyard_rules::Entry;
@@ -53,6 +53,11 @@ pub fn set_listed_on_network(txn: &mut Txn, command: SetListedOnNetwork) -> Resu
     Ok(())
 }
 
+pub fn list_networks(view: &View, ListNetworks { room }: ListNetworks) -> Result<Vec<String>> {
+    Ok(ON_NETWORKS.scan(view, (room.as_str(),)).map(|row| row.key.1).collect())
+}
+
+/// A bridge needs no power in a room to list it, so its networks show only what anybody may see.
 fn listed_rooms(
     view: &View,
     ReadDirectory { bridges, network, .. }: &ReadDirectory,
@@ -62,8 +67,11 @@ fn listed_rooms(
         network.as_ref().is_none_or(|only| only == name) && bridges.iter().any(is_of)
     };
     let bridged = ON_NETWORKS.scan(view, ()).filter(|row| is_wanted(&row.key.1));
+    let bridged = bridged.map(|row| row.key.0).filter(|room| {
+        <&RoomId>::try_from(room.as_str()).is_ok_and(|room| is_open(&summarise(view, room)))
+    });
     let own = LISTED.scan(view, ()).take_while(|_| network.is_none());
-    own.map(|row| row.key.0).chain(bridged.map(|row| row.key.0)).collect()
+    own.map(|row| row.key.0).chain(bridged).collect()
 }
 
 pub fn describe(view: &View, ours: &ServerName, query: DescribeRoom) -> Option<Description> {

@@ -39,7 +39,7 @@ mod totals;
 mod unread;
 mod watches;
 
-pub use commit::{RoomChange, commit, forget};
+pub use commit::{RoomChange, commit, empty_body, forget};
 pub use erased_users::{erase as erase_user, hide_erased};
 pub use events::{Place, event_if_held, is_stored, stored_event};
 pub use finding::{have_changed, set_listed, setting};
@@ -48,7 +48,7 @@ pub use gaps::{
     migration::{Refiling, first_live_event, record_hole},
 };
 use halyard_partition::Builder;
-pub use members::{count_joined, joined_from, servers};
+pub use members::{count_joined, joined_from, present_from, servers};
 pub use memo::HistoryMemo;
 pub use oversight::events_before;
 pub use people::SweepPeople;
@@ -58,6 +58,7 @@ pub use receipts::set_moved as set_moved_receipt;
 pub use rekeyed::{note as note_rekeyed, rekeyed_since};
 pub use relations::check_relation;
 use ruma::ServerName;
+pub use state::membership;
 pub use sticky::{if_sticky, sticky_from};
 pub use timeline::{read_event, read_timeline};
 pub use watches::set as set_watches;
@@ -92,6 +93,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
         .command(finding::set_listed)
         .command(finding::set_listed_on_network)
         .query(move |view, query| Ok(finding::read_directory(view, &listing, query)))
+        .quick_query(finding::list_networks)
         .query(finding::search_members)
         .query(finding::read_bans)
         .query(relations::read_threads)

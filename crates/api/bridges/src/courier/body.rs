@@ -1,9 +1,12 @@
 //! A transaction as JSON. The same items give the same bytes. No IO happens here.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use halyard_answer::{Shown, render_event};
-use halyard_model::{Event, Membership, Receipt};
+use halyard_model::{Cursor, Event, Membership, Receipt};
 use halyard_protocol::bridges::{Item, Queued};
 use ruma::{OwnedDeviceId, OwnedRoomId, OwnedUserId, RoomId};
 use serde::Serialize;
@@ -12,6 +15,10 @@ use serde_json::{
     value::{RawValue, to_raw_value},
 };
 
+/// Bridges on `aiohttp` refuse a body of this size.
+const TOO_LARGE: usize = 1 << 20;
+
+type Typing = [(OwnedRoomId, Vec<OwnedUserId>)];
 type ByDevice<T> = BTreeMap<OwnedUserId, BTreeMap<OwnedDeviceId, T>>;
 /// Its values stay as they were written.
 type Fields = BTreeMap<String, Box<RawValue>>;
@@ -44,12 +51,41 @@ struct DeviceLists {
 }
 
 /// `None` if there is nothing to say.
-pub fn render(items: Vec<Queued>, typing: &[(OwnedRoomId, Vec<OwnedUserId>)]) -> Option<Vec<u8>> {
+pub fn render(items: &[Queued], typing: &Typing) -> Option<Vec<u8>> {
     if typing.is_empty() && items.iter().all(|queued| queued.item.is_none()) {
         return None;
     }
+    let items = || items.iter().filter_map(|queued| queued.item.clone());
+    let whole = Some(write(items(), typing)).filter(|json| fits(Some(json)));
+    whole.or_else(|| Some(write(items().map(without_redaction), typing)))
+}
+
+pub fn fits(json: Option<&[u8]>) -> bool {
+    json.is_none_or(|json| json.len() < TOO_LARGE)
+}
+
+/// Where to end two or more items that do not fit.
+pub fn cut(items: &[Queued], typing: &Typing) -> Cursor {
+    let mut count = items.len() / 2;
+    while count > 1 && !fits(render(&items[..count], typing).as_deref()) {
+        count /= 2;
+    }
+    items[count - 1].cursor
+}
+
+/// So a redaction makes no event larger, and a repeat keeps its id. It has an event of its own.
+fn without_redaction(mut item: Item) -> Item {
+    if let Item::Event(_, event) = &mut item
+        && event.unsigned.redacted_because.is_some()
+    {
+        Arc::make_mut(event).unsigned.redacted_because = None;
+    }
+    item
+}
+
+fn write(items: impl Iterator<Item = Item>, typing: &Typing) -> Vec<u8> {
     let mut body = Body::default();
-    for item in items.into_iter().filter_map(|queued| queued.item) {
+    for item in items {
         match item {
             Item::Event(room, event) => body.events.push(room_event(&room, &event)),
             Item::Tombstone(room, key, last) => {
@@ -84,7 +120,7 @@ pub fn render(items: Vec<Queued>, typing: &[(OwnedRoomId, Vec<OwnedUserId>)]) ->
             .push(json!({ "type": "m.typing", "room_id": room, "content": { "user_ids": users } }));
     }
     body.unstable_ephemeral = body.ephemeral.clone();
-    Some(serde_json::to_vec(&body).expect("its keys are text"))
+    serde_json::to_vec(&body).expect("its keys are text")
 }
 
 fn raw(value: &impl Serialize) -> Box<RawValue> {

@@ -3,12 +3,12 @@
 use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
-use halyard_model::{Cursor, PartitionId, Position, Result};
+use halyard_model::{Cursor, PartitionId, Result};
 use halyard_protocol::bridges::{Queued, ReadBridgeQueue};
 
 use super::Courier;
 
-/// Bridges on `aiohttp` refuse a body of over 1 MiB. Part of the disk format, since a stored
+/// Of items as they were queued. It leaves room for typing. Part of the disk format, since a stored
 /// transaction ends where this says.
 const BYTES_A_TRANSACTION: u32 = 850_000;
 
@@ -17,16 +17,17 @@ impl Courier<'_> {
     pub(super) async fn gather(
         &self,
         after: Cursor,
-        upto: Position,
+        until: Cursor,
     ) -> Result<(Vec<Queued>, Cursor)> {
         let (log, partitions) =
             (self.log(), Vec::from_iter(self.heard.borrow().queues_after(after)));
         let read = |partition, after, bytes| {
-            let query = ReadBridgeQueue { bridge: self.number, after, upto, bytes };
+            let query = ReadBridgeQueue { bridge: self.number, after, upto: until.position, bytes };
             self.bridges.cluster.read_partition(&log, partition, query)
         };
-        let (items, is_full) = merge(&partitions, after, read).await?;
-        let end = items.last().filter(|_| is_full).map_or(Cursor::end_of(upto), |last| last.cursor);
+        let (mut items, is_full) = merge(&partitions, after, read).await?;
+        let end = items.last().filter(|_| is_full).map_or(until, |last| until.min(last.cursor));
+        items.retain(|item| item.cursor <= end);
         Ok((items, end))
     }
 }
@@ -68,6 +69,7 @@ async fn merge<Page: Future<Output = Result<Vec<Queued>>>>(
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
+    use halyard_model::Position;
 
     use super::*;
 

@@ -3,12 +3,15 @@
 use std::{collections::BTreeMap, sync::Arc};
 
 use halyard_cluster::{Subscription, Update};
-use halyard_model::{Cursor, Error, Frontier, PartitionId, Position, Record, Result};
+use halyard_model::{Cursor, Error, Frontier, Hint, Json, PartitionId, Position, Record, Result};
+use halyard_protocol::bridges::{Briefing, REGISTRY};
 use ruma::{OwnedRoomId, OwnedUserId};
 
 use super::Courier;
 
 const TYPING_BYTES_A_TRANSACTION: usize = 32 << 10;
+/// The names of one notice's fields.
+const NOTICE_BYTES: usize = 64;
 
 pub struct Heard {
     pub log: Arc<Frontier>,
@@ -19,12 +22,24 @@ pub struct Heard {
     pub last_begun: Position,
     /// The rooms whose typists have changed since the last transaction.
     pub typing: BTreeMap<OwnedRoomId, Vec<OwnedUserId>>,
+    /// The registry may have changed since it was last read.
+    pub doubts_registry: bool,
+    /// The last one that was finished.
+    pub briefing: Option<Briefing>,
 }
 
 impl Heard {
     pub fn new(log: Arc<Frontier>) -> Self {
         let queued = vec![log.position; log.partitions.len()];
-        Self { log, queued, begun: None, last_begun: Position(0), typing: BTreeMap::new() }
+        Self {
+            log,
+            queued,
+            begun: None,
+            last_begun: Position(0),
+            typing: BTreeMap::new(),
+            doubts_registry: true,
+            briefing: None,
+        }
     }
 
     pub fn queues_after(&self, cursor: Cursor) -> impl Iterator<Item = PartitionId> {
@@ -41,7 +56,7 @@ impl Heard {
         while bytes < TYPING_BYTES_A_TRANSACTION
             && let Some((room, users)) = self.typing.pop_first()
         {
-            bytes += room.as_str().len() + users.iter().map(|it| it.as_str().len()).sum::<usize>();
+            bytes += NOTICE_BYTES + Json::of(&(&room, &users)).as_str().len();
             taken.push((room, users));
         }
         taken
@@ -51,6 +66,7 @@ impl Heard {
 impl Courier<'_> {
     pub(super) async fn follow_log(&self, mut records: Subscription) -> Result<()> {
         let (queues, begins) = (self.number.queue_hint(), self.number.transaction_hints());
+        let registry = Hint::of(REGISTRY);
         loop {
             let Update::Batch(batch) = records.next().await else {
                 return Err(Error::unavailable("records were missed"));
@@ -62,6 +78,7 @@ impl Courier<'_> {
                     .resize(batch.frontier_after.partitions.len(), batch.frontier_after.position);
                 for (position, record) in batch.positioned() {
                     let Record::Commit(record) = record else { continue };
+                    heard.doubts_registry |= record.users.contains(&registry);
                     if record.users.contains(&queues) {
                         heard.queued[usize::from(record.partition.0)] = position;
                     } else if record.room.is_none() && record.users[..] == begins {

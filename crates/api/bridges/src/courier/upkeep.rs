@@ -62,7 +62,11 @@ impl Bridges {
         self.write_within(log, SettleBridge { bridge, changed_in, epoch: log.epoch }).await
     }
 
-    async fn review_aliases(&self, log: &Frontier, partition: PartitionId) -> Result<()> {
+    pub(super) async fn review_aliases(
+        &self,
+        log: &Frontier,
+        partition: PartitionId,
+    ) -> Result<()> {
         let aliases = self.cluster.read_partition(log, partition, FindBridgedAliases).await?;
         let reviews =
             stream::iter(aliases).map(|alias| self.cluster.write(ReviewBridgedAlias { alias }));

@@ -13,6 +13,26 @@ async fn field(bridge: &Bridge, name: &str, text: &str) -> Result<Value> {
     Ok(all.into_iter().find(|it| it.to_string().contains(text)).unwrap_or_default()[name].take())
 }
 
+fn changed(transactions: &[Value]) -> Vec<Value> {
+    let lists = transactions.iter().map(|it| &it["org.matrix.msc3202.device_lists"]);
+    lists.flat_map(|it| list(&it["changed"])).cloned().collect()
+}
+
+#[tokio::test]
+async fn a_bridge_that_begins_to_ask_for_keys_is_told_of_its_members_and_counts() -> Result<()> {
+    let s = Story::once().await?;
+    let (mut bridge, ivy) = with_ivy(&s, Value::Null).await?;
+    bridge.bot.request(Method::PUT, &format!("/devices/D?{ivy}"), Some(&json!({}))).await?;
+    let keys = json!({ "one_time_keys": { "signed_curve25519:A": "a" } });
+    bridge.bot.post(&format!("/keys/upload?{ivy}&device_id=D"), keys).await?;
+    bridge.registration["org.matrix.msc3202"] = true.into();
+    bridge.register(&s.server).await?;
+    assert!(
+        changed(&bridge.transactions_until("changed").await?).contains(&json!(s.olive.user_id))
+    );
+    bridge.transactions_until(r#""D":{"signed_curve25519":1}"#).await.map(drop)
+}
+
 #[tokio::test]
 async fn a_bridge_that_asks_is_sent_typing_and_the_receipts_that_it_may_see() -> Result<()> {
     let s = Story::once().await?;
@@ -83,8 +103,11 @@ async fn a_bridges_device_gets_its_messages_key_counts_and_device_lists() -> Res
     }
 
     let keys = json!({ "user_id": s.alice.user_id, "device_id": s.alice.device_id, "algorithms": [], "keys": {}, "signatures": {} });
+    let earlier = bridge.transactions_until(&s.olive.say(&s.room, "before").await?).await?;
+    assert!(changed(&earlier).contains(&json!(s.olive.user_id)), "as Ivy joined");
     s.alice.post("/keys/upload", json!({ "device_keys": keys })).await?;
-    let lists = field(&bridge, "org.matrix.msc3202.device_lists", &s.alice.user_id).await?;
+    let alone = format!("\"changed\":[\"{}\"]", s.alice.user_id);
+    let lists = field(&bridge, "org.matrix.msc3202.device_lists", &alone).await?;
     assert_eq!(lists, json!({ "changed": [s.alice.user_id], "left": [] }));
 
     let login = json!({ "type": "m.login.application_service", "user": user, "device_id": "C" });
