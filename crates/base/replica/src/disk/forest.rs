@@ -57,7 +57,8 @@ impl Forest {
         File::open(dir.join(".."))?.sync_all()?;
         for entry in fs::read_dir(&dir)? {
             let entry = entry?;
-            if !in_use.iter().any(|name| entry.file_name() == **name) {
+            // Every tree is a folder, so a file is someone else's.
+            if entry.file_type()?.is_dir() && !in_use.iter().any(|it| entry.file_name() == **it) {
                 fs::remove_dir_all(entry.path())?;
             }
         }

@@ -29,6 +29,10 @@ pub fn check(tree: &Path, scrutiny: Scrutiny) -> io::Result<()> {
     let read = |path: PathBuf| fs::read(&path).map_err(|error| naming(&path, error));
     let pointer = read(tree.join(POINTER))?;
     let manifest = read(tree.join(name(tree, &pointer)?))?;
+    let folders = ["tables", "blobs"].map(|folder| tree.join(folder));
+    if let Some(file) = folders.iter().find(|path| path.is_file()) {
+        return Err(wrong(file, "is no folder"));
+    }
     for (name, hash) in listed(tree, &pointer, &manifest)? {
         let path = tree.join(name);
         File::open(&path).map_err(|error| naming(&path, error))?;
@@ -90,7 +94,11 @@ fn files(manifest: &[u8]) -> Option<Vec<(String, u128)>> {
 }
 
 pub fn naming(path: &Path, error: io::Error) -> io::Error {
-    if error.kind() == io::ErrorKind::NotFound { wrong(path, "is missing") } else { error }
+    match error.kind() {
+        io::ErrorKind::NotFound | io::ErrorKind::NotADirectory => wrong(path, "is missing"),
+        io::ErrorKind::IsADirectory => wrong(path, "is a folder"),
+        kind => io::Error::new(kind, format!("{}: {error}", path.display())),
+    }
 }
 
 pub fn wrong(path: &Path, fault: &str) -> io::Error {
