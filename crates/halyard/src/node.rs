@@ -39,6 +39,7 @@ pub const DISK_FAILED: i32 = 75;
 const BACKLOG: i32 = 4096;
 const DRAIN_TIMEOUT: Duration = Duration::from_secs(5);
 const STALL_CHECK: Duration = Duration::from_millis(250);
+const REPORT_ROOM_EVERY: Duration = Duration::from_secs(1);
 const HAND_OVER_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// Runs a node until it is asked to stop.
@@ -175,6 +176,7 @@ impl Node {
         if let (Some(host), Some(folder)) = (&self.vitals.host, self.folder.clone()) {
             let maps = cluster.watch_map();
             host.locate_groups(move |group| holders(&maps.borrow(), group));
+            network.spawn(report_room(host.clone(), cluster.clone()));
             network.spawn(doubts::settle(host.clone(), cluster.clone(), log));
             network.spawn(folder.keep_original(host.clone(), cluster.clone()));
         }
@@ -317,6 +319,13 @@ impl Node {
             let _ = timeout(HAND_OVER_TIMEOUT, host.shutdown()).await;
         }
         self.network.close();
+    }
+}
+
+async fn report_room(host: Host, cluster: Cluster) {
+    loop {
+        cluster.report_full(host.disk().is_full());
+        sleep(REPORT_ROOM_EVERY).await;
     }
 }
 
