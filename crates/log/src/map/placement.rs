@@ -157,13 +157,27 @@ impl<'a> Planner<'a> {
             };
             let shift = match slot {
                 Some(_) if is_large => Some(Shift { group, slot, to: None }),
-                _ => self.layout.best_shift(group, slot),
+                _ => self.layout.best_shift(group, slot).or_else(|| self.hand_over(group, slot?)),
             };
             if let Some(shift) = shift {
                 self.layout.apply(shift);
                 self.begin(shift);
             }
         }
+    }
+
+    /// A group of one grows as soon as the node that is to replace its own has joined. So a group of
+    /// two may shrink, if an operator has drained every node but one.
+    fn hand_over(&self, group: usize, slot: usize) -> Option<Shift> {
+        let (Placement { replicas, moving, .. }, role) = (&self.groups[group], self.facts.role);
+        let staying =
+            self.facts.nodes.iter().filter(|it| it.1.roles.contains(&role) && !it.1.draining);
+        let heir = (replicas.len() == 2 && !moving).then(|| &replicas[1 - slot])?;
+        (self.is_serving(heir) && staying.map(|(name, _)| name).eq([heir])).then_some(Shift {
+            group,
+            slot: Some(slot),
+            to: None,
+        })
     }
 
     fn begin(&mut self, Shift { group, slot, to }: Shift) {

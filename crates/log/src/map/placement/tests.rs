@@ -416,3 +416,16 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_drain_with_no_spare_shrinks_a_group_of_two_but_none_of_three() {
+    for (stores, left) in [(2, 1), (3, 3)] {
+        let mut world = World::new(stores, 1);
+        world.lose(0);
+        world.step(&world.as_placed());
+        assert_eq!(world.map.partitions[0].replicas.len(), stores);
+        world.node(0).draining = true;
+        world.step(&world.as_placed());
+        assert_eq!((world.map.partitions[0].replicas.len(), world.replicas_on(1)), (left, 1));
+    }
+}
