@@ -301,7 +301,10 @@ impl Replicas {
         let others = groups.into_iter().filter(|group| *group != left_behind.group);
         let spared = others.map(async |group| {
             let replica = self.get(group);
-            replica.as_ref().is_some_and(|it| it.storage.log.last().is_none())
+            // As is the child of a split that was given up with the rest.
+            let is_unknown = self.holders.get().is_some_and(|of| of(group).is_empty());
+            is_unknown
+                || replica.as_ref().is_some_and(|it| it.storage.log.last().is_none())
                 || keeps_majority(self.ask_holders(group, replica.as_deref()).await)
         });
         let cause = format!("{} was recovered or restored without this node", left_behind.group);
