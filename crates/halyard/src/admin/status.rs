@@ -168,6 +168,13 @@ impl Report {
         for (trouble, names) in troubles.into_group_map().into_iter().sorted() {
             problems.push(format!("{trouble}: {}", names.iter().join(", ")));
         }
+        // Any other problem may be the cause of this one.
+        let in_doubt = survey.answering().filter(|(_, node)| node.is_in_doubt);
+        let in_doubt = in_doubt.map(|(name, _)| name).join(", ");
+        if problems.is_empty() && !in_doubt.is_empty() {
+            problems
+                .push(format!("yet to hear that all partitions agree with the log: {in_doubt}"));
+        }
         let (epoch, position) = (survey.frontier.epoch.0, survey.frontier.position.0);
         // The map takes a few seconds to show a node as down.
         let mut map = (*survey.map).clone();
@@ -235,7 +242,8 @@ impl Report {
         if !awaited.is_empty() {
             writeln!(
                 out,
-                "\nStart {awaited} with its data, which loses nothing. If that is gone for good, start \
+                "\nStart {awaited} with its data, which loses nothing. After a whole restart nothing else \
+                 can show that the other disks are not snapshots. If it is gone for good, start \
                  every other node and run:\n\n    {admin} force-recovery --accept-lost-writes\n\n\
                  That resets every client, and loses writes if one of the remaining disks is an old copy."
             )?;

@@ -311,7 +311,9 @@ impl Hosted {
 
     /// Returns once a new leader may decide. While it knows that it may not, it refuses `tasks`.
     pub async fn agree_with_log(&self, store: &Store, tasks: &mut mpsc::UnboundedReceiver<Task>) {
+        let mut doubts = self.group.doubts();
         loop {
+            let was_in_doubt = doubts.now().is_some();
             let (refusal, pause) = match audit(&store.0.cluster, self).await {
                 Ok(Finding::Agrees) => match self.outcome_of_doubt().await {
                     Ok(()) => return,
@@ -327,6 +329,8 @@ impl Hosted {
                 }
             };
             tokio::select! {
+                biased;
+                _ = doubts.wait_for(|doubt| doubt.is_none()), if was_in_doubt => {}
                 () = sleep(pause) => {}
                 () = refusing => {}
             }
