@@ -43,8 +43,9 @@ same for nothing. It holds only if a child never runs before the log has ordered
 The copy is made from the rows *before* the split's batch, and gets that batch as its Raft log. The other way round, a crash between the parent's
 flush and the child's catalogue entry would have left a parent past the split and no child. With one copy, as in `serve`, that is a loss.
 
-The child does not inherit its parent's [grant](../crates/base/replica/src/recovery/grants.rs), whose base lies in the parent's log alone. On paper, if a grant discards a split that one
-store had applied, which takes an old disk and a death within milliseconds, that store's child is a left-over of an earlier generation, and the store sets its database aside.
+The child begins with its parent's last [grant](../crates/base/replica/src/recovery/grants.rs). At first it did not, and on paper a grant that discarded a split
+which one store had applied then cost that store its whole database. We have since tried it, killing that store at the fork and after the commit, with both
+others on older disks. Each time it saved only the child's rows in `outvoted/`, and copied the others'.
 
 ## Tables that are not keyed by an owner
 

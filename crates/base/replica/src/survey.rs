@@ -8,7 +8,7 @@ use halyard_wire::{Message, Network};
 use tokio::{sync::OnceCell, time::timeout};
 
 use crate::{
-    generation::Generation,
+    generation::{Generation, Lineage},
     leading::Fitness,
     net::{
         AskDigests, AskFingerprint, AskFounding, AskMark, Deposit, Dismiss, EnterTerm, Nudge,
@@ -242,10 +242,19 @@ pub struct Majority {
     pub is_unfounded: bool,
     /// Nor have they imported rows.
     pub is_empty: bool,
+    /// The latest that any of them has noted.
+    pub lineage: Option<Lineage>,
 }
 
-/// Those among `nodes` that answer, hold one history, and are a majority of its voters.
-pub async fn majority(network: &Network, group: GroupId, nodes: &[Member]) -> Option<Majority> {
+/// Those among `nodes` that answer, hold one history, and are a majority of its voters. A node
+/// that has yet to make its replica counts with the id that it [will inherit](crate::Host::inherit_id)
+/// from one of the group's `ancestors`.
+pub async fn majority(
+    network: &Network,
+    group: GroupId,
+    ancestors: &[GroupId],
+    nodes: &[Member],
+) -> Option<Majority> {
     let survey = &Survey { patience: OPERATOR_PATIENCE, ..Survey::new(network, group) };
     let views = join_all(nodes.iter().map(async |node| {
         let own = survey.report(node).await?;
@@ -257,7 +266,19 @@ pub async fn majority(network: &Network, group: GroupId, nodes: &[Member]) -> Op
         view.insert(node.name.clone(), own);
         Some((&node.name, view))
     }));
-    let views = Vec::from_iter(views.await.into_iter().flatten());
+    let mut views = Vec::from_iter(views.await.into_iter().flatten());
+    for node in nodes {
+        for &ancestor in ancestors {
+            let reports = views.iter_mut().filter_map(|(_, view)| view.get_mut(&node.name));
+            let nameless = Vec::from_iter(reports.filter(|report| report.id.is_none()));
+            if !nameless.is_empty() {
+                let survey =
+                    Survey { patience: OPERATOR_PATIENCE, ..Survey::new(network, ancestor) };
+                let id = survey.report(node).await.and_then(|report| report.id);
+                nameless.into_iter().for_each(|report| report.id = id);
+            }
+        }
+    }
     let mut rivals = BTreeSet::new();
     for (node, view) in &views {
         let seen = view.iter().filter(|(_, report)| report.is_rival()).map(|(peer, _)| peer);
@@ -276,7 +297,9 @@ pub async fn majority(network: &Network, group: GroupId, nodes: &[Member]) -> Op
     let is_new = |side: &Reports| newest.is_none() && !side.values().any(|it| it.has_set_aside);
     let able = sides.filter(|side| is_united(side) && (has_majority(side) || is_new(side)));
     let best = able.max_by_key(|side| (last(side).map(|last| last.index), side.len()))?;
+    let lineages = best.values().filter_map(|report| report.lineage.clone());
     Some(Majority {
+        lineage: lineages.max_by_key(|lineage| lineage.replaced.len()),
         is_empty: newest.is_none() && !best.values().any(|report| report.has_seed),
         rivals: views.iter().map(|it| it.0.clone()).filter(|it| !best.contains_key(it)).collect(),
         nodes: best.into_keys().collect(),

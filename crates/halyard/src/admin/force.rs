@@ -1,9 +1,14 @@
 //! The operator's way past the recovery wait, and past lost history.
 //!
-//! The log is sealed, the waiting groups go on with the nodes that answer, and the log is renewed
-//! in a new epoch from what the partitions then hold. The seal is durable, so if this is cut short
+//! Nothing changes until there is a [plan](super::reshaping) for every partition. Then the log is
+//! sealed, the waiting groups go on with the nodes that answer, and the log is renewed in a new epoch
+//! from what the partitions then hold. Each step follows from the disks alone.
+//!
+//! The seal is durable, so if this is cut short
 //! the cluster refuses requests until it has been run again. That run goes on without any partition
 //! that has lost its majority meanwhile, which then holds up only those who need it.
+
+mod finding;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -16,18 +21,20 @@ use futures::{
     future::{join_all, try_join_all},
     stream,
 };
-use halyard_log::recovery::{Renew, Suspend, SuspendAgain};
-use halyard_model::{Epoch, Ordered, Role};
-use halyard_replica::{Generation, GroupId, Majority, Member, Phase};
+use halyard_log::recovery::{Renew, Reshape, Suspend, SuspendAgain};
+use halyard_model::{ClusterMap, Epoch, Format, Ordered, PartitionId, Role};
+use halyard_partition::{GiveUpChild, OpenChild, SplitAgain};
+use halyard_replica::{Generation, GroupId, Majority, Phase};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
 
+use self::finding::{Finder, GROUPS_AT_ONCE};
 use super::{
-    calls::{BeginGeneration, Force, TakeStock},
+    calls::{BeginGeneration, Force, Inspected, TakeStock},
     lost,
     remote::{Remote, Survey},
-    reshaping,
+    reshaping::{Fate, Plan},
 };
 
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -36,7 +43,8 @@ const STEP_DOWN_TIME: Duration = Duration::from_secs(2);
 /// Long enough for a node to restart.
 const WAIT_FOR_MAJORITY: Duration = Duration::from_secs(15);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
-const GROUPS_AT_ONCE: usize = 16;
+/// A store whose build knows this answers [`SplitAgain`] and its like, whatever the cluster's format.
+const RESHAPES_SINCE: Format = Format(6);
 
 pub async fn run(remote: &Remote, is_accepted: bool) -> Result<()> {
     let mut survey = remote.survey().await?;
@@ -59,8 +67,7 @@ pub async fn run(remote: &Remote, is_accepted: bool) -> Result<()> {
         !stuck.is_empty() || !lost.is_empty() || survey.is_sealed,
         "no group is waiting; there is nothing to force"
     );
-    ensure_majorities(remote, &survey, &left_out).await?;
-    ensure_same_partitions(remote, &survey)?;
+    ensure_feasible(Finder::new(remote, &survey, &survey.map), &left_out).await?;
     ensure!(
         is_accepted || lost.is_empty(),
         "history is lost: {}.\n\
@@ -86,8 +93,8 @@ pub async fn run(remote: &Remote, is_accepted: bool) -> Result<()> {
     ensure!(is_accepted, "a forced recovery was cut short. To finish it, add --accept-lost-writes");
 
     let may_have_lost = !lost.is_empty() || survey.is_sealed;
-    let forcing =
-        Forcing { remote, left_out: &left_out, may_have_lost, generations: Mutex::default() };
+    let (earlier, generations) = (&survey.map, Mutex::default());
+    let forcing = Forcing { remote, earlier, left_out: &left_out, may_have_lost, generations };
     let ended = persist(async || forcing.seal(None).await).await.context("cannot seal the log")?;
     persist(async || forcing.renew(ended).await)
         .await
@@ -144,54 +151,44 @@ fn generation_led(survey: &Survey, group: GroupId) -> Option<Generation> {
     leading.map(|(_, replica)| Generation::of(replica.term)).max()
 }
 
-/// The nodes with which `group` can go on. Any other is left behind.
-async fn majority(
-    remote: &Remote,
-    survey: &Survey,
-    group: GroupId,
-    without: &BTreeSet<String>,
-) -> Result<Majority> {
-    let placed = match survey.groups().find(|it| it.0 == group) {
-        Some((.., placement)) => placement.holders().collect_vec(),
-        // Any store may hold a partition of a log that is empty.
-        None => {
-            survey.map.nodes.iter().filter(|it| it.1.serves(Role::Store)).map(|it| it.0).collect()
-        }
-    };
-    let holders = survey.answering().filter(|(name, node)| {
-        placed.iter().any(|placed| placed == name)
-            || node.partitions.contains(&group)
-            || node.replicas.iter().any(|replica| replica.group == group)
-    });
-    let member = |name: &str| Member { name: name.into(), address: survey.address(name).into() };
-    let holders = holders.filter(|(name, _)| !without.contains(*name));
-    let holders = holders.map(|(name, _)| member(name)).collect_vec();
-    let mut found = halyard_replica::majority(&remote.network, group, &holders).await;
-    // No leader calls a replica that is merely left over.
-    found.iter_mut().for_each(|found| found.rivals.retain(|rival| placed.contains(&rival)));
-    let has_all = |found: &Majority| placed.iter().all(|name| found.nodes.contains(name));
-    // Only a log that works has shown the operator that the partition's history is lost.
-    let may_be_empty = survey.leader(GroupId::LOG).is_some();
-    let found = found.filter(|found| !found.is_empty || may_be_empty);
-    found.filter(|found| !found.is_unfounded || has_all(found)).with_context(|| {
-        format!(
-            "most copies of {group} ({}) are silent, empty or of different histories, and forcing \
-             cannot make up a majority. Start them with their data, or restore a backup",
-            placed.iter().format(", ")
-        )
+fn group_of(id: PartitionId) -> GroupId {
+    GroupId(id.0.into())
+}
+
+fn address_of_leader(survey: &Survey, group: GroupId) -> Result<&str> {
+    Ok(survey.address(survey.leader(group).with_context(|| format!("{group} has no leader"))?))
+}
+
+/// Nodes take only a newer map than their own.
+fn newest_map(survey: &Survey) -> u64 {
+    survey.answering().map(|(_, node)| node.map_version).fold(0, u64::max)
+}
+
+fn reshaping_stores(survey: &Survey) -> impl Iterator<Item = (&str, &Inspected)> {
+    survey.answering().filter(|(name, node)| {
+        let is_store = survey.map.nodes[*name].roles.contains(&Role::Store);
+        is_store && node.is_started && node.format >= RESHAPES_SINCE
     })
+}
+
+fn blocked(plan: &Plan) -> impl Iterator<Item = (GroupId, &String)> {
+    plan.fates().filter_map(|(id, fate)| match fate {
+        Fate::Blocked(why) => Some((group_of(id), why)),
+        _ => None,
+    })
+}
+
+fn ensure_unblocked(plan: &Plan, left_out: &BTreeSet<GroupId>) -> Result<()> {
+    blocked(plan).find(|it| !left_out.contains(&it.0)).map_or(Ok(()), |(_, why)| bail!("{why}"))
 }
 
 /// The partitions that still have none after a while, and the survey that shows it.
 async fn await_majorities(remote: &Remote) -> Result<(Survey, BTreeSet<GroupId>)> {
-    let (deadline, nobody) = (Instant::now() + WAIT_FOR_MAJORITY, BTreeSet::new());
+    let deadline = Instant::now() + WAIT_FOR_MAJORITY;
     loop {
-        let (survey, mut short) = (remote.survey().await?, BTreeSet::new());
-        for (group, ..) in survey.groups().filter(|(_, role, _)| *role == Role::Store) {
-            if majority(remote, &survey, group, &nobody).await.is_err() {
-                short.insert(group);
-            }
-        }
+        let survey = remote.survey().await?;
+        let plan = Finder::new(remote, &survey, &survey.map).plan().await?;
+        let short = BTreeSet::from_iter(blocked(&plan).map(|(group, _)| group));
         if short.is_empty() || Instant::now() >= deadline {
             return Ok((survey, short));
         }
@@ -201,14 +198,23 @@ async fn await_majorities(remote: &Remote) -> Result<(Survey, BTreeSet<GroupId>)
 
 /// A group without a majority would keep the log sealed, and so stop all the others too. A node that
 /// one group leaves behind gives up its copies of all, so no other may depend on it.
-async fn ensure_majorities(
-    remote: &Remote,
-    survey: &Survey,
-    left_out: &BTreeSet<GroupId>,
-) -> Result<()> {
-    let rivals = rivals_of_majorities(remote, survey, left_out, &BTreeSet::new()).await?;
+async fn ensure_feasible(finder: Finder<'_>, left_out: &BTreeSet<GroupId>) -> Result<()> {
+    finder.majority(GroupId::LOG).await?;
+    let plan = finder.plan().await?;
+    ensure_unblocked(&plan, left_out)?;
+    let mut stores = finder.survey.answering().filter(|(_, node)| !node.partitions.is_empty());
+    if let Some(split) = plan.next_split()
+        && let Some((name, _)) = stores.find(|(_, node)| node.format < RESHAPES_SINCE)
+    {
+        bail!(
+            "partition-{} must be split again, which the release on {name} cannot do. Upgrade the \
+             stores first",
+            split.parent
+        );
+    }
+    let rivals = rivals_of_majorities(&finder, &plan).await?;
     if !rivals.is_empty() {
-        rivals_of_majorities(remote, survey, left_out, &rivals).await.with_context(|| {
+        rivals_of_majorities(&finder.without(&rivals), &plan).await.with_context(|| {
             format!(
                 "{} would set their databases aside. Start all nodes on disks of one history",
                 rivals.iter().format(", ")
@@ -218,36 +224,19 @@ async fn ensure_majorities(
     Ok(())
 }
 
-async fn rivals_of_majorities(
-    remote: &Remote,
-    survey: &Survey,
-    left_out: &BTreeSet<GroupId>,
-    without: &BTreeSet<String>,
-) -> Result<BTreeSet<String>> {
-    let groups = survey.groups().map(|(group, ..)| group).chain(lost::orphans(survey));
-    let groups = groups.filter(|group| !left_out.contains(group));
-    let majorities = stream::iter(groups).map(|group| majority(remote, survey, group, without));
+async fn rivals_of_majorities(finder: &Finder<'_>, plan: &Plan) -> Result<BTreeSet<String>> {
+    let going_on = plan.fates().filter(|(_, it)| matches!(it, Fate::Kept | Fate::FoundedEmpty));
+    let groups = [GroupId::LOG].into_iter().chain(going_on.map(|(id, _)| group_of(id)));
+    let majorities = stream::iter(groups).map(|group| finder.majority(group));
     let majorities: Vec<_> = majorities.buffered(GROUPS_AT_ONCE).try_collect().await?;
     Ok(majorities.into_iter().flat_map(|majority| majority.rivals).collect())
-}
-
-/// A log that replaces a lost one has only the configuration to tell it how owners were hashed.
-fn ensure_same_partitions(remote: &Remote, survey: &Survey) -> Result<()> {
-    let (mut held, configured) = (lost::orphans(survey), remote.config.cluster.partitions.get());
-    let first_child = reshaping::on_any_disk(survey).into_keys().next();
-    held.retain(|group| first_child.is_none_or(|child| group.0 < child.0.into()));
-    ensure!(
-        held.is_empty() || held.iter().copied().eq((0..configured.into()).map(GroupId)),
-        "the stores that answer hold {} partitions from before any split, and the configuration says {configured}. \
-         Start every store, list each in the plan, and set `partitions` as it was",
-        held.len()
-    );
-    Ok(())
 }
 
 /// One run of the command.
 struct Forcing<'a> {
     remote: &'a Remote,
+    /// The map when it began.
+    earlier: &'a ClusterMap,
     /// The log keeps what it has of these. If they differ, they say so when they are back.
     left_out: &'a BTreeSet<GroupId>,
     /// Disks that have lost history may also have forgotten a restore, or an earlier forcing.
@@ -257,9 +246,12 @@ struct Forcing<'a> {
 }
 
 impl Forcing<'_> {
+    fn finder<'a>(&'a self, survey: &'a Survey) -> Finder<'a> {
+        Finder::new(self.remote, survey, self.earlier)
+    }
+
     async fn force(&self, survey: &Survey, group: GroupId) -> Result<Generation> {
-        let Majority { nodes, next_generation, .. } =
-            majority(self.remote, survey, group, &BTreeSet::new()).await?;
+        let Majority { nodes, next_generation, .. } = self.finder(survey).majority(group).await?;
         let generation = self.choose(survey, group, next_generation);
         let addresses = nodes.iter().map(|node| survey.address(node));
         try_join_all(addresses.map(|it| self.remote.call(it, Force(group, generation)))).await?;
@@ -317,27 +309,77 @@ impl Forcing<'_> {
         bail!("the log has no leader")
     }
 
-    /// Fails until the log has the partitions that the stores do.
+    /// Fails until each of `groups` has a leader.
+    async fn revive(
+        &self,
+        survey: &Survey,
+        groups: impl Iterator<Item = PartitionId>,
+    ) -> Result<()> {
+        let stuck = &stuck_groups(survey);
+        let revivals = groups.filter(|id| survey.leader(group_of(*id)).is_none()).map(async |id| {
+            let (group, placement) = (group_of(id), &survey.map.partitions[usize::from(id.0)]);
+            // Its voters there may wait for a split that their copies of the parent have lost.
+            let parent = survey.map.parent_of(id).map(group_of);
+            if parent.is_some_and(|parent| !stuck.contains(&parent)) {
+                let lacking = reshaping_stores(survey).filter(|(name, node)| {
+                    placement.holders().any(|it| it == name) && !node.partitions.contains(&group)
+                });
+                for (name, _) in lacking {
+                    self.remote.call(survey.address(name), OpenChild(id)).await??;
+                }
+            }
+            let is_empty = survey.replicas(group).any(|(_, it)| it.phase == Phase::Empty);
+            if is_empty || stuck.contains(&group) {
+                self.force(survey, group).await?;
+            }
+            address_of_leader(survey, group).map(drop)
+        });
+        join_all(revivals).await.into_iter().collect()
+    }
+
+    /// Takes the plan's next step. Fails until the log has the planned partitions, and each a leader.
     async fn reshape(&self, survey: &Survey, log: &str) -> Result<()> {
-        let (mut kept, nobody) = (self.left_out.clone(), BTreeSet::new());
-        let held = survey.answering().flat_map(|(_, node)| node.partitions.iter().copied());
-        let unlisted = held.filter(|group| group.0 >= survey.map.partition_count().into());
-        for group in BTreeSet::from_iter(unlisted) {
-            let found = majority(self.remote, survey, group, &nobody).await;
-            kept.extend(found.is_ok_and(|it| !it.is_empty).then_some(group));
+        let (remote, map) = (self.remote, &survey.map);
+        let is_current = map.parents() == survey.frontier.map.parents() && map.roots() > 0;
+        ensure!(is_current, "the log's partitions have just changed");
+        let plan = self.finder(survey).plan().await?;
+        let listed = || map.partition_ids().filter(|id| !self.left_out.contains(&group_of(*id)));
+        // Until then a group may have a split in its Raft log that no rows show.
+        let held = listed().filter(|id| plan.remains[usize::from(id.0)].path().is_some());
+        self.revive(survey, held).await?;
+        ensure_unblocked(&plan, self.left_out)?;
+        if let Some(reshape) = plan.reshape(map, self.earlier) {
+            let reshape = Reshape { map_version: newest_map(survey), ..reshape };
+            remote.call(log, reshape).await?.ok().context("the log changed its leader")?;
+            fail::fail_point!("force.reshaped");
+            bail!("the partitions have yet to hear of each other's splits");
         }
-        let Some(reshape) = reshaping::needed(survey, &kept)? else { return Ok(()) };
-        self.remote.call(log, reshape).await?.ok().context("the log changed its leader")?;
-        bail!("the partitions have yet to hear of each other's splits")
+        self.revive(survey, listed()).await?;
+        // Only the partitions' terms may show which generation a lost log had.
+        let groups = [GroupId::LOG].into_iter().chain(listed().map(group_of));
+        let led = groups.map(|group| self.force_despite_leader(survey, group));
+        join_all(led).await.into_iter().collect::<Result<()>>()?;
+
+        let next = plan.next_split();
+        let given_up = map.partition_count()..=next.map_or(u16::MAX, |split| split.child.0);
+        for (name, node) in reshaping_stores(survey) {
+            let held = node.partitions.iter().map(|group| group.0 as u16);
+            for id in held.filter(|id| given_up.contains(id)) {
+                remote.call(survey.address(name), GiveUpChild(PartitionId(id))).await??;
+            }
+        }
+        let Some(split) = next else { return Ok(()) };
+        remote
+            .call(address_of_leader(survey, group_of(split.parent))?, SplitAgain(split))
+            .await??;
+        fail::fail_point!("force.split_again");
+        bail!("partition-{} has just been split again", split.parent)
     }
 
     async fn renew(&self, ended: Epoch) -> Result<()> {
         let remote = self.remote;
         let survey = &remote.survey().await?;
-        let leader = |group| {
-            let leader = survey.leader(group).with_context(|| format!("{group} has no leader"))?;
-            anyhow::Ok(survey.address(leader))
-        };
+        let leader = |group| address_of_leader(survey, group);
         // A log node that has restarted meanwhile waits, as it did before it was forced.
         if survey.leader(GroupId::LOG).is_none() {
             self.seal(Some(ended)).await?;
@@ -348,30 +390,7 @@ impl Forcing<'_> {
             return Ok(());
         }
         let is_included = |group: &GroupId| !self.left_out.contains(group);
-        let groups = || survey.groups().map(|(group, ..)| group).filter(is_included);
-        let is_empty = |group: &_| survey.replicas(*group).any(|(_, it)| it.phase == Phase::Empty);
-        let stuck = stuck_groups(survey).into_iter().filter(is_included);
-        // A child that no disk holds may be of a split that its parent has lost too.
-        let is_child =
-            |group: &GroupId| group.0 >= survey.map.roots().into() && *group != GroupId::LOG;
-        let is_missing = |group: &GroupId| {
-            let is_held = survey.answering().any(|(_, node)| node.partitions.contains(group));
-            is_child(group) && (is_empty(group) || !is_held)
-        };
-        let lost_roots = groups().filter(|group| is_empty(group) && !is_child(group));
-        try_join_all(stuck.chain(lost_roots).map(|group| self.force(survey, group))).await?;
-        groups()
-            .filter(|group| !is_missing(group))
-            .try_for_each(|group| leader(group).map(drop))?;
         self.reshape(survey, log).await?;
-        let lost_children = groups().filter(|group| is_empty(group) && is_child(group));
-        try_join_all(lost_children.map(|group| self.force(survey, group))).await?;
-        // Only the partitions' terms may show which generation a lost log had.
-        if let Some(group) = groups().find(|group| survey.replicas(*group).next().is_none()) {
-            bail!("{group} has no replica that runs");
-        }
-        let led = groups().map(|group| self.force_despite_leader(survey, group));
-        join_all(led).await.into_iter().collect::<Result<()>>()?;
 
         let partitions = (0..).map(GroupId).zip(&survey.frontier.partitions);
         let stocks = partitions.map(async |(group, logged)| {
@@ -383,9 +402,7 @@ impl Forcing<'_> {
         });
         let partitions = join_all(stocks).await.into_iter().try_collect()?;
         // A leader may have finished a split since the survey, but begins none under a sealed log.
-        let later = remote.survey().await?;
-        groups().try_for_each(|it| later.leader(it).map(drop).context("a leader has changed"))?;
-        self.reshape(&later, log).await?;
+        self.reshape(&remote.survey().await?, log).await?;
         let least_terms = survey.frontier.map.partition_ids().map(|id| {
             let led = generation_led(survey, GroupId(id.0.into()));
             led.map_or(survey.frontier.least_term(id), Generation::first_term)
@@ -393,8 +410,7 @@ impl Forcing<'_> {
         let least_terms = least_terms.collect();
         let replaced =
             survey.answering().flat_map(|(_, node)| node.epochs.clone()).unique().collect();
-        let map_version = survey.answering().map(|(_, node)| node.map_version).fold(0, u64::max);
-        let renew = Renew { partitions, least_terms, replaced, map_version };
+        let renew = Renew { partitions, least_terms, replaced, map_version: newest_map(survey) };
         let renewed = remote.call(log, renew).await?;
         renewed.ok().context("the log changed its leader")
     }

@@ -1,80 +1,232 @@
-//! Gives a sealed log the splits that the partitions hold, which may be more than its own or fewer.
+//! Plans which partitions a forced recovery leaves, and where each gets its rows. No IO happens here.
+//!
+//! The disks may hold more splits than the log, or fewer. Ids have no holes, so every child stays that
+//! is older than one which goes on. If its own copies are gone and its parent's are from before the
+//! split, the parent still has its rows, and is split again.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use halyard_log::{COPIES, recovery::Reshape};
 use halyard_model::{ClusterMap, PartitionId, Placement, Split};
-use halyard_replica::GroupId;
 
-use super::remote::Survey;
-
-/// Each child that some disk knows of, with its parent.
-pub fn on_any_disk(survey: &Survey) -> BTreeMap<PartitionId, PartitionId> {
-    let paths = survey.answering().flat_map(|(_, node)| node.splits.values().flatten());
-    paths.map(|split| (split.child, split.parent)).collect()
+/// What is left of one partition.
+#[derive(Clone, Debug)]
+pub struct Remains {
+    pub state: State,
+    pub holders: Vec<String>,
 }
 
-/// `None` if the log has them already. `kept` are the groups that go on although they have no leader.
-pub fn needed(survey: &Survey, kept: &BTreeSet<GroupId>) -> Result<Option<Reshape>> {
-    let map = &survey.frontier.map;
-    let led = survey.answering().flat_map(|(name, node)| {
-        node.splits.iter().filter(move |(group, _)| survey.leader(**group) == Some(name))
-    });
-    let named = Vec::from_iter(led.flat_map(|(_, path)| path).copied());
-    let kept = kept.iter().map(|group| PartitionId(group.0 as u16));
-    let parents = parents(map, &named, kept, &on_any_disk(survey))?;
-    let placement = |id: usize| {
-        let group = GroupId(id as u32);
-        let holders = survey.answering().filter(|(_, node)| node.partitions.contains(&group));
-        Placement::on(holders.map(|(name, _)| name.into()).take(COPIES).collect())
-    };
-    let added = (map.partitions.len()..usize::from(map.roots()) + parents.len()).map(placement);
-    let added = added.collect();
-    let map_version = survey.answering().map(|(_, node)| node.map_version).fold(0, u64::max);
-    Ok((parents != map.parents()).then_some(Reshape { parents, added, map_version }))
+#[derive(Clone, Debug)]
+pub enum State {
+    /// A majority holds one history, which has been through these splits.
+    Held(Vec<Split>),
+    /// It may be given up. With a reason, it cannot be founded anew.
+    Gone(Option<String>),
+    /// For this reason it can neither go on nor be given up.
+    Short(String),
 }
 
-/// Ids have no holes, so every child stays that is older than one which a leader names or that is kept.
-fn parents(
-    map: &ClusterMap,
-    named: &[Split],
-    kept: impl Iterator<Item = PartitionId>,
-    on_any_disk: &BTreeMap<PartitionId, PartitionId>,
-) -> Result<Vec<PartitionId>> {
-    let youngest = named.iter().map(|split| split.child).chain(kept).max().unwrap_or_default();
-    let parent = |child| {
-        let named = named.iter().find(|split| split.child == child).map(|split| split.parent);
-        named.or(map.parent_of(child)).or(on_any_disk.get(&child).copied()).with_context(|| {
-            format!(
-                "neither the log nor any disk knows of partition-{child}, but a later one exists"
-            )
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Kept,
+    SplitAgain,
+    /// No partition has its owners' rows.
+    FoundedEmpty,
+    Blocked(String),
+}
+
+pub struct Plan {
+    /// Has the planned splits, and no nodes.
+    shape: ClusterMap,
+    fates: Vec<Fate>,
+    /// Also of those that are given up.
+    pub remains: Vec<Remains>,
+}
+
+impl Remains {
+    pub fn path(&self) -> Option<&[Split]> {
+        if let State::Held(path) = &self.state { Some(path) } else { None }
+    }
+}
+
+impl Plan {
+    /// `remains` are by id, up to the youngest that anything names. `hints` are the parents of
+    /// children according to the log, or to disks that do not go on.
+    pub fn new(
+        roots: u16,
+        remains: Vec<Remains>,
+        hints: &BTreeMap<PartitionId, PartitionId>,
+    ) -> Result<Self> {
+        let named = Vec::from_iter(remains.iter().filter_map(Remains::path).flatten().copied());
+        let of = |id: PartitionId| &remains[usize::from(id.0)];
+        let is_short = |id| matches!(of(id).state, State::Short(_));
+        // A parent that cannot be heard may have the split.
+        let unsettled =
+            hints.iter().filter(|(child, parent)| is_short(**child) || is_short(**parent));
+        let youngest = named.iter().map(|it| it.child).chain(unsettled.map(|it| *it.0)).max();
+
+        let by_itself = |id| match of(id).state.clone() {
+            State::Held(_) => Fate::Kept,
+            State::Gone(None) => Fate::FoundedEmpty,
+            State::Gone(Some(why)) | State::Short(why) => Fate::Blocked(why),
+        };
+        let partitions = vec![Placement::default(); roots.into()];
+        let mut shape = ClusterMap { partitions, ..ClusterMap::default() };
+        let mut fates = Vec::from_iter(shape.partition_ids().map(by_itself));
+        for child in (roots..=youngest.unwrap_or_default().0).map(PartitionId) {
+            let certain = named.iter().find(|it| it.child == child).map(|it| it.parent);
+            // A later child of the same parent would name this split. So the true parent fits, and
+            // any other that does is as good.
+            let fits = |id: &_| !named.iter().any(|it| it.parent == *id && it.child > child);
+            let hinted = hints.get(&child).copied().filter(|id| fits(id) || is_short(child));
+            let widest = || {
+                let fitting = shape.partition_ids().filter(fits);
+                fitting.min_by_key(|id| (is_short(*id), shape.path_to(*id).len()))
+            };
+            let parent = certain.or(hinted).or_else(widest).with_context(|| mixed(child))?;
+            let has_split =
+                of(parent).path().is_some_and(|it| it.contains(&Split { parent, child }));
+            // One that has run and does not name itself was founded empty.
+            let goes_on = is_short(child) || certain.is_some() && of(child).path().is_some();
+            fates.push(match &fates[usize::from(parent.0)] {
+                _ if goes_on || has_split => by_itself(child),
+                blocked @ Fate::Blocked(_) => blocked.clone(),
+                _ => Fate::SplitAgain,
+            });
+            shape.split(parent);
+        }
+        for id in shape.partition_ids().filter(|id| fates[usize::from(id.0)] == Fate::Kept) {
+            ensure!(shape.path_to(id).starts_with(of(id).path().unwrap_or_default()), mixed(id));
+        }
+        Ok(Self { shape, fates, remains })
+    }
+
+    pub fn fates(&self) -> impl Iterator<Item = (PartitionId, &Fate)> {
+        self.shape.partition_ids().zip(&self.fates)
+    }
+
+    /// The oldest that must be made again.
+    pub fn next_split(&self) -> Option<Split> {
+        let (child, _) = self.fates().find(|(_, fate)| **fate == Fate::SplitAgain)?;
+        Some(Split { parent: self.shape.parent_of(child)?, child })
+    }
+
+    /// The next change to a sealed log's `map`. A child is made only while the map lacks it, so that
+    /// ends before [`Self::next_split`]. `earlier` is the map from before any such change.
+    pub fn reshape(&self, map: &ClusterMap, earlier: &ClusterMap) -> Option<Reshape> {
+        let count = self.next_split().map_or(self.shape.partition_count(), |it| it.child.0);
+        let wanted = &self.shape.parents()[..usize::from(count - map.roots())];
+        let shared = wanted.iter().zip(map.parents()).take_while(|(a, b)| a == b).count();
+        let parents = if shared < map.parents().len() { &wanted[..shared] } else { wanted };
+        let mut placements = map.partitions.clone();
+        for (id, parent) in (usize::from(map.roots())..).zip(parents).skip(shared) {
+            let holders = &self.remains[id].holders;
+            let has_all = |it: &&Placement| holders.iter().all(|a| it.holders().any(|b| a == b));
+            let usual = earlier.partitions.get(id).into_iter();
+            let usual = usual.chain([&placements[usize::from(parent.0)]]).find(has_all).cloned();
+            placements.push(usual.unwrap_or_else(|| {
+                let (replicas, leaving) = holders.split_at(holders.len().min(COPIES));
+                Placement { leaving: leaving.into(), ..Placement::on(replicas.into()) }
+            }));
+        }
+        let added = placements.split_off(map.partitions.len());
+        (parents != map.parents()).then(|| Reshape {
+            parents: parents.into(),
+            added,
+            map_version: map.version,
         })
-    };
-    (map.roots()..=youngest.0).map(PartitionId).map(parent).collect()
+    }
+}
+
+fn mixed(id: PartitionId) -> String {
+    format!(
+        "the stores disagree about the splits that led to partition-{id}, so their disks are of \
+         different histories. Start all nodes on disks of one history, or restore a backup"
+    )
 }
 
 #[cfg(test)]
 mod tests {
+    use itertools::Itertools;
+
     use super::*;
 
+    const ROOTS: u16 = 2;
+
+    fn map(parents: &[u16]) -> ClusterMap {
+        let partitions = vec![Placement::default(); ROOTS.into()];
+        let mut map = ClusterMap { partitions, ..ClusterMap::default() };
+        parents.iter().for_each(|parent| map.split(PartitionId(*parent)));
+        map
+    }
+
+    /// As it was after the splits of `parents`.
+    fn copy(id: u16, parents: &[u16]) -> State {
+        let (id, map) = (PartitionId(id), map(parents));
+        if id.0 < map.partition_count() { State::Held(map.path_to(id)) } else { State::Gone(None) }
+    }
+
+    fn plan(states: &[State], log: &ClusterMap) -> Result<Plan> {
+        let remains = states.iter().map(|it| Remains { state: it.clone(), holders: Vec::new() });
+        let hints = log.partition_ids().filter_map(|id| Some((id, log.parent_of(id)?)));
+        Plan::new(ROOTS, remains.collect(), &hints.collect())
+    }
+
+    /// Plans afresh before each step, as after a command that was killed.
+    fn carry_out(states: &mut [State], mut log: ClusterMap) -> ClusterMap {
+        for _ in 0..20 {
+            let plan = plan(states, &log).unwrap();
+            assert!(plan.fates().all(|(_, it)| matches!(it, Fate::Kept | Fate::SplitAgain)));
+            if let Some(Reshape { parents, .. }) = plan.reshape(&log, &log) {
+                log = map(&Vec::from_iter(parents.iter().map(|id| id.0)));
+            } else if let Some(Split { parent, child }) = plan.next_split() {
+                assert_eq!(child.0, log.partition_count());
+                let mut after = log.clone();
+                after.split(parent);
+                for half in [parent, child] {
+                    states[usize::from(half.0)] = State::Held(after.path_to(half));
+                }
+            } else {
+                return log;
+            }
+        }
+        panic!("it never ends");
+    }
+
     #[test]
-    fn the_partitions_word_counts_and_the_logs_only_fills_holes() {
-        let mut map = ClusterMap { partitions: vec![Default::default(); 2], ..Default::default() };
-        [0, 1].into_iter().for_each(|parent| map.split(PartitionId(parent)));
-        let found = |named: &[(u16, u16)], kept: &[u16], on_disk: &[(u16, u16)]| {
-            let split =
-                |it: &(u16, u16)| Split { parent: PartitionId(it.0), child: PartitionId(it.1) };
-            let on_disk = on_disk.iter().map(split).map(|it| (it.child, it.parent)).collect();
-            let named = Vec::from_iter(named.iter().map(split));
-            let found = parents(&map, &named, kept.iter().copied().map(PartitionId), &on_disk);
-            found.ok().map(|all| Vec::from_iter(all.into_iter().map(|id| id.0)))
+    fn however_far_each_group_has_gone_back_all_that_are_left_go_on_and_none_is_founded_empty() {
+        for history in (0..3).map(|made| 0..ROOTS + made).multi_cartesian_product() {
+            for ages in (0..6).map(|_| 0..=history.len()).multi_cartesian_product() {
+                let before = (0..).zip(&ages[1..]).map(|(id, age)| copy(id, &history[..*age]));
+                let before = Vec::from_iter(before);
+                let log = carry_out(&mut before.clone(), map(&history[..ages[0]]));
+                for (id, state) in (0..).map(PartitionId).zip(&before) {
+                    if let State::Held(path) = state {
+                        assert!(id.0 < log.partition_count() && log.path_to(id).starts_with(path));
+                    }
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn a_child_is_founded_empty_only_if_its_parent_has_given_its_rows_away() {
+        let fate = |parent: State, child: State| {
+            let states = [parent, copy(1, &[0, 1]), child, copy(3, &[0, 1])];
+            plan(&states, &map(&[0, 1])).unwrap().fates.remove(2)
         };
-        assert_eq!(found(&[], &[1], &[(0, 2)]), Some(vec![]));
-        assert_eq!(found(&[(0, 2)], &[], &[]), Some(vec![0]));
-        assert_eq!(found(&[(1, 3)], &[], &[]), Some(vec![0, 1]));
-        assert_eq!(found(&[], &[3], &[]), Some(vec![0, 1]));
-        assert_eq!(found(&[(2, 5)], &[], &[(3, 4)]), Some(vec![0, 1, 3, 2]));
-        assert_eq!(found(&[(2, 5)], &[], &[]), None);
+        let (why, blocked) = (String::new, Fate::Blocked(String::new()));
+        assert_eq!(fate(copy(0, &[0]), State::Gone(None)), Fate::FoundedEmpty);
+        assert_eq!(fate(copy(0, &[0]), State::Gone(Some(why()))), blocked);
+        assert_eq!(fate(copy(0, &[]), State::Gone(Some(why()))), Fate::SplitAgain);
+        assert_eq!(fate(copy(0, &[]), State::Held(Vec::new())), Fate::SplitAgain);
+        assert_eq!(fate(copy(0, &[]), State::Short(why())), blocked);
+        assert_eq!(fate(State::Short(why()), State::Gone(None)), blocked);
+    }
+
+    #[test]
+    fn two_parents_of_one_child_are_refused() {
+        assert!(plan(&[copy(0, &[0]), copy(1, &[1]), copy(2, &[1])], &map(&[1])).is_err());
     }
 }

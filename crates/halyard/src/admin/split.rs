@@ -63,7 +63,7 @@ pub fn pending(map: &ClusterMap) -> Option<String> {
     let first = match map.splitting() {
         Some(_) => format!("partition-{next} is being split"),
         None => format!(
-            "partition-{next} is to be split, once its copies are well and all have leaders"
+            "partition-{next} is to be split, once its copies are well, disks have room and all have leaders"
         ),
     };
     let rest = (!later.is_empty()).then(|| format!("{} more will follow", later.len()));

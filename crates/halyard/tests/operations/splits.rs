@@ -1,5 +1,7 @@
 //! Partitions split while users write and poll, whatever crashes meanwhile.
 
+mod repairs;
+
 use std::{fs, path::Path};
 
 use anyhow::{Result, ensure};

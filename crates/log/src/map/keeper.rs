@@ -29,7 +29,7 @@ use super::{
     liveness::{Led, Liveness},
     operator,
     placement::{self, Facts},
-    splits::Splitter,
+    splits::{self, Splitter},
     weights::Weights,
 };
 use crate::{founding::Founder, leader::Leader, machine::Entry};
@@ -204,7 +204,7 @@ impl Keeper {
         let is_lost = &|name: &str| overdue.contains(name) && liveness.is_lost(name);
         let led = &before.partition_ids().map(|id| liveness.led(id)).collect_vec();
         let bytes = led.iter().map(|led| led.map_or(0, |led| led.bytes)).collect_vec();
-        self.splitter.lock().begin_next(&mut map, led);
+        self.splitter.lock().begin_next(&mut map, led, liveness.full());
         let (nodes, zones, full) = (&map.nodes, &map.zones().clone(), liveness.full());
         let weights = &self.weights.lock().with_bytes(&bytes);
         placement::improve(
@@ -216,6 +216,7 @@ impl Keeper {
         let led = &[log.as_ref()];
         let facts = Facts { role: Role::Log, nodes, zones, is_lost, full, led, weights: &[] };
         placement::improve(facts, std::slice::from_mut(&mut map.log));
+        splits::keep_parents_holders(before, &mut map);
         map
     }
 

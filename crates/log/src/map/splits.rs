@@ -4,9 +4,13 @@
 //! unasked only when it is slow to copy, or when it is sizeable and the stores lack partitions to
 //! share out. Splits are made one at a time, each while all the copies concerned are well.
 
-use std::{cmp::Reverse, collections::VecDeque, time::Duration};
+use std::{
+    cmp::Reverse,
+    collections::{BTreeSet, VecDeque},
+    time::Duration,
+};
 
-use halyard_model::{ClusterMap, Error, PartitionId, Result, Role};
+use halyard_model::{ClusterMap, Error, PartitionId, Placement, Result, Role};
 
 use super::{liveness::Led, placement::COPIES};
 
@@ -67,21 +71,24 @@ impl Splitter {
     }
 
     /// Names the next parent in `map`, if its time has come. `led` has an entry for each partition.
-    pub fn begin_next(&self, map: &mut ClusterMap, led: &[Option<&Led>]) {
-        if map.splitting().is_some() {
+    /// None begins that `full` disks would hold up, since it could not be taken back.
+    pub fn begin_next(&self, map: &mut ClusterMap, led: &[Option<&Led>], full: &BTreeSet<String>) {
+        if map.splitting().is_some() || !map.log.has_majority(|name| !full.contains(name)) {
             return;
         }
+        let is_well = |id: PartitionId| {
+            let Placement { replicas, moving, .. } = &map.partitions[usize::from(id.0)];
+            let is_live = |name| map.nodes.get(name).is_some_and(|node| node.live);
+            !moving && replicas.iter().all(|name| is_live(name) && !full.contains(name))
+        };
         let asked = map.splits().and_then(|splits| splits.due.first().copied());
-        let Some(parent) = asked.or_else(|| self.most_deserving(map, led)) else {
+        let Some(parent) = asked.or_else(|| self.most_deserving(map, led, is_well)) else {
             return;
         };
-        let placement = &map.partitions[usize::from(parent.0)];
-        let is_live = |name: &String| map.nodes.get(name).is_some_and(|node| node.live);
         // The last child counts too, so that splits go no faster than children come up.
         if led.iter().all(Option::is_some)
             && self.since_split.is_none_or(|since| since >= pause_before(map, parent))
-            && !placement.moving
-            && placement.replicas.iter().all(is_live)
+            && is_well(parent)
         {
             map.edit_splits(|splits| {
                 splits.due.drain(..usize::from(asked.is_some()));
@@ -90,7 +97,12 @@ impl Splitter {
         }
     }
 
-    fn most_deserving(&self, map: &ClusterMap, led: &[Option<&Led>]) -> Option<PartitionId> {
+    fn most_deserving(
+        &self,
+        map: &ClusterMap,
+        led: &[Option<&Led>],
+        is_well: impl Fn(PartitionId) -> bool,
+    ) -> Option<PartitionId> {
         let wanted = (PARTITIONS_A_STORE * stores(map)).next_power_of_two();
         let are_few = map.partitions.len() < wanted;
         let bytes = |id: PartitionId| {
@@ -109,8 +121,18 @@ impl Splitter {
         let may_split = |id: &PartitionId| {
             map.path_to(*id).len() <= fewest + MORE_HALVINGS_MAX && check(map, *id).is_ok()
         };
-        needy.filter(may_split).max_by_key(|id| (need(*id), Reverse(*id)))
+        needy.filter(|id| is_well(*id) && may_split(id)).max_by_key(|id| (need(*id), Reverse(*id)))
     }
+}
+
+/// The child is on the stores that its parent had at the split's commit, and gets the parent's
+/// placement only when the log orders that, which may be much later. So until then no move of the
+/// parent ends, and no store counts as rid of it.
+pub fn keep_parents_holders(before: &ClusterMap, map: &mut ClusterMap) {
+    let Some(parent) = map.splitting().map(|split| usize::from(split.parent.0)) else { return };
+    let (was, now) = (&before.partitions[parent], &mut map.partitions[parent]);
+    now.leaving = was.holders().filter(|name| !now.replicas.contains(name)).cloned().collect();
+    now.moving |= !now.leaving.is_empty();
 }
 
 fn pause_before(map: &ClusterMap, parent: PartitionId) -> Duration {
@@ -168,7 +190,7 @@ pub fn ask(map: &mut ClusterMap, after: u16, parents: &[PartitionId]) -> Result<
 
 #[cfg(test)]
 mod tests {
-    use halyard_model::{Node, Placement};
+    use halyard_model::Node;
 
     use super::*;
 
@@ -177,7 +199,8 @@ mod tests {
     fn map(stores: usize, partitions: usize) -> ClusterMap {
         let nodes = (0..stores).map(|n| (n.to_string(), Node::new("", [Role::Store]))).collect();
         let partitions = vec![Placement::on(vec!["0".into()]); partitions];
-        ClusterMap { nodes, partitions, ..ClusterMap::default() }
+        let log = Placement::on(vec!["log".into()]);
+        ClusterMap { nodes, partitions, log, ..ClusterMap::default() }
     }
 
     fn led(bytes: u64) -> Led {
@@ -185,7 +208,7 @@ mod tests {
     }
 
     fn next(splitter: &Splitter, map: &mut ClusterMap, led: &[Led]) -> Option<u16> {
-        splitter.begin_next(map, &Vec::from_iter(led.iter().map(Some)));
+        splitter.begin_next(map, &Vec::from_iter(led.iter().map(Some)), &BTreeSet::new());
         map.splitting().map(|split| split.parent.0)
     }
 
@@ -210,6 +233,20 @@ mod tests {
             assert_eq!(settled(map(stores, 16), gib * GIB, 0), partitions, "{stores}, {gib} GiB");
         }
         assert_eq!(settled(map(3, 16), GIB, 50 * GIB), 19);
+    }
+
+    #[test]
+    fn a_child_is_placed_on_every_store_that_its_parent_has_had_since_the_split_began() {
+        let mut map = map(3, 1);
+        map.edit_splits(|splits| splits.under_way = Some(PartitionId(0)));
+        for store in ["1", "2"] {
+            let before = map.clone();
+            map.partitions[0] = Placement::on(vec![store.into()]);
+            keep_parents_holders(&before, &mut map);
+        }
+        map.split(PartitionId(0));
+        let child = &map.partitions[1];
+        assert!(child.moving && child.holders().eq(["2", "1", "0"]));
     }
 
     #[test]
@@ -260,7 +297,10 @@ mod tests {
         assert!(ask(&mut map, 3, &Vec::from_iter((0..254).map(PartitionId))).is_err());
         assert_eq!(map.as_planned().parents(), parents);
 
-        splitter.begin_next(&mut map, &[None]);
+        splitter.begin_next(&mut map, &[None], &BTreeSet::new());
+        for full in ["0", "log"] {
+            splitter.begin_next(&mut map, &[Some(&led(0))], &[full.into()].into());
+        }
         assert_eq!(map.splitting(), None);
         map.nodes.get_mut("0").unwrap().live = false;
         assert_eq!(next(&splitter, &mut map, &[led(0)]), None);

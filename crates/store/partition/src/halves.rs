@@ -12,7 +12,7 @@
 
 use std::sync::Arc;
 
-use halyard_model::{CommitNo, Split, further_bits};
+use halyard_model::{CommitNo, PartitionId, Split, further_bits};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -93,6 +93,12 @@ impl Halves {
         self.is_whole() || owner_of(key).is_none_or(|owner| self.keeps(&owner, CommitNo(0)))
     }
 
+    /// The partitions that got the halves which are yet to be shed.
+    pub fn takers(&self) -> impl Iterator<Item = PartitionId> {
+        let unshed = self.taken.iter().filter(|half| half.commit > self.shed);
+        unshed.map(|half| if half.is_childs { half.split.parent } else { half.split.child })
+    }
+
     /// The commit of the newest split, if the other half is yet to be shed.
     pub fn unshed(&self) -> Option<CommitNo> {
         Some(self.taken.last()?.commit).filter(|commit| *commit > self.shed)
@@ -142,7 +148,7 @@ impl Rows {
 
 #[cfg(test)]
 mod tests {
-    use halyard_model::{ClusterMap, Error, PartitionId, Position, Result};
+    use halyard_model::{ClusterMap, Error, Position, Result};
     use halyard_protocol::request;
     use ruma::{OwnedRoomId, OwnedUserId, owned_user_id};
 

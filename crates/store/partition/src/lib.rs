@@ -29,7 +29,10 @@ mod undo;
 mod view;
 
 pub use builder::{Builder, Job};
-pub use engine::{Migrating, ReadMigrations, Store, archiving, progress, splits};
+pub use engine::{
+    GiveUpChild, Migrating, OpenChild, ReadMigrations, SplitAgain, Store, archiving, progress,
+    splits,
+};
 pub use migration::Migration;
 pub use order::Stamping;
 pub use rows::{

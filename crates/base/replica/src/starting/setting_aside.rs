@@ -13,6 +13,8 @@ use tokio::time::sleep;
 use crate::{
     disk::{Disk, View, blocking},
     replica::Replica,
+    storage::Storage,
+    types::GroupId,
 };
 
 const FOLDER: &str = "outvoted";
@@ -21,9 +23,7 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(600);
 pub async fn set_rows_aside(replica: &Replica) -> Infallible {
     let group = replica.group;
     loop {
-        let (disk, rows) = (replica.disk.clone(), replica.storage.rows.view());
-        let name = format!("{group}-{:016x}.rows", replica.storage.id);
-        match blocking(move || save(&disk, &rows, &name)).await {
+        match replica.storage.save_for_operator(&replica.disk, group).await {
             Ok(path) => {
                 tracing::warn!(
                     "this node's copy of {group} is being replaced by that of the others, which \
@@ -36,6 +36,14 @@ pub async fn set_rows_aside(replica: &Replica) -> Infallible {
             Err(error) => tracing::error!(%group, %error, "cannot set an outvoted copy aside"),
         }
         sleep(RETRY_INTERVAL).await;
+    }
+}
+
+impl Storage {
+    pub async fn save_for_operator(&self, disk: &Disk, group: GroupId) -> io::Result<PathBuf> {
+        let (disk, rows) = (disk.clone(), self.rows.view());
+        let name = format!("{group}-{:016x}.rows", rand::random::<u64>());
+        blocking(move || save(&disk, &rows, &name)).await
     }
 }
 

@@ -9,19 +9,24 @@
 //!
 //! 1. **The copy is on the disk before the rows show the entry.** After a crash the entry is applied
 //!    again, and finds the copy or makes it. Only a snapshot takes a replica past it without one, and
-//!    that node joins the new group as a stranger.
+//!    that node [takes its place](Host::inherit_id) in the new group with no entries.
 //! 2. **A copy votes without [asking its peers](crate::recovery) only if it has nothing to forget.** A
 //!    replica that was ready when it applied the entry had no earlier life in which the new group ran.
 //!    So that group starts even while a node is dead.
 
-use std::{collections::BTreeSet, io};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+};
 
 use parking_lot::Mutex;
 
 use super::{Applied, Rows, Storage, log::entry_key};
 use crate::{
     disk::{Kind, blocking},
-    types::{Entry, GroupId, NOBODY, Vote, encode},
+    host::Host,
+    replica::Phase,
+    types::{Entry, GroupId, NOBODY, ReplicaId, Vote, encode},
 };
 
 /// How a node's replicas have come to be, since it started.
@@ -29,13 +34,49 @@ use crate::{
 pub struct Births {
     /// Held while one is made. The groups that have been opened, and so may be in use.
     pub(super) opened: tokio::sync::Mutex<BTreeSet<GroupId>>,
-    newborn: Mutex<BTreeSet<GroupId>>,
+    /// The forks that have not yet started, and whether each may do so without asking.
+    newborn: Mutex<BTreeMap<GroupId, bool>>,
 }
 
 impl Storage {
     /// Whether it may start without asking, which it may only once.
     pub fn take_birthright(&self) -> bool {
-        self.disk.births().newborn.lock().remove(&self.group)
+        self.disk.births().newborn.lock().remove(&self.group).unwrap_or(false)
+    }
+}
+
+impl Host {
+    /// Call before opening `child`. Unless it has a past here, it gets the id of the first of its
+    /// `ancestors` that this node holds, as a fork would have given it. To its peers it is then a
+    /// member on an old disk, which must catch up and can complete a majority, and not a stranger.
+    pub async fn inherit_id(&self, child: GroupId, ancestors: &[GroupId]) -> io::Result<()> {
+        let disk = self.disk();
+        let id_of = |group| disk.raft_view().decoded(&Kind::ReplicaId.key(group)).transpose();
+        let id: Option<ReplicaId> = ancestors.iter().copied().find_map(id_of).transpose()?;
+        let Some(id) = id else { return Ok(()) };
+        let storage = Storage::load_or_create(disk, child).await?;
+        if storage.id == id || storage.history()?.is_some() || storage.has_seed()? {
+            return Ok(());
+        }
+        disk.put(&Kind::ReplicaId.key(child), &id).await
+    }
+
+    /// Saves the rows of a closed replica for the operator, and deletes it to make way for a later
+    /// fork. One that has only just been forked stays, as does one whose rows find no room.
+    pub async fn give_up_fork(&self, child: GroupId) -> io::Result<()> {
+        let (disk, births) = (self.disk(), self.disk().births());
+        let _opened = births.opened.lock().await;
+        if self.0.get(child).is_some_and(|it| *it.phase.borrow() != Phase::Stopped) {
+            return Err(io::Error::other(format!("{child} is still open")));
+        }
+        let is_new = births.newborn.lock().contains_key(&child);
+        let Some(storage) = Storage::load(disk, child)?.filter(|_| !is_new) else { return Ok(()) };
+        match storage.save_for_operator(disk, child).await {
+            Ok(path) => tracing::warn!("{child} was given up. Its rows are in {}", path.display()),
+            Err(error) if error.kind() == io::ErrorKind::StorageFull => return Ok(()),
+            Err(error) => return Err(error),
+        }
+        storage.delete().await
     }
 }
 
@@ -74,7 +115,7 @@ impl Rows {
             batch.insert(disk.raft(), entry_key(child, entry.log_id.index), encode(entry));
         }
         disk.forest().keep(&rows);
-        disk.births().newborn.lock().extend(is_ready.then_some(child));
+        disk.births().newborn.lock().insert(child, is_ready);
         disk.write(batch).await?;
         fail::fail_point!("fork.listed");
         Ok(())

@@ -28,7 +28,6 @@ const UNANSWERED_MAX: usize = 8192;
 const CATCH_UP_WAIT: Duration = Duration::from_millis(500);
 const PAUSE_BEFORE_LEADING_AGAIN: Duration = Duration::from_millis(20);
 const LOOK_FOR_FORK_EVERY: Duration = Duration::from_millis(250);
-const REPORT_ROOM_EVERY: Duration = Duration::from_secs(1);
 
 pub(super) struct Hosted {
     pub id: PartitionId,
@@ -111,15 +110,9 @@ pub(super) async fn follow_map(store: Store) {
     }
 }
 
-pub(super) async fn report_room(store: Store) {
-    loop {
-        store.0.cluster.report_full(store.0.host.disk().is_full());
-        tokio::time::sleep(REPORT_ROOM_EVERY).await;
-    }
-}
-
 async fn hold_when_placed(store: &Store, id: PartitionId) -> io::Result<Infallible> {
     let (mut maps, mut forks) = (store.0.cluster.watch_map(), store.0.forks.subscribe());
+    let mut was_let_go = false;
     loop {
         let (map, held) = (maps.borrow_and_update().clone(), store.0.host.disk().partitions()?);
         let is_placed = holds(store, &map, id);
@@ -127,7 +120,12 @@ async fn hold_when_placed(store: &Store, id: PartitionId) -> io::Result<Infallib
             && (store.0.host.disk().groups()?.contains(&GroupId(id.0.into()))
                 || is_placed && !splitting::awaits_fork(store, &map, id, &held))
         {
-            hold(store, id, members(&map, id)).await?;
+            store.0.unawaited.lock().remove(&id);
+            // A copy that its group has just let go comes back as a new member.
+            if !was_let_go {
+                splitting::take_place_in_child(store, &map, id).await?;
+            }
+            was_let_go = hold(store, id, members(&map, id)).await?;
             continue;
         }
         tokio::select! {
@@ -162,7 +160,8 @@ fn members(map: &ClusterMap, partition: PartitionId) -> Members {
 }
 
 /// Serves the partition until the map takes it away or it is outvoted, then deletes this node's copy.
-async fn hold(store: &Store, id: PartitionId, first: Members) -> io::Result<()> {
+/// Says whether the map still has the partition.
+async fn hold(store: &Store, id: PartitionId, first: Members) -> io::Result<bool> {
     let (publish, applied) = watch::channel(Readable::default());
     let ledger = Ledger::new(&store.0.builder, id, publish);
     let group = store.0.host.open(GroupId(id.0.into()), ledger, first).await?;
@@ -197,10 +196,10 @@ async fn hold(store: &Store, id: PartitionId, first: Members) -> io::Result<()> 
     // A log that has lost the split may yet be told of it.
     if !is_listed && !hosted.group.status().voters.is_empty() {
         hosted.group.close().await;
-        return Ok(());
+        return Ok(false);
     }
     tracing::info!(partition = %id, "deleting a replica that other nodes have taken over");
-    hosted.group.delete().await
+    hosted.group.delete().await.map(|()| is_listed)
 }
 
 /// Passes the map to the group and the group's voters to the map. It ends once both agree that
@@ -276,13 +275,14 @@ async fn decide_between_splits(
 ) -> Result<Infallible, Stumble> {
     let mut map = hosted.findings.log().or(Err("history may be lost"))?.map.clone();
     loop {
-        splitting::split(store, hosted, leadership, &map).await?;
+        let may_fork = |rows: &Rows| splitting::can_split(store, rows);
+        splitting::split(store, hosted, leadership, &map, may_fork).await?;
         map = tokio::select! {
             biased;
             stumble = Leader::run(store, hosted, leadership, tasks) => return Err(stumble),
             map = splitting::until_due(store, hosted) => map,
             never = migrating::run(store, hosted) => match never {},
-            never = splitting::shed_in_time(hosted) => match never {},
+            never = splitting::shed_in_time(store, hosted) => match never {},
         };
     }
 }

@@ -85,6 +85,11 @@ impl Machine for Ledger {
     type Outcome = bool;
     const NEEDS_LEAVE_TO_FOUND: bool = true;
 
+    /// A split that has begun cannot be taken back, and its parent leaves no store until it has ended.
+    fn may_use_reserve(entry: &Entry) -> bool {
+        entry.halving.get().is_some()
+    }
+
     fn mark(view: View, unapplied: &[Entry], number: Option<u64>) -> Option<Mark> {
         let found = hashes::after(&rows(view, THIS_COMMIT), unapplied, number.map(CommitNo));
         // Commits from before there were hashes all look alike.

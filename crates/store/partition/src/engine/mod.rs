@@ -21,6 +21,7 @@ mod migrating;
 mod outbox;
 mod pipeline;
 mod precedence;
+mod reshaping;
 mod rosters;
 mod serve;
 mod splitting;
@@ -29,14 +30,15 @@ mod turns;
 mod unapplied;
 mod waits;
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use halyard_cluster::Cluster;
-use halyard_model::PerPartition;
+use halyard_model::{PartitionId, PerPartition};
 use halyard_replica::Host;
 pub use machine::{progress, splits};
 pub use migrating::{Migrating, ReadMigrations};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
+pub use reshaping::{GiveUpChild, OpenChild, SplitAgain};
 pub(crate) use serve::{serve_command, serve_imports, serve_query};
 use tokio::sync::watch;
 
@@ -55,6 +57,8 @@ struct Shared {
     hosted: PerPartition<RwLock<Option<Arc<Hosted>>>>,
     /// Told when a replica here has made a child.
     forks: watch::Sender<()>,
+    /// See [`OpenChild`].
+    unawaited: Mutex<BTreeSet<PartitionId>>,
     bodies: BodyCache,
     memos: MemoCache,
     threads: Threads,
@@ -77,6 +81,7 @@ impl Builder {
             host: host.clone(),
             hosted: PerPartition::default(),
             forks: watch::Sender::default(),
+            unawaited: Mutex::default(),
             bodies: BodyCache::default(),
             memos: MemoCache::default(),
             threads: Threads::default(),
@@ -85,8 +90,8 @@ impl Builder {
         audit::serve(&store);
         bodies::serve(&store);
         migrating::serve(&store);
+        reshaping::serve(&store);
         rosters::serve(&store);
-        cluster.network().spawn(hosting::report_room(store.clone()));
         cluster.network().spawn(hosting::follow_map(store));
     }
 }

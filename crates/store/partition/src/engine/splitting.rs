@@ -16,10 +16,12 @@
 //!    has no child until then, and a replica opens none that the map lacks.
 //! 3. **Only the commit decides.** Whatever crashes, either it is applied, and its record is sent to the
 //!    log like any other, or the map still names the parent and the next leader tries again.
+//! 4. **Neither half sheds the other's rows before that has a leader which agrees with the log.**
 
-use std::{convert::Infallible, sync::Arc, time::Duration};
+use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
+use halyard_cluster::admin::Testimony;
 use halyard_model::{Added, ClusterMap, PartitionId};
 use halyard_protocol::new_request_id;
 use halyard_replica::{GroupId, Leadership, erasure_wait};
@@ -57,10 +59,9 @@ fn called_for(map: &ClusterMap, id: PartitionId, rows: &Rows) -> Option<Halving>
 }
 
 /// Work that goes through all of a partition's owners would go on in only one half.
-fn can_split(store: &Store, hosted: &Hosted, rows: &Rows) -> bool {
+pub(super) fn can_split(store: &Store, rows: &Rows) -> bool {
     let builder = &store.0.builder;
-    hosted.group.has_room()
-        && builder.migrations.due(rows, store.0.cluster.format()).next().is_none()
+    builder.migrations.due(rows, store.0.cluster.format()).next().is_none()
         && !JOBS.scan(rows, ()).any(|job| builder.jobs_of_partitions.contains(&&*job.value.name))
 }
 
@@ -70,7 +71,7 @@ pub(super) async fn until_due(store: &Store, hosted: &Hosted) -> Arc<ClusterMap>
     let is_named = |map: &Arc<ClusterMap>| map.splitting().is_some_and(|it| it.parent == hosted.id);
     let is_due = |map: &ClusterMap| {
         let rows = hosted.rows(THIS_COMMIT);
-        called_for(map, hosted.id, &rows).is_some() && can_split(store, hosted, &rows)
+        called_for(map, hosted.id, &rows).is_some() && can_split(store, &rows)
     };
     loop {
         let map = maps.wait_for(is_named).await.expect("the cluster holds the sender").clone();
@@ -92,10 +93,11 @@ pub(super) async fn split(
     hosted: &Hosted,
     leadership: Leadership,
     map: &ClusterMap,
+    may_fork: impl Fn(&Rows) -> bool,
 ) -> Result<(), Stumble> {
     loop {
         let rows = hosted.rows(THIS_COMMIT);
-        let is_possible = |it: &Halving| it.known_side.is_some() || can_split(store, hosted, &rows);
+        let is_possible = |it: &Halving| it.known_side.is_some() || may_fork(&rows);
         let Some(halving) = called_for(map, hosted.id, &rows).filter(is_possible) else {
             return Ok(());
         };
@@ -121,16 +123,25 @@ pub(super) async fn split(
 }
 
 /// Lasts for as long as the leader decides.
-pub(super) async fn shed_in_time(hosted: &Hosted) -> Infallible {
+pub(super) async fn shed_in_time(store: &Store, hosted: &Hosted) -> Infallible {
     while let Some(commit) = { hosted.rows(THIS_COMMIT).halves().unshed() } {
         // Readers get past the split only once it has a position, for which any reply waits.
         let is_ordered = in_own_turn(hosted, |_| ()).await;
         sleep(erasure_wait(SHED_AFTER)).await;
-        if is_ordered && in_own_turn(hosted, move |txn| halves::shed(txn, commit)).await {
+        if is_ordered
+            && are_taken_over(store, hosted).await
+            && in_own_turn(hosted, move |txn| halves::shed(txn, commit)).await
+        {
             fail::fail_point!("split.shed");
         }
     }
     std::future::pending().await
+}
+
+async fn are_taken_over(store: &Store, hosted: &Hosted) -> bool {
+    let takers = Vec::from_iter(hosted.rows(THIS_COMMIT).halves().takers());
+    let Ok(audited) = store.0.cluster.audit().await else { return false };
+    takers.iter().all(|id| matches!(audited.get(id), Some(Testimony::Agrees(_))))
 }
 
 pub(super) fn has_other_half(hosted: &Hosted) -> bool {
@@ -191,5 +202,22 @@ pub(super) fn awaits_fork(
             && parent.rows(THIS_COMMIT).halves().path().all(|split| split.child != id)
     };
     let is_lost = store.0.host.doubt().is_some_and(|doubt| doubt.is_loss_known);
-    !is_lost && store.hosted(parent).map_or(true, may_fork)
+    !is_lost
+        && !store.0.unawaited.lock().contains(&id)
+        && store.hosted(parent).map_or(true, may_fork)
+}
+
+/// The child may count this node among its voters, although its copy of the parent missed the fork.
+pub(super) async fn take_place_in_child(
+    store: &Store,
+    map: &ClusterMap,
+    id: PartitionId,
+) -> io::Result<()> {
+    let placement = &map.partitions[usize::from(id.0)];
+    let newcomer = placement.replicas.last().filter(|_| placement.moving);
+    if newcomer.is_some_and(|name| name == store.0.cluster.name()) {
+        return Ok(());
+    }
+    let ancestors = Vec::from_iter(map.ancestry(id).skip(1).map(|it| GroupId(it.0.into())));
+    store.0.host.inherit_id(GroupId(id.0.into()), &ancestors).await
 }

@@ -1,0 +1,107 @@
+//! Some disks have lost a split that others have kept.
+
+use std::fs;
+
+use anyhow::{Context, Result};
+use serde_json::Value;
+
+use super::{HURRY, assert_whole, partitions, split_to};
+use crate::{
+    load::Load,
+    lost_history::{copy_disks, exchange_disks},
+    site::{LOGS, STORES, SYNCS, Site, assert_refused},
+};
+
+const FORCE: &str = "force-recovery --accept-lost-writes";
+const SIX: [&str; 6] = ["store-1", "store-2", "store-3", "store-4", "store-5", "store-6"];
+/// Enough for some to be in every partition.
+const BYSTANDERS: usize = 40;
+
+async fn site_of(stores: &[&str]) -> Result<(Site, Load)> {
+    let nodes = [&LOGS[..1], stores, &SYNCS[..1]].concat();
+    let mut site = Site::planned(&nodes).await?;
+    site.environment.insert("FAILPOINTS", HURRY.into());
+    site.start(&nodes)?;
+    site.settle().await?;
+    for number in 0..BYSTANDERS {
+        site.homeserver.register(&format!("bystander{number}")).await?;
+    }
+    let load = Load::new(&site.homeserver).await?;
+    Ok((site, load))
+}
+
+fn holders(status: &Value, id: usize) -> Vec<&'static str> {
+    SIX.into_iter().filter(|store| !status["groups"][1 + id]["replicas"][store].is_null()).collect()
+}
+
+async fn split(site: &Site, id: usize) -> Result<Value> {
+    site.admin(&format!("split partition-{id}")).await?;
+    site.settle().await
+}
+
+async fn assert_recovered(site: &Site, load: &mut Load, count: usize) -> Result<()> {
+    assert_eq!(partitions(&site.settle().await?), count);
+    load.take_reset().await?;
+    load.during(split_to(site, count + 1)).await?;
+    assert_eq!(site.admin("accounts list").await?.matches("@bystander").count(), BYSTANDERS);
+    assert_whole(site, load).await
+}
+
+/// Half of the stores go back to before three splits, two of which came before one that survives.
+async fn lose_earlier_splits(also: &[&str]) -> Result<(Site, Load)> {
+    let (mut site, load) = site_of(&SIX).await?;
+    let status = site.settle().await?;
+    let old = [&holders(&status, 0), also].concat();
+    let apart = (1..4).find(|id| holders(&status, *id).iter().all(|it| !old.contains(it)));
+    copy_disks(&mut site, &old).await?;
+    // In turn, so that no replica is moved to even out the stores.
+    let apart = apart.context("no partition is apart")?;
+    for parent in [0, apart, 4, apart, 0] {
+        split(&site, parent).await?;
+    }
+    site.kill(&old).await?;
+    exchange_disks(&site, &old)?;
+    site.start(&old)?;
+    site.until("status", "history is lost").await?;
+    Ok((site, load))
+}
+
+#[tokio::test]
+async fn lost_children_are_made_again_although_forcing_dies_after_each_step() -> Result<()> {
+    let (mut site, mut load) = lose_earlier_splits(&[]).await?;
+    for step in ["reshaped", "split_again", "reshaped", "split_again", "reshaped"] {
+        site.environment.insert("FAILPOINTS", format!("force.{step}=panic").into());
+        assert_refused(site.admin(FORCE).await, step);
+    }
+    site.environment.remove("FAILPOINTS");
+    site.admin(FORCE).await?;
+    assert_recovered(&site, &mut load, 8).await
+}
+
+#[tokio::test]
+async fn children_that_neither_the_log_nor_a_disk_knows_of_are_made_again() -> Result<()> {
+    let (site, mut load) = lose_earlier_splits(&LOGS[..1]).await?;
+    site.admin(FORCE).await?;
+    assert_recovered(&site, &mut load, 8).await
+}
+
+#[tokio::test]
+async fn the_last_copy_of_a_child_goes_on_with_a_store_from_before_the_split() -> Result<()> {
+    let (mut site, mut load) = site_of(&STORES).await?;
+    copy_disks(&mut site, &STORES[2..]).await?;
+    split(&site, 0).await?;
+    load.step().await?;
+    let said = load.said();
+    site.kill(&[&LOGS[..1], &STORES].concat()).await?;
+    exchange_disks(&site, &STORES[2..])?;
+    fs::remove_dir_all(site.data(LOGS[0]))?;
+    site.start(&[&LOGS[..1], &STORES[1..]].concat())?;
+    site.until(FORCE, "new epoch").await?;
+    fs::remove_dir_all(site.data(STORES[0]))?;
+    site.start(&STORES[..1])?;
+    site.settle().await?;
+    let mut reset = load.clone();
+    reset.take_reset().await?;
+    assert_eq!(reset.said(), said);
+    assert_recovered(&site, &mut load, 5).await
+}
