@@ -1,5 +1,6 @@
 //! This release and a test build of the next in one cluster. `tests/run upgrade` builds that, from
 //! the code under `cfg(next_release)`: a format, a field on the wire, a call, tables and a migration.
+//! `tests/run last_release` builds the release before this one, and plays the test that needs that.
 
 #[allow(dead_code, reason = "shared with the tests of operations")]
 #[path = "../operations/load.rs"]
@@ -123,6 +124,34 @@ async fn a_cluster_is_rolled_forward_back_forward_and_finalized_under_load() -> 
     site.binary = this_release();
     assert_refused(site.admin("status").await, REFUSAL);
     Ok(())
+}
+
+#[tokio::test]
+async fn the_last_release_is_rolled_to_this_one_back_forward_and_finalized() -> Result<()> {
+    let last_release = PathBuf::from(std::env::var("LAST_RELEASE")?);
+    let mut site = Site::planned(&NODES).await?;
+    fs::create_dir(site.path("archive"))?;
+    site.environment.insert("HALYARD__ARCHIVE__FOLDER", site.path("archive"));
+    site.binary = last_release.clone();
+    site.start(&NODES)?;
+    site.settle().await?;
+    let (mut load, mut traffic) = (Load::new(&site.homeserver).await?, Traffic::default());
+    load.during(async {
+        for (binary, partitions) in [(this_release(), 5), (last_release, 6), (this_release(), 7)] {
+            site.binary = binary;
+            roll(&mut site, &mut traffic, &NODES[..2]).await?;
+            site.admin(&format!("split --to {partitions}")).await?;
+            roll(&mut site, &mut traffic, &NODES[2..]).await?;
+            site.admin("verify --archive").await?;
+        }
+        traffic.before_step(&site).await?;
+        site.admin("finalize").await?;
+        site.until("status", &format!("The cluster has format {OLD}")).await?;
+        assert_eq!(site.settle().await?["pending"], json!([]));
+        traffic.judge(&site).await
+    })
+    .await?;
+    site.admin("verify --archive").await.map(drop)
 }
 
 #[tokio::test]
