@@ -44,6 +44,8 @@ def fixed() -> list[str]:
 def play(script: str, first_port: int) -> tuple[int | None, str]:
     """Its exit code and what it printed. No process of it stays behind."""
     with TemporaryDirectory(prefix="known-") as scratch:
+        # PostgreSQL runs as a user of its own.
+        os.chmod(scratch, 0o711)
         log = Path(scratch) / "output"
         settings = {"PROMISES_PORT": str(first_port), "PYTHONPATH": f"{HERE / 'kit'}:{HERE}"}
         with log.open("w") as output:

@@ -12,7 +12,7 @@ from promises.client import Device
 from sync.common import CONTROL, federated, run, set_state
 
 
-async def case(session):
+async def case(session) -> str | None:
     async with federated(session) as it:
         room, cat = escape(it.room), f"@cat:{it.peer.name}"
         closed = await it.adopt(await set_state(it.ann, it.room, "m.room.history_visibility", {"history_visibility": "joined"}))

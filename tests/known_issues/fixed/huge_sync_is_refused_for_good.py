@@ -10,7 +10,7 @@ from promises.client import Device, open_session, sync_path
 from stress.common import CONTROL, healthy, resident_mib, run, running
 
 
-async def case():
+async def case() -> str | None:
     async with running(log=1, store=1, sync=1) as cluster, open_session() as session:
         ann = await Device.register(session, cluster.urls[0], "ann")
         room = await ann.create_room()

@@ -12,7 +12,7 @@ from promises.client import Device, open_session
 from stress.common import CONTROL, healthy, run, running
 
 
-async def case():
+async def case() -> str | None:
     async with running(single=True) as cluster, open_session() as session:
         (node,) = cluster.nodes.values()
         node.stop()

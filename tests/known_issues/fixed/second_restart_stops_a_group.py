@@ -13,7 +13,7 @@ from promises.client import eventually, open_session
 from promises.cluster import running
 
 
-async def case():
+async def case() -> str | None:
     async with running(log=1, sync=1) as cluster, open_session() as session:
         ann = await first_user(session, cluster)
         room, (first, second, _) = await ann.create_room(), cluster.with_role("store")

@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable
 
 from aiohttp import ClientSession
 from promises.client import Device, eventually, request
-from promises.cluster import Cluster
+from promises.cluster import Cluster, Node
 
 CONTROL = "--control" in sys.argv
 
@@ -38,6 +38,29 @@ async def healthy(session: ClientSession, url: str, seconds: float = 20) -> bool
         return (await request(session, "GET", url + "/health", patience=2)).status == 200
 
     return await eventually(answers, seconds)
+
+
+def verdict(main: Callable[[], Awaitable[tuple[bool, str]]]) -> None:
+    """`main` gives (whether the bug shows, what was seen)."""
+
+    async def case() -> str | None:
+        shows, seen = await main()
+        print(seen)
+        return str(seen) if shows else None
+
+    run(case)
+
+
+def first(pattern: str, is_good: Callable[[str], bool]) -> str:
+    """The first of the numbered names that suits."""
+    return next(name for n in range(10_000) if is_good(name := pattern.format(n)))
+
+
+async def two_stores_of(cluster: Cluster, partition: int) -> tuple[list[Node], set[int]]:
+    """Two stores that hold a partition, and all partitions that have no majority without them."""
+    groups = await cluster.groups()
+    pair = set(sorted(groups[str(partition)].replicas)[:2])
+    return [cluster.nodes[name] for name in pair], {int(n) for n, it in groups.items() if pair <= it.replicas}
 
 
 def noise(size: int) -> str:

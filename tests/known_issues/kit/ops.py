@@ -273,6 +273,17 @@ async def bodies(user: Device, room: str) -> list[str]:
     return [it["content"]["body"] for it in reversed(page["chunk"]) if "body" in it["content"]]
 
 
+async def set_pusher(user: Device) -> None:
+    pusher = {"kind": "http", "app_id": "app", "pushkey": user.user, "app_display_name": "App", "lang": "en"}
+    pusher |= {"device_display_name": "Phone", "data": {"url": "https://push.test/_matrix/push/v1/notify"}}
+    await user.must("POST", "/pushers/set", pusher)
+
+
+async def mail(sender: Device, to: Device, text: str) -> None:
+    body = {"messages": {to.user: {to.id: {"text": text}}}}
+    await patiently(sender, "PUT", f"/sendToDevice/m.test/{secrets.token_hex(6)}", body)
+
+
 def run(main: Callable[[], Awaitable[list[str]]]) -> None:
     """`main` returns what went wrong."""
     try:

@@ -1,6 +1,7 @@
 """What the scripts of this folder share: verdicts, a push gateway, and a look at nodes that ended by themselves."""
 
 import asyncio
+import re
 import sys
 import traceback
 from collections.abc import AsyncIterator, Awaitable, Callable
@@ -30,6 +31,13 @@ async def healthy(cluster: Cluster, seconds: float = 30) -> bool:
             return all([(await request(session, "GET", url + "/health", patience=2)).status == 200 for url in cluster.urls])
 
         return await eventually(all_serve, seconds)
+
+
+def last_words(cluster: Cluster, name: str) -> str:
+    text = (cluster.folder / f"{name}.log").read_text(errors="replace")
+    found = re.findall(r"panicked at [^\n]*\n[^\n]*|[^\n]*overflowed its stack|memory allocation of[^\n]*", text)
+    words = re.sub(r"(?<= )/\S*/(?=[\w.-]+/src/)", "", found[-1]).replace("\n", " ")[:260] if found else "no panic logged"
+    return f"{name} ended with {cluster.nodes[name].exit_code()}: {words}"
 
 
 def dead(cluster: Cluster) -> list[str]:

@@ -6,7 +6,7 @@ Bob's server has A <- B <- C, and cannot give B. It sends C, and then A by itsel
 from common import CONTROL, CannotTell, federated, run, sync, timeline
 
 
-async def case(session):
+async def case(session) -> str | None:
     async with federated(session) as it:
         since = (await sync(it.ann))["next_batch"]
         a = it.message(it.tip, "A")

@@ -26,7 +26,7 @@ async def is_shown(session, is_welcomed: bool) -> bool:
         return bool(await read(it.ann, it.room, hello.id))
 
 
-async def case(session):
+async def case(session) -> str | None:
     hidden = [how for how in ("with", "without") if not await is_shown(session, is_welcomed=how == "with")]
     return f"Cat's message got 200, and is hidden {' and '.join(hidden)} a welcome" if hidden else None
 

@@ -9,7 +9,7 @@ from forkcheck.common import escape, member
 from promises.client import Device, eventually
 
 
-async def case(session):
+async def case(session) -> str | None:
     async with federated(session) as it:
         dan = await Device.register(session, it.ann.url, "dan")
         invite = it.peer.build([it.tip], it.bob, member(dan.user), {"membership": "invite"})

@@ -9,7 +9,7 @@ from forkcheck.common import member
 from promises.client import Device
 
 
-async def case(session):
+async def case(session) -> str | None:
     async with federated(session) as it:
         mal = f"@mal:{it.peer.name}"
         await set_state(it.ann, it.room, "m.room.join_rules", {"join_rule": "invite"})

@@ -11,11 +11,11 @@ from promises.client import Device
 from promises.cluster import running
 
 
-async def case(session):
+async def case(session) -> str | None:
     async with running(single=True) as cluster:
         node = cluster.nodes["node-1"]
 
-        async def restart(meanwhile):
+        async def restart(meanwhile) -> None:
             node.stop()
             meanwhile()
             node.start()

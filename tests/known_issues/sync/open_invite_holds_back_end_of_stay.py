@@ -10,7 +10,7 @@ from common import CONTROL, run, say, serving, sync
 from promises.client import Device
 
 
-async def case(session):
+async def case(session) -> str | None:
     async with serving() as cluster:
         ann, bob = [await Device.register(session, cluster.urls[0], name) for name in ("ann", "bob")]
         room = await bob.create_room()

@@ -7,7 +7,7 @@ from common import CONTROL, run, serving
 from promises.client import Device
 
 
-async def case(session):
+async def case(session) -> str | None:
     async with serving() as cluster:
         ann = await Device.register(session, cluster.urls[0], "ann")
         body = {"name": "Plans"} | ({"room_alias_name": "plans"} if CONTROL else {})

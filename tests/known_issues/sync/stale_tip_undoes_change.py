@@ -8,7 +8,7 @@ from common import CONTROL, federated, run, set_state
 from forkcheck.common import TOPIC
 
 
-async def case(session):
+async def case(session) -> str | None:
     async with federated(session) as it:
         tip = await it.adopt(await set_state(it.ann, it.room, "m.room.power_levels", {"users": {it.ann.user: 100, it.bob: 50}}))
         it.peer._clock_ms = it.peer.now_ms() + 60_000

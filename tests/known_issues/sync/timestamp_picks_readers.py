@@ -8,7 +8,7 @@ from common import CONTROL, CannotTell, federated, read, run, set_state
 from promises.client import Device
 
 
-async def case(session):
+async def case(session) -> str | None:
     async with federated(session) as it:
         before = await it.adopt(await set_state(it.ann, it.room, "m.room.history_visibility", {"history_visibility": "joined"}))
         dan = await Device.register(session, it.ann.url, "dan")

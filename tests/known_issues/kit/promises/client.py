@@ -87,6 +87,9 @@ class Device:
             raise RuntimeError(f"{method} {path}: {reply}")
         return reply.body
 
+    async def set_name(self, name: str) -> None:
+        await self.must("PUT", f"/profile/{escape(self.user)}/displayname", {"displayname": name})
+
     async def insist(self, method: str, path: str, body: Any = None) -> Any:
         """Repeats a request that a busy server turns away, as a client does."""
         for _ in range(100):

@@ -4,6 +4,7 @@ import asyncio
 import json
 import os
 import shutil
+import signal
 import subprocess
 import tempfile
 from collections.abc import AsyncIterator, Iterator, Mapping
@@ -60,6 +61,20 @@ class Node:
         self.data.mkdir(parents=True, exist_ok=True)
         with (self.folder / f"{self.name}.log").open("ab") as log:
             self.process = subprocess.Popen([binary(), "node", "--config", self.config], stdout=log, stderr=log)
+
+    def pause(self) -> None:
+        self._signal(signal.SIGSTOP)
+
+    def resume(self) -> None:
+        self._signal(signal.SIGCONT)
+
+    def copy_disk(self) -> None:
+        shutil.rmtree(self._copy, ignore_errors=True)
+        subprocess.run(["cp", "-a", "--sparse=always", self.data, self._copy], check=True)
+
+    def _signal(self, number: int) -> None:
+        assert self.process, f"{self.name} is down"
+        self.process.send_signal(number)
 
     def kill(self) -> None:
         if self.process:
