@@ -32,6 +32,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 const ATTEMPTS: u32 = 3;
 const READ_S: u64 = 8;
 const DELETE_S: u64 = 120;
+const FIRST_S_PER_MIB: u64 = 16;
 const SLOWEST_S_PER_MIB: u64 = 60;
 /// A folder that hangs holds no more than these of the threads that the disk needs too.
 const FOLDER_THREADS: usize = 32;
@@ -55,7 +56,7 @@ pub struct Objects {
     /// That of a bucket, if it is not Amazon's.
     endpoint: Option<String>,
     threads: Arc<Semaphore>,
-    /// Nothing shows how far a write has come, so it gets twice what the last large one took.
+    /// Nothing shows how far a write has come, so it gets four times the last large one's pace.
     write_s_per_mib: Arc<AtomicU64>,
 }
 
@@ -105,7 +106,7 @@ impl Objects {
             Place::Bucket(it) => (it.endpoint.clone(), Home::Bucket(it.name.clone(), it.open()?)),
         };
         let threads = Arc::new(Semaphore::new(FOLDER_THREADS));
-        Ok(Self { home, endpoint, threads, write_s_per_mib: Arc::new(1.into()) })
+        Ok(Self { home, endpoint, threads, write_s_per_mib: Arc::new(FIRST_S_PER_MIB.into()) })
     }
 
     /// Differs whenever the configuration names another.
@@ -181,7 +182,7 @@ impl Objects {
         let bytes = payload.content_length() as u64;
         let (mib, began) = (bytes >> 20, Instant::now());
         let outcome = self.run((bytes * self.write_s_per_mib.load(Relaxed)) >> 20, put).await;
-        if let Some(pace) = (2 * began.elapsed().as_secs()).checked_div(mib) {
+        if let Some(pace) = (4 * began.elapsed().as_secs()).checked_div(mib) {
             self.write_s_per_mib.store(pace.clamp(1, SLOWEST_S_PER_MIB), Relaxed);
         }
         outcome.with_context(|| format!("cannot write to {self}"))?;

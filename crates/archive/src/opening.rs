@@ -1,14 +1,20 @@
 //! Makes sure, before each round, that the archive is this cluster's, and finds where to go on.
 
+use std::time::Duration;
+
 use anyhow::{Result, bail, ensure};
-use halyard_model::Frontier;
+use halyard_model::{Era, Frontier};
+use tokio::time::Instant;
 
 use crate::{
     cuts::{Cut, CutName, Label},
     objects::{Reserve, unless_damaged},
     rounds::Leader,
-    standing::{Known, Mandate, Record, Standing},
+    standing::{Known, Mandate, Record, Site, Standing},
 };
+
+/// A cluster from which the claim was taken adds cuts until its next renewal.
+const READ_AGAIN_AFTER: Duration = Duration::from_secs(6);
 
 pub struct Opened {
     pub archive: Known,
@@ -18,6 +24,7 @@ pub struct Opened {
     pub tip: Option<Cut>,
     /// A copy that was made while the archive grew may lack any object, so no new cut builds on it.
     pub is_copy: bool,
+    pub read_again_at: Option<Instant>,
 }
 
 impl Leader<'_> {
@@ -29,7 +36,9 @@ impl Leader<'_> {
         let label = unless_damaged(objects.label().await).inspect_err(|_| self.claimant.doubt())?;
         let (label, print) = label.flatten().unzip();
         let found = label.as_ref().zip(print).map(|(label, print)| Known { id: label.id, print });
-        if let Some(last) = last.filter(|last| Some(last.archive) == found)
+        let is_due =
+            last.as_ref().and_then(|it| it.read_again_at).is_some_and(|at| at <= Instant::now());
+        if let Some(last) = last.filter(|last| Some(last.archive) == found && !is_due)
             && record.mandate != Mandate::New
             && self.claimant.holds_at(log)
         {
@@ -37,6 +46,15 @@ impl Leader<'_> {
         }
         let read = self.read_own(log, &record, label.as_ref()).await;
         let (newest, tip) = read.inspect_err(|_| self.claimant.doubt())?;
+        // Old data at the server's old addresses does not replace a server that has moved since.
+        let has_moved =
+            |tip: &Cut| !self.warden.site.replaces(&Site::of(&tip.frontier.map, tip.seat.clone()));
+        if (record.standing, record.mandate) == (Standing::Heir, Mandate::Inherited)
+            && tip.as_ref().is_some_and(has_moved)
+        {
+            self.warden.change(&record, |it| it.standing = Standing::Rehearsal).await?;
+            bail!("the server last ran at other addresses");
+        }
         self.claimant.take(&record).await?;
         let archive = match found {
             Some(found) => found,
@@ -47,7 +65,9 @@ impl Leader<'_> {
             }
         };
         let twins = || record.archives.values().filter(|known| known.id == archive.id);
-        let is_copy = twins().next().is_some() && twins().all(|known| *known != archive);
+        let is_copy = (found.is_none() || twins().next().is_some())
+            && twins().all(|known| *known != archive)
+            && tip.is_some();
         // One of another history would bring back what was given up.
         let whole = objects.newest_readable(|it| it.is_whole).await?;
         let whole = whole.filter(|whole| whole.is_of(log.epoch, Some(history_of(log))) && !is_copy);
@@ -57,7 +77,8 @@ impl Leader<'_> {
         if !is_copy {
             self.remember(archive).await?;
         }
-        Ok(Opened { archive, newest, tip, is_copy })
+        let read_again_at = (!is_due).then(|| Instant::now() + READ_AGAIN_AFTER);
+        Ok(Opened { archive, newest, tip, is_copy, read_again_at })
     }
 
     pub async fn remember(&self, archive: Known) -> Result<()> {
@@ -98,6 +119,6 @@ impl Leader<'_> {
 }
 
 /// Within an epoch, it changes whenever the log records that history may be lost.
-pub fn history_of(log: &Frontier) -> halyard_model::Era {
+pub fn history_of(log: &Frontier) -> Era {
     log.era_at(log.whole_since)
 }

@@ -125,7 +125,7 @@ impl Leader<'_> {
         let (frontier, time_ms) = (self.cluster.frontier().await?, now_ms());
         let opened = self.open(&frontier).await;
         self.warden.note_silent_archive();
-        let Opened { archive, newest, mut tip, is_copy } = opened?;
+        let Opened { archive, newest, mut tip, is_copy, read_again_at } = opened?;
         let written = tip.iter().flat_map(|tip| tip.tracks.values()).flat_map(|it| &it.written);
         let oldest_ms = written.map(|it| it.base.time_ms).min();
         self.note(|it| it.has_old_base = oldest_ms.is_some_and(|it| it + 2 * DAY_MS < time_ms));
@@ -198,8 +198,13 @@ impl Leader<'_> {
         }
         let trouble = troubles.first_key_value().map(|(id, why)| format!("partition-{id}: {why}"));
         self.release_entries(&tip);
-        self.last =
-            Some(Opened { archive, newest: Some(tip.name), tip: Some(tip), is_copy: false });
+        self.last = Some(Opened {
+            archive,
+            newest: Some(tip.name),
+            tip: Some(tip),
+            is_copy: false,
+            read_again_at,
+        });
         Ok((is_behind && !step.slices.is_empty(), trouble))
     }
 

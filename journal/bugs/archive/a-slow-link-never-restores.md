@@ -12,7 +12,8 @@ Each part had a fixed time, however its bytes flowed, and many parts shared the 
 
 ## Fix
 
-A read goes on while bytes arrive. The library shows nothing of a write's progress, so a write gets twice the time that the last large one took for each mebibyte, up to a minute.
+A read goes on while bytes arrive. The library shows nothing of a write's progress, so a write gets four times what the last large one took for each mebibyte, up to a minute.
+The first gets 16 s for each. Beginning at one second wasted 70 s of the link before it had learnt.
 
 ## Test
 

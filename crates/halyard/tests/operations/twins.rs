@@ -66,6 +66,12 @@ async fn a_rehearsal_asks_no_other_server_until_it_takes_over() -> Result<()> {
     assert!(is_held_back().await?);
     let delete = "files delete mxc://halyard.test/abcdef --for-good";
     assert_refused(twin.admin(delete).await, "does not act as the server");
+    twin.admin("backup own").await?;
+    twin.kill(&ONE).await?;
+    fs::remove_dir_all(twin.path("data"))?;
+    twin.admin("restore own").await?;
+    twin.start(&ONE)?;
+    twin.until("status", "is a rehearsal").await?;
 
     twin.admin("take-over").await?;
     twin.settle().await?;
@@ -75,7 +81,7 @@ async fn a_rehearsal_asks_no_other_server_until_it_takes_over() -> Result<()> {
 #[tokio::test]
 async fn a_server_that_returns_after_another_took_over_yields_even_if_that_is_down() -> Result<()> {
     let mut site = archiving(&ONE).await?;
-    archived(&site).await?;
+    site.admin("backup backup").await?;
     site.kill(&ONE).await?;
     let mut heir = twin_of(&site, &ONE).await?;
     heir.admin("restore --archive --take-over").await?;
@@ -85,6 +91,11 @@ async fn a_server_that_returns_after_another_took_over_yields_even_if_that_is_do
 
     site.start(&ONE)?;
     site.until("status", "another cluster has the archive").await?;
+    site.kill(&ONE).await?;
+    fs::remove_dir_all(site.path("data"))?;
+    site.admin("restore backup").await?;
+    site.start(&ONE)?;
+    site.until("status", "is a rehearsal").await?;
     heir.start(&ONE)?;
     heir.settle().await.map(drop)
 }

@@ -15,7 +15,7 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::{join_all, try_join_all};
-use halyard_cluster::admin::Request;
+use halyard_cluster::{admin::Request, outlet::Acting};
 use halyard_model::{Frontier, PartitionId};
 use halyard_replica::{Generation, GroupId};
 use tokio::{
@@ -58,6 +58,7 @@ pub async fn create(remote: &Remote, folder: &Path) -> Result<()> {
         }
         sleep(RETRY_INTERVAL).await;
     };
+    let acting = remote.visit().await?.acting().await?;
     let downloads = cut.leaders.iter().map(async |(address, partitions)| {
         let mut hashes = BTreeMap::new();
         for &partition in partitions {
@@ -78,6 +79,7 @@ pub async fn create(remote: &Remote, folder: &Path) -> Result<()> {
         hashes: hashes.into_values().collect(),
         generation: cut.generation,
         seat: remote.config.site().seat,
+        was_held_back: matches!(acting, Acting::HeldBack(_)),
     };
     let backup = Backup::finish(folder, contents, remote.network.terms().format())?;
     // The folder's own name, and those of the parents that were made for it.

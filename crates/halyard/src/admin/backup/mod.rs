@@ -62,6 +62,9 @@ struct Contents {
     /// Of the node whose file the command was given. Release 0.4.0 writes none, and passes over it.
     #[serde(default)]
     seat: Option<Seat>,
+    /// The cluster did not act as the server, so its site is not the server's.
+    #[serde(default)]
+    was_held_back: bool,
 }
 
 /// A backup whose manifest has been checked, or has just been written.

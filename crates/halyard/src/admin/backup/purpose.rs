@@ -15,10 +15,11 @@ pub struct Purpose {
 }
 
 impl Purpose {
-    pub fn standing(&self, configs: &[&Config], old: &Site) -> Standing {
+    pub fn standing(&self, configs: &[&Config], old: Option<Site>) -> Standing {
+        let replaces = |old| configs.iter().all(|config| config.site().replaces(&old));
         if self.take_over {
             Standing::Server
-        } else if !self.rehearsal && configs.iter().all(|config| config.site().replaces(old)) {
+        } else if !self.rehearsal && old.is_some_and(replaces) {
             Standing::Heir
         } else {
             Standing::Rehearsal

@@ -50,12 +50,12 @@ impl Source {
         }
     }
 
-    fn site(&self) -> Site {
+    /// The server's, if it is known.
+    fn site(&self) -> Option<Site> {
         match self {
-            Self::Backup(Backup { contents, .. }) => {
-                Site::of(&contents.frontier.map, contents.seat.clone())
-            }
-            Self::Archive(moment) => moment.site.clone(),
+            Self::Backup(Backup { contents, .. }) => (!contents.was_held_back)
+                .then(|| Site::of(&contents.frontier.map, contents.seat.clone())),
+            Self::Archive(moment) => Some(moment.site.clone()),
         }
     }
 
@@ -152,7 +152,7 @@ pub async fn restore(configs: &[Config], source: &Source, purpose: &Purpose) -> 
     dirs()
         .try_for_each(|dir| secrets::write_private(&dir.join(UNFINISHED_FILE), &source.name()))?;
     fail::fail_point!("restore.step");
-    let standing = purpose.standing(&configs, &source.site());
+    let standing = purpose.standing(&configs, source.site());
     for (config, (held, map)) in configs.iter().zip(shares) {
         let (name, has_log) = (&config.node.name, map.log.replicas.contains(&config.node.name));
         let fill = async {
