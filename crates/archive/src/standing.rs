@@ -69,6 +69,15 @@ impl Message for Share {
     type Reply = Option<Self>;
 }
 
+/// Asked of a log node, since an operator's copy of its file may name another folder.
+#[derive(Serialize, Deserialize)]
+pub struct ReadSeat;
+
+impl Message for ReadSeat {
+    const NAME: &'static str = "standing.ReadSeat";
+    type Reply = Option<Seat>;
+}
+
 /// One log node's part.
 pub struct Warden {
     host: Host,
@@ -120,6 +129,8 @@ impl Warden {
         let (cluster, data_dir, saved) = (OnceLock::new(), data_dir.into(), Arc::new(saved.into()));
         let warden =
             Arc::new(Self { host, cluster, data_dir, site, is_copy, has_archive, state, saved });
+        let seat = warden.site.seat.clone();
+        network.on(move |ReadSeat| std::future::ready(seat.clone()));
         let [sharing, asked, told] = [(); 3].map(|()| warden.clone());
         network.on(move |theirs: Share| {
             let warden = sharing.clone();

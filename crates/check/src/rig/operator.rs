@@ -69,8 +69,10 @@ impl Rig {
             self.nodes.extend(replace(&mut self.spares, former));
             self.write_configs()?;
         }
+        let mut command = vec!["restore", backup];
+        command.extend(elsewhere.then_some("--take-over"));
         for node in self.nodes.iter().filter(|node| node.has_disk()) {
-            let output = self.admin_on(node, &["restore", backup]).await?;
+            let output = self.admin_on(node, &command).await?;
             ensure!(output.status.success(), "restoring {}: {output:?}", node.name);
         }
         Ok(())

@@ -15,9 +15,11 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::{join_all, try_join_all};
+use halyard_archive::standing::{ReadSeat, Seat};
 use halyard_cluster::{admin::Request, outlet::Acting};
 use halyard_model::{Frontier, PartitionId};
 use halyard_replica::{Generation, GroupId};
+use halyard_wire::WireError;
 use tokio::{
     fs::File,
     io::AsyncWriteExt,
@@ -40,6 +42,7 @@ struct Cut<'a> {
     /// The partitions that the node at each address leads.
     leaders: BTreeMap<String, Vec<PartitionId>>,
     is_log_full: bool,
+    seat: Option<Seat>,
     generation: Option<Generation>,
 }
 
@@ -78,7 +81,7 @@ pub async fn create(remote: &Remote, folder: &Path) -> Result<()> {
         frontier: Arc::unwrap_or_clone(frontier),
         hashes: hashes.into_values().collect(),
         generation: cut.generation,
-        seat: remote.config.site().seat,
+        seat: cut.seat,
         was_held_back: matches!(acting, Acting::HeldBack(_)),
     };
     let backup = Backup::finish(folder, contents, remote.network.terms().format())?;
@@ -100,7 +103,12 @@ impl<'a> Cut<'a> {
         let replicas = survey.answering().flat_map(|(_, node)| &node.replicas);
         let generation = replicas.map(|replica| Generation::of(replica.term)).max();
         let (backup, leaders) = (rand::random(), BTreeMap::new());
-        let mut cut = Self { remote, backup, leaders, is_log_full, generation };
+        let log = survey.address(log.context("the log has no leader")?);
+        let seat = match remote.call(log, ReadSeat).await {
+            Err(error) if error.downcast_ref() == Some(&WireError::Unhandled) => None,
+            seat => seat?,
+        };
+        let mut cut = Self { remote, backup, leaders, is_log_full, seat, generation };
         for partition in frontier.map.partition_ids() {
             let leader = survey.leader(GroupId(partition.0.into()));
             let leader = leader.with_context(|| format!("partition {partition} has no leader"))?;

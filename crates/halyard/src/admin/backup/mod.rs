@@ -59,7 +59,7 @@ struct Contents {
     /// See [`Frontier::replaced`].
     #[serde(default)]
     replaced: Vec<Epoch>,
-    /// Of the node whose file the command was given. Release 0.4.0 writes none, and passes over it.
+    /// That of the log's leader. Release 0.4.0 writes none, and passes over it.
     #[serde(default)]
     seat: Option<Seat>,
     /// The cluster did not act as the server, so its site is not the server's.
