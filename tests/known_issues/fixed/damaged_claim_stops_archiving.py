@@ -13,9 +13,8 @@ import asyncio
 import sys
 from pathlib import Path
 
+from keeping_kit import restore_archive, with_archive
 from ops import CONTROL, bodies, run, say, sites
-
-from keeping import restore_archive, with_archive
 
 
 def flip_a_bit(file: Path) -> None:

@@ -10,9 +10,8 @@ With --control it is left alone.
 import asyncio
 import sys
 
+from keeping_kit import restore_archive, with_archive
 from ops import CONTROL, bodies, run, say, sites
-
-from keeping import restore_archive, with_archive
 
 
 async def main() -> list[str]:

@@ -9,9 +9,8 @@ With --control the byte is changed in the cut before the newest, which is also l
 
 import asyncio
 
+from keeping_kit import restore_archive, stamp, with_archive
 from ops import CONTROL, bodies, run, say, sites
-
-from keeping import restore_archive, stamp, with_archive
 
 
 async def main() -> list[str]:

@@ -18,9 +18,8 @@ import shutil
 import subprocess
 import sys
 
+from keeping_kit import DAY, clock, restart_at, with_archive
 from ops import CONTROL, run, say, sites
-
-from keeping import DAY, clock, restart_at, with_archive
 
 if "IN_OWN_MOUNTS" not in os.environ:
     os.execvpe("unshare", ["unshare", "-rm", sys.executable, "-B", *sys.argv], os.environ | {"IN_OWN_MOUNTS": "1"})

@@ -9,9 +9,8 @@ With --control ten more seconds pass before step 3.
 
 import asyncio
 
+from keeping_kit import restore_archive, with_archive
 from ops import CONTROL, bodies, run, say, sites
-
-from keeping import restore_archive, with_archive
 
 
 async def main() -> list[str]:

@@ -11,12 +11,11 @@ import asyncio
 import json
 
 from aiohttp import web
+from keeping_kit import with_archive
 from ops import CONTROL, bodies, federate, gateway, join_path, run, say, set_pusher, sites
 from promises.cluster import next_address
 from rehearsing import fill_rehearsal, start_rehearsal
 from restoring import new_bridge
-
-from keeping import with_archive
 
 TEXT = "only a test"
 

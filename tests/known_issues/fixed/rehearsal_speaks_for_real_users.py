@@ -12,11 +12,10 @@ With --control the restored cluster is not started.
 import asyncio
 import time
 
+from keeping_kit import with_archive
 from ops import CONTROL, bodies, federate, in_room, join_path, run, say, sites
 from promises.client import request
 from rehearsing import fill_rehearsal, start_rehearsal
-
-from keeping import with_archive
 
 DELAY = 35
 

@@ -9,10 +9,9 @@ With --control the real cluster runs during the rehearsal.
 
 import asyncio
 
+from keeping_kit import restore_archive, stamp, with_archive
 from ops import CONTROL, bodies, run, say, sites
 from restoring import twin_of
-
-from keeping import restore_archive, stamp, with_archive
 
 
 async def main() -> list[str]:

@@ -10,10 +10,9 @@ With --control the trial is filled by `restore --archive` instead.
 
 import asyncio
 
+from keeping_kit import restore_archive, with_archive
 from ops import CONTROL, bodies, run, say, sites
 from restoring import twin_of
-
-from keeping import restore_archive, with_archive
 
 
 async def main() -> list[str]:

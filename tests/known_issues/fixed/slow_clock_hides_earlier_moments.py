@@ -9,9 +9,8 @@ With --control the clock stays right.
 
 import asyncio
 
+from keeping_kit import restart_at, restore_archive, stamp, with_archive
 from ops import CONTROL, bodies, run, say, sites
-
-from keeping import restart_at, restore_archive, stamp, with_archive
 
 
 async def main() -> list[str]:

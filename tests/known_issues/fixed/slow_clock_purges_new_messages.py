@@ -9,9 +9,8 @@ With --control the clock is 12 hours behind.
 
 import asyncio
 
+from keeping_kit import DAY, restart_at
 from ops import CONTROL, bodies, run, say, sites
-
-from keeping import DAY, restart_at
 
 
 async def main() -> list[str]:

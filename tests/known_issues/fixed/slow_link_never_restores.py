@@ -18,11 +18,10 @@ import time
 from contextlib import suppress
 
 from forkcheck.common import escape
+from keeping_kit import restore_archive
 from mock_bucket import mock_bucket
 from ops import CONTROL, patiently, run, sites
 from promises.cluster import next_address
-
-from keeping import restore_archive
 
 UPLOAD = "--upload" in sys.argv
 

@@ -11,9 +11,8 @@ With --control the folder lies below the mount point, and so is missing.
 import asyncio
 import shutil
 
+from keeping_kit import restore_archive, with_archive
 from ops import CONTROL, bodies, run, say, sites
-
-from keeping import restore_archive, with_archive
 
 
 async def main() -> list[str]:

@@ -6,7 +6,7 @@ writes in another new room. Every message must still be there. With --control th
 
 import asyncio
 
-from keeping import DAY, restart_at
+from keeping_kit import DAY, restart_at
 from ops import CONTROL, bodies, run, say, sites
 
 

@@ -8,9 +8,8 @@ import asyncio
 import secrets
 
 from forkcheck.common import escape
+from keeping_kit import DAY, restart_at
 from ops import CONTROL, in_room, run, sites
-
-from keeping import DAY, restart_at
 
 
 async def main() -> list[str]:
