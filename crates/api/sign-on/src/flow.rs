@@ -1,5 +1,7 @@
 //! A browser's way from page to page, and the pages on which it shows who its user is.
 
+use std::time::Duration;
+
 use axum::response::{IntoResponse, Redirect, Response};
 use halyard_account_api::{
     check_registration_possible, external,
@@ -11,6 +13,7 @@ use halyard_model::{Error, Result, now_ms};
 use http::header::HOST;
 use maud::{Markup, html};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use tokio::time::timeout;
 
 use crate::{
     account, code_grant, device_grant, legacy, page, providers,
@@ -18,6 +21,7 @@ use crate::{
 };
 
 const LIFETIME_MS: u64 = 20 * 60_000;
+const TOKENS_SOUGHT_FOR: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum Purpose {
@@ -160,8 +164,12 @@ impl Flow {
         problem: Option<&str>,
     ) -> Result<Response> {
         let ctx = &visit.ctx;
-        let may_sign_up =
-            !self.is_reauthentication() && check_registration_possible(ctx).await.is_ok();
+        // Signing in must not wait for a partition that is down. Signing up is checked again.
+        let may_sign_up = !self.is_reauthentication()
+            && !matches!(
+                timeout(TOKENS_SOUGHT_FOR, check_registration_possible(ctx)).await,
+                Ok(Err(_))
+            );
         let name = page::field("User name", "name", "username", name);
         let (title, fields, other_way) = match self.who {
             Who::Newcomer(_) => {
