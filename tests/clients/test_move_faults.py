@@ -227,7 +227,9 @@ def test_what_cannot_come_is_named(home: Synapse, tmp_path: Path) -> None:
     assert subprocess.run(revival, input=b"a long password", check=False).returncode == 1
     listed = subprocess.check_output([*accounts, "list"], text=True)
     assert f"{closed}\tdeactivated\t" in listed and f"{erased.id}\terased\t" in listed
-    assert log_in_again(User(home, capital, None))["user_id"] == capital
+    for typed in capital, "old", "OLD":
+        assert log_in_again(User(home, typed, None))["user_id"] == capital
+    assert attempt(ann, "GET", "/register/available?username=old")["errcode"] == "M_USER_IN_USE"
     file = f"{home.url}/_matrix/client/v1/media/download/{home.name}/{quarantined}"
     assert POOL.request("GET", f"{file}?access_token={ann.token}").status == 404
 

@@ -11,7 +11,7 @@ use halyard_protocol::{
     Command,
     accounts::{DeleteAlias, DeleteRegistrationToken},
     files::FileKey,
-    moving::{Unlink, Unmark},
+    moving::{SetSpelling, Unlink, Unmark},
     purging::SetBlock,
     push::{PusherId, SetPusher},
     sign_on::ExternalId,
@@ -43,6 +43,7 @@ pub enum Entry {
     Pusher(PusherId),
     /// By its hash.
     RegistrationToken(String),
+    Spelling(OwnedUserId),
 }
 
 pub async fn write<C: Command>(pass: &Arc<Pass>, entries: Vec<(Entry, C)>) -> Result<()> {
@@ -98,6 +99,7 @@ async fn take_back(pass: Arc<Pass>, entry: Entry) -> Result<()> {
         Entry::Block(room) => target.write(SetBlock { room, block: None }).await,
         Entry::Link(id) => target.steps_for(id.as_ref()).take(Unlink, Vec::new()).await,
         Entry::Mark(file) => target.steps_for(file.as_ref()).take(Unmark, Vec::new()).await,
+        Entry::Spelling(user) => target.write(SetSpelling { user, account: None }).await,
         Entry::Pusher(id) => target.write(SetPusher { id, pusher: None }).await,
         Entry::RegistrationToken(token_hash) => {
             target.write(DeleteRegistrationToken { token_hash }).await
@@ -112,6 +114,7 @@ impl fmt::Display for Entry {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         match self {
             Self::Alias(alias, ..) => alias.fmt(out),
+            Self::Spelling(user) => user.fmt(out),
             Self::Block(room) => write!(out, "the block on {room}"),
             Self::Link(_) => out.write_str("a single sign-on identity"),
             Self::Mark(file) => write!(out, "the mark on {}", file.as_ref()),

@@ -155,6 +155,7 @@ impl Pass {
             tokio::try_join!(rooms::copy(self), files::copy(self))?;
             if self.is_last {
                 names::copy_aliases(self).await?;
+                names::copy_spellings(self).await?;
                 names::copy_registration_tokens(self).await?;
                 // After the rooms, whose history would otherwise be pushed.
                 pushers::copy(self).await?;

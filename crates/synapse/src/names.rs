@@ -1,11 +1,13 @@
-//! Room aliases and registration tokens.
+//! Room aliases, registration tokens, and the lower case of old accounts' names.
 
 use std::{future::ready, sync::Arc};
 
 use anyhow::Result;
 use halyard_account_api::{registration_token_hash, token_texts};
 use halyard_protocol::accounts::{CreateAlias, CreateRegistrationToken, RegistrationToken};
-use ruma::{OwnedRoomAliasId, OwnedRoomId, UserId};
+use halyard_protocol::moving::SetSpelling;
+use itertools::Itertools;
+use ruma::{OwnedRoomAliasId, OwnedRoomId, OwnedUserId, UserId};
 
 use crate::{
     Pass,
@@ -46,4 +48,19 @@ pub async fn copy_registration_tokens(pass: &Arc<Pass>) -> Result<()> {
         },
     );
     entries::write(pass, tokens.collect()).await
+}
+
+pub async fn copy_spellings(pass: &Arc<Pass>) -> Result<()> {
+    let rows: Vec<(OwnedUserId,)> = pass.database.rows("SELECT name FROM users", &[]).await?;
+    let lowered = rows.into_iter().filter_map(|(account,)| {
+        let name =
+            format!("@{}:{}", account.localpart().to_ascii_lowercase(), account.server_name());
+        Some((UserId::parse(name).ok()?, account))
+    });
+    // Small letters come last, so an account in lower case keeps its name.
+    let spellings = lowered.into_grouping_map().max().into_iter().filter(|(user, it)| user != it);
+    let spellings = spellings.map(|(user, account)| {
+        (Entry::Spelling(user.clone()), SetSpelling { user, account: Some(account) })
+    });
+    entries::write(pass, spellings.collect()).await
 }

@@ -236,6 +236,7 @@ async fn require_free(services: &Services, by: Option<&Registration>, user: &Use
         return Ok(());
     }
     if services.read(ReadCredentials { user: user.into() }).await?.is_some()
+        || crate::sessions::with_capitals(services, user).await?.is_some()
         || has_ever_joined(&services.worker.rooms_of(user).await?)
     {
         return Err(name_in_use(user));

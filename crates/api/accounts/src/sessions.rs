@@ -14,6 +14,7 @@ use halyard_protocol::{
         ReadLife, SetPassword, StartSession, name_in_use,
     },
     bridges::StartSessionForBridge,
+    moving,
     sign_on::RedeemTicket,
 };
 use ruma::{
@@ -100,7 +101,21 @@ async fn named_user(services: &Services, name: &str) -> Result<Option<OwnedUserI
     {
         return Ok(Some(user));
     }
-    Ok(UserId::parse(format!("@{localpart}:{}", services.server_name)).ok())
+    let Ok(user) = UserId::parse(format!("@{localpart}:{}", services.server_name)) else {
+        return Ok(None);
+    };
+    Ok(Some(with_capitals(services, &user).await?.unwrap_or(user)))
+}
+
+/// The old account that a name in lower case stands for.
+pub(crate) async fn with_capitals(
+    services: &Services,
+    user: &UserId,
+) -> Result<Option<OwnedUserId>> {
+    if services.cluster.format() < moving::FORMAT {
+        return Ok(None);
+    }
+    services.read(moving::ReadSpelling { user: user.to_owned() }).await
 }
 
 /// The account's password hash, if `password` matches it. The caller has paced the check.

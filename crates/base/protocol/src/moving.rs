@@ -83,6 +83,22 @@ impl Step for Unmark {
     const NAME: &'static str = "Command.MoveUnmark";
 }
 
+/// Has a name in lower case stand for an old account that has capitals. Nobody can register it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetSpelling {
+    pub user: OwnedUserId,
+    pub account: Option<OwnedUserId>,
+}
+crate::ordered!(ByKey: SetSpelling);
+request!(Command SetSpelling by user -> ());
+
+/// Only for a cluster of [`FORMAT`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadSpelling {
+    pub user: OwnedUserId,
+}
+request!(Query ReadSpelling by user -> Option<OwnedUserId>);
+
 /// Each owner's, in the order asked for. All must be on one partition. They may be from after the horizon.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadNotes {

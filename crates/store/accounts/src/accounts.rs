@@ -102,7 +102,7 @@ pub fn create(
     txn: &mut Txn,
     CreateAccount { user, password_hash, login }: CreateAccount,
 ) -> Result<()> {
-    if ACCOUNTS.contains(txn, &user) {
+    if ACCOUNTS.contains(txn, &user) || crate::moving::SPELLINGS.contains(txn, &user) {
         return Err(name_in_use(&user));
     }
     let credentials = Credentials { password_hash, deactivated: false };

@@ -1,13 +1,13 @@
 //! An account's steps in a [move from another homeserver](halyard_protocol::moving).
 
 use halyard_model::{AccountChange, Error, Life, Result, Session};
-use halyard_partition::{Builder, Txn};
+use halyard_partition::{Builder, Table, TableNo, Txn};
 use halyard_protocol::{
     accounts::{AccountStatus, Credentials, Login},
-    moving::AccountPart,
+    moving::{AccountPart, ReadSpelling, SetSpelling},
     new_request_id,
 };
-use ruma::UserId;
+use ruma::{OwnedUserId, UserId};
 
 use crate::{
     account_data, backup, devices, inbox,
@@ -22,7 +22,17 @@ use crate::{
     },
 };
 
+pub const SPELLINGS: Table<OwnedUserId, OwnedUserId> = Table::new(TableNo::Spellings).undoable();
+
 pub fn register(builder: &mut Builder) {
+    builder.quick_query(|view, ReadSpelling { user }| Ok(SPELLINGS.get(view, user)));
+    builder.command(|txn, SetSpelling { user, account }| {
+        match account {
+            Some(account) => SPELLINGS.put(txn, &user, &account),
+            None => SPELLINGS.delete(txn, &user),
+        }
+        Ok(())
+    });
     builder.step(|txn, user, parts: Vec<AccountPart>| {
         let user = UserId::parse(user).map_err(Error::invalid_param)?;
         if !txn.has_moved_in() {

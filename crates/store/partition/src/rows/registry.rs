@@ -154,6 +154,7 @@ pub enum TableNo {
     SignedMasterKeys = 127,
     OneTimeKeysReplaced = 128,
     Lives = 129,
+    Spellings = 860,
     Inboxes = 130,
     Acknowledged = 131,
     MailCounts = 132,
