@@ -23,6 +23,7 @@
 
 mod body;
 mod briefing;
+mod epochs;
 mod gather;
 mod heard;
 mod typing;
@@ -48,7 +49,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use self::heard::Heard;
+use self::{gather::Moved, heard::Heard};
 use crate::{Bridges, calls::Call};
 
 const TAKEN_WITHIN: Duration = Duration::from_secs(60);
@@ -167,14 +168,17 @@ impl Courier<'_> {
             } else {
                 after.position.previous()
             });
-            let (end, had_any) = match self.deliver(&current, newest_at).await? {
-                Delivery::Taken { end, had_any } => (end, had_any),
-                Delivery::FitsOnlyUntil(end) => {
-                    let Transaction { id, typing, .. } = current.value;
-                    current = self.store(Some(id), after, Some(end), typing).await?;
-                    continue;
-                }
-            };
+            let until =
+                current.value.until.into_inner().unwrap_or(Cursor::end_of(current.position));
+            let (end, had_any) =
+                match self.deliver(&current, until, &Moved::new(), newest_at).await? {
+                    Delivery::Taken { end, had_any } => (end, had_any),
+                    Delivery::FitsOnlyUntil(end) => {
+                        let Transaction { id, typing, .. } = current.value;
+                        current = self.store(Some(id), after, Some(end), typing).await?;
+                        continue;
+                    }
+                };
             let patience = if had_any { RECORDED_WITHIN } else { Duration::MAX };
             _ = timeout(patience, self.until(|heard| heard.has_news_after(end))).await;
             newest_at = Some(Instant::now());
@@ -183,15 +187,11 @@ impl Courier<'_> {
     }
 
     async fn resume(&self, stored: Option<At<Transaction>>) -> Result<At<Transaction>> {
-        let log = self.log();
         match stored {
             None => self.begin(None, Cursor::end_of(Position(0))).await,
-            Some(stored) if stored.value.epoch == log.epoch || stored.position <= log.inherited => {
-                Ok(stored)
-            }
-            // A new epoch gives out again the positions after its start.
-            Some(At { value, .. }) => {
-                self.begin(Some(value.id), value.after.min(Cursor::end_of(log.inherited))).await
+            Some(stored) if stored.value.epoch == self.log().epoch => Ok(stored),
+            Some(stored) => {
+                self.begin(Some(stored.value.id), self.finish_inherited(stored).await?).await
             }
         }
     }
@@ -220,6 +220,7 @@ impl Courier<'_> {
             after,
             typing,
             until: until.map(|it| Added::if_allowed(format, it)).unwrap_or_default(),
+            marks: Added::if_allowed(format, self.heard.borrow().marks()),
             briefing: briefing.map(|it| Added::if_allowed(format, it)).unwrap_or_default(),
         };
         let (owner, bridge) = (self.number.owner(), self.number);
@@ -256,14 +257,15 @@ impl Courier<'_> {
     async fn deliver(
         &self,
         transaction: &At<Transaction>,
+        until: Cursor,
+        moved: &Moved,
         mut newest_at: Option<Instant>,
     ) -> Result<Delivery> {
-        let Transaction { id, after, typing, until, .. } = &transaction.value;
+        let Transaction { id, after, typing, .. } = &transaction.value;
         let (name, mut failing_since) = (&self.bridge.id, None);
         loop {
             self.check_registration().await?;
-            let until = until.into_inner().unwrap_or(Cursor::end_of(transaction.position));
-            let (items, end) = self.gather(*after, until).await?;
+            let (items, end) = self.gather(*after, until, moved).await?;
             self.note_departures(&items);
             let (had_any, json) = (!items.is_empty(), body::render(&items, typing));
             if !body::fits(json.as_deref())

@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use halyard_model::{
-    Added, ClusterMap, CommitNo, Cursor, Epoch, Era, Event, Hint, Holder, Json, KeyCounts,
-    Position, Receipt, Replaced, StateKey,
+    Added, ClusterMap, CommitHash, CommitNo, Cursor, Epoch, Era, Event, Hint, Holder, Json,
+    KeyCounts, PartitionId, Position, Receipt, Replaced, StateKey,
 };
 use halyard_wire::Message;
 use regex::Regex;
@@ -308,7 +308,22 @@ pub struct Transaction {
     pub until: Added<Cursor, 6>,
     /// The last one that was finished.
     pub briefing: Added<Briefing, 6>,
+    pub marks: Added<Marks, 6>,
 }
+
+/// How far the log had come as a transaction was begun, in terms that outlast its positions.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Marks {
+    pub epochs_replaced: usize,
+    pub partition_count: usize,
+    /// Of each partition whose queue may have held anything.
+    pub commits: Vec<(PartitionId, LocateCommit)>,
+}
+
+/// A partition's position for this very commit, unless that is lost or too old to tell.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct LocateCommit(pub CommitNo, pub CommitHash);
+request!(Query LocateCommit -> Option<Position>);
 
 /// An occasion to tell a bridge anew of all the keys that concern it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -7,8 +7,8 @@ use halyard_partition::{Builder, Job, Row, Rows, THIS_COMMIT, Table, TableNo, Tx
 use halyard_protocol::{
     accounts::AcknowledgeToDevice,
     bridges::{
-        BeginTransaction, BridgeNo, DeleteTakenMail, FindQueuedUpTo, Item, Queued, ReadBridgeQueue,
-        ReadTransaction, Transaction, TrimBridgeQueue,
+        BeginTransaction, BridgeNo, DeleteTakenMail, FindQueuedUpTo, Item, LocateCommit, Queued,
+        ReadBridgeQueue, ReadTransaction, Transaction, TrimBridgeQueue,
     },
 };
 use ruma::{OwnedDeviceId, OwnedUserId};
@@ -53,6 +53,7 @@ pub fn register(builder: &mut Builder) {
             let commit = view.commit_at(upto);
             Ok(oldest(view, bridge, commit).next().map(|_| commit))
         })
+        .quick_query(|view, LocateCommit(commit, hash)| Ok(view.position_if_kept(commit, hash)))
         .slow_command(trim)
         .job(|cluster, DeleteForBridge(taken)| async move { cluster.write(taken).await })
         .job(|cluster, AcknowledgeForBridge(user, device, upto)| async move {

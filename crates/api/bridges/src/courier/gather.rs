@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
-use halyard_model::{Cursor, PartitionId, Result};
+use halyard_model::{Cursor, PartitionId, Position, Result};
 use halyard_protocol::bridges::{Queued, ReadBridgeQueue};
 
 use super::Courier;
@@ -12,22 +12,29 @@ use super::Courier;
 /// transaction ends where this says.
 const BYTES_A_TRANSACTION: u32 = 850_000;
 
+/// How far a transaction reaches in some partitions, whose commits a new epoch has ordered again.
+pub type Moved = BTreeMap<PartitionId, Position>;
+
 impl Courier<'_> {
-    /// The items of a transaction, and where it ends.
+    /// The items of a transaction, and where it ends. That is `until` unless it is full.
     pub(super) async fn gather(
         &self,
         after: Cursor,
         until: Cursor,
+        moved: &Moved,
     ) -> Result<(Vec<Queued>, Cursor)> {
         let (log, partitions) =
             (self.log(), Vec::from_iter(self.heard.borrow().queues_after(after)));
         let read = |partition, after, bytes| {
-            let query = ReadBridgeQueue { bridge: self.number, after, upto: until.position, bytes };
+            let upto = moved.get(&partition).map_or(until.position, |it| until.position.max(*it));
+            let query = ReadBridgeQueue { bridge: self.number, after, upto, bytes };
             self.bridges.cluster.read_partition(&log, partition, query)
         };
         let (mut items, is_full) = merge(&partitions, after, read).await?;
-        let end = items.last().filter(|_| is_full).map_or(until, |last| until.min(last.cursor));
-        items.retain(|item| item.cursor <= end);
+        let count = items.len();
+        items.retain(|item| item.cursor <= until || item.cursor.position > until.position);
+        let last = items.last().filter(|_| is_full && items.len() == count);
+        let end = last.map_or(until, |last| last.cursor);
         Ok((items, end))
     }
 }
@@ -69,7 +76,6 @@ async fn merge<Page: Future<Output = Result<Vec<Queued>>>>(
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
-    use halyard_model::Position;
 
     use super::*;
 

@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use halyard_cluster::{Subscription, Update};
 use halyard_model::{Cursor, Error, Frontier, Hint, Json, PartitionId, Position, Record, Result};
-use halyard_protocol::bridges::{Briefing, REGISTRY};
+use halyard_protocol::bridges::{Briefing, LocateCommit, Marks, REGISTRY};
 use ruma::{OwnedRoomId, OwnedUserId};
 
 use super::Courier;
@@ -17,6 +17,8 @@ pub struct Heard {
     pub log: Arc<Frontier>,
     /// For each partition: its queue has nothing after this.
     pub queued: Vec<Position>,
+    /// No queue has anything up to here.
+    pub trimmed: Position,
     /// Where a transaction was first begun, since this was last emptied.
     pub begun: Option<Position>,
     pub last_begun: Position,
@@ -34,6 +36,7 @@ impl Heard {
         Self {
             log,
             queued,
+            trimmed: Position(0),
             begun: None,
             last_begun: Position(0),
             typing: BTreeMap::new(),
@@ -45,6 +48,18 @@ impl Heard {
     pub fn queues_after(&self, cursor: Cursor) -> impl Iterator<Item = PartitionId> {
         let all = (0..).map(PartitionId).zip(&self.queued);
         all.filter(move |(_, last)| Cursor::end_of(**last) > cursor).map(|(id, _)| id)
+    }
+
+    pub fn marks(&self) -> Marks {
+        let commits = self.queues_after(Cursor::end_of(self.trimmed)).map(|partition| {
+            let ordered = &self.log.partitions[usize::from(partition.0)];
+            (partition, LocateCommit(ordered.commit, ordered.hash))
+        });
+        Marks {
+            epochs_replaced: self.log.replaced.len(),
+            partition_count: self.log.partitions.len(),
+            commits: commits.collect(),
+        }
     }
 
     pub fn has_news_after(&self, cursor: Cursor) -> bool {

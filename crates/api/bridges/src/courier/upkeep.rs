@@ -74,7 +74,7 @@ impl Bridges {
     }
 
     /// A command that lands after a split is true of either half.
-    async fn trim(
+    pub(super) async fn trim(
         &self,
         log: &Frontier,
         partition: PartitionId,
@@ -107,6 +107,7 @@ impl Courier<'_> {
                 due.into_iter().map(|it| self.bridges.trim(&log, it, self.number, taken, true));
             if join_all(trims).await.iter().all(Result::is_ok) {
                 trimmed = taken;
+                self.heard.send_modify(|heard| heard.trimmed = taken);
             }
         }
     }
