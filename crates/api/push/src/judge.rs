@@ -4,10 +4,10 @@ use std::sync::Arc;
 
 use halyard_answer::Settings;
 use halyard_budget::contain;
-use halyard_model::{AccountData, Event, MEMBER};
+use halyard_model::{AccountData, Event, Json, MEMBER};
 use halyard_protocol::push::Badge;
 use halyard_rules::{Effort, PUSH_RULES, PushRules, Subject, display_name};
-use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, UserId, push::Action};
+use ruma::{OwnedRoomId, OwnedUserId, UserId, push::Action};
 use serde_json::{Map, Value, json};
 
 /// `None` if that takes more than `effort`.
@@ -19,6 +19,7 @@ pub fn notifications(scenes: &[Scene], effort: &Effort) -> Option<Vec<Notificati
 
 pub struct Rules {
     push_rules: PushRules,
+    as_written: Option<Json>,
     pub settings: Settings,
 }
 
@@ -26,12 +27,17 @@ impl Rules {
     pub fn new(user: &UserId, written: &[AccountData]) -> Self {
         let mut settings = Settings::default();
         written.iter().for_each(|data| settings.take_in(user, data));
-        let rules = written.iter().find(|data| data.kind == PUSH_RULES);
-        Self { push_rules: PushRules::parse(user, rules.map(|data| &data.content)), settings }
+        let rules = written.iter().find(|data| data.kind == PUSH_RULES).map(|data| &data.content);
+        Self { push_rules: PushRules::parse(user, rules), as_written: rules.cloned(), settings }
+    }
+
+    pub fn judge_as(&self, other: &Self) -> bool {
+        self.as_written == other.as_written && self.settings == other.settings
     }
 }
 
 /// An event, and its room as it was then.
+#[derive(Clone)]
 pub struct Scene {
     pub event: Arc<Event>,
     pub user: OwnedUserId,
@@ -43,7 +49,7 @@ pub struct Scene {
 
 pub struct Notification {
     /// `None` if it has only counts to tell.
-    pub about: Option<(OwnedRoomId, OwnedEventId)>,
+    pub about: Option<Scene>,
     ids: Map<String, Value>,
     /// What a pusher with the format `event_id_only` is not told.
     details: Map<String, Value>,
@@ -52,7 +58,7 @@ pub struct Notification {
 
 impl Scene {
     fn judge(&self, effort: &Effort) -> Option<Notification> {
-        let (event, Rules { push_rules, settings }) = (&*self.event, &*self.rules);
+        let (event, Rules { push_rules, settings, .. }) = (&*self.event, &*self.rules);
         let invites = event.membership == Some(halyard_model::Membership::Invite)
             && event.state_key.as_deref() == Some(self.user.as_str());
         if settings.ignores(&event.sender) || invites && settings.ignores_invites_of(&event.sender)
@@ -93,7 +99,7 @@ impl Scene {
         });
         details["room_alias"] = self.content("m.room.canonical_alias", "")["alias"].as_str().into();
         Notification {
-            about: Some((self.room.clone(), event.id.clone())),
+            about: Some(self.clone()),
             ids: fields(ids),
             details: fields(details),
             tweaks: tweaks.collect(),

@@ -1,6 +1,6 @@
 //! One pusher's task: it reads the rooms that are due, pushes, and moves its cursor.
 //!
-//! Each call to the gateway follows a fence, so that it heeds every redaction, lock and logout. That
+//! Each call to the gateway follows a fence, so that it heeds every removal, setting and logout. That
 //! takes tens of milliseconds, and only a room's own events have an order. So a round goes in turns,
 //! each of which pushes the next event of several rooms together.
 
@@ -26,7 +26,7 @@ use halyard_protocol::{
     },
 };
 use halyard_rules::Effort;
-use ruma::{OwnedEventId, OwnedRoomId};
+use ruma::OwnedRoomId;
 use serde_json::Value;
 use tokio::time::{Instant, sleep, timeout_at};
 
@@ -309,17 +309,16 @@ impl<'a> Task<'a> {
     }
 
     async fn rules(&self, frontier: &Frontier) -> Result<Arc<Rules>> {
+        self.rules_since(frontier, self.account_since).await
+    }
+
+    async fn rules_since(&self, frontier: &Frontier, since: Position) -> Result<Arc<Rules>> {
         let user = &self.id.user;
         let account = LoadAccounts { users: vec![user.clone()] };
-        let rules = self.shared.recall.read(
-            (frontier, self.account_since),
-            user.as_str(),
-            account,
-            |found| {
-                let settings = found.into_iter().flatten().flat_map(|account| account.settings);
-                Rules::new(user, &Vec::from_iter(settings))
-            },
-        );
+        let rules = self.shared.recall.read((frontier, since), user.as_str(), account, |found| {
+            let settings = found.into_iter().flatten().flat_map(|account| account.settings);
+            Rules::new(user, &Vec::from_iter(settings))
+        });
         rules.await
     }
 
@@ -404,17 +403,22 @@ impl<'a> Task<'a> {
         });
         let scenes: Arc<[Scene]> = scenes.collect();
         drop(place);
+        *waiting = self.judge(scenes).await.into();
+        Ok(true)
+    }
+
+    async fn judge(&self, scenes: Arc<[Scene]>) -> Vec<Notification> {
+        let (shared, user) = (self.shared, &self.id.user);
         let ways =
             [(&shared.judging, Effort::quick()), (&shared.judging_slowly, Effort::unlimited())];
         for (places, effort) in ways {
             let (place, scenes) = (places.take(user.clone()).await, scenes.clone());
             let judge = move || (judge::notifications(&scenes, &effort), drop(place)).0;
             if let Ok(Some(notifications)) = tokio::task::spawn_blocking(judge).await {
-                *waiting = notifications.into();
-                break;
+                return notifications;
             }
         }
-        Ok(true)
+        Vec::new()
     }
 
     /// Tries until each is taken, refused or given up on: all together, but one that has failed
@@ -446,6 +450,7 @@ impl<'a> Task<'a> {
             }
             if is_taken {
                 self.told = badge.unwrap_or(self.told);
+                self.watcher.set_badge(self.told.unread > 0);
                 if !std::mem::take(&mut failing_for).is_zero() {
                     self.note_failing(Duration::ZERO).await;
                 }
@@ -470,13 +475,24 @@ impl<'a> Task<'a> {
         badge: Option<Badge>,
     ) -> Result<Option<(StoredPusher, Outcome)>> {
         let (ctx, sending) = (&self.shared.ctx, &self.shared.sending);
-        let mut awaited = None;
+        let (mut awaited, mut revised) = (None, None);
         loop {
+            let notification = revised.as_ref().unwrap_or(notification);
             // Nothing waits between this and the call, so it heeds all that was acknowledged.
-            let (Some(stored), is_redacted) = self.look_again(notification).await? else {
+            let (Some(stored), is_gone, changed) = self.look_again(notification).await? else {
                 return Ok(None);
             };
-            if stored.is_locked || is_redacted {
+            let mut is_withheld = stored.is_locked || is_gone;
+            if let Some(scene) = changed {
+                match self.judge([scene].into()).await.pop() {
+                    None => is_withheld = true,
+                    judged => {
+                        revised = judged;
+                        continue;
+                    }
+                }
+            }
+            if is_withheld {
                 count("withheld");
                 return Ok(Some((stored, Outcome::Dropped)));
             }
@@ -515,31 +531,40 @@ impl<'a> Task<'a> {
         _ = self.shared.ctx.cluster.write(note).await;
     }
 
-    /// The pusher as it is now, and whether the event has been redacted. Each is read
+    /// The pusher as it is now, whether the event is gone, and its scene if the rules have changed. Each is read
     /// only if a record has named the account, or the room, since this round began.
     async fn look_again(
         &self,
         Notification { about, .. }: &Notification,
-    ) -> Result<(Option<StoredPusher>, bool)> {
+    ) -> Result<(Option<StoredPusher>, bool, Option<Scene>)> {
         let fence = self.shared.ctx.feed.fresh().await?;
         // The same batch of records has woken the registry.
         tokio::task::yield_now().await;
         let is_due = |what: &dyn Fn(&Due) -> bool| {
             self.shared.registry.lock().may_be_due(self.watcher, &fence, what)
         };
-        let about = about
+        let is_account_due = is_due(&|due| due.account);
+        let in_due_room = about
             .as_ref()
-            .filter(|(room, _)| is_due(&|due| due.rooms.0.contains_key(&Hint::of(room.as_str()))));
-        let known = self.stored.clone().filter(|_| !is_due(&|due| due.account));
+            .filter(|it| is_due(&|due| due.rooms.0.contains_key(&Hint::of(it.room.as_str()))));
+        let known = self.stored.clone().filter(|_| !is_account_due);
         let stored = async { if known.is_some() { Ok(known) } else { self.current().await } };
-        futures::try_join!(stored, self.is_redacted(about))
+        let changed = async {
+            let Some(scene) = about.as_ref().filter(|_| is_account_due) else { return Ok(None) };
+            let rules = self.rules_since(&fence, fence.position).await?;
+            Ok((!rules.judge_as(&scene.rules)).then(|| Scene { rules, ..scene.clone() }))
+        };
+        futures::try_join!(stored, self.is_gone(in_due_room), changed)
     }
 
-    async fn is_redacted(&self, about: Option<&(OwnedRoomId, OwnedEventId)>) -> Result<bool> {
-        let Some((room, event)) = about else { return Ok(false) };
-        let query = ReadEvent { room: room.clone(), event: event.clone() };
-        let found = self.shared.ctx.read(query).await?;
-        Ok(found.is_some_and(|entry| entry.event.event.unsigned.redacted_because.is_some()))
+    /// Whether it has been redacted or purged.
+    async fn is_gone(&self, about: Option<&Scene>) -> Result<bool> {
+        let Some(Scene { room, event, .. }) = about else { return Ok(false) };
+        let query = ReadEvent { room: room.clone(), event: event.id.clone() };
+        let now = self.shared.ctx.read(query).await?.map(|entry| entry.event.event);
+        Ok(now.is_none_or(|now| {
+            now.unsigned.redacted_because.is_some() || now.is_blank() && !event.is_blank()
+        }))
     }
 }
 

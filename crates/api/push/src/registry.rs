@@ -2,7 +2,10 @@
 
 use std::{
     collections::{HashMap, HashSet},
-    sync::Arc,
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
 };
 
 use halyard_cluster::Update;
@@ -49,12 +52,29 @@ pub struct Watcher {
     due: Mutex<Due>,
     hints: Mutex<HashSet<Hint>>,
     pub wake: Notify,
+    /// Its gateway shows a count, which a change of settings may lower.
+    has_badge: AtomicBool,
 }
 
 impl Watcher {
     pub fn note(&self, change: impl FnOnce(&mut Due)) {
         change(&mut self.due.lock());
         self.wake.notify_one();
+    }
+
+    /// Without a badge it matters only once a room is due.
+    fn note_account(&self) {
+        self.due.lock().account = true;
+        if self.has_badge.load(SeqCst) {
+            self.wake.notify_one();
+        }
+    }
+
+    pub fn set_badge(&self, has_badge: bool) {
+        self.has_badge.store(has_badge, SeqCst);
+        if has_badge && self.due.lock().account {
+            self.wake.notify_one();
+        }
     }
 }
 
@@ -146,8 +166,7 @@ impl Registry {
             let users = record.users.iter().filter(|user| record.room != Some(**user));
             let named = users.flat_map(|user| watching(*user));
             let Some(room) = record.room else {
-                // No wake-up: it matters only once a room is due.
-                named.for_each(|it| it.due.lock().account = true);
+                named.for_each(|it| it.note_account());
                 continue;
             };
             let span = Span { after: upto.previous(), upto };

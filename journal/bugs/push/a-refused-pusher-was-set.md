@@ -1,0 +1,19 @@
+# A pusher that got 429 was set
+
+Found by the model-run test of overload.
+
+## How it showed
+
+Under overload `/pushers/set` got 429, which promises no effect, and the pusher existed.
+
+## Cause
+
+Taking the key from its last owner is a second write, whose refusal was passed on.
+
+## Fix
+
+That is now 503, and the client's retry does both. No job finishes it for a client that gives up.
+
+## Test
+
+`refused_pusher_is_set.py`, which needs an overload.
