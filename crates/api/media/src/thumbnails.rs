@@ -32,8 +32,8 @@ const REFUSALS_REMEMBERED: usize = 10_000;
 pub struct Thumbnails {
     askers: Permits,
     children: Arc<Semaphore>,
-    /// Files that have none, and why.
-    refused: Cache<MediaId, Error>,
+    /// Those that cannot be made, and why. One size may need more memory than another.
+    refused: Cache<(MediaId, Size), Error>,
 }
 
 impl Thumbnails {
@@ -50,7 +50,7 @@ impl Thumbnails {
         size: Size,
     ) -> Result<File> {
         let _permits = (self.askers.take(asker).await?, wait_for(self.children.clone()).await?);
-        if let Some(refusal) = self.refused.get(id) {
+        if let Some(refusal) = self.refused.get(&(id.clone(), size)) {
             return Err(refusal);
         }
         // A whole room asks for a new picture at once, and one of them has made it by now.
@@ -62,7 +62,7 @@ impl Thumbnails {
         let shrunk = shrunk.map_err(|_| Error::unavailable("the thumbnail takes too long"))?;
         let (label, bytes) = shrunk.inspect_err(|error| {
             if error.is_refusal() {
-                self.refused.insert(id.clone(), error.clone());
+                self.refused.insert((id.clone(), size), error.clone());
             }
         })?;
         // If it cannot be stored, it is made again next time.

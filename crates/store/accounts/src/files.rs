@@ -9,7 +9,7 @@ use halyard_protocol::{
 };
 use ruma::{OwnedUserId, UserId};
 
-use crate::tables::UPLOADED_BYTES;
+use crate::{accounts::active, oversight::require_free, tables::UPLOADED_BYTES};
 
 const UPLOADS: Table<(OwnedUserId, String), Upload> = Table::new(TableNo::Uploads).undoable();
 const MARKS: Table<String, Mark> = Table::new(TableNo::FileMarks).undoable();
@@ -53,6 +53,9 @@ pub fn uploaded_bytes(rows: &Rows, user: &UserId) -> u64 {
 
 fn count_upload(txn: &mut Txn, command: CountUpload) -> Result<()> {
     let CountUpload { user, bytes, quota_bytes, upload } = command;
+    // Its token was checked before the file came, which may have taken minutes.
+    active(txn, &user)?;
+    require_free(txn, &user)?;
     let total = uploaded_bytes(txn, &user).saturating_add(bytes);
     if total > quota_bytes {
         let mib = quota_bytes >> 20;
