@@ -293,7 +293,7 @@ impl<R: IncomingRequest + 'static> Client<R> {
         incoming: Incoming,
     ) -> Result<Self> {
         incoming.take_share(user.as_str(), rate).await?;
-        if is_suspended && !crate::suspension::allows::<R>() {
+        if is_suspended && !crate::suspension::allows::<R>(&incoming.path_args) {
             return Err(Error::suspended());
         }
         services.quotas.charge::<R>(&services.cluster, &user, incoming.request.body())?;

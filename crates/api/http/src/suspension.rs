@@ -1,7 +1,11 @@
 //! What a [suspended](https://spec.matrix.org/v1.16/client-server-api/#account-suspension) account may still ask.
 
+use std::any::TypeId;
+
 use http::Method;
-use ruma::api::{IncomingRequest, path_builder::PathBuilder};
+use ruma::api::{
+    IncomingRequest, client::message::send_message_event::v3 as send, path_builder::PathBuilder,
+};
 
 /// A write is refused unless its endpoint's path has one of these parts, so a new one starts out closed.
 const OPEN: [&str; 22] = [
@@ -29,7 +33,10 @@ const OPEN: [&str; 22] = [
     "tags",
 ];
 
-pub fn allows<R: IncomingRequest>() -> bool {
+pub fn allows<R: IncomingRequest + 'static>(path_args: &[String]) -> bool {
+    let sends_redaction = TypeId::of::<R>() == TypeId::of::<send::Request>()
+        && path_args.get(1).is_some_and(|kind| kind == "m.room.redaction");
     R::METHOD == Method::GET
+        || sends_redaction
         || R::PATH_BUILDER.all_paths().flat_map(|path| path.split('/')).any(|it| OPEN.contains(&it))
 }

@@ -2,11 +2,11 @@
 
 use halyard_account_api::claim_alias;
 use halyard_http::{ApiResult, Client, Ctx, Services};
-use halyard_model::{Error, Membership, Result, SignedEvent};
+use halyard_model::{Error, Format, Membership, Result, SignedEvent};
 use halyard_protocol::{
     accounts::DeleteAlias,
     finding::SetListed,
-    rooms::{CreateRoom, Draft},
+    rooms::{CreateListedRoom, CreateRoom, Draft},
 };
 use ruma::{
     MilliSecondsSinceUnixEpoch, OwnedRoomId, RoomId,
@@ -17,7 +17,11 @@ use ruma::{
 };
 use serde_json::json;
 
-use crate::{membership::MemberChange, new_room::NewRoom, send::invitee};
+use crate::{
+    membership::MemberChange,
+    new_room::NewRoom,
+    send::{check_invitee, invitee},
+};
 
 /// How often a new room draws another id, because its partition is down.
 const REDRAWS: usize = 32;
@@ -33,6 +37,9 @@ pub async fn create_room(ctx: Ctx, request: Client<Request>) -> ApiResult<Respon
     let invites_remote =
         |it: &mut Draft| matches!(invitee(it), Ok(Some(user)) if !ctx.is_local(user));
     let mut remote_invites = Vec::from_iter(drafts.extract_if(.., invites_remote));
+    for draft in &drafts {
+        check_invitee(&ctx, draft).await?;
+    }
     for target in &body.invite {
         let invite = MemberChange {
             target,
@@ -54,8 +61,13 @@ pub async fn create_room(ctx: Ctx, request: Client<Request>) -> ApiResult<Respon
         })?;
     }
     let version = new_room.version;
-    let created =
-        ctx.cluster.write(CreateRoom { room: room.clone(), version, create, drafts }).await;
+    let command = CreateRoom { room: room.clone(), version, create, drafts };
+    let is_public = body.visibility == Visibility::Public;
+    let is_listed_at_once = is_public && ctx.cluster.format() >= Format(6);
+    let created = match is_listed_at_once {
+        true => ctx.cluster.write(CreateListedRoom(command)).await,
+        false => ctx.cluster.write(command).await,
+    };
     if let (Err(Error::Refused { .. } | Error::Overloaded { .. }), Some(alias)) = (&created, alias)
     {
         // This only saves space, so its failure does not matter.
@@ -64,12 +76,9 @@ pub async fn create_room(ctx: Ctx, request: Client<Request>) -> ApiResult<Respon
     }
     created?;
 
-    // The room exists now, so an error here would only make the client create a second one.
-    if body.visibility == Visibility::Public
-        && let Err(error) =
-            ctx.cluster.write(SetListed { room: room.clone(), is_listed: true }).await
-    {
-        tracing::warn!(%room, %error, "a new room was not listed in the directory");
+    if is_public && !is_listed_at_once {
+        let listing = SetListed { room: room.clone(), is_listed: true };
+        ctx.cluster.write(listing).await.map_err(Error::unavailable)?;
     }
     for invite in remote_invites {
         // This fails only if the invite can be neither made nor stored.

@@ -7,24 +7,26 @@ mod sending;
 use halyard_http::{
     ApiError, ApiResult, Client, Ctx, JsonReply, Repeatable, Routes, Sender, endpoint,
 };
-use halyard_model::{Error, Result, Transaction};
+use halyard_model::{Added, Error, Format, Result, Transaction};
 use halyard_protocol::{
     delayed::{
-        CancelDelayed, Claim, ClaimDelayed, DelayId, MAX_DELAY_MS, Outcome, ReadDelayed,
-        RestartDelayed, ScheduleDelayed, Scheduling, Stage, too_late, unknown_delay,
+        CancelDelayed, Claim, ClaimDelayed, DelayId, MAX_DELAY_MS, Outcome, Privileges,
+        ReadDelayed, RestartDelayed, ScheduleDelayed, Scheduling, Stage, too_late, unknown_delay,
     },
     rooms::{Draft, PrepareEvent, SendEvent},
 };
 use http::StatusCode;
-use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, TransactionId};
+use ruma::{
+    MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, TransactionId,
+};
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json, value::RawValue};
 
 pub use self::sending::send_delayed_events;
 use crate::{
     membership::as_member,
-    send::{check_alias, invitee},
-    timing::checked_stickiness,
+    send::{check_alias, check_invitee, invitee},
+    timing::{checked_stickiness, number},
 };
 
 const UNSTABLE: &str = "/_matrix/client/unstable/org.matrix.msc4140/delayed_events";
@@ -59,14 +61,26 @@ async fn put(ctx: Ctx, request: Repeatable<Sender<Schedule>>) -> ApiResult<JsonR
         content: Box<RawValue>,
     }
 
-    let Repeatable(life, Sender(Client { user, device, body: Schedule(body), .. })) = request;
+    let Repeatable(life, Sender(client)) = request;
+    let timestamp =
+        client.bridge.as_ref().map_or(Ok(None), |_| number(&client.body.0.uri, &["ts"]))?;
+    let timestamp = timestamp.map(TryInto::try_into).transpose().map_err(Error::invalid_param)?;
+    let privileges = privileges(&client, timestamp.map(MilliSecondsSinceUnixEpoch));
+    let Client { user, device, body: Schedule(body), .. } = client;
     let Body { delay_ms, state_key, sticky_duration_ms, content } = body.json()?;
     let [room, kind, id] = <[String; 3]>::try_from(body.path_args).expect("the path has three");
     let room = RoomId::parse(room).map_err(Error::invalid_param)?;
     let draft = Draft { sender: user, kind, state_key, content: (&*content).into() };
     let transaction = Transaction { device: life.of(&device).into_owned(), id };
     let sticky_ms = checked_stickiness(sticky_duration_ms, &draft)?;
-    schedule(&ctx, room, draft, Some(transaction), delay_ms, sticky_ms).await
+    schedule(&ctx, room, draft, Some(transaction), delay_ms, sticky_ms, privileges).await
+}
+
+pub fn privileges<R>(client: &Client<R>, date: Option<MilliSecondsSinceUnixEpoch>) -> Privileges {
+    client.bridge.as_ref().map_or_else(Privileges::default, |bridge| Privileges {
+        timestamp: date.map(|it| it.get().into()),
+        is_unlimited: !bridge.is_rate_limited || bridge.sender == client.user,
+    })
 }
 
 /// Refuses what could not be sent now. The room judges it again when it is due.
@@ -77,13 +91,16 @@ pub async fn schedule(
     transaction: Option<Transaction>,
     delay_ms: u64,
     sticky_ms: Option<u32>,
+    privileges: Privileges,
 ) -> ApiResult<JsonReply<Taken>> {
     check_delay(delay_ms)?;
-    check_alias(ctx, &room, &draft).await?;
+    if privileges.timestamp.is_some() && ctx.cluster.format() < Format(6) {
+        let message = "A delayed event cannot have `ts` until the server's upgrade is finalized";
+        return Err(Error::invalid_param(message).into());
+    }
     if invitee(&draft)?.is_some_and(|user| !ctx.is_local(user)) {
         return Err(Error::invalid_param("An invite to another server cannot be delayed").into());
     }
-    check_allowed(ctx, &room, draft.clone()).await?;
     let name = match transaction {
         Some(transaction) => {
             let request = json!([draft.sender, room, draft.kind, transaction]).to_string();
@@ -92,7 +109,17 @@ pub async fn schedule(
         None => TransactionId::new().to_string(),
     };
     let id = DelayId { user: draft.sender.clone(), name: name.clone() };
-    match ctx.cluster.write(ScheduleDelayed { id, room, draft, delay_ms, sticky_ms }).await? {
+    if let Err(error) = check_allowed(ctx, &room, draft.clone()).await {
+        let earlier = ReadDelayed { user: id.user, name: Some(id.name) };
+        let is_retry = error.is_refusal() && !ctx.read(earlier).await?.is_empty();
+        return if is_retry { Ok(JsonReply(Taken::DelayId(name))) } else { Err(error.into()) };
+    }
+    let privileges = Added::if_allowed(ctx.cluster.format(), privileges);
+    match ctx
+        .cluster
+        .write(ScheduleDelayed { id, room, draft, delay_ms, sticky_ms, privileges })
+        .await?
+    {
         Scheduling::Done => Ok(JsonReply(Taken::DelayId(name))),
         Scheduling::Full { next_due_in_ms } => {
             Err(Error::Overloaded { retry_after_ms: next_due_in_ms.max(1) }.into())
@@ -117,22 +144,21 @@ fn check_delay(delay_ms: u64) -> ApiResult<()> {
 }
 
 async fn check_allowed(ctx: &Ctx, room: &RoomId, draft: Draft) -> Result<()> {
+    check_alias(ctx, room, &draft).await?;
+    check_invitee(ctx, &draft).await?;
     let trial = |SendEvent { room, draft, .. }| {
         ctx.cluster.write(PrepareEvent { room, draft, member_of: Vec::new() })
     };
     as_member(SendEvent::new(room.to_owned(), draft), trial).await.map(drop)
 }
 
-async fn manage(ctx: Ctx, Sender(request): Sender<Manage>) -> ApiResult<JsonReply<Value>> {
+async fn manage(ctx: Ctx, request: Client<Manage>) -> ApiResult<JsonReply<Value>> {
     let Client { user, body: Manage(body), .. } = request;
     act(&ctx, user, &body.path_args[0], &body.path_args[1]).await?;
     Ok(JsonReply(json!({})))
 }
 
-async fn manage_unstable(
-    ctx: Ctx,
-    Sender(request): Sender<ManageUnstable>,
-) -> ApiResult<JsonReply<Value>> {
+async fn manage_unstable(ctx: Ctx, request: Client<ManageUnstable>) -> ApiResult<JsonReply<Value>> {
     #[derive(Deserialize)]
     struct Body {
         action: String,
@@ -174,14 +200,16 @@ async fn send_now(ctx: &Ctx, id: DelayId) -> Result<()> {
         let draft = Draft { sender: id.user.clone(), kind, state_key, content };
         check_allowed(ctx, &delayed.room, draft).await?;
     }
-    let outcome =
-        match ctx.cluster.write(ClaimDelayed { id: id.clone(), even_if_early: true }).await? {
-            Claim::Granted(event) => sending::send_claimed(ctx, id, *event).await?,
-            Claim::Over(outcome) => outcome,
-            Claim::Early { .. } => return Err(Error::unavailable("the event was not claimed")),
-        };
-    match outcome {
-        Outcome::Sent(_) => Ok(()),
-        Outcome::Cancelled | Outcome::Failed(_) => Err(too_late()),
+    let asked = ctx.feed.current().position;
+    match ctx.cluster.write(ClaimDelayed { id: id.clone(), even_if_early: true }).await? {
+        Claim::Granted(event) | Claim::GrantedFreely(event) => {
+            match sending::send_claimed(ctx, id, *event, asked).await? {
+                Outcome::Failed(refusal) => Err(refusal),
+                _ => Ok(()),
+            }
+        }
+        Claim::Over(Outcome::Sent(_)) => Ok(()),
+        Claim::Over(_) => Err(too_late()),
+        Claim::Early { .. } => Err(Error::unavailable("the event was not claimed")),
     }
 }

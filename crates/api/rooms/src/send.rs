@@ -1,7 +1,7 @@
 //! Sending messages, state and redactions.
 
 use halyard_cluster::{current_stamp, stamped};
-use halyard_http::{ApiResult, Client, Ctx, JsonReply, Repeatable, Routes, Speaker};
+use halyard_http::{ApiResult, Client, Ctx, JsonReply, Repeatable, Routes, Services, Speaker};
 use halyard_model::{Error, Json, MEMBER, Membership, Result, StateKey, Transaction};
 use halyard_protocol::{
     Disorder, Stamp,
@@ -9,7 +9,7 @@ use halyard_protocol::{
     rooms::{Draft, SendEvent},
 };
 use ruma::{
-    RoomId, UserId,
+    OwnedEventId, RoomId, UserId,
     api::client::{redact::redact_event::v3 as redact, state::send_state_event::v3 as state},
 };
 use serde::Deserialize;
@@ -18,7 +18,7 @@ use serde_json::json;
 use crate::{
     as_written::AsWritten,
     canonical_alias,
-    delayed::{Taken, schedule},
+    delayed::{Taken, privileges, schedule},
     membership::{as_member, plain_send, send_as_member},
     reader::{Reader, Select},
     state::paths_without_state_key,
@@ -35,20 +35,36 @@ async fn send_message(
     Timed { delay_ms, sticky_ms, request }: Timed<AsWritten<Repeatable<Speaker>>>,
 ) -> ApiResult<JsonReply<Taken>> {
     let AsWritten { mut path_args, request } = request;
-    let Repeatable(life, Speaker(Client { user, device, bridge, body, .. }, proof)) = request;
+    let Repeatable(life, Speaker(client, proof)) = request;
+    let privileges = privileges(&client, client.body.timestamp);
+    let Client { user, device, is_suspended, body, .. } = client;
     let kind = path_args.swap_remove(1);
     let content = (&body.body).into();
-    let draft = Draft { sender: user, kind, state_key: None, content };
+    let mut draft = Draft { sender: user, kind, state_key: None, content };
+    if is_suspended {
+        if delay_ms.or(sticky_ms).is_some() {
+            return Err(Error::suspended().into());
+        }
+        Box::pin(restrict_to_own_redaction(&ctx, &body.room_id, &mut draft)).await?;
+    }
     let transaction =
         Some(Transaction { device: life.of(&device).into_owned(), id: body.txn_id.to_string() });
     let sticky_ms = checked_stickiness(sticky_ms, &draft)?;
     if let Some(delay_ms) = delay_ms {
         // Boxed, or every message's future would be as large.
         Box::pin(proof.check(&ctx)).await?;
-        return Box::pin(schedule(&ctx, body.room_id, draft, transaction, delay_ms, sticky_ms))
-            .await;
+        return Box::pin(schedule(
+            &ctx,
+            body.room_id,
+            draft,
+            transaction,
+            delay_ms,
+            sticky_ms,
+            privileges,
+        ))
+        .await;
     }
-    let timestamp = bridge.and(body.timestamp).map(|it| it.get().into());
+    let timestamp = privileges.timestamp;
     let event = SendEvent { transaction, timestamp, sticky_ms, ..plain_send(&body.room_id, draft) };
     #[cfg(next_release)]
     let event = event.with_worker(ctx.cluster.format(), ctx.cluster.network().address());
@@ -60,31 +76,45 @@ async fn redact(
     request: Repeatable<Client<redact::Request>>,
 ) -> ApiResult<redact::Response> {
     let Repeatable(life, Client { user, device, is_suspended, body, .. }) = request;
-    if is_suspended {
-        let reader = Reader::open(ctx.clone(), body.room_id.clone(), user.clone()).await?;
-        let event = reader.event(&body.event_id).await?.event.event;
-        if event.sender != user || event.slot().is_some_and(|it| it != StateKey::member(&user)) {
-            return Err(Error::suspended().into());
-        }
-    }
     let mut content = json!({ "redacts": body.event_id });
-    if let Some(reason) = body.reason.filter(|_| !is_suspended) {
+    if let Some(reason) = body.reason {
         content["reason"] = reason.into();
     }
     let (kind, content) = ("m.room.redaction".to_owned(), Json::of(&content));
-    let draft = Draft { sender: user, kind, state_key: None, content };
+    let mut draft = Draft { sender: user, kind, state_key: None, content };
+    if is_suspended {
+        restrict_to_own_redaction(&ctx, &body.room_id, &mut draft).await?;
+    }
     let transaction =
         Some(Transaction { device: life.of(&device).into_owned(), id: body.txn_id.to_string() });
     let event = SendEvent { transaction, ..plain_send(&body.room_id, draft) };
     Ok(redact::Response::new(send_as_member(&ctx, event).await?))
 }
 
+/// A suspended user may take back what they said, and say nothing in doing so.
+async fn restrict_to_own_redaction(ctx: &Ctx, room: &RoomId, draft: &mut Draft) -> Result<()> {
+    #[derive(Deserialize)]
+    struct Redaction {
+        redacts: OwnedEventId,
+    }
+
+    let redaction = draft.content.parse().ok().filter(|_| draft.kind == "m.room.redaction");
+    let Redaction { redacts } = redaction.ok_or_else(Error::suspended)?;
+    let reader = Reader::open(ctx.clone(), room.to_owned(), draft.sender.clone()).await?;
+    let (event, user) = (reader.event(&redacts).await?.event.event, &draft.sender);
+    if event.sender != *user || event.slot().is_some_and(|it| it != StateKey::member(user)) {
+        return Err(Error::suspended());
+    }
+    draft.content = Json::of(&json!({ "redacts": redacts }));
+    Ok(())
+}
+
 async fn send_state(
     ctx: Ctx,
     Timed { delay_ms, sticky_ms, request }: Timed<Client<state::Request>>,
 ) -> ApiResult<JsonReply<Taken>> {
-    let Client { user, bridge, body, .. } = request;
-    let timestamp = bridge.and(body.timestamp).map(|it| it.get().into());
+    let privileges = privileges(&request, request.body.timestamp);
+    let (Client { user, body, .. }, timestamp) = (request, privileges.timestamp);
     let draft = Draft {
         sender: user.clone(),
         kind: body.event_type.to_string(),
@@ -93,13 +123,11 @@ async fn send_state(
     };
     let sticky_ms = checked_stickiness(sticky_ms, &draft)?;
     if let Some(delay_ms) = delay_ms {
-        return schedule(&ctx, body.room_id, draft, None, delay_ms, sticky_ms).await;
+        return schedule(&ctx, body.room_id, draft, None, delay_ms, sticky_ms, privileges).await;
     }
     check_alias(&ctx, &body.room_id, &draft).await?;
     let invitee = invitee(&draft)?;
-    if let Some(user) = invitee.filter(|user| ctx.is_local(user)) {
-        ctx.require_invitable(user).await?;
-    }
+    check_invitee(&ctx, &draft).await?;
     if is_own_join(&draft) {
         follow_profile(&ctx, &draft.sender).await?;
     }
@@ -125,6 +153,14 @@ pub async fn check_alias(ctx: &Ctx, room: &RoomId, draft: &Draft) -> Result<()> 
         canonical_alias::check(ctx, room, current, &draft.content).await?;
     }
     Ok(())
+}
+
+/// Refuses an invite to a user of ours who takes none.
+pub async fn check_invitee(services: &Services, draft: &Draft) -> Result<()> {
+    match invitee(draft) {
+        Ok(Some(user)) if services.is_local(user) => services.require_invitable(user).await,
+        _ => Ok(()),
+    }
 }
 
 fn is_own_join(draft: &Draft) -> bool {

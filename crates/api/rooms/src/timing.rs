@@ -26,7 +26,7 @@ impl<E: Extract> Extract for Timed<E> {
     }
 }
 
-fn number(uri: &http::Uri, names: &[&str]) -> Result<Option<u64>> {
+pub fn number(uri: &http::Uri, names: &[&str]) -> Result<Option<u64>> {
     let given = names.iter().find_map(|name| Some((name, parameters(uri, name).next()?)));
     let parse = |(name, text): (_, String)| {
         text.parse().map_err(|error| Error::invalid_param(format!("{name}: {error}")))

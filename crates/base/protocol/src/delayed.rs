@@ -4,21 +4,24 @@
 //!
 //! ```text
 //! Scheduled ── claim ──► Claimed ── the room answers ──► Final (sent or failed)
-//!     └─────── cancel, a lock or a suspension ─────────► Final (cancelled or failed)
+//!     └─────── cancel, a lock, a suspension or a loss ─► Final (cancelled or failed)
 //! ```
 //!
 //! A claim, a restart and a cancellation are decided in the user's turn, by the clock of the
 //! partition's leader. So an event whose cancellation was acknowledged is never sent, nor one whose
 //! restart was before its new time. Any number of workers may send a claimed event, however late:
-//! its id is its transaction id, so the room takes it once.
+//! its id is its transaction id, so the room takes it once. State is stamped with the claim's position,
+//! so it never lands over what its user wrote on hearing that it was too late.
+//!
+//! An event is claimed only once those of its user and room that fell due before it are final.
 
-use halyard_model::{ClusterMap, Error, Hint, Json, Result};
+use halyard_model::{Added, ClusterMap, Error, Hint, Json, Result};
 use halyard_wire::Message;
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    request,
+    At, request,
     rooms::{Draft, SendEvent},
     tasks::{Duty, Slot, TaskId},
 };
@@ -111,8 +114,16 @@ pub struct ScheduleDelayed {
     pub draft: Draft,
     pub delay_ms: u64,
     pub sticky_ms: Option<u32>,
+    pub privileges: Added<Privileges, 6>,
 }
 request!(Command ScheduleDelayed by id -> Scheduling);
+
+/// What only a bridge's event has. Part of the disk format.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Privileges {
+    pub timestamp: Option<u64>,
+    pub is_unlimited: bool,
+}
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Scheduling {
@@ -141,14 +152,30 @@ pub struct ClaimDelayed {
     pub id: DelayId,
     pub even_if_early: bool,
 }
-request!(Command ClaimDelayed by id -> Claim);
+request!(Command ClaimDelayed by id -> Claim {
+    /// And no redaction would reach the content in a kept reply.
+    fn tells_repeats(&self) -> bool {
+        true
+    }
+});
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Claim {
-    Early { by_ms: u64 },
+    Early {
+        by_ms: u64,
+    },
     Granted(Box<SendEvent>),
     Over(Outcome),
+    /// Since format 6. No rate limit applies.
+    GrantedFreely(Box<SendEvent>),
 }
+
+/// Where an event was claimed, unless it is in another stage. Since format 6.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadDelayClaim {
+    pub id: DelayId,
+}
+request!(Query ReadDelayClaim by id -> Option<At<()>>);
 
 /// Records what the room said to a claimed event.
 #[derive(Clone, Debug, Serialize, Deserialize)]

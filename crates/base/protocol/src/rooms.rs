@@ -29,6 +29,18 @@ pub struct CreateRoom {
 }
 request!(Command CreateRoom by room -> ());
 
+/// Also lists it in the directory, in the same commit. Since format 6.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CreateListedRoom(pub CreateRoom);
+crate::ordered!(Adds: CreateListedRoom);
+request!(Command CreateListedRoom -> ());
+
+impl crate::Owned for CreateListedRoom {
+    fn owner(&self) -> &str {
+        self.0.room.as_str()
+    }
+}
+
 /// As [`CreateRoom`], but succeeds without a change if the room exists.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ImportRoom {
@@ -130,7 +142,12 @@ pub struct PrepareEvent {
     /// As in [`SendEvent`].
     pub member_of: Vec<OwnedRoomId>,
 }
-request!(Command PrepareEvent by room -> (RoomVersionId, Json));
+request!(Command PrepareEvent by room -> (RoomVersionId, Json) {
+    /// It changes nothing, and no redaction would reach the content in a kept reply.
+    fn tells_repeats(&self) -> bool {
+        true
+    }
+});
 
 /// The rooms whose members may join this one. Empty unless its join rule is restricted.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -33,6 +33,13 @@ async fn a_suspended_account_reads_and_leaves_but_says_nothing() -> Result<()> {
     for _ in ["as the worker heard of it", "as the worker loads it"] {
         for (method, path, body) in [
             (Method::PUT, here("send/m.room.message/1"), json!({})),
+            (Method::PUT, here("send/m.room.redaction/1"), json!({ "redacts": his })),
+            (
+                Method::PUT,
+                here("send/m.room.redaction/2?org.matrix.msc4140.delay=1"),
+                json!({ "redacts": own }),
+            ),
+            (Method::PUT, here("state/m.room.redaction"), json!({ "redacts": own })),
             (Method::PUT, here("state/m.room.topic"), json!({})),
             (Method::PUT, here("delayed_event/late/2"), later.clone()),
             (Method::PUT, here(&format!("typing/{id}")), json!({ "typing": true })),
@@ -55,14 +62,19 @@ async fn a_suspended_account_reads_and_leaves_but_says_nothing() -> Result<()> {
     }
     let delayed =
         format!("/_matrix/client/v1/delayed_events/{}", delayed["delay_id"].as_str().unwrap());
-    assert!(ann.post(&format!("{delayed}/send"), json!({})).await.is_err());
-    assert!(ann.get(&delayed).await?.to_string().contains("M_USER_SUSPENDED"));
+    assert_eq!(
+        attempt(&ann, Method::POST, &format!("{delayed}/send"), json!({})).await?,
+        SUSPENDED
+    );
+    assert_eq!(ann.get(&delayed).await?["finalised"], Value::Null);
     assert!(stage.operate("list").await?.contains("\tactive,suspended\t"));
 
     let (ann, reason) =
         (stage.server.homeserver.login("ann").await?, json!({ "reason": "a last word" }));
     crate::upload_identity(&ann).await?;
     ann.put(&here(&format!("redact/{}/2", escape(&own))), reason.clone()).await?;
+    ann.put(&here("send/m.room.redaction/3"), json!({ "redacts": own, "body": "a last word" }))
+        .await?;
     ann.post(&here("leave"), reason).await?;
     assert_eq!(content(&bob, &room, &own).await?, json!({}));
     assert!(!sync(&bob, &Value::Null).await?.to_string().contains("a last word"));

@@ -1,16 +1,16 @@
 //! Keeps each account's [delayed events](halyard_protocol::delayed).
 
-use halyard_model::{Json, Result, now_ms};
-use halyard_partition::{Builder, Job, Rows, Table, TableNo, Txn, View};
+use halyard_model::{Error, Format, Json, Result, now_ms};
+use halyard_partition::{Builder, Job, Migration, Rows, Table, TableNo, Txn, View};
 use halyard_protocol::{
     delayed::{
         CancelDelayed, Claim, ClaimDelayed, DelayId, Delayed, FindDelayed, FinishDelayed,
-        MAX_SCHEDULED, Outcome, ReadDelayed, RestartDelayed, ScheduleDelayed, Scheduling, Stage,
-        too_late, unknown_delay,
+        MAX_SCHEDULED, Outcome, Privileges, ReadDelayClaim, ReadDelayed, RestartDelayed,
+        ScheduleDelayed, Scheduling, Stage, too_late, unknown_delay,
     },
     rooms::{Draft, SendEvent},
 };
-use ruma::{OwnedUserId, UserId};
+use ruma::{OwnedUserId, RoomId, UserId};
 use serde::{Deserialize, Serialize};
 
 use crate::{accounts::active, oversight::require_free};
@@ -22,8 +22,13 @@ const CONTENTS: Table<(OwnedUserId, String), Json> =
     Table::new(TableNo::DelayedContents).undoable();
 /// Those that are not final, all of a partition's together.
 const PENDING: Table<(String, OwnedUserId), ()> = Table::new(TableNo::PendingDelays).undoable();
+const PRIVILEGES: Table<(OwnedUserId, String), Privileges> = Table::new(TableNo::DelayPrivileges);
+/// The names of final ones that are no longer kept. A retry may come at any time.
+const SPENT: Table<(OwnedUserId, String), ()> = Table::new(TableNo::SpentDelays);
 
 const FINAL_KEPT: usize = 100;
+/// For one that waits behind another. It is announced as soon as that is final.
+const ASK_AGAIN_MS: u64 = 1000;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct AnnounceDelayed(DelayId);
@@ -41,6 +46,15 @@ pub fn register(builder: &mut Builder) {
         .command(claim)
         .command(finish)
         .job(|cluster, AnnounceDelayed(id)| halyard_runner::announce(cluster, id))
+        .migration(
+            Migration::of_replies("claims-without-content", |it| matches!(it, Claim::Granted(_)))
+                .in_background(Format(6)),
+        )
+        .quick_query(|view, ReadDelayClaim { id }| {
+            let found = DELAYED.stamped(view, (&id.user, &id.name));
+            let claimed = found.filter(|(_, delayed)| delayed.stage == Stage::Claimed);
+            Ok(claimed.and_then(|(commit, _)| view.at((commit, ()))))
+        })
         .query(read)
         .query(|view, FindDelayed { slots }| {
             let all =
@@ -60,10 +74,11 @@ fn schedule(txn: &mut Txn, command: ScheduleDelayed) -> Result<Scheduling> {
         draft: Draft { kind, state_key, content, .. },
         delay_ms,
         sticky_ms,
+        privileges,
     } = command;
     let (key, now) = ((&id.user, &id.name), now_ms());
     active(txn, &id.user)?;
-    if DELAYED.contains(txn, key) {
+    if DELAYED.contains(txn, key) || SPENT.contains(txn, key) {
         return Ok(Scheduling::Done);
     }
     let (mut waits_ms, mut finals) = (Vec::new(), Vec::new());
@@ -81,6 +96,15 @@ fn schedule(txn: &mut Txn, command: ScheduleDelayed) -> Result<Scheduling> {
     for (_, name) in finals.iter().rev().skip(FINAL_KEPT) {
         DELAYED.delete(txn, (&id.user, name));
         CONTENTS.delete(txn, (&id.user, name));
+        if txn.format() >= Format(6) {
+            SPENT.put(txn, (&id.user, name), &());
+        }
+    }
+    if let Some(privileges) = privileges.get().filter(|it| **it != Privileges::default()) {
+        if txn.format() < Format(6) {
+            return Err(Error::unavailable("the upgrade is being finalized"));
+        }
+        PRIVILEGES.put(txn, key, privileges);
     }
     let stage = Stage::Scheduled;
     DELAYED.put(
@@ -94,12 +118,18 @@ fn schedule(txn: &mut Txn, command: ScheduleDelayed) -> Result<Scheduling> {
     Ok(Scheduling::Done)
 }
 
+/// Orders its user's actions on an event that is still scheduled.
+fn in_order(txn: &mut Txn, id: &DelayId) -> Result<()> {
+    txn.in_order(&["delayed", &id.name])
+}
+
 /// The worker is not told. Its claim comes early, and it waits again.
 fn restart(txn: &mut Txn, RestartDelayed { id }: RestartDelayed) -> Result<()> {
     let delayed = find(txn, &id)?;
     if delayed.stage != Stage::Scheduled {
         return Err(too_late());
     }
+    in_order(txn, &id)?;
     let restarted = Delayed { since_ts: now_ms().max(delayed.since_ts), ..delayed };
     DELAYED.without_undo().put(txn, (&id.user, &id.name), &restarted);
     Ok(())
@@ -108,7 +138,10 @@ fn restart(txn: &mut Txn, RestartDelayed { id }: RestartDelayed) -> Result<()> {
 fn cancel(txn: &mut Txn, CancelDelayed { id }: CancelDelayed) -> Result<()> {
     let delayed = find(txn, &id)?;
     match delayed.stage {
-        Stage::Scheduled => finalise(txn, id, delayed, Outcome::Cancelled),
+        Stage::Scheduled => {
+            in_order(txn, &id)?;
+            finalise(txn, id, delayed, Outcome::Cancelled);
+        }
         Stage::Claimed | Stage::Final { outcome: Outcome::Sent(_), .. } => return Err(too_late()),
         Stage::Final { .. } => {}
     }
@@ -121,21 +154,56 @@ fn claim(txn: &mut Txn, ClaimDelayed { id, even_if_early }: ClaimDelayed) -> Res
     match delayed.stage {
         Stage::Final { outcome, .. } => return Ok(Claim::Over(outcome)),
         Stage::Scheduled if by_ms > 0 && !even_if_early => return Ok(Claim::Early { by_ms }),
-        _ if let Err(refusal) = require_free(txn, &id.user) => {
+        Stage::Scheduled if even_if_early => {
+            require_free(txn, &id.user)?;
+            in_order(txn, &id)?;
+        }
+        _ if let Err(refusal) = require_free(txn, &id.user).and(require_no_loss(txn, &id)) => {
             let outcome = Outcome::Failed(refusal);
             finalise(txn, id, delayed, outcome.clone());
             return Ok(Claim::Over(outcome));
         }
-        Stage::Scheduled => {
-            delayed.stage = Stage::Claimed;
-            DELAYED.put(txn, key, &delayed);
+        Stage::Scheduled
+            if first_in_line(txn, &id.user, &delayed.room).is_some_and(|it| it != id) =>
+        {
+            return Ok(Claim::Early { by_ms: ASK_AGAIN_MS });
         }
-        Stage::Claimed => {}
+        Stage::Scheduled | Stage::Claimed => {}
     }
+    if delayed.stage == Stage::Scheduled {
+        delayed.stage = Stage::Claimed;
+        DELAYED.put(txn, key, &delayed);
+    }
+    let Privileges { timestamp, is_unlimited } = PRIVILEGES.get(txn, key).unwrap_or_default();
     let content = CONTENTS.get(txn, key).ok_or_else(unknown_delay)?;
     let Delayed { room, kind, state_key, sticky_ms, .. } = delayed;
     let draft = Draft { sender: id.user, kind, state_key, content };
-    Ok(Claim::Granted(SendEvent { sticky_ms, ..SendEvent::new(room, draft) }.into()))
+    let event = SendEvent { sticky_ms, timestamp, ..SendEvent::new(room, draft) }.into();
+    Ok(if is_unlimited { Claim::GrantedFreely(event) } else { Claim::Granted(event) })
+}
+
+/// A restart since the loss shows that its user still wants it.
+fn require_no_loss(txn: &Txn, id: &DelayId) -> Result<()> {
+    match DELAYED.stamped(txn, (&id.user, &id.name)) {
+        Some((written, _)) if txn.may_have_lost_after(written) => {
+            let message = "The server lost history in which this may have been sent or cancelled";
+            Err(Error::refused(409, "M_UNKNOWN", message))
+        }
+        _ => Ok(()),
+    }
+}
+
+/// Of a user's events for a room that are due and not final, the one that fell due first.
+fn first_in_line(rows: &Rows, user: &UserId, room: &RoomId) -> Option<DelayId> {
+    let now = now_ms();
+    let waits = |it: &Delayed| {
+        it.room == room && it.due_ts() <= now && !matches!(it.stage, Stage::Final { .. })
+    };
+    let line = DELAYED.scan(rows, (user,)).filter(|row| waits(&row.value));
+    let (user, name) = line
+        .min_by_key(|row| (row.value.due_ts(), row.value.stage == Stage::Scheduled, row.commit))?
+        .key;
+    Some(DelayId { user, name })
 }
 
 fn finish(txn: &mut Txn, FinishDelayed { id, outcome }: FinishDelayed) -> Result<()> {
@@ -155,7 +223,14 @@ fn finalise(txn: &mut Txn, id: DelayId, delayed: Delayed, outcome: Outcome) {
     if matches!(outcome, Outcome::Sent(_)) {
         CONTENTS.delete(txn, key);
     }
-    DELAYED.put(txn, key, &Delayed { stage: Stage::Final { ts: now_ms(), outcome }, ..delayed });
+    if PRIVILEGES.contains(txn, key) {
+        PRIVILEGES.delete(txn, key);
+    }
+    let ended = Delayed { stage: Stage::Final { ts: now_ms(), outcome }, ..delayed };
+    DELAYED.put(txn, key, &ended);
+    if let Some(next) = first_in_line(txn, &id.user, &ended.room) {
+        txn.enqueue(&AnnounceDelayed(next));
+    }
     release(txn, id);
 }
 
@@ -173,6 +248,7 @@ pub fn clear(txn: &mut Txn, user: &UserId) {
     }
     DELAYED.clear(txn, (user,));
     CONTENTS.clear(txn, (user,));
+    PRIVILEGES.clear(txn, (user,));
 }
 
 fn read(

@@ -27,7 +27,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{
     Builder, Rows, Table, TableNo, Txn,
-    ledger::HEAD,
+    ledger::{HEAD, REPLIES},
     memo::Memo,
     rows::{Change, decode, encode},
     txn::{Pace, Verdict},
@@ -39,6 +39,7 @@ const PROGRESS: Table<String, Progress> = Table::new(TableNo::Migrations);
 const CURSORS: Table<(String, String), Option<Bytes>> = Table::new(TableNo::MigrationCursors);
 
 const OWNERS_PER_PAGE: usize = 256;
+const REPLIES_A_STEP: usize = 4096;
 /// Before one page, so that progress is still saved and shown.
 const IDLE_OWNERS_MAX: usize = 16 * OWNERS_PER_PAGE;
 /// In whose turn pages are turned, and [`Migration::of_partition`] runs.
@@ -111,6 +112,25 @@ impl Migration {
     ) -> Self {
         let once = |_: &Rows, after: Option<&str>| after.is_none().then(|| PARTITION_ITSELF.into());
         Self::of_owners(name, once, move |txn, _, cursor| step(txn, cursor))
+    }
+
+    /// Deletes the kept replies that read as an `R` and are `unwanted`. Their command must tell repeats.
+    pub fn of_replies<R: DeserializeOwned + 'static>(
+        name: &'static str,
+        unwanted: fn(R) -> bool,
+    ) -> Self {
+        Self::of_partition(name, move |txn, last: Option<u128>| {
+            let rows = Vec::from_iter(REPLIES.scan_after(txn, (), last).take(REPLIES_A_STEP));
+            for row in &rows {
+                if let Ok(reply) = &row.value
+                    && let Ok((reply, [])) = postcard::take_from_bytes(&reply.encoded)
+                    && unwanted(reply)
+                {
+                    REPLIES.delete(txn, row.key);
+                }
+            }
+            Ok(rows.get(REPLIES_A_STEP - 1).map(|row| row.key))
+        })
     }
 
     fn of_owners<C: Serialize + DeserializeOwned>(
@@ -359,7 +379,10 @@ mod tests {
         let (rows, migrations) = (partition.view_at(partition.position()), builder.migrations);
         for (cluster, due) in [(Format(5), &["first"][..]), (Format(6), &["first", "later"])] {
             assert_eq!(Vec::from_iter(migrations.due(&rows, cluster).map(|it| it.name)), due);
-            assert_eq!(migrations.founding_rows(cluster).len(), due.len());
+            assert_eq!(
+                migrations.founding_rows(cluster).len(),
+                due.len() + usize::from(cluster == Format(6))
+            );
         }
     }
 }

@@ -5,9 +5,10 @@ use halyard_model::{Error, Json, Result, now_ms};
 use halyard_partition::Txn;
 use halyard_protocol::Disorder;
 use halyard_protocol::errands::{Errand, JoinRoom, Task};
+use halyard_protocol::finding::SetListed;
 use halyard_protocol::rooms::{
-    CreateRoom, Draft, ImportRoom, PrepareEvent, ReceiveEvents, ReceiveFrom, Received,
-    RecordMembership, RecordOwnMembership, SendEvent, SendEvents, Source,
+    CreateListedRoom, CreateRoom, Draft, ImportRoom, PrepareEvent, ReceiveEvents, ReceiveFrom,
+    Received, RecordMembership, RecordOwnMembership, SendEvent, SendEvents, Source,
 };
 use ruma::{OwnedEventId, RoomVersionId};
 
@@ -26,6 +27,16 @@ const MAX_QUICK_DRAFTS: usize = 16;
 pub fn create_room(server: &Server, txn: &mut Txn, command: CreateRoom) -> Result<()> {
     creation::require_not_abandoned(txn, &command.room)?;
     make_room(server, txn, command)
+}
+
+pub fn create_listed_room(
+    server: &Server,
+    txn: &mut Txn,
+    CreateListedRoom(command): CreateListedRoom,
+) -> Result<()> {
+    let listing = SetListed { room: command.room.clone(), is_listed: true };
+    create_room(server, txn, command)?;
+    halyard_history::set_listed(txn, listing)
 }
 
 fn make_room(server: &Server, txn: &mut Txn, command: CreateRoom) -> Result<()> {

@@ -3,6 +3,7 @@
 mod backup;
 mod cross_signing;
 mod data;
+mod delayed;
 mod keys;
 mod old_rows;
 mod order;

@@ -184,6 +184,8 @@ pub enum TableNo {
     DelayedEvents = 705,
     DelayedContents = 706,
     PendingDelays = 707,
+    SpentDelays = 920,
+    DelayPrivileges = 921,
     FailingPushers = 386,
     Refreshes = 680,
     SpentTickets = 681,
