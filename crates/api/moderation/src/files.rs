@@ -4,12 +4,15 @@ use std::{collections::BTreeSet, fmt, str::FromStr};
 
 use halyard_cluster::Cluster;
 use halyard_media::{Media, MediaId};
-use halyard_model::{Error, Result};
+use halyard_model::{Error, Json, Result};
 use halyard_protocol::{
+    accounts::{Likeness, ReadLikenesses},
     files::{FileKey, ListUploads, Mark, MarkFile, Marking, ReadMarks, Upload},
+    history::ReadState,
     oversight::FindFiles,
 };
 use ruma::{OwnedServerName, OwnedUserId, RoomId, ServerName, UserId};
+use serde_json::Value;
 
 use crate::{account, read, room, write_all};
 
@@ -66,16 +69,48 @@ pub async fn of_user(cluster: &Cluster, user: &UserId) -> Result<BTreeSet<Addres
     Ok(all.map(|(it, _)| Address { server: user.server_name().into(), id: it.id }).collect())
 }
 
-/// Reads the room's whole timeline.
-pub async fn of_room(cluster: &Cluster, id: &RoomId) -> Result<BTreeSet<Address>> {
+/// Reads every event of the room.
+pub async fn of_room(
+    cluster: &Cluster,
+    ours: &ServerName,
+    id: &RoomId,
+) -> Result<BTreeSet<Address>> {
     room(cluster, id, &[]).await?;
-    let (mut all, mut next) = (BTreeSet::new(), Some(None));
+    let (mut all, mut next) = (own_avatars(cluster, ours, id).await?, Some(None));
     while let Some(before) = next {
         let (found, reached) = read(cluster, FindFiles { room: id.into(), before }).await?;
         all.extend(found.iter().filter_map(|text| text.parse::<Address>().ok()));
         next = reached.map(Some);
     }
     Ok(all)
+}
+
+/// Those that our users have in the room, or had until their last member event, unless their profile has them too.
+async fn own_avatars(
+    cluster: &Cluster,
+    ours: &ServerName,
+    room: &RoomId,
+) -> Result<BTreeSet<Address>> {
+    let log = cluster.frontier().await?;
+    let (room, at, keys) = (room.into(), log.position, Vec::new());
+    let members = ReadState { room, at, keys, members: true, non_members: false, deleted: false };
+    let avatar = |content: &Json| {
+        content.parse::<Value>().ok()?["avatar_url"].as_str()?.parse::<Address>().ok()
+    };
+    let (mut users, mut avatars) = (Vec::new(), Vec::new());
+    for event in cluster.read(&log, members).await?.events {
+        let user = event.state_key.as_ref().and_then(|key| UserId::parse(key).ok());
+        let Some(user) = user.filter(|user| user.server_name() == ours) else { continue };
+        for found in event.unsigned.prev_content.iter().chain([&event.content]).filter_map(avatar) {
+            users.push(user.clone());
+            avatars.push(found);
+        }
+    }
+    let likenesses = cluster.read_each(&log, users, |users| ReadLikenesses { users }).await?;
+    let own = avatars.into_iter().zip(likenesses).filter(|(avatar, likeness)| {
+        !matches!(likeness, Some(Likeness::Profile(it)) if it.value.avatar_url == Some(avatar.to_string()))
+    });
+    Ok(own.map(|(avatar, _)| avatar).collect())
 }
 
 /// Gives how many were neither protected nor taken down already.

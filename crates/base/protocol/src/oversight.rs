@@ -61,13 +61,14 @@ request!(Query RankRooms -> Ranked<OwnedRoomId> {
     }
 });
 
-/// How far back a walk through a timeline has come: a commit, and an index in it.
+/// How far a walk through a room's events has come: a commit and an index in it, or after the timeline
+/// commit 0 and an event's number.
 pub type Reached = (CommitNo, i64);
 
-/// What a stretch of a timeline holds, newest first, and where to go on unless it was the oldest.
+/// What a stretch of that walk holds, and where to go on unless it was the last.
 pub type Stretch<T> = (Vec<T>, Option<Reached>);
 
-/// The `mxc://` addresses in events that are not encrypted.
+/// The `mxc://` addresses in events that are not encrypted, but for members' avatars.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindFiles {
     pub room: OwnedRoomId,

@@ -49,7 +49,10 @@ pub struct Whose {
 impl Whose {
     async fn files(self, remote: &Remote, cluster: &Cluster) -> Result<BTreeSet<Address>> {
         Ok(match self.room {
-            Some(room) => files::of_room(cluster, &resolve(cluster, room).await?).await?,
+            Some(room) => {
+                files::of_room(cluster, &remote.config.server_name, &resolve(cluster, room).await?)
+                    .await?
+            }
             None => {
                 let user = remote.local_user(&self.user.expect("one is required"))?;
                 files::of_user(cluster, &user).await?

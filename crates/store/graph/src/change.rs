@@ -221,6 +221,13 @@ impl Graph<'_> {
         departs.then(|| user.server_name().to_owned())
     }
 
+    /// Whether or not our clients are shown it. `None` if it is purged, or no server would show it.
+    pub fn render_held(&self, no: EventNo) -> Option<Event> {
+        let node = self.node(no);
+        (!node.is_purged() && !matches!(node.verdict, Verdict::Rejected(_)))
+            .then(|| self.render(&node))
+    }
+
     pub(crate) fn render(&self, node: &Node) -> Event {
         let pdu = self.for_clients(node);
         // An out-of-band event has no state of its own, and replaces what clients were last shown.

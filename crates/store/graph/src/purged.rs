@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use halyard_model::Membership;
-use ruma::{OwnedUserId, room_version_rules::RoomVersionRules};
+use ruma::{OwnedUserId, UserId, room_version_rules::RoomVersionRules};
 
 use crate::{Graph, Node, status::Verdict};
 
@@ -28,6 +28,10 @@ impl Node {
     pub fn may_be_purged(&self) -> bool {
         !(self.is_state() || self.is_purged() || self.is_waiting())
             && self.verdict != Verdict::Cleared
+    }
+
+    pub fn is_from(&self, user: &UserId) -> bool {
+        self.pdu.fields.sender == user
     }
 
     /// By its author's clock.

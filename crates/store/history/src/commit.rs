@@ -18,7 +18,7 @@ use crate::{
     members::{self, Move},
     people,
     previews::{self, RedactedKeys},
-    purging, rekeyed, state, sticky, timeline, totals, watches,
+    purging, rekeyed, remnants, state, sticky, timeline, totals, watches,
 };
 
 /// What one commit does to a room.
@@ -75,6 +75,7 @@ pub fn commit(
     // Before the timeline, which takes the stored copy of an event that was only state so far.
     let mut rewritten = Vec::new();
     for event in redacted {
+        let event = remnants::without_reason_of(event, &dropped);
         let Some(stored) = events::find(txn, room, &event.id) else { continue };
         if event.unsigned.redacted_because.is_some() {
             counter.withdraw(txn, &stored);
@@ -113,6 +114,7 @@ pub fn commit(
     people::follow(txn, server_name, room, &body.deltas);
     sticky::follow(txn, &mut body, sticking);
     memo.follow(&body);
+    hide_erased_in(txn, &mut body);
     body.sender = lone_sender(&body)
         .and_then(|user| memo.member_event(user, || member_event(txn, room, user, THIS_COMMIT)));
     if !(body.timeline.is_empty() && body.deltas.is_empty() && body.redacted.is_empty()) {
@@ -156,10 +158,15 @@ pub fn publish(txn: &mut Txn, before: RoomTotals, body: RoomCommit, users: Vec<H
 pub fn fill_body(rows: &Rows, commit: CommitNo, body: &mut RoomCommit) {
     body.timeline = timeline::of_commit(rows, &body.room, commit);
     body.deltas = state::deltas_of_commit(rows, &body.room, commit);
+    hide_erased_in(rows, body);
     body.sender = lone_sender(body).and_then(|user| member_event(rows, &body.room, user, commit));
     if body.timeline.is_empty() && body.receipts.is_empty() {
         purging::fill_if_purged(rows, commit, body);
     }
+}
+
+fn hide_erased_in(rows: &Rows, body: &mut RoomCommit) {
+    crate::hide_erased(rows, &body.room, body.deltas.iter_mut().filter_map(|it| it.new.as_mut()));
 }
 
 fn lone_sender(body: &RoomCommit) -> Option<&UserId> {

@@ -30,6 +30,7 @@ mod pushing;
 mod receipts;
 mod rekeyed;
 mod relations;
+mod remnants;
 mod roster;
 mod state;
 mod sticky;
@@ -50,17 +51,17 @@ pub use gaps::{
 use halyard_partition::Builder;
 pub use members::{count_joined, joined_from, present_from, servers};
 pub use memo::HistoryMemo;
-pub use oversight::events_before;
 pub use people::SweepPeople;
 pub use previews::{RedactedKeys, end_preview, sparing_preview};
 pub use purging::{PurgeStep, purged_from, purged_upto, retention_setting};
 pub use receipts::set_moved as set_moved_receipt;
 pub use rekeyed::{note as note_rekeyed, rekeyed_since};
 pub use relations::check_relation;
+pub use remnants::{Remnant, without_quoted_reason};
 use ruma::ServerName;
 pub use state::membership;
 pub use sticky::{if_sticky, sticky_from};
-pub use timeline::{read_event, read_timeline};
+pub use timeline::{events_before, is_listed, read_event, read_timeline};
 pub use watches::set as set_watches;
 
 pub fn register(builder: &mut Builder, server_name: &ServerName) {

@@ -1,74 +1,32 @@
 //! What an operator reads of rooms. It is all found by scanning, so a commit keeps no index for it.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::collections::BTreeMap;
 
-use halyard_model::{Event, Json, StateKey};
-use halyard_partition::{Builder, Rows, View};
+use halyard_model::{Json, StateKey};
+use halyard_partition::{Builder, View};
 use halyard_protocol::{
     finding::folded,
     listing::{Ranked, SortKey},
-    oversight::{FindEventsOf, FindFiles, RankRooms, Reached, ReadRoomFacts, RoomFact, Stretch},
+    oversight::{RankRooms, ReadRoomFacts, RoomFact},
 };
 use ruma::{OwnedRoomId, RoomId, ServerName};
 use serde_json::{Value, json};
 
 use crate::{
-    events::Place,
     finding::{self, LISTED, MOST_CHARACTERS, setting},
-    members, state, timeline,
+    members, state,
 };
 
 const CREATE: &str = "m.room.create";
-/// Of the events that one query looks at.
-const STRETCH_BYTES: usize = 2 << 20;
 
 pub fn register(builder: &mut Builder, ours: &ServerName) {
     let (ranking, ours) = (ours.to_owned(), ours.to_owned());
-    builder
-        .query(move |view, query| Ok(rank(view, &ranking, query)))
-        .query(move |view, ReadRoomFacts { room, facts }| {
+    builder.query(move |view, query| Ok(rank(view, &ranking, query))).query(
+        move |view, ReadRoomFacts { room, facts }| {
             let facts = facts.into_iter().map(|name| (name, fact(view, &ours, &room, name)));
             Ok(has_state(view, &room).then(|| Json::of(&BTreeMap::from_iter(facts))))
-        })
-        .query(|view, FindFiles { room, before }| {
-            let (events, next) = stretch(view, &room, before);
-            Ok((events.iter().flat_map(|event| files_in(event)).collect(), next))
-        })
-        .query(|view, FindEventsOf { room, user, before }| {
-            let (mut events, next) = stretch(view, &room, before);
-            events.retain(|it| it.sender == user || it.slot() == Some(StateKey::member(&user)));
-            Ok((events, next))
-        });
-}
-
-/// The timeline, newest first.
-pub fn events_before(
-    rows: &Rows,
-    room: &RoomId,
-    before: Option<Reached>,
-) -> impl Iterator<Item = (Reached, Arc<Event>)> {
-    let (commit, index) = before.unwrap_or((rows.upto(), i64::MAX));
-    let earlier = timeline::before(rows, room, Place { commit, index });
-    earlier.map(|stored| ((stored.place.commit, stored.place.index), stored.shown.event))
-}
-
-fn stretch(view: &View, room: &RoomId, before: Option<Reached>) -> Stretch<Arc<Event>> {
-    let (mut events, mut bytes) = (Vec::new(), 0);
-    for (place, event) in events_before(view, room, before) {
-        bytes += event.bytes();
-        events.push(event);
-        if bytes >= STRETCH_BYTES {
-            return (events, Some(place));
-        }
-    }
-    (events, None)
-}
-
-fn files_in(event: &Event) -> Vec<String> {
-    let content: Value = event.content.parse().unwrap_or_default();
-    let parts = [&content, &content["m.new_content"]].into_iter();
-    let urls = parts.flat_map(|it| [&it["url"], &it["info"]["thumbnail_url"], &it["file"]["url"]]);
-    urls.filter_map(Value::as_str).filter(|url| url.starts_with("mxc://")).map(Into::into).collect()
+        },
+    );
 }
 
 /// An invite from another server is enough.

@@ -20,7 +20,7 @@ use ruma::{OwnedRoomId, RoomId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    alerts, commit,
+    Remnant, alerts, commit,
     events::{self, Place, Stored},
     state, timeline,
 };
@@ -121,6 +121,13 @@ impl PurgeStep {
     /// Those that will have no row. Their nodes must cease to share it first.
     pub fn messages(&self) -> impl Iterator<Item = &Event> {
         self.0.iter().map(|it| &*it.shown.event).filter(|event| event.state_key.is_none())
+    }
+
+    /// Some of what would outlast these messages. It goes first, in steps of its own.
+    pub fn remnants(&self, rows: &Rows, room: &RoomId) -> Vec<Remnant> {
+        let all = self.messages().flat_map(|message| Remnant::of(rows, room, message));
+        let lasting = all.filter(|it| self.messages().all(|message| message.id != it.holder().id));
+        lasting.take(EVENTS_A_STEP).collect()
     }
 
     pub fn commit(self, txn: &mut Txn, room: &RoomId) {

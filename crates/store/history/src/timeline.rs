@@ -2,7 +2,10 @@
 //!
 //! History that fills a gap is kept under the commit after the gap, at indexes below 0.
 
-use std::ops::{Bound, Range};
+use std::{
+    ops::{Bound, Range},
+    sync::Arc,
+};
 
 use halyard_model::{CommitNo, Cursor, Event, Json, Position, Result, Tally, TimelineEvent};
 use halyard_partition::{Row, Rows, Table, TableNo, Txn, View};
@@ -230,6 +233,20 @@ pub fn before(rows: &Rows, room: &RoomId, place: Place) -> impl Iterator<Item = 
     let earlier = runs.flat_map(places).rev().filter(move |(other, _)| *other < place);
     let kept = earlier.take_while(move |(other, _)| Some(*other) > floor);
     kept.map(move |(_, id)| events::indexed(rows, room, &id))
+}
+
+/// Newest first.
+pub fn events_before(
+    rows: &Rows,
+    room: &RoomId,
+    place: Place,
+) -> impl Iterator<Item = (Place, Arc<Event>)> {
+    before(rows, room, place).map(|stored| (stored.place, stored.shown.event))
+}
+
+pub fn is_listed(rows: &Rows, room: &RoomId, id: &EventId) -> bool {
+    let floor = purging::floor(rows, room).map(|floor| floor.place);
+    events::find(rows, room, id).is_some_and(|it| it.in_timeline && Some(it.place) > floor)
 }
 
 pub fn read_timeline(view: &View, query: ReadTimeline) -> Result<Page> {

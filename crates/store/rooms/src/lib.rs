@@ -11,6 +11,7 @@ mod creation;
 mod errands;
 mod gaps;
 mod handshakes;
+mod held;
 mod hosted;
 mod inbox;
 mod moving;
@@ -43,6 +44,7 @@ pub fn register(builder: &mut Builder, server: Server) {
     contested::register(builder);
     errands::register(builder);
     handshakes::register(builder, &server);
+    held::register(builder, &server);
     inbox::register(builder, &server);
     gaps::background::register(builder);
     let migrating = server.clone();
@@ -60,6 +62,7 @@ pub fn register(builder: &mut Builder, server: Server) {
     shutting::register(builder, &server);
     builder
         .command(command(&server, commands::create_room))
+        .command(command(&server, commands::create_listed_room))
         .import(command(&server, commands::import_room))
         .command(creation::abandon)
         .command(order::check)

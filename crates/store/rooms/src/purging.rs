@@ -11,18 +11,20 @@
 //! A policy needs no job: its rounds ask for each step, which judges anew what has expired.
 
 mod age;
+mod remnants;
 
 use std::{sync::Arc, time::Duration};
 
-use halyard_graph::{EventNo, Head, Node, Server, Writes};
+use halyard_graph::{Change, EventNo, Head, Node, Server, Writes};
 use halyard_history::{Place, PurgeStep};
 use halyard_model::{Added, Result, now_ms};
 use halyard_partition::{Builder, Job, Rows, Table, TableNo, Txn, View};
+use halyard_protocol::erased_users::erased_copy;
 use halyard_protocol::purging::{
     ContinuePurge, ExpireHistory, Expired, FindExpired, NoteTime, Policy, Progress, PurgeHistory,
     REST, ReadPurge,
 };
-use ruma::{OwnedEventId, OwnedRoomId, RoomId};
+use ruma::{EventId, OwnedEventId, OwnedRoomId, RoomId};
 use serde::{Deserialize, Serialize};
 
 use self::age::IsOld;
@@ -51,6 +53,8 @@ struct Purge {
     evicts: bool,
     /// No node up to this one is a message that was never listed, and is still to be purged.
     swept: EventNo,
+    /// All of the room was to go, and none of our users has entered it since.
+    is_whole: Added<(), 6>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -71,6 +75,7 @@ pub fn register(builder: &mut Builder, server: &Arc<Server>) {
         .command(|txn, count| age::count_time(txn, count, now_ms()))
         .command(|_, NoteTime| Ok(()))
         .quick_query(|view, ReadPurge { room }| Ok(progress(view, &room)))
+        .migration(remnants::migration(server))
         .query(find_expired)
         .job(|cluster, GoOnPurging(room)| async move {
             fail::fail_point!("purge.step");
@@ -146,6 +151,9 @@ pub fn step(
     let was = PURGES.get(txn, room).unwrap_or_default();
     let mut purge =
         Purge { before_ms: before_ms.max(was.before_ms), evicts: evicts || was.evicts, ..was };
+    if before_ms == u64::MAX {
+        purge.is_whole = Added::if_allowed(txn.format(), ());
+    }
     let mut turn = Turn::new(server, txn, room);
     let head = turn.head().cloned().ok_or_else(unknown_room)?;
     let has_evicted = purge.evicts && evict(&mut turn, room)?;
@@ -176,10 +184,13 @@ fn delete_oldest(
     is_old: impl IsOld,
 ) -> bool {
     let step = PurgeStep::next(txn, room, is_old);
+    let remnants = step.remnants(txn, room);
+    if !remnants.is_empty() {
+        remnants::remove(txn, room, head, &remnants);
+        return true;
+    }
     for message in step.messages() {
-        let no = nodes::EVENT_NUMBERS.get(txn, (&message.id, room));
-        let rows = RoomRows { rows: txn, room };
-        let node = nodes::get(&rows, no.expect("a listed event has a node"), &rows);
+        let node = node_of(txn, room, &message.id).expect("a listed event has a node");
         cut_down(txn, room, head, &node);
         let bytes = message.content.as_str().len() as u64;
         purge.bytes += bytes;
@@ -213,6 +224,35 @@ fn sweep_unlisted(
         purge.swept = no;
     }
     purge.swept < head.last_event()
+}
+
+fn node_of(rows: &Rows, room: &RoomId, id: &EventId) -> Option<Arc<Node>> {
+    let (no, rows) = (nodes::EVENT_NUMBERS.get(rows, (id, room))?, RoomRows { rows, room });
+    Some(nodes::get(&rows, no, &rows))
+}
+
+/// For a change to a room that none of our users was in. If all of it was purged, a message that comes
+/// now keeps no content. Returns those, for [`cut_down_late`].
+pub fn empty_if_purged(
+    txn: &mut Txn,
+    room: &RoomId,
+    writes: &Writes,
+    change: &mut Change,
+) -> Vec<OwnedEventId> {
+    let Some(purge) = PURGES.get(txn, room).filter(|it| it.is_whole.get().is_some()) else {
+        return Vec::new();
+    };
+    if writes.head.has_local_members() {
+        PURGES.put(txn, room, &Purge { is_whole: Added::default(), ..purge });
+        return Vec::new();
+    }
+    for shown in change.timeline.iter_mut().filter(|it| it.event.state_key.is_none()) {
+        shown.event = erased_copy(&shown.event);
+    }
+    for event in change.timeline.iter_mut().map(|it| &mut it.event).chain(&mut change.redacted) {
+        *event = halyard_history::without_quoted_reason(event);
+    }
+    writes.nodes.iter().filter(|it| it.may_be_purged()).map(|it| it.id().clone()).collect()
 }
 
 /// For late events that history has `dropped`, since they belong to what is purged.

@@ -3,7 +3,7 @@
 //! As in a [purge](crate::purging), a step is one commit, which holds its redactions, how far it has
 //! come, and the job that asks for the next. They are ordinary redactions, which other servers get too.
 
-use std::{sync::Arc, time::Duration};
+use std::{ops::ControlFlow, sync::Arc, time::Duration};
 
 use halyard_graph::{Graph, Server};
 use halyard_model::{Error, Event, Json, MEMBER, Result, now_ms};
@@ -18,7 +18,7 @@ use ruma::{EventId, OwnedRoomId};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
-use crate::{command, turn::Turn};
+use crate::{command, held, turn::Turn};
 
 const TASKS: Table<(String, OwnedRoomId), Task> = Table::new(TableNo::RedactionTasks).undoable();
 
@@ -26,7 +26,7 @@ const REDACTION: &str = "m.room.redaction";
 /// Other state makes the room work, and redacting it could open the room or lock everyone out.
 const SHOWN_STATE: [&str; 3] = ["m.room.name", "m.room.topic", "m.room.avatar"];
 const READ_BYTES_A_STEP: usize = 512 << 10;
-const REDACTIONS_A_STEP: usize = 32;
+const REDACTIONS_A_STEP: u64 = 32;
 const FAILURES_KEPT: usize = 20;
 
 #[derive(Serialize, Deserialize)]
@@ -96,18 +96,12 @@ fn step(server: &Server, txn: &mut Txn, job: GoOnRedacting) -> Result<()> {
     let Some(Task { order, reached: before, mut outcome }) = task else { return Ok(()) };
 
     let left = order.limit.saturating_sub(outcome.redacted + outcome.failed);
-    let (mut due, mut bytes, mut reached) = (Vec::new(), 0, None);
-    for (place, event) in halyard_history::events_before(txn, &job.room, before) {
-        if due.len() as u64 == left {
-            break;
-        }
-        due.extend(is_due(&order, &event).then(|| event.id.clone()));
-        bytes += event.bytes();
-        if due.len() == REDACTIONS_A_STEP || bytes >= READ_BYTES_A_STEP {
-            reached = Some(place);
-            break;
-        }
-    }
+    let (mut due, most) = (Vec::new(), left.min(REDACTIONS_A_STEP) as usize);
+    let reached = held::walk(server, txn, &job.room, before, READ_BYTES_A_STEP, |event| {
+        due.extend((most > 0 && is_due(&order, &event)).then(|| event.id.clone()));
+        if due.len() < most { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
+    })?;
+    let reached = reached.filter(|_| (due.len() as u64) < left);
 
     if !due.is_empty() {
         Turn::new(server, txn, &job.room).run(|graph| {

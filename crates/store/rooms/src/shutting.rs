@@ -64,9 +64,12 @@ pub fn register(builder: &mut Builder, server: &Arc<Server>) {
 }
 
 fn shut(server: &Server, txn: &mut Txn, command: ShutRoom) -> Result<()> {
-    let ShutRoom { room, block, purges, notice } = command;
-    if !is_being_shut(txn, &room) {
+    let ShutRoom { room, block, purges, mut notice } = command;
+    let has_members = HEADS.get(txn, (&room,)).is_some_and(|head| head.has_local_members());
+    if has_members && !is_being_shut(txn, &room) {
         EVICTED.clear(txn, (&room,));
+    } else {
+        notice = notice.or_else(|| SHUTDOWNS.get(txn, &room).flatten());
     }
     if purges {
         crate::moving::MEMBER_CHANGES.delete(txn, &room);

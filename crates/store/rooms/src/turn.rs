@@ -90,8 +90,12 @@ impl<'a> Turn<'a> {
         let mut graph = Graph::open(self.server, self.room, head, &storage)?;
         let reply = work(&mut graph)?;
         let known = graph.adopted.first().map_or(known, |first| known.min(first - 1));
-        if let Some((mut writes, change)) = graph.finish()? {
+        if let Some((mut writes, mut change)) = graph.finish()? {
             shutting::check_entries(self.server, self.txn, self.room, had_local_members, &change)?;
+            let mut dropped = match had_local_members {
+                true => Vec::new(),
+                false => purging::empty_if_purged(self.txn, self.room, &writes, &mut change),
+            };
             unsent::redact(self.txn, self.room, &writes.head.version, &change.redacted);
             tables::write(self.txn, self.room, &cache.head, &writes);
             nodes::write(self.txn, self.room, cache, &writes.nodes, &change);
@@ -128,7 +132,7 @@ impl<'a> Turn<'a> {
             }
             let is_last_out = had_local_members && !has_local_members;
             let farewell = if is_last_out { change.outgoing.clone() } else { Vec::new() };
-            let dropped = self.publish(change, is_federated, &mut cache.history);
+            dropped.extend(self.publish(change, is_federated, &mut cache.history));
             purging::cut_down_late(self.txn, self.room, &mut writes, &dropped);
             let rows = RoomRows { rows: self.txn, room: self.room };
             debug_assert!(nodes::read_back(&rows, &writes.nodes));

@@ -65,7 +65,9 @@ pub async fn of_user(call: Call) -> Answer {
 }
 
 pub async fn of_room(call: Call) -> Answer {
-    let all = files::of_room(call.cluster(), &call.argument::<OwnedRoomId>(0)?).await?;
+    let all =
+        files::of_room(call.cluster(), &call.ctx.server_name, &call.argument::<OwnedRoomId>(0)?)
+            .await?;
     let those = |are_ours: bool| {
         let some = all.iter().filter(|it| are_ours == (it.server == call.ctx.server_name));
         Value::from_iter(some.map(Address::to_string))
@@ -84,7 +86,7 @@ pub async fn quarantine_of_user(call: Call) -> Answer {
 
 pub async fn quarantine_of_room(call: Call) -> Answer {
     let room: OwnedRoomId = call.argument(0)?;
-    quarantine_all(&call, files::of_room(call.cluster(), &room).await?).await
+    quarantine_all(&call, files::of_room(call.cluster(), &call.ctx.server_name, &room).await?).await
 }
 
 /// A path without a server names one of ours.

@@ -17,6 +17,7 @@ mod random_keys;
 mod readers;
 mod redacted_state;
 mod remote;
+mod removal;
 mod serving;
 mod stays;
 mod unchecked;

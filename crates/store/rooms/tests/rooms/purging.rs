@@ -24,7 +24,7 @@ impl Scene {
     }
 
     /// Takes a step, if one is due.
-    fn go_on(&mut self) -> bool {
+    pub fn go_on(&mut self) -> bool {
         let room = self.history.room.clone();
         let is_due = self.partition.read(ReadPurge { room: room.clone() }).unwrap().is_under_way;
         self.partition.write(ContinuePurge { room }).unwrap();
@@ -52,7 +52,7 @@ impl Scene {
 }
 
 /// A time after all that has happened, and before all that will.
-fn between() -> u64 {
+pub fn between() -> u64 {
     let time = now_ms() + 1;
     while now_ms() <= time {
         std::thread::yield_now();

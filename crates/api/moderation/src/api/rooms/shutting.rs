@@ -46,9 +46,15 @@ async fn begin(call: &Call) -> Result<OwnedRoomId> {
         let message = body
             .message
             .unwrap_or_else(|| "The server's admins have closed a room that you were in.".into());
-        notice = Some(create_notice_room(&call.ctx, &creator, name, message).await?);
         members = joined(call, &room).await?;
-        members.retain(|user| call.ctx.is_local(user) && *user != creator);
+        members.retain(|user| call.ctx.is_local(user));
+        let earlier = call.read(ReadShutdown { room: room.clone() }).await?;
+        let repeated = earlier.filter(|it| it.is_under_way || members.is_empty());
+        notice = match repeated.and_then(|it| it.notice) {
+            None => Some(create_notice_room(&call.ctx, &creator, name, message).await?),
+            made => made,
+        };
+        members.retain(|user| *user != creator);
     }
     call.cluster()
         .write(ShutRoom { room: room.clone(), block, purges, notice: notice.clone() })
