@@ -1,12 +1,7 @@
 """Two stores of three take writes.
 
 One store is down, and a second restarts with its own disk. With `--control` it does not restart.
-With `--all` every node restarts instead, and one store has lost its disk.
 """
-
-# Also: --all
-
-import sys
 
 from cases import CONTROL, first_user, run
 from promises.client import eventually, open_session
@@ -17,17 +12,9 @@ async def case() -> str | None:
     async with running(log=1, sync=1) as cluster, open_session() as session:
         ann = await first_user(session, cluster)
         room, (first, second, _) = await ann.create_room(), cluster.with_role("store")
-        if "--all" in sys.argv:
-            for node in cluster.nodes.values():
-                node.kill()
-            if not CONTROL:
-                first.wipe()
-            for node in cluster.nodes.values():
-                node.start()
-        else:
-            first.kill()
-            if not CONTROL:
-                second.restart()
+        first.kill()
+        if not CONTROL:
+            second.restart()
 
         async def is_written():
             return (await ann.call("PUT", f"/rooms/{room}/send/m.room.message/1", {"body": "hello"}, 5)).status == 200

@@ -8,6 +8,8 @@ The bridge comes back, and must get a message that is written next in another ro
 --control: the ids have the usual 44 bytes, and the type is 255 letters.
 """
 
+# Also: --types
+
 import asyncio
 import sys
 from typing import Any
