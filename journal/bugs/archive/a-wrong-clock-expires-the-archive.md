@@ -4,7 +4,7 @@ Found by a model-run review.
 
 ## How it showed
 
-By reading: a leader whose clock is ahead deletes all but the latest moment, and a cut of a slow clock passes for old once the clock is right.
+A single server of release 0.4.0 was restarted with its clock ten years ahead. A moment that was a minute old could no longer be restored.
 
 ## Cause
 
