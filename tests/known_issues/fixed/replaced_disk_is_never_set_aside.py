@@ -7,6 +7,8 @@
 The cluster must come to be in order by itself, and take writes. With --control nothing happens between backup and restore.
 """
 
+# Also: --grants
+
 import asyncio
 import sys
 
