@@ -16,14 +16,18 @@ split without making a child, and shed that half 20 s later.
 
 Forcing splits the parent again, under the seal. It first cuts the map back to before the lost child, so a child is still made only while
 the map lacks it. Blank copies then delete themselves, and later children close until they are listed again. A child is founded empty only if
-its parent's rows have the split. As a second guard, neither half sheds until the other has a leader that agrees with the log.
+its parent has shed its rows. As a second guard, neither half sheds until the other has a leader that agrees with the log.
+
+Our first fix stopped at parents that lack the split. A script that takes random stores back to random copies then lost 7 of 16 users: the child
+had moved to stores that went back, while the parent still had its frozen rows. An entry of format 6 now forks such a parent once more, and the copy changes sides.
+The reverse is not done: a parent that is lost on all its stores is founded empty, even if its child has yet to shed.
 
 | Weighed on paper | Why not |
 |---|---|
 | Let the map have holes | A new format, so no help before the finalize, and every list by partition would change |
 | Found the child from a seed of the parent's rows | Two full copies over the network under the seal, and the child's stores may not hold the parent |
 
-Nothing is stored in a new form, so this holds before the finalize. Three calls are new, and the command refuses before it seals if a split
+Nothing else is stored in a new form, so the rest holds before the finalize. Four calls are new, and the command refuses before it seals if a split
 must be made again while a store runs 0.4.0. Each half asks for one audit before it sheds. Rows that 0.4.0 has shed cannot be brought back by the cluster.
 
 ## Test

@@ -2,7 +2,7 @@
 //!
 //! The disks may hold more splits than the log, or fewer. Ids have no holes, so every child stays that
 //! is older than one which goes on. If its own copies are gone and its parent's are from before the
-//! split, the parent still has its rows, and is split again.
+//! split or have yet to shed its rows, the parent is split again.
 
 use std::collections::BTreeMap;
 
@@ -15,6 +15,8 @@ use halyard_model::{ClusterMap, PartitionId, Placement, Split};
 pub struct Remains {
     pub state: State,
     pub holders: Vec<String>,
+    /// The other halves whose rows it still has. Known only once it has a leader.
+    pub unshed: Vec<PartitionId>,
 }
 
 #[derive(Clone, Debug)]
@@ -87,17 +89,22 @@ impl Plan {
             let parent = certain.or(hinted).or_else(widest).with_context(|| mixed(child))?;
             let has_split =
                 of(parent).path().is_some_and(|it| it.contains(&Split { parent, child }));
+            let is_blank = matches!(of(child).state, State::Gone(None));
+            let has_given_away = has_split && !(is_blank && of(parent).unshed.contains(&child));
             // One that has run and does not name itself was founded empty.
             let goes_on = is_short(child) || certain.is_some() && of(child).path().is_some();
             fates.push(match &fates[usize::from(parent.0)] {
-                _ if goes_on || has_split => by_itself(child),
+                _ if goes_on || has_given_away => by_itself(child),
                 blocked @ Fate::Blocked(_) => blocked.clone(),
                 _ => Fate::SplitAgain,
             });
             shape.split(parent);
         }
         for id in shape.partition_ids().filter(|id| fates[usize::from(id.0)] == Fate::Kept) {
-            ensure!(shape.path_to(id).starts_with(of(id).path().unwrap_or_default()), mixed(id));
+            // One that was made again shows its parent's later splits, until it has been opened.
+            let path = of(id).path().into_iter().flatten().copied();
+            let path = Vec::from_iter(path.filter(|it| it.child <= id || it.parent == id));
+            ensure!(shape.path_to(id).starts_with(&path), mixed(id));
         }
         Ok(Self { shape, fates, remains })
     }
@@ -168,7 +175,11 @@ mod tests {
     }
 
     fn plan(states: &[State], log: &ClusterMap) -> Result<Plan> {
-        let remains = states.iter().map(|it| Remains { state: it.clone(), holders: Vec::new() });
+        let remains = states.iter().map(|it| Remains {
+            state: it.clone(),
+            holders: Vec::new(),
+            unshed: Vec::new(),
+        });
         let hints = log.partition_ids().filter_map(|id| Some((id, log.parent_of(id)?)));
         Plan::new(ROOTS, remains.collect(), &hints.collect())
     }
@@ -223,6 +234,12 @@ mod tests {
         assert_eq!(fate(copy(0, &[]), State::Held(Vec::new())), Fate::SplitAgain);
         assert_eq!(fate(copy(0, &[]), State::Short(why())), blocked);
         assert_eq!(fate(State::Short(why()), State::Gone(None)), blocked);
+    }
+
+    #[test]
+    fn an_unopened_copy_of_a_parent_with_later_splits_is_kept() {
+        let states = [0, 1, 0, 3].map(|id| copy(id, &[0, 0]));
+        assert!(plan(&states, &map(&[])).unwrap().fates().all(|(_, fate)| *fate == Fate::Kept));
     }
 
     #[test]

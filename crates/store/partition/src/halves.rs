@@ -105,6 +105,15 @@ impl Halves {
     }
 }
 
+/// Turns a copy of the parent into the child of one of its unshed splits. What the parent has
+/// written since is of its own owners, so the split counts as made only now.
+pub(crate) fn change_sides(split: Split, commit: CommitNo, target: &mut impl Target) {
+    let mut halves = Halves::stored(|key| target.get(key));
+    halves.taken.retain(|half| half.split.child < split.child);
+    halves.taken.push(Half { split, is_childs: true, commit });
+    target.write(HALVES.change((), Some(&halves)), commit);
+}
+
 /// Sheds the other halves of the splits up to `commit`.
 pub(crate) fn shed(txn: &mut Txn, commit: CommitNo) {
     let halves = HALVES.get(txn, ()).unwrap_or_default();

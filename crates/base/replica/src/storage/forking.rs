@@ -83,6 +83,7 @@ impl Host {
 impl Rows {
     /// `entries` follow the rows, and the last of them is the one that forks.
     pub async fn fork(&self, child: GroupId, entries: &[Entry], is_ready: bool) -> io::Result<()> {
+        fail::fail_point!("fork.lost", |_| Ok(()));
         let (disk, last) = (&self.disk, entries.last().expect("one forks").log_id);
         let opened = disk.births().opened.lock().await;
         let Some(parent) = Storage::load(disk, self.group)? else { return Ok(()) };

@@ -6,12 +6,13 @@ use std::{
 };
 
 use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, stream};
+use futures::{StreamExt, TryStreamExt, stream};
 use halyard_model::{ClusterMap, PartitionId, Placement, Role};
+use halyard_partition::ListUnshed;
 use halyard_replica::{GroupId, Majority, Member};
 use itertools::Itertools;
 
-use super::group_of;
+use super::{group_of, reshaping_stores};
 use crate::admin::{
     lost,
     remote::{Remote, Survey},
@@ -102,11 +103,19 @@ impl<'a> Finder<'a> {
         self.accept(group, self.ask(group).await)
     }
 
-    async fn remains(&self, group: GroupId) -> Remains {
+    async fn remains(&self, id: PartitionId) -> Result<Remains> {
+        let (group, leader) = (group_of(id), self.survey.leader(group_of(id)));
         let path_on = |name: &str| self.survey.nodes[name].as_ref().ok()?.splits.get(&group);
         let mut holders = Vec::from_iter(self.on_disk(group).map(str::to_owned));
-        if let Some(path) = self.survey.leader(group).and_then(path_on) {
-            return Remains { state: State::Held(path.clone()), holders };
+        if let Some(path) = leader.and_then(path_on) {
+            let asked = reshaping_stores(self.survey).find(|(name, _)| leader == Some(name));
+            let unshed = match asked.filter(|_| !path.is_empty()) {
+                Some((name, _)) => {
+                    self.remote.call(self.survey.address(name), ListUnshed(id)).await??
+                }
+                None => Vec::new(),
+            };
+            return Ok(Remains { state: State::Held(path.clone()), holders, unshed });
         }
         let found = self.ask(group).await;
         // Otherwise its silent copies could go on by themselves, or one that answers has rows.
@@ -124,7 +133,7 @@ impl<'a> Finder<'a> {
             Err(why) if is_gone => State::Gone(Some(why.to_string())),
             Err(why) => State::Short(why.to_string()),
         };
-        Remains { state, holders }
+        Ok(Remains { state, holders, unshed: Vec::new() })
     }
 
     pub async fn plan(&self) -> Result<Plan> {
@@ -134,8 +143,8 @@ impl<'a> Finder<'a> {
         };
         let ids =
             (0..self.parents.keys().map(|id| id.0 + 1).fold(roots, u16::max)).map(PartitionId);
-        let remains = stream::iter(ids.clone()).map(|id| self.remains(group_of(id)));
-        let mut remains: Vec<_> = remains.buffered(GROUPS_AT_ONCE).collect().await;
+        let remains = stream::iter(ids.clone()).map(|id| self.remains(id));
+        let mut remains: Vec<_> = remains.buffered(GROUPS_AT_ONCE).try_collect().await?;
         for id in ids {
             if self.was_given_up(id, &remains).await? {
                 let why = format!(

@@ -17,10 +17,10 @@ const SIX: [&str; 6] = ["store-1", "store-2", "store-3", "store-4", "store-5", "
 /// Enough for some to be in every partition.
 const BYSTANDERS: usize = 40;
 
-async fn site_of(stores: &[&str]) -> Result<(Site, Load)> {
+async fn site_of(stores: &[&str], failpoints: &str) -> Result<(Site, Load)> {
     let nodes = [&LOGS[..1], stores, &SYNCS[..1]].concat();
     let mut site = Site::planned(&nodes).await?;
-    site.environment.insert("FAILPOINTS", HURRY.into());
+    site.environment.insert("FAILPOINTS", failpoints.into());
     site.start(&nodes)?;
     site.settle().await?;
     for number in 0..BYSTANDERS {
@@ -49,7 +49,7 @@ async fn assert_recovered(site: &Site, load: &mut Load, count: usize) -> Result<
 
 /// Half of the stores go back to before three splits, two of which came before one that survives.
 async fn lose_earlier_splits(also: &[&str]) -> Result<(Site, Load)> {
-    let (mut site, load) = site_of(&SIX).await?;
+    let (mut site, load) = site_of(&SIX, HURRY).await?;
     let status = site.settle().await?;
     let old = [&holders(&status, 0), also].concat();
     let apart = (1..4).find(|id| holders(&status, *id).iter().all(|it| !old.contains(it)));
@@ -87,7 +87,7 @@ async fn children_that_neither_the_log_nor_a_disk_knows_of_are_made_again() -> R
 
 #[tokio::test]
 async fn the_last_copy_of_a_child_goes_on_with_a_store_from_before_the_split() -> Result<()> {
-    let (mut site, mut load) = site_of(&STORES).await?;
+    let (mut site, mut load) = site_of(&STORES, HURRY).await?;
     copy_disks(&mut site, &STORES[2..]).await?;
     split(&site, 0).await?;
     load.step().await?;
@@ -103,5 +103,14 @@ async fn the_last_copy_of_a_child_goes_on_with_a_store_from_before_the_split() -
     let mut reset = load.clone();
     reset.take_reset().await?;
     assert_eq!(reset.said(), said);
+    assert_recovered(&site, &mut load, 5).await
+}
+
+#[tokio::test]
+async fn a_lost_child_is_made_again_from_the_rows_that_its_parent_has_not_shed() -> Result<()> {
+    let (site, mut load) = site_of(&STORES, &format!("{HURRY};fork.lost=1*return")).await?;
+    site.admin("split partition-0").await?;
+    site.until("status", "missing from partition-4").await?;
+    site.admin(FORCE).await?;
     assert_recovered(&site, &mut load, 5).await
 }

@@ -38,7 +38,7 @@ use halyard_replica::Host;
 pub use machine::{progress, splits};
 pub use migrating::{Migrating, ReadMigrations};
 use parking_lot::{Mutex, RwLock};
-pub use reshaping::{GiveUpChild, OpenChild, SplitAgain};
+pub use reshaping::{GiveUpChild, ListUnshed, OpenChild, SplitAgain};
 pub(crate) use serve::{serve_command, serve_imports, serve_query};
 use tokio::sync::watch;
 

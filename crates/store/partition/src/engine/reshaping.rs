@@ -1,12 +1,13 @@
 //! What a forced recovery asks of the stores, while the log is sealed, about splits that some disks
-//! have lost. Nothing here is stored in a new form.
+//! have lost.
 
-use halyard_model::{ClusterMap, Error, PartitionId, Result, Split};
+use halyard_model::{ClusterMap, Error, Format, PartitionId, Result, Split};
 use halyard_replica::GroupId;
 use halyard_wire::Message;
 use serde::{Deserialize, Serialize};
 
 use super::{Store, splitting};
+use crate::THIS_COMMIT;
 
 /// Has the parent's leader make a split whose child would be the next in the map.
 #[derive(Serialize, Deserialize)]
@@ -15,6 +16,15 @@ pub struct SplitAgain(pub Split);
 impl Message for SplitAgain {
     const NAME: &'static str = "store.SplitAgain";
     type Reply = Result<()>;
+}
+
+/// Asks a partition's leader whose rows it has yet to shed, and could give away again.
+#[derive(Serialize, Deserialize)]
+pub struct ListUnshed(pub PartitionId);
+
+impl Message for ListUnshed {
+    const NAME: &'static str = "store.ListUnshed";
+    type Reply = Result<Vec<PartitionId>>;
 }
 
 /// Sets aside the node's copy of a child that the map lacks, since its id will be used again.
@@ -36,15 +46,31 @@ impl Message for OpenChild {
 }
 
 pub(super) fn serve(store: &Store) {
-    let (network, [one, two, three]) = (store.0.cluster.network(), [(); 3].map(|()| store.clone()));
-    network.on(move |SplitAgain(split)| split_again(one.clone(), split));
-    network.on(move |GiveUpChild(child)| give_up(two.clone(), child));
-    network.on(move |OpenChild(child)| {
-        if three.hosted(child).is_err() {
-            three.0.unawaited.lock().insert(child);
-        }
-        async { Ok(()) }
+    on(store, |store, SplitAgain(split)| split_again(store, split));
+    on(store, |store, GiveUpChild(child)| give_up(store, child));
+    on(store, |store, ListUnshed(parent)| async move {
+        let rows = store.hosted(parent).map_err(|_| deposed(parent))?.rows(THIS_COMMIT);
+        let is_allowed = store.0.cluster.format() >= Format(6);
+        Ok(rows.halves().takers().filter(|_| is_allowed).collect())
     });
+    on(store, |store, OpenChild(child)| async move {
+        if store.hosted(child).is_err() {
+            store.0.unawaited.lock().insert(child);
+        }
+        Ok(())
+    });
+}
+
+fn on<M: Message, F>(store: &Store, answer: fn(Store, M) -> F)
+where
+    F: Future<Output = M::Reply> + Send + 'static,
+{
+    let serving = store.clone();
+    store.0.cluster.network().on(move |message| answer(serving.clone(), message));
+}
+
+fn deposed(id: PartitionId) -> Error {
+    Error::unavailable(format!("partition-{id} changed its leader"))
 }
 
 async fn split_again(store: Store, split: Split) -> Result<()> {
@@ -55,9 +81,12 @@ async fn split_again(store: Store, split: Split) -> Result<()> {
     }
     // The new leadership decides nothing under a sealed log.
     store.0.host.lead_afresh(GroupId(split.parent.0.into())).await;
-    let deposed = || Error::unavailable(format!("partition-{} changed its leader", split.parent));
-    let hosted = store.hosted(split.parent).map_err(|_| deposed())?;
-    let leadership = (*hosted.group.leadership().borrow()).ok_or_else(deposed)?;
+    let hosted = store.hosted(split.parent).map_err(|_| deposed(split.parent))?;
+    let leadership = (*hosted.group.leadership().borrow()).ok_or_else(|| deposed(split.parent))?;
+    if hosted.rows(THIS_COMMIT).halves().path().any(|made| made == split) {
+        let born = splitting::bear_again(&store, &hosted, leadership, split).await;
+        return born.map_err(Error::unavailable);
+    }
     // Migrations go on in both halves, and the renewal starts every walk through the owners anew.
     splitting::split(&store, &hosted, leadership, &map, |_| true).await.map_err(Error::unavailable)
 }

@@ -22,7 +22,7 @@ use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use halyard_cluster::admin::Testimony;
-use halyard_model::{Added, ClusterMap, PartitionId};
+use halyard_model::{Added, ClusterMap, PartitionId, Split};
 use halyard_protocol::new_request_id;
 use halyard_replica::{GroupId, Leadership, erasure_wait};
 use tokio::{sync::oneshot, time::sleep};
@@ -37,7 +37,7 @@ use super::{
 use crate::{
     Rows, THIS_COMMIT, Txn,
     halves::{self, Halving},
-    ledger::JOBS,
+    ledger::{Entry, JOBS},
     migration::PARTITION_ITSELF,
     txn::Draft,
 };
@@ -105,21 +105,44 @@ pub(super) async fn split(
         if halving.known_side.is_none() {
             commit.name_child(halving.split.child);
         }
-        let mut pipeline = resume_pipeline(store, hosted, &rows);
-        pipeline
-            .seal(commit, Owed { owner: PARTITION_ITSELF.into(), queues: Vec::new(), reply: None });
-        let mut entry = pipeline.take_entry().0;
+        let mut entry = entry_of(store, hosted, &rows, commit);
         entry.halving = Added::new(halving);
         fail::fail_point!("split.before_commit");
-        let pending =
-            hosted.group.propose(leadership, entry).or(Err("a split was not proposed"))?;
-        // It is refused if an earlier entry was still under way.
-        if pending.await.or(Err("a split was lost"))? {
+        if replicate(hosted, leadership, entry).await? {
             fail::fail_point!("split.committed");
             tracing::info!(partition = %hosted.id, child = %halving.split.child, "split");
             metrics::counter!("halyard_partition_splits_total").increment(1);
         }
     }
+}
+
+/// Makes the child of an earlier split again, if the parent still has its rows.
+pub(super) async fn bear_again(
+    store: &Store,
+    hosted: &Hosted,
+    leadership: Leadership,
+    split: Split,
+) -> Result<(), Stumble> {
+    let rows = hosted.rows(THIS_COMMIT);
+    if rows.halves().takers().all(|taker| taker != split.child) {
+        return Err("the child's rows have just been shed");
+    }
+    let mut entry =
+        entry_of(store, hosted, &rows, Prepared::whole(Draft::silent(Vec::new()), None));
+    entry.rebirth = Added::if_allowed(store.0.cluster.format(), split);
+    replicate(hosted, leadership, entry).await?.then_some(()).ok_or("another entry came first")
+}
+
+fn entry_of(store: &Store, hosted: &Hosted, rows: &Rows, commit: Prepared) -> Entry {
+    let mut pipeline = resume_pipeline(store, hosted, rows);
+    pipeline.seal(commit, Owed { owner: PARTITION_ITSELF.into(), queues: Vec::new(), reply: None });
+    pipeline.take_entry().0
+}
+
+/// False if an earlier entry was still under way.
+async fn replicate(hosted: &Hosted, leadership: Leadership, entry: Entry) -> Result<bool, Stumble> {
+    let pending = hosted.group.propose(leadership, entry).or(Err("a split was not proposed"))?;
+    pending.await.or(Err("a split was lost"))
 }
 
 /// Lasts for as long as the leader decides.
@@ -179,7 +202,9 @@ pub(super) async fn follow_forks(store: &Store, hosted: &Hosted) -> Infallible {
     while let Ok(child) = applied.wait_for(|now| now.child != known).await.map(|now| now.child) {
         known = child;
         store.0.forks.send_replace(());
-        store.0.cluster.outgrow(child.map_or(0, |child| child.0)).await;
+        let outgrown = store.0.cluster.outgrow(child.map_or(0, |child| child.0));
+        // And in the parent's, if the child is lost.
+        drop(tokio::join!(outgrown, hosted.group.flush()));
     }
     std::future::pending().await
 }
