@@ -188,7 +188,13 @@ mod tests {
     fn carry_out(states: &mut [State], mut log: ClusterMap) -> ClusterMap {
         for _ in 0..20 {
             let plan = plan(states, &log).unwrap();
-            assert!(plan.fates().all(|(_, it)| matches!(it, Fate::Kept | Fate::SplitAgain)));
+            for (child, fate) in plan.fates() {
+                let has_shed = |(parent, state): (PartitionId, &State)| matches!(state, State::Held(path) if path.contains(&Split { parent, child }));
+                let is_lost = matches!(states[usize::from(child.0)], State::Gone(_))
+                    && (0..).map(PartitionId).zip(&*states).any(has_shed);
+                assert_eq!(*fate == Fate::FoundedEmpty, is_lost);
+                assert!(!matches!(fate, Fate::Blocked(_)));
+            }
             if let Some(Reshape { parents, .. }) = plan.reshape(&log, &log) {
                 log = map(&Vec::from_iter(parents.iter().map(|id| id.0)));
             } else if let Some(Split { parent, child }) = plan.next_split() {
@@ -206,7 +212,7 @@ mod tests {
     }
 
     #[test]
-    fn however_far_each_group_has_gone_back_all_that_are_left_go_on_and_none_is_founded_empty() {
+    fn however_far_each_group_has_gone_back_all_that_are_left_go_on_and_no_held_row_is_given_up() {
         for history in (0..3).map(|made| 0..ROOTS + made).multi_cartesian_product() {
             for ages in (0..6).map(|_| 0..=history.len()).multi_cartesian_product() {
                 let before = (0..).zip(&ages[1..]).map(|(id, age)| copy(id, &history[..*age]));
