@@ -63,7 +63,8 @@ became of each decision.
 | [One record says that history may be lost](one-record-of-lost-history.md) | Restores, forcing and rollbacks write one record, which starts the same repairs | Stands |
 | [Going on with one machine dead](going-on-with-one-dead.md) | The log grants partitions a new generation, and its own replicas leave pledges | Stands |
 | [Judging leaders by progress](judging-leaders-by-progress.md) | One figure for timer, links and disk, and a probation | Stands |
-| [The archive, and copies made of files](the-archive.md) | Raft entries after a daily base of files. Rebuilds copy files too | Stands |
+| [The archive, and copies made of files](the-archive.md) | Raft entries after a daily base of files. Rebuilds copy files too | Stands, but for who may write to it |
+| [Which cluster is the server](which-cluster-is-the-server.md) | A restored or copied cluster at other addresses reaches nothing outside | Stands |
 | [Quiet groups, and an idle node's wake-ups](quiet-groups.md) | Idle groups share one roll call for each pair of nodes | Stands |
 | [Leaders whose commands queue](leaders-whose-commands-queue.md) | Such a leader hands over to a peer that does better | Stands |
 | [Starved leaders](starved-leaders.md) | A leader that is short of CPU waits for late answers | Stands |
@@ -227,10 +228,13 @@ Each entry says how the bug showed, its cause, the fix, and any case that the fi
 | Area | Bugs of |
 |---|---|
 | [Accounts](bugs/accounts/README.md) | Logins, devices, keys, profiles and imports |
+| [Archive](bugs/archive/README.md) | Continuous backup, restores and rehearsals |
+| [Bridges](bugs/bridges/README.md) | What an application service is sent |
 | [Cluster](bugs/cluster/README.md) | Leaders, relays, overload and slow machines |
 | [Federation](bugs/federation/README.md) | Joins, invites, state and keys across servers |
 | [History](bugs/history/README.md) | Gaps, visibility and redactions |
 | [Media](bugs/media/README.md) | Files and thumbnails |
+| [Move](bugs/move/README.md) | Coming from Synapse |
 | [Push](bugs/push/README.md) | Pushers and notifications |
 | [Recovery](bugs/recovery/README.md) | Disks, restores and lost history |
 | [Rooms](bugs/rooms/README.md) | Creation, upgrades, aliases and spaces |

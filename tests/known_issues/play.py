@@ -1,4 +1,5 @@
 """Runs the scripts of the known issues, which are expected to fail, and those in `fixed/`, which must pass.
+So must those in `upgraded/`, if LAST_RELEASE names the binary that they begin with.
 
 A script exits with 1 and prints `BUG: ...` while its fault shows, with 0 when it does not, and
 with 2 when it cannot tell. Some faults are races, so one counts as gone only after several plays.
@@ -32,10 +33,10 @@ def listed() -> list[str]:
     return list(dict.fromkeys(" ".join(link).strip() for link in links))
 
 
-def fixed() -> list[str]:
+def fixed(folder: str) -> list[str]:
     """Each script, and again for each of its lines such as `# Also: --ban`."""
     plays = []
-    for path in sorted(HERE.glob("fixed/*.py")):
+    for path in sorted(HERE.glob(f"{folder}/*.py")):
         name = str(path.relative_to(HERE))
         plays += [name, *(f"{name} {it}" for it in re.findall("^# Also: (.+)", path.read_text(), re.MULTILINE))]
     return plays
@@ -68,7 +69,7 @@ def play(script: str, first_port: int) -> tuple[int | None, str]:
 
 def is_as_expected(script: str, control: bool, ports: SimpleQueue[int]) -> bool:
     first_port, began = ports.get(), time.monotonic()
-    must_hold = control or script.startswith("fixed/")
+    must_hold = control or script.startswith(("fixed/", "upgraded/"))
     try:
         for _ in range(1 if must_hold else PLAYS):
             code, output = play(script + " --control" * control, first_port)
@@ -90,7 +91,8 @@ def main() -> int:
     parser.add_argument("--first-port", type=int, default=10000)
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // CORES_EACH))
     options = parser.parse_args()
-    scripts = [script for script in listed() + fixed() if options.word in script]
+    upgraded = fixed("upgraded") if "LAST_RELEASE" in os.environ else []
+    scripts = [script for script in listed() + fixed("fixed") + upgraded if options.word in script]
     if not scripts:
         parser.error("no known issue has such a script")
 

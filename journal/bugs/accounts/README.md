@@ -31,3 +31,21 @@
 | [To-device messages and receipts for another server were dropped](to-device-messages-for-a-peer-are-dropped.md) | Model-run test of recorded requests | Fixed |
 | [A deleted device's transaction ids swallowed its successor's messages](transaction-ids-outlive-a-device.md) | Model-run test of accounts | Fixed |
 | [A delayed profile change was said to land over the next one](a-late-profile-change.md) | Model's reading of the docs | Ruled out |
+| [A backup held registration tokens in the clear](a-backup-held-registration-tokens.md) | Model-run reading of the docs | Fixed, with a rest |
+| [A token that a bridge got for a user became an admin's](a-bridges-token-became-an-admins.md) | Model-run test of the operator's tools | Fixed, with a rest |
+| [A code outlived what was remembered of it](a-code-outlived-its-memory.md) | Model-run test of sign-on | Fixed |
+| [A confirmation for one request allowed any other](a-confirmation-opened-another-request.md) | Model-run test of clients and sign-on | Fixed |
+| [What a deactivation did depended on who asked for it](a-deactivation-depended-on-its-caller.md) | Model-run tests of the admin API | Fixed |
+| [A bridge or a directory's entry got somebody else's account by its name](a-name-gave-somebody-elses-account.md) | Model-run reading of the docs | Fixed |
+| [A new password on the account page ended no session](a-new-password-ended-no-session.md) | Model-run test of sign-on | Fixed |
+| [A provider opened a closed registration](a-provider-opened-registration.md) | Model-run reading of the docs | Fixed, with a rest |
+| [A provider's new key was refused, and its old login believed](a-providers-new-key-and-old-login.md) | Model-run test of sign-on | Fixed |
+| [A reset password outlived its entry in the directory](a-reset-outlived-the-directory.md) | Model-run test of sign-on | Fixed |
+| [An admin's abandoned reset replaced a later password](an-admins-request-landed-late.md) | Model-run test of the admin API | Fixed |
+| [An expired token read on through its parked poll](an-expired-token-read-on.md) | Model-run test of the admin API and sign-on | Fixed |
+| [A secret that had been replaced still gave valid tokens](an-old-secret-gave-tokens.md) | Model-run test of the operator's tools | Fixed |
+| [An unknown heading became an account](an-unknown-heading-became-an-account.md) | Model-run reading of the journal | Fixed, with a rest |
+| [One newcomer took any number of names](one-newcomer-took-many-names.md) | Model-run test of sign-on | Fixed |
+| [A "Sign out" that was given up on deleted a later login](the-account-page-wrote-late.md) | Model-run test of sign-on | Fixed |
+| [The sign-in page waited for any partition that was down](the-sign-in-page-waited.md) | Model-run test of sign-on | Fixed, with a rest |
+| [The signing key alone opened every account](the-signing-key-opened-every-account.md) | Model-run reading of the journal | Fixed |

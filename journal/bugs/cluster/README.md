@@ -44,3 +44,4 @@
 | [The loss of more than twelve relays stopped a cluster that the log could have served](the-loss-of-many-relays-stops-all.md) | Model-run test of storage | Fixed |
 | [Requests that waited for a dead partition or a silent server closed a worker's gate](waiting-closes-the-gate.md) | Model-run test of recorded requests | Fixed |
 | [Key uploads that waited for a dead partition closed a worker's gate](waiting-for-jobs-closes-the-gate.md) | Model-run test of recorded requests | Fixed |
+| [`finalize` took a node that was not yet heard for an old one](finalize-took-an-unheard-node-for-an-old-one.md) | Tests of kept data | Fixed |

@@ -99,3 +99,4 @@
 | [An unknown join rule aborted every store of its room](unknown-join-rule.md) | Model-run test of stress | Fixed |
 | [What we owed another server was dropped without a trace after seven days, or at once after a clock's jump](what-a-peer-is-owed-is-dropped.md) | Model-run test of recorded requests | Fixed |
 | [Two wildcards in a row never matched, and a display name was taken as a pattern](wildcards-and-names.md) | Model-run test of reported bugs | Fixed |
+| [One malformed key request stopped all sending to a Synapse](one-payload-stopped-all-sending.md) | Model-run test of federation with a real Synapse | Fixed |

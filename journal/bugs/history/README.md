@@ -44,3 +44,8 @@
 | [A server could read state that began and ended while history was hidden from it](state-at-a-hidden-event.md) | Model-run test of the fixes to federation | Fixed |
 | [Two overlapping joins lost all history before them](two-joins-lose-history.md) | Model-run test of federation | Fixed |
 | [A redaction that waits for its target outlasts a demotion](a-waiting-redaction-outlasts-a-demotion.md) | Model's review of [what a departed server reads](../../what-a-departed-server-reads.md) | Ruled out |
+| [A purged redaction's reason was still served](a-purged-reason-was-quoted.md) | Model-run test of moderation and that of the operator's tools | Fixed |
+| [A purged room kept a late message](a-purged-room-kept-a-late-message.md) | Model-run test of the admin API | Fixed |
+| [A slow clock purged new messages](a-slow-clock-purged-new-messages.md) | Model-run test of the operator's tools | Fixed, with a rest |
+| [An edit outlived its purged message](an-edit-outlived-its-message.md) | Model-run test of clients | Fixed |
+| [`redact` read only the timeline](redact-read-only-the-timeline.md) | Model-run test of moderation and that of the operator's tools | Fixed |

@@ -9,3 +9,6 @@
 | [A node on a new data directory takes an empty mount point for its media folder](a-restore-forgets-the-media-disk.md) | Model-run test of operations | Fixed |
 | [A thumbnail took more memory than the docs allow, and some were sideways](a-thumbnail-took-too-much-memory.md) | Model-run test of clients | Fixed |
 | [A missing media folder seemed empty](missing-media-folder-seems-empty.md) | Model-run test of the operator's tools | Fixed |
+| [A room's quarantine missed files](a-rooms-quarantine-missed-files.md) | Model-run test of moderation and that of clients | Fixed |
+| [An upload outlived a takedown](an-upload-outlived-a-takedown.md) | Model-run test of the admin API | Fixed |
+| [One refused thumbnail refused every size](one-refused-thumbnail-refused-all.md) | Model-run test of the admin API | Fixed |

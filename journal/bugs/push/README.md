@@ -15,3 +15,7 @@
 | [A hung gateway, slow rules or a dead partition held up other people's pushes](pushers-wait-for-each-other.md) | Model-run test of accounts | Fixed |
 | [A retried push had text that was redacted meanwhile](redacted-text-is-pushed.md) | Model-run test of accounts | Fixed |
 | [The pusher of an account in 3,000 rooms fell minutes behind](a-busy-pusher-falls-behind.md) | Tern, lived in, on 120 cores | Fixed for many rooms. One busy room is a known issue |
+| [A purged message was pushed](a-purged-message-was-pushed.md) | Model-run test of connectors | Fixed |
+| [A pusher that got 429 was set](a-refused-pusher-was-set.md) | Model-run test of overload | Fixed |
+| [A waiting push ignored new settings](a-waiting-push-ignored-new-settings.md) | Model-run test of clients | Fixed |
+| [The badge stayed after a room was muted](the-badge-stayed-after-muting.md) | Model-run test of connectors | Fixed |

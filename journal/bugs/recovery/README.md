@@ -68,3 +68,18 @@
 | [Two founders with different lists of members could both found a group](two-founders.md) | Model-run review of recovery | Fixed |
 | [When two log nodes moved and the leader ran on, the log had no lasting leader](two-log-nodes-move.md) | Model-run test of the operator's tools | Fixed |
 | [While history was lost, quiet partitions took writes, so the newer disks no longer helped](writes-are-taken-on-old-disks.md) | Model-run test of storage | Fixed |
+| [A child never got a leader, with two whole disks of three](a-child-never-regained-its-majority.md) | Model-run test of recovery | Fixed |
+| [Stores were drained and removed with a child's only copies](a-drain-left-half-a-split-behind.md) | Model-run test of recovery | Fixed |
+| [A given-up disk that had had a grant passed for the right one](a-grant-outranks-a-restore.md) | Model-run test of recovery | Fixed |
+| [A log forgot a grant](a-log-forgets-a-grant.md) | Recovery's model | Fixed |
+| [A disk from before a restore was never set aside](a-replaced-disk-was-never-set-aside.md) | Model-run test of recovery | Fixed |
+| [A split that waited for room could not be cancelled](a-split-waited-for-room-for-good.md) | Model-run test of recovery | Fixed |
+| [A stray file among the trees stopped every start](a-stray-file-stopped-every-start.md) | Model-run test of recovery | Fixed |
+| [A log on snapshots vouched for old stores](an-old-log-vouches-for-old-stores.md) | Model-run test of storage | Fixed |
+| [Forcing deleted half a partition from disks that held it](forcing-emptied-half-a-partition.md) | Model-run test of recovery | Fixed |
+| [Forcing sealed the log, and then failed or hung](forcing-sealed-the-log-and-failed.md) | Model-run test of recovery | Fixed |
+| [The status was in order a second before writes worked](in-order-while-writes-were-refused.md) | Model-run test of recovery | Fixed |
+| [Stores from before a grant could not be forced](stores-from-before-a-grant.md) | Model-run test of recovery | Fixed |
+| [The log's repair hung on a full spare](the-log-moved-to-a-full-spare.md) | Model-run test of recovery | Fixed |
+| [The only node could not be replaced](the-only-node-could-not-be-replaced.md) | Model-run test of the operator's tools | Fixed |
+| [Two entries of one term and index passed for the same](twin-entries-pass-for-the-same.md) | Recovery's model | Fixed |

@@ -20,3 +20,17 @@
 | [After an upgrade to version 12 an admin could displace the creator](upgrade-lets-an-admin-take-over.md) | Model-run test of reported bugs | Fixed |
 | [A room that another server had upgraded was replaced again](upgrade-on-two-servers.md) | Model-run test of clients | Fixed |
 | [An upgrade raised its maker from level 50 to 100](upgrade-promotes.md) | Model-run test of reported bugs | Fixed |
+| [A bridge's delayed event lost its date and was rate-limited](a-bridges-delayed-event-was-a-users.md) | Model-run test of the admin API | Fixed |
+| [A claim's reply kept a delayed message's text](a-claims-reply-kept-the-text.md) | Model-run test of the operator's tools | Fixed |
+| [A delayed leave landed over a later join](a-delayed-leave-lands-late.md) | Model-run test of connectors | Fixed |
+| [A public room was never listed](a-public-room-was-never-listed.md) | Model-run test of overload | Fixed |
+| [A refused `send` ended a delayed event](a-refused-send-ended-a-delayed-event.md) | Model-run test of moderation | Fixed |
+| [A repeated deletion made a second room of notice](a-repeated-deletion-made-a-second-notice.md) | Model-run test of the admin API | Fixed |
+| [A restore revived delayed events](a-restore-revived-delayed-events.md) | Model-run test of connectors | Fixed |
+| [The retry of a scheduled event was refused](a-retried-schedule-was-refused.md) | Model-run test of clients | Fixed |
+| [A retry revived a cancelled delayed event](a-retry-revived-a-delayed-event.md) | Model-run test of the admin API | Fixed |
+| [A suspended user could not redact by `/send`](a-suspended-user-could-not-send-a-redaction.md) | Model-run test of guards | Fixed |
+| [An abandoned action undid a restart](an-abandoned-action-undid-a-restart.md) | Model-run test of clients | Fixed |
+| [A room's upgrade forgot how long to keep messages](an-upgrade-forgot-the-retention.md) | Model-run test of rooms and moderation | Fixed |
+| [Two kinds of invite passed their invitee's block](invites-passed-the-block.md) | Model-run test of clients | Fixed |
+| [Overdue delayed events were shuffled](overdue-delayed-events-were-shuffled.md) | Model-run test of connectors | Fixed |

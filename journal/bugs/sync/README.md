@@ -42,3 +42,4 @@
 | [Two kinds of receipt were in no answer](receipts-were-left-out.md) | Model-run tests of accounts and of sync | Fixed |
 | [Past 100 unread threads, two workers gave different counts](thread-count-forgets-unlisted-replies.md) | Model-run test of sync | Fixed |
 | [Typing never ended if two of a user's rooms shared a hint](typing-never-ended-in-alike-rooms.md) | Model-run test of sync | Fixed |
+| [A merge showed an erased user's name](a-merge-showed-an-erased-name.md) | Model-run test of sync | Fixed |

@@ -1,0 +1,18 @@
+# Bugs: archive
+
+| Bug | Found by | Today |
+|---|---|---|
+| [An archive that had filled its disk stayed full](a-full-archive-never-expires.md) | Model-run test of the operator's tools | Fixed |
+| [An archive that was moved under a running cluster could not be restored](a-moved-archive-cannot-be-restored.md) | Model-run test of rehearsals | Fixed |
+| [A proxy's 404 passed for a missing file](a-proxys-404-is-a-missing-file.md) | Model-run test of rehearsals | Fixed |
+| [A rehearsal spoke for real users, and deleted real files](a-rehearsal-acts-as-the-server.md) | Model-run test of rehearsals | Fixed |
+| [A rehearsal took over the archive while the server was down](a-rehearsal-takes-over-the-archive.md) | Model-run test of restores | Fixed |
+| [A running copy of the data wrote to the archive too](a-running-copy-shares-the-archive.md) | Model-run test of rehearsals | Fixed |
+| [After a slow clock, a restore to a time gave a later moment](a-slow-clock-hides-earlier-moments.md) | Model-run test of the operator's tools | Fixed |
+| [Over a slow link, no base was written or restored](a-slow-link-never-restores.md) | Model-run test of the operator's tools | Fixed |
+| [A return to a snapshot went unnoticed, though the archive knew better](a-snapshot-overwrites-the-latest-moment.md) | Model-run review | Fixed |
+| [A wrong clock expired moments early](a-wrong-clock-expires-the-archive.md) | Model-run review | Fixed |
+| [An empty mount point got a new archive](an-unmounted-archive-is-begun-again.md) | Model-run test of rehearsals | Fixed |
+| [A damaged label, claim or last cut stopped every restore, or the archive](one-damaged-object-stops-everything.md) | Model-run tests of the operator's tools and of rehearsals | Fixed |
+| [The latest moment could be of a history that was given up](the-latest-moment-was-given-up.md) | Reading the manual | Fixed |
+| [A server that was cut off from its archive was taken for the rehearsal](the-server-is-taken-for-the-rehearsal.md) | Model-run test of rehearsals | Fixed |
