@@ -59,8 +59,8 @@ async fn read(caller: &mut Caller, key: Key) -> Option<()> {
     let asked = caller.demand(&request, &[200, 401, 404]).await;
     let value =
         asked.replies.last()?.body.pointer(pointer).and_then(Value::as_str).map(str::to_owned);
-    // A display name starts as the account's name, which is no label.
-    let value = value.filter(|value| !value.contains('.'));
+    // A display name starts as the account's name, and a device's as empty. Neither is a label.
+    let value = value.filter(|value| !value.contains('.') && !value.is_empty());
     caller.run.record().readings.push(Version { key, value, span: asked.span });
     Some(())
 }
