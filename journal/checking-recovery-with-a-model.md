@@ -83,11 +83,22 @@ Seven more safeguards each yield a fault when left out. No code changed, but the
 
 | Counterexample | Verdict |
 |---|---|
-| The log forgets a grant. It then orders the commit of a leader that the grant had fenced off, or grants the same generation to an older disk | Real. Each takes all the log's disks going back, a store's too, and a leader that outlives both. By reading, the others' next audit reports the loss. It is a [listed limit](../docs/inherent-limits.md#snapshots), and the search is safe without those two cases |
+| The log forgets a grant. It then orders the commit of a leader that the grant had fenced off, or grants the same generation to an older disk | Real. Each takes all the log's disks going back, a store's too, and a leader that outlives both. By reading, the others' next audit reports the loss. It was [mended later](bugs/recovery/a-log-forgets-a-grant.md) |
 | A founder hears B, then A founds, copies its entry to B, and is wiped and restarted, and then the founder hears A | It takes a wipe and a start between two calls that leave together. The model now assumes that away |
 | Two old disks elect a leader in a term that a newer disk has used, and that one follows | The model's own fault. We had guessed that doubt only makes replicas wait, and left it out. It is what keeps the newer disk out |
-| On old disks a leader writes its opening and crashes. A newer disk returns with another opening of that term and index. The first has not applied its own, so it leaves that to Raft, which sees no difference | Real by the code, and [open](../docs/known-issues.md). It takes two restarts after the rollback. In the model only openings differ, since its disks forget no applied entry. A fingerprint that named its term would tell |
+| On old disks a leader writes its opening and crashes. A newer disk returns with another opening of that term and index. The first has not applied its own, so it leaves that to Raft, which sees no difference | Real by the code, and [mended later](bugs/recovery/twin-entries-pass-for-the-same.md). It takes two restarts after the rollback. In the model only openings differ, since its disks forget no applied entry. A fingerprint that named its term would tell |
 
-The log could learn a forgotten generation from the partition's leader. That was not built: a replica would take such a grant for a fresh one, and the old leader can speak first.
+The log could learn a forgotten generation from the partition's leader. That was not built at first: a replica would take such a grant for a fresh one, and the old leader can speak first.
 
 The log's own doubts, the audit, epochs and splits are still outside the models.
+
+## Searches that had been cut
+
+Four searches had been narrowed for time. Three run again with every test, and found nothing.
+
+| Search | States | CPU time in a debug build |
+|---|---|---|
+| A pledge across an election | 958,491 | 18 s |
+| Two pledges across an election | 507,757 | 15 s |
+| A pledge across an election while the members change | 397,069 | 28 s |
+| A grant while the members change, with three candidates and a silent log | Not finished, and left out | Stopped after 18 minutes, with no verdict |

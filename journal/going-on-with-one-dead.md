@@ -17,7 +17,7 @@ The starting replica needs a witness outside its disk, who was told before anyth
 | **The log, for partitions** | Chosen. It already holds the hash of each partition's last acknowledged commit |
 | **A pledge, for the log** | Chosen. The log has no witness |
 | Pledges for partitions too | Rejected. They do not survive a power cut, so grants are needed anyway, and each pledge has a price |
-| **Five voters for the log** | Already there. With grants, a power cut now mends itself |
+| **Five voters for the log** | Already there. With grants, a power cut mended itself, until that [proved unsafe](bugs/recovery/an-old-log-vouches-for-old-stores.md) |
 
 ## Grants
 
@@ -43,7 +43,7 @@ The group would then have waited exactly while its dead member was being replace
 A restart does not spend the pledge. The new process is bound by it, so a node that crashes again and again keeps coming back.
 
 The price is that the giver cannot turn to the shunned peer while the keeper is dead. That matters only if the peer was cut off or paused, since one that
-restarts needs the keeper anyway. A shorter silence would cover more crashes, and pay that price more often. The 15 s were not tuned.
+restarts needs the keeper anyway. A shorter silence would cover more crashes, and pay that price more often. The 15 s were not tuned. [Arbiters](bugs/recovery/two-running-log-nodes-wait.md) later lowered that price.
 
 ## Rosters
 

@@ -146,12 +146,13 @@ impl Session {
         Ok(())
     }
 
-    /// A log node is gone for good, and a second crashes before it has left a pledge. Partitions need
+    /// A log node is gone for good, and the two others crash, which ends their pledges. Partitions need
     /// forcing only without the log, so for them the same happens to two stores as well.
     async fn force_recovery(&mut self, role: Role, rank: usize) -> Result<()> {
         let start = self.workload.now();
         let pick = |rank| [Role::Log, role].map(|it| self.rig.pick(it, rank)).into_iter().dedup();
-        let [lost, second] = [rank, rank + 1].map(|rank| pick(rank).collect_vec());
+        let [lost, mut second] = [rank, rank + 1].map(|rank| pick(rank).collect_vec());
+        second.push(self.rig.pick(Role::Log, rank + 2));
         for name in &lost {
             self.rig.node(name).lose().await?;
         }

@@ -97,7 +97,7 @@ impl Node {
         upgrades::mark_disk(&network, disk.clone())?;
         let origin = Origin::of(&config.node.data_dir);
         let is_copy = origin.is_copy();
-        let folder = disk.is_some().then(|| Folder::serve(origin, &network));
+        let folder = disk.as_ref().map(|disk| Folder::serve(origin, disk, &network));
         let storage = disk.map(|disk| (disk.clone(), Host::new(disk, network.clone())));
         let host = storage.as_ref().map(|(_, host)| host.clone());
         let warden = host.clone().filter(|_| config.node.has(Role::Log)).map(|host| {

@@ -1,16 +1,17 @@
 //! Finds out whether a log that has restarted whole runs on [copies](crate::Origin) that may be old.
 //!
-//! An acknowledged write was on a majority of the log, and of its partition. A folder that is no copy
-//! still has whatever it had. So such folders *vouch* for a group if every majority includes one.
+//! An acknowledged write was on a majority of the log, and of its partition. A folder that is no copy,
+//! and did not begin empty, still has whatever its node had. So such folders
+//! *vouch* for a group if every majority includes one.
 //! If they vouch for the log, or for every partition, a loss would show as a disagreement. Otherwise
 //! nothing can show it, and the log records that [history may be lost](halyard_model::Frontier::whole_since).
 
-use std::{collections::BTreeSet, time::Duration};
+use std::{collections::BTreeSet, io, time::Duration};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use halyard_cluster::Cluster;
-use halyard_model::{ClusterMap, Placement, ReignKind};
-use halyard_replica::{Host, Phase};
+use halyard_model::{ClusterMap, CommitNo, Frontier, Placement, ReignKind};
+use halyard_replica::{Disk, Host, Phase};
 use halyard_wire::{Message, Network};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -25,6 +26,7 @@ use crate::{Origin, audits::ANSWER_WAIT, leader::Leader};
 const RETRY_INTERVAL: Duration = Duration::from_millis(50);
 const RENEWAL_INTERVAL: Duration = Duration::from_secs(10);
 
+/// Or has begun empty, and so cannot vouch either.
 #[derive(Serialize, Deserialize)]
 struct IsCopy;
 
@@ -42,10 +44,14 @@ pub struct Folder {
 
 impl Folder {
     /// To be called once the folder's database is open, and before any of its replicas is.
-    pub fn serve(origin: Origin, network: &Network) -> Self {
-        let (is_copy, asked) = watch::channel(origin.is_copy());
-        if *is_copy.borrow() {
+    pub fn serve(origin: Origin, disk: &Disk, network: &Network) -> Self {
+        let holds_nothing = [disk.groups(), disk.partitions()].iter().flatten().all(Vec::is_empty);
+        let is_empty = holds_nothing || origin.began_empty();
+        let (is_copy, asked) = watch::channel(origin.is_copy() || is_empty);
+        if origin.is_copy() {
             tracing::info!("the data folder is a copy");
+        } else if is_empty {
+            tolerate(origin.mark_as_empty());
         } else {
             renew(&origin);
         }
@@ -56,10 +62,13 @@ impl Folder {
     /// Takes a copy for the original, once the log has judged the start and the folder has caught up.
     /// Then keeps it unlike the copies that are made while the node runs.
     pub async fn keep_original(self, host: Host, cluster: Cluster) {
-        let is_judged =
-            async || cluster.frontier().await.is_ok_and(|it| it.reign_kind == ReignKind::Ordinary);
+        let began_empty = self.origin.began_empty();
+        let is_whole = |log: &Frontier| {
+            (has_caught_up(&host) && log.reign_kind == ReignKind::Ordinary)
+                || (began_empty && is_unused(log))
+        };
         if *self.is_copy.borrow() {
-            while !(has_caught_up(&host) && is_judged().await) {
+            while !cluster.frontier().await.is_ok_and(|log| is_whole(&log)) {
                 sleep(RETRY_INTERVAL).await;
             }
             self.is_copy.send_replace(false);
@@ -84,11 +93,19 @@ fn renew_unless_replaced(origin: &Origin) {
     }
 }
 
-/// A node with a full disk must still start.
 fn renew(origin: &Origin) {
-    if let Err(error) = origin.renew() {
+    tolerate(origin.renew());
+}
+
+/// A node with a full disk must still start.
+fn tolerate(written: io::Result<()>) {
+    if let Err(error) = written {
         tracing::warn!(%error, "cannot write the file `origin`");
     }
+}
+
+fn is_unused(log: &Frontier) -> bool {
+    log.partitions.iter().all(|ordered| ordered.commit == CommitNo(0))
 }
 
 fn has_caught_up(host: &Host) -> bool {
@@ -101,12 +118,15 @@ fn has_caught_up(host: &Host) -> bool {
 pub(crate) async fn judge_start(leader: &Leader, cluster: &Cluster) {
     loop {
         if let Ok(log) = cluster.frontier().await {
-            if log.reign_kind == ReignKind::Ordinary {
+            if log.reign_kind == ReignKind::Ordinary || (leader.began_empty && is_unused(&log)) {
                 return;
             }
             match survey(cluster.network(), &log.map, Survey::is_vouched_for).await.may_have_lost()
             {
-                Some(true) => return leader.note_loss(&log, "the cluster has started on copies"),
+                Some(true) => {
+                    return leader
+                        .note_loss(&log, "the cluster has started on copies or empty folders");
+                }
                 Some(false) => return,
                 None => {}
             }

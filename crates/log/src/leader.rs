@@ -42,6 +42,8 @@ pub struct Leader {
     pub group: Group<LogMachine>,
     pub tail: SharedTail,
     pub rosters: Arc<Mutex<Rosters>>,
+    /// This node had none of the log when it started.
+    pub began_empty: bool,
     /// What this node drew for its last leadership.
     reign: Mutex<Option<(Leadership, Reign)>>,
     /// Since this node started, the log has ordered what the partitions then held, or cannot.
@@ -66,8 +68,9 @@ impl Leader {
         rosters: Arc<Mutex<Rosters>>,
     ) -> Self {
         let (reign, has_caught_up, loss, proofs, notices, suspended) = Default::default();
-        let doubts = group.doubts();
+        let (doubts, began_empty) = (group.doubts(), tail.borrow().frontier.map.version == 0);
         Self {
+            began_empty,
             group,
             tail,
             rosters,

@@ -14,9 +14,10 @@ use std::{
 
 use futures::future::join_all;
 use halyard_cluster::next_tick;
-use halyard_model::{ClusterMap, Role};
+use halyard_model::{ClusterMap, Node, Role};
 use halyard_replica::{Group, Member, Members};
 use halyard_wire::{Lane, Message, Network};
+use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -27,6 +28,7 @@ use tokio::{
 use crate::machine::LogMachine;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
+const ARBITERS: usize = 3;
 const ANSWER_WAIT: Duration = Duration::from_secs(1);
 
 /// Says who calls, and from where.
@@ -50,6 +52,19 @@ pub fn of(map: &ClusterMap) -> Members {
         others: others.map(|(name, _)| member(name)).collect(),
         planned: map.log.replicas.iter().map(member).collect(),
     }
+}
+
+/// Stores that have no part in the log, if possible on other machines.
+fn arbiters(map: &ClusterMap) -> Vec<Member> {
+    fn machine(node: &Node) -> Option<&str> {
+        Some(node.address.rsplit_once(':')?.0)
+    }
+    let machines = Vec::from_iter(map.log.replicas.iter().map(|name| machine(&map.nodes[name])));
+    let stores =
+        map.nodes.iter().filter(|(_, it)| it.serves(Role::Store) && !it.roles.contains(&Role::Log));
+    let best =
+        stores.k_smallest_by_key(ARBITERS, |(_, it)| (!it.live, machines.contains(&machine(it))));
+    best.map(|(name, node)| Member { name: name.clone(), address: node.address.clone() }).collect()
 }
 
 struct Finder {
@@ -79,6 +94,7 @@ pub fn follow(
         let mut moved = Vec::new();
         loop {
             let map = maps.borrow_and_update().clone();
+            group.set_arbiters(arbiters(&map));
             // An empty replica has no map yet.
             let listed = of(if map.version > 0 { &map } else { &configured });
             let listed = Members { planned: of(&configured).planned, ..listed };

@@ -15,6 +15,7 @@ use std::{
 };
 
 const FILE: &str = "origin";
+const EMPTY: &str = "began empty\n";
 
 #[derive(Clone)]
 pub struct Origin(PathBuf);
@@ -28,7 +29,7 @@ impl Origin {
     pub fn is_copy(&self) -> bool {
         let file = self.0.join(FILE);
         match fs::read(&file) {
-            Ok(noted) => noted != self.describe(&file).as_bytes(),
+            Ok(noted) => noted != EMPTY.as_bytes() && noted != self.describe(&file).as_bytes(),
             Err(error) => error.kind() != io::ErrorKind::NotFound,
         }
     }
@@ -36,6 +37,15 @@ impl Origin {
     /// From now on this folder is the original, and every earlier copy differs from it.
     pub fn renew(&self) -> io::Result<()> {
         self.write(|draft| self.describe(draft))
+    }
+
+    /// Such a folder is no copy, but has nothing of what the node had before.
+    pub(crate) fn began_empty(&self) -> bool {
+        fs::read(self.0.join(FILE)).is_ok_and(|noted| noted == EMPTY.as_bytes())
+    }
+
+    pub(crate) fn mark_as_empty(&self) -> io::Result<()> {
+        self.write(|_| EMPTY.into())
     }
 
     pub fn mark_as_copy(&self) -> io::Result<()> {

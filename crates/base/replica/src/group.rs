@@ -181,6 +181,11 @@ impl<M: Machine> Group<M> {
         self.0.replica.members.send_replace(members);
     }
 
+    /// For the log: a few other nodes with a disk, which can release this replica from a pledge.
+    pub fn set_arbiters(&self, arbiters: Vec<Member>) {
+        *self.0.replica.arbiters.lock() = arbiters;
+    }
+
     /// Resolves once this node is not wanted and the group has let it go, so that
     /// [`Self::delete`] loses nothing.
     pub async fn removed(&self) {

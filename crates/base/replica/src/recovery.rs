@@ -40,6 +40,7 @@
 //! forcing, grants, pledges and a change of members. Smaller models check the founding, and 5 and 6
 //! for rivals of one generation.
 
+pub mod arbiters;
 mod founding;
 pub mod grants;
 #[cfg(test)]

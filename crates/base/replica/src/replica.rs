@@ -33,6 +33,7 @@ use crate::{
     quiet::Quiet,
     recovery::{
         Doubted, Office, Report, Reports, State,
+        arbiters::{Docket, Rider},
         grants::Grant,
         pledges::{Bond, Custody},
         rivals::{Mark, Witness},
@@ -90,6 +91,8 @@ pub struct Outside {
     pub lineage: watch::Sender<Option<Lineage>>,
     pub witness: OnceLock<AskWitness>,
     pub grantor: OnceLock<Petition>,
+    /// As an arbiter, by giver.
+    pub dockets: Mutex<BTreeMap<ReplicaId, Docket>>,
     /// If there is an archive, the index of each partition's first entry that it is known to lack.
     pub unarchived: Mutex<Option<BTreeMap<GroupId, u64>>>,
 }
@@ -120,6 +123,10 @@ pub struct Replica {
     pub bond: Arc<Mutex<Option<Bond>>>,
     /// The node of the bond's keeper, which may since have left the group.
     pub keeper: Mutex<Option<Member>>,
+    /// Those of the pledges that the keeper may have, with the newest last.
+    pub riders: Mutex<Vec<Option<Rider>>>,
+    /// For its next pledge.
+    pub arbiters: Mutex<Vec<Member>>,
     /// The voters that do not share its doubt yet. It neither follows nor elects them.
     pub unwarned: Mutex<BTreeMap<ReplicaId, Member>>,
     /// By giver.
@@ -183,6 +190,8 @@ impl Replica {
             later_generation: Notify::new(),
             bond: Arc::default(),
             keeper: Mutex::default(),
+            riders: Mutex::default(),
+            arbiters: Mutex::default(),
             unwarned: Mutex::default(),
             custodies: Mutex::default(),
             spent: CancellationToken::new(),

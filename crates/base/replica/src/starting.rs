@@ -2,6 +2,7 @@
 //!
 //! This is the IO around [`crate::recovery`], which makes every decision.
 
+mod arbitration;
 mod asking;
 mod pledging;
 mod purging;

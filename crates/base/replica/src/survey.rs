@@ -4,18 +4,19 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use futures::future::join_all;
 use halyard_model::{Format, Ground};
-use halyard_wire::{Message, Network};
+use halyard_wire::{Message, Network, WireError};
 use tokio::{sync::OnceCell, time::timeout};
 
 use crate::{
     generation::{Generation, Lineage},
     leading::Fitness,
     net::{
-        AskDigests, AskFingerprint, AskFounding, AskMark, Deposit, Dismiss, EnterTerm, Nudge,
-        Probe, Recall, Refusal, Rehearse, Warn,
+        Arbitrate, AskDigests, AskFingerprint, AskFounding, AskMark, Deposit, Dismiss, EnterTerm,
+        Nudge, Probe, Recall, Refusal, Rehearse, Warn,
     },
     recovery::{
         Report, Reports,
+        arbiters::Motion,
         grants::Grant,
         has_majority,
         pledges::Custody,
@@ -101,6 +102,22 @@ impl<'a> Survey<'a> {
 
     pub async fn deposit(&self, keeper: &Member, giver: ReplicaId, deposit: Custody) -> Option<()> {
         self.call(keeper, Deposit(self.probe(keeper), giver, deposit)).await
+    }
+
+    pub async fn arbitrate(
+        &self,
+        node: &Member,
+        giver: ReplicaId,
+        serial: u64,
+        motion: Motion,
+    ) -> bool {
+        self.call(node, Arbitrate(giver, serial, motion)).await == Some(true)
+    }
+
+    /// Whether its machine refuses the connection, rather than being silent.
+    pub async fn is_gone(&self, node: &Member) -> bool {
+        let call = timeout(self.patience, self.network.call(&node.address, self.probe(node)));
+        matches!(call.await, Ok(Err(WireError::Disconnected(_))))
     }
 
     pub async fn nudge(&self, node: &Member) {

@@ -16,6 +16,7 @@ use crate::{
 };
 
 const MACHINES: [&str; 3] = ["node-1", "node-2", "node-3"];
+const APART: [&str; 5] = [LOGS[0], LOGS[1], LOGS[2], "store-1", "sync-1"];
 const MANY_ELECTIONS: Duration = Duration::from_secs(3);
 
 async fn until_pledged(site: &Site, times: usize) -> Result<()> {
@@ -209,21 +210,63 @@ async fn nor_does_one_of_which_no_copy_is_up_even_in_a_new_epoch_or_after_a_spli
     Ok(())
 }
 
-/// A known issue: this asserts the fault.
+/// Returns with the first node back, and the second dead.
+async fn silence_one_and_kill_its_peers_keeper(nodes: &[&str]) -> Result<(Site, Load)> {
+    let mut site = Site::of(nodes).await?;
+    let load = Load::new(&site.homeserver).await?;
+    fs::write(site.path("log"), "")?;
+    site.signal(&nodes[..1], Signal::SIGSTOP)?;
+    until_pledged(&site, 2).await?;
+    site.kill(&nodes[1..2]).await?;
+    site.signal(&nodes[..1], Signal::SIGCONT)?;
+    Ok((site, load))
+}
+
+#[tokio::test]
+async fn a_store_releases_a_log_node_from_a_pledge_whose_keeper_is_dead() -> Result<()> {
+    let (_site, mut load) = silence_one_and_kill_its_peers_keeper(&APART).await?;
+    load.step().await
+}
+
+/// The node goes back to its disk from the stop, and finds only the peer that slept meanwhile.
+#[tokio::test]
+async fn a_stopped_log_node_goes_on_with_either_peer_and_then_never_with_the_other() -> Result<()> {
+    let mut site = Site::of(&APART).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    for (asleep, awake) in [(LOGS[1], LOGS[2]), (LOGS[2], LOGS[1])] {
+        site.stop("log-1").await?;
+        copy_dir(&site.data("log-1"), &site.path("old")).await?;
+        site.signal(&[asleep], Signal::SIGSTOP)?;
+        site.start(&["log-1"])?;
+        load.step().await?;
+
+        site.kill(&["log-1"]).await?;
+        site.signal(&[awake], Signal::SIGSTOP)?;
+        site.signal(&[asleep], Signal::SIGCONT)?;
+        fs::remove_dir_all(site.data("log-1"))?;
+        fs::rename(site.path("old"), site.data("log-1"))?;
+        fs::write(site.path("log"), "")?;
+        site.start(&["log-1"])?;
+        let words = format!("log-1 is not voting in log yet: it needs [{awake:?}]");
+        eventually(&words, async || Ok(fs::read_to_string(site.path("log"))?.contains(&words)))
+            .await?;
+        site.signal(&[awake], Signal::SIGCONT)?;
+        site.settle().await?;
+        load.step().await?;
+    }
+    Ok(())
+}
+
+/// A known issue: this asserts the fault. Three machines have no fourth to release them.
 #[tokio::test]
 async fn a_pledge_keeps_its_giver_from_the_peer_that_returns_while_its_keeper_is_dead() -> Result<()>
 {
-    let mut site = Site::of(&[&LOGS[..], &["store-1", "sync-1"]].concat()).await?;
-    let mut load = Load::new(&site.homeserver).await?;
-    site.signal(&["log-1"], Signal::SIGSTOP)?;
-    until_pledged(&site, 2).await?;
-    site.kill(&["log-2"]).await?;
-    site.signal(&["log-1"], Signal::SIGCONT)?;
+    let (mut site, mut load) = silence_one_and_kill_its_peers_keeper(&MACHINES).await?;
     sleep(MANY_ELECTIONS).await;
     assert!(site.admin("status").await?.contains("without a leader: log"));
 
-    site.kill(&["log-3"]).await?;
-    site.start(&["log-3"])?;
+    site.kill(&["node-3"]).await?;
+    site.start(&["node-3"])?;
     site.until("force-recovery --accept-lost-writes", "new epoch").await?;
     load.take_reset().await?;
     load.step().await

@@ -14,9 +14,9 @@ use openraft::{
 use tokio::sync::oneshot;
 
 use super::{
-    Append, Appended, AskDigests, AskFingerprint, AskFounding, AskMark, AskVote, Deposit, Dismiss,
-    EnterTerm, HasRoom, LargeAppend, ListPartitions, Nudge, Probe, Recall, Refusal, Rehearse,
-    RollCall, StillLeads, TakeOver, To, Warn, snapshots,
+    Append, Appended, Arbitrate, AskDigests, AskFingerprint, AskFounding, AskMark, AskVote,
+    Deposit, Dismiss, EnterTerm, HasRoom, LargeAppend, ListPartitions, Nudge, Probe, Recall,
+    Refusal, Rehearse, RollCall, StillLeads, TakeOver, To, Warn, snapshots,
 };
 use crate::{
     campaign::LEASE,
@@ -55,6 +55,9 @@ pub fn register(network: &Network, host: &Weak<Replicas>) {
     on(network, host, |host, Deposit(probe, giver, deposit)| async move {
         named(&host, &probe)?.custodies.lock().entry(giver).and_modify(|it| it.deposit(deposit));
         Ok(())
+    });
+    on(network, host, |host, Arbitrate(giver, serial, motion)| async move {
+        Ok(host.outside.dockets.lock().entry(giver).or_default().agrees(serial, motion))
     });
     on(network, host, |host, Nudge(probe)| async move {
         named(&host, &probe).map(|replica| replica.later_generation.notify_one())

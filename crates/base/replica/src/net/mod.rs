@@ -28,6 +28,7 @@ use crate::{
     pace::Cue,
     recovery::{
         Report,
+        arbiters::Motion,
         pledges::Custody,
         rivals::{Digests, Fingerprint, Mark},
     },
@@ -107,6 +108,10 @@ pub struct Recall(pub Probe, pub ReplicaId);
 
 #[derive(Serialize, Deserialize)]
 pub struct Deposit(pub Probe, pub ReplicaId, pub Custody);
+
+/// Asks whether a node agrees to a giver's motion on the pledge with this serial. Since format 6.
+#[derive(Serialize, Deserialize)]
+pub struct Arbitrate(pub ReplicaId, pub u64, pub Motion);
 
 /// Has a replica ask the log whether its group is in a later generation.
 #[derive(Serialize, Deserialize)]
@@ -231,6 +236,7 @@ messages! {
     Dismiss: "replica.dismiss", Urgent -> ();
     Recall: "replica.recall", Urgent -> Option<(ReplicaId, Custody)>;
     Deposit: "replica.deposit", Urgent -> ();
+    Arbitrate: "replica.arbitrate", Urgent -> bool;
     Nudge: "replica.nudge", Urgent -> ();
     EnterTerm: "replica.enter_term", Urgent -> ();
     Rehearse: "replica.rehearse", Urgent -> Fitness;

@@ -7,12 +7,13 @@
 //! | The log | The entries that it has ordered and its last grant, which it may forget |
 //! | The network | Any call may be lost. A few in each run are held back, and arrive at any later time |
 //!
-//! A round of pre-votes is one step. Only one disk at a time is old. [`founding`] and [`rivals`] have
-//! smaller models of their own.
+//! A round of pre-votes is one step. Only one disk at a time is old. [`founding`], [`rivals`] and
+//! [`arbiters`] have smaller models of their own.
 //!
 //! [`State::next`]: super::State::next
 //! [`Bond::next`]: super::pledges::Bond::next
 
+mod arbiters;
 mod founding;
 mod hearing;
 mod raft;
@@ -218,6 +219,9 @@ safe! {
     a_grant_is_safe_with_a_late_message: WITNESSED;
     two_grants_are_safe: WITNESSED_TWICE;
     a_grant_is_safe_while_the_members_change: MOVING_AND_WITNESSED;
+    a_pledge_is_safe_across_an_election: Group { last_term: 2, candidates: 0b011, ..PLEDGING };
+    two_pledges_are_safe_across_an_election: Group { last_term: 2, candidates: 0b101, ..BOTH_PLEDGING };
+    a_pledge_is_safe_across_an_election_while_the_members_change: Group { last_term: 2, ..MOVING_AND_PLEDGING };
     a_replica_that_is_ahead_of_a_log_which_forgot_its_grant_is_safe: FORGETTING;
     a_log_and_a_replica_that_go_back_together_are_safe: ROLLED_BACK;
 }

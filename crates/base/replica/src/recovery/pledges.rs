@@ -16,13 +16,15 @@
 //!    that the giver knew of. No later change can pass the keeper by, and it drops the pledge when
 //!    one has ended. Meanwhile the new voters are heard as usual.
 //!
-//! The price is that B cannot turn to A without C. If C dies before A is back, the log waits for C.
+//! The price is that B cannot turn to A without C. If C dies before A is back, the log waits for C,
+//! unless the pledge has [arbiters](super::arbiters).
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use halyard_model::Added;
 use serde::{Deserialize, Serialize};
 
-use super::{History, Report};
+use super::{History, Report, arbiters::Rider};
 use crate::types::{LogId, Membership, ReplicaId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,16 +50,17 @@ pub struct Bond {
 }
 
 /// What a replica keeps for one peer, and tells it.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Custody {
     pub ticket: u64,
     pub pledge: Option<Pledge>,
+    pub rider: Added<Rider, 6>,
 }
 
 impl Custody {
     pub fn recall(&mut self, new_ticket: u64) -> Self {
         self.ticket = new_ticket;
-        *self
+        self.clone()
     }
 
     pub fn deposit(&mut self, deposit: Self) {
@@ -77,9 +80,11 @@ pub struct Round<'a> {
     pub own: &'a Report,
     /// `None` if the node answers, and no longer has that replica.
     pub answers: &'a BTreeMap<ReplicaId, Option<Custody>>,
-    /// A peer has long been silent, or this replica is about to stop.
+    /// A peer has been silent for a while, or this replica is about to stop.
     pub is_due: bool,
     pub is_stopping: bool,
+    /// The pledge that the keeper has may not count, and is to be replaced.
+    pub is_lapsing: bool,
 }
 
 /// What to tell the keeper, once the next bond is in force.
@@ -93,6 +98,8 @@ pub enum Errand {
     Withdraw {
         ticket: u64,
     },
+    /// The keeper is silent, so the bond ends only if the arbiters say so.
+    Void,
 }
 
 impl Bond {
@@ -109,8 +116,8 @@ impl Bond {
     }
 
     pub fn next(bond: Option<Self>, round: &Round) -> (Option<Self>, Errand) {
-        let Round { own, answers, is_due, is_stopping } = *round;
-        let custody = |peer| answers.get(&peer).copied().flatten();
+        let Round { own, answers, is_due, is_stopping, is_lapsing } = *round;
+        let custody = |peer| answers.get(&peer).and_then(Option::as_ref);
         let is_needed = |bond: &Self| {
             own.history.as_ref().is_some_and(|it| bond.is_among(it.membership.membership()))
                 && (is_stopping || custody(bond.shunned).is_none())
@@ -125,14 +132,17 @@ impl Bond {
             })
         };
         let Some(bond) = bond.or_else(new) else { return (None, Errand::None) };
-        let Custody { ticket, pledge } = match answers.get(&bond.keeper) {
-            None => return (Some(bond), Errand::None),
+        let &Custody { ticket, pledge, .. } = match answers.get(&bond.keeper) {
+            None if is_needed(&bond) => return (Some(bond), Errand::None),
+            None => return (Some(bond), Errand::Void),
             Some(None) => return (None, Errand::None),
-            Some(Some(custody)) => *custody,
+            Some(Some(custody)) => custody,
         };
         match (is_needed(&bond), pledge.is_some_and(|it| it.bond == bond)) {
             // Until it is ready, its disk says too little of what it has promised.
-            (true, false) if own.is_ready() => (Some(bond), Errand::Pledge { ticket }),
+            (true, is_kept) if own.is_ready() && (!is_kept || is_lapsing) => {
+                (Some(bond), Errand::Pledge { ticket })
+            }
             (true, _) => (Some(bond), Errand::None),
             (false, true) => (Some(bond), Errand::Withdraw { ticket }),
             (false, false) => (None, Errand::None),

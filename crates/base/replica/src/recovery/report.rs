@@ -7,7 +7,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use super::{State, pledges::Pledge, rivals::Rivalry};
+use super::{State, arbiters::Rider, pledges::Pledge, rivals::Rivalry};
 use crate::{
     generation::{Generation, Lineage},
     standing::queueing::CommandTimes,
@@ -58,6 +58,8 @@ pub struct Report {
     /// What it keeps for that replica.
     #[serde(skip)]
     pub pledge: Option<Pledge>,
+    #[serde(skip)]
+    pub rider: Option<Rider>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -11,13 +11,16 @@ use futures::{StreamExt, stream::FuturesUnordered};
 use halyard_model::Format;
 use tokio::time::{Instant, sleep};
 
-use super::{enter, setting_aside::set_rows_aside};
+use super::{arbitration, enter, setting_aside::set_rows_aside};
 use crate::{
     generation::Generation,
     host::Replicas,
     recovery::{
-        Action, Hearing, Input, Report, Reports, State, Verdict, grants::Testimony, pledges::Bond,
-        rivals::Witness, unaware_of_doubt,
+        Action, Hearing, Input, Report, Reports, State, Verdict,
+        grants::Testimony,
+        pledges::{Bond, Custody},
+        rivals::Witness,
+        unaware_of_doubt,
     },
     replica::{Phase, Replica},
     survey::{Place, Survey},
@@ -164,8 +167,11 @@ async fn join(replica: &Replica, term: u64, reports: &Reports) -> io::Result<Adm
     keep_seed_if_same(replica, reports).await?;
     replica.storage.drop_seed().await?;
     replica.storage.adopt_term(term).await?;
-    if let Some((bond, Report { history: Some(history), .. })) = Bond::recalled(reports.values()) {
+    if let Some((bond, Report { history: Some(history), rider, .. })) =
+        Bond::recalled(reports.values())
+    {
         *replica.bond.lock() = Some(bond);
+        *replica.riders.lock() = vec![rider.clone()];
         *replica.keeper.lock() = history.membership.get_node(&bond.keeper).cloned();
     }
     if replica.may_be_granted() && reports.values().any(|it| it.generation() < Generation::of(term))
@@ -243,7 +249,7 @@ pub async fn hear(replica: &Replica, round: Round) -> io::Result<Heard> {
     let mut reports = Reports::from([(me.to_owned(), own.clone())]);
     let mut asked = BTreeMap::new();
     let mut next = members.wanted.clone();
-    if round.is_wide {
+    if round.is_wide || forced.is_some() {
         next.extend(members.others.iter().cloned());
     }
     while !next.is_empty() {
@@ -269,6 +275,9 @@ pub async fn hear(replica: &Replica, round: Round) -> io::Result<Heard> {
             _ => Vec::new(),
         };
         next.retain(|node| !asked.contains_key(&node.name));
+    }
+    for node in asked.values() {
+        arbitration::settle(replica, node, &mut reports).await;
     }
     weigh_rivals(replica, &asked, &mut reports).await;
     let hearing = Hearing { reports: &reports, forced, ..peers_only };
@@ -301,7 +310,8 @@ async fn ask(
     let kept =
         if replica.pledges() { survey.recall(peer, replica.storage.id).await? } else { None };
     let report = survey.compared(Place::Here(replica), own, peer).await?;
-    Some((peer.name.clone(), Report { pledge: kept.and_then(|(_, it)| it.pledge), ..report }))
+    let (_, Custody { pledge, rider, .. }) = kept.unwrap_or_default();
+    Some((peer.name.clone(), Report { pledge, rider: rider.into_inner(), ..report }))
 }
 
 fn place<'a>(replica: &'a Replica, asked: &'a BTreeMap<String, Member>, name: &str) -> Place<'a> {

@@ -1,21 +1,27 @@
 //! Asks a running replica's peers, and does what [`Bond::next`] says.
 
-use std::{convert::Infallible, io, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, io, time::Duration};
 
 use futures::future::join_all;
+use halyard_model::Added;
 use tokio::time::{Instant, sleep};
 
+use super::arbitration;
 use crate::{
     recovery::{
         Report, State,
+        arbiters::Rider,
         pledges::{Bond, Custody, Errand, Pledge, Round, two_peers},
     },
     replica::Replica,
     survey::Survey,
+    types::{Member, ReplicaId},
 };
 
 /// Longer than most faults of a network, because a pledge has its price.
 const SILENCE: Duration = Duration::from_secs(15);
+/// For a pledge that has no such price. This is two rounds.
+const SHORT_SILENCE: Duration = Duration::from_millis(1500);
 const TICKS_BETWEEN_ROUNDS: u32 = 10;
 /// The shunned peer may be the leader, or needed for a quorum as soon as it is back.
 const INTERVAL_WHILE_BOUND: Duration = Duration::from_millis(50);
@@ -27,7 +33,7 @@ pub async fn pledge_while_a_peer_is_silent(replica: &Replica) -> io::Result<Infa
     let mut heard_both = Instant::now();
     loop {
         let (answers, errand) =
-            round(replica, replica.report()?, heard_both.elapsed() >= SILENCE, false).await?;
+            round(replica, replica.report()?, heard_both.elapsed(), false).await?;
         if answers == 2 {
             heard_both = Instant::now();
         }
@@ -44,14 +50,14 @@ pub async fn pledge_while_a_peer_is_silent(replica: &Replica) -> io::Result<Infa
 /// For a replica that was ready, and whose Raft has stopped.
 pub async fn pledge_at_the_end(replica: &Replica) -> io::Result<()> {
     let own = Report { state: State::Ready, ..replica.report()? };
-    round(replica, own, true, true).await.map(drop)
+    round(replica, own, Duration::MAX, true).await.map(drop)
 }
 
 /// Returns how many peers answered.
 async fn round(
     replica: &Replica,
     own: Report,
-    is_due: bool,
+    silence: Duration,
     is_stopping: bool,
 ) -> io::Result<(usize, Errand)> {
     let (survey, me) = (&Survey::new(&replica.network, replica.group), replica.storage.id);
@@ -71,26 +77,77 @@ async fn round(
         let answer = survey.recall(&node(id)?, me).await?;
         Some((id, answer.filter(|(replica, _)| *replica == id).map(|(_, custody)| custody)))
     };
-    let answers = &join_all(peers.into_iter().map(ask)).await.into_iter().flatten().collect();
-    let (bond, errand) = Bond::next(before, &Round { own: &own, answers, is_due, is_stopping });
-    let (keeper, heard) = (bond.and_then(|it| node(it.keeper)), answers.values().flatten().count());
-    (*replica.bond.lock(), *replica.keeper.lock()) = (bond, keeper.clone());
-    let deposit = match (&errand, bond.zip(replica.storage.history()?)) {
-        (&Errand::Pledge { ticket }, Some((bond, now))) => {
-            Custody { ticket, pledge: Some(Pledge::new(bond, &now)) }
-        }
-        (&Errand::Withdraw { ticket }, _) => Custody { ticket, pledge: None },
-        _ => return Ok((heard, errand)),
+    let (answers, is_lapsing) = tokio::join!(join_all(peers.into_iter().map(ask)), async {
+        before.is_none() || arbitration::is_lapsing(replica).await
+    });
+    let answers = &BTreeMap::from_iter(answers.into_iter().flatten());
+    let (heard, is_due) = (answers.values().flatten().count(), silence >= SHORT_SILENCE);
+    let round = Round { own: &own, answers, is_due, is_stopping, is_lapsing };
+    let (Some(bond), errand) = Bond::next(before, &round) else {
+        *replica.bond.lock() = None;
+        return Ok((heard, Errand::None));
     };
-    if let Some(keeper) = keeper
-        && survey.deposit(&keeper, me, deposit).await.is_some()
-    {
-        let done = if deposit.pledge.is_some() {
-            "left a pledge with"
-        } else {
-            "took its pledge back from"
-        };
-        tracing::info!("this replica of the log {done} {}", keeper.name);
+    let Some(keeper) = node(bond.keeper) else { return Ok((heard, Errand::None)) };
+    if let Some(Some(kept)) = answers.get(&bond.keeper) {
+        *replica.riders.lock() = Vec::from_iter(kept.pledge.map(|_| kept.rider.get().cloned()));
+    }
+    match errand {
+        Errand::Pledge { ticket } => {
+            let is_early = before.is_none() && silence < SILENCE;
+            if is_early && keeps_pledge_of(replica, bond.shunned) {
+                return Ok((heard, Errand::None));
+            }
+            let (rider, shunned) = (arbitration::file(replica).await, node(bond.shunned));
+            // A peer whose process has ended will need the keeper anyway.
+            if let Some(shunned) = shunned.as_ref().filter(|_| is_early && rider.is_none())
+                && !survey.is_gone(shunned).await
+            {
+                return Ok((heard, Errand::None));
+            }
+            (*replica.bond.lock(), *replica.keeper.lock()) = (Some(bond), Some(keeper.clone()));
+            replica.riders.lock().push(rider.clone());
+            leave(replica, &keeper, ticket, bond, rider.clone()).await?;
+            if let (true, Some(rider), Some(other), Some(Some(kept))) =
+                (is_stopping, rider, shunned, answers.get(&bond.shunned))
+            {
+                let bond = Bond { keeper: bond.shunned, shunned: bond.keeper, ..bond };
+                let spare = Rider { is_spare: true, ..rider };
+                leave(replica, &other, kept.ticket, bond, Some(spare)).await?;
+            }
+        }
+        Errand::Withdraw { ticket } => {
+            if survey.deposit(&keeper, me, Custody { ticket, ..Custody::default() }).await.is_some()
+            {
+                tracing::info!("this replica of the log took its pledge back from {}", keeper.name);
+            }
+        }
+        Errand::Void if !is_stopping && arbitration::void(replica).await => {
+            tracing::info!("this replica of the log has voided its pledge to {}", keeper.name);
+            *replica.bond.lock() = None;
+        }
+        Errand::Void | Errand::None => {}
     }
     Ok((heard, errand))
+}
+
+/// That peer may start on this replica's word alone, and must then not be shunned.
+fn keeps_pledge_of(replica: &Replica, peer: ReplicaId) -> bool {
+    replica.custodies.lock().get(&peer).is_some_and(|custody| custody.pledge.is_some())
+}
+
+async fn leave(
+    replica: &Replica,
+    keeper: &Member,
+    ticket: u64,
+    bond: Bond,
+    rider: Option<Rider>,
+) -> io::Result<()> {
+    let pledge = replica.storage.history()?.map(|now| Pledge::new(bond, &now));
+    let format = replica.network.terms().format();
+    let rider = rider.map(|rider| Added::if_allowed(format, rider)).unwrap_or_default();
+    let deposit = Custody { ticket, pledge, rider };
+    if Survey::by(replica).deposit(keeper, bond.giver, deposit).await.is_some() {
+        tracing::info!("this replica of the log left a pledge with {}", keeper.name);
+    }
+    Ok(())
 }

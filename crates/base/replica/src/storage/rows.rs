@@ -81,6 +81,7 @@ impl Rows {
         let rows = batch.into_writes().chain([(RESERVED.into(), Some(encode(applied).into()))]);
         let entries = applied.last.next_index();
         self.tree().write(rows, entries).await?;
+        fail::fail_point!(&format!("note applied {}", self.disk.dir().display()), |_| Ok(()));
         self.disk.put_unhurried(&Kind::Applied.key(self.group), &entries);
         Ok(())
     }

@@ -136,6 +136,7 @@ impl Cluster {
         let (listener, gate) = (&self.listeners[node], Arc::default());
         let (host, group) = runtime.block_on(async {
             let network = Network::new(&[2; 32], address(listener));
+            network.terms().learn_format(halyard_model::Format::NEWEST).unwrap();
             let listener = tokio::net::TcpListener::from_std(listener.try_clone().unwrap());
             tokio::spawn(network.serve(listener.unwrap()));
             let host = Host::new(disk, network);

@@ -3,6 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
+use fail::FailGuard;
 use futures::FutureExt;
 use halyard_replica::{Doubt, Phase};
 use tokio::time::Instant;
@@ -55,6 +56,32 @@ fn newer_disks_that_return_one_at_a_time_wait_for_each_other() {
     swap(&mut cluster, 2..3);
     cluster.write(10);
     cluster.settle();
+}
+
+#[test]
+fn an_opening_that_a_crash_left_unapplied_is_told_from_its_twin() {
+    // A busy machine can cost either history a term.
+    let mut cluster = loop {
+        let mut cluster = copied(3);
+        until_led(&cluster, 0..3);
+        let first = cluster.status(2);
+        let point = format!("note applied {}", cluster.dir(0).display());
+        let _forgetting = FailGuard::new(point, "return").unwrap();
+        swap(&mut cluster, 0..3);
+        until_led(&cluster, 0..3);
+        let second = cluster.status(0);
+        (0..3).for_each(|node| cluster.kill(node));
+        if first.term == second.term {
+            break cluster;
+        }
+    };
+    cluster.swap_disks(2);
+    [0, 2].into_iter().for_each(|node| cluster.start(node));
+    for (node, rival) in [(0, 2), (2, 0)] {
+        eventually("it names its rival", || {
+            (cluster.status(node).rivals == [name(rival)]).then_some(())
+        });
+    }
 }
 
 #[test]

@@ -2,7 +2,7 @@
 
 use anyhow::Result;
 
-use super::{SYNC, copy_disks, count, exchange_disks, swap_disks, until_all_are_ready};
+use super::{SYNC, copy_disks, count, exchange_disks, swap_disks};
 use crate::{
     load::Load,
     site::{LOGS, STORES, Site},
@@ -43,6 +43,6 @@ async fn a_grant_that_only_one_store_remembers_stops_nobody() -> Result<()> {
     site.kill(&NODES).await?;
     exchange_disks(&site, &NODES[1..4])?;
     site.start(&NODES)?;
-    until_all_are_ready(&site).await?;
+    site.settle().await?;
     load.step().await
 }

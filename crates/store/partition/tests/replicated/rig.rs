@@ -228,6 +228,7 @@ fn launch(
     let (bootstrap, name, dir) = (bootstrap.clone(), name.to_owned(), dir.path().join(name));
     let node = bootstrap.nodes[&name].clone();
     let network = Network::new(&SECRET, &node.address);
+    network.terms().learn_format(Format::NEWEST).unwrap();
     let mut runtime = tokio::runtime::Builder::new_multi_thread();
     let runtime = runtime.worker_threads(2).thread_name(&name).enable_all().build().unwrap();
     let (handle, opened) = (network.clone(), Arc::<OnceLock<Host>>::default());
@@ -247,9 +248,8 @@ fn launch(
         };
         let host = slot.get_or_init(|| Host::new(disk, network.clone())).clone();
         if is_doubting {
-            Folder::serve(origin, &network);
+            Folder::serve(origin, host.disk(), &network);
             doubts::raise(&host);
-            network.terms().learn_format(Format::NEWEST).unwrap();
         }
         let seeds = Seeds { log: vec![bootstrap.nodes["log"].address.clone()], ..Seeds::default() };
         let (is_log, mut log) = (name == "log", None);

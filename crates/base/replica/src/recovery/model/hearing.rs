@@ -149,9 +149,14 @@ impl Group {
         let think = || {
             let state = if is_ready { State::Ready } else { State::Asking };
             let own = &Report { state, ..self.report(giver, own) };
-            let answer = |peer: usize| (id(peer), Some(Custody { ticket: 0, pledge: kept[peer] }));
+            let answer = |peer: usize| {
+                (id(peer), Some(Custody { ticket: 0, pledge: kept[peer], ..Custody::default() }))
+            };
             let answers = &BTreeMap::from_iter(each(peers).map(answer));
-            match Bond::next(bond, &Round { own, answers, is_due: true, is_stopping: false }) {
+            match Bond::next(
+                bond,
+                &Round { own, answers, is_due: true, is_stopping: false, is_lapsing: false },
+            ) {
                 (Some(bond), Errand::Pledge { .. }) => {
                     let mut pledge = Pledge::new(bond, own.history.as_ref().unwrap());
                     if self.lacks(Safeguard::PledgedState) {

@@ -552,8 +552,9 @@ impl Group {
                 if !follower.log.holds(log) {
                     if follower.log.stage() != log.stage() {
                         let members = self.membership(log);
-                        let outlasts =
-                            |pledge| Custody { ticket: 0, pledge }.outlasts(members.membership());
+                        let outlasts = |pledge| {
+                            Custody { pledge, ..Custody::default() }.outlasts(members.membership())
+                        };
                         follower.kept = follower.kept.map(|kept| kept.filter(|_| outlasts(kept)));
                     }
                     follower.log = log;
@@ -574,8 +575,8 @@ impl Group {
             }
             Message::Deposit { from, to, ticket, pledge } => {
                 let kept = &mut world.replicas[to].kept[from];
-                let mut custody = Custody { ticket: 0, pledge: *kept };
-                custody.deposit(Custody { ticket, pledge });
+                let mut custody = Custody { pledge: *kept, ..Custody::default() };
+                custody.deposit(Custody { ticket, pledge, ..Custody::default() });
                 *kept = custody.pledge;
             }
             Message::Commit { generation, log } => {
