@@ -429,3 +429,19 @@ fn a_drain_with_no_spare_shrinks_a_group_of_two_but_none_of_three() {
         assert_eq!((world.map.partitions[0].replicas.len(), world.replicas_on(1)), (left, 1));
     }
 }
+
+#[test]
+fn a_move_to_a_dead_store_turns_elsewhere_once_that_is_drained() {
+    let mut world = World::new(3, 1);
+    let led = world.as_placed();
+    world.add(3);
+    world.node(0).draining = true;
+    world.step(&led);
+    world.add(4);
+    world.node(3).live = false;
+    for (is_drained, target) in [(false, 3), (true, 4)] {
+        world.node(3).draining = is_drained;
+        world.step(&led);
+        assert_eq!(world.replicas_on(target), 1);
+    }
+}
