@@ -22,6 +22,9 @@ is among those, and there always is one. A child that no disk holds is not waite
 
 Disks on which two parents claim one child are now refused before the seal.
 
+In one random run, a second command said that there was nothing to force while the log was sealed. The log had just changed its leader, and only a
+leader shows the seal, so we take that for the cause. A command that has seen the seal now waits until it shows again.
+
 ## Test
 
 `children_that_neither_the_log_nor_a_disk_knows_of_are_made_again` in `crates/halyard/tests/operations/splits/repairs.rs`, the tests of

@@ -189,7 +189,8 @@ async fn await_majorities(remote: &Remote) -> Result<(Survey, BTreeSet<GroupId>)
         let survey = remote.survey().await?;
         let plan = Finder::new(remote, &survey, &survey.map).plan().await?;
         let short = BTreeSet::from_iter(blocked(&plan).map(|(group, _)| group));
-        if short.is_empty() || Instant::now() >= deadline {
+        // The seal does not show while the log changes its leader.
+        if (short.is_empty() && survey.is_sealed) || Instant::now() >= deadline {
             return Ok((survey, short));
         }
         sleep(RETRY_INTERVAL).await;
