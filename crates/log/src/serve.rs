@@ -34,8 +34,8 @@ pub fn register(network: &Network, leader: &Arc<Leader>, keeper: &Arc<Keeper>) {
     serve(network, leader, async |leader, report: ReportLoss| leader.hear(report).await);
     serve(
         network,
-        &Arc::new((leader.clone(), network.clone())),
-        async |log, petition: Petition| grants::hear(&log.0, &log.1, petition).await,
+        &Arc::new((leader.clone(), keeper.clone(), network.clone())),
+        async |log, petition: Petition| grants::hear(&log.0, &log.1, &log.2, petition).await,
     );
     serve(network, leader, rosters::answer);
     let audits = Arc::new(Audits::new(network, leader.clone()));
