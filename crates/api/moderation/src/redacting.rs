@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use halyard_cluster::{Cluster, current_stamp};
 use halyard_model::{Error, Result};
 use halyard_protocol::{
-    Stamp,
+    Disorder, Stamp,
     redacting::{Order, Outcome, ReadRedactions, RedactAll},
 };
 use ruma::OwnedRoomId;
@@ -24,12 +24,14 @@ pub async fn begin(
         return Err(Error::too_large(format!("A reason has at most {LONGEST_REASON_BYTES} bytes")));
     }
     if rooms.is_empty() {
-        // In a room that the user entered after this request, its retry may have left no stamp.
+        // In a room that the user entered after this stamp, the request's retry may have left none.
+        // Nor can that room be left out: a stalled worker's stamp is from before the request.
         let asked = current_stamp().and_then(Stamp::seen).map(|(_, position)| position);
-        let mut all = rooms_of(cluster, &order.user).await?;
-        all.retain(|room| {
-            room.memberships.first().zip(asked).is_none_or(|(it, at)| it.position <= at)
-        });
+        let all = rooms_of(cluster, &order.user).await?;
+        let mut entries = all.iter().filter_map(|room| room.memberships.first());
+        if asked.is_some_and(|at| entries.any(|it| it.position > at)) {
+            Disorder::Overtaken.refuse()?;
+        }
         rooms.extend(all.into_iter().map(|it| it.room));
     }
     let task = format!("{:016x}-{}", rand::random::<u64>(), rooms.len());
