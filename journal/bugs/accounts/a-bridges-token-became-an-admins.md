@@ -23,10 +23,6 @@ Ending every session at a promotion was the other option. That deletes the admin
 
 An admin whom a bridge's namespace holds must log in again after the upgrade.
 
-## What is left
-
-Nothing tells an earlier token that a bridge got, once that bridge has been removed. The admin must log out the devices that they do not know.
-
 ## Test
 
 `a_bridge_gets_no_admins_rights_from_its_users_and_is_bound_by_their_suspension` in `crates/halyard/tests/scenarios/bridges/acting.rs`, and

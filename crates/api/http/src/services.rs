@@ -85,11 +85,14 @@ impl Services {
         if holder == Holder::Bridge || !self.cluster.read(&self.feed.current(), query).await? {
             return Ok(Some("You are not an admin of this server"));
         }
-        let is_doubtful = holder == Holder::Unknown
-            && self
-                .bridges
-                .registry()
-                .await?
+        if holder == Holder::Owner {
+            return Ok(None);
+        }
+        let registry = self.bridges.registry().await?;
+        // Each change raises the version, and nothing says whom a removed or replaced registration held.
+        let has_forgotten = registry.version as usize > registry.all().count();
+        let is_doubtful = has_forgotten
+            || registry
                 .all()
                 .any(|it| it.has_user(&user) && it.holder_for(&user) == Holder::Bridge);
         Ok(is_doubtful

@@ -41,6 +41,12 @@ async fn a_token_that_a_bridge_may_have_got_is_no_admins() -> Result<()> {
     write_bridge(&site, "puppets", "bot")?;
     site.admin("bridges add puppets").await?;
     assert_eq!(status(&site, api, unmarked).await?, 403);
+    let narrowed = fs::read_to_string(site.path("puppets"))?.replace("@.*", "@puppet_.*");
+    fs::write(site.path("puppets"), narrowed)?;
+    for command in ["add", "remove"] {
+        site.admin(&format!("bridges {command} puppets")).await?;
+        assert_eq!(status(&site, api, unmarked).await?, 403);
+    }
     assert_eq!(status(&site, api, &site.homeserver.login("ann").await?.access_token).await?, 200);
     Ok(())
 }
