@@ -129,7 +129,7 @@ pub async fn callback(visit: Visit) -> Result<Response> {
         None => {
             if !creates && creates_accounts.is_none() {
                 tracing::warn!(
-                    "{id:?} of [[sign_on.providers]] needs `creates_accounts = true` to let a newcomer in"
+                    "{id:?} of [[sign_on.providers]] needs `creates_accounts = true` to let a newcomer in. If 0.4.0 wrote this node's file, apply the plan again"
                 );
             }
             Err(Error::forbidden(format!("No account here is linked to yours at {place}")))

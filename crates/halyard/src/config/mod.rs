@@ -236,8 +236,14 @@ impl Config {
         let mut config = read_toml::<Self>(path)?
             .overridden()
             .with_context(|| format!("a {ENVIRONMENT_PREFIX}__ variable has a mistake"))?;
-        if read_text(path)?.contains(template::OWN_MEDIA) {
+        let text = read_text(path)?;
+        if text.contains(template::OWN_MEDIA) {
             config.media = config.media.or_in_own_folder();
+        }
+        if text.contains(template::ORIGIN) && !text.contains(template::NEWCOMERS) {
+            for provider in &mut config.sign_on.providers {
+                provider.creates_accounts.take_if(|creates| *creates);
+            }
         }
         let checked = config.node.check().and(config.media.check());
         let checked = checked.and(config.archive.iter().try_for_each(Archive::check));

@@ -7,6 +7,9 @@ use serde::Serialize;
 use super::{Config, Media};
 
 pub(super) const ORIGIN: &str = "# Written from a plan, and written anew whenever that is applied.";
+/// Version 0.4.0 lacks this line, and wrote `creates_accounts = true` where the plan did not say.
+pub(super) const NEWCOMERS: &str =
+    "# A provider's creates_accounts follows open_registration unless it is set.";
 /// In place of a `[media]` section that would say no more. Version 0.1.0 refuses such a section, and
 /// must be able to read a folder's files to restore its backup there.
 pub(super) const OWN_MEDIA: &str =
@@ -131,6 +134,7 @@ trusted_proxies = {trusted_proxies}
 
 # The OAuth API is on if public_url is HTTPS.
 # Providers go under [[sign_on.providers]], and a directory under [sign_on.ldap].
+{NEWCOMERS}
 {sign_on}
 # The servers that carry calls' media.
 {calls}
