@@ -251,6 +251,8 @@ impl<'a> Survey<'a> {
 /// Nodes that could go on together in a forced recovery.
 pub struct Majority {
     pub nodes: Vec<String>,
+    /// Those of them that make the majority.
+    pub voters: Vec<String>,
     /// Those that answered, and hold another history.
     pub rivals: Vec<String>,
     /// No replica that answered has an entry of this one.
@@ -315,7 +317,11 @@ pub async fn majority(
     let able = sides.filter(|side| is_united(side) && (has_majority(side) || is_new(side)));
     let best = able.max_by_key(|side| (last(side).map(|last| last.index), side.len()))?;
     let lineages = best.values().filter_map(|report| report.lineage.clone());
+    let latest = best.values().filter_map(|it| it.history.as_ref()).max_by_key(|it| it.last);
+    let ids = Vec::from_iter(latest.iter().flat_map(|it| it.membership.voter_ids()).map(Some));
+    let voters = best.iter().filter(|(_, report)| ids.contains(&report.id));
     Some(Majority {
+        voters: voters.map(|(name, _)| name.clone()).collect(),
         lineage: lineages.max_by_key(|lineage| lineage.replaced.len()),
         is_empty: newest.is_none() && !best.values().any(|report| report.has_seed),
         rivals: views.iter().map(|it| it.0.clone()).filter(|it| !best.contains_key(it)).collect(),

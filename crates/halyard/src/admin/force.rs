@@ -349,7 +349,15 @@ impl Forcing<'_> {
         let held = listed().filter(|id| plan.remains[usize::from(id.0)].path().is_some());
         self.revive(survey, held).await?;
         ensure_unblocked(&plan, self.left_out)?;
-        if let Some(reshape) = plan.reshape(map, self.earlier) {
+        // A store that has run on since before the log went back takes no map until one outranks its own.
+        let version = survey.frontier.map.version;
+        let outranking =
+            reshaping_stores(survey).any(|(_, node)| node.map_version > version).then(|| Reshape {
+                parents: map.parents().into(),
+                added: Vec::new(),
+                map_version: version,
+            });
+        if let Some(reshape) = plan.reshape(map, self.earlier).or(outranking) {
             let reshape = Reshape { map_version: newest_map(survey), ..reshape };
             remote.call(log, reshape).await?.ok().context("the log changed its leader")?;
             fail::fail_point!("force.reshaped");

@@ -14,6 +14,7 @@ use halyard_model::{ClusterMap, PartitionId, Placement, Split};
 #[derive(Clone, Debug)]
 pub struct Remains {
     pub state: State,
+    /// The nodes that it must be placed on, with its voters first.
     pub holders: Vec<String>,
     /// The other halves whose rows it still has. Known only once it has a leader.
     pub unshed: Vec<PartitionId>,

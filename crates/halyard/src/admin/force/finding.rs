@@ -127,6 +127,8 @@ impl<'a> Finder<'a> {
             Ok(found) if found.is_empty => State::Gone(None),
             Ok(found) => {
                 holders.retain(|name| found.nodes.contains(name));
+                // A voter may have yet to make its copy.
+                holders = found.voters.into_iter().chain(holders).unique().collect();
                 let paths = holders.iter().filter_map(|name| path_on(name));
                 State::Held(paths.max_by_key(|it| it.len()).cloned().unwrap_or_default())
             }
