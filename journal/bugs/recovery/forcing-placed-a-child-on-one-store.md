@@ -19,4 +19,5 @@ A child is placed on the voters that made its majority. And forcing raises the s
 
 ## Test
 
-The script `forcing_places_a_child_on_one_store.py`. The second has no test of its own yet.
+The script `forcing_places_a_child_on_one_store.py`, and `a_parent_that_ran_on_under_a_newer_map_makes_its_lost_child_again` in
+`crates/halyard/tests/operations/splits/repairs.rs`.

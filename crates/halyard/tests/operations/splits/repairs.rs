@@ -8,7 +8,7 @@ use serde_json::Value;
 use super::{HURRY, assert_whole, partitions, split_to};
 use crate::{
     load::Load,
-    lost_history::{copy_disks, exchange_disks},
+    lost_history::{copy_disks, exchange_disks, swap_disks},
     site::{LOGS, STORES, SYNCS, Site, assert_refused},
 };
 
@@ -112,5 +112,20 @@ async fn a_lost_child_is_made_again_from_the_rows_that_its_parent_has_not_shed()
     site.admin("split partition-0").await?;
     site.until("status", "missing from partition-4").await?;
     site.admin(FORCE).await?;
+    assert_recovered(&site, &mut load, 5).await
+}
+
+#[tokio::test]
+async fn a_parent_that_ran_on_under_a_newer_map_makes_its_lost_child_again() -> Result<()> {
+    let (mut site, mut load) = site_of(&STORES, &format!("{HURRY};fork.lost=1*return")).await?;
+    copy_disks(&mut site, &LOGS[..1]).await?;
+    // Further than the old log gets by itself.
+    for change in ["drain", "undrain"].repeat(10) {
+        site.admin(&format!("{change} store-3")).await?;
+    }
+    site.admin("split partition-0").await?;
+    site.until("status", "missing from partition-4").await?;
+    swap_disks(&mut site, &LOGS[..1]).await?;
+    site.until(FORCE, "new epoch").await?;
     assert_recovered(&site, &mut load, 5).await
 }
