@@ -17,6 +17,9 @@ In the second, by our reading, the parent's leader kept its newer map, which had
 
 A child is placed on the voters that made its majority. And forcing raises the sealed map's version past every store's, even if its splits are right.
 
+A later random run showed a relative of the first. A store that the child had once left, and that had not restarted since, opened it under a new id, though
+the check had counted on its parent's. Now only a copy that is opened again at once gets a new id.
+
 ## Test
 
 The script `forcing_places_a_child_on_one_store.py`, and `a_parent_that_ran_on_under_a_newer_map_makes_its_lost_child_again` in

@@ -128,6 +128,7 @@ async fn hold_when_placed(store: &Store, id: PartitionId) -> io::Result<Infallib
             was_let_go = hold(store, id, members(&map, id)).await?;
             continue;
         }
+        was_let_go = false;
         tokio::select! {
             Ok(()) = maps.changed() => {}
             Ok(()) = forks.changed() => {}
