@@ -28,7 +28,21 @@ async fn a_suspended_account_reads_and_leaves_but_says_nothing() -> Result<()> {
     let later = json!({ "delay_ms": 3_600_000, "content": {} });
     let delayed = ann.put(&format!("/rooms/{room}/delayed_event/late/1"), later.clone()).await?;
     let (id, here) = (&ann.user_id, |rest: &str| format!("/rooms/{room}/{rest}"));
-    stage.operate("suspend ann").await?;
+    let soon =
+        ann.put(&here("delayed_event/soon/1"), json!({ "delay_ms": 8000, "content": {} })).await?;
+    let soon = format!("/_matrix/client/v1/delayed_events/{}", soon["delay_id"].as_str().unwrap());
+    // She puts it off for as long as the suspension takes.
+    let restart = format!("{soon}/restart");
+    let put_off =
+        eventually("she is suspended", async || ann.post(&restart, json!({})).await.map(|_| false));
+    let put_off = async {
+        _ = put_off.await;
+        std::future::pending().await
+    };
+    tokio::select! {
+        suspended = stage.operate("suspend ann") => drop(suspended?),
+        () = put_off => {}
+    }
 
     for _ in ["as the worker heard of it", "as the worker loads it"] {
         for (method, path, body) in [
@@ -67,6 +81,9 @@ async fn a_suspended_account_reads_and_leaves_but_says_nothing() -> Result<()> {
         SUSPENDED
     );
     assert_eq!(ann.get(&delayed).await?["finalised"], Value::Null);
+    eventually("it falls due", async || Ok(!ann.get(&soon).await?["finalised"].is_null())).await?;
+    assert_eq!(ann.get(&soon).await?["finalised"]["error"]["errcode"], "M_USER_SUSPENDED");
+    assert!(!sync(&bob, &Value::Null).await?.to_string().contains(r#""soon""#));
     assert!(stage.operate("list").await?.contains("\tactive,suspended\t"));
 
     let (ann, reason) =

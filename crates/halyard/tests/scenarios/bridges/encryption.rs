@@ -107,8 +107,11 @@ async fn a_bridges_device_gets_its_messages_key_counts_and_device_lists() -> Res
     assert!(changed(&earlier).contains(&json!(s.olive.user_id)), "as Ivy joined");
     s.alice.post("/keys/upload", json!({ "device_keys": keys })).await?;
     let alone = format!("\"changed\":[\"{}\"]", s.alice.user_id);
-    let lists = field(&bridge, "org.matrix.msc3202.device_lists", &alone).await?;
-    assert_eq!(lists, json!({ "changed": [s.alice.user_id], "left": [] }));
+    bridge.transactions_until(&alone).await?;
+    let all = bridge.transactions_until(&s.olive.say(&s.room, "after").await?).await?;
+    let mut later = all[earlier.len()..].iter().map(|it| &it["org.matrix.msc3202.device_lists"]);
+    let lists = later.find(|it| it.to_string().contains(s.alice.user_id.as_str()));
+    assert_eq!(lists, Some(&json!({ "changed": [s.alice.user_id], "left": [] })));
 
     let login = json!({ "type": "m.login.application_service", "user": user, "device_id": "C" });
     bot.post("/login", login).await?;
