@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, fmt, str::FromStr};
 
 use halyard_cluster::Cluster;
 use halyard_media::{Media, MediaId};
-use halyard_model::{Error, Json, Result};
+use halyard_model::{Error, Event, Json, Result, StateKey};
 use halyard_protocol::{
     accounts::{Likeness, ReadLikenesses},
     files::{FileKey, ListUploads, Mark, MarkFile, Marking, ReadMarks, Upload},
@@ -86,31 +86,54 @@ pub async fn of_room(
 }
 
 /// Those that our users have in the room, or had until their last member event, unless their profile has them too.
+/// Earlier profiles are not kept, so one that a member event named before the profile last changed may be
+/// an earlier profile's. It counts only if a joined member still has it.
 async fn own_avatars(
     cluster: &Cluster,
     ours: &ServerName,
     room: &RoomId,
 ) -> Result<BTreeSet<Address>> {
     let log = cluster.frontier().await?;
-    let (room, at, keys) = (room.into(), log.position, Vec::new());
-    let members = ReadState { room, at, keys, members: true, non_members: false, deleted: false };
-    let avatar = |content: &Json| {
-        content.parse::<Value>().ok()?["avatar_url"].as_str()?.parse::<Address>().ok()
+    let state = |at, keys: Vec<StateKey>| {
+        let (room, members) = (room.into(), keys.is_empty());
+        cluster
+            .read(&log, ReadState { room, at, keys, members, non_members: false, deleted: false })
     };
-    let (mut users, mut avatars) = (Vec::new(), Vec::new());
-    for event in cluster.read(&log, members).await?.events {
+    let (mut users, mut members) = (Vec::new(), Vec::new());
+    for event in state(log.position, Vec::new()).await?.events {
         let user = event.state_key.as_ref().and_then(|key| UserId::parse(key).ok());
         let Some(user) = user.filter(|user| user.server_name() == ours) else { continue };
-        for found in event.unsigned.prev_content.iter().chain([&event.content]).filter_map(avatar) {
+        if !avatars(&event).is_empty() {
             users.push(user.clone());
-            avatars.push(found);
+            members.push((user, event));
         }
     }
     let likenesses = cluster.read_each(&log, users, |users| ReadLikenesses { users }).await?;
-    let own = avatars.into_iter().zip(likenesses).filter(|(avatar, likeness)| {
-        !matches!(likeness, Some(Likeness::Profile(it)) if it.value.avatar_url == Some(avatar.to_string()))
-    });
-    Ok(own.map(|(avatar, _)| avatar).collect())
+    let mut own = BTreeSet::new();
+    for ((user, event), likeness) in members.into_iter().zip(likenesses) {
+        let mut found = avatars(&event);
+        if let Some(Likeness::Profile(profile)) = likeness {
+            found.retain(|it| profile.value.avatar_url != Some(it.to_string()));
+            if !found.is_empty() {
+                let is_joined =
+                    event.content.parse::<Value>().is_ok_and(|it| it["membership"] == "join");
+                let worn = avatar(&event.content).filter(|_| is_joined);
+                for then in state(profile.position, vec![StateKey::member(&user)]).await?.events {
+                    found.retain(|it| worn.as_ref() == Some(it) || !avatars(&then).contains(it));
+                }
+            }
+        }
+        own.extend(found);
+    }
+    Ok(own)
+}
+
+fn avatar(content: &Json) -> Option<Address> {
+    content.parse::<Value>().ok()?["avatar_url"].as_str()?.parse().ok()
+}
+
+fn avatars(member: &Event) -> Vec<Address> {
+    member.unsigned.prev_content.iter().chain([&member.content]).filter_map(avatar).collect()
 }
 
 /// Gives how many were neither protected nor taken down already.

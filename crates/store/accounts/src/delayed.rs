@@ -1,6 +1,6 @@
 //! Keeps each account's [delayed events](halyard_protocol::delayed).
 
-use halyard_model::{Error, Format, Json, Result, now_ms};
+use halyard_model::{Error, Format, Json, MEMBER, Membership, Result, now_ms};
 use halyard_partition::{Builder, Job, Migration, Rows, Table, TableNo, Txn, View};
 use halyard_protocol::{
     delayed::{
@@ -25,7 +25,11 @@ const PENDING: Table<(String, OwnedUserId), ()> = Table::new(TableNo::PendingDel
 const PRIVILEGES: Table<(OwnedUserId, String), Privileges> = Table::new(TableNo::DelayPrivileges);
 /// The names of final ones that are no longer kept. A retry may come at any time.
 const SPENT: Table<(OwnedUserId, String), ()> = Table::new(TableNo::SpentDelays);
+/// When each invite that is under way was claimed. Since format 6.
+const CLAIMED_INVITES: Table<(OwnedUserId, String), u64> = Table::new(TableNo::ClaimedInvites);
 
+/// An invite also needs its invitee's partition, so it holds up other events only for so long.
+const INVITE_TURN_MS: u64 = 5000;
 const FINAL_KEPT: usize = 100;
 /// For one that waits behind another. It is announced as soon as that is final.
 const ASK_AGAIN_MS: u64 = 1000;
@@ -164,7 +168,7 @@ fn claim(txn: &mut Txn, ClaimDelayed { id, even_if_early }: ClaimDelayed) -> Res
             return Ok(Claim::Over(outcome));
         }
         Stage::Scheduled
-            if first_in_line(txn, &id.user, &delayed.room).is_some_and(|it| it != id) =>
+            if first_in_line(txn, &id.user, &delayed.room).is_none_or(|it| it != id) =>
         {
             return Ok(Claim::Early { by_ms: ASK_AGAIN_MS });
         }
@@ -173,6 +177,9 @@ fn claim(txn: &mut Txn, ClaimDelayed { id, even_if_early }: ClaimDelayed) -> Res
     if delayed.stage == Stage::Scheduled {
         delayed.stage = Stage::Claimed;
         DELAYED.put(txn, key, &delayed);
+        if txn.format() >= Format(6) && is_invite(txn, &id.user, &id.name, &delayed) {
+            CLAIMED_INVITES.put(txn, key, &now_ms());
+        }
     }
     let Privileges { timestamp, is_unlimited } = PRIVILEGES.get(txn, key).unwrap_or_default();
     let content = CONTENTS.get(txn, key).ok_or_else(unknown_delay)?;
@@ -193,14 +200,34 @@ fn require_no_loss(txn: &Txn, id: &DelayId) -> Result<()> {
     }
 }
 
-/// Of a user's events for a room that are due and not final, the one that fell due first.
+fn is_invite(rows: &Rows, user: &UserId, name: &str, delayed: &Delayed) -> bool {
+    #[derive(Deserialize)]
+    struct Member {
+        membership: Membership,
+    }
+
+    let member = || CONTENTS.get(rows, (user, name))?.parse::<Member>().ok();
+    delayed.kind == MEMBER && member().is_some_and(|it| it.membership == Membership::Invite)
+}
+
+/// Of a user's events for a room that are due and not final, the one that fell due first. An invite
+/// that has outlasted its turn stands aside, and so do the other events for that member.
 fn first_in_line(rows: &Rows, user: &UserId, room: &RoomId) -> Option<DelayId> {
     let now = now_ms();
     let waits = |it: &Delayed| {
         it.room == room && it.due_ts() <= now && !matches!(it.stage, Stage::Final { .. })
     };
-    let line = DELAYED.scan(rows, (user,)).filter(|row| waits(&row.value));
+    let line = Vec::from_iter(DELAYED.scan(rows, (user,)).filter(|row| waits(&row.value)));
+    let stuck = line.iter().filter(|row| {
+        let (name, it) = (&row.key.1, &row.value);
+        it.stage == Stage::Claimed
+            && is_invite(rows, user, name, it)
+            && CLAIMED_INVITES.get(rows, (user, name)).unwrap_or(it.due_ts()) + INVITE_TURN_MS < now
+    });
+    let invitees = Vec::from_iter(stuck.map(|row| row.value.state_key.clone()));
     let (user, name) = line
+        .into_iter()
+        .filter(|row| row.value.kind != MEMBER || !invitees.contains(&row.value.state_key))
         .min_by_key(|row| (row.value.due_ts(), row.value.stage == Stage::Scheduled, row.commit))?
         .key;
     Some(DelayId { user, name })
@@ -226,6 +253,9 @@ fn finalise(txn: &mut Txn, id: DelayId, delayed: Delayed, outcome: Outcome) {
     if PRIVILEGES.contains(txn, key) {
         PRIVILEGES.delete(txn, key);
     }
+    if CLAIMED_INVITES.contains(txn, key) {
+        CLAIMED_INVITES.delete(txn, key);
+    }
     let ended = Delayed { stage: Stage::Final { ts: now_ms(), outcome }, ..delayed };
     DELAYED.put(txn, key, &ended);
     if let Some(next) = first_in_line(txn, &id.user, &ended.room) {
@@ -249,6 +279,7 @@ pub fn clear(txn: &mut Txn, user: &UserId) {
     DELAYED.clear(txn, (user,));
     CONTENTS.clear(txn, (user,));
     PRIVILEGES.clear(txn, (user,));
+    CLAIMED_INVITES.clear(txn, (user,));
 }
 
 fn read(

@@ -30,7 +30,7 @@ use serde::{Deserialize, Serialize};
 use self::age::IsOld;
 use crate::{
     command, nodes,
-    shutting::evict,
+    shutting::{evict, is_blocked},
     tables::RoomRows,
     turn::{Turn, unknown_room},
     unsent,
@@ -53,8 +53,8 @@ struct Purge {
     evicts: bool,
     /// No node up to this one is a message that was never listed, and is still to be purged.
     swept: EventNo,
-    /// All of the room was to go, and none of our users has entered it since.
-    is_whole: Added<(), 6>,
+    /// When all of the room was to go, unless one of our users has entered it since.
+    emptied_ms: Added<u64, 6>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -152,7 +152,7 @@ pub fn step(
     let mut purge =
         Purge { before_ms: before_ms.max(was.before_ms), evicts: evicts || was.evicts, ..was };
     if before_ms == u64::MAX {
-        purge.is_whole = Added::if_allowed(txn.format(), ());
+        purge.emptied_ms = Added::if_allowed(txn.format(), now_ms());
     }
     let mut turn = Turn::new(server, txn, room);
     let head = turn.head().cloned().ok_or_else(unknown_room)?;
@@ -232,27 +232,37 @@ fn node_of(rows: &Rows, room: &RoomId, id: &EventId) -> Option<Arc<Node>> {
 }
 
 /// For a change to a room that none of our users was in. If all of it was purged, a message that comes
-/// now keeps no content. Returns those, for [`cut_down_late`].
+/// now keeps no content, unless it is dated after the purge and the room is not blocked. Returns those
+/// that keep none, for [`cut_down_late`].
 pub fn empty_if_purged(
     txn: &mut Txn,
     room: &RoomId,
     writes: &Writes,
     change: &mut Change,
 ) -> Vec<OwnedEventId> {
-    let Some(purge) = PURGES.get(txn, room).filter(|it| it.is_whole.get().is_some()) else {
+    let purge = PURGES.get(txn, room).unwrap_or_default();
+    let Some(&emptied_ms) = purge.emptied_ms.get() else {
         return Vec::new();
     };
     if writes.head.has_local_members() {
-        PURGES.put(txn, room, &Purge { is_whole: Added::default(), ..purge });
+        PURGES.put(txn, room, &Purge { emptied_ms: Added::default(), ..purge });
         return Vec::new();
     }
-    for shown in change.timeline.iter_mut().filter(|it| it.event.state_key.is_none()) {
-        shown.event = erased_copy(&shown.event);
+    let upto_ms = if is_blocked(txn, room) { u64::MAX } else { emptied_ms };
+    for event in change.timeline.iter_mut().map(|it| &mut it.event) {
+        if event.state_key.is_none() && event.origin_server_ts <= upto_ms {
+            *event = erased_copy(event);
+        }
     }
-    for event in change.timeline.iter_mut().map(|it| &mut it.event).chain(&mut change.redacted) {
-        *event = halyard_history::without_quoted_reason(event);
+    let late = writes.nodes.iter().filter(|it| it.may_be_purged() && it.written_ms() <= upto_ms);
+    let late = Vec::from_iter(late.map(|it| it.id().clone()));
+    if !late.is_empty() {
+        for event in change.timeline.iter_mut().map(|it| &mut it.event).chain(&mut change.redacted)
+        {
+            *event = halyard_history::without_quoted_reason(event);
+        }
     }
-    writes.nodes.iter().filter(|it| it.may_be_purged()).map(|it| it.id().clone()).collect()
+    late
 }
 
 /// For late events that history has `dropped`, since they belong to what is purged.

@@ -63,6 +63,10 @@ pub fn register(builder: &mut Builder, server: &Arc<Server>) {
         });
 }
 
+pub fn is_blocked(txn: &Txn, room: &RoomId) -> bool {
+    BLOCKS.contains(txn, room)
+}
+
 fn shut(server: &Server, txn: &mut Txn, command: ShutRoom) -> Result<()> {
     let ShutRoom { room, block, purges, mut notice } = command;
     let has_members = HEADS.get(txn, (&room,)).is_some_and(|head| head.has_local_members());

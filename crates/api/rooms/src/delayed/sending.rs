@@ -34,13 +34,12 @@ impl Tasks for Timers {
     }
 
     async fn run(&self, id: &DelayId, changed: &Notify) {
-        let (mut due, mut first_asked) = (Instant::now(), None);
+        let (mut due, mut granted) = (Instant::now(), None);
         loop {
-            let asked = *first_asked.get_or_insert_with(|| self.0.feed.current().position);
-            let wait = match self.send_if_due(id, asked).await {
+            let wait = match self.send_if_due(id, &mut granted).await {
                 Ok(None) => return,
                 Ok(Some(wait)) => {
-                    (due, first_asked) = (Instant::now() + wait, None);
+                    due = Instant::now() + wait;
                     wait
                 }
                 Err(Error::Overloaded { retry_after_ms }) => {
@@ -54,38 +53,49 @@ impl Tasks for Timers {
 }
 
 impl Timers {
-    /// Returns how long it has still to wait, unless it is over.
-    async fn send_if_due(&self, id: &DelayId, asked: Position) -> Result<Option<Duration>> {
+    /// Returns how long it has still to wait, unless it is over. `granted` keeps where the log stood at the first grant.
+    async fn send_if_due(
+        &self,
+        id: &DelayId,
+        granted: &mut Option<Position>,
+    ) -> Result<Option<Duration>> {
         let Self(ctx) = self;
         let (log, claim) =
             (ctx.feed.current(), ClaimDelayed { id: id.clone(), even_if_early: false });
         // Only a stamped command learns of lost history.
-        let event = match stamped(Some(Stamp::of_job(log.position, &log)), ctx.cluster.write(claim))
-            .await
+        let (event, is_limited) = match stamped(
+            Some(Stamp::of_job(log.position, &log)),
+            ctx.cluster.write(claim),
+        )
+        .await
         {
             Ok(Claim::Early { by_ms }) => return Ok(Some(Duration::from_millis(by_ms))),
-            Ok(Claim::Granted(event)) => {
-                ctx.write_limiter.check(id.user.as_str())?;
-                event
-            }
-            Ok(Claim::GrantedFreely(event)) => event,
+            Ok(Claim::Granted(event)) => (event, true),
+            Ok(Claim::GrantedFreely(event)) => (event, false),
             Ok(Claim::Over(_)) | Err(Error::Refused { status: 404, .. }) => return Ok(None),
             Err(error) => return Err(error),
         };
-        send_claimed(ctx, id.clone(), *event, asked).await.map(|_| None)
+        // No position from before the grant is sure to follow the events that were ahead in the line.
+        if granted.is_none() && ctx.cluster.format() < Format(6) {
+            *granted = Some(ctx.feed.fresh().await?.position);
+        }
+        if is_limited {
+            ctx.write_limiter.check(id.user.as_str())?;
+        }
+        send_claimed(ctx, id.clone(), *event, granted.unwrap_or(log.position)).await.map(|_| None)
     }
 }
 
-/// `asked` is where the log stood when the caller first asked for the claim.
+/// Before format 6, `near_claim` stands in for the claim's position.
 pub async fn send_claimed(
     ctx: &Services,
     id: DelayId,
     event: SendEvent,
-    asked: Position,
+    near_claim: Position,
 ) -> Result<Outcome> {
     let transaction = Some(Transaction::of_delayed(id.name.clone()));
     let event = SendEvent { transaction, ..event };
-    let outcome = match send_in_order(ctx, &id, event, asked).await {
+    let outcome = match send_in_order(ctx, &id, event, near_claim).await {
         Ok(event) => Outcome::Sent(event),
         Err(error) if Disorder::of(&error).is_some() => {
             Outcome::Failed(Error::refused(409, "M_UNKNOWN", "You have set this state since"))
@@ -102,21 +112,21 @@ async fn send_in_order(
     ctx: &Services,
     id: &DelayId,
     event: SendEvent,
-    asked: Position,
+    near_claim: Position,
 ) -> Result<OwnedEventId> {
     check_invitee(ctx, &event.draft).await?;
     let stamp = match event.draft.state_key {
-        Some(_) => Some(stamp_of_claim(ctx, id, asked).await?),
+        Some(_) => Some(stamp_of_claim(ctx, id, near_claim).await?),
         None => None,
     };
     stamped(stamp, send_as_member(ctx, event)).await
 }
 
 /// Before format 6 no store tells where an event was claimed, so a worker that takes over stamps it too late.
-async fn stamp_of_claim(ctx: &Services, id: &DelayId, asked: Position) -> Result<Stamp> {
+async fn stamp_of_claim(ctx: &Services, id: &DelayId, near_claim: Position) -> Result<Stamp> {
     let log = ctx.feed.fresh().await?;
     if ctx.cluster.format() < Format(6) {
-        return Ok(Stamp::of_job(asked, &log));
+        return Ok(Stamp::of_job(near_claim, &log));
     }
     // If it is final by now, the room need only tell what became of it.
     let claim = ctx.cluster.read(&log, ReadDelayClaim { id: id.clone() }).await?;

@@ -186,6 +186,7 @@ pub enum TableNo {
     PendingDelays = 707,
     SpentDelays = 920,
     DelayPrivileges = 921,
+    ClaimedInvites = 922,
     FailingPushers = 386,
     Refreshes = 680,
     SpentTickets = 681,

@@ -81,9 +81,10 @@ fn a_message_that_crossed_its_rooms_purge_keeps_no_content() {
         let (mut scene, join) = Scene::joined(V12);
         scene.partition.finalize();
         let room = scene.history.room.clone();
+        let late = scene.history.add(&[&join], message(BOB, "secret"));
+        between();
         scene.partition.write(ShutRoom { room, block: None, purges, notice: None }).unwrap();
         while scene.go_on() {}
-        let late = scene.history.add(&[&join], message(BOB, "secret"));
         scene.push(&[&late]);
         assert_eq!(scene.holds("secret"), !purges);
     }
