@@ -3,7 +3,7 @@
 use halyard_protocol::{
     erased_users::EraseUser,
     oversight::{FindEventsOf, FindFiles},
-    purging::ShutRoom,
+    purging::{Block, ShutRoom},
 };
 use ruma::RoomVersionId::{V1, V10, V12};
 
@@ -81,12 +81,25 @@ fn a_message_that_crossed_its_rooms_purge_keeps_no_content() {
         let (mut scene, join) = Scene::joined(V12);
         scene.partition.finalize();
         let room = scene.history.room.clone();
-        let late = scene.history.add(&[&join], message(BOB, "secret"));
-        between();
         scene.partition.write(ShutRoom { room, block: None, purges, notice: None }).unwrap();
         while scene.go_on() {}
+        let late = scene.history.add(&[&join], message(BOB, "secret"));
         scene.push(&[&late]);
         assert_eq!(scene.holds("secret"), !purges);
+    }
+}
+
+#[test]
+fn a_message_dated_after_its_rooms_purge_is_kept_unless_the_room_is_blocked() {
+    for is_blocked in [true, false] {
+        let (mut scene, _) = Scene::joined(V12);
+        scene.partition.finalize();
+        let (room, block) = (scene.history.room.clone(), is_blocked.then_some(Block { by: None }));
+        scene.partition.write(ShutRoom { room, block, purges: true, notice: None }).unwrap();
+        while scene.go_on() {}
+        let later = scene.history.append_dated(message(BOB, "secret"), between());
+        scene.push(&[&later]);
+        assert_eq!(scene.holds("secret"), !is_blocked);
     }
 }
 
