@@ -10,7 +10,10 @@ ours reached it.
 **Fix.** Any lasting failure counts against the payloads if an empty transaction is then taken. Halving finds the one at fault, which is set aside after ten tries, and offered again later.
 Silence, 408, 429 and 502 to 504 count only after three minutes, since an honest server answers 503 for two while it waits for a key. Refusing that one shape of message would have left every other.
 
-**Cost.** A failing server gets a second, empty request with each try. One that answers 500 ten times in a row while it takes empty transactions can get later payloads first.
+**The first fix made a new bug**, which the model-run test of it found. It blamed a payload after ten quick tries. A server that answered 500 to all but empty transactions for 20 s had its whole
+queue set aside: 24 of 25 events were never sent, and to-device messages changed their order. So an event now waits the three minutes too, each for itself, and an EDU 30 s unless one is refused already.
+
+**Cost.** The first such EDU holds up its server for 30 s or a little more. A failure of that kind that lasts longer, or comes while a payload is refused, can still reorder to-device messages.
 
 **Tests.** `a_payload_that_a_server_refuses_for_a_while_reaches_it_afterwards` and the test after it, in `crates/halyard/tests/federation/sending.rs`, and
-`tests/known_issues/fixed/one_key_request_stops_all_sending_to_synapse.py`.
+`tests/known_issues/fixed/one_key_request_stops_all_sending_to_synapse.py`. The new bug has `brief_500_keeps_messages_from_synapse.py` there.

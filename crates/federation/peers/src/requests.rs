@@ -36,8 +36,9 @@ pub type Download = http::Response<reqwest::Body>;
 pub enum Receipt {
     Taken,
     Refused(Error),
-    /// That may pass or not. It may lack our key, or write a payload otherwise than we do. It may have
-    /// a fault of its own, or stumble over a payload.
+    /// It could not check our signature. It may lack our key, or write a payload otherwise than we do.
+    Unverified(Error),
+    /// It has a fault of its own, or stumbles over a payload.
     Failed(Error),
 }
 
@@ -136,6 +137,7 @@ impl Peers {
                     read_body(response, TRANSACTION.response_bytes).await.map(|_| Receipt::Taken)
                 }
                 (400 | 413, Err(error)) => Ok(Receipt::Refused(error)),
+                (401, Err(error)) => Ok(Receipt::Unverified(error)),
                 (408 | 429 | 502..=504, Err(error)) => Err(error),
                 (_, Err(error)) => Ok(Receipt::Failed(error)),
             }

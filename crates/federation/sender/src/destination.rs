@@ -28,6 +28,7 @@ use crate::{
     Sender,
     aside::Aside,
     backlog::{Backlog, Transaction},
+    blame::Blame,
     convoy::Want,
     queue::Wants,
 };
@@ -42,8 +43,6 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 /// A failure may pass, as when some of a server's workers have our key and others do not. So a
 /// payload is set aside only after this many in a row.
 const TRIES: usize = 10;
-/// For so long a server that is silent or busy is only waited for. One may well wait two minutes for a key.
-const BUSY_FOR: Duration = Duration::from_secs(180);
 /// How long a transaction waits to learn whether anything is set aside that should go first.
 const ASIDE_READ_WITHIN: Duration = Duration::from_secs(2);
 
@@ -111,7 +110,7 @@ impl Destination {
                     () = self.changed.notified() => {}
                     () = self.is_up.notified() => has_failed = false,
                     () = sleep_until(due.unwrap_or_else(Instant::now)), if due.is_some() => {
-                        has_failed = self.offer_aside(sender, &mut aside, false).await.is_err();
+                        has_failed = self.offer_aside(sender, &mut aside, Blame::Failures).await.is_err();
                     }
                 }
                 continue;
@@ -195,13 +194,14 @@ impl Destination {
         let (id, started) = (rand::random(), Instant::now());
         let mut place = None;
         let outcome = loop {
-            let is_overdue = failing_since.is_some_and(|since| since.elapsed() > busy_for());
+            let failing_for = failing_since.map_or(Duration::ZERO, |since| since.elapsed());
+            let blame = Blame::after(failing_for, held_of(transaction), aside.has_refused());
             let attempt = async {
                 if aside.precedes_transaction(Instant::now()) {
-                    self.offer_aside(sender, aside, is_overdue).await?;
+                    self.offer_aside(sender, aside, blame).await?;
                 }
                 let tries = if transaction.held > 1 { 1 } else { TRIES };
-                self.offer(sender, id, &transaction.payloads, tries, is_overdue).await
+                self.offer(sender, id, &transaction.payloads, tries, blame).await
             };
             let error = match attempt.await {
                 Ok(outcome) => break outcome,
@@ -230,7 +230,8 @@ impl Destination {
             }
             self.backlog().refresh(transaction);
         };
-        if matches!(outcome, Outcome::Done) {
+        // Halving goes on without another wait.
+        if matches!(outcome, Outcome::Done) || transaction.held <= 1 {
             *failing_since = None;
         }
         metrics::counter!("halyard_federation_transactions_sent_total").increment(1);
@@ -241,13 +242,9 @@ impl Destination {
     }
 
     /// Goes on with a round, to its end or to a payload that is refused. Fails if the server does.
-    async fn offer_aside(
-        &self,
-        sender: &Sender,
-        aside: &mut Aside,
-        is_overdue: bool,
-    ) -> Result<()> {
-        let (mut most, is_overdue) = (usize::MAX, is_overdue || aside.has_refused());
+    async fn offer_aside(&self, sender: &Sender, aside: &mut Aside, blame: Blame) -> Result<()> {
+        let blame = blame.max(if aside.has_refused() { Blame::Anything } else { Blame::Failures });
+        let mut most = usize::MAX;
         loop {
             let Some(mut taken) = self.read_aside(sender, aside).await else {
                 aside.unreadable(Instant::now());
@@ -263,7 +260,7 @@ impl Destination {
                 aside.unreadable(Instant::now());
                 return Ok(());
             };
-            match self.offer(sender, rand::random(), &payloads, 1, is_overdue).await? {
+            match self.offer(sender, rand::random(), &payloads, 1, blame).await? {
                 Outcome::Indigestible if taken.len() > 1 => most = taken.len() / 2,
                 Outcome::Indigestible => {
                     aside.after = last;
@@ -293,15 +290,14 @@ impl Destination {
     }
 
     /// A failure counts against the payloads only if an empty transaction is then taken. A
-    /// misconfigured server refuses everything, and must keep its order. Silence, or a plea to come
-    /// back later, counts only once the server `is_overdue`.
+    /// misconfigured server refuses everything, and must keep its order.
     async fn offer(
         &self,
         sender: &Sender,
         id: u128,
         payloads: &[Payload],
         tries: usize,
-        is_overdue: bool,
+        blame: Blame,
     ) -> Result<Outcome> {
         let send = |id, payloads| sender.peers.send_transaction(&self.server, id, payloads);
         for _ in 0..tries {
@@ -309,8 +305,11 @@ impl Destination {
             let (error, is_final) = match send(id, payloads).await {
                 Ok(Receipt::Taken) => return Ok(Outcome::Done),
                 Ok(Receipt::Refused(error)) => (error, true),
-                Err(error) if !is_overdue => return Err(error),
-                Ok(Receipt::Failed(error)) | Err(error) => (error, false),
+                Ok(Receipt::Failed(error)) if blame < Blame::Failures => return Err(error),
+                Err(error) if blame < Blame::Anything => return Err(error),
+                Ok(Receipt::Unverified(error) | Receipt::Failed(error)) | Err(error) => {
+                    (error, false)
+                }
             };
             if !matches!(send(rand::random(), &[]).await, Ok(Receipt::Taken)) {
                 return Err(error);
@@ -323,8 +322,7 @@ impl Destination {
     }
 
     async fn set_aside(&self, sender: &Sender, transaction: &Transaction) {
-        let Transaction { payloads, held, .. } = transaction;
-        let payloads = payloads[payloads.len() - held..].to_vec();
+        let (held, payloads) = (&transaction.held, held_of(transaction).to_vec());
         let note = NoteMissed { server: self.server.clone(), payloads };
         persist(|| sender.cluster.write(note.clone())).await;
         tracing::warn!(server = %self.server, payloads = held, "set aside what a server would not take");
@@ -343,9 +341,8 @@ impl Destination {
     }
 }
 
-fn busy_for() -> Duration {
-    fail::fail_point!("sender.overdue_at_once", |_| Duration::ZERO);
-    BUSY_FOR
+fn held_of(Transaction { payloads, held, .. }: &Transaction) -> &[Payload] {
+    &payloads[payloads.len() - held..]
 }
 
 fn is_expired(age_ms: u64, failing_for: Duration) -> bool {

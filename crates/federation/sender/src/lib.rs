@@ -8,6 +8,7 @@
 
 mod aside;
 mod backlog;
+mod blame;
 mod convoy;
 mod destination;
 mod erasure;
