@@ -19,6 +19,8 @@ operator's date, an event that is dated ahead goes only if an old one follows it
 | One time that rises only by measured waits | It lags by all downtime since the founding. An age in running time lags only by the downtime of one life |
 | Running time alone | A history that was moved in would be kept for another whole lifetime |
 
+The model-run test of this fix found that 130 events dated ahead made `purge-history` purge nothing, since a step looked at 128. It now looks at 4,096, and a longer run waits for a note.
+
 **Cost.** Two tables and two commands of format 6, so a policy purges nothing between the upgrade and `finalize`. Messages live longer by the downtime in their life, and by up to an
 hour for each restart of a worker. An idle partition makes one commit an hour.
 

@@ -109,17 +109,17 @@ async fn only_so_many_failing_strangers_are_retried_and_none_loses_a_message() -
 
 #[tokio::test]
 async fn a_payload_that_a_server_refuses_for_a_while_reaches_it_afterwards() -> Result<()> {
-    for status in [413, 403, 500] {
-        others_pass_a_payload_that_gets(status, Stage::start(Topology::Serve).await?).await?;
-    }
-    Ok(())
+    others_pass_a_payload_that_gets(413, Stage::start(Topology::Serve).await?).await
 }
 
 #[tokio::test]
-async fn a_payload_for_which_a_server_is_busy_for_good_holds_up_no_other() -> Result<()> {
-    let mut launch = Launch::new(env!("CARGO_BIN_EXE_halyard"), Topology::Serve);
-    launch.wrapper = ["env", "FAILPOINTS=sender.overdue_at_once=return"].map(Into::into).into();
-    others_pass_a_payload_that_gets(502, Stage::launch(launch).await?).await
+async fn a_payload_on_which_a_server_fails_for_good_holds_up_no_other() -> Result<()> {
+    for status in [403, 500, 502] {
+        let mut launch = Launch::new(env!("CARGO_BIN_EXE_halyard"), Topology::Serve);
+        launch.wrapper = ["env", "FAILPOINTS=sender.overdue_at_once=return"].map(Into::into).into();
+        others_pass_a_payload_that_gets(status, Stage::launch(launch).await?).await?;
+    }
+    Ok(())
 }
 
 async fn others_pass_a_payload_that_gets(status: u16, s: Stage) -> Result<()> {

@@ -30,6 +30,8 @@ const FLOORS: Table<OwnedRoomId, Floor> = Table::new(TableNo::Floors);
 /// A step holds up the room's other commands for a few milliseconds.
 const EVENTS_A_STEP: usize = 128;
 const BYTES_A_STEP: usize = 1 << 20;
+/// How far a step looks for an event that decides.
+const EVENTS_JUDGED: usize = 4096;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Floor {
@@ -78,20 +80,22 @@ pub fn fill_if_purged(rows: &Rows, commit: CommitNo, body: &mut RoomCommit) {
 }
 
 /// The timeline from its start, for as long as `is_old` holds of each event's place and date. Where
-/// it cannot say, the next event decides, if that comes within a step.
+/// it cannot say, the next event decides.
 fn oldest(
     rows: &Rows,
     room: &RoomId,
     is_old: impl Fn(Place, u64) -> Option<bool>,
 ) -> impl Iterator<Item = Stored> {
     let start = floor(rows, room).map_or(Place { commit: CommitNo(0), index: 0 }, |it| it.place);
-    let mut events = timeline::after(rows, room, start).take(EVENTS_A_STEP);
+    let mut events = timeline::after(rows, room, start).take(EVENTS_JUDGED);
     let next_run = move || {
         let mut run = Vec::new();
         loop {
             let event = events.next()?;
             let verdict = is_old(event.place, event.shown.event.origin_server_ts);
-            run.push(event);
+            if run.len() < EVENTS_A_STEP {
+                run.push(event);
+            }
             if let Some(is_old) = verdict {
                 return is_old.then_some(run);
             }
@@ -115,7 +119,7 @@ impl PurgeStep {
             bytes += it.shown.event.bytes();
             before < BYTES_A_STEP
         };
-        Self(oldest(rows, room, is_old).take_while(fits).collect())
+        Self(oldest(rows, room, is_old).take(EVENTS_A_STEP).take_while(fits).collect())
     }
 
     /// Those that will have no row. Their nodes must cease to share it first.
