@@ -335,22 +335,29 @@ class SlicePart(Part):
     def pid(self) -> int | None:
         return self.process and self.process.pid
 
+    def admin(self, *words: str) -> subprocess.CompletedProcess[str]:
+        command = [self.server, "admin", "--config", any_config(self.layout, self.folder), *words]
+        return subprocess.run(command, check=False, capture_output=True, text=True)
+
+    def give_up_lost_stores(self) -> None:
+        """A cluster that starts on the world waits for every store, as after a power cut."""
+        lost = {it.name for it in self.layout.with_role("store")} & self.meeting.lost.keys()
+        if any(f"waiting for {name}" in self.admin("status").stdout for name in lost):
+            self.admin("force-recovery", "--accept-lost-writes")
+
     def settle(self) -> None:
         if self.machine != self.layout.conductor:
             return
-        admin = [self.server, "admin", "--config", any_config(self.layout, self.folder)]
         deadline = time.monotonic() + START_WAIT_S
         keepers = {it.name for role in ("log", "store") for it in self.layout.with_role(role)}
 
         def is_in_order() -> bool:
-            told = subprocess.run(
-                [*admin, "status", "--json"], check=False, capture_output=True, text=True
-            )
+            told = self.admin("status", "--json")
             status = json.loads(told.stdout or "null") or {"nodes": [], "problems": [told.stderr]}
             # The world may have been made with more workers or relays.
             planned = {it.name for it in self.layout.machines} - self.meeting.lost.keys()
             for gone in {node["name"] for node in status["nodes"]} - planned:
-                subprocess.run([*admin, "remove", gone], check=False, capture_output=True)
+                self.admin("remove", gone)
             # A lost store cannot be removed, and its replicas are not rebuilt for minutes.
             lost = [it["name"] for it in status["nodes"] if it["name"] in keepers - planned]
             excused = (*(f"{name} " for name in lost), "short of a ready", "moving") if lost else ()
@@ -371,6 +378,9 @@ class SlicePart(Part):
 
     def tend(self) -> None:
         """The conductor makes a lost slice's part of the world, since others share its rooms."""
+        is_starting = self.meeting.all.stage < self.meeting.own.stage == Stage.UP
+        if is_starting and self.machine == self.layout.conductor:
+            self.give_up_lost_stores()
         if self.meeting.own.stage != Stage.SETTLED_EMPTY:
             return
         for lost in self.lost_slices():
