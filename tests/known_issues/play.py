@@ -1,5 +1,5 @@
 """Runs the scripts of the known issues, which are expected to fail, and those in `fixed/`, which must pass.
-So must those in `upgraded/`, if LAST_RELEASE names the binary that they begin with.
+Those in `not_upgraded/` and `upgraded/` are the same two kinds, played if LAST_RELEASE names the binary that they begin with.
 
 A script exits with 1 and prints `BUG: ...` while its fault shows, with 0 when it does not, and
 with 2 when it cannot tell. Some faults are races, so one counts as gone only after several plays.
@@ -91,8 +91,8 @@ def main() -> int:
     parser.add_argument("--first-port", type=int, default=10000)
     parser.add_argument("--jobs", type=int, default=max(1, len(os.sched_getaffinity(0)) // CORES_EACH))
     options = parser.parse_args()
-    upgraded = fixed("upgraded") if "LAST_RELEASE" in os.environ else []
-    scripts = [script for script in listed() + fixed("fixed") + upgraded if options.word in script]
+    scripts = [script for script in listed() + fixed("fixed") + fixed("upgraded") if options.word in script]
+    scripts = [script for script in scripts if "upgraded/" not in script or "LAST_RELEASE" in os.environ]
     if not scripts:
         parser.error("no known issue has such a script")
 

@@ -49,3 +49,4 @@
 | [A slow clock purged new messages](a-slow-clock-purged-new-messages.md) | Model-run test of the operator's tools | Fixed, with a rest |
 | [An edit outlived its purged message](an-edit-outlived-its-message.md) | Model-run test of clients | Fixed |
 | [`redact` read only the timeline](redact-read-only-the-timeline.md) | Model-run test of moderation and that of the operator's tools | Fixed |
+| [A purge emptied a later message](a-purge-emptied-a-later-message.md) | Model-run test of the fixes to delayed events and removal | Fixed |

@@ -12,3 +12,4 @@
 | [A room's quarantine missed files](a-rooms-quarantine-missed-files.md) | Model-run test of moderation and that of clients | Fixed |
 | [An upload outlived a takedown](an-upload-outlived-a-takedown.md) | Model-run test of the admin API | Fixed |
 | [One refused thumbnail refused every size](one-refused-thumbnail-refused-all.md) | Model-run test of the admin API | Fixed |
+| [A room's quarantine took an earlier profile picture](a-quarantine-took-an-earlier-profile-picture.md) | Model-run test of the fixes to delayed events and removal | Fixed |

@@ -83,3 +83,9 @@
 | [The log's repair hung on a full spare](the-log-moved-to-a-full-spare.md) | Model-run test of recovery | Fixed |
 | [The only node could not be replaced](the-only-node-could-not-be-replaced.md) | Model-run test of the operator's tools | Fixed |
 | [Two entries of one term and index passed for the same](twin-entries-pass-for-the-same.md) | Recovery's model | Fixed |
+| [Before the finalize, a forgotten grant stopped everyone](a-forgotten-grant-before-the-finalize.md) | Model-run test of the fixes to grants | Fixed |
+| [A log node that lagged, or an empty folder, vouched for old copies](a-lagging-or-empty-folder-vouches.md) | Model-run test of recovery | Fixed |
+| [A move waited for a store that was dead and drained](a-move-waited-for-a-drained-dead-store.md) | Model-run test of draining | Fixed |
+| [A pledge was left with the node that died](a-pledge-dies-with-its-keeper.md) | Model-run test of recovery | Fixed |
+| [Two ways in which the new forcing left the log sealed](forcing-placed-a-child-on-one-store.md) | Model-run test of the fixes to recovery | Fixed |
+| [Two log nodes ran on their own disks, and waited](two-running-log-nodes-wait.md) | ? | Fixed, with a rest |

@@ -34,3 +34,5 @@
 | [A room's upgrade forgot how long to keep messages](an-upgrade-forgot-the-retention.md) | Model-run test of rooms and moderation | Fixed |
 | [Two kinds of invite passed their invitee's block](invites-passed-the-block.md) | Model-run test of clients | Fixed |
 | [Overdue delayed events were shuffled](overdue-delayed-events-were-shuffled.md) | Model-run test of connectors | Fixed |
+| [A delayed invite held up later events](a-delayed-invite-held-up-later-events.md) | Model-run test of the fixes to delayed events and removal | Fixed |
+| [Delayed state failed before the finalize](delayed-state-failed-before-the-finalize.md) | Model-run test of the fixes to delayed events and removal | Fixed |

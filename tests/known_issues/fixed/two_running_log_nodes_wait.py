@@ -5,6 +5,8 @@ paused for 25 s instead, the second is killed for good, and then the first goes 
 With `--control` the first comes back, and the cluster is in order, before the second fails.
 """
 
+# Also: --silent
+
 import asyncio
 import sys
 import time
