@@ -9,11 +9,15 @@
 //! That is a fact about folders, and must hold in a cluster of any format. So it is not in the log,
 //! which a copy carries over, but in a file of each log node. The log's leader exchanges it with a
 //! majority before its first answer, and with each change.
+//!
+//! A copy's map has the addresses of the original, which would take its nodes for its own. So the
+//! log nodes of a copy that shares no address with the original call none of them.
 
 mod record;
 mod site;
 
 use std::{
+    collections::BTreeSet,
     path::{Path, PathBuf},
     sync::{Arc, OnceLock},
     time::Duration,
@@ -81,9 +85,12 @@ impl Message for ReadSeat {
 /// One log node's part.
 pub struct Warden {
     host: Host,
+    network: Network,
     cluster: OnceLock<Cluster>,
     data_dir: PathBuf,
     pub(crate) site: Site,
+    /// The log's addresses when this folder last ran.
+    last_log: Vec<String>,
     is_copy: bool,
     has_archive: bool,
     state: Mutex<State>,
@@ -92,6 +99,7 @@ pub struct Warden {
 
 struct State {
     record: Option<Record>,
+    shunned: BTreeSet<String>,
     /// As it was at that moment.
     run: (Run, Instant),
     /// The log's term in which this node last heard a majority.
@@ -122,13 +130,25 @@ impl Warden {
         let run = Run { id: rand::random(), age: Duration::ZERO, has_held_claim: false };
         let state = Mutex::new(State {
             record: saved.clone().map(|saved| saved.record_at(&site, is_copy)),
+            shunned: saved.iter().flat_map(|saved| saved.shunned.clone()).collect(),
             run: (run, Instant::now()),
             shared_in: None,
             by_archive: Acting::Undecided,
         });
+        let last_log = saved.iter().flat_map(|saved| saved.site.log.clone()).collect();
         let (cluster, data_dir, saved) = (OnceLock::new(), data_dir.into(), Arc::new(saved.into()));
-        let warden =
-            Arc::new(Self { host, cluster, data_dir, site, is_copy, has_archive, state, saved });
+        let warden = Arc::new(Self {
+            host,
+            network: network.clone(),
+            cluster,
+            data_dir,
+            site,
+            last_log,
+            is_copy,
+            has_archive,
+            state,
+            saved,
+        });
         let seat = warden.site.seat.clone();
         network.on(move |ReadSeat| std::future::ready(seat.clone()));
         let [sharing, asked, told] = [(); 3].map(|()| warden.clone());
@@ -151,10 +171,27 @@ impl Warden {
         Ok(warden)
     }
 
+    /// To be called before the log starts. Until [`Self::recall`], a copy calls only its own log.
+    pub fn confine_copy(&self) {
+        if self.is_copy {
+            let own = self.site.log.clone();
+            self.network.confine(move |address| own.iter().any(|it| it == address));
+        }
+    }
+
+    /// The addresses at which the original ran, if this folder is a copy and its `plan` has none of them.
+    pub fn original(&self, map: &ClusterMap, plan: &[String]) -> BTreeSet<String> {
+        let listed = map.nodes.values().map(|node| &node.address);
+        let all = BTreeSet::from_iter(listed.chain(&self.last_log).cloned());
+        let is_apart = self.is_copy && !plan.iter().any(|it| all.contains(it));
+        if is_apart { all } else { BTreeSet::new() }
+    }
+
     /// To be called with the map that is on the disk, which shows where a folder of release 0.4.0 ran.
-    pub async fn recall(&self, map: &ClusterMap) {
+    pub async fn recall(&self, map: &ClusterMap, original: BTreeSet<String>) {
         if self.is_copy && map.version > 0 {
-            let earlier = Saved { site: Site::of(map, None), record: Record::default() };
+            let (record, shunned) = Default::default();
+            let earlier = Saved { site: Site::of(map, None), record, shunned };
             self.state.lock().record.get_or_insert(earlier.record_at(&self.site, true));
         }
         if let Some(Record { standing: standing @ Standing::Heir, .. }) =
@@ -163,7 +200,15 @@ impl Warden {
         {
             *standing = Standing::Server;
         }
+        self.shun(|shunned| shunned.extend(original));
         self.save().await;
+    }
+
+    fn shun(&self, edit: impl FnOnce(&mut BTreeSet<String>)) {
+        let mut state = self.state.lock();
+        edit(&mut state.shunned);
+        let shunned = state.shunned.clone();
+        self.network.confine(move |address| !shunned.contains(address));
     }
 
     pub async fn keep_shared(self: Arc<Self>, cluster: Cluster) {
@@ -246,7 +291,12 @@ impl Warden {
                 held_back("another cluster has the archive, and this one is taken for a rehearsal")
             }
             _ if !self.has_archive || mandate == Mandate::New => Acting::AsServer,
-            Standing::Heir => held_back(crate::claim::WATCHING),
+            Standing::Heir => match self.state.lock().by_archive.clone() {
+                // Disks that pass for the original may yet turn out to be a snapshot.
+                Acting::Undecided if mandate != Mandate::Inherited => Acting::Undecided,
+                held @ Acting::HeldBack(_) => held,
+                _ => held_back(crate::claim::WATCHING),
+            },
             Standing::Server => match &*self.state.lock() {
                 State { by_archive: Acting::Undecided, run, .. } if run.0.has_held_claim => {
                     Acting::AsServer
@@ -308,7 +358,11 @@ impl Warden {
     async fn save(&self) {
         let mut saved = self.saved.clone().lock_owned().await;
         let Some(record) = self.state.lock().record.clone() else { return };
-        let (new, data_dir) = (Saved { site: self.site.clone(), record }, self.data_dir.clone());
+        if record.standing == Standing::Server && !self.state.lock().shunned.is_empty() {
+            self.shun(BTreeSet::clear);
+        }
+        let (site, shunned) = (self.site.clone(), self.state.lock().shunned.clone());
+        let (new, data_dir) = (Saved { site, record, shunned }, self.data_dir.clone());
         if saved.as_ref() != Some(&new) {
             let write = move || match new.write(&data_dir) {
                 Ok(()) => *saved = Some(new),

@@ -60,16 +60,19 @@ impl Claim {
         }
         let is_replaced = log.replaced.contains(&self.epoch);
         let age = self.writer.map_or(UNTOLD_AGE, |it| it.run.age);
+        let may_be_ahead = run.has_held_claim || is_replaced || self.writer.is_none();
         if self.run() == Some(run.id) {
             // Only a snapshot of memory takes a run back.
             if self.is_in(log) || is_replaced { Verdict::Take } else { Verdict::WentBack }
         } else if record.standing != Standing::Server {
-            Verdict::Watch
+            // A restore or a copy is known to be old. Disks that have only moved must lack nothing.
+            let may_lack = may_be_ahead || record.mandate == Mandate::Inherited;
+            if may_lack || self.is_in(log) { Verdict::Watch } else { Verdict::WentBack }
         } else if (self.is_in(log) && !is_rival)
             || (run.has_held_claim && run.age > age + CLEARLY_OLDER)
         {
             Verdict::Take
-        } else if run.has_held_claim || is_replaced || self.writer.is_none() {
+        } else if may_be_ahead {
             Verdict::Watch
         } else {
             Verdict::WentBack
@@ -105,6 +108,7 @@ mod tests {
     fn a_start_goes_on_at_once_only_on_its_own_disks_with_all_their_history() {
         assert_eq!(judge(10, Standing::Server, 1, run(2, 0, false), false), Take);
         assert_eq!(judge(10, Standing::Heir, 1, run(2, 0, false), false), Watch);
+        assert_eq!(judge(11, Standing::Heir, 1, run(2, 0, false), false), WentBack);
         assert_eq!(judge(11, Standing::Server, 1, run(2, 900, false), false), WentBack);
         assert_eq!(judge(11, Standing::Server, 1, run(1, 50, true), true), WentBack);
     }

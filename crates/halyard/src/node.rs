@@ -1,8 +1,9 @@
 //! Starts a node's roles, in the order in which they depend on each other.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
+use futures::{StreamExt, stream::FuturesUnordered};
 use halyard_account_api::import::Importer;
 use halyard_archive::standing::Warden;
 use halyard_bridges::Bridges;
@@ -157,13 +158,21 @@ impl Node {
         }
         archive.iter().for_each(|(objects, _)| halyard_archive::tell_id(network, objects.clone()));
         self.vitals.host.iter().for_each(doubts::raise);
+        self.warden.iter().for_each(|warden| warden.confine_copy());
         let mut log = None;
         if let Some(host) = host(Role::Log) {
             let replace_after = Duration::from_secs(config.cluster.replace_after_s.into());
             log = Some(halyard_log::start(host, network, config.bootstrap(), replace_after).await?);
         }
         if let Some(warden) = &self.warden {
-            warden.recall(&network.call(network.address(), Peek).await?.frontier.map).await;
+            let map = network.call(network.address(), Peek).await?.frontier.map.clone();
+            let planned = config.bootstrap().nodes;
+            let plan = Vec::from_iter(planned.values().map(|it| it.address.clone()));
+            let original = warden.original(&map, &plan);
+            if map.nodes.values().chain(planned.values()).any(|it| !it.roles.contains(&Role::Log)) {
+                require_out_of_reach(config, &original).await?;
+            }
+            warden.recall(&map, original).await;
         }
 
         let mut entry = halyard_model::Node::new(node.address.to_string(), node.roles.clone());
@@ -320,6 +329,26 @@ impl Node {
         }
         self.network.close();
     }
+}
+
+/// Only a copy's log nodes know the original's addresses for another cluster's. Its other nodes
+/// would call them as soon as the log gave out its map.
+async fn require_out_of_reach(config: &Config, original: &BTreeSet<String>) -> Result<()> {
+    let peek = async |address: String| {
+        let network = config.network("a copy")?;
+        let is_running = network.call(&address, Peek).await.is_ok();
+        network.close();
+        ensure!(
+            !is_running,
+            "this data folder is a copy, and its original still runs at {address}. Stop that \
+             cluster, keep the copy on another network, or rehearse from a restore"
+        );
+        Ok(())
+    };
+    let mut peeks = FuturesUnordered::new();
+    original.iter().for_each(|address| peeks.push(peek(address.clone())));
+    while peeks.next().await.transpose()?.is_some() {}
+    Ok(())
 }
 
 async fn report_room(host: Host, cluster: Cluster) {

@@ -1,7 +1,7 @@
 //! What a cluster remembers of its standing, and the file in which each log node keeps that.
 
 use std::{
-    collections::BTreeMap,
+    collections::{BTreeMap, BTreeSet},
     fs::{self, File},
     io::{self, Write},
     path::Path,
@@ -61,6 +61,9 @@ pub struct Known {
 pub struct Saved {
     pub site: Site,
     pub record: Record,
+    /// The addresses of the cluster from which a rehearsal was copied.
+    #[serde(default)]
+    pub shunned: BTreeSet<String>,
 }
 
 impl Saved {
@@ -104,6 +107,6 @@ pub fn note_restore(
     // If the nodes were told different things, it is a rehearsal.
     let serial = replaced.next().first_term() + u64::from(standing == Standing::Rehearsal);
     let mandate = if standing == Standing::Server { Mandate::New } else { Mandate::Inherited };
-    Saved { site, record: Record { serial, standing, mandate, ..Record::default() } }
-        .write(data_dir)
+    let record = Record { serial, standing, mandate, ..Record::default() };
+    Saved { site, record, shunned: BTreeSet::new() }.write(data_dir)
 }

@@ -29,10 +29,12 @@ struct Shared {
     urgent: Connections,
     quick: Connections,
     bulk: Connections,
+    may_reach: RwLock<Reach>,
     closed: CancellationToken,
     schedule: Arc<Schedule>,
 }
 
+type Reach = Box<dyn Fn(&str) -> bool + Send + Sync>;
 type Connections = RwLock<FxHashMap<String, Arc<Connection>>>;
 
 enum Started<Reply> {
@@ -51,6 +53,7 @@ impl Network {
             urgent: Connections::default(),
             quick: Connections::default(),
             bulk: Connections::default(),
+            may_reach: RwLock::new(Box::new(|_| true)),
             closed: CancellationToken::new(),
             schedule: Arc::new(Schedule::new(
                 std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
@@ -72,6 +75,11 @@ impl Network {
     /// The one that all of this node's roles keep to.
     pub fn schedule(&self) -> &Arc<Schedule> {
         &self.0.schedule
+    }
+
+    /// From now on, connections are opened only to the addresses that pass. Calls to others fail.
+    pub fn confine(&self, may_reach: impl Fn(&str) -> bool + Send + Sync + 'static) {
+        *self.0.may_reach.write() = Box::new(may_reach);
     }
 
     /// Serves `M`. The closure is called in the order in which one connection's calls were made,
@@ -237,10 +245,13 @@ impl Shared {
 
     /// When the connection ends its calls fail, and the next call opens a new one.
     async fn maintain(self: Arc<Self>, address: String, lane: Lane, connection: Arc<Connection>) {
-        let ended = self
-            .closed
-            .run_until_cancelled(connection.run(&address, &self.terms, &self.schedule))
-            .await;
+        let may_reach = self.may_reach.read()(&address);
+        let ended = if may_reach {
+            let run = connection.run(&address, &self.terms, &self.schedule);
+            self.closed.run_until_cancelled(run).await
+        } else {
+            Some(Err(WireError::Disconnected("the address is another cluster's".into())))
+        };
         self.connections(lane).write().remove(&address);
         let Some(Err(error)) = ended else {
             return connection.close(WireError::Disconnected("closed by this node".into()));

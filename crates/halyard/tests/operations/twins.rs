@@ -9,7 +9,7 @@ use serde_json::json;
 
 use crate::{
     archive::{ONE, archived, archiving, files_of, restore},
-    site::{LOGS, Site, assert_refused, copy_dir, eventually},
+    site::{LOGS, Site, assert_refused, copy_dir, eventually, output},
 };
 
 /// With the same keys and archive, at other addresses.
@@ -48,6 +48,45 @@ async fn a_copy_and_a_restore_elsewhere_stay_rehearsals_while_the_server_is_down
     }
     assert_eq!((files_of(&site, "").len(), fs::read(site.path("archive/claim"))?), before);
     Ok(())
+}
+
+/// A running cluster, and a copy of its folders that has not started.
+async fn with_copy(nodes: &[&str]) -> Result<(Site, Site)> {
+    let mut site = Site::of(nodes).await?;
+    site.homeserver.register("ann").await?;
+    for node in nodes {
+        site.stop(node).await?;
+    }
+    let copy = twin_of(&site, nodes).await?;
+    copy_dir(&site.path("data"), &copy.path("data")).await?;
+    site.start(nodes)?;
+    site.settle().await?;
+    Ok((site, copy))
+}
+
+#[tokio::test]
+async fn a_copy_of_three_nodes_stays_apart_from_the_running_original() -> Result<()> {
+    let nodes = ["node-1", "node-2", "node-3"];
+    let (site, mut copy) = with_copy(&nodes).await?;
+    for user in ["bob", "cat"] {
+        copy.start(&nodes)?;
+        copy.homeserver.register(user).await?;
+        copy.until("status", "is a rehearsal").await?;
+        assert!(site.homeserver.login(user).await.is_err());
+        copy.kill(&nodes).await?;
+    }
+    site.settle().await.map(drop)
+}
+
+#[tokio::test]
+async fn a_copy_with_nodes_outside_the_log_starts_only_once_the_original_is_gone() -> Result<()> {
+    let nodes = ["sync-1", "store-1", "log-1"];
+    let (mut site, mut copy) = with_copy(&nodes).await?;
+    assert_refused(output(&mut copy.node_command("log-1"), "").await, "its original still runs");
+    site.kill(&nodes).await?;
+    copy.start(&nodes)?;
+    copy.until("status", "is a rehearsal").await?;
+    copy.homeserver.login("ann").await.map(drop)
 }
 
 #[tokio::test]
