@@ -42,7 +42,8 @@ impl Site {
 
     /// Whether it has the addresses of a majority of the `old` log.
     pub fn replaces(&self, old: &Self) -> bool {
-        let is_elsewhere = self.seat.as_ref().zip(old.seat.as_ref()).is_some_and(|(new, old)| {
+        // With no seat to compare, loopback says nothing of where the old one ran.
+        let is_elsewhere = self.seat.as_ref().zip(old.seat.as_ref()).is_none_or(|(new, old)| {
             new.machine != old.machine || (new.node == old.node && new.folder != old.folder)
         });
         let is_taken = |it: &&String| self.log.contains(it) && !(is_elsewhere && is_loopback(it));
@@ -74,5 +75,8 @@ mod tests {
         assert!(site("127.0.0.1:1 127.0.0.1:2 127.0.0.1:3", "m", "/data").replaces(&alone));
         assert!(!site("127.0.0.1:1", "other", "/data").replaces(&alone));
         assert!(!site("127.0.0.1:1", "m", "/trial").replaces(&alone));
+
+        assert!(three.replaces(&Site { seat: None, ..three.clone() }));
+        assert!(!alone.replaces(&Site { seat: None, ..alone.clone() }));
     }
 }
