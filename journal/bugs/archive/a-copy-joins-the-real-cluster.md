@@ -1,6 +1,6 @@
 # A copy of three nodes joined the real cluster
 
-Found by the model-run test of the archive.
+Found by a model-run test of rehearsals.
 
 ## How it showed
 

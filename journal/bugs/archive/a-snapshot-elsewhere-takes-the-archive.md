@@ -1,6 +1,6 @@
 # An old snapshot at another address took the archive
 
-Found by the model-run test of the archive.
+Found by a model-run test of rehearsals.
 
 ## How it showed
 

@@ -1,6 +1,6 @@
 # On loopback, a trial on the data of 0.4.0 acted as the server
 
-Found by the model-run test of the archive.
+Found by a model-run test of rehearsals.
 
 ## How it showed
 
