@@ -230,3 +230,24 @@ fn generations_rank_only_histories_of_which_one_replaced_the_other() {
     }
     assert!(of(1, 40, &[10, 30]).supersedes(&forced_since), "its generation was not known");
 }
+
+#[test]
+fn a_pledge_or_a_peer_that_catches_up_vouches_only_if_somebody_has_its_last_entry() {
+    let three = |id, index| {
+        let (name, mut report) = report(id, 1, 0, &[&[1, 2, 3]]);
+        report.history.as_mut().unwrap().last = Some(LogId::new_term_index(1, index));
+        (name, report)
+    };
+    let last = Some(LogId::new_term_index(1, 9));
+    let bond = pledges::Bond { giver: 1, keeper: 2, shunned: 3 };
+    let pledge = Some(pledges::Pledge { bond, term: 1, last, members: None });
+    for (own, second, is_in_doubt) in [(9, 5, false), (5, 9, false), (5, 8, true)] {
+        let (name, second) = ready(three(2, second));
+        let reports = [three(1, own), (name.clone(), Report { pledge, ..second.clone() })];
+        assert_eq!(unaware_of_doubt("1", &reports.into()).is_some(), is_in_doubt);
+
+        let third = Report { state: State::CatchingUp { floor: last }, ..three(3, 5).1 };
+        let reports = [three(1, own), (name, second), ("3".into(), third)];
+        assert_eq!(unaware_of_doubt("1", &reports.into()).is_some(), is_in_doubt);
+    }
+}

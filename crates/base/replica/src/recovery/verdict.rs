@@ -169,9 +169,13 @@ pub fn keeps_majority(mut reports: Reports) -> bool {
 /// had. Otherwise all may have gone back or lagged, and these voters may be running unaware of that.
 pub fn unaware_of_doubt(me: &str, reports: &Reports) -> Option<BTreeMap<ReplicaId, Member>> {
     let (voters, own) = (Voters::newest(reports)?, reports[me].id?);
+    // A pledge or a floor only names what a replica may have lost. Somebody must still have that.
+    let is_held = |entry: Option<LogId>| voters.allies().any(|it| it.last() >= entry);
     let is_whole = |id: ReplicaId| match id == own {
-        true => voters.pledge().is_some(),
-        false => voters.ally(id).is_some_and(|it| it.state.runs_raft() && it.doubt.is_none()),
+        true => voters.pledge().is_some_and(|it| is_held(it.last)),
+        false => voters.ally(id).is_some_and(|it| {
+            it.state.runs_raft() && it.doubt.is_none() && is_held(it.state.floor())
+        }),
     };
     let may_have_lost = voters.membership.get_joint_config().iter().any(|side| {
         side.contains(&own) && side.iter().filter(|id| !is_whole(**id)).count() > side.len() / 2

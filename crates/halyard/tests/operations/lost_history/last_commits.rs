@@ -154,6 +154,7 @@ async fn nor_does_one_while_another_partition_has_no_copy_up() -> Result<()> {
     let is_refused = async || {
         let Ok(reply) = ann.request_once(Method::GET, &path, None).await else { return Ok(false) };
         ensure!(reply.status == 503, "a read got {} {}", reply.status, reply.body);
+        println!("refused: {}", reply.body);
         Ok(reply.body.to_string().contains("has yet to order the last commits"))
     };
     eventually("her partition refuses", is_refused).await?;
