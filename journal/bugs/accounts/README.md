@@ -49,6 +49,6 @@
 | [A "Sign out" that was given up on deleted a later login](the-account-page-wrote-late.md) | Model-run test of sign-on | Fixed |
 | [The sign-in page waited for any partition that was down](the-sign-in-page-waited.md) | Model-run test of sign-on | Fixed, with a rest |
 | [The signing key alone opened every account](the-signing-key-opened-every-account.md) | Model-run reading of the journal | Fixed |
-| [A redaction at a stalled worker skipped a room](a-late-redaction-skipped-a-room.md) | Model-run test of [the fix that caused it](an-admins-request-landed-late | Fixed |
-| [Removing a bridge gave its old token an admin's rights](a-removed-bridges-token-became-an-admins.md) | Model-run test of [the fix before](a-bridges-token-became-an-admins | Fixed, with a rest |
-| [After an upgrade a provider still opened a closed registration](an-upgraded-provider-let-anyone-in.md) | Model-run test of [the fix before](a-provider-opened-registration | Fixed |
+| [A redaction at a stalled worker skipped a room](a-late-redaction-skipped-a-room.md) | Model-run test of the fix that caused it | Fixed |
+| [Removing a bridge gave its old token an admin's rights](a-removed-bridges-token-became-an-admins.md) | Model-run test of the fix before | Fixed, with a rest |
+| [After an upgrade a provider still opened a closed registration](an-upgraded-provider-let-anyone-in.md) | Model-run test of the fix before | Fixed |

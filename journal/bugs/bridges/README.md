@@ -12,7 +12,7 @@
 | [A bridge let itself into a private room by an alias](a-bridge-names-a-private-room.md) | Model-run test of clients | Fixed |
 | [A bridge saw typing in a room that it no longer followed](a-bridge-sees-typing-after-the-alias-went.md) | Model-run test of connectors | Fixed |
 | [A forcing repeated a bridge's transaction under a new id](a-forcing-repeats-a-transaction.md) | Model-run test of admins' tools | Fixed, with a rest |
-| [A bridge's directory kept an upgraded room](a-network-keeps-an-upgraded-room.md) | Model-run tester | Fixed |
+| [A bridge's directory kept an upgraded room](a-network-keeps-an-upgraded-room.md) | Model-run test of bridges | Fixed |
 | [A removed bridge was sent later messages](a-removed-bridge-is-sent-later-messages.md) | Model-run test of clients | Fixed |
 | [A removed bridge's parked poll got a later message](a-removed-bridge-reads-by-its-poll.md) | Model-run test of connectors | Fixed |
 | [A bridge was not told that a restore dropped its one-time keys](a-restore-drops-a-bridges-keys.md) | Model-run test of connectors | Fixed |

@@ -1,6 +1,6 @@
 # A bridge's directory kept an upgraded room
 
-Found by a model-run tester.
+Found by a model-run test of bridges.
 
 ## How it showed
 

@@ -88,4 +88,4 @@
 | [A move waited for a store that was dead and drained](a-move-waited-for-a-drained-dead-store.md) | Model-run test of draining | Fixed |
 | [A pledge was left with the node that died](a-pledge-dies-with-its-keeper.md) | Model-run test of recovery | Fixed |
 | [Two ways in which the new forcing left the log sealed](forcing-placed-a-child-on-one-store.md) | Model-run test of the fixes to recovery | Fixed |
-| [Two log nodes ran on their own disks, and waited](two-running-log-nodes-wait.md) | ? | Fixed, with a rest |
+| [Two log nodes ran on their own disks, and waited](two-running-log-nodes-wait.md) | Model-run test of overload | Fixed, with a rest |
