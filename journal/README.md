@@ -207,6 +207,7 @@ These hold measurements and findings, for the builds that they name. [Performanc
 
 | Entry | Holds |
 |---|---|
+| [What the fixes to 0.4.0 cost](what-the-fixes-to-0.4.0-cost.md) | Three minutes at the peak, before and after |
 | [The baseline](baseline.md) | The first build that worked end to end |
 | [Review findings](review-findings.md) | What reading the server as a hostile user and peer found |
 | [Climbing to Tern](climbing-to-tern.md) | Release 0.1.0 on up to a thousand machines |

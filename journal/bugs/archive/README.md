@@ -16,3 +16,7 @@
 | [A damaged label, claim or last cut stopped every restore, or the archive](one-damaged-object-stops-everything.md) | Model-run tests of the operator's tools and of rehearsals | Fixed |
 | [The latest moment could be of a history that was given up](the-latest-moment-was-given-up.md) | Reading the manual | Fixed |
 | [A server that was cut off from its archive was taken for the rehearsal](the-server-is-taken-for-the-rehearsal.md) | Model-run test of rehearsals | Fixed |
+| [A copy of three nodes joined the real cluster](a-copy-joins-the-real-cluster.md) | Model-run test of rehearsals | Fixed |
+| [An old snapshot at another address took the archive](a-snapshot-elsewhere-takes-the-archive.md) | Model-run test of rehearsals | Fixed |
+| [On loopback, a trial on the data of 0.4.0 acted as the server](an-old-backup-on-loopback-is-no-rehearsal.md) | Model-run test of rehearsals | Fixed |
+| [Forcing a rehearsal stopped a real node](forcing-a-rehearsal-stops-a-real-node.md) | Model-run test of rehearsals | Fixed |

@@ -89,3 +89,4 @@
 | [A pledge was left with the node that died](a-pledge-dies-with-its-keeper.md) | Model-run test of recovery | Fixed |
 | [Two ways in which the new forcing left the log sealed](forcing-placed-a-child-on-one-store.md) | Model-run test of the fixes to recovery | Fixed |
 | [Two log nodes ran on their own disks, and waited](two-running-log-nodes-wait.md) | Model-run test of overload | Fixed, with a rest |
+| [A pledge vouched for an old log](a-pledge-vouches-for-an-old-log.md) | Model-run test of the fixes to recovery | Fixed |
