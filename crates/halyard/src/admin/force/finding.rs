@@ -12,7 +12,7 @@ use halyard_partition::ListUnshed;
 use halyard_replica::{GroupId, Majority, Member};
 use itertools::Itertools;
 
-use super::{group_of, reshaping_stores};
+use super::{group_of, persist, reshaping_stores};
 use crate::admin::{
     lost,
     remote::{Remote, Survey},
@@ -111,7 +111,9 @@ impl<'a> Finder<'a> {
             let asked = reshaping_stores(self.survey).find(|(name, _)| leader == Some(name));
             let unshed = match asked.filter(|_| !path.is_empty()) {
                 Some((name, _)) => {
-                    self.remote.call(self.survey.address(name), ListUnshed(id)).await??
+                    // A child's group can have a leader before that store serves the partition.
+                    let at = self.survey.address(name);
+                    persist(async || Ok(self.remote.call(at, ListUnshed(id)).await??)).await?
                 }
                 None => Vec::new(),
             };
