@@ -83,6 +83,7 @@ class Synapse(Server):
         """Stops it, and returns the Halyard that it has moved into, with the import's report."""
         self.process.terminate()
         await asyncio.to_thread(self.process.wait)
+        self.database.close()
         successor = Halyard(self.world)
         successor.name = self.name
         await successor.start("serve", self.peers, "--federation-ca", self.world.authority.file)
