@@ -90,3 +90,4 @@
 | [Two ways in which the new forcing left the log sealed](forcing-placed-a-child-on-one-store.md) | Model-run test of the fixes to recovery | Fixed |
 | [Two log nodes ran on their own disks, and waited](two-running-log-nodes-wait.md) | Model-run test of overload | Fixed, with a rest |
 | [A pledge vouched for an old log](a-pledge-vouches-for-an-old-log.md) | Model-run test of the fixes to recovery | Fixed |
+| [Forcing asked a child that no store served](forcing-asked-an-unlisted-child.md) | Two runs of CI | Fixed |

@@ -109,7 +109,9 @@ impl<'a> Finder<'a> {
         let mut holders = Vec::from_iter(self.on_disk(group).map(str::to_owned));
         if let Some(path) = leader.and_then(path_on) {
             let asked = reshaping_stores(self.survey).find(|(name, _)| leader == Some(name));
-            let unshed = match asked.filter(|_| !path.is_empty()) {
+            // No store serves a partition that the map lacks. The plan is made anew once it is listed.
+            let is_listed = id.0 < self.survey.map.partition_count();
+            let unshed = match asked.filter(|_| is_listed && !path.is_empty()) {
                 Some((name, _)) => {
                     // A child's group can have a leader before that store serves the partition.
                     let at = self.survey.address(name);
