@@ -120,6 +120,10 @@ impl Base {
         format!("{span}/bases/{number:012}-{}-{:08x}", self.partition, self.random)
     }
 
+    pub fn part(&self, part: Part) -> String {
+        format!("{}/{}", self.folder(), part_name(part))
+    }
+
     pub fn listing(&self, extent: &Extent) -> String {
         format!("{}/listing-{:016x}-{}", self.folder(), extent.from.entry, extent.upto)
     }

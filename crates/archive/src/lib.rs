@@ -28,6 +28,7 @@
 
 mod ages;
 mod choice;
+mod cipher;
 mod claim;
 mod condition;
 mod cuts;

@@ -1,4 +1,7 @@
 //! The folder or bucket. No call waits for ever, and every object and slice ends with its checksum.
+//!
+//! That is inverted if the bytes before it are [encrypted](crate::cipher). So damage shows without the
+//! key, and a moment may rest on objects of both kinds.
 
 use std::{
     fmt, fs,
@@ -25,6 +28,8 @@ use tokio::{
     time::{Instant, timeout},
 };
 use xxhash_rust::xxh3::{Xxh3, xxh3_64};
+
+use crate::cipher::Cipher;
 
 /// A first attempt gets this long, and more for each mebibyte. A connection can die in silence, so
 /// two more follow, each with twice the time. A read goes on for as long as bytes arrive.
@@ -55,6 +60,7 @@ pub struct Objects {
     home: Home,
     /// That of a bucket, if it is not Amazon's.
     endpoint: Option<String>,
+    cipher: Option<Arc<Cipher>>,
     threads: Arc<Semaphore>,
     /// Nothing shows how far a write has come, so it gets four times the last large one's pace.
     write_s_per_mib: Arc<AtomicU64>,
@@ -84,6 +90,23 @@ impl fmt::Display for Damaged {
     }
 }
 
+/// It matches its checksum, and no secret was given.
+#[derive(Debug)]
+struct Encrypted;
+
+impl fmt::Display for Encrypted {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str("it is encrypted")
+    }
+}
+
+pub(crate) fn unless_encrypted<T>(read: Result<T>) -> Result<Option<T>> {
+    match read {
+        Err(error) if error.is::<Encrypted>() => Ok(None),
+        read => read.map(Some),
+    }
+}
+
 /// `None` if an object that was read does not match its checksum.
 pub(crate) fn unless_damaged<T>(read: Result<T>) -> Result<Option<T>> {
     match read {
@@ -92,10 +115,14 @@ pub(crate) fn unless_damaged<T>(read: Result<T>) -> Result<Option<T>> {
     }
 }
 
-pub(crate) fn sealed(mut pieces: Vec<Bytes>) -> Vec<Bytes> {
+pub(crate) fn sealed(pieces: Vec<Bytes>) -> Vec<Bytes> {
+    with_checksum(pieces, std::convert::identity)
+}
+
+fn with_checksum(mut pieces: Vec<Bytes>, form: fn(u64) -> u64) -> Vec<Bytes> {
     let mut hash = Xxh3::new();
     pieces.iter().for_each(|piece| hash.update(piece));
-    pieces.push(Bytes::copy_from_slice(&hash.digest().to_le_bytes()));
+    pieces.push(Bytes::copy_from_slice(&form(hash.digest()).to_le_bytes()));
     pieces
 }
 
@@ -106,7 +133,33 @@ impl Objects {
             Place::Bucket(it) => (it.endpoint.clone(), Home::Bucket(it.name.clone(), it.open()?)),
         };
         let threads = Arc::new(Semaphore::new(FOLDER_THREADS));
-        Ok(Self { home, endpoint, threads, write_s_per_mib: Arc::new(FIRST_S_PER_MIB.into()) })
+        let write_s_per_mib = Arc::new(FIRST_S_PER_MIB.into());
+        Ok(Self { home, endpoint, cipher: None, threads, write_s_per_mib })
+    }
+
+    pub fn with_secret(self, founding_secret: &[u8; 32]) -> Self {
+        Self { cipher: Some(Cipher::new(founding_secret).into()), ..self }
+    }
+
+    /// As [`sealed`], for the object of this name or a slice of it.
+    pub(crate) async fn encrypted(&self, name: &str, pieces: Vec<Bytes>) -> Result<Vec<Bytes>> {
+        let (cipher, name) = (self.cipher.clone().context("there is no secret")?, name.to_owned());
+        let encrypt = move || Ok(with_checksum(vec![cipher.encrypt(&name, &pieces)?], |it| !it));
+        spawn_blocking(encrypt).await?
+    }
+
+    async fn unsealed(&self, name: &str, mut bytes: Bytes) -> Result<Bytes> {
+        let noted = bytes.split_off(bytes.len().saturating_sub(size_of::<u64>()));
+        let hash = xxh3_64(&bytes);
+        if *noted == hash.to_le_bytes() {
+            return Ok(bytes);
+        }
+        ensure!(*noted == (!hash).to_le_bytes(), Damaged(format!("{name} in {self}")));
+        let (cipher, owned) = (self.cipher.clone().context(Encrypted)?, name.to_owned());
+        let plain = spawn_blocking(move || cipher.decrypt(&owned, bytes.into())).await?;
+        plain.with_context(|| {
+            format!("{name} in {self} was written with another cluster.key, or has been altered")
+        })
     }
 
     /// Differs whenever the configuration names another.
@@ -229,10 +282,8 @@ impl Objects {
         };
         let found = self.run_while(&has_moved, READ_S, get).await;
         let found = found.with_context(|| format!("cannot read {name} in {self}"))?;
-        let Some((mut bytes, print)) = found else { return Ok(None) };
-        let hash = bytes.split_off(bytes.len().saturating_sub(size_of::<u64>()));
-        ensure!(*hash == xxh3_64(&bytes).to_le_bytes(), Damaged(format!("{name} in {self}")));
-        Ok(Some((bytes, print)))
+        let Some((bytes, print)) = found else { return Ok(None) };
+        Ok(Some((self.unsealed(name, bytes).await?, print)))
     }
 
     /// Fails unless it is there.

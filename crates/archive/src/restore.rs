@@ -18,8 +18,8 @@ use xxhash_rust::xxh3::xxh3_128;
 use crate::{
     Objects, Owner,
     choice::{self, time_text},
-    cuts::{Cut, PART_BYTES, Round, Slice, part_name},
-    objects::unless_damaged,
+    cuts::{Cut, PART_BYTES, Round, Slice},
+    objects::{unless_damaged, unless_encrypted},
     source::group,
     standing::Site,
     tracks::Written,
@@ -106,6 +106,10 @@ impl Moment {
         Ok(Self { objects, cut: cut.into(), owner, site, frontier, generation })
     }
 
+    pub fn with_secret(self, founding_secret: &[u8; 32]) -> Self {
+        Self { objects: self.objects.with_secret(founding_secret), ..self }
+    }
+
     pub fn time_ms(&self) -> u64 {
         self.cut.name.time_ms
     }
@@ -162,13 +166,8 @@ impl Moment {
         parts: Vec<Part>,
         mut take: impl AsyncFnMut(Part, Bytes) -> Result<()>,
     ) -> Result<()> {
-        let folder = self.written(id).base.folder();
-        let get = async |part| {
-            anyhow::Ok((
-                part,
-                self.objects.get(&format!("{folder}/{}", part_name(part)), None).await?,
-            ))
-        };
+        let base = &self.written(id).base;
+        let get = async |part| anyhow::Ok((part, self.objects.get(&base.part(part), None).await?));
         let mut parts = stream::iter(parts).map(get).buffered(PARTS_AT_ONCE);
         while let Some((part, bytes)) = parts.try_next().await? {
             take(part, bytes).await?;
@@ -226,6 +225,23 @@ impl Moment {
             let parts = self.listing(id).await?.parts(PART_BYTES).collect();
             self.fetch(id, parts, async |_, _| Ok(())).await?;
             self.walk(id, slices, None, async |_| Ok(())).await
+        };
+        self.for_each(&self.frontier.map.partition_ids().collect_vec(), verify).await
+    }
+
+    /// The same as far as that needs no secret: every object is there, and matches its checksum.
+    pub async fn verify_checksums(&self) -> Result<()> {
+        let verify = async |id, slices: &Slices| {
+            let (base, listing) = (&self.written(id).base, self.listing(id).await?);
+            let slices =
+                slices.iter().filter(|it| it.0 >= base.since && self.is_kin(id, it.1.partition));
+            let slices =
+                slices.map(|(round, it)| (round.slices(it.object), Some(it.bytes.clone())));
+            let all = listing.parts(PART_BYTES).map(|part| (base.part(part), None)).chain(slices);
+            let check = async |(name, range): (String, _)| {
+                unless_encrypted(self.objects.get(&name, range).await).map(drop)
+            };
+            stream::iter(all).map(check).buffer_unordered(SLICES_AT_ONCE).try_collect().await
         };
         self.for_each(&self.frontier.map.partition_ids().collect_vec(), verify).await
     }

@@ -15,7 +15,7 @@ use futures::{
     future::{BoxFuture, Shared, join_all},
     stream,
 };
-use halyard_model::{CommitNo, PartitionId};
+use halyard_model::{CommitNo, Format, PartitionId};
 use halyard_partition::archiving::{Link, hash_of, head};
 use halyard_replica::{Bookmark, GroupId, Host, Source, View};
 use halyard_wire::Network;
@@ -43,9 +43,26 @@ const CATCH_UP_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 /// A base that nobody asks about for so long lets go of its files.
 const IDLE_LIMIT: Duration = Duration::from_secs(120);
 
+#[derive(Clone)]
+struct Writer {
+    objects: Objects,
+    network: Network,
+}
+
+impl Writer {
+    /// Release 0.4.0 must be able to restore what a cluster of its format has written.
+    async fn seal(&self, name: &str, rows: Vec<Bytes>) -> Result<Vec<Bytes>> {
+        fail::fail_point!("archive.unencrypted", |_| Ok(sealed(rows.clone())));
+        match self.network.terms().format() >= Format(6) {
+            true => self.objects.encrypted(name, rows).await,
+            false => Ok(sealed(rows)),
+        }
+    }
+}
+
 struct Store {
     host: Host,
-    objects: Objects,
+    writer: Writer,
     uploads: Mutex<BTreeMap<PartitionId, Upload>>,
     /// One base at a time.
     turn: Arc<Semaphore>,
@@ -67,7 +84,8 @@ pub(crate) fn group(partition: PartitionId) -> GroupId {
 pub fn serve(network: &Network, host: &Host, objects: Objects) {
     host.keep_entries([]);
     let turn = Arc::new(Semaphore::new(1));
-    let store = Arc::new(Store { host: host.clone(), objects, uploads: Mutex::default(), turn });
+    let writer = Writer { objects, network: network.clone() };
+    let store = Arc::new(Store { host: host.clone(), writer, uploads: Mutex::default(), turn });
     let (host, idling) = (host.clone(), store.clone());
     network.on(move |Keep(bookmarks)| {
         host.keep_entries(bookmarks.into_iter().map(|(id, bookmark)| (group(id), bookmark)));
@@ -91,7 +109,7 @@ fn cursor_of(view: &View, bookmark: Bookmark) -> Cursor {
 
 impl Store {
     async fn obey(self: Arc<Self>, order: Order) -> Result<BTreeMap<PartitionId, Outcome>> {
-        let (objects, bytes) = (&self.objects, ORDER_BYTES / order.wants.len().max(1));
+        let (objects, bytes) = (&self.writer.objects, ORDER_BYTES / order.wants.len().max(1));
         ensure!(
             objects.label().await?.is_some_and(|(label, _)| label.id == order.archive),
             "{objects} is not the archive that the log's leader writes to. All log and store nodes \
@@ -99,12 +117,13 @@ impl Store {
         );
         let slices = order.wants.iter().map(|(id, want)| self.slice(*id, want, bytes));
         let (object, mut pieces, mut end) = (rand::random(), Vec::new(), 0);
-        let mut outcomes = BTreeMap::new();
+        let (name, mut outcomes) = (order.round.slices(object), BTreeMap::new());
         for (&partition, slice) in order.wants.keys().zip(join_all(Vec::from_iter(slices)).await) {
             let outcome = match slice {
                 Ok(Some((mut progress, entries))) => {
                     if !entries.is_empty() {
-                        let slice = sealed(vec![postcard::to_stdvec(&entries)?.into()]);
+                        let slice = vec![postcard::to_stdvec(&entries)?.into()];
+                        let slice = self.writer.seal(&name, slice).await?;
                         let (start, last_commit) = (end, progress.cursor.commit);
                         end += slice.iter().map(|piece| piece.len() as u64).sum::<u64>();
                         progress.slice =
@@ -121,7 +140,7 @@ impl Store {
         if !pieces.is_empty() {
             let is_renewing = order.wants.values().any(|want| want.base.is_some());
             let reserve = if is_renewing { Reserve::FOR_RENEWAL } else { Reserve::FULL };
-            objects.put(&order.round.slices(object), pieces, reserve).await?;
+            objects.put(&name, pieces, reserve).await?;
         }
         Ok(outcomes)
     }
@@ -171,9 +190,8 @@ impl Store {
         let earlier =
             uploads.remove(&base.partition).filter(|it| it.base == *base && it.rows == rows);
         let outcome = earlier.map(|it| it.outcome).unwrap_or_else(|| {
-            let (host, objects, turn) =
-                (self.host.clone(), self.objects.clone(), self.turn.clone());
-            let task = tokio::spawn(write_base(host, objects, turn, source.clone(), base.clone()));
+            let (host, writer, turn) = (self.host.clone(), self.writer.clone(), self.turn.clone());
+            let task = tokio::spawn(write_base(host, writer, turn, source.clone(), base.clone()));
             let ended = AbortOnDropHandle::new(task).map(|ended| ended?);
             ended.map(|ended| ended.map_err(|error| format!("{error:#}"))).boxed().shared()
         });
@@ -200,23 +218,21 @@ async fn reach(source: &Source, commit: CommitNo) -> Result<(View, Bookmark)> {
 
 async fn write_base(
     host: Host,
-    objects: Objects,
+    writer: Writer,
     turn: Arc<Semaphore>,
     source: Source,
     base: Base,
 ) -> Result<Extent> {
     let _turn = turn.acquire().await?;
-    let folder = base.folder();
+    let (objects, folder) = (&writer.objects, base.folder());
     let present = BTreeSet::from_iter(objects.list(&folder).await?);
     let from = source.view().map(|(view, bookmark)| cursor_of(&view, bookmark))?;
     let files = source.files().await?;
     let extent = Extent { from, upto: head(&source.view()?.0).1 };
     let missing = files.listing().parts(PART_BYTES).filter(|it| !present.contains(&part_name(*it)));
     let write = async |part| {
-        let pieces = host.disk().read_part(&files, part).await?;
-        objects
-            .put(&format!("{folder}/{}", part_name(part)), sealed(pieces), Reserve::FOR_RENEWAL)
-            .await
+        let (name, pieces) = (base.part(part), host.disk().read_part(&files, part).await?);
+        objects.put(&name, writer.seal(&name, pieces).await?, Reserve::FOR_RENEWAL).await
     };
     let writes = Vec::from_iter(missing.map(write));
     stream::iter(writes).buffer_unordered(PARTS_AT_ONCE).try_collect::<()>().await?;

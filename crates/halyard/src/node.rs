@@ -152,7 +152,9 @@ impl Node {
                 .await?;
         }
         let archive = config.archive.as_ref().filter(|_| node.keeps_data());
-        let archive = archive.map(|it| anyhow::Ok((it.open()?, it.keep_days))).transpose()?;
+        let archive = archive
+            .map(|it| anyhow::Ok((it.open()?.with_secret(&self.founding_secret), it.keep_days)))
+            .transpose()?;
         if let Some((host, (objects, _))) = host(Role::Store).zip(archive.clone()) {
             halyard_archive::serve(network, host, objects);
         }

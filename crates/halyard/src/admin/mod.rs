@@ -222,17 +222,13 @@ pub async fn run(Args { config, dir, command }: Args) -> Result<()> {
         Command::ImportSynapse(args) => synapse::run(args, configs).await?,
         Command::AdoptKeys { file } => former_keys::adopt(&remote()?, &file).await?,
         Command::Backup { folder } => backup::create(&remote()?, &folder).await?,
-        Command::Verify(choice) => {
-            let source = choice.open(archive).await?;
-            source.verify().await?;
-            println!("{source} is whole.");
-        }
+        Command::Verify(choice) => choice.open(archive).await?.verify(configs()).await?,
         Command::Restore { choice, purpose } => {
             let source = choice.open(archive).await?;
             if let Some((dir, plan)) = dir.as_ref().zip(source.plan()?) {
                 local::prepare_for_restore(dir, plan, source.is_of_first_release())?;
             }
-            backup::restore(&configs()?, &source, &purpose).await?;
+            backup::restore(&configs()?, source, &purpose).await?;
         }
         Command::TakeOver => {
             remote()?.visit().await?.decide(Decision::TakeOver).await?;

@@ -23,6 +23,7 @@ use crate::{
 pub const ONE: [&str; 1] = ["node-1"];
 /// A restored cluster does not watch for the one that it replaces.
 pub const AT_ONCE: &str = "archive.takes_over_at_once=return";
+pub const UNENCRYPTED: &str = "archive.unencrypted=return";
 const PROMISED: Duration = Duration::from_secs(10);
 
 pub async fn archiving(nodes: &[&str]) -> Result<Site> {
@@ -69,6 +70,11 @@ pub async fn restore(site: &mut Site, nodes: &[&str], options: &str) -> Result<(
 fn files(dir: &Path) -> Vec<PathBuf> {
     let paths = fs::read_dir(dir).into_iter().flatten().flatten().map(|entry| entry.path());
     paths.flat_map(|path| if path.is_dir() { files(&path) } else { vec![path] }).collect()
+}
+
+fn holds(folder: PathBuf, text: &str) -> bool {
+    let mut contents = files(&folder).into_iter().filter_map(|path| fs::read(path).ok());
+    contents.any(|bytes| bytes.windows(text.len()).any(|it| it == text.as_bytes()))
 }
 
 pub fn files_of(site: &Site, kind: &str) -> Vec<PathBuf> {
@@ -463,12 +469,51 @@ async fn an_object_that_is_damaged_or_missing_is_named() -> Result<()> {
     site.admin("restore --archive").await.map(drop)
 }
 
+/// Its bases are as from before an upgrade.
+#[tokio::test]
+async fn the_archive_is_encrypted_and_opens_after_a_change_of_secret() -> Result<()> {
+    let mut site = with_archive(&ONE).await?;
+    site.environment.insert("FAILPOINTS", UNENCRYPTED.into());
+    site.start(&ONE)?;
+    let ann = site.homeserver.register("ann").await?;
+    let (room, text) = (ann.create_room(json!({})).await?, "Zq8xLw3Vb7Ky2Hd9Rt4Mn6Pj");
+    archived(&site).await?;
+    site.kill(&ONE).await?;
+    site.environment.insert("FAILPOINTS", AT_ONCE.into());
+    site.start(&ONE)?;
+    ann.say(&room, text).await?;
+    site.admin("secret add").await?;
+    site.settle().await?;
+    site.admin("secret drop-old").await?;
+    site.settle().await?;
+    archived(&site).await?;
+    assert!(!holds(site.path("archive"), text));
+    restore(&mut site, &ONE, "").await?;
+    assert!(ann.get(&format!("/rooms/{room}/messages?dir=b")).await?.to_string().contains(text));
+
+    let (other, archive) = (Site::planned(&ONE).await?, site.path("archive"));
+    let verify = async |config: PathBuf| {
+        let mut command = halyard();
+        command.args(["admin", "verify", "--archive"]).arg(&archive).arg("--config").arg(config);
+        output(&mut command, "").await
+    };
+    assert_refused(verify(other.config(ONE[0])).await, "another cluster.key");
+    assert!(verify(site.path("absent")).await?.contains("is whole"));
+    site.kill(&ONE).await?;
+    files_of(&site, "slices/").iter().try_for_each(fs::remove_file)?;
+    assert_refused(verify(site.path("absent")).await, "is not in");
+    Ok(())
+}
+
 /// The node runs for a moment on each day.
 #[tokio::test]
 async fn redacted_text_leaves_the_archive_within_eight_days_more_than_it_keeps() -> Result<()> {
     const KEEP_DAYS: u32 = 1;
     let mut site = with_archive(&ONE).await?;
     site.environment.insert("HALYARD__ARCHIVE__KEEP_DAYS", KEEP_DAYS.to_string().into());
+    // So that its files show what they hold.
+    let points = format!("{AT_ONCE};{UNENCRYPTED}");
+    site.environment.insert("FAILPOINTS", points.clone().into());
     site.start(&ONE)?;
     let ann = site.homeserver.register("ann").await?;
     let room = ann.create_room(json!({})).await?;
@@ -477,16 +522,12 @@ async fn redacted_text_leaves_the_archive_within_eight_days_more_than_it_keeps()
     let event = ann.say(&room, redacted).await?;
     ann.put(&format!("/rooms/{room}/redact/{event}/1"), json!({})).await?;
     let first_moment = archived(&site).await?;
-    let holds = |folder: PathBuf, text: &str| {
-        let mut contents = files(&folder).into_iter().filter_map(|path| fs::read(path).ok());
-        contents.any(|bytes| bytes.windows(text.len()).any(|it| it == text.as_bytes()))
-    };
     assert!(holds(site.path("archive"), redacted));
 
     let mut bases = files_of(&site, "listing");
     for day in [3, 6, 7, 8 + KEEP_DAYS] {
         site.kill(&ONE).await?;
-        let points = format!("{AT_ONCE};erasure.days_ahead=return({day})");
+        let points = format!("{points};erasure.days_ahead=return({day})");
         site.environment.insert("FAILPOINTS", points.into());
         site.start(&ONE)?;
         let new = || files_of(&site, "listing").iter().filter(|it| !bases.contains(it)).count();

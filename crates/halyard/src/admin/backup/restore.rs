@@ -96,12 +96,30 @@ impl Source {
         matches!(self, Self::Backup(backup) if backup.is_of_first_release())
     }
 
+    fn with_secret_of(self, config: &Config) -> Result<Self> {
+        Ok(match self {
+            Self::Archive(it) => Self::Archive(it.with_secret(&config.cluster_key()?.founding)),
+            backup @ Self::Backup(_) => backup,
+        })
+    }
+
     /// Reads every byte.
-    pub async fn verify(&self) -> Result<()> {
-        match self {
-            Self::Backup(backup) => backup.verify(backup.contents.frontier.map.partition_ids()),
-            Self::Archive(moment) => moment.verify().await,
+    pub async fn verify(mut self, configs: Result<Vec<Config>>) -> Result<()> {
+        let config = configs.and_then(|mut all| all[0].cluster_key().map(|_| all.swap_remove(0)));
+        if let Ok(config) = &config {
+            self = self.with_secret_of(config)?;
         }
+        match (&self, config) {
+            (Self::Backup(it), _) => it.verify(it.contents.frontier.map.partition_ids())?,
+            (Self::Archive(moment), Ok(_)) => moment.verify().await?,
+            (Self::Archive(moment), Err(error)) => {
+                let why = secrets::hidden(&error.to_string());
+                eprintln!("Without cluster.key, only checksums are compared ({why}).");
+                moment.verify_checksums().await?;
+            }
+        }
+        println!("{self} is whole.");
+        Ok(())
     }
 
     async fn seed(&self, disk: &Disk, partitions: &[PartitionId]) -> Result<()> {
@@ -133,9 +151,10 @@ impl fmt::Display for Source {
     }
 }
 
-pub async fn restore(configs: &[Config], source: &Source, purpose: &Purpose) -> Result<()> {
+pub async fn restore(configs: &[Config], source: Source, purpose: &Purpose) -> Result<()> {
     let configs: Vec<_> = configs.iter().filter(|config| config.node.keeps_data()).collect();
     ensure!(!configs.is_empty(), "this node keeps no data; restore on the log and store nodes");
+    let source = &source.with_secret_of(configs[0])?;
     let (log, generation) = source.log();
     let partitions = log.partitions.len().try_into()?;
     let share = |config: &&Config| {
