@@ -141,6 +141,11 @@ pub(crate) async fn vouch_for_log(network: &Network, map: &ClusterMap) -> bool {
     is_enough(&survey(network, map, is_enough).await)
 }
 
+/// Whether a loss would show as a disagreement between the log and a partition.
+pub(crate) async fn vouch_for_cluster(network: &Network, map: &ClusterMap) -> bool {
+    survey(network, map, Survey::is_vouched_for).await.is_vouched_for()
+}
+
 async fn survey<'a>(
     network: &Network,
     map: &'a ClusterMap,

@@ -19,7 +19,7 @@ use futures::{
 use halyard_cluster::{SharedTail, calls::ReportLoss};
 use halyard_exchange::{Partitions, Refused};
 use halyard_model::{
-    Epoch, Error, Frontier, Grant, PartitionId, Position, Record, Reign, ReignKind,
+    Epoch, Error, Format, Frontier, Grant, PartitionId, Position, Record, Reign, ReignKind,
 };
 use halyard_protocol::Declined;
 use halyard_replica::{Doubts, Group, Leadership, ProposeError};
@@ -272,13 +272,17 @@ impl Leader {
         self.frontier().accepts(&record).then_some(record)
     }
 
-    pub async fn renew(&self, renew: Renew) -> Result<(), Declined> {
+    pub async fn renew(&self, renew: Renew, is_vouched_for: bool) -> Result<(), Declined> {
         let leadership = self.leadership()?;
         if renew.partitions.len() != self.frontier().partitions.len() {
             return Err(Declined::Failed(Error::invalid_param("a renewal needs every partition")));
         }
         let renew = Renew { map_version: renew.map_version.max(version_by_clock()), ..renew };
-        self.propose(leadership, Entry::Renew(Epoch(rand::random()), renew)).await.map(drop)
+        let entry = match is_vouched_for && self.frontier().map.format() >= Format(6) {
+            true => Entry::RenewVouchedFor,
+            false => Entry::Renew,
+        };
+        self.propose(leadership, entry(Epoch(rand::random()), renew)).await.map(drop)
     }
 
     /// Entries are ordered as they are given here, whenever their futures run.

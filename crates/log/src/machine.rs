@@ -24,7 +24,7 @@ use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::sync::watch;
 
 use crate::{
-    recovery::{Renew, Reshape, renewed, renewed_in_format_4, reshaped},
+    recovery::{Renew, Reshape, renewed, renewed_in_format_4, renewed_vouched_for, reshaped},
     rosters::{Rosters, Seed},
 };
 
@@ -81,6 +81,8 @@ pub enum Entry {
     Reorder(Vec<Record>),
     Reshape(Reshape),
     Seed(Seed),
+    /// Like [`Self::Renew`], while [folders vouch](crate::copies) for the cluster. Since format 6.
+    RenewVouchedFor(Epoch, Renew),
 }
 
 /// An append was refused.
@@ -212,6 +214,10 @@ impl Machine for LogMachine {
             (Entry::Seal(epoch), Some(frontier)) if epoch == frontier.epoch => self.seal(batch),
             (Entry::Renew(epoch, renew), Some(frontier)) if is_sealed => {
                 let frontier = renewed(frontier, epoch, renew);
+                self.reopen(frontier, batch)?;
+            }
+            (Entry::RenewVouchedFor(epoch, renew), Some(frontier)) if is_sealed => {
+                let frontier = renewed_vouched_for(frontier, epoch, renew);
                 self.reopen(frontier, batch)?;
             }
             (Entry::Renew4(epoch, held) | Entry::RenewAfterLoss4(epoch, held), Some(frontier))

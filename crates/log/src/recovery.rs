@@ -7,8 +7,8 @@
 use std::{io, sync::Arc, time::SystemTime};
 
 use halyard_model::{
-    ClusterMap, Epoch, Frontier, MAP_VERSION_LEAP, Ordered, PartitionId, Placement, Position,
-    ReignKind,
+    ClusterMap, Epoch, Format, Frontier, MAP_VERSION_LEAP, Ordered, PartitionId, Placement,
+    Position, ReignKind,
 };
 use halyard_protocol::Declined;
 use halyard_replica::{Disk, Generation, GroupId};
@@ -102,6 +102,10 @@ pub(crate) fn reshaped(
     map.set_parents(parents);
     map.edit_splits(|splits| splits.due.clear());
     map.version = map_version.max(map.version) + 1;
+    if new.map.partitions.len() < old.partitions.len() && new.map.format() >= Format(6) {
+        new.whole_since = old.position.next();
+        new.set_last_sign_of_loss(None);
+    }
     new.partitions.resize_with(new.map.partitions.len(), Arc::default);
     new
 }
@@ -118,7 +122,7 @@ pub fn restore(
     let version = version_by_clock().max(backup.map.version + MAP_VERSION_LEAP);
     let mut map = ClusterMap { version, ..map.clone() };
     map.set_parents(backup.map.parents().into());
-    let frontier = Frontier {
+    let mut frontier = Frontier {
         epoch: Epoch(rand::random()),
         map: Arc::new(map),
         reigns: Arc::default(),
@@ -131,6 +135,7 @@ pub fn restore(
         grants: Arc::default(),
         ..backup.clone()
     };
+    frontier.set_last_sign_of_loss(None);
     disk.import_rows(GroupId::LOG, rows(&frontier, frontier.map.partition_ids(), true)?)
 }
 
@@ -171,7 +176,7 @@ pub(crate) fn renewed(old: &Frontier, epoch: Epoch, renew: Renew) -> Frontier {
     let version = old.map.version.max(map_version) + MAP_VERSION_LEAP;
     let map = ClusterMap { version, ..(*old.map).clone() };
     let (map, reigns) = (Arc::new(map), Arc::default());
-    Frontier {
+    let mut new = Frontier {
         epoch,
         position: newest,
         partitions,
@@ -186,7 +191,26 @@ pub(crate) fn renewed(old: &Frontier, epoch: Epoch, renew: Renew) -> Frontier {
         least_terms: least_terms.into(),
         grants: Arc::default(),
         replaced: old.lineage().chain(replaced).unique().collect(),
-    }
+    };
+    new.set_last_sign_of_loss(None);
+    new
+}
+
+/// The record of a loss is only a precaution, unless a partition lacks what the log had ordered, or
+/// the log has gone back. One that replaces a lost log has ordered nothing.
+pub(crate) fn renewed_vouched_for(old: &Frontier, epoch: Epoch, renew: Renew) -> Frontier {
+    let is_whole = old.position == Position(0)
+        || renew.partitions.iter().zip(&old.partitions).all(|(held, logged)| {
+            agrees(held, logged) && (held.commit != logged.commit || held.hash == logged.hash)
+        });
+    let mut new = renewed(old, epoch, renew);
+    new.set_last_sign_of_loss(is_whole.then(|| old.last_sign_of_loss()));
+    new
+}
+
+fn agrees(held: &Ordered, logged: &Ordered) -> bool {
+    let recorded = held.unrecorded.last().copied().unwrap_or_default().0;
+    (recorded..=held.commit).contains(&logged.commit)
 }
 
 /// Applies an entry of an earlier release as that did: with a loss only if some disk showed one.
@@ -196,11 +220,8 @@ pub(crate) fn renewed_in_format_4(
     partitions: Vec<Ordered>,
     is_loss_known: bool,
 ) -> Frontier {
-    let agrees = |(held, logged): (&Ordered, &Arc<Ordered>)| {
-        let recorded = held.unrecorded.last().copied().unwrap_or_default().0;
-        (recorded..=held.commit).contains(&logged.commit)
-    };
-    let is_whole = !is_loss_known && partitions.iter().zip(&old.partitions).all(agrees);
+    let is_whole = !is_loss_known
+        && partitions.iter().zip(&old.partitions).all(|(held, logged)| agrees(held, logged));
     let least_terms = old.least_terms.to_vec();
     let new = renewed(old, epoch, Renew { partitions, least_terms, ..Renew::default() });
     Frontier { whole_since: if is_whole { old.whole_since } else { new.whole_since }, ..new }
@@ -208,7 +229,7 @@ pub(crate) fn renewed_in_format_4(
 
 #[cfg(test)]
 mod tests {
-    use halyard_model::CommitNo;
+    use halyard_model::{CommitNo, Record, Reign};
 
     use super::*;
 
@@ -237,6 +258,31 @@ mod tests {
             (Position(newest), expected.map(ordered).into())
         );
         new.may_have_lost_after(new.position)
+    }
+
+    #[test]
+    fn a_forcing_is_a_sign_of_loss_only_if_the_disks_disagree_and_hides_no_other() {
+        let mut map = ClusterMap::default();
+        map.raise_format(Format(6));
+        let (position, whole_since) = (Position(9), Position(2));
+        let partitions = vec![ordered((3, &[(3, 9)]))];
+        let old =
+            Frontier { position, whole_since, partitions, ..Frontier::new(Epoch(1), map.into()) };
+        let force = |old: &Frontier, held: Side| {
+            let partitions = vec![Arc::unwrap_or_clone(ordered(held))];
+            renewed_vouched_for(old, Epoch(2), Renew { partitions, ..Renew::default() })
+        };
+        let mut whole = force(&force(&old, (3, &[(2, 5)])), (3, &[(2, 5)]));
+        whole.advance(&Record::Reign(ReignKind::Ordinary.number(1)));
+        assert_eq!((whole.last_sign_of_loss(), whole.whole_since), (Position(2), Position(10)));
+        whole.advance(&Record::Reign(Reign {
+            may_have_lost: true,
+            ..ReignKind::Ordinary.number(2)
+        }));
+        assert_eq!(whole.last_sign_of_loss(), Position(11));
+        for held in [(2, &[(1, 1)][..]), (5, &[(4, 12)])] {
+            assert!(force(&force(&old, held), held).last_sign_of_loss() > position);
+        }
     }
 
     #[test]

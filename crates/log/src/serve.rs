@@ -11,7 +11,7 @@ use halyard_wire::{Message, Network};
 
 use crate::{
     audits::Audits,
-    grants,
+    copies, grants,
     leader::Leader,
     machine::Entry,
     map::Keeper,
@@ -27,7 +27,10 @@ pub fn register(network: &Network, leader: &Arc<Leader>, keeper: &Arc<Keeper>) {
     });
     serve(network, leader, async |leader, Suspend| leader.suspend(None));
     serve(network, leader, async |leader, SuspendAgain(ended)| leader.suspend(Some(ended)));
-    serve(network, leader, async |leader, renew: Renew| leader.renew(renew).await);
+    serve(network, &Arc::new((leader.clone(), network.clone())), async |log, renew: Renew| {
+        let (leader, network) = &*log;
+        leader.renew(renew, copies::vouch_for_cluster(network, &leader.frontier().map).await).await
+    });
     serve(network, leader, async |leader, reshape: Reshape| {
         leader.propose(leader.leadership()?, Entry::Reshape(reshape)).await.map(drop)
     });

@@ -12,8 +12,8 @@ use std::{collections::BTreeMap, num::NonZeroU32, sync::Arc};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    ClusterMap, CommitHash, CommitNo, Epoch, Era, Grant, PartitionId, Position, Record, Reign,
-    ReignKind, Split,
+    Added, ClusterMap, CommitHash, CommitNo, Epoch, Era, Grant, PartitionId, Position, Record,
+    Reign, ReignKind, Split,
 };
 
 /// Release 0.2.0 kept only this many, so a list that is as long may lack its first.
@@ -179,6 +179,26 @@ impl Frontier {
         self.may_have_lost_after(position) && self.whole_since <= self.position
     }
 
+    /// Like [`Self::whole_since`], but passes over a forcing in which no disk showed a loss.
+    pub fn last_sign_of_loss(&self) -> Position {
+        self.before_precaution().unwrap_or(self.whole_since)
+    }
+
+    fn before_precaution(&self) -> Option<Position> {
+        self.map.added.get()?.last_sign_of_loss.get().copied()
+    }
+
+    /// With `None`, it is [`Self::whole_since`].
+    pub fn set_last_sign_of_loss(&mut self, earlier: Option<Position>) {
+        let format = self.map.format();
+        let sign = earlier.map_or_else(Added::default, |it| Added::if_allowed(format, it));
+        if sign.into_inner() != self.before_precaution() {
+            let map = Arc::make_mut(&mut self.map);
+            map.edit_additions(|added| added.last_sign_of_loss = sign);
+            map.version += 1;
+        }
+    }
+
     /// Names the last loss, once requests are answered after it.
     pub fn last_loss(&self) -> Option<Era> {
         (self.has_recorded_loss_after(Position(0)) && !self.is_provisional())
@@ -300,6 +320,9 @@ impl Frontier {
         // Commits from before the loss are ordered until each partition is proven, so it moves past them.
         let goes_on = (self.is_provisional() || !self.unproven.is_empty())
             && self.reigns.last().is_some_and(|(start, _)| *start == self.whole_since);
+        if next.may_have_lost {
+            self.set_last_sign_of_loss(None);
+        }
         if next.may_have_lost || goes_on || self.position == self.whole_since {
             (self.whole_since, self.restarted_at) = (self.position, None);
         } else if next.kind != ReignKind::Ordinary {

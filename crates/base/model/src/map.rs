@@ -8,7 +8,7 @@ use std::{
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{Added, Format, Licence, Licences, PartitionId, Splits};
+use crate::{Added, Format, Licence, Licences, PartitionId, Position, Splits};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -52,6 +52,9 @@ pub struct MapAdditions {
     format: Format,
     #[serde(default)]
     splits: Added<Splits, 5>,
+    /// While the log's last record of a loss is only a precaution: the record before, or zero.
+    #[serde(default)]
+    pub(crate) last_sign_of_loss: Added<Position, 6>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -117,8 +120,16 @@ impl ClusterMap {
     }
 
     pub fn raise_format(&mut self, format: Format) {
-        let splits = self.added.get().map(|it| it.splits.clone()).unwrap_or_default();
-        self.added = Added::new(MapAdditions { format: format.max(self.format()), splits });
+        self.edit_additions(|added| added.format = format.max(added.format));
+    }
+
+    pub(crate) fn edit_additions(&mut self, edit: impl FnOnce(&mut MapAdditions)) {
+        let format = self.format();
+        let (splits, last_sign_of_loss) = Default::default();
+        let none = MapAdditions { format, splits, last_sign_of_loss };
+        let mut added = MapAdditions { format, ..self.added.get().cloned().unwrap_or(none) };
+        edit(&mut added);
+        self.added = Added::new(added);
     }
 
     /// `None` if there has never been one.
@@ -129,7 +140,7 @@ impl ClusterMap {
     pub fn edit_splits(&mut self, edit: impl FnOnce(&mut Splits)) {
         let mut splits = self.splits().cloned().unwrap_or_default();
         edit(&mut splits);
-        self.added = Added::new(MapAdditions { format: self.format(), splits: Added::new(splits) });
+        self.edit_additions(|added| added.splits = Added::new(splits));
     }
 
     pub fn zones(&self) -> &Zones {

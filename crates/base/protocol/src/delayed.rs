@@ -177,6 +177,14 @@ pub struct ReadDelayClaim {
 }
 request!(Query ReadDelayClaim by id -> Option<At<()>>);
 
+/// Lets other events pass a claimed invite, whose room is up and whose invitee's partition is not. Since format 6.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SetInviteAside {
+    pub id: DelayId,
+}
+request!(Command SetInviteAside by id -> ());
+crate::ordered!(ByState: SetInviteAside);
+
 /// Records what the room said to a claimed event.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FinishDelayed {

@@ -1,12 +1,12 @@
 //! Keeps each account's [delayed events](halyard_protocol::delayed).
 
-use halyard_model::{Error, Format, Json, MEMBER, Membership, Result, now_ms};
+use halyard_model::{Error, Format, Json, MEMBER, Result, now_ms};
 use halyard_partition::{Builder, Job, Migration, Rows, Table, TableNo, Txn, View};
 use halyard_protocol::{
     delayed::{
         CancelDelayed, Claim, ClaimDelayed, DelayId, Delayed, FindDelayed, FinishDelayed,
         MAX_SCHEDULED, Outcome, Privileges, ReadDelayClaim, ReadDelayed, RestartDelayed,
-        ScheduleDelayed, Scheduling, Stage, too_late, unknown_delay,
+        ScheduleDelayed, Scheduling, SetInviteAside, Stage, too_late, unknown_delay,
     },
     rooms::{Draft, SendEvent},
 };
@@ -25,11 +25,16 @@ const PENDING: Table<(String, OwnedUserId), ()> = Table::new(TableNo::PendingDel
 const PRIVILEGES: Table<(OwnedUserId, String), Privileges> = Table::new(TableNo::DelayPrivileges);
 /// The names of final ones that are no longer kept. A retry may come at any time.
 const SPENT: Table<(OwnedUserId, String), ()> = Table::new(TableNo::SpentDelays);
-/// When each invite that is under way was claimed. Since format 6.
-const CLAIMED_INVITES: Table<(OwnedUserId, String), u64> = Table::new(TableNo::ClaimedInvites);
+const INVITES_ASIDE: Table<(OwnedUserId, String), ()> = Table::new(TableNo::InvitesAside);
+/// Those from before a loss, which a log that is lost in its turn would forget.
+const DOUBTED: Table<(OwnedUserId, String), ()> = Table::new(TableNo::DoubtedDelays);
 
-/// An invite also needs its invitee's partition, so it holds up other events only for so long.
-const INVITE_TURN_MS: u64 = 5000;
+const CALL_MEMBERS: [&str; 4] = [
+    "m.call.member",
+    "m.rtc.member",
+    "org.matrix.msc3401.call.member",
+    "org.matrix.msc4143.rtc.member",
+];
 const FINAL_KEPT: usize = 100;
 /// For one that waits behind another. It is announced as soon as that is final.
 const ASK_AGAIN_MS: u64 = 1000;
@@ -48,6 +53,7 @@ pub fn register(builder: &mut Builder) {
         .command(restart)
         .command(cancel)
         .command(claim)
+        .command(set_aside)
         .command(finish)
         .job(|cluster, AnnounceDelayed(id)| halyard_runner::announce(cluster, id))
         .migration(
@@ -134,6 +140,7 @@ fn restart(txn: &mut Txn, RestartDelayed { id }: RestartDelayed) -> Result<()> {
         return Err(too_late());
     }
     in_order(txn, &id)?;
+    unmark(txn, &id);
     let restarted = Delayed { since_ts: now_ms().max(delayed.since_ts), ..delayed };
     DELAYED.without_undo().put(txn, (&id.user, &id.name), &restarted);
     Ok(())
@@ -157,7 +164,13 @@ fn claim(txn: &mut Txn, ClaimDelayed { id, even_if_early }: ClaimDelayed) -> Res
     let by_ms = delayed.due_ts().saturating_sub(now_ms());
     match delayed.stage {
         Stage::Final { outcome, .. } => return Ok(Claim::Over(outcome)),
-        Stage::Scheduled if by_ms > 0 && !even_if_early => return Ok(Claim::Early { by_ms }),
+        Stage::Scheduled if by_ms > 0 && !even_if_early => {
+            let is_news = !DOUBTED.contains(txn, key) && require_no_loss(txn, &id).is_err();
+            if is_news && txn.format() >= Format(6) {
+                DOUBTED.put(txn, key, &());
+            }
+            return Ok(Claim::Early { by_ms });
+        }
         Stage::Scheduled if even_if_early => {
             require_free(txn, &id.user)?;
             in_order(txn, &id)?;
@@ -177,9 +190,6 @@ fn claim(txn: &mut Txn, ClaimDelayed { id, even_if_early }: ClaimDelayed) -> Res
     if delayed.stage == Stage::Scheduled {
         delayed.stage = Stage::Claimed;
         DELAYED.put(txn, key, &delayed);
-        if txn.format() >= Format(6) && is_invite(txn, &id.user, &id.name, &delayed) {
-            CLAIMED_INVITES.put(txn, key, &now_ms());
-        }
     }
     let Privileges { timestamp, is_unlimited } = PRIVILEGES.get(txn, key).unwrap_or_default();
     let content = CONTENTS.get(txn, key).ok_or_else(unknown_delay)?;
@@ -191,8 +201,9 @@ fn claim(txn: &mut Txn, ClaimDelayed { id, even_if_early }: ClaimDelayed) -> Res
 
 /// A restart since the loss shows that its user still wants it.
 fn require_no_loss(txn: &Txn, id: &DelayId) -> Result<()> {
-    match DELAYED.stamped(txn, (&id.user, &id.name)) {
-        Some((written, _)) if txn.may_have_lost_after(written) => {
+    let key = (&id.user, &id.name);
+    match DELAYED.stamped(txn, key) {
+        Some((written, _)) if txn.has_sign_of_loss_after(written) || DOUBTED.contains(txn, key) => {
             let message = "The server lost history in which this may have been sent or cancelled";
             Err(Error::refused(409, "M_UNKNOWN", message))
         }
@@ -200,37 +211,40 @@ fn require_no_loss(txn: &Txn, id: &DelayId) -> Result<()> {
     }
 }
 
-fn is_invite(rows: &Rows, user: &UserId, name: &str, delayed: &Delayed) -> bool {
-    #[derive(Deserialize)]
-    struct Member {
-        membership: Membership,
-    }
-
-    let member = || CONTENTS.get(rows, (user, name))?.parse::<Member>().ok();
-    delayed.kind == MEMBER && member().is_some_and(|it| it.membership == Membership::Invite)
-}
-
 /// Of a user's events for a room that are due and not final, the one that fell due first. An invite
-/// that has outlasted its turn stands aside, and so do the other events for that member.
+/// that is set aside holds up only those that could decide whether it is allowed.
 fn first_in_line(rows: &Rows, user: &UserId, room: &RoomId) -> Option<DelayId> {
     let now = now_ms();
     let waits = |it: &Delayed| {
         it.room == room && it.due_ts() <= now && !matches!(it.stage, Stage::Final { .. })
     };
     let line = Vec::from_iter(DELAYED.scan(rows, (user,)).filter(|row| waits(&row.value)));
-    let stuck = line.iter().filter(|row| {
-        let (name, it) = (&row.key.1, &row.value);
-        it.stage == Stage::Claimed
-            && is_invite(rows, user, name, it)
-            && CLAIMED_INVITES.get(rows, (user, name)).unwrap_or(it.due_ts()) + INVITE_TURN_MS < now
-    });
-    let invitees = Vec::from_iter(stuck.map(|row| row.value.state_key.clone()));
+    let is_one_aside = line.iter().any(|row| INVITES_ASIDE.contains(rows, (user, &row.key.1)));
     let (user, name) = line
         .into_iter()
-        .filter(|row| row.value.kind != MEMBER || !invitees.contains(&row.value.state_key))
+        .filter(|row| !is_one_aside || ![MEMBER, "m.room.power_levels"].contains(&&*row.value.kind))
         .min_by_key(|row| (row.value.due_ts(), row.value.stage == Stage::Scheduled, row.commit))?
         .key;
     Some(DelayId { user, name })
+}
+
+fn set_aside(txn: &mut Txn, SetInviteAside { id }: SetInviteAside) -> Result<()> {
+    let key = (&id.user, &id.name);
+    let is_news = find(txn, &id)?.stage == Stage::Claimed && !INVITES_ASIDE.contains(txn, key);
+    if is_news && txn.format() >= Format(6) {
+        INVITES_ASIDE.put(txn, key, &());
+    }
+    Ok(())
+}
+
+/// For when a user ends all their other sessions, one of which may have been stolen. A call is still left.
+pub fn cancel_all(txn: &mut Txn, user: &UserId) {
+    for row in Vec::from_iter(DELAYED.scan(txn, (user,))) {
+        let ((user, name), delayed) = (row.key, row.value);
+        if delayed.stage == Stage::Scheduled && !CALL_MEMBERS.contains(&&*delayed.kind) {
+            finalise(txn, DelayId { user, name }, delayed, Outcome::Cancelled);
+        }
+    }
 }
 
 fn finish(txn: &mut Txn, FinishDelayed { id, outcome }: FinishDelayed) -> Result<()> {
@@ -253,15 +267,21 @@ fn finalise(txn: &mut Txn, id: DelayId, delayed: Delayed, outcome: Outcome) {
     if PRIVILEGES.contains(txn, key) {
         PRIVILEGES.delete(txn, key);
     }
-    if CLAIMED_INVITES.contains(txn, key) {
-        CLAIMED_INVITES.delete(txn, key);
-    }
+    unmark(txn, &id);
     let ended = Delayed { stage: Stage::Final { ts: now_ms(), outcome }, ..delayed };
     DELAYED.put(txn, key, &ended);
     if let Some(next) = first_in_line(txn, &id.user, &ended.room) {
         txn.enqueue(&AnnounceDelayed(next));
     }
     release(txn, id);
+}
+
+fn unmark(txn: &mut Txn, id: &DelayId) {
+    for table in [INVITES_ASIDE, DOUBTED] {
+        if table.contains(txn, (&id.user, &id.name)) {
+            table.delete(txn, (&id.user, &id.name));
+        }
+    }
 }
 
 /// Ends the worker's wait.
@@ -279,7 +299,8 @@ pub fn clear(txn: &mut Txn, user: &UserId) {
     DELAYED.clear(txn, (user,));
     CONTENTS.clear(txn, (user,));
     PRIVILEGES.clear(txn, (user,));
-    CLAIMED_INVITES.clear(txn, (user,));
+    INVITES_ASIDE.clear(txn, (user,));
+    DOUBTED.clear(txn, (user,));
 }
 
 fn read(

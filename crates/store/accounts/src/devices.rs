@@ -10,7 +10,7 @@ use ruma::{DeviceId, OwnedDeviceId, UserId};
 
 use crate::{
     accounts::require_unchanged,
-    device_keys, inbox,
+    delayed, device_keys, inbox,
     oversight::require_free,
     pre_keys, pushers, sign_on,
     tables::{DEVICE_LISTS, DEVICES, DeviceRow, KEY_COUNTS, LIVES, SESSIONS},
@@ -132,6 +132,9 @@ pub fn delete(txn: &mut Txn, user: &UserId, which: Devices) -> Result<()> {
             had_keys.push(device.clone());
         }
         remove(txn, user, device);
+    }
+    if !matches!(which, Devices::These(_)) {
+        delayed::cancel_all(txn, user);
     }
     if !had_keys.is_empty() {
         device_keys::announce(txn, user, had_keys, false);

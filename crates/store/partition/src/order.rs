@@ -63,6 +63,12 @@ impl Txn {
         known.is_some_and(|(stamping, position)| stamping.log.may_have_lost_after(position))
     }
 
+    /// The same, but a forcing counts only if some disk showed a loss.
+    pub fn has_sign_of_loss_after(&self, commit: CommitNo) -> bool {
+        let known = self.stamping.as_ref().zip(self.position_of(commit));
+        known.is_some_and(|(stamping, position)| position < stamping.log.last_sign_of_loss())
+    }
+
     fn position_of(&self, commit: CommitNo) -> Option<Position> {
         let unrecorded =
             self.stamping.as_ref()?.ordered.unrecorded.iter().find(|it| it.0 == commit);

@@ -7,8 +7,11 @@ use halyard_http::{Ctx, Services};
 use halyard_model::{Error, Format, Frontier, PartitionId, Position, Result, Transaction};
 use halyard_protocol::{
     Disorder, Stamp,
-    delayed::{Claim, ClaimDelayed, DelayId, FindDelayed, FinishDelayed, Outcome, ReadDelayClaim},
-    rooms::SendEvent,
+    delayed::{
+        Claim, ClaimDelayed, DelayId, FindDelayed, FinishDelayed, Outcome, ReadDelayClaim,
+        SetInviteAside,
+    },
+    rooms::{ReadRoomVersion, SendEvent},
     tasks::Slot,
 };
 use halyard_runner::{Tasks, back_off, run_tasks};
@@ -114,7 +117,12 @@ async fn send_in_order(
     event: SendEvent,
     near_claim: Position,
 ) -> Result<OwnedEventId> {
-    check_invitee(ctx, &event.draft).await?;
+    let invitable = check_invitee(ctx, &event.draft).await;
+    if invitable.as_ref().is_err_and(|it| !it.is_refusal()) && ctx.cluster.format() >= Format(6) {
+        ctx.read(ReadRoomVersion { room: event.room.clone() }).await?;
+        ctx.cluster.write(SetInviteAside { id: id.clone() }).await?;
+    }
+    invitable?;
     let stamp = match event.draft.state_key {
         Some(_) => Some(stamp_of_claim(ctx, id, near_claim).await?),
         None => None,
