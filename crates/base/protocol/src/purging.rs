@@ -130,6 +130,15 @@ impl Owned for CountTime {
     }
 }
 
+/// The time by the room's partition's count, on the slowest clock that it has seen over the last
+/// `over_ms`. Before the count has begun, the date of the room's newest event. Since format 6.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadCountedTime {
+    pub room: OwnedRoomId,
+    pub over_ms: u64,
+}
+request!(Query ReadCountedTime by room -> Option<u64>);
+
 /// What workers of format 5 send instead. It does nothing.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NoteTime;

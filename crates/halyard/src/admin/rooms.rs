@@ -7,15 +7,16 @@ use halyard_protocol::{
     accounts::ResolveAlias,
     listing::Window,
     oversight::{RankRooms, RoomFact},
-    purging::{Block, Progress, PurgeHistory, SetBlock, ShutRoom},
+    purging::{Block, CountTime, Progress, PurgeHistory, ReadCountedTime, SetBlock, ShutRoom},
     rooms::ReadRoomVersion,
 };
 use halyard_room_api::{purge_history, shut_room};
-use ruma::{OwnedRoomId, OwnedRoomOrAliasId};
+use ruma::{OwnedRoomId, OwnedRoomOrAliasId, RoomId};
 
 use super::{parse_time, print_lines, remote::Remote};
 
-const DAY_MS: u64 = 24 * 3600 * 1000;
+const HOUR_MS: u64 = 3600 * 1000;
+const DAY_MS: u64 = 24 * HOUR_MS;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -73,14 +74,34 @@ pub async fn resolve(cluster: &Cluster, room: OwnedRoomOrAliasId) -> Result<Owne
     Ok(named.with_context(|| format!("this server has no alias {alias}. Give the room's id"))?.0)
 }
 
+/// By this machine's clock, unless that is hours ahead of the time that the cluster has counted.
+async fn days_ago(cluster: &Cluster, room: &RoomId, days: u32) -> Result<u64> {
+    let (mut now, over_ms) = (now_ms(), u64::from(days) * DAY_MS);
+    let query = ReadCountedTime { room: room.into(), over_ms };
+    if days > 0
+        && cluster.format() >= CountTime::SINCE
+        && let Some(counted) = cluster.read(&*cluster.frontier().await?, query).await?
+        && let hours @ 3.. = now.saturating_sub(counted) / HOUR_MS
+    {
+        println!(
+            "This clock is {hours} hours ahead of the time that the server has counted, so that much \
+             more is kept. If the clock is right, name a time with --before."
+        );
+        now = counted;
+    }
+    Ok(now.saturating_sub(over_ms))
+}
+
 pub async fn run(remote: &Remote, command: Command) -> Result<()> {
     let cluster = &remote.visit().await?;
     match command {
         Command::PurgeHistory { target, keep_days, before } => {
-            let kept_from = keep_days.map(|days| now_ms().saturating_sub(u64::from(days) * DAY_MS));
-            let before_ms = before.or(kept_from).expect("one is required");
-            ensure!(before_ms <= now_ms(), "that time has not come yet");
+            ensure!(before <= Some(now_ms()), "that time has not come yet");
             let room = target.confirmed(cluster).await?;
+            let before_ms = match keep_days {
+                Some(days) => days_ago(cluster, &room, days).await?,
+                None => before.expect("one is required"),
+            };
             report(purge_history(cluster, PurgeHistory { room, before_ms }).await?);
         }
         Command::Purge(target) => {

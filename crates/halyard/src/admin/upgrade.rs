@@ -6,6 +6,7 @@ use anyhow::{Context, Result};
 use halyard_cluster::admin::Request;
 use halyard_model::Error;
 use halyard_model::Format;
+use halyard_protocol::purging::CountTime;
 use itertools::Itertools;
 use tokio::time::{Instant, sleep};
 
@@ -50,13 +51,15 @@ pub fn pending(survey: &Survey) -> Option<String> {
     let newest = survey.answering().map(|(_, node)| node.format).max();
     let newest = newest.filter(|newest| *newest > survey.map.format())?;
     let behind = survey.answering().filter(|(_, node)| node.format < newest);
-    Some(match behind.map(|(name, _)| name).join(", ") {
+    let step = match behind.map(|(name, _)| name).join(", ") {
         none if none.is_empty() => format!(
             "Every running node knows format {newest}. `halyard admin finalize` ends the upgrade, \
              and with it the way back."
         ),
         behind => format!("An upgrade to format {newest} has yet to reach {behind}."),
-    })
+    };
+    let is_counting = survey.map.format() >= CountTime::SINCE;
+    Some(if is_counting { step } else { step + " A retention policy waits for the upgrade's end." })
 }
 
 #[cfg(next_release)]

@@ -57,6 +57,10 @@ pub fn purged_from(rows: &Rows, room: &RoomId) -> Option<CommitNo> {
     Some(floor(rows, room)?.first)
 }
 
+pub fn newest_date(rows: &Rows, room: &RoomId) -> Option<u64> {
+    Some(crate::timeline::newest_first(rows, room).next()?.shown.event.origin_server_ts)
+}
+
 pub fn retention_setting(rows: &Rows, room: &RoomId) -> Option<Arc<Event>> {
     state::event_at(rows, room, &StateKey::new(RETENTION, ""), rows.upto())
 }

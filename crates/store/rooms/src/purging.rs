@@ -22,7 +22,7 @@ use halyard_partition::{Builder, Job, Rows, Table, TableNo, Txn, View};
 use halyard_protocol::erased_users::erased_copy;
 use halyard_protocol::purging::{
     ContinuePurge, ExpireHistory, Expired, FindExpired, NoteTime, Policy, Progress, PurgeHistory,
-    REST, ReadPurge,
+    REST, ReadCountedTime, ReadPurge,
 };
 use ruma::{EventId, OwnedEventId, OwnedRoomId, RoomId};
 use serde::{Deserialize, Serialize};
@@ -77,6 +77,9 @@ pub fn register(builder: &mut Builder, server: &Arc<Server>) {
         .quick_query(|view, ReadPurge { room }| Ok(progress(view, &room)))
         .migration(remnants::migration(server))
         .query(find_expired)
+        .query(|view, ReadCountedTime { room, over_ms }| {
+            Ok(age::counted_ms(view, over_ms).or_else(|| halyard_history::newest_date(view, &room)))
+        })
         .job(|cluster, GoOnPurging(room)| async move {
             fail::fail_point!("purge.step");
             cluster.write(ContinuePurge { room }).await

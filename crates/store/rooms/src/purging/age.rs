@@ -45,6 +45,18 @@ pub fn count_time(txn: &mut Txn, count: CountTime, now_ms: u64) -> Result<u64> {
     Ok(running_ms)
 }
 
+/// The running time and the commit of the last note that is so old.
+fn note_before(rows: &Rows, age_ms: u64) -> Option<(u64, CommitNo)> {
+    let then = NOTES.range(rows, ..=(running_ms(rows)?.saturating_sub(age_ms),)).next_back()?;
+    Some((then.key.0, then.commit))
+}
+
+/// The earliest date that any note of the last `over_ms` gives the newest one.
+pub fn counted_ms(rows: &Rows, over_ms: u64) -> Option<u64> {
+    let noted_ms = note_before(rows, over_ms).map_or(0, |(noted_ms, _)| noted_ms);
+    Some(STARTS.range(rows, (noted_ms,)..).next()?.value + running_ms(rows)?)
+}
+
 /// An event has outlived a lifetime once it has been here for so much running time.
 ///
 /// Some are older than that shows: fetched history, what a move brought by the commit `moved`, and
@@ -54,12 +66,8 @@ pub fn has_outlived(
     lifetime_ms: u64,
     moved: Option<CommitNo>,
 ) -> Option<impl IsOld + use<>> {
-    let running_ms = running_ms(rows)?;
-    let then_ms = running_ms.saturating_sub(lifetime_ms);
-    let then = NOTES.range(rows, ..=(then_ms,)).next_back();
-    let (noted_ms, came_by) = then.map(|row| (row.key.0, row.commit)).unzip();
-    let start_ms = STARTS.range(rows, (noted_ms.unwrap_or(0),)..).next()?.value;
-    let before_ms = (start_ms + running_ms).saturating_sub(lifetime_ms);
+    let before_ms = counted_ms(rows, lifetime_ms)?.saturating_sub(lifetime_ms);
+    let came_by = note_before(rows, lifetime_ms).map(|(_, commit)| commit);
     let uncounted = NOTES.scan(rows, ()).next().map(|row| row.commit).max(moved);
     Some(move |place: Place, written_ms: u64| {
         let is_dated = place.index < 0 || Some(place.commit) <= uncounted;
