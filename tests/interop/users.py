@@ -61,10 +61,12 @@ class User:
         try:
             answer = await user.call("POST", "register", **body, auth={"type": "m.login.dummy"})
         except Refused as refusal:
-            # An attempt that got 503 may have made the account.
+            # An attempt whose worker died has made the account.
             if not (refusal.is_retry and "M_USER_IN_USE" in str(refusal)):
                 raise
-            return await cls.register(server, name)
+            answer = await user.call(
+                "POST", "login", type="m.login.password", user=body["username"], password=PASSWORD
+            )
         user.id, user.token = answer["user_id"], answer["access_token"]
         return user
 

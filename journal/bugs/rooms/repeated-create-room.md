@@ -8,20 +8,23 @@ A client that lost the answer sends the request again, and is in two rooms.
 
 ## Cause
 
-The request has no transaction id.
+The request has no transaction id. Two equal requests are also how a client asks for two rooms.
 
-## Why it stays
+## Fix
 
-Two equal requests are also how a client asks for two rooms, as with `{}` twice, and nothing in them tells that from a retry.
+A worker knows when it answered with an error, or when its client hung up. It then notes the room in the user's partition, in format 6. For five minutes, one equal
+request from that device gets that room, if the user is still in it, and its remaining invites go out. The cost is one more read in each `createRoom`.
+While that room's partition is down, the retry gets 503.
 
-| Option | Why not |
+It stays where the answer was written and then lost, or the worker died. A retry can also come before the note.
+
+| Option for those | Why not |
 |---|---|
-| Give the first room for an equal body from the same device, for a while | A client that wants two rooms silently gets one, and what was meant for each set of members reaches both |
-| Do so only if the first connection ended before its answer | An answer can be lost after it was written, and behind a proxy the worker never sees that. A user who cancels and starts again would get the old room |
+| Give the first room for any equal body | A client that wants two rooms silently gets one, and what was meant for each set of members reaches both |
+| Note the room first, and delete the note before answering | A death after that deletion is the same case again, for two more commits in every request |
+| Delete it after answering | A death between the two gives one room for two requests |
 | A transaction id of our own | No client would send it |
-
-A request with `room_alias_name` is safe to repeat, and so is [an import](../../../docs/accounts.md#importing-rooms).
 
 ## Test
 
-`tests/known_issues/sync/repeated_create_room_makes_two.py` still shows it.
+`unanswered_request_takes_effect_twice.py`. `repeated_create_room_makes_two.py` shows what stays.

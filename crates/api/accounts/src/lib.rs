@@ -28,6 +28,7 @@ mod sessions;
 mod switched_off;
 mod to_device;
 pub mod token_texts;
+pub mod unanswered;
 
 pub use aliases::{claim_alias, moderates, resolve_alias, resolve_or_provide_alias};
 pub use devices::check_name as check_device_name;

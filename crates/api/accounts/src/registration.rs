@@ -14,7 +14,7 @@ use halyard_protocol::{
     history::MemberRoom,
 };
 use ruma::{
-    OwnedUserId, ServerName, UserId,
+    OwnedDeviceId, OwnedUserId, ServerName, UserId,
     api::client::{
         account::{
             check_registration_token_validity as check_token,
@@ -25,9 +25,15 @@ use ruma::{
 };
 
 use crate::{
-    passwords, proofs::Proof, reauthentication::challenge, refreshing::Tokens, sessions::new_login,
+    passwords,
+    proofs::Proof,
+    reauthentication::challenge,
+    refreshing::Tokens,
+    sessions::{Warrant, new_login, prove_by_password, start_session},
+    unanswered::Attempt,
 };
 
+const REGISTER: &str = "register";
 const BAD_TOKEN: &str = "The registration token is unknown, used up or expired";
 
 pub fn routes() -> Routes {
@@ -60,6 +66,9 @@ async fn register(
         return Ok(register_for_bridge(&ctx, &token?, body).await?);
     }
     ctx.login_limiter.check_address(address)?;
+    if let Some(response) = answer_earlier(&ctx, address, &body).await? {
+        return Ok(response);
+    }
     if !is_retry(&ctx, &body).await? {
         check_registration_possible(&ctx).await?;
     }
@@ -88,6 +97,35 @@ async fn register(
         }
         created => Ok(created.map(|_| response)?),
     }
+}
+
+/// If the account was made by a request that got no answer, its password gets that request's device.
+async fn answer_earlier(
+    services: &Services,
+    address: IpAddr,
+    request: &register::v3::Request,
+) -> Result<Option<register::v3::Response>> {
+    let user = request.username.as_ref().map(|name| new_user_id(name, &services.server_name));
+    let (Some(Ok(user)), Some(password)) = (user, &request.password) else { return Ok(None) };
+    let mut attempt = Attempt::new(services, user.clone(), REGISTER);
+    let Some(made) = attempt.earlier(services).await? else { return Ok(None) };
+    let proof = match prove_by_password(services, address, user.as_str(), password).await {
+        Err(error) if error.is_refusal() => return Ok(None),
+        proof => proof?,
+    };
+    if !attempt.adopt(made.clone()).await? {
+        return Ok(None);
+    }
+    let mut response = register::v3::Response::new(user);
+    if !request.inhibit_login {
+        let earlier = (!made.id.is_empty()).then(|| made.id.into());
+        let (device, name) =
+            (request.device_id.clone().or(earlier), request.initial_device_display_name.clone());
+        let (device, token) =
+            start_session(services, Warrant::Password(proof), device, name).await?;
+        add_session(services, &mut response, device, token, request.refresh_token);
+    }
+    Ok(Some(attempt.answer(response)))
 }
 
 /// Makes an account from a form that a stranger has filled in.
@@ -125,8 +163,10 @@ async fn create(
         }
     }
     let checked = CheckedPassword(password_hash.clone().unwrap_or_default());
-    let created =
-        services.cluster.write(CreateAccount { user: user.clone(), password_hash, login }).await;
+    let mut attempt = Attempt::new(services, user.clone(), REGISTER);
+    let device = login.as_ref().map_or_else(String::new, |it| it.session.device.to_string());
+    let write = services.cluster.write(CreateAccount { user: user.clone(), password_hash, login });
+    let created = attempt.make(&device, write).await;
     if let Some(token) = registration_token
         && created.as_ref().is_err_and(Error::is_refusal)
     {
@@ -134,7 +174,7 @@ async fn create(
         services.cluster.write(refund).await.map_err(Error::in_doubt)?;
     }
     created.map_err(|error| if registration_token.is_some() { error.in_doubt() } else { error })?;
-    Ok(Proof { user, checked })
+    Ok(attempt.answer(Proof { user, checked }))
 }
 
 fn answer(
@@ -145,11 +185,21 @@ fn answer(
 ) -> (Option<Login>, register::v3::Response) {
     let mut response = register::v3::Response::new(user.into());
     let Some((login, token)) = login else { return (None, response) };
-    let tokens = Tokens::legacy(services, user, &login.session.device, token, can_refresh);
-    response.device_id = Some(login.session.device.clone());
+    add_session(services, &mut response, login.session.device.clone(), token, can_refresh);
+    (Some(login), response)
+}
+
+fn add_session(
+    services: &Services,
+    response: &mut register::v3::Response,
+    device: OwnedDeviceId,
+    token: String,
+    can_refresh: bool,
+) {
+    let tokens = Tokens::legacy(services, &response.user_id, &device, token, can_refresh);
+    response.device_id = Some(device);
     response.access_token = Some(tokens.access);
     (response.refresh_token, response.expires_in) = (tokens.refresh, tokens.expires_in);
-    (Some(login), response)
 }
 
 /// The name is taken as it is, since other networks' names have capitals and further signs.

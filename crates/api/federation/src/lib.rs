@@ -40,7 +40,7 @@ pub use following::fetch_held_invite;
 pub use guest::{join, knock, leave};
 use halyard_http::Routes;
 pub use invites::invite;
-pub use room::member_of;
+pub use room::{is_joined, member_event, member_of};
 pub use unsent::invite_or_keep_trying;
 
 pub fn routes() -> Routes {

@@ -1,6 +1,7 @@
 //! `createRoom`.
 
-use halyard_account_api::claim_alias;
+use halyard_account_api::{claim_alias, unanswered::Attempt};
+use halyard_federation::{invite_or_keep_trying, is_joined, member_event};
 use halyard_http::{ApiResult, Client, Ctx, Services};
 use halyard_model::{Error, Format, Membership, Result, SignedEvent};
 use halyard_protocol::{
@@ -9,7 +10,7 @@ use halyard_protocol::{
     rooms::{CreateListedRoom, CreateRoom, Draft},
 };
 use ruma::{
-    MilliSecondsSinceUnixEpoch, OwnedRoomId, RoomId,
+    MilliSecondsSinceUnixEpoch, OwnedRoomId, RoomId, UserId,
     api::client::room::{
         Visibility,
         create_room::v3::{Request, Response},
@@ -27,7 +28,8 @@ use crate::{
 const REDRAWS: usize = 32;
 
 pub async fn create_room(ctx: Ctx, request: Client<Request>) -> ApiResult<Response> {
-    let Client { user, bridge, body, .. } = request;
+    let Client { user, device, bridge, body, .. } = request;
+    let mut attempt = Attempt::new(&ctx, user.clone(), &format!("{device:?} {body:?}"));
     let new_room = NewRoom::new(&body, &user)?;
     let (room, create) = create_event(&ctx, &new_room)?;
     let alias = new_room.alias(&ctx.server_name)?;
@@ -50,6 +52,11 @@ pub async fn create_room(ctx: Ctx, request: Client<Request>) -> ApiResult<Respon
         queue.push(invite.draft(&ctx).await?);
     }
 
+    if let Some(room) = adopt_earlier(&ctx, &user, &mut attempt).await? {
+        invite_remotes(&ctx, &room, remote_invites).await?;
+        return Ok(attempt.answer(Response::new(room)));
+    }
+
     // The alias goes first: if it is taken, no room may be left behind.
     if let Some(alias) = &alias {
         ctx.bridges.check_alias(bridge.as_deref(), alias).await?;
@@ -65,8 +72,8 @@ pub async fn create_room(ctx: Ctx, request: Client<Request>) -> ApiResult<Respon
     let is_public = body.visibility == Visibility::Public;
     let is_listed_at_once = is_public && ctx.cluster.format() >= Format(6);
     let created = match is_listed_at_once {
-        true => ctx.cluster.write(CreateListedRoom(command)).await,
-        false => ctx.cluster.write(command).await,
+        true => attempt.make(room.as_str(), ctx.cluster.write(CreateListedRoom(command))).await,
+        false => attempt.make(room.as_str(), ctx.cluster.write(command)).await,
     };
     if let (Err(Error::Refused { .. } | Error::Overloaded { .. }), Some(alias)) = (&created, alias)
     {
@@ -80,13 +87,31 @@ pub async fn create_room(ctx: Ctx, request: Client<Request>) -> ApiResult<Respon
         let listing = SetListed { room: room.clone(), is_listed: true };
         ctx.cluster.write(listing).await.map_err(Error::unavailable)?;
     }
-    for invite in remote_invites {
-        // This fails only if the invite can be neither made nor stored.
-        halyard_federation::invite_or_keep_trying(&ctx, &room, invite)
-            .await
-            .map_err(Error::in_doubt)?;
+    invite_remotes(&ctx, &room, remote_invites).await?;
+    Ok(attempt.answer(Response::new(room)))
+}
+
+/// The room of an equal request that got no answer, if it was made and its creator is still in it.
+async fn adopt_earlier(
+    services: &Services,
+    user: &UserId,
+    attempt: &mut Attempt,
+) -> Result<Option<OwnedRoomId>> {
+    let Some(made) = attempt.earlier(services).await? else { return Ok(None) };
+    let room = RoomId::parse(&made.id).map_err(Error::invalid_param)?;
+    let is_usable = is_joined(services, &room, user).await?;
+    Ok((attempt.adopt(made).await? && is_usable).then_some(room))
+}
+
+/// Those who have no membership yet. This fails only if an invite can be neither made nor stored.
+async fn invite_remotes(services: &Services, room: &RoomId, invites: Vec<Draft>) -> Result<()> {
+    for invite in invites {
+        let Ok(Some(invitee)) = invitee(&invite) else { continue };
+        if member_event(services, room, invitee).await.map_err(Error::in_doubt)?.is_none() {
+            invite_or_keep_trying(services, room, invite).await.map_err(Error::in_doubt)?;
+        }
     }
-    Ok(Response::new(room))
+    Ok(())
 }
 
 pub fn create_event(services: &Services, new_room: &NewRoom) -> Result<(OwnedRoomId, SignedEvent)> {

@@ -36,6 +36,7 @@ pub mod server_policy;
 pub mod sign_on;
 mod stamp;
 pub mod tasks;
+pub mod unanswered;
 pub mod unchecked;
 pub mod upgrades;
 mod viewer;

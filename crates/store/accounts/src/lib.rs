@@ -39,6 +39,7 @@ mod server_policy;
 mod sign_on;
 mod signed;
 mod tables;
+mod unanswered;
 mod upgrades;
 mod watches;
 mod whereabouts;
@@ -84,6 +85,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     room_settings::register(builder, server_name);
     server_policy::register(builder);
     sign_on::register(builder);
+    unanswered::register(builder);
     upgrades::register(builder);
     watches::register(builder, server_name);
 }

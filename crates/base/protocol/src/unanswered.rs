@@ -1,0 +1,43 @@
+//! What a request without a transaction id has made, if its client was never told. Since format 6.
+
+use halyard_model::Format;
+use ruma::OwnedUserId;
+use serde::{Deserialize, Serialize};
+
+use crate::{ordered, request};
+
+pub const SINCE: Format = Format(6);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Made {
+    /// Drawn by the attempt that left it.
+    pub attempt: u64,
+    pub id: String,
+}
+
+/// Keeps `made` for a few minutes, for one retry of `request`. Both are short.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LeaveUnanswered {
+    pub user: OwnedUserId,
+    pub request: String,
+    pub made: Made,
+}
+request!(Command LeaveUnanswered by user -> ());
+ordered!(Adds: LeaveUnanswered);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindUnanswered {
+    pub user: OwnedUserId,
+    pub request: String,
+}
+request!(Query FindUnanswered by user -> Option<Made>);
+
+/// Replies whether it was still there, as it is for only one of several retries.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct TakeUnanswered {
+    pub user: OwnedUserId,
+    pub request: String,
+    pub attempt: u64,
+}
+request!(Command TakeUnanswered by user -> bool);
+ordered!(ByState: TakeUnanswered);
