@@ -68,6 +68,13 @@ pub fn writes_are_patient() -> bool {
     WRITES.patience().is_some()
 }
 
+/// This task is about to wait for a group that is down, and any request may be waiting for this task.
+pub fn note_outage() {
+    tab::step_aside();
+    READS.note_outage();
+    WRITES.note_outage();
+}
+
 /// Whether writes are being held back, so that other work should slow down.
 pub fn writes_are_waiting() -> bool {
     WRITES.has_waiters()

@@ -23,7 +23,7 @@ const WRITES_TARGET: Duration = Duration::from_millis(150);
 const READS_TARGET: Duration = Duration::from_millis(50);
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
 /// A gate holds the backlog of a wait that is no longer than this.
-const FAILOVER: Duration = Duration::from_secs(1);
+pub(crate) const FAILOVER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
 pub struct Claim {
@@ -63,6 +63,10 @@ impl Gate {
     /// this long instead of being refused. So they go in order, and as soon as there is room.
     pub fn be_patient(&self, longest_wait: Duration) {
         self.0.lock().be_patient(Instant::now(), longest_wait);
+    }
+
+    pub(crate) fn note_outage(&self) {
+        self.0.lock().outage = Some(Instant::now());
     }
 
     pub(crate) fn patience(&self) -> Option<Duration> {

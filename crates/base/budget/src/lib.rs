@@ -24,7 +24,8 @@ mod throttle;
 mod turns;
 
 pub use admission::{
-    Access, admit, device_returns, take_share, work_of, writes_are_patient, writes_are_waiting,
+    Access, admit, device_returns, note_outage, take_share, work_of, writes_are_patient,
+    writes_are_waiting,
 };
 pub use bodies::BodyShare;
 pub use budget::{Budget, Share};

@@ -11,6 +11,7 @@ use tokio::time::Instant;
 
 use crate::{
     Claim,
+    gate::FAILOVER,
     limit::{FLOOR, Limit},
     ranks::{GIVING_WAY, Ranks},
 };
@@ -58,6 +59,8 @@ pub struct Queue<W> {
     overloaded_until: Instant,
     /// When it was last told to be patient, and the longest wait then.
     patient: Option<(Instant, Duration)>,
+    /// When this node last waited for a group that is down.
+    pub outage: Option<Instant>,
 }
 
 impl<W> Queue<W> {
@@ -71,6 +74,7 @@ impl<W> Queue<W> {
             arrivals: 0,
             overloaded_until: now,
             patient: None,
+            outage: None,
         }
     }
 
@@ -135,12 +139,14 @@ impl<W> Queue<W> {
     }
 
     /// Work that was not done, because it was refused further on, says nothing about the limit.
+    /// Nor does long work beside an outage, for which it may have waited in any task.
     pub fn finish(&mut self, now: Instant, started: &Started, is_done: bool) {
         self.under_way -= 1;
         if let Some(counted) = self.counted.get_mut((self.ranks.round - started.round) as usize) {
             *counted -= 1;
         }
-        if is_done {
+        let may_have_hung = self.outage >= Some(started.at) && now - started.at > FAILOVER;
+        if is_done && !may_have_hung {
             self.limit.note_finished(now, now - started.at, started.company, self.under_way);
         }
     }

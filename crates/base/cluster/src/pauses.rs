@@ -66,7 +66,7 @@ impl Pauses {
     pub async fn permit(&self) -> Option<Permit<'_>> {
         let answered = self.answered.notified();
         if self.outage()?.began.elapsed() > FAILOVER {
-            halyard_budget::step_aside();
+            halyard_budget::note_outage();
         }
         let permitted = async {
             let permit = self.permits.lock().await;

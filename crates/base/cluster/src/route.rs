@@ -247,6 +247,29 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn nor_do_those_for_which_another_task_waits() {
+        let network = Network::new(&[0; 32], "here");
+        network.on(|Ask| async { Err(Declined::Elsewhere { leader: None }) });
+        tokio::spawn(async move {
+            let (route, search) = (Route::default(), Search::for_leader("the leader"));
+            loop {
+                route.ask(&network, search, || Candidates::only(vec!["here".into()]), Ask).await;
+            }
+        });
+        let has_waited = async |nth: u64| {
+            sleep(Duration::from_millis(20 * nth)).await;
+            let claim = Claim { party: Party::named(nth), work: 1, gives_way: false };
+            let has_waited = admit(claim, Access::Read).await.unwrap_or(true);
+            if nth >= 100 {
+                sleep(Duration::from_secs(25)).await;
+            }
+            has_waited
+        };
+        let requests = join_all((0..3000).map(|nth| on_a_tab(has_waited(nth)))).await;
+        assert!(!requests.contains(&true));
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn rounds_are_close_together_for_a_failover_and_far_apart_after_it() {
         let calls = calls_until(Duration::MAX, 1).await;
         let early = calls.partition_point(|at| at.as_secs() < 1);

@@ -8,6 +8,8 @@ With `--first-sync` the 400 have healthy accounts and one room on a stopped part
 With `--control` they use the other worker.
 """
 
+# Also: --first-sync
+
 import asyncio
 import random
 import sys
