@@ -4,11 +4,11 @@
 //! halfway loses nothing. A room that refuses is skipped: the user has left it meanwhile, or has
 //! set a later name there, and asking again would hold up the account's later jobs for good.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use halyard_cluster::Cluster;
-use halyard_model::{Frontier, Json, Membership, Result, StateKey};
+use halyard_model::{Frontier, Json, Membership, PartitionId, Result, StateKey};
 use halyard_partition::{Builder, Job};
 use halyard_protocol::{
     history::{MemberRoom, NoteKeyChange, ReadServers, ReadState},
@@ -17,10 +17,20 @@ use halyard_protocol::{
 };
 use ruma::{OwnedServerName, OwnedUserId, ServerName, UserId};
 use serde::{Deserialize, Serialize};
+use tokio::time::timeout;
 
-use crate::{profile_sync, whereabouts::Whereabouts};
+use crate::{
+    profile_sync,
+    whereabouts::{Whereabouts, with_any},
+};
 
 const ROOMS_AT_ONCE: usize = 128;
+/// How long the servers of some partitions' rooms wait to be told together with the others'.
+const STRAGGLERS: Duration = Duration::from_millis(250);
+/// With these, others encrypt for the user.
+pub const SHARING: [Membership; 2] = [Membership::Join, Membership::Invite];
+
+type Servers = BTreeSet<OwnedServerName>;
 
 /// A user's keys changed. `edus` tell other servers how, and are empty for a remote user.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -52,11 +62,13 @@ impl Job for AnnounceKeys {
     const IS_STAMPED: bool = true;
     /// Another server's update leaves one each time that its transaction is repeated.
     const MERGES: bool = true;
+    const RUNS_AHEAD: bool = true;
 }
 
 impl Job for AnnounceSignature {
     const NAME: &'static str = "AnnounceSignature";
     const MERGES: bool = true;
+    const RUNS_AHEAD: bool = true;
 }
 
 impl Job for AnnounceProfile {
@@ -67,6 +79,7 @@ impl Job for AnnounceProfile {
 
 impl Job for LeaveRooms {
     const NAME: &'static str = "LeaveRooms";
+    const RUNS_AHEAD: bool = true;
 }
 
 pub fn register(builder: &mut Builder, server_name: &ServerName) {
@@ -86,13 +99,30 @@ pub fn job<J, F>(
 }
 
 async fn announce_keys(finder: Whereabouts, job: AnnounceKeys) -> Result<()> {
-    let AnnounceKeys { user, edus } = job;
-    let cluster = &finder.cluster;
-    // Whoever comes to share a room after this frontier is told by that membership's delta.
-    let frontier = cluster.frontier().await?;
-    let rooms = finder.rooms_of(&frontier, &user, &[Membership::Join, Membership::Invite]).await?;
+    // Whoever comes to share a room after the first frontier is told by that membership's delta.
+    let note = |frontier, partition| note_keys(&finder, frontier, partition, &job);
+    let (mut partitions, mut told) =
+        (finder.insist_everywhere(&job.user, &note).await?, Servers::new());
+    while let Some(mut servers) = partitions.try_next().await? {
+        while let Ok(Some(more)) = timeout(STRAGGLERS, partitions.next()).await {
+            servers.extend(more?);
+        }
+        servers.retain(|server| told.insert(server.clone()));
+        tell_servers(&finder.cluster, &job.user, servers, &job.edus).await?;
+    }
+    Ok(())
+}
+
+/// Notes the change in one partition's rooms. Returns the servers that are to be told for those.
+async fn note_keys(
+    finder: &Whereabouts,
+    frontier: Arc<Frontier>,
+    partition: PartitionId,
+    AnnounceKeys { user, edus }: &AnnounceKeys,
+) -> Result<Servers> {
+    let (cluster, frontier, is_for_others) = (&finder.cluster, &*frontier, !edus.is_empty());
+    let rooms = with_any(&SHARING, finder.rooms_on(frontier, partition, user).await?);
     // Other servers cache the keys of anyone who shares a room with them, encrypted or not.
-    let (frontier, user, is_for_others) = (&frontier, &user, !edus.is_empty());
     let note = async |room: &MemberRoom| {
         let servers = || cluster.read(frontier, ReadServers { room: room.room.clone() });
         if room.latest.value.encrypted
@@ -103,35 +133,42 @@ async fn announce_keys(finder: Whereabouts, job: AnnounceKeys) -> Result<()> {
         Ok(())
     };
     write_each(rooms.iter().map(note).collect()).await?;
-    if edus.is_empty() {
-        return Ok(());
+    if !is_for_others || rooms.is_empty() {
+        return Ok(Servers::new());
     }
     // A server that comes into a room after the notes is sent them by that room.
-    let frontier = cluster.frontier().await?;
-    tell_servers(&finder, &frontier, user, rooms, edus).await
+    other_servers(finder, &*cluster.frontier().await?, user, rooms).await
 }
 
-/// Queues `edus` for every other server that `user`'s `rooms` concern.
-pub async fn tell_servers(
+/// Those that `user`'s `rooms` concern.
+pub async fn other_servers(
     finder: &Whereabouts,
     frontier: &Frontier,
     user: &UserId,
     rooms: Vec<MemberRoom>,
-    edus: Vec<Json>,
-) -> Result<()> {
-    let cluster = &finder.cluster;
-    let mut servers: BTreeSet<OwnedServerName> = stream::iter(rooms)
-        .map(|room| servers_concerned(cluster, frontier, room, user))
+) -> Result<Servers> {
+    let servers = stream::iter(rooms)
+        .map(|room| servers_concerned(&finder.cluster, frontier, room, user))
         .buffer_unordered(ROOMS_AT_ONCE)
-        .try_concat()
-        .await?
-        .into_iter()
-        .collect();
-    servers.remove(&finder.us);
-    if !servers.is_empty() {
-        for edu in edus {
-            let destinations = servers.iter().cloned().collect();
-            cluster.write(QueueEdu { owner: user.to_string(), destinations, edu }).await?;
+        .try_concat();
+    Ok(servers.await?.into_iter().filter(|server| *server != finder.us).collect())
+}
+
+pub async fn tell_servers(
+    cluster: &Cluster,
+    user: &UserId,
+    servers: Servers,
+    edus: &[Json],
+) -> Result<()> {
+    if servers.is_empty() {
+        return Ok(());
+    }
+    for edu in edus {
+        let (owner, destinations) = (user.to_string(), servers.iter().cloned().collect());
+        match cluster.write(QueueEdu { owner, destinations, edu: edu.clone() }).await {
+            // A later change has run ahead. In its turn it has these servers fetch all the keys.
+            Err(error) if error.is_refusal() => break,
+            outcome => outcome?,
         }
     }
     Ok(())
@@ -162,18 +199,18 @@ async fn servers_concerned(
 
 /// Every shared room notes it, since either user may leave any of them before the signer syncs.
 async fn announce_signature(finder: Whereabouts, job: AnnounceSignature) -> Result<()> {
-    let AnnounceSignature { signer, signed } = job;
-    let cluster = &finder.cluster;
-    let frontier = cluster.frontier().await?;
-    let (own, theirs) = futures::try_join!(
-        finder.rooms_of(&frontier, &signer, &[Membership::Join]),
-        finder.rooms_of(&frontier, &signed, &[Membership::Join, Membership::Invite]),
-    )?;
-    let theirs: BTreeSet<_> = theirs.into_iter().map(|room| room.room).collect();
-    let shared =
-        own.into_iter().filter(|room| room.latest.value.encrypted && theirs.contains(&room.room));
-    let notes = shared.map(|room| NoteKeyChange { room: room.room, user: signed.clone() });
-    write_each(notes.map(|note| cluster.write(note)).collect()).await
+    let (finder, AnnounceSignature { signer, signed }) = (&finder, &job);
+    let note = |frontier: Arc<Frontier>, partition| async move {
+        let rooms_of = |user| finder.rooms_on(&frontier, partition, user);
+        let (own, theirs) = futures::try_join!(rooms_of(signer), rooms_of(signed))?;
+        let theirs = BTreeSet::from_iter(with_any(&SHARING, theirs).into_iter().map(|it| it.room));
+        let mut shared = with_any(&[Membership::Join], own);
+        shared.retain(|room| room.latest.value.encrypted && theirs.contains(&room.room));
+        let notes =
+            shared.into_iter().map(|it| NoteKeyChange { room: it.room, user: signed.clone() });
+        write_each(notes.map(|note| finder.cluster.write(note)).collect()).await
+    };
+    finder.insist_everywhere(signer, &note).await?.try_collect().await
 }
 
 async fn announce_likeness(finder: Whereabouts, user: OwnedUserId) -> Result<()> {
@@ -184,12 +221,13 @@ async fn announce_likeness(finder: Whereabouts, user: OwnedUserId) -> Result<()>
     else {
         return Ok(());
     };
-    let mut rooms = finder.all_rooms_of(&frontier, &user).await?;
-    rooms.retain(|room| profile_sync::concerns(&likeness, room.membership()));
-    let shows = rooms
-        .into_iter()
-        .map(|room| profile_sync::show(cluster, &frontier, room.room, &user, &likeness));
-    write_each(shows.collect()).await
+    let show =
+        |room: MemberRoom| profile_sync::show(cluster, &frontier, room.room, &user, &likeness);
+    let into_rooms = |mut rooms: Vec<MemberRoom>| {
+        rooms.retain(|room| profile_sync::concerns(&likeness, room.membership()));
+        write_each(rooms.into_iter().map(show).collect())
+    };
+    finder.try_everywhere(&frontier, &user, into_rooms).await
 }
 
 pub async fn write_each(writes: Vec<impl Future<Output = Result<()>>>) -> Result<()> {

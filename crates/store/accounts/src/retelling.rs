@@ -16,7 +16,7 @@ use ruma::{OwnedUserId, ServerName};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    announcements::{job, tell_servers, write_each},
+    announcements::{SHARING, job, other_servers, tell_servers, write_each},
     tables::{ACCOUNTS, RETOLD},
     whereabouts::Whereabouts,
 };
@@ -61,7 +61,7 @@ fn begin_page(txn: &mut Txn, command: RetellKeys) -> Result<()> {
 
 async fn retell(finder: Whereabouts, RetellUser(user): RetellUser) -> Result<()> {
     let frontier = finder.cluster.frontier().await?;
-    let rooms = finder.rooms_of(&frontier, &user, &[Membership::Join, Membership::Invite]).await?;
+    let rooms = finder.rooms_of(&frontier, &user, &SHARING).await?;
     let follow = async |MemberRoom { room, .. }: &MemberRoom| {
         let servers = finder.cluster.read(&frontier, ReadServers { room: room.clone() }).await?;
         if servers.iter().all(|it| *it == finder.us) {
@@ -71,7 +71,8 @@ async fn retell(finder: Whereabouts, RetellUser(user): RetellUser) -> Result<()>
     };
     let joined = rooms.iter().filter(|room| room.membership() == Some(Membership::Join));
     write_each(joined.map(follow).collect()).await?;
-    tell_servers(&finder, &frontier, &user, rooms, vec![fetch_keys_again(user.as_str(), 0)]).await
+    let servers = other_servers(&finder, &frontier, &user, rooms).await?;
+    tell_servers(&finder.cluster, &user, servers, &[fetch_keys_again(user.as_str(), 0)]).await
 }
 
 #[cfg(test)]

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     account_data,
     announcements::{job, write_each},
-    whereabouts::Whereabouts,
+    whereabouts::{Whereabouts, with_any},
 };
 
 type Watches = BTreeSet<AccountWatch>;
@@ -98,10 +98,13 @@ async fn announce(
     let Some(account) = account.await?.pop().flatten() else { return Ok(()) };
     let watches =
         account.watches.ok_or_else(|| Error::unavailable("the rules have changed again"))?;
-    let mut joined = finder.rooms_of(&frontier, &user, &[Membership::Join]).await?;
-    joined.retain(|own| rooms.iter().any(|only| is_about(only, &own.room)));
     let carry = |room| carry(cluster, &frontier, (room, &user), &watches, false);
-    write_each(joined.into_iter().map(|own| carry(own.room)).collect()).await
+    let into_rooms = |own| {
+        let mut joined = with_any(&[Membership::Join], own);
+        joined.retain(|own| rooms.iter().any(|only| is_about(only, &own.room)));
+        write_each(joined.into_iter().map(|own| carry(own.room)).collect())
+    };
+    finder.try_everywhere(&frontier, &user, into_rooms).await
 }
 
 /// `watches` were read as of `read_at`.

@@ -37,6 +37,9 @@ pub trait Job: Portable {
     /// Of equal ones that wait in a row, only the last runs. For a job that each repeat of a request
     /// leaves again, since after a stall the repeats could otherwise outrun the queue for good.
     const MERGES: bool = false;
+    /// While its queue is stuck it is also tried out of turn, and runs again when that comes. For a
+    /// job with many addressees, of whom few need the partition that an earlier job waits for.
+    const RUNS_AHEAD: bool = false;
     /// It is part of a walk through all of its partition's owners, for which a split waits.
     const IS_OF_PARTITION: bool = false;
     /// How long each attempt waits first, and with it the rest of its queue.
@@ -56,6 +59,7 @@ pub struct Builder {
     handlers: HashMap<&'static str, Box<dyn Any + Send + Sync>>,
     pub(crate) jobs: HashMap<&'static str, RunJob>,
     pub(crate) merging_jobs: Vec<&'static str>,
+    pub(crate) jobs_that_run_ahead: Vec<&'static str>,
     pub(crate) jobs_of_partitions: Vec<&'static str>,
     pub(crate) owners_in_values: Vec<OwnerInValue>,
     consume: Arc<OnceLock<Consume>>,
@@ -164,6 +168,7 @@ impl Builder {
         };
         self.jobs.insert(J::NAME, Box::new(run));
         self.merging_jobs.extend(J::MERGES.then_some(J::NAME));
+        self.jobs_that_run_ahead.extend(J::RUNS_AHEAD.then_some(J::NAME));
         self.jobs_of_partitions.extend(J::IS_OF_PARTITION.then_some(J::NAME));
         self
     }

@@ -9,13 +9,17 @@ use std::{
     time::Duration,
 };
 
-use bytes::Bytes;
 use futures::future::BoxFuture;
 use halyard_model::{CommitNo, Frontier, Result};
 use halyard_protocol::Stamp;
-use tokio::{task::JoinSet, time::timeout};
+use itertools::Itertools;
+use tokio::{
+    sync::oneshot,
+    task::{AbortHandle, JoinSet},
+    time::timeout,
+};
 
-use super::{Store, turns::Caller};
+use super::Store;
 use crate::{
     Row, Rows,
     ledger::{JOBS, QueuedJob},
@@ -26,11 +30,14 @@ const OWNERS_RUNNING_MAX: usize = 512;
 /// A run that takes longer waits for something, such as a dead partition, and gives up its place.
 const LONGEST_IN_PLACE: Duration = Duration::from_millis(500);
 const JOBS_PER_RUN: usize = 64;
+/// Of one queue. The oldest is given up for a new one.
+const MOST_AHEAD: usize = 8;
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 /// A reply that waits for its owner's jobs up to a commit.
-pub type Held = (CommitNo, Caller, Bytes);
+pub type Held = (CommitNo, oneshot::Sender<()>);
 
+type Queued = Row<(String, CommitNo, u32), QueuedJob>;
 type Run = BoxFuture<'static, Vec<Change>>;
 /// A run's deletions, or the run itself if it has not ended.
 type Progress = Result<Vec<Change>, Run>;
@@ -42,18 +49,39 @@ pub struct Jobs {
     due: VecDeque<Arc<str>>,
     running: JoinSet<(Arc<str>, Progress)>,
     waiting: JoinSet<(Arc<str>, Vec<Change>)>,
+    /// Every owner that has got no job done since a run gave up its place.
+    stuck: HashMap<Arc<str>, Ahead>,
+    /// Those of them with jobs that have yet to be looked at.
+    grown: VecDeque<Arc<str>>,
+}
+
+/// The attempts that [run ahead](crate::Job::RUNS_AHEAD) of one queue. Dropping this ends them.
+#[derive(Default)]
+struct Ahead {
+    /// The first commit whose jobs have not been looked at.
+    unseen: Option<CommitNo>,
+    attempts: JoinSet<Result<()>>,
+    oldest_first: VecDeque<AbortHandle>,
 }
 
 impl Jobs {
     pub fn wake(&mut self, owner: Arc<str>, reply: Option<Held>) {
+        if self.stuck.contains_key(&owner) {
+            self.grown.push_back(owner.clone());
+        }
         let held = self.held.entry(owner.clone()).or_insert_with(|| {
             self.due.push_back(owner);
             Vec::new()
         });
+        held.retain(|(_, caller)| !caller.is_closed());
         held.extend(reply);
     }
 
-    pub fn can_start(&self) -> bool {
+    pub fn has_work(&self) -> bool {
+        self.can_start() || !self.grown.is_empty()
+    }
+
+    fn can_start(&self) -> bool {
         !self.due.is_empty() && self.running.len() < OWNERS_RUNNING_MAX
     }
 
@@ -75,14 +103,52 @@ impl Jobs {
         let jobs: Vec<_> = queued.take(JOBS_PER_RUN).collect();
         let mut held = self.held.remove(&owner).unwrap_or_default();
         let is_done = |(commit, ..): &mut Held| jobs.first().is_none_or(|job| job.commit > *commit);
-        for (_, caller, reply) in held.extract_if(.., is_done) {
-            drop(caller.send(Ok(reply)));
+        for (_, caller) in held.extract_if(.., is_done) {
+            _ = caller.send(());
         }
-        if !jobs.is_empty() {
+        if jobs.is_empty() {
+            self.stuck.remove(&owner);
+        } else {
             self.held.insert(owner.clone(), held);
             let store = store.clone();
             self.spawn(owner, Box::pin(async move { run(&store, jobs, log).await }));
         }
+    }
+
+    /// The owner whose later jobs the caller must now [run ahead](Self::run_ahead).
+    pub fn take_stuck(&mut self) -> Option<Arc<str>> {
+        self.grown.pop_front()
+    }
+
+    pub fn run_ahead(
+        &mut self,
+        store: &Store,
+        owner: &str,
+        rows: &Rows,
+        ordered: CommitNo,
+        log: Result<Arc<Frontier>>,
+    ) {
+        let ahead = self.stuck.get_mut(owner).filter(|ahead| ahead.unseen <= Some(ordered));
+        let Some(ahead) = ahead else { return };
+        let from = ahead.unseen.replace(CommitNo(ordered.0 + 1));
+        let unseen = JOBS.range(rows, (owner, from.unwrap_or_default())..=(owner, ordered));
+        let may_pass =
+            |job: &Queued| store.0.builder.jobs_that_run_ahead.contains(&&*job.value.name);
+        // The queue's first job has its turn.
+        let passing = unseen.skip(from.is_none().into()).filter(may_pass);
+        let mut passing = passing.tail(MOST_AHEAD).peekable();
+        while let Some(job) = passing.next() {
+            if passing.peek().is_some_and(|next| merge(store, &job, next)) {
+                continue;
+            }
+            if ahead.oldest_first.len() == MOST_AHEAD {
+                ahead.oldest_first.pop_front().inspect(AbortHandle::abort);
+            }
+            let (store, log) = (store.clone(), log.clone());
+            let attempt = ahead.attempts.spawn(async move { attempt(&store, &job, log).await });
+            ahead.oldest_first.push_back(attempt);
+        }
+        while ahead.attempts.try_join_next().is_some() {}
     }
 
     fn spawn(&mut self, owner: Arc<str>, mut run: Run) {
@@ -102,33 +168,37 @@ impl Jobs {
                 (owner, Err(run)) => {
                     let waiter = owner.clone();
                     self.waiting.spawn(async move { (waiter, run.await) });
+                    self.stuck.entry(owner.clone()).or_default();
+                    self.grown.push_back(owner.clone());
                     return Some((owner, Vec::new()));
                 }
             },
             else => return None,
         };
+        if !deletions.is_empty() {
+            self.stuck.remove(&owner);
+        }
         self.due.push_back(owner.clone());
         Some((owner, deletions))
     }
 }
 
-async fn run(
-    store: &Store,
-    jobs: Vec<Row<(String, CommitNo, u32), QueuedJob>>,
-    log: Result<Arc<Frontier>>,
-) -> Vec<Change> {
+fn merge(store: &Store, Row { value: one, .. }: &Queued, Row { value: next, .. }: &Queued) -> bool {
+    (&one.name, &one.job) == (&next.name, &next.job)
+        && store.0.builder.merging_jobs.contains(&one.name.as_str())
+}
+
+async fn attempt(store: &Store, queued: &Queued, log: Result<Arc<Frontier>>) -> Result<()> {
+    let (stamp, QueuedJob { name, job }) = (Stamp::of_commit(queued.key.1, &*log?), &queued.value);
+    store.0.builder.jobs[name.as_str()](store.0.cluster.clone(), stamp, job).await
+}
+
+async fn run(store: &Store, jobs: Vec<Queued>, log: Result<Arc<Frontier>>) -> Vec<Change> {
     let mut deletions = Vec::new();
-    let merge = |one: &QueuedJob, next: &QueuedJob| {
-        (&one.name, &one.job) == (&next.name, &next.job)
-            && store.0.builder.merging_jobs.contains(&one.name.as_str())
-    };
-    for equals in jobs.chunk_by(|one, next| merge(&one.value, &next.value)) {
-        let Row { key, value: QueuedJob { name, job }, .. } = &equals[equals.len() - 1];
-        let attempt = async {
-            let stamp = Stamp::of_commit(key.1, &*log.clone()?);
-            store.0.builder.jobs[name.as_str()](store.0.cluster.clone(), stamp, job).await
-        };
-        match attempt.await {
+    for equals in jobs.chunk_by(|one, next| merge(store, one, next)) {
+        let last = &equals[equals.len() - 1];
+        let name = &last.value.name;
+        match attempt(store, last, log.clone()).await {
             Ok(()) => {}
             Err(error) if error.is_refusal() => tracing::warn!(name, %error, "a job was refused"),
             Err(error) => {

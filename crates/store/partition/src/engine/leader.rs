@@ -15,7 +15,7 @@ use halyard_model::{CommitNo, Error, Format, Parcel, ParcelId, Result};
 use halyard_replica::{Leadership, ProposeError, erasure_wait};
 use itertools::Itertools;
 use tokio::{
-    sync::mpsc,
+    sync::{mpsc, oneshot},
     task::JoinError,
     time::{Instant, Interval, MissedTickBehavior, interval, sleep_until},
 };
@@ -28,7 +28,7 @@ use super::{
     outbox::Outbox,
     pipeline::{Consequences, Owed, Pipeline, Prepared},
     serve::overloaded,
-    turns::{Task, Turns},
+    turns::{Paid, Task, Turns},
 };
 use crate::{
     Rows, THIS_COMMIT, Txn,
@@ -219,7 +219,7 @@ impl<'a> Leader<'a> {
     fn has_work(&self) -> bool {
         !self.pipeline.is_full()
             && self.deciding_aside.len() < DECIDING_ASIDE_MAX
-            && (self.turns.has_ready() || self.jobs.can_start())
+            && (self.turns.has_ready() || self.jobs.has_work())
     }
 
     fn work(&mut self) {
@@ -227,6 +227,11 @@ impl<'a> Leader<'a> {
             let rows = self.rows(&owner);
             let log = self.hosted.findings.log();
             self.jobs.start(self.store, owner, &rows, self.outbox.ordered, log);
+        }
+        if let Some(owner) = self.jobs.take_stuck() {
+            let rows = self.rows(&owner);
+            let log = self.hosted.findings.log();
+            self.jobs.run_ahead(self.store, &owner, &rows, self.outbox.ordered, log);
         }
         let Some(task) = self.turns.begin() else { return };
         if !self.halves.holds(&task.owner) && &*task.owner != PARTITION_ITSELF {
@@ -328,12 +333,15 @@ impl<'a> Leader<'a> {
         let is_due = |(commit, _): &mut (CommitNo, Owed)| *commit <= self.outbox.ordered;
         while let Some((commit, owed)) = self.awaiting_position.pop_front_if(is_due) {
             let mut held = None;
-            match owed.reply {
-                Some((caller, Ok(reply))) if let Some(queue) = reply.awaits.queue(&owed.owner) => {
-                    held = Some((queue, (commit, caller, reply.encoded)));
-                }
-                Some((caller, reply)) => drop(caller.send(reply.map(|reply| reply.encoded))),
-                None => {}
+            if let Some((caller, reply)) = owed.reply {
+                drop(caller.send(reply.map(|Reply { encoded, awaits }| {
+                    let jobs_done = awaits.queue(&owed.owner).map(|queue| {
+                        let (done, jobs_done) = oneshot::channel();
+                        held = Some((queue, (commit, done)));
+                        jobs_done
+                    });
+                    Paid { encoded, jobs_done }
+                })));
             }
             owed.queues.into_iter().for_each(|queue| self.jobs.wake(queue, None));
             if let Some((queue, held)) = held {

@@ -190,7 +190,7 @@ impl<'a> Run<'a> {
             };
             drop(self.hosted.inbox.read().as_ref().map(|inbox| inbox.send(task)));
             match reply.await.unwrap_or_else(|_| Err(Error::unavailable("the leader changed"))) {
-                Ok(encoded) => return decode(&encoded),
+                Ok(paid) => return decode(&paid.encoded),
                 Err(error) => self.note_failure(format!("{owner}: {error}")),
             }
             sleep(RETRY_PAUSE).await;

@@ -13,12 +13,19 @@ use halyard_protocol::{
     new_request_id,
 };
 use serde::Serialize;
-use tokio::sync::{
-    mpsc::UnboundedSender,
-    oneshot::{self, error::RecvError},
+use tokio::{
+    sync::{
+        mpsc::UnboundedSender,
+        oneshot::{self, error::RecvError},
+    },
+    time::timeout,
 };
 
-use super::{Store, hosting::Hosted, turns::Task};
+use super::{
+    Store,
+    hosting::Hosted,
+    turns::{Paid, Task},
+};
 use crate::{
     THIS_COMMIT, View,
     builder::{Answer, Decide, DecideImport},
@@ -30,6 +37,8 @@ use crate::{
 const QUICK_QUERY: Duration = Duration::from_millis(1);
 /// A worker gives a command up after ten seconds.
 const LONGEST_PATIENT_WAIT: Duration = Duration::from_secs(8);
+/// By then the caller has gone, and the call would only fill its connection.
+const LONGEST_WAIT_FOR_JOBS: Duration = Duration::from_secs(10);
 /// As built and as encoded.
 const REPLY_COPIES: usize = 2;
 
@@ -64,7 +73,7 @@ pub(crate) fn serve_command<C: Command>(store: &Store) {
             }
             let pass = hosted.gate.enter(write.command.claim()).await;
             let mut pass = pass.inspect_err(|_| count_refusal()).map_err(Declined::Shed)?;
-            let _admitted =
+            let admitted =
                 hosted.unanswered.try_acquire().map_err(|_| Declined::Failed(overloaded()))?;
             let Write { request, settles, stamp, voucher, command, .. } = write;
             let (caller, reply) = oneshot::channel();
@@ -88,11 +97,22 @@ pub(crate) fn serve_command<C: Command>(store: &Store) {
                 caller,
             };
             hand_over(&hosted, [task])?;
+            let reply = async {
+                let Paid { encoded, jobs_done } = reply.await.unwrap_or_else(in_doubt)?;
+                // The jobs may wait for another partition, and this one has nothing left to do.
+                drop(admitted);
+                if let Some(done) = jobs_done {
+                    let done = Box::pin(timeout(LONGEST_WAIT_FOR_JOBS, done)).await;
+                    done.map_err(|_| Error::unavailable("the write waits for another partition"))?
+                        .or_else(in_doubt)?;
+                }
+                Ok(encoded)
+            };
             let reply = match C::AWAITS_JOBS {
                 true => Box::pin(aside_if_slow(reply, || pass.step_aside())).await,
                 false => reply.await,
             };
-            let encoded = reply.unwrap_or_else(in_doubt).map_err(Declined::Failed)?;
+            let encoded = reply.map_err(Declined::Failed)?;
             let elapsed = started.elapsed();
             took.record(elapsed);
             if !C::AWAITS_JOBS {
@@ -163,7 +183,7 @@ fn hand_over(hosted: &Hosted, tasks: impl IntoIterator<Item = Task>) -> Result<(
 }
 
 /// Not `Elsewhere`, which would tell the caller that nothing happened.
-fn in_doubt(_: RecvError) -> Result<Bytes, Error> {
+fn in_doubt<T>(_: RecvError) -> Result<T, Error> {
     Err(Error::unavailable("the leader changed during the write"))
 }
 

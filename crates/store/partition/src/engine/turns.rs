@@ -15,8 +15,15 @@ use crate::Txn;
 
 const WAITING_PER_OWNER_MAX: usize = 2048;
 
-pub type Caller = oneshot::Sender<Result<Bytes>>;
+pub type Caller = oneshot::Sender<Result<Paid>>;
 type Decide = Box<dyn Fn(&mut Txn) -> Result<Bytes> + Send>;
+
+/// The reply to a command whose commit has its position.
+pub struct Paid {
+    pub encoded: Bytes,
+    /// The reply must not leave before this has come.
+    pub jobs_done: Option<oneshot::Receiver<()>>,
+}
 
 pub struct Task {
     /// The command's.

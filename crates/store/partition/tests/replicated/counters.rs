@@ -78,6 +78,9 @@ pub struct AwaitForEver {
 }
 request!(Command AwaitForEver by counter -> () { const AWAITS_JOBS: bool = true; });
 
+/// Told when that job has begun for Ann.
+pub static AWAITING_FOR_EVER: tokio::sync::Notify = tokio::sync::Notify::const_new();
+
 impl Job for AwaitForEver {
     const NAME: &'static str = "AwaitForEver";
 }
@@ -92,6 +95,20 @@ request!(Command Announce by counter -> () { const AWAITS_JOBS: bool = true; });
 impl Job for Announce {
     const NAME: &'static str = "Announce";
     const MERGES: bool = true;
+}
+
+/// Leaves a job that adds to `other`.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct AddUrgently {
+    pub counter: OwnedUserId,
+    pub other: String,
+}
+request!(Command AddUrgently by counter -> ());
+halyard_protocol::ordered!(Adds: AddUrgently);
+
+impl Job for AddUrgently {
+    const NAME: &'static str = "AddUrgently";
+    const RUNS_AHEAD: bool = true;
 }
 
 pub static ANNOUNCING: Semaphore = Semaphore::const_new(0);
@@ -167,7 +184,12 @@ pub fn register(builder: &mut Builder) {
         READING.fetch_sub(1, SeqCst);
         decide(txn, add(counter.localpart()))
     });
-    builder.job(|_, AwaitForEver { .. }| std::future::pending());
+    builder.job(|_, AwaitForEver { counter }| {
+        if counter.localpart() == "ann" {
+            AWAITING_FOR_EVER.notify_one();
+        }
+        std::future::pending()
+    });
     builder.command(|txn, job: AwaitForEver| {
         txn.enqueue_awaited(&job);
         Ok(())
@@ -181,6 +203,13 @@ pub fn register(builder: &mut Builder) {
         ANNOUNCING.acquire().await.unwrap().forget();
         ANNOUNCED.store(count as usize, SeqCst);
         Ok(())
+    });
+    builder.command(|txn, job: AddUrgently| {
+        txn.enqueue(&job);
+        Ok(())
+    });
+    builder.job(|cluster: Cluster, AddUrgently { other, .. }| async move {
+        cluster.write(add(&other)).await.map(drop)
     });
     builder.job(|_, Stuck| {
         STUCK.fetch_add(1, SeqCst);

@@ -275,6 +275,24 @@ async fn a_crash_at_each_step_of_a_large_commit_leaves_all_of_it_once() {
 }
 
 #[tokio::test]
+async fn each_job_that_may_run_ahead_of_a_stuck_one_does_and_no_other() {
+    let (_shared, rig) = (PROCESS.read().await, Rig::start().await);
+    rig.insist(1, add("first")).await;
+    let (ann, stuck) = (counter("ann"), &counters::AWAITING_FOR_EVER);
+    tokio::select! {
+        _ = async { loop { drop(rig.client.write(AwaitForEver { counter: ann.clone() }).await) } } => {}
+        () = soon(stuck.notified()) => {}
+    }
+    rig.insist(2, Add { then: Some(counter("in-turn")), ..add("ann") }).await;
+    for other in (0..10).map(|nth| format!("ahead-{nth}")) {
+        let command = counters::AddUrgently { counter: ann.clone(), other: other.clone() };
+        soon(async { while rig.client.write(command.clone()).await.is_err() {} }).await;
+        rig.reaches(&other, 1).await;
+    }
+    assert_eq!(rig.count("in-turn").await.0, 0);
+}
+
+#[tokio::test]
 async fn a_stuck_job_that_runs_apart_holds_up_no_other() {
     let (_shared, rig) = (PROCESS.read().await, Rig::start().await);
     rig.insist(1, Add { stuck: true, ..add("ann") }).await;

@@ -8,6 +8,8 @@ With `--second`, only two stores are killed, her other room is encrypted, and sh
 With `--control` her other room is on a healthy partition.
 """
 
+# Also: --second
+
 import asyncio
 import sys
 
