@@ -3,10 +3,10 @@
 //! Equal requests may ask for two things. So one is taken for a retry only if an earlier one ended
 //! without its answer: with an error, or because its client hung up.
 
-use std::time::Duration;
+use std::{pin::pin, time::Duration};
 
 use halyard_cluster::Cluster;
-use halyard_http::Services;
+use halyard_http::{Connection, Services};
 use halyard_model::{Error, Result};
 use halyard_protocol::unanswered::{FindUnanswered, LeaveUnanswered, Made, SINCE, TakeUnanswered};
 use ruma::OwnedUserId;
@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 
 /// What took the answer away may also keep the note from being written.
 const NOTE_WITHIN: Duration = Duration::from_secs(120);
-const RETRY_PAUSE: Duration = Duration::from_millis(50);
+const PAUSE: Duration = Duration::from_millis(50);
 
 /// One try of a request. If it is dropped unanswered, what it has made is left for the next.
 pub struct Attempt {
@@ -54,21 +54,31 @@ impl Attempt {
         write: impl Future<Output = Result<()>>,
     ) -> Result<()> {
         self.made = Some(made.into());
-        let written = write.await;
+        let written = self.during(write).await;
         if let Err(Error::Refused { .. } | Error::Overloaded { .. }) = written {
             self.made = None;
         }
         written
     }
 
+    /// A client that hangs up may try again long before `work` has ended.
+    pub async fn during<T>(&mut self, work: impl Future<Output = T>) -> T {
+        let mut work = pin!(work);
+        loop {
+            match timeout(PAUSE, &mut work).await {
+                Ok(done) => return done,
+                Err(_) if Connection::has_own_ended() => self.leave(),
+                Err(_) => {}
+            }
+        }
+    }
+
     pub fn answer<T>(mut self, answer: T) -> T {
-        self.made = None;
+        self.made.take_if(|_| !Connection::has_own_ended());
         answer
     }
-}
 
-impl Drop for Attempt {
-    fn drop(&mut self) {
+    fn leave(&mut self) {
         let Some(id) = self.made.take().filter(|_| self.cluster.format() >= SINCE) else {
             return;
         };
@@ -77,9 +87,15 @@ impl Drop for Attempt {
         let cluster = self.cluster.clone();
         let write = async move {
             while cluster.write(note.clone()).await.is_err_and(|error| !error.is_refusal()) {
-                sleep(RETRY_PAUSE).await;
+                sleep(PAUSE).await;
             }
         };
         self.cluster.network().spawn(async { drop(timeout(NOTE_WITHIN, write).await) });
+    }
+}
+
+impl Drop for Attempt {
+    fn drop(&mut self) {
+        self.leave();
     }
 }

@@ -22,12 +22,21 @@ const SURELY_WAITING: Duration = Duration::from_secs(2);
 /// A socket that holds this much may be full, and the end of its stream kept back at the client.
 const MAY_HIDE_THE_END_BYTES: usize = 16 << 10;
 
+tokio::task_local! {
+    static CONNECTION: Option<Connection>;
+}
+
 /// The socket that a request came by. The server puts it in the request's extensions, and keeps it
 /// open for as long as the handler runs.
 #[derive(Clone, Copy)]
 pub struct Connection(pub RawFd);
 
 impl Connection {
+    /// For the handler of a request that may write. It runs on when its client has gone.
+    pub fn has_own_ended() -> bool {
+        CONNECTION.try_get().ok().flatten().is_some_and(Self::has_ended)
+    }
+
     /// Asks the kernel, since after a pause the runtime may not have heard yet.
     pub fn has_ended(self) -> bool {
         self.ends_with(self.peek(&mut [0]))
@@ -128,7 +137,7 @@ where
         let stamp = if may_have_left() { before_gate } else { fenced };
         let has_hung_up = was_read_too_late || connection.is_some_and(Connection::may_have_ended);
         let stamp = if has_hung_up { Stamp::ABANDONED } else { stamp };
-        let outcome = stamped(Some(stamp), handle(extracted)).await;
+        let outcome = stamped(Some(stamp), CONNECTION.scope(connection, handle(extracted))).await;
         let Err(ApiError::Standard(error)) = &outcome else { return outcome };
         match Disorder::of(error) {
             None => return outcome,

@@ -53,7 +53,7 @@ pub async fn create_room(ctx: Ctx, request: Client<Request>) -> ApiResult<Respon
     }
 
     if let Some(room) = adopt_earlier(&ctx, &user, &mut attempt).await? {
-        invite_remotes(&ctx, &room, remote_invites).await?;
+        attempt.during(invite_remotes(&ctx, &room, remote_invites)).await?;
         return Ok(attempt.answer(Response::new(room)));
     }
 
@@ -87,7 +87,7 @@ pub async fn create_room(ctx: Ctx, request: Client<Request>) -> ApiResult<Respon
         let listing = SetListed { room: room.clone(), is_listed: true };
         ctx.cluster.write(listing).await.map_err(Error::unavailable)?;
     }
-    invite_remotes(&ctx, &room, remote_invites).await?;
+    attempt.during(invite_remotes(&ctx, &room, remote_invites)).await?;
     Ok(attempt.answer(Response::new(room)))
 }
 
@@ -100,7 +100,7 @@ async fn adopt_earlier(
     let Some(made) = attempt.earlier(services).await? else { return Ok(None) };
     let room = RoomId::parse(&made.id).map_err(Error::invalid_param)?;
     let is_usable = is_joined(services, &room, user).await?;
-    Ok((attempt.adopt(made).await? && is_usable).then_some(room))
+    Ok((is_usable && attempt.adopt(made).await?).then_some(room))
 }
 
 /// Those who have no membership yet. This fails only if an invite can be neither made nor stored.
