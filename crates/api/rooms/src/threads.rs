@@ -2,9 +2,9 @@
 
 use std::collections::HashMap;
 
-use halyard_answer::{PageToken, render_bundled};
+use halyard_answer::{MOST_TIMELINE_BYTES, PageToken, render_bundled};
 use halyard_http::{ApiResult, Client, Ctx, Repeatable, check_choice};
-use halyard_model::{Cursor, Error, Ignored, Result};
+use halyard_model::{Added, Cursor, Error, Ignored, Result};
 use halyard_protocol::{
     history::Entry,
     relations::{Bundle, ReadBundles, ReadThreads},
@@ -16,7 +16,10 @@ use ruma::{
 };
 use serde_json::{Value, json};
 
-use crate::{paging::ignored_users, reader::Reader};
+use crate::{
+    paging::{Walked, ignored_users},
+    reader::Reader,
+};
 
 const DEFAULT_THREADS: u32 = 20;
 const MOST_THREADS: u32 = 100;
@@ -65,6 +68,25 @@ pub struct Bundles<'a> {
 
 impl<'a> Bundles<'a> {
     pub async fn read(reader: &'a Reader, entries: &[Entry]) -> Result<Self> {
+        Self::read_within(reader, entries, usize::MAX).await
+    }
+
+    /// Ends the page where its events and their bundles fill it.
+    pub async fn of_page(reader: &'a Reader, page: &mut Walked) -> Result<Self> {
+        let bundles = Self::read_within(reader, &page.entries, MOST_TIMELINE_BYTES).await?;
+        let mut bytes = 0;
+        let fills = |entry: &Entry| {
+            let event = &entry.event.event;
+            bytes += event.bytes() + bundles.by_event.get(&event.id).map_or(0, Bundle::bytes);
+            bytes >= MOST_TIMELINE_BYTES
+        };
+        if let Some(last) = page.entries.iter().position(fills) {
+            end_with(page, last);
+        }
+        Ok(bundles)
+    }
+
+    async fn read_within(reader: &'a Reader, entries: &[Entry], most_bytes: usize) -> Result<Self> {
         let mut bundles = Self { reader, ignored: Ignored::new(), by_event: HashMap::new() };
         let events = entries.iter().map(|entry| &entry.event.event);
         let events: Vec<_> =
@@ -79,7 +101,9 @@ impl<'a> Bundles<'a> {
         };
         bundles.ignored = ignored_users(reader).await?.into_iter().collect();
         let (room, ignored) = (reader.room.clone(), bundles.ignored.clone());
-        let query = ReadBundles { room, events, at, reader: reader.viewer().into(), ignored };
+        let most_bytes = Added::if_allowed(reader.ctx.cluster.format(), most_bytes);
+        let query =
+            ReadBundles { room, events, at, reader: reader.viewer().into(), ignored, most_bytes };
         bundles.by_event.extend(reader.read(query).await?);
         Ok(bundles)
     }
@@ -103,6 +127,15 @@ impl<'a> Bundles<'a> {
         let bundle = self.by_event.get(&entry.event.event.id);
         render_bundled(entry, bundle.unwrap_or(&Bundle::default()), &render)
     }
+}
+
+/// Leaves the entries after that one to the next page.
+fn end_with(page: &mut Walked, last: usize) {
+    if let [last, next, ..] = &page.entries[last..] {
+        let past = if next.cursor < last.cursor { PageToken::before } else { PageToken::after };
+        (page.end, page.more) = (past(last.cursor), true);
+    }
+    page.entries.truncate(last + 1);
 }
 
 pub fn raw<T>(value: &Value) -> Raw<T> {

@@ -1,5 +1,6 @@
 //! Reading a room's timeline: `/messages`, `/event`, `/context` and relations.
 
+use futures::TryFutureExt;
 use halyard_answer::{EventFilter, PageToken};
 use halyard_federation::ask_authors;
 use halyard_http::{
@@ -30,7 +31,7 @@ use ruma::{
 use crate::{
     as_written::AsWritten,
     page_state::{self, Extent},
-    paging::{LARGEST_PAGE, Relation, Walk},
+    paging::{LARGEST_PAGE, Relation, Walk, Walked},
     reader::Reader,
     threads::Bundles,
 };
@@ -72,8 +73,8 @@ async fn messages(
         .clone()
         .filter(|from| !from.is_empty())
         .unwrap_or_else(|| reader.print_token(walk.from));
+    response.chunk = render(&reader, &mut walked).await?;
     response.end = walked.more.then(|| reader.print_token(walked.end));
-    response.chunk = render(&reader, &walked.entries).await?;
     if !body.filter.lazy_load_options.is_disabled() {
         let members = page_state::read(&reader, &walked.entries, Extent::Senders).await?;
         response.state = members.iter().map(|member| reader.render(member)).collect();
@@ -88,7 +89,7 @@ async fn event(
     let Repeatable(life, Client { user, device, body, .. }) = request;
     let mut reader = Reader::open(ctx, body.room_id, user).await?.on_device(&device, life);
     let entry = reader.fetch_event(&body.event_id).await?;
-    Ok(event::Response::new(render(&reader, &[entry]).await?.remove(0)))
+    Ok(event::Response::new(render_one(&reader, &entry).await?))
 }
 
 async fn context(
@@ -112,21 +113,21 @@ async fn context(
     let mut earlier = side(PageToken::before(centre.cursor), true, limit / 2);
     let mut later = side(PageToken::after(centre.cursor), false, limit - limit / 2);
     // In this order, since what fills a later hole may go before the centre.
-    let later = later.run_filling(&mut reader).await?;
-    let earlier = earlier.run_filling(&mut reader).await?;
+    let mut later = later.run_filling(&mut reader).await?;
+    let mut earlier = earlier.run_filling(&mut reader).await?;
 
+    let mut response = context::Response::new();
+    (response.events_before, response.event, response.events_after) = futures::try_join!(
+        render(&reader, &mut earlier),
+        render_one(&reader, &centre).map_ok(Some),
+        render(&reader, &mut later),
+    )?;
     let shown = [&earlier.entries[..], std::slice::from_ref(&centre), &later.entries].concat();
     let is_lazy = !body.filter.lazy_load_options.is_disabled();
     let extent = if is_lazy { Extent::NonMembersAndSenders } else { Extent::All };
     let (state, tag) = whole_or_deferred(|| page_state::read(&reader, &shown, extent)).await?;
-    let bundles = Bundles::read(&reader, &shown).await?;
-
-    let mut response = context::Response::new();
     response.start = Some(reader.print_token(earlier.end));
     response.end = Some(reader.print_token(later.end));
-    response.events_before = bundles.render_all(&earlier.entries);
-    response.event = Some(bundles.render(&centre));
-    response.events_after = bundles.render_all(&later.entries);
     let filter = EventFilter::from(body.filter.clone());
     let mut sieve = filter.sieve();
     for event in &state {
@@ -174,7 +175,7 @@ macro_rules! relations_endpoint {
             let mut walked = walk.run_filling(&mut reader).await?;
             walked.entries.retain(|child| !reader.viewer().finds_erased(child));
 
-            let mut response = $endpoint::Response::new(render(&reader, &walked.entries).await?);
+            let mut response = $endpoint::Response::new(render(&reader, &mut walked).await?);
             response.next_batch = walked.more.then(|| reader.print_token(walked.end));
             response.prev_batch = body.from;
             response.recursion_depth = depth.map(Into::into);
@@ -213,6 +214,10 @@ fn page_size(asked: UInt) -> u32 {
     u32::try_from(asked).unwrap_or(LARGEST_PAGE).min(LARGEST_PAGE)
 }
 
-async fn render<T>(reader: &Reader, entries: &[Entry]) -> Result<Vec<Raw<T>>> {
-    Ok(Bundles::read(reader, entries).await?.render_all(entries))
+async fn render<T>(reader: &Reader, page: &mut Walked) -> Result<Vec<Raw<T>>> {
+    Ok(Bundles::of_page(reader, page).await?.render_all(&page.entries))
+}
+
+async fn render_one<T>(reader: &Reader, entry: &Entry) -> Result<Raw<T>> {
+    Ok(Bundles::read(reader, std::slice::from_ref(entry)).await?.render(entry))
 }

@@ -1,6 +1,6 @@
 //! Threads, and the summaries of an event's relations that are bundled with it.
 
-use halyard_model::{Cursor, Ignored, Membership, Position};
+use halyard_model::{Added, Cursor, Ignored, Membership, Position};
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
@@ -34,6 +34,8 @@ pub struct ReadBundles {
     pub at: Position,
     pub reader: Onlooker,
     pub ignored: Ignored,
+    /// The reply ends with the bundle that takes it to so many [bytes](Bundle::bytes).
+    pub most_bytes: Added<usize, 6>,
 }
 request!(Query ReadBundles by room -> Vec<(OwnedEventId, Bundle)>);
 
@@ -42,8 +44,17 @@ pub struct Bundle {
     pub thread: Option<Thread>,
     /// The newest valid edit.
     pub edit: Option<Entry>,
-    /// Oldest first.
+    /// Oldest first. Only their ids count.
     pub references: Vec<Entry>,
+}
+
+impl Bundle {
+    /// Roughly its length as JSON.
+    pub fn bytes(&self) -> usize {
+        let thread = self.thread.iter().flat_map(|it| it.latest_edit.iter().chain([&it.latest]));
+        let whole = thread.chain(&self.edit).map(|it| it.event.event.bytes());
+        whole.chain(self.references.iter().map(|it| 16 + it.event.event.id.as_str().len())).sum()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

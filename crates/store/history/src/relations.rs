@@ -1,8 +1,11 @@
 //! Pages of relations, threads and bundles. All are worked out from the index of relations when they are read.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::{
+    collections::{BTreeMap, HashMap, HashSet},
+    sync::Arc,
+};
 
-use halyard_model::{CommitNo, Cursor, Error, Event, Ignored, Membership, Result};
+use halyard_model::{CommitNo, Cursor, Error, Event, Ignored, Json, Membership, Result};
 use halyard_partition::{Rows, View};
 use halyard_protocol::{
     Viewer,
@@ -115,7 +118,23 @@ pub fn read_bundles(view: &View, query: ReadBundles) -> Result<Vec<(OwnedEventId
     let relations = Relations { view, room, at: view.commit_at(query.at), viewer };
     let bundler = Bundler { relations, ignored: &query.ignored };
     let ids = query.events.iter().take_while(|_| view.has_time());
-    Ok(ids.filter_map(|id| Some((id.clone(), bundler.bundle(id)?))).collect())
+    let (mut bundles, mut bytes) = (Vec::new(), 0);
+    for (id, bundle) in ids.filter_map(|id| Some((id.clone(), bundler.bundle(id)?))) {
+        bytes += bundle.bytes();
+        bundles.push((id, bundle));
+        if query.most_bytes.get().is_some_and(|most| bytes >= *most) {
+            break;
+        }
+    }
+    Ok(bundles)
+}
+
+/// Without all that its sender could make large.
+fn as_reference(mut entry: Entry) -> Entry {
+    let event = Arc::make_mut(&mut entry.event.event);
+    (event.kind, event.state_key, event.unsigned) = Default::default();
+    (event.content, entry.event.audience.exceptions) = (Json::empty_object(), Default::default());
+    entry
 }
 
 /// A room's relations up to commit `at`, as one user may see them.
@@ -151,7 +170,7 @@ impl Bundler<'_> {
         timeline::children(view, room, id, ANY_RELATION, at).next()?;
         let parent = events::find(view, room, id)?.shown.event;
         let mut references: Vec<_> =
-            self.children(id, "m.reference").take(MOST_REFERENCES).collect();
+            self.children(id, "m.reference").take(MOST_REFERENCES).map(as_reference).collect();
         references.reverse();
         let bundle = Bundle { thread: self.thread(&parent), edit: self.edit(&parent), references };
         (parent.state_key.is_none() && bundle != Bundle::default()).then_some(bundle)

@@ -5,9 +5,12 @@
 //!
 //! [aggregations]: https://spec.matrix.org/v1.16/client-server-api/#aggregations-of-child-events
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
-use halyard_model::{Event, Json, Result};
+use halyard_model::{Added, Event, Json, Result};
 use halyard_protocol::{
     history::Entry,
     relations::{Bundle, ReadBundles},
@@ -16,7 +19,10 @@ use ruma::OwnedEventId;
 use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
-use crate::{Placed, Question, RoomSource, Shown, Timeline, render_event};
+use crate::{
+    MOST_TIMELINE_BYTES, Placed, Question, RoomSource, Shown, Timeline, render_event,
+    timeline::share_of_bytes,
+};
 
 const BUNDLED: [&str; 3] = ["m.thread", "m.replace", "m.reference"];
 
@@ -37,7 +43,7 @@ pub(crate) fn parent_of(event: &Event) -> Option<OwnedEventId> {
     BUNDLED.contains(&&*rel_type).then_some(event_id)
 }
 
-/// Gives the events of `timeline` their bundles, as of its end.
+/// Gives the events of `timeline` their bundles, as of its end. The oldest go if they no longer fit.
 pub(crate) async fn attach(
     question: &Question<'_>,
     room: &impl RoomSource,
@@ -47,28 +53,38 @@ pub(crate) async fn attach(
     let mut parents = BTreeSet::from_iter(shown.clone().filter_map(parent_of));
     parents.extend(std::mem::take(&mut timeline.parents_of_hidden));
     let parents = shown.filter(|event| event.state_key.is_none() && parents.contains(&event.id));
-    let events = Vec::from_iter(parents.map(|event| event.id.clone()));
+    let events = Vec::from_iter(parents.rev().map(|event| event.id.clone()));
     if events.is_empty() {
         return Ok(());
     }
     let ignored = (*question.settings.ignored).clone();
     let viewer = question.viewer(room);
     let (reader, at) = (viewer.into(), timeline.upto);
-    let bundles = room.bundles(ReadBundles { room: room.id().into(), events, at, reader, ignored });
+    let most = share_of_bytes(question).min(MOST_TIMELINE_BYTES);
+    let most_bytes = Added::default();
+    let query = ReadBundles { room: room.id().into(), events, at, reader, ignored, most_bytes };
+    let bundles = BTreeMap::from_iter(room.bundles(query, most).await?);
     let render = |entry: &Entry| {
         let reader = Some((question.user, question.device));
         serde_json::from_str(render_event(&viewer.copy_of(entry), Some(room.id()), reader).get())
             .unwrap_or_default()
     };
-    for (id, bundle) in bundles.await? {
-        if let Some(placed) = timeline.events.iter_mut().find(|placed| placed.shown.event.id == id)
-        {
-            let relations = Json::of(&render_bundle(&bundle, &render));
-            timeline.bytes += relations.as_str().len();
+    let mut kept = 0;
+    timeline.bytes = 0;
+    for placed in timeline.events.iter_mut().rev() {
+        if timeline.bytes >= most {
+            break;
+        }
+        kept += 1;
+        timeline.bytes += placed.shown.event.bytes();
+        if let Some(bundle) = bundles.get(&placed.shown.event.id) {
+            timeline.bytes += bundle.bytes();
+            let relations = Json::of(&render_bundle(bundle, &render));
             let shown = Shown::bundling(placed.shown.event.clone(), relations);
             *placed = Arc::new(Placed { entry: placed.entry.clone(), shown });
         }
     }
+    timeline.events.drain(..timeline.events.len() - kept);
     Ok(())
 }
 

@@ -48,7 +48,7 @@ impl Joined {
         room: &impl RoomSource,
         since: Option<Position>,
         summary: Option<Summary>,
-        SettingsChange { ignored, rules }: SettingsChange,
+        change @ SettingsChange { ignored, rules }: SettingsChange,
     ) -> Result<Self> {
         let by_thread = question.filter.counts_by_thread;
         let all = room.unread(question.settings.counting_rules(room.id()), by_thread).await?;
@@ -71,7 +71,7 @@ impl Joined {
         }
         let mut receipts = Vec::new();
         if limit > usize::from(typing.is_some()) && question.filter.wants_receipts {
-            receipts = room.receipts(since.unwrap_or_default(), question.upto).await?;
+            receipts = room.receipts(change.shown_upto(since), question.upto).await?;
             receipts.retain(|receipt| {
                 is_shown(&receipt.user) && (!receipt.private || receipt.user == question.user)
             });

@@ -129,7 +129,7 @@ async fn joined(
     change: SettingsChange,
 ) -> Result<Option<Section>> {
     let mut stay = Stay::read(question, room, question.upto, question.upto).await?;
-    stay.sticky = sticky::read(question, room, &stay.timeline).await?;
+    stay.sticky = sticky::read(question, room, &stay.timeline, change).await?;
     let (is_whole, continues) = (stay.is_whole, stay.continues);
     let summary = match stay.state.is_empty() {
         true => None,

@@ -2,7 +2,9 @@
 
 use std::sync::Arc;
 
-use halyard_model::{AccountData, CountingRules, INVITE_PERMISSION, Ignored, Json, blocks_invites};
+use halyard_model::{
+    AccountData, CountingRules, INVITE_PERMISSION, Ignored, Json, Position, blocks_invites,
+};
 use halyard_rules::{Counting, PUSH_RULES, PushRules};
 use ruma::{RoomId, UserId, push::Ruleset};
 use serde_json::{Value, json};
@@ -29,6 +31,12 @@ impl SettingsChange {
     pub fn among(written: &[AccountData]) -> Self {
         let has = |kind| written.iter().any(|data| data.room.is_none() && data.kind == kind);
         Self { ignored: has(IGNORED_USERS) || has(INVITE_PERMISSION), rules: has(PUSH_RULES) }
+    }
+
+    /// Up to where a device that was answered at `since` holds everyone's receipts and sticky events.
+    /// The past of the ignore list is not kept, so any change may have uncovered some.
+    pub(crate) fn shown_upto(self, since: Option<Position>) -> Position {
+        since.filter(|_| !self.ignored).unwrap_or_default()
     }
 
     pub fn is_any(self) -> bool {

@@ -98,9 +98,11 @@ pub trait RoomSource: Sync {
         id: &EventId,
     ) -> impl Future<Output = Result<Option<Arc<Placed>>>> + Send;
 
+    /// It gives the query `most_bytes`, if the cluster's format has that.
     fn bundles(
         &self,
         query: ReadBundles,
+        most_bytes: usize,
     ) -> impl Future<Output = Result<Vec<(OwnedEventId, Bundle)>>> + Send;
 
     /// Oldest first.

@@ -6,7 +6,7 @@ use halyard_model::{Event, Result, now_ms};
 use ruma::RoomId;
 
 use crate::{
-    Question, RoomSource, Timeline,
+    Question, RoomSource, SettingsChange, Timeline,
     body::Writer,
     event::{own_transaction, write_at},
     json::JsonText,
@@ -17,12 +17,13 @@ pub(crate) async fn read(
     question: &Question<'_>,
     room: &impl RoomSource,
     timeline: &Timeline,
+    change: SettingsChange,
 ) -> Result<Vec<Arc<Event>>> {
     if question.filter.omits_sticky {
         return Ok(Vec::new());
     }
     let held = question.since.position().filter(|at| question.viewer(room).has_stayed_since(*at));
-    let mut events = room.sticky(held.unwrap_or_default(), question.upto).await?;
+    let mut events = room.sticky(change.shown_upto(held), question.upto).await?;
     if !events.is_empty() {
         let shown = HashSet::<_>::from_iter(timeline.events.iter().map(|it| &it.shown.event.id));
         events.retain(|event| {

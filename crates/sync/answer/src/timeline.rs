@@ -43,6 +43,10 @@ pub(crate) struct Hidden {
     pub may_lower: bool,
 }
 
+pub(crate) fn share_of_bytes(question: &Question) -> usize {
+    (ALL_ROOMS_BYTES / question.rooms.max(1)).clamp(FEWEST_BYTES, MOST_BYTES_SCANNED)
+}
+
 impl Timeline {
     pub(crate) async fn read(
         question: &Question<'_>,
@@ -57,8 +61,7 @@ impl Timeline {
                 && (event.state_key.is_some() || !question.settings.ignores(&event.sender))
                 && viewer.can_see(entry)
         };
-        let share =
-            (ALL_ROOMS_BYTES / question.rooms.max(1)).clamp(FEWEST_BYTES, MOST_BYTES_SCANNED);
+        let share = share_of_bytes(question);
         let mut sieve = question.filter.timeline.sieve();
         let (mut events, mut scanned, mut unseen) = (Few::new(), 0, 0);
         let (mut bytes_kept, mut bytes_scanned) = (0, 0);

@@ -9,9 +9,9 @@ use halyard_answer::{
 };
 use halyard_budget::{deferring_tag, take_turns};
 use halyard_model::{
-    AccountData, CountingRules, Cursor, Error, Event, Frontier, MEMBER, Membership, Position,
-    Receipt, Result, RoomTotals, StateKey, Sticky, THREADS_LISTED, THREADS_LISTED_UNASKED, Unread,
-    now_ms,
+    AccountData, Added, CountingRules, Cursor, Error, Event, Frontier, MEMBER, Membership,
+    Position, Receipt, Result, RoomTotals, StateKey, Sticky, THREADS_LISTED,
+    THREADS_LISTED_UNASKED, Unread, now_ms,
 };
 use halyard_protocol::{
     At, Owned, Query,
@@ -388,8 +388,13 @@ impl<B: Backend> RoomSource for View<'_, B> {
         Ok((*self.remembered(Fact::Event(at, id.to_owned()), read).await?).clone())
     }
 
-    async fn bundles(&self, query: ReadBundles) -> Result<Vec<(OwnedEventId, Bundle)>> {
-        self.read(query).await
+    async fn bundles(
+        &self,
+        query: ReadBundles,
+        most_bytes: usize,
+    ) -> Result<Vec<(OwnedEventId, Bundle)>> {
+        let most_bytes = Added::if_allowed(self.frontier.map.format(), most_bytes);
+        self.read(ReadBundles { most_bytes, ..query }).await
     }
 
     async fn receipts(&self, after: Position, upto: Position) -> Result<Vec<Receipt>> {

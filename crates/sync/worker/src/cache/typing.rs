@@ -45,6 +45,7 @@ pub struct Typist {
     pub admitted: Position,
     until: Instant,
     outgoing: bool,
+    map_version: u64,
 }
 
 impl Typists {
@@ -97,10 +98,19 @@ impl Typists {
         let list = self.active[part_of(room)].entry(room.clone());
         let list = list.or_insert(At { position, value: Few::new() });
         let admitted = record.seen.in_era_of(log).unwrap_or(position);
-        let typist = Typist { user: user.clone(), position, admitted, until, outgoing: *outgoing };
+        let typist = Typist {
+            user: user.clone(),
+            position,
+            admitted,
+            until,
+            outgoing: *outgoing,
+            map_version: log.map.version,
+        };
         if let Some(known) = list.value.iter_mut().find(|known| known.user == *user) {
-            // Answers may have left them out since their time ran out.
-            let had_ended = std::mem::replace(known, typist).if_still_typing().is_none();
+            // Answers may have left them out: since their time ran out, or at a worker that has
+            // started or come back since, which changes the map.
+            let last = std::mem::replace(known, typist);
+            let had_ended = last.if_still_typing().is_none() || last.map_version != log.map.version;
             list.position = if had_ended { position } else { list.position };
             return had_ended;
         }
