@@ -276,6 +276,12 @@ impl Links {
         self.routes(id).bodies.ask(&self.network, ANY_REPLICA, candidates, message).await.reply
     }
 
+    /// For how long this node has been looking in vain for a partition's leader, or for any copy.
+    pub fn sought_for(&self, id: PartitionId) -> Duration {
+        let PartitionRoutes { leader, quick_reads, replica, .. } = self.routes(id);
+        leader.sought_for().max(quick_reads.sought_for()).max(replica.sought_for())
+    }
+
     fn leader_first(&self, id: PartitionId) -> Candidates {
         let map = self.map.borrow();
         let nodes = |placement| topology::leader_candidates(&map, placement);

@@ -80,6 +80,10 @@ impl Pauses {
         }
     }
 
+    pub fn length_of_outage(&self) -> Duration {
+        self.outage().map_or(Duration::ZERO, |outage| outage.began.elapsed())
+    }
+
     /// One that nobody has lately looked into is taken to be over.
     fn outage(&self) -> Option<Outage> {
         self.outage.lock().filter(|outage| outage.next_round.elapsed() < FAILOVER)

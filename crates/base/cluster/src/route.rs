@@ -136,6 +136,10 @@ impl Route {
         }
     }
 
+    pub fn sought_for(&self) -> Duration {
+        self.pauses.length_of_outage()
+    }
+
     pub fn forget(&self) {
         self.memory.forget();
     }

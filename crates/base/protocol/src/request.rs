@@ -27,6 +27,8 @@ pub trait Command: Owned + HasOrder + Portable {
     const GIVES_WAY: bool = false;
     /// Its reply may wait for jobs that need other partitions, so its time need not be queueing.
     const AWAITS_JOBS: bool = false;
+    /// While a partition is down, its reply waits only briefly for those jobs, which follow in their time.
+    const JOBS_MAY_FOLLOW: bool = false;
     type Reply: Portable;
 
     /// Whether the command's own rows make a repeat of a success harmless, and give it the first

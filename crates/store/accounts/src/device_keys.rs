@@ -3,7 +3,7 @@
 use halyard_model::{AccountChange, Error, Json, KeyCounts, Result};
 use halyard_partition::{Builder, Rows, Txn};
 use halyard_protocol::{
-    accounts::{NoteRemoteKeys, ReadKeys, UploadKeys, UserKeys},
+    accounts::{NoteRemoteKeys, NoteRemoteKeysAt, ReadKeys, UploadKeys, UserKeys},
     outgoing::{fetch_keys_again, previous_updates},
 };
 use ruma::{
@@ -22,10 +22,8 @@ use crate::{
 pub fn register(builder: &mut Builder) {
     builder
         .command(upload)
-        .command(|txn, NoteRemoteKeys { user }| {
-            txn.enqueue_awaited(&AnnounceKeys { user, edus: Vec::new() });
-            Ok(())
-        })
+        .command(|txn, NoteRemoteKeys { user }| announce_remote(txn, user))
+        .command(|txn, NoteRemoteKeysAt { user, .. }| announce_remote(txn, user))
         .quick_query(|view, ReadKeys { users, with_names }| {
             Ok(users
                 .iter()
@@ -33,6 +31,11 @@ pub fn register(builder: &mut Builder) {
                 .map(|user| read(view, user, with_names))
                 .collect())
         });
+}
+
+fn announce_remote(txn: &mut Txn, user: ruma::OwnedUserId) -> Result<()> {
+    txn.enqueue_awaited(&AnnounceKeys { user, edus: Vec::new() });
+    Ok(())
 }
 
 fn upload(txn: &mut Txn, command: UploadKeys) -> Result<KeyCounts> {

@@ -7,13 +7,11 @@ use futures::{
     stream::FuturesUnordered,
 };
 use halyard_cluster::Cluster;
-use halyard_model::{Error, Frontier, Membership, PartitionId, Result, Role};
-use halyard_protocol::history::{LocateMember, MemberRoom, RoomsOf};
+use halyard_model::{Error, Frontier, Membership, PartitionId, Result};
+use halyard_protocol::history::{MemberRoom, RoomsOf};
 use ruma::{OwnedServerName, UserId};
 use tokio::time::sleep;
 
-/// After this long without a worker's answer, every partition is asked instead.
-const WORKER_WAIT: Duration = Duration::from_millis(500);
 const RETRY_PAUSE: Duration = Duration::from_millis(250);
 
 #[derive(Clone)]
@@ -94,16 +92,6 @@ impl Whereabouts {
     }
 
     async fn partitions_of(&self, frontier: &Frontier, user: &UserId) -> Vec<PartitionId> {
-        // The worker may be past a split.
-        let is_known = |id: &PartitionId| id.0 < frontier.map.partition_count();
-        let located = self.locate(user).await.filter(|located| located.iter().all(is_known));
-        located.unwrap_or_else(|| frontier.map.partition_ids().collect())
-    }
-
-    async fn locate(&self, user: &UserId) -> Option<Vec<PartitionId>> {
-        let (map, network) = (self.cluster.map(), self.cluster.network());
-        let (_, worker) = map.owner_among(Role::Sync, self.cluster.name())?;
-        let located = network.call(&worker.address, LocateMember { user: user.to_owned() });
-        tokio::time::timeout(WORKER_WAIT, located).await.ok()?.ok()?.ok()
+        self.cluster.partitions_of_member(frontier, user.as_str()).await
     }
 }

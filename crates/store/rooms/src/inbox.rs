@@ -13,6 +13,8 @@ pub mod invites;
 mod migration;
 pub mod receipts;
 
+mod spool;
+
 use std::sync::Arc;
 
 use halyard_graph::Server;
@@ -34,6 +36,7 @@ const MAX_DROPPED_AT_ONCE: usize = 5_000;
 const STALE_AFTER_MS: u64 = 7 * 24 * 3600 * 1000;
 
 pub fn register(builder: &mut Builder, server: &Arc<Server>) {
+    spool::register(builder);
     invites::register(builder, server);
     migration::register(builder);
     receipts::register(builder, server);

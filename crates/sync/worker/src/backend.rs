@@ -4,8 +4,7 @@ use std::sync::{Arc, atomic::AtomicU64};
 
 use halyard_cluster::{Cluster, Feed, Source, calls::GetRoster};
 use halyard_model::{
-    Commit, CommitNo, Frontier, Hint, Parcel, ParcelId, PartitionId, Record, Result, Role, Roster,
-    Shard,
+    Commit, CommitNo, Frontier, Hint, Parcel, ParcelId, PartitionId, Record, Result, Roster, Shard,
 };
 use halyard_protocol::{
     Query, Stamp,
@@ -158,10 +157,8 @@ impl Backend for Live {
 
     async fn borrow_roster(&self, wanted: BorrowRoster) -> Option<Arc<Roster>> {
         let (map, network) = (self.cluster.map(), self.cluster.network());
-        let others = map.nodes.values().filter(|node| node.address != network.address());
-        let worker = others.filter(|node| node.serves(Role::Sync)).choose(&mut rand::rng());
-        if let Some(worker) = worker.filter(|_| rand::random()) {
-            return network.call(&worker.address, wanted).await.ok()?;
+        if let Some(worker) = self.cluster.another_worker().filter(|_| rand::random()) {
+            return network.call(&worker, wanted).await.ok()?;
         }
         let holders = map.partitions.get(usize::from(wanted.0.partition.0))?.holders();
         let store = holders.filter_map(|name| map.nodes.get(name)).choose(&mut rand::rng())?;

@@ -143,4 +143,17 @@ pub struct NoteRemoteKeys {
 }
 request!(Command NoteRemoteKeys by user -> () {
     const AWAITS_JOBS: bool = true;
+    const JOBS_MAY_FOLLOW: bool = true;
 });
+
+/// The same while that user's partition is down. It holds nothing of theirs, so any owner will do.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NoteRemoteKeysAt {
+    pub owner: String,
+    pub user: OwnedUserId,
+}
+request!(Command NoteRemoteKeysAt by owner -> () {
+    const AWAITS_JOBS: bool = true;
+    const JOBS_MAY_FOLLOW: bool = true;
+});
+crate::ordered!(Adds: NoteRemoteKeysAt);

@@ -6,7 +6,9 @@ use std::{
 };
 
 use bytes::Bytes;
+use futures::FutureExt;
 use halyard_budget::{Budget, Claim, Party, Share, aside_if_slow, contain};
+use halyard_cluster::unless;
 use halyard_model::Error;
 use halyard_protocol::{
     Allowance, Command, Declined, Import, Imports, Measured, Query, Read, Stamp, Write,
@@ -39,6 +41,7 @@ const QUICK_QUERY: Duration = Duration::from_millis(1);
 const LONGEST_PATIENT_WAIT: Duration = Duration::from_secs(8);
 /// By then the caller has gone, and the call would only fill its connection.
 const LONGEST_WAIT_FOR_JOBS: Duration = Duration::from_secs(10);
+const BRIEF_WAIT_FOR_JOBS: Duration = Duration::from_millis(700);
 /// As built and as encoded.
 const REPLY_COPIES: usize = 2;
 
@@ -102,6 +105,12 @@ pub(crate) fn serve_command<C: Command>(store: &Store) {
                 // The jobs may wait for another partition, and this one has nothing left to do.
                 drop(admitted);
                 if let Some(done) = jobs_done {
+                    let may_follow = || {
+                        C::JOBS_MAY_FOLLOW
+                            && started.elapsed() > BRIEF_WAIT_FOR_JOBS
+                            && store.0.cluster.is_any_down()
+                    };
+                    let done = unless(may_follow, done).map(|done| done.unwrap_or(Ok(())));
                     let done = Box::pin(timeout(LONGEST_WAIT_FOR_JOBS, done)).await;
                     done.map_err(|_| Error::unavailable("the write waits for another partition"))?
                         .or_else(in_doubt)?;

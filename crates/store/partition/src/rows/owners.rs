@@ -50,6 +50,10 @@ const LISTED: &[(Whose, &[TableNo])] = {
                 ServerKeys,
                 MissedPayloads,
                 KeyDocuments,
+                SpooledItems,
+                Spools,
+                SpoolLoads,
+                SpoolTotals,
             ],
         ),
         (
