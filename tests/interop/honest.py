@@ -13,6 +13,7 @@ import itertools
 import sys
 import time
 from collections import Counter
+from pathlib import Path
 from random import Random
 
 import aiohttp
@@ -21,6 +22,7 @@ from rigs.launch import PATIENCE_S
 from rigs.links import Link
 from servers import Halyard, Synapse, World
 from stories import Story
+from traffic import story_of
 from users import Refused
 
 QUIET_S = 1.5
@@ -32,7 +34,7 @@ class Network:
         self.servers = [*self.halyards, *([Synapse(world)] if has_synapse else [])]
         for number, server in enumerate(self.servers):
             server.name = server.listen.address if has_synapse else f"s{number}.test"
-        self.links = {}
+        self.links, self.directory = {}, world.directory
         for source, target in itertools.permutations(self.servers, 2):
             tls = world.authority.tls if isinstance(source, Synapse) else None
             self.links[source, target] = link = await Link.to(target.port, tls)
@@ -49,7 +51,7 @@ class Network:
 
     async def misbehave(self, random: Random, began: float, use: asyncio.Future) -> list[str]:
         """Until `use` ends. Returns what it did, with all healed."""
-        log = []
+        log, self.began = [], began
         while not use.done():
             now = time.monotonic()
             latency_s, loss = random.choice([0, 0.05, 0.2]), random.choice([0, 0, 0.2])
@@ -70,6 +72,16 @@ class Network:
             link.latency_s = link.loss = 0
             link.set_cut(False)
         return log
+
+    def record_anew(self) -> None:
+        for link in self.links.values():
+            link.exchanges = []
+
+    def keep_traffic(self, story: Story) -> Path:
+        exchanges = {(one.name, to.name): it.exchanges for (one, to), it in self.links.items()}
+        file = self.directory / f"seed-{story.seed}.txt"
+        file.write_text(story_of(story.room, story.version, exchanges, self.began))
+        return file
 
     async def quiet(self) -> None:
         """A server that goes on retrying something is not waited for for ever."""
@@ -107,6 +119,7 @@ async def judge(story: Story, network: Network, weather: list[str]) -> str:
         f"FAILED {story}: {kind}",
         *faults,
         f"{story.owner.id} made {story.room}",
+        f"Its graph and traffic are in {network.keep_traffic(story)}",
         *steps,
         sep="\n    ",
     )
@@ -121,7 +134,8 @@ async def main(options: argparse.Namespace) -> None:
         await network.start(world, options.synapse)
         for start in range(0, len(seeds), options.at_once):
             batch = seeds[start : start + options.at_once]
-            stories = [Story(seed, network.servers, options.gentle) for seed in batch]
+            network.record_anew()
+            stories = [Story(it, network.servers, options.gentle, options.versions) for it in batch]
             await asyncio.gather(*(story.set_up() for story in stories))
             began = time.monotonic()
             use = asyncio.gather(*(story.play(began, options.moves) for story in stories))
@@ -145,6 +159,7 @@ parser.add_argument("--rooms", type=int, default=12)
 parser.add_argument("--first", type=int, default=0, help="the first seed")
 parser.add_argument("--at-once", type=int, default=12, help="rooms that share their faults")
 parser.add_argument("--moves", type=int, default=12, help="that each user tries")
+parser.add_argument("--versions", nargs="+", default=["10", "11", "12"], help="of rooms, by turns")
 parser.add_argument("--synapse", action="store_true", help="as one of the three")
 parser.add_argument(
     "--gentle",

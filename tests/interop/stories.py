@@ -95,10 +95,12 @@ class Story:
     own server changes their membership. No event can then be overruled by one that it crosses.
     """
 
-    def __init__(self, seed: int, servers: list[Server], is_gentle: bool) -> None:
+    def __init__(
+        self, seed: int, servers: list[Server], is_gentle: bool, versions: list[str]
+    ) -> None:
         self.seed, self.random, self.is_gentle = seed, Random(seed), is_gentle
         self.servers = self.random.sample(servers, len(servers))
-        self.version, self.visibility = str(10 + seed % 3), VISIBILITIES[seed % 4]
+        self.version, self.visibility = versions[seed % len(versions)], VISIBILITIES[seed % 4]
         self.has_anchors, self.has_removals, self.has_rule_changes = (
             self.random.random() < 0.5 for _ in range(3)
         )

@@ -8,11 +8,22 @@ import ssl
 import threading
 import time
 from collections.abc import Iterator
+from dataclasses import dataclass, field
 from random import Random
 from typing import Self
 
 HTTP_STARTS = b"GET /", b"PUT /", b"POST /", b"HTTP/1.1 "
 BAD_GATEWAY = b"HTTP/1.1 502 Bad Gateway\r\nContent-Length: 0\r\nConnection: close\r\n\r\n"
+
+
+@dataclass
+class Exchange:
+    """A request and its answer, as far as they got through."""
+
+    began: float = field(default_factory=time.monotonic)
+    ended: float = 0.0
+    request: bytes = b""
+    answer: bytes = b""
 
 
 class Link:
@@ -28,6 +39,8 @@ class Link:
     loss = 0.0
     random = Random()
     last_used = 0.0
+    # While this is set, it gets all that passes.
+    exchanges: list[Exchange] | None = None
 
     @classmethod
     async def to(cls, port: int, tls: ssl.SSLContext | None = None) -> Self:
@@ -71,7 +84,8 @@ class Link:
                 from_server, to_server = await asyncio.open_connection("127.0.0.1", self.target)
                 with self.tracking(to_server):
                     ways = (from_caller, to_server), (from_server, to_caller)
-                    await asyncio.gather(*(self.pump(*way, to_caller) for way in ways))
+                    past = [Exchange()]
+                    await asyncio.gather(*(self.pump(*way, to_caller, past) for way in ways))
 
     @contextlib.contextmanager
     def tracking(self, stream: asyncio.StreamWriter) -> Iterator[None]:
@@ -87,6 +101,7 @@ class Link:
         reader: asyncio.StreamReader,
         writer: asyncio.StreamWriter,
         to_caller: asyncio.StreamWriter,
+        past: list[Exchange],
     ) -> None:
         with contextlib.suppress(OSError), contextlib.closing(writer):
             while data := await reader.read(1 << 16):
@@ -100,5 +115,17 @@ class Link:
                             to_caller.write(BAD_GATEWAY)
                         return
                 self.last_used = time.monotonic()
+                if self.exchanges is not None:
+                    self.record(data, writer is to_caller, past)
                 writer.write(data)
                 await writer.drain()
+
+    def record(self, data: bytes, is_answer: bool, past: list[Exchange]) -> None:
+        if not is_answer and data.startswith(HTTP_STARTS):
+            past.append(Exchange())
+            self.exchanges.append(past[-1])
+        past[-1].ended = self.last_used
+        if is_answer:
+            past[-1].answer += data
+        else:
+            past[-1].request += data

@@ -14,4 +14,4 @@ closes the room, and resolution [keeps him on every server](a-knock-cites-the-st
 would reject his events and our users would not encrypt for him, for good. Leaving out only a join without a change of name would cost the liar
 one more event. The host is a member, and could pass on all that the added user reads.
 
-The messages that we held are sealed against him.
+The messages that we held are sealed against him. If the user who rejoins closed the room, and may kick, [he is kicked](a-backdated-joiner-reads-new-messages.md).

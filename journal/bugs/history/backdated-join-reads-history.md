@@ -21,7 +21,8 @@ The model-run test of the fixes to federation covered such a join with one more 
 that it authorises in that commit count as it does.
 
 A knock [no longer brings him in](../federation/a-knock-cites-the-start.md). If a member's event cites the join, he still enters the room's state, and gets what is sent until he is kicked. That cannot be mended: the same events
-come from an honest server in a split, and refusing them would part us from every server that follows the spec.
+come from an honest server in a split, and refusing them would part us from every server that follows the spec. Since then, he is
+[kicked at once](../federation/a-backdated-joiner-reads-new-messages.md) if one of our users closed the room.
 
 ## Test
 

@@ -2,7 +2,7 @@
 
 A room was public when Dan joined, and is now closed. Bob's message cites an event from before that join beside the tip, and
 resolution puts Dan out. With `--admit` it cites a join and a change of name that his server dates back to that time, and Mal
-becomes a member. With `--control` it cites only the tip.
+becomes a member, since Ann, who closed the room, may not kick. With `--control` it cites only the tip.
 """
 
 import sys
@@ -19,6 +19,7 @@ async def case(session: aiohttp.ClientSession) -> str | None:
         if "--admit" in sys.argv:
             for name in ("M", "Mal"):
                 old = it.peer.build([old], mal, member(mal), {"membership": "join", "displayname": name})
+            await it.adopt(await set_state(it.ann, it.room, "m.room.power_levels", {"users": {it.ann.user: 50}, "kick": 60}))
         else:
             await (await Device.register(session, it.ann.url, "dan")).must("POST", f"/join/{it.room}", {})
         closed = await it.adopt(await set_state(it.ann, it.room, "m.room.join_rules", {"join_rule": "invite"}))

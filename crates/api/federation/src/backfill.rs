@@ -128,10 +128,9 @@ async fn ask_in_turn(
                 || !has_pruned(&page.events)
         };
         let due = pages.extract_if(.., is_due).next();
-        let filled = if let Some((_, mut page)) = due {
+        let filled = if let Some((_, page)) = due {
             tried += 1;
-            page.events.retain(|event| end.is_none_or(|end| precedes(event, end)));
-            fill(page, events).await
+            fill(page, events, end).await
         } else {
             if pages.is_empty()
                 && let Some((turn, server)) = servers.next()
@@ -182,12 +181,18 @@ async fn ask<'a>(
 
 /// Commits what `asked` leads to in a page. Returns those of them that need no more asking.
 async fn fill(
-    Page { fetch, events }: Page<'_>,
+    Page { fetch, mut events }: Page<'_>,
     asked: &[OwnedEventId],
+    end: Option<Moment>,
 ) -> Result<Vec<OwnedEventId>> {
+    events.retain(|event| end.is_none_or(|end| precedes(event, end)));
     let _permit = fetch.services.peers.fetch_permit(&fetch.server).await;
     let mut branch = Branch::behind(asked.iter().map(|id| (id.clone(), id.clone())).collect());
-    fetch.extend(&mut branch, events).await?;
+    // No page holds an event that its server has rejected, and only that leads to what lies behind it.
+    if fetch.extend(&mut branch, events.clone()).await?.is_none() && end.is_none() {
+        let left_out = fetch.fetch_each(asked.into()).await?;
+        fetch.extend(&mut branch, [left_out, events].concat()).await?;
+    }
     fetch.commit(&mut branch, Source::Backfill).await?;
     let lacking = fetch.unknown(asked.into(), true).await?;
     let given = Vec::from_iter(asked.iter().filter(|id| !lacking.contains(id)).cloned());

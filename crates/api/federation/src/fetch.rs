@@ -8,7 +8,10 @@
 
 pub mod stripped_state;
 
-use std::{collections::HashSet, time::Duration};
+use std::{
+    collections::{HashMap, HashSet},
+    time::Duration,
+};
 
 use futures::{StreamExt, TryStreamExt, stream};
 use halyard_http::Services;
@@ -76,8 +79,11 @@ pub fn removed_user<'a>(services: &Services, event: &'a Pdu) -> Option<&'a UserI
 impl Fetch<'_> {
     /// Commits all of `branch` that can be completed. What is given up is no longer in it.
     pub async fn commit(&self, branch: &mut Branch, source: Source) -> Result<Rejected> {
-        let unplaced = self.unknown(branch.ids(), true).await?;
-        branch.note_placed(branch.ids().into_iter().filter(|id| !unplaced.contains(id)));
+        // Otherwise what has the place may be a forgery.
+        if halyard_identity::ids_are_hashes(&self.rules) {
+            let unplaced = self.unknown(branch.ids(), true).await?;
+            branch.note_placed(branch.ids().into_iter().filter(|id| !unplaced.contains(id)));
+        }
         let committed = timeout(MAX_FETCH_TIME, self.rounds(branch, source)).await;
         committed.map_err(|_| Error::unavailable(format!("{} is too slow", self.server)))?
     }
@@ -177,7 +183,14 @@ impl Fetch<'_> {
                 }
             };
             let before = branch.added;
-            match self.extend(branch, page).await? {
+            let mut met = self.extend(branch, page).await?;
+            // No page holds an event that its server has rejected.
+            if met.is_none()
+                && let Some(parents) = self.parents_singly(branch, &latest).await
+            {
+                met = self.extend(branch, parents).await?;
+            }
+            match met {
                 Some(met) => known.extend(met),
                 None => dead_ends.extend(latest),
             }
@@ -236,9 +249,18 @@ impl Fetch<'_> {
             restore_originals(self.services, &self.room, &self.rules, &self.server, &mut passed)
                 .await?;
         }
-        // Otherwise a forgery could take the id of any event, and so keep that out for good.
-        if halyard_identity::ids_are_hashes(&self.rules) {
-            passed.extend(unchecked);
+        let mut strangers = HashMap::new();
+        for event in unchecked {
+            // A forgery can take an id that is no hash, and what rests on it meanwhile is lost. So it is
+            // kept only if the true event could not be checked either.
+            let Some(named) = event.signed.id.server_name() else {
+                passed.push(event);
+                continue;
+            };
+            if !strangers.contains_key(named) {
+                strangers.insert(named.to_owned(), !self.services.peers.knows(named).await?);
+            }
+            passed.extend(strangers[named].then_some(event));
         }
         Ok(passed)
     }

@@ -5,122 +5,153 @@
 
 use std::{
     collections::BTreeMap,
-    fmt,
     io::{self, Write},
+    ops::Range,
 };
 
 use halyard_model::{Error, Json, Result};
-use serde::{
-    Deserializer, Serialize,
-    de::{self, DeserializeSeed, MapAccess, SeqAccess, Visitor},
-};
+use serde::Serialize;
 use serde_json::{Serializer, Value, ser::Formatter, value::RawValue};
 
-use crate::untrusted::numbers;
+/// What `serde_json` parses.
+const MAX_DEPTH: usize = 127;
 
 pub fn canonical(json: &[u8]) -> Result<Json> {
-    let not_json = |error| Error::refused(400, "M_NOT_JSON", error);
-    let mut text = Vec::with_capacity(json.len());
-    let mut parser = serde_json::Deserializer::from_slice(json);
-    let mut numbers = numbers(json).filter_map(|number| str::from_utf8(&json[number]).ok());
-    Rewrite(&mut text, &mut numbers)
-        .deserialize(&mut parser)
-        .and_then(|()| parser.end())
-        .map_err(not_json)?;
+    let text = rewritten(json, MAX_DEPTH)?;
     Ok(serde_json::from_slice::<&RawValue>(&text).map_err(not_json)?.into())
 }
 
-/// Writes a value as it is read. A tree of it could take ninety times its text.
-///
-/// It also has the numbers to come as they were written, since the parser rounds long ones.
-struct Rewrite<'a, 'n>(&'a mut Vec<u8>, &'a mut dyn Iterator<Item = &'n str>);
+/// For a signature's sake: nothing else may be able to parse it.
+pub fn canonical_at_any_depth(json: &[u8]) -> Result<Vec<u8>> {
+    rewritten(json, usize::MAX)
+}
 
-impl Rewrite<'_, '_> {
-    fn scalar<E: de::Error>(self, value: impl Serialize) -> Result<(), E> {
-        value.serialize(&mut Serializer::with_formatter(self.0, LikePython)).map_err(E::custom)
-    }
+fn not_json(cause: impl ToString) -> Error {
+    Error::refused(400, "M_NOT_JSON", cause.to_string())
+}
 
-    fn number<E: de::Error>(self) -> Result<(), E> {
-        match self.1.next().ok_or_else(|| E::custom("a number is malformed"))? {
-            "-0" => self.scalar(0),
-            float if float.contains(['.', 'e', 'E']) => {
-                self.scalar(float.parse::<f64>().map_err(E::custom)?)
+/// Goes from text to text. A tree could take ninety times the memory, and recursion all of the stack.
+fn rewritten(json: &[u8], max_depth: usize) -> Result<Vec<u8>> {
+    let source = Source::new(json, max_depth)?;
+    let mut text = Vec::with_capacity(json.len());
+    let mut pending = Vec::from_iter(Some(0..json.len() as u32));
+    while let Some(span) = pending.last_mut() {
+        let Some(token) = source.next_token(span) else {
+            pending.pop();
+            text.push(b',');
+            continue;
+        };
+        match token {
+            b"{" => {
+                let inside = source.skip_to_brace(span);
+                pending.extend(source.fields(inside)?.into_values().rev());
+                text.push(b'{');
             }
-            integer => self.0.write_all(integer.as_bytes()).map_err(E::custom),
+            b"}" => {
+                text.pop_if(|last| *last == b',');
+                text.push(b'}');
+            }
+            token => write_token(token, &mut text).map_err(not_json)?,
         }
     }
-
-    /// Each item was followed by a comma.
-    fn close(self, bracket: u8) {
-        self.0.pop_if(|last| *last == b',');
-        self.0.push(bracket);
-    }
+    text.pop();
+    Ok(text)
 }
 
-impl<'de> DeserializeSeed<'de> for Rewrite<'_, '_> {
-    type Value = ();
-
-    fn deserialize<D: Deserializer<'de>>(self, parser: D) -> Result<(), D::Error> {
-        parser.deserialize_any(self)
+fn write_token(token: &[u8], text: &mut Vec<u8>) -> serde_json::Result<()> {
+    let is_fraction = || token.iter().any(|byte| b".eE".contains(byte));
+    let mut writer = Serializer::with_formatter(&mut *text, LikePython);
+    match token {
+        [b'"', ..] if token.contains(&b'\\') => {
+            serde_json::from_slice::<String>(token)?.serialize(&mut writer)?;
+        }
+        [b'-' | b'0'..=b'9', ..] if is_fraction() => {
+            let float =
+                String::from_utf8_lossy(token).parse().ok().filter(|it| f64::is_finite(*it));
+            let too_large =
+                || <serde_json::Error as serde::de::Error>::custom("number out of range");
+            float.ok_or_else(too_large)?.serialize(&mut writer)?;
+        }
+        b"-0" => text.push(b'0'),
+        _ => text.extend(token),
     }
+    Ok(())
 }
 
-impl<'de> Visitor<'de> for Rewrite<'_, '_> {
-    type Value = ();
+type Span = Range<u32>;
 
-    fn expecting(&self, formatter: &mut fmt::Formatter) -> fmt::Result {
-        formatter.write_str("JSON")
-    }
+/// Well-formed JSON.
+struct Source<'a> {
+    json: &'a [u8],
+    /// What lies between the braces of each object, in the order of the text.
+    objects: Vec<Span>,
+}
 
-    fn visit_unit<E: de::Error>(self) -> Result<(), E> {
-        self.scalar(())
-    }
-
-    fn visit_bool<E: de::Error>(self, value: bool) -> Result<(), E> {
-        self.scalar(value)
-    }
-
-    fn visit_i64<E: de::Error>(self, _: i64) -> Result<(), E> {
-        self.number()
-    }
-
-    fn visit_u64<E: de::Error>(self, _: u64) -> Result<(), E> {
-        self.number()
-    }
-
-    fn visit_f64<E: de::Error>(self, _: f64) -> Result<(), E> {
-        self.number()
-    }
-
-    fn visit_str<E: de::Error>(self, value: &str) -> Result<(), E> {
-        self.scalar(value)
-    }
-
-    fn visit_seq<A: SeqAccess<'de>>(self, mut items: A) -> Result<(), A::Error> {
-        self.0.push(b'[');
-        while items.next_element_seed(Rewrite(self.0, self.1))?.is_some() {
-            self.0.push(b',');
+impl<'a> Source<'a> {
+    fn new(json: &'a [u8], max_depth: usize) -> Result<Self> {
+        serde_json::from_slice::<&RawValue>(json).map_err(not_json)?;
+        let mut rest = 0..json.len().try_into().map_err(not_json)?;
+        let (mut source, mut open, mut depth) = (Self { json, objects: Vec::new() }, Vec::new(), 0);
+        while let Some(token) = source.next_token(&mut rest) {
+            match token {
+                b"[" | b"{" if depth == max_depth => return Err(not_json("it nests too deeply")),
+                b"[" | b"{" => depth += 1,
+                b"]" | b"}" => depth -= 1,
+                _ => {}
+            }
+            if token == b"{" {
+                open.push(source.objects.len());
+                source.objects.push(rest.clone());
+            } else if let Some(object) = open.pop_if(|_| token == b"}") {
+                source.objects[object].end = rest.start - 1;
+            }
         }
-        self.close(b']');
-        Ok(())
+        Ok(source)
     }
 
-    fn visit_map<A: MapAccess<'de>>(self, mut fields: A) -> Result<(), A::Error> {
-        let mut sorted = BTreeMap::new();
-        while let Some(name) = fields.next_key::<String>()? {
-            let mut value = Vec::new();
-            fields.next_value_seed(Rewrite(&mut value, self.1))?;
-            sorted.insert(name, value);
+    /// Takes it off the start of `span`.
+    fn next_token(&self, span: &mut Span) -> Option<&'a [u8]> {
+        let rest = self.json[span.start as usize..span.end as usize].trim_ascii_start();
+        let ends_word = |byte: &u8| b"[]{},:".contains(byte) || byte.is_ascii_whitespace();
+        let length = match rest.first()? {
+            b'"' => {
+                let mut at = 1;
+                while rest[at] != b'"' {
+                    at += 1 + usize::from(rest[at] == b'\\');
+                }
+                at + 1
+            }
+            _ => rest.iter().position(ends_word).unwrap_or(rest.len()).max(1),
+        };
+        span.start = span.end - (rest.len() - length) as u32;
+        Some(&rest[..length])
+    }
+
+    /// For a span that starts just inside an object. Returns what it has skipped.
+    fn skip_to_brace(&self, span: &mut Span) -> Span {
+        let inside = &self.objects[self.objects.partition_point(|it| it.start < span.start)];
+        span.start = inside.end;
+        inside.clone()
+    }
+
+    /// Each from its name to the end of its value. Of two with one name, the last counts.
+    fn fields(&self, mut inside: Span) -> Result<BTreeMap<String, Span>> {
+        let mut fields = BTreeMap::new();
+        while let (start, Some(name)) = (inside.start, self.next_token(&mut inside)) {
+            let (mut end, mut open_lists) = (inside.start, 0);
+            while let Some(token) = self.next_token(&mut inside) {
+                match token {
+                    b"," if open_lists == 0 => break,
+                    b"[" => open_lists += 1,
+                    b"]" => open_lists -= 1,
+                    b"{" => _ = self.skip_to_brace(&mut inside),
+                    _ => {}
+                }
+                end = inside.start;
+            }
+            fields.insert(serde_json::from_slice(name).map_err(not_json)?, start..end);
         }
-        self.0.push(b'{');
-        for (name, value) in sorted {
-            Rewrite(self.0, self.1).scalar(name)?;
-            self.0.push(b':');
-            self.0.extend(value);
-            self.0.push(b',');
-        }
-        self.close(b'}');
-        Ok(())
+        Ok(fields)
     }
 }
 
@@ -147,6 +178,15 @@ impl Formatter for LikePython {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_signature_can_be_checked_at_any_depth() {
+        let nested = |open: &str, close: &str| open.repeat(100_000) + "{}" + &close.repeat(100_000);
+        let json = nested(r#"{ "z": 1.50, "a": [ "]", "#, " ] }");
+        let expected = nested(r#"{"a":["]","#, r#"],"z":1.5}"#);
+        assert!(canonical_at_any_depth(json.as_bytes()).unwrap() == expected.as_bytes());
+        assert!(canonical(json.as_bytes()).is_err());
+    }
 
     #[test]
     fn keys_are_sorted_and_the_last_of_two_counts() {

@@ -8,7 +8,7 @@ mod untrusted;
 use std::{collections::BTreeMap, sync::Arc};
 
 use aws_lc_rs::signature::{Ed25519KeyPair, KeyPair as _};
-pub use canonical::canonical;
+pub use canonical::{canonical, canonical_at_any_depth};
 pub use event::{Object, cited_ids, ids_are_hashes, named};
 use halyard_model::{Error, Result, SignedEvent};
 pub use redaction::{pruned, pruned_while_owed, remains};

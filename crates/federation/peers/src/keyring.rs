@@ -38,6 +38,8 @@ use crate::{
 const FETCH: Limits = Limits { time: Duration::from_secs(10), response_bytes: 64 << 10 };
 /// A server that answered is not asked again sooner than this, whatever keys others cite.
 const REFETCH_AFTER: Duration = Duration::from_secs(1);
+/// However long a server has failed, a request in its name has it asked again after so long.
+const CALLER_ASKED_AFTER: Duration = Duration::from_secs(10);
 const KEYS_A_QUERY: usize = 64;
 /// Our keys are published from memory if the archive takes longer.
 const OWN_KEYS_WITHIN: Duration = Duration::from_secs(1);
@@ -134,6 +136,7 @@ struct Known {
 #[derive(Default)]
 struct Fetching {
     not_before: Option<Instant>,
+    last_ended: Option<Instant>,
     failing: Option<(Outage, Error)>,
 }
 
@@ -141,7 +144,7 @@ impl Fetching {
     /// Records how a request to the server has ended.
     fn note(&mut self, server: &ServerName, failure: Option<Error>) {
         let (earlier, now) = (self.failing.take().map(|(outage, _)| outage), Instant::now());
-        self.not_before = Some(now + REFETCH_AFTER);
+        (self.last_ended, self.not_before) = (Some(now), Some(now + REFETCH_AFTER));
         if let Some(error) = failure {
             tracing::debug!(%server, %error, "cannot fetch keys");
             metrics::counter!("halyard_federation_key_failures_total").increment(1);
@@ -247,13 +250,17 @@ impl Peers {
             return Ok((held(), None));
         }
         let mut fetching = known.fetching.lock().await;
-        let due = fetching.not_before.is_none_or(|time| time <= Instant::now());
+        let is_caller = matches!(needs, [Need::Request { .. }]);
+        let due = fetching.not_before.is_none_or(|time| time <= Instant::now())
+            || is_caller
+                && fetching.last_ended.is_some_and(|it| it.elapsed() >= CALLER_ASKED_AFTER);
         if due && !all_met(needs, &held()) {
             self.refresh(server, needs, &known, &mut fetching).await?;
         }
         match &fetching.failing {
             Some((outage, error @ Error::Unavailable(_)))
-                if outage.may_soon_end(Instant::now()) && !all_met(needs, &held()) =>
+                if (is_caller || outage.may_soon_end(Instant::now()))
+                    && !all_met(needs, &held()) =>
             {
                 Ok((held(), Some(error.clone())))
             }

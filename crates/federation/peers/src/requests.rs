@@ -2,7 +2,7 @@
 
 use bytes::{Bytes, BytesMut};
 use halyard_budget::{contain, on_a_tab, step_aside};
-use halyard_identity::{Identity, canonical, defused};
+use halyard_identity::{Identity, canonical, canonical_at_any_depth, defused};
 use halyard_model::{Error, Json, Result};
 use halyard_protocol::outgoing::Payload;
 use http::{Method, header::AUTHORIZATION};
@@ -169,9 +169,10 @@ impl Peers {
                 let algorithm = SigningKeyAlgorithm::Ed25519;
                 verify_canonical_json_bytes(&algorithm, &public, sig.as_bytes(), &signed).is_ok()
             };
-            // Most servers send the very bytes that they signed. Parsing those would let one
-            // user's event, too deep to parse, hold up all that their server has for us.
-            let holds = covers(request.body()) || covers(&canonical_body(request.body())?);
+            // Most servers send the very bytes that they signed. One user's event, however deep,
+            // must not hold up all that their server has for us.
+            let body = request.body();
+            let holds = covers(body) || !body.is_empty() && covers(&canonical_at_any_depth(body)?);
             holds
                 .then_some(())
                 .ok_or_else(|| unauthorized("The request's signature is wrong".into()))

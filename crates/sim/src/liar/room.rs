@@ -292,6 +292,22 @@ impl Room {
         Ok(())
     }
 
+    /// Olive's server kicks whoever a merge lets past a change of hers. That must be a user who could get in.
+    async fn note_kicks_of_intruders(&mut self, state: &[Value]) -> Result<()> {
+        for event in state.iter().filter(|it| it["content"]["membership"] == "leave") {
+            let (id, user) = (text(event, "event_id")?, text(event, "state_key")?);
+            if event["sender"] != self.olive.user_id || !user.ends_with(LIAR) {
+                continue;
+            }
+            self.honest.pdu(&self.id, &id).await?;
+            let admitted = self.state.get(&state_key(MEMBER, &user)).filter(|_| !self.is_private);
+            if admitted.is_some_and(|join| event["unsigned"]["replaces_state"] == **join) {
+                self.note(id).await?;
+            }
+        }
+        Ok(())
+    }
+
     /// The server's current state, and what a syncing device holds.
     pub async fn check(&mut self) -> Result<()> {
         let state = self.olive.state(&self.id).await.context("Wary: Olive is out of the room")?;
@@ -299,6 +315,7 @@ impl Room {
             Ok(((text(event, "type")?, text(event, "state_key")?), text(event, "event_id")?))
         };
         let ids = |state: &[Value]| state.iter().map(entry).collect::<Result<Ids>>();
+        self.note_kicks_of_intruders(&state).await?;
         self.compare("current state", &ids(&state)?)?;
         for event in &state {
             let made = self.graph()?.lock().known(&text(event, "event_id")?)?.content();

@@ -1,13 +1,13 @@
 //! Says what a turn did, in the terms that sync understands: timeline events and deltas.
 
-use std::sync::Arc;
+use std::{collections::BTreeSet, sync::Arc};
 
 use halyard_model::{
     Audience, Delta, Event, Extra, GapChanges, Json, Membership, Replaced, Result, TimelineEvent,
     Transaction, Unsigned,
 };
 use itertools::Itertools;
-use ruma::{OwnedEventId, OwnedServerName};
+use ruma::{OwnedEventId, OwnedServerName, OwnedUserId};
 use rustc_hash::FxHashMap;
 use serde_json::json;
 
@@ -39,6 +39,10 @@ pub struct Change {
     /// Events for one server alone: an invite of ours to it has ended.
     pub addressed: Vec<(OwnedServerName, Vec<Json>)>,
     pub contested: Option<Contested>,
+    /// Members whom their own server may have taken to be out of the room, while we did not.
+    pub lapsed: BTreeSet<OwnedUserId>,
+    /// It began here, so no other server has known of it for longer.
+    pub is_ours: bool,
 }
 
 /// An event that got its place in the graph during this turn.
@@ -66,6 +70,7 @@ impl Graph<'_> {
         self.keep_true_joins();
         let mut change =
             Change { gap: self.passes_gap, contested: self.contested(), ..Change::default() };
+        change.lapsed = self.lapsed_members();
         change.gaps = self.describe_gaps();
         change.presumed = std::mem::take(&mut self.presumed);
         let mut outgoing = Vec::new();

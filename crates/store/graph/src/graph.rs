@@ -167,7 +167,22 @@ impl<'a> Graph<'a> {
     }
 
     /// Ends the turn. `None` means that it changed nothing.
-    pub fn finish(mut self) -> Result<Option<(Writes, Change)>> {
+    pub fn finish(self) -> Result<Option<(Writes, Change)>> {
+        self.finish_with(|_| Ok(()))
+    }
+
+    /// The same, with the events of our own that its change of state calls for.
+    pub fn react_and_finish(self, now_ms: u64) -> Result<Option<(Writes, Change)>> {
+        self.finish_with(|graph| {
+            graph.kick_intruders(now_ms)?;
+            graph.speak_for_doubtful_causes(now_ms)
+        })
+    }
+
+    fn finish_with(
+        mut self,
+        react: impl FnOnce(&mut Self) -> Result<()>,
+    ) -> Result<Option<(Writes, Change)>> {
         if self.written_nodes.is_empty() && self.review.is_none() && !self.is_moving {
             return Ok(None);
         }
@@ -177,7 +192,9 @@ impl<'a> Graph<'a> {
         let failed_sticky = self.judge_sticky_again();
         self.note_doubts();
         self.seal_turn();
-        let change = self.describe_change()?;
+        let is_ours = self.placed.iter().any(|it| it.ours);
+        react(&mut self)?;
+        let change = Change { is_ours, ..self.describe_change()? };
         self.causes.retain(|_, cause| *cause != 0);
         let nodes = self.written_nodes.iter().map(|no| self.node(*no)).collect();
         let pages = self.forest.into_pages();
@@ -225,12 +242,17 @@ impl<'a> Graph<'a> {
     /// Any event that we hold, even out of band.
     pub(crate) fn number(&self, id: &EventId) -> Option<EventNo> {
         if let Some(no) = self.numbers.borrow().get(id) {
-            return Some(*no);
+            return Some(*no).filter(|no| *no != 0);
         }
         // A query's rows may be newer than its head.
         let no = self.storage.find(id).filter(|no| *no <= self.head.last_event)?;
         self.numbers.borrow_mut().insert(id.to_owned(), no);
         Some(no)
+    }
+
+    /// For the rest of the turn, or until another event takes the id.
+    pub(crate) fn free_id(&mut self, id: &EventId) {
+        self.numbers.get_mut().insert(id.to_owned(), 0);
     }
 
     pub(crate) fn find(&self, id: &EventId) -> Option<Arc<Node>> {

@@ -129,6 +129,7 @@ impl Graph<'_> {
         if !is_join && !self.head.has_state() {
             return Err(Error::not_found("this server is not in the room"));
         }
+        let impostors = self.unmask(request);
         let batch = Batch::new(self, request);
         // A join brings all that there is to have. What is unsound is left out of its state.
         if !is_join && let Some(missing) = batch.missing(self) {
@@ -143,7 +144,8 @@ impl Graph<'_> {
             self.audience_bytes = MAX_BRANCH_AUDIENCE_BYTES;
         }
         // First, since the batch's other events may rest on these.
-        let due = self.take_copies(&batch, source);
+        let mut due = self.take_copies(&batch, source);
+        due.extend(impostors.iter().filter_map(|it| self.disown(it)));
         if !due.is_empty() {
             self.start_review(&due);
             self.continue_review()?;

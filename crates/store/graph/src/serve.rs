@@ -68,6 +68,14 @@ impl Graph<'_> {
                 .collect()
         };
         let events = match walk {
+            // Its children lead to earlier history only through it.
+            Walk::Event(id)
+                if let Some(event) = self.find(id)
+                    && event.is_rejected()
+                    && event.states.is_some() =>
+            {
+                vec![event]
+            }
             Walk::Event(id) => vec![self.served(id)?],
             Walk::Backfill { from, limit } => {
                 // The server would keep an empty copy for good, and another may have a whole one.

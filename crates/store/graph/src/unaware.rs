@@ -5,22 +5,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use halyard_model::{Json, Membership, SignedEvent, Visibility};
+use halyard_model::{Json, Membership, Result, SignedEvent, Visibility};
 use itertools::Itertools;
 use ruma::{EventId, OwnedEventId, OwnedServerName, ServerName};
 
 use crate::{
     EventNo, Graph, Node, SlotNo,
+    contested::is_empty_event,
     doubt::MAX_CHANGES_SEARCHED,
     graph::{JOIN_RULES, POWER_LEVELS},
     local::MAX_PARENTS,
 };
 
 const MAX_ANCESTORS_SEARCHED: usize = 200;
-
-fn is_join(event: &Node) -> bool {
-    event.pdu.membership == Some(Membership::Join)
-}
 
 impl Graph<'_> {
     /// For a server that `join` has just brought into current state. It fetches their ancestors itself.
@@ -54,8 +51,8 @@ impl Graph<'_> {
         for (_, state) in self.head.tips.range(known + 1..).rev().take(MAX_PARENTS) {
             let changes = self.forest.diff(*state, self.head.current).into_iter();
             let joins = changes.filter_map(|slot| {
-                let join = self.node_if(slot.new).filter(|it| is_join(it))?;
-                let is_unknown = self.node_if(slot.old).is_none_or(|old| !is_join(&old));
+                let join = self.node_if(slot.new).filter(|it| it.is_join())?;
+                let is_unknown = self.node_if(slot.old).is_none_or(|old| !old.is_join());
                 Some(join.pdu.member().filter(|_| is_unknown)?.server_name().to_owned())
             });
             for (server, count) in joins.counts() {
@@ -76,7 +73,7 @@ impl Graph<'_> {
         let slots = self.storage.member_slots(server).into_iter();
         let joins = slots.filter_map(|it| self.at_slot(self.head.current, it)).flat_map(|last| {
             let changes = self.memberships_up_to(last).take(MAX_CHANGES_SEARCHED);
-            changes.take_while(|it| is_join(it) || it.no > departure).filter(|it| is_join(it))
+            changes.take_while(|it| it.is_join() || it.no > departure).filter(|it| it.is_join())
         });
         let mut budget = 0..MAX_ANCESTORS_SEARCHED;
         let own_ancestors = joins.map(|join| {
@@ -105,8 +102,11 @@ impl Graph<'_> {
         // Even its user's own leave, which is not in its graph if it was made from outside the room.
         let removals = removals.iter().filter_map(|id| self.find(id));
         let missed = removals.filter(|removal| self.is_unaware_of(removal, &members));
-        let missed =
-            missed.chain(self.node_if(self.storage.cause(server)).filter(|it| it.no > known));
+        let cause = self.node_if(self.storage.cause(server)).filter(|it| it.no > known);
+        let cited = cause.iter().filter(|it| is_empty_event(it));
+        let cited = cited.flat_map(|it| &it.pdu.fields.prev_events).filter_map(|id| self.find(id));
+        let cited = cited.filter(|it| it.no > known && self.is_unaware_of(it, &members));
+        let missed = missed.chain(cited).chain(cause.clone()).unique_by(|it| it.no);
         missed.map(|event| self.as_placed_by(&event, &members).pdu).collect()
     }
 
@@ -144,6 +144,37 @@ impl Graph<'_> {
         });
         let is_shallow = |event: &Node| event.pdu.fields.depth < join.pdu.fields.depth;
         side.min_by_key(|event| is_shallow(event)).map(|event| event.no)
+    }
+
+    /// A server soft-fails its cause if the sender is no member on its own side, as when two joins undo
+    /// each other. So an empty event of ours then cites the cause, and takes its place.
+    pub(crate) fn speak_for_doubtful_causes(&mut self, now_ms: u64) -> Result<()> {
+        let mut doubters = BTreeSet::new();
+        for slot in self.forest.diff(self.current_at_start, self.head.current) {
+            let Some(join) = self.node_if(slot.old).filter(|it| it.is_join()) else { continue };
+            self.note_departure(Some(&join), self.node_if(slot.new).as_deref());
+            let server = join.pdu.fields.sender.server_name();
+            if let Some(cause) = self.causes.get(server).and_then(|no| self.node_if(*no))
+                && let Some(side) = join.states
+                && self.membership_of(side.after, cause.pdu.fields.sender.as_str())
+                    != Some(Membership::Join)
+            {
+                doubters.insert(server.to_owned());
+            }
+        }
+        doubters.retain(|server| {
+            let members = self.storage.member_slots(server);
+            !self.has_member(self.head.current, &members, Visibility::Joined)
+        });
+        let last = self.head.last_event;
+        if !doubters.is_empty() {
+            self.merge_tips(now_ms)?;
+            self.settle()?;
+        }
+        if self.head.last_event > last {
+            self.causes.extend(doubters.into_iter().map(|it| (it, self.head.last_event)));
+        }
+        Ok(())
     }
 
     fn is_unaware_of(&self, event: &Node, members: &[SlotNo]) -> bool {

@@ -1,6 +1,8 @@
 //! Waits for anyone to cite our [contested](halyard_graph::Contested) changes, or the tips of a
 //! forked room, and then does it.
 
+pub mod lapses;
+
 use std::time::Duration;
 
 use halyard_graph::{Contested, EventNo, Head, Server};
@@ -38,6 +40,7 @@ impl Job for AwaitSilence {
 }
 
 pub fn register(builder: &mut Builder) {
+    lapses::register(builder);
     builder.job(|cluster, AwaitCitation(room)| async move {
         cluster.write(CiteContested { room, after_silence: false }).await
     });

@@ -3,14 +3,14 @@
 use halyard_accounts::{IntroduceDevices, ResendDevices};
 use halyard_graph::{Change, EventNo, Graph, Head, Server};
 use halyard_history::{HistoryMemo, RedactedKeys, RoomChange};
-use halyard_model::{Delta, Error, Membership, Result, TimelineEvent};
+use halyard_model::{Delta, Error, Membership, Result, TimelineEvent, now_ms};
 use halyard_partition::Txn;
 use halyard_protocol::{push::SetWatches, rooms::Walk};
 use ruma::{OwnedEventId, RoomId, RoomVersionId, ServerName, UserId};
 
 use crate::{
     cache::{CachedRows, RoomCache},
-    contested,
+    contested::{self, lapses},
     gaps::background,
     hosted,
     inbox::{self, invites, receipts},
@@ -21,7 +21,7 @@ use crate::{
 };
 
 /// A job that fails starts again from its first user.
-const USERS_A_JOB: usize = 100;
+pub const USERS_A_JOB: usize = 100;
 
 pub struct Turn<'a> {
     server: &'a Server,
@@ -90,7 +90,7 @@ impl<'a> Turn<'a> {
         let mut graph = Graph::open(self.server, self.room, head, &storage)?;
         let reply = work(&mut graph)?;
         let known = graph.adopted.first().map_or(known, |first| known.min(first - 1));
-        if let Some((mut writes, mut change)) = graph.finish()? {
+        if let Some((mut writes, mut change)) = graph.react_and_finish(now_ms())? {
             shutting::check_entries(self.server, self.txn, self.room, had_local_members, &change)?;
             let mut dropped = match had_local_members {
                 true => Vec::new(),
@@ -109,7 +109,7 @@ impl<'a> Turn<'a> {
             }
             let mut cache = self.cache.take().unwrap_or_else(|| Box::new(unkept));
             let is_federated = had_remote_members || writes.head.has_remote_members();
-            let is_ours = !change.outgoing.is_empty();
+            let is_ours = change.is_ours;
             let is_news_of_fork = had_local_members
                 && !is_ours
                 && !change.deltas.is_empty()
@@ -269,7 +269,10 @@ impl<'a> Turn<'a> {
             departing,
             addressed,
             contested,
+            lapsed,
+            is_ours: _,
         } = change;
+        lapses::note(self.txn, self.room, lapsed);
         contested.into_iter().for_each(|it| contested::note(self.txn, self.room, it));
         if is_federated {
             invites::forget_arrived(self.txn, self.room, &deltas);

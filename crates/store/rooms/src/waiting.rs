@@ -120,9 +120,12 @@ fn read_unchecked(view: &View, query: ReadUnchecked) -> Result<Vec<(String, Sign
         let after = (&room, key, u64::MAX)..(&room, AFTER_ALL_KEYS, 0);
         AWAITED.range(view, after).find(|row| row.commit <= view.upto()).map(|row| row.key)
     };
+    let graph = RoomRows { rows: view, room: &room };
     let page: Vec<_> = match &which {
         Which::OldestAfter(key) => {
             std::iter::successors(first_after(key), |last| first_after(&last.1))
+                // In room versions 1 and 2 a checked event may have taken its id.
+                .filter(|(.., no)| graph.find(graph.node(*no).id()) == Some(*no))
                 .take(PAGE_EVENTS)
                 .collect()
         }
@@ -131,7 +134,6 @@ fn read_unchecked(view: &View, query: ReadUnchecked) -> Result<Vec<(String, Sign
             rows.take(PAGE_EVENTS).map(|row| row.key).collect()
         }
     };
-    let graph = RoomRows { rows: view, room: &room };
     Ok(page.into_iter().map(|(_, key, _, no)| (key, graph.node(no).signed().clone())).collect())
 }
 

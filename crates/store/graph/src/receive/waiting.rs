@@ -12,8 +12,8 @@
 //! Every event cites the power levels, so waiting ones would keep us out of a room for good. Those that come
 //! with our join therefore hold up no event that the last checked ones before them allow too.
 //!
-//! In room versions 1 and 2 an id proves nothing, so only the host of our join may bring an unchecked event, and
-//! another event under its id is no copy of it.
+//! In room versions 1 and 2 an id proves nothing. So another event under a waiting one's id is no copy of it, and
+//! takes that id if it can be checked.
 //!
 //! When a checked copy comes, by whatever way, a [review](super::review) judges it and its descendants.
 //!
@@ -21,10 +21,10 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use halyard_identity::named;
+use halyard_identity::{ids_are_hashes, named};
 use halyard_model::{Json, Membership, SignedEvent};
 use halyard_protocol::{
-    rooms::{GraphEvents, Source},
+    rooms::{GraphEvents, ReceiveEvents, Source},
     unchecked::{Credit, Unchecked},
 };
 use ruma::{EventId, OwnedServerName};
@@ -117,6 +117,33 @@ impl Graph<'_> {
 
     pub(crate) fn auth_of(&self, event: &Node) -> Vec<Arc<Node>> {
         event.auth.iter().map(|no| self.node(*no)).collect()
+    }
+
+    /// Takes their ids from the unchecked events that hold those of a request's checked ones, and returns them.
+    pub(super) fn unmask(&mut self, request: &ReceiveEvents) -> Vec<Arc<Node>> {
+        if ids_are_hashes(&self.rules) {
+            return Vec::new();
+        }
+        let unchecked = BTreeSet::from_iter(request.unchecked.iter().map(|it| &it.event));
+        let events = request.events.iter().chain(&request.outliers);
+        let impostors = events.filter(|it| !unchecked.contains(&it.id)).filter_map(|event| {
+            let held = self.find(&event.id).filter(|it| it.awaited_key().is_some())?;
+            let event = Pdu::check(event, self.room, &self.rules).ok()?;
+            (!held.pdu.is_same_event(&event, &self.rules)).then_some(held)
+        });
+        let impostors = Vec::from_iter(impostors);
+        impostors.iter().for_each(|it| self.free_id(it.id()));
+        impostors
+    }
+
+    /// An impostor waits for good, on nobody's word. Returns it if it had counted meanwhile.
+    pub(super) fn disown(&mut self, impostor: &Node) -> Option<Arc<Node>> {
+        let old = impostor.wait()?.clone();
+        // Under a name of its own, so that it holds up no other.
+        let wait = Wait { key: Some(impostor.id().to_string()), voucher: None, ..old };
+        self.keys_no_longer_awaited.extend(impostor.awaited_key());
+        let verdict = Verdict::Waiting(Box::new(wait));
+        Some(self.store(Node { verdict, ..impostor.clone() })).filter(|_| impostor.stands_in())
     }
 
     /// Takes what a batch's copies add to the events that wait. Returns those that need a review.

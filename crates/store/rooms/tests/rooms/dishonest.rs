@@ -3,6 +3,7 @@
 
 mod claims;
 mod founding;
+mod intruders;
 mod knocks;
 mod reading;
 mod redactions;

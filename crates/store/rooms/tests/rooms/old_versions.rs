@@ -2,7 +2,10 @@
 
 use halyard_identity::{Object, named};
 use halyard_model::Json;
-use halyard_protocol::history::ReadEvent;
+use halyard_protocol::{
+    history::ReadEvent,
+    unchecked::{ReadUnchecked, Which},
+};
 use ruma::RoomVersionId::{V1, V2, V5, V6, V9};
 
 use crate::*;
@@ -61,8 +64,21 @@ fn a_checked_event_does_not_clear_a_forgery_that_has_its_id() {
 
     let twin = scene.altered(&topic, json!({ "content": { "topic": "true" } })).events;
     assert_eq!(scene.receive(ReceiveEvents { outliers: twin, ..scene.history.push(&[]) }), None);
-    let cleared = scene.receive(scene.history.copies(&[&topic])).unwrap();
-    assert_eq!(deltas(&cleared), [("", Some(&topic))]);
+    assert_eq!(scene.receive(scene.history.copies(&[&topic])), None);
+    assert_eq!(scene.shown_content(&topic), None);
+}
+
+#[test]
+fn a_forgery_that_waits_under_the_id_of_a_ban_does_not_keep_that_out() {
+    for version in [V1, V2] {
+        let (mut scene, _) = Scene::joined(version);
+        let ban = scene.history.append(member(ADMIN, BOB, "ban"));
+        let forgery = scene.altered(&ban, json!({ "type": "m.room.topic", "state_key": "" }));
+        assert_eq!(scene.receive(without_keys(forgery, Credit::Unknown, |_| true)), None);
+        assert_eq!(deltas(&scene.push(&[&ban]).unwrap()), [(BOB, Some(&ban))]);
+        let (room, which) = (scene.history.room.clone(), Which::OldestAfter(String::new()));
+        assert_eq!(scene.partition.read(ReadUnchecked { room, which }).unwrap(), []);
+    }
 }
 
 /// `join <- one <- two`, but `one` cites `two` too, which ids that are no hashes allow.

@@ -1,0 +1,44 @@
+//! Finds the members whom their own server may have taken to be out of the room, while we did not.
+//!
+//! A server tells no room of the devices of a user who is out of it. If a merge then undoes the removal,
+//! Synapse does not make up for that, and here no delta says that the user is back.
+
+use std::collections::BTreeSet;
+
+use halyard_model::Membership;
+use ruma::OwnedUserId;
+use ruma_state_res::Event;
+
+use crate::{Graph, Node, doubt::MAX_CHANGES_SEARCHED, storage::State};
+
+/// The newest of a turn's.
+const MAX_SIDES_COMPARED: usize = 20;
+
+impl Graph<'_> {
+    /// Those whose removal this turn brings in vain, or shows their own server to have undone.
+    pub(crate) fn lapsed_members(&self) -> BTreeSet<OwnedUserId> {
+        let events = self.placed.iter().rev().filter(|it| !it.ours).map(|it| self.node(it.event));
+        let news = events.filter(|it| it.is_state() || it.pdu.fields.prev_events.len() > 1);
+        let news = Vec::from_iter(news.filter(|it| !it.is_rejected() && !self.is_past(it)));
+        let sides = news.iter().flat_map(|merge| {
+            let merged = merge.states.map_or(State::EMPTY, |it| it.before);
+            let sides = merge.prev_events().filter_map(|id| self.state_after(id));
+            sides.filter(move |side| *side != merged).map(move |side| (merge, side, merged))
+        });
+        let undone = sides.take(MAX_SIDES_COMPARED).flat_map(|(merge, side, merged)| {
+            let dropped = self.forest.diff(side, merged).into_iter();
+            let users = dropped.filter_map(|it| self.removed_in_vain(&*self.node_if(it.old)?));
+            users.filter(|user| user.server_name() == merge.sender().server_name())
+        });
+        news.iter().filter_map(|event| self.removed_in_vain(event)).chain(undone).collect()
+    }
+
+    /// The remote user whose present stay this event would have ended.
+    fn removed_in_vain(&self, event: &Node) -> Option<OwnedUserId> {
+        let is_removal = matches!(event.pdu.membership?, Membership::Leave | Membership::Ban);
+        let user = event.pdu.member().filter(|user| is_removal && !self.is_local(user))?;
+        let join = self.at_slot(self.head.current, event.slot?).filter(|it| it.is_join())?;
+        let mut earlier = self.memberships_up_to(join).take(MAX_CHANGES_SEARCHED);
+        earlier.all(|it| it.no != event.no).then(|| user.to_owned())
+    }
+}

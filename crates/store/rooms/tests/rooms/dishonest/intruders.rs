@@ -1,0 +1,63 @@
+//! Ways in that are dated back to before one of our users shut them.
+
+use halyard_model::Membership;
+
+use super::*;
+
+fn levels(sender: &str, ann: u8, invite: u8) -> Draft {
+    let users = json!({ ADMIN: 100, ANN: ann });
+    setting(sender, "power_levels", json!({ "users": users, "invite": invite, "kick": 60 }))
+}
+
+fn closing() -> Draft {
+    setting(ANN, "join_rules", json!({ "join_rule": "invite" }))
+}
+
+/// `fork <- {door <- secret, Cara's two events} <- merge`. Returns her membership for sync, and whether
+/// her server gets the secret and the next message.
+fn merged(
+    ann: u8,
+    door: Draft,
+    way_in: Draft,
+    came_first: bool,
+) -> (Option<Membership>, [bool; 2]) {
+    let (mut scene, _) = Scene::joined(V11);
+    let fork = scene.remote(levels(ADMIN, ann, 0));
+    let side = [way_in, member(CARA, CARA, "join")].map(|it| scene.history.append(it));
+    if came_first {
+        scene.push(&[&side[0]]);
+    }
+    let door = scene.history.add(&[&fork], door);
+    scene.push(&[&door]);
+    let secret = scene.remote(message(ADMIN, "secret"));
+    let merge = scene.history.add(&[&secret, &side[1]], message(ADMIN, "merge"));
+    let commit = scene.push(&[&side[0], &side[1], &merge]).unwrap();
+    let delta = commit.deltas.iter().find(|it| it.key.key == CARA).unwrap();
+    let next = scene.send(message(ANN, "next")).unwrap();
+    let is_served = [secret, next]
+        .map(|it| scene.ask("c.test", Walk::Event(it)).is_ok_and(|it| !it.events.is_empty()));
+    (delta.new.as_ref().unwrap().membership, is_served)
+}
+
+#[test]
+fn whoever_gets_round_our_users_change_is_kicked_in_the_same_commit() {
+    let cases = [
+        (closing(), member(CARA, CARA, "join")),
+        (levels(ANN, 60, 50), member(BOB, CARA, "invite")),
+        (member(ANN, BOB, "ban"), member(BOB, CARA, "invite")),
+    ];
+    for (door, way_in) in cases {
+        assert_eq!(merged(60, door, way_in, false), (Some(Membership::Leave), [false; 2]));
+    }
+}
+
+#[test]
+fn a_way_in_that_we_took_before_the_room_closed_costs_no_kick() {
+    assert_eq!(merged(60, closing(), member(CARA, CARA, "join"), true).0, Some(Membership::Join));
+}
+
+#[test]
+fn a_backdated_joiner_stays_if_the_rooms_closer_may_not_kick() {
+    let outcome = merged(50, closing(), member(CARA, CARA, "join"), false);
+    assert_eq!(outcome, (Some(Membership::Join), [false, true]));
+}

@@ -1,0 +1,35 @@
+# A join that was dated back let a server read a closed room
+
+Found by the model-run test of federation, and listed in 0.4.0 as a power that a member keeps.
+
+## How it showed
+
+Ann closed a public room. Bob's message cited a join and a change of name that Mal, of a third server, had dated back. Mal was a member,
+and his server was sent what Ann wrote next. The host of Ann's rejoin could do the same with the state that it gave her.
+
+## Cause
+
+Resolution drops the join, but keeps the change of name, for which its own auth events vouch. The spec demands that of every server.
+
+## Fix
+
+Earlier attempts looked for a way to refuse the events, and [each parts us from honest servers](a-knock-cites-the-start.md#what-cannot-be-fixed).
+To withhold messages from a member's server would silently fail an honest one, and our clients would still encrypt for him.
+
+A kick needs no other server to judge as we do. When a remote user comes into current state by a join or an invite that we never took, and a current
+event of one of our users forbids that way in, she kicks him in the same commit. That event may be the join rules, the power levels or the inviter's removal.
+Her clients never hold him as joined, and the kick's reason says that it was automatic.
+
+The cost: an honest user is kicked too, if his join crossed the closing and he changed his name before the merge, or his invite crossed his inviter's demotion or
+removal. Without that second event of his, resolution would have put him out. The kick also marks the room as read for her.
+
+## What no server can avoid
+
+A kick needs a joined user with the power for it. If the room's closer has left, or may not kick him, no event of hers would pass on any server, and he stays.
+That is the case of `host_of_rejoin_adds_a_member.py`, and of `member_cites_old_branch.py --admit`. If she is another server's user, only that server can sign
+for her. We could act in the name of some other moderator of ours, but chose not to: that user has asked for nothing, and may know that Mal is welcome.
+[The seal](../history/backdated-join-reads-history.md) still keeps earlier messages from him. Those whom 0.4.0 let in are members like any other, and are not kicked.
+
+## Test
+
+`tests/known_issues/fixed/backdated_joiner_reads_nothing.py`, and `crates/store/rooms/tests/rooms/dishonest/intruders.rs`.
