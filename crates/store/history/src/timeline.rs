@@ -91,7 +91,19 @@ fn add(txn: &mut Txn, room: &RoomId, mut stored: Stored) -> TimelineEvent {
     if stored.shown.event.unsigned.transaction.is_none()
         && let Some(known) = events::find(txn, room, &stored.shown.event.id)
     {
-        stored.shown.event = known.shown.event;
+        let listed = std::mem::replace(&mut stored.shown.event, known.shown.event);
+        // As part of a join's state it had no state of its own, to show what it replaced.
+        if stored.shown.event.unsigned.replaces_state.is_none()
+            && listed.unsigned.replaces_state.is_some()
+        {
+            let unsigned = &mut Arc::make_mut(&mut stored.shown.event).unsigned;
+            let listed = listed.unsigned.clone();
+            (unsigned.replaces_state, unsigned.prev_content) =
+                (listed.replaces_state, listed.prev_content);
+            if unsigned.stripped_state().is_none() {
+                unsigned.extra = listed.extra;
+            }
+        }
     }
     add_relation(txn, room, &stored.shown.event, stored.place);
     events::put(txn, room, &stored);

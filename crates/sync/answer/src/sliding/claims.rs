@@ -32,6 +32,8 @@ pub struct Claims<'a> {
     all: Few<Claim<'a>>,
     /// Those that have it in range. Another may claim it only to tell why it has gone.
     pub lists: ListSet,
+    /// One of those did not have it in range at the last answer.
+    pub has_entered: bool,
     /// The newest base of a list that has it out of range now.
     dormant: Option<Position>,
 }

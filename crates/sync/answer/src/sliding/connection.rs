@@ -5,6 +5,7 @@
 //! Forgetting is always safe: the room is then sent from an older position, or whole.
 
 use halyard_model::{Error, Position, Result};
+use ruma::RoomId;
 use serde::{Deserialize, Serialize};
 
 use super::{Labels, ListRequest, Request, Subscription};
@@ -135,6 +136,33 @@ impl Connection {
             |old: &ListState| lists.iter().any(|it| it.fingerprint | 1 == old.fingerprint | 1);
         !self.lists.iter().all(stays)
             || self.subscriptions.iter().any(|mark| request.marks.binary_search(mark).is_err())
+    }
+
+    /// Those of `rooms` that a change of `m.direct` or of a space may have taken out of one of the lists
+    /// of a repeated request. That is all of them, unless a single room explains each list's change.
+    pub fn may_have_left<'a>(
+        &self,
+        request: &Request,
+        labels: &Labels,
+        rooms: Vec<&'a RoomId>,
+    ) -> Vec<&'a RoomId> {
+        let were = |labels: &Labels| self.relabelled(request, labels).next().is_none();
+        labels.one_change(&rooms, were).map_or(rooms, |room| vec![room])
+    }
+
+    /// The lists of a repeated request that read `m.direct` or a space, and whose labels have changed.
+    pub fn relabelled(
+        &self,
+        request: &Request,
+        labels: &Labels,
+    ) -> impl Iterator<Item = &ListState> {
+        let pairs = request.lists.iter().zip(&self.lists).filter(|_| self.is_repeated_by(request));
+        let has_changed = |(list, known): &(&ListRequest, &ListState)| {
+            list.filter.reads_sets()
+                && known.fingerprint | 1
+                    != (list.fingerprint ^ list.filter.fingerprint_of(labels)) | 1
+        };
+        pairs.filter(has_changed).map(|(_, known)| known)
     }
 
     /// A new list has no windows. The past of `m.direct` and of tags is not kept, so a list is a new

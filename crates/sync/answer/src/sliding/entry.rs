@@ -136,7 +136,10 @@ impl Occasion<'_> {
         };
 
         // A stable client would drop what another list has been sent, and will not be sent again.
-        let is_held = is_joined && claims.last_held().is_some_and(|at| told.has_stayed_since(at));
+        let is_held = claims.last_held().is_some_and(|at| match is_joined {
+            true => told.has_stayed_since(at),
+            false => !is_listed(own.value) && own.position <= at,
+        });
         let mut entry = Entry {
             is_whole: base.is_none(),
             is_initial: base.is_none() && !(is_stable && is_held),

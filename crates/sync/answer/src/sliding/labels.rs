@@ -18,6 +18,8 @@ const DIRECT: &str = "m.direct";
 const TAGS: &str = "m.tag";
 /// Roughly the memory of a name in a set, besides its text.
 const NAME_WEIGHT: usize = 96;
+/// Each change that is tried hashes the labels again.
+const MOST_BYTES_TRIED: usize = 64 << 20;
 
 #[derive(Clone, Debug, Default)]
 pub struct Labels {
@@ -29,7 +31,7 @@ pub struct Labels {
 }
 
 /// The rooms that a space names.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Children {
     rooms: BTreeSet<String>,
     fingerprint: u64,
@@ -108,6 +110,38 @@ impl Labels {
     pub(super) fn is_child(&self, room: &RoomId, spaces: &[String]) -> bool {
         let mut joined = spaces.iter().filter_map(|space| self.children.get(space));
         joined.any(|children| children.rooms.contains(room.as_str()))
+    }
+
+    /// The one of `rooms` that, if it alone entered or left the direct chats or one space, gives labels
+    /// that `were` the earlier ones.
+    pub(super) fn one_change<'a>(
+        &self,
+        rooms: &[&'a RoomId],
+        were: impl Fn(&Self) -> bool,
+    ) -> Option<&'a RoomId> {
+        let mut tried = self.clone();
+        let sets = self.children.keys().map(Some).chain([None]);
+        let changes = sets.flat_map(|space| rooms.iter().map(move |room| (space, *room)));
+        let mut changes = changes.take(MOST_BYTES_TRIED / self.weight());
+        let (_, room) = changes.find(|(space, room)| {
+            tried.toggle(*space, room);
+            let fits = were(&tried);
+            tried.toggle(*space, room);
+            fits
+        })?;
+        Some(room)
+    }
+
+    fn toggle(&mut self, space: Option<&String>, room: &RoomId) {
+        let toggle =
+            |set: &mut BTreeSet<String>| set.remove(room.as_str()) || set.insert(room.to_string());
+        match space.and_then(|space| self.children.get_mut(space)).map(Arc::make_mut) {
+            Some(children) => {
+                toggle(&mut children.rooms);
+                children.fingerprint = fingerprint(&children.rooms);
+            }
+            None => _ = toggle(&mut self.direct),
+        }
     }
 
     /// Zero for no spaces.

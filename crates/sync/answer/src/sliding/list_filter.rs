@@ -69,6 +69,11 @@ impl ListFilter {
         self.is_dm.is_some() || self.reads_tags()
     }
 
+    /// Whether it reads a set that is written whole, so that a write does not say which rooms left.
+    pub(super) fn reads_sets(&self) -> bool {
+        self.is_dm.is_some() || !self.spaces.is_empty()
+    }
+
     pub fn reads_tags(&self) -> bool {
         self.named_tags().next().is_some()
     }

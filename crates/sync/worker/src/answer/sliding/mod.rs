@@ -134,10 +134,28 @@ impl<B: Backend> Poll<'_, B> {
             // Only its labels can have ended a list of a request that is repeated.
             let has_restarted = placing.may_repeat && connection.is_repeated_by(request);
             let changed = if has_restarted { Some(upto) } else { direct_written };
-            let stale = wanted.iter().filter(|room| room.is_joined && room.claims.base() < changed);
+            let stale = wanted.iter().filter(|room| {
+                room.is_joined
+                    && (room.claims.base() < changed
+                        || room.claims.has_entered && room.claims.base().is_some())
+            });
             placing
                 .relabelled
                 .extend(stale.map(|it| (it.own.standing.room.clone(), it.claims.lists)));
+            if connection.relabelled(request, &labels).any(|list| list.count > 0) {
+                let joined = user.with_rooms(upto, |all| {
+                    Vec::from_iter(all.all_followed().map(|(_, room)| room.id.clone()))
+                });
+                let joined = joined.await?;
+                let claimed = BTreeSet::from_iter(wanted.iter().map(|it| &*it.own.standing.room));
+                let left = connection.may_have_left(
+                    request,
+                    &labels,
+                    joined.iter().map(|it| &**it).collect(),
+                );
+                let left = left.into_iter().filter(|room| !claimed.contains(room));
+                placing.relabelled.extend(left.map(|room| (room.to_owned(), Default::default())));
+            }
         }
         wanted.retain(|room| {
             room.may_have_news(settings_change.0)

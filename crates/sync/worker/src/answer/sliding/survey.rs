@@ -190,7 +190,9 @@ impl<'a, B: Backend> Survey<'a, B> {
             let left = self.left_in(list, &rooms, &departed).await?;
             unplaced.iter().chain(&left).for_each(|place| claims[*place].lists.insert(number));
             unplaced.extend(departed);
-            let mut claim = |place: usize, base| {
+            let newest = state.windows.first().map(|window| window.position);
+            let mut claim = |place: usize, base: Option<Position>| {
+                claims[place].has_entered |= base.is_none() || base != newest;
                 claims[place].add_list(Claim { wants: &list.wants, base });
             };
             for window in &state.windows {
@@ -229,7 +231,27 @@ impl<'a, B: Backend> Survey<'a, B> {
         };
         let claimed = (0..rooms.len()).filter(|place| !claims[*place].is_empty());
         let whole = Vec::from_iter(claimed.filter(is_whole));
+        let upto = self.frontier.position;
+        let ended = |place: usize| {
+            let own = self.heeded(&rooms[place], upto).filter(|own| !is_listed(own.value))?;
+            let is_old = !claims[place].is_empty() && Some(own.position) <= self.since.position();
+            is_old.then_some((place, own.position))
+        };
+        let ended = Vec::from_iter((0..rooms.len()).filter_map(ended));
         for (number, (list, state)) in self.request.lists.iter().zip(lists).enumerate() {
+            // A kick or a ban is told once, by each list that reaches back to it.
+            if !ended.is_empty()
+                && let Some(widest) =
+                    self.connection.state_of(list, self.labels, self.settings).windows.pop()
+            {
+                let reached = ended.iter().filter(|it| it.1 >= widest.cutoff).map(|it| it.0);
+                for place in
+                    self.passing(list, rooms, Vec::from_iter(reached).into_iter(), upto).await?
+                {
+                    claims[place].lists.insert(number);
+                    claims[place].add_dormant(upto);
+                }
+            }
             let mut outside = whole.clone();
             outside.retain(|place| !claims[*place].lists.has(number));
             for window in &state.windows {
