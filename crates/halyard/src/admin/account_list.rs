@@ -18,11 +18,6 @@ const DELIMITERS: [char; 4] = ['\t', ';', '|', ','];
 const LINES_SEARCHED_FOR_HEADER: usize = 10;
 /// What a spreadsheet calls the rows that it adds.
 const TOTALS: [&str; 5] = ["total", "totals", "subtotal", "sum", "count"];
-/// What may head a column of names, and may as well be one of them.
-const POSSIBLE_HEADINGS: &str = "benutzer benutzername nutzer konto mitglied utilisateur utilisateurs nom \
-    identifiant compte usuario usuarios nombre cuenta utente utenti nome gebruiker gebruikersnaam naam \
-    uzytkownik nazwa namn navn nimi email e-mail mail cn samaccountname userprincipalname nick person \
-    people employee employees student students value column1";
 
 /// An entry or its refusal, by the number of its line.
 pub type Numbered = (usize, halyard_model::Result<Entry>);
@@ -94,7 +89,9 @@ impl AccountList {
             let (cells, columns) = (splitter.cells(line), columns.as_deref());
             let entry = match Some(number).cmp(&header) {
                 _ if is_json(line) => Entry::parse(line),
-                _ if unknown_header.is_some_and(|it| it.0 == number) => Err(may_be("a header")),
+                _ if unknown_header.is_some_and(|it| it.0 == number) => Err(Error::invalid_param(
+                    "It may be an account or a header. Begin with the header `name`, or write the user as @name:server",
+                )),
                 Ordering::Less => entry_above_header(cells, columns)?,
                 Ordering::Equal => return None,
                 // Two exports in one file.
@@ -119,17 +116,9 @@ fn may_be(reading: &str) -> Error {
     ))
 }
 
-/// Whether the first line is a word for names, or lacks what all the others have.
+/// Any word may head a list, so only an id or a hash shows that the first line is an account.
 fn may_be_headed(lines: &[(usize, &str)]) -> bool {
-    let [(_, first), rest @ ..] = lines else { return false };
-    let is_account = |line: &str| line.contains(['@', '$']);
-    let word = first.trim_matches(|it: char| !it.is_alphanumeric());
-    !rest.is_empty()
-        && !is_account(first)
-        && (POSSIBLE_HEADINGS.split(' ').any(|it| it == word)
-            || delimiter(first).is_none()
-                && rest.len() > 1
-                && rest.iter().all(|(_, line)| is_account(line) && !is_json(line)))
+    matches!(lines, [(_, first), _, ..] if !first.contains(['@', '$']))
 }
 
 /// What a row below the header may be, other than an account.
@@ -406,7 +395,9 @@ mod tests {
         assert_eq!(accounts("benutzer\nann\nnom"), ["?", "ann", "nom"]);
         assert_eq!(accounts("kayttaja\n@ann:a\n@bob:a"), ["?", "@ann:a", "@bob:a"]);
         assert_eq!(accounts("@benutzer:a\nann"), ["@benutzer:a", "ann"]);
-        assert_eq!(accounts("ann,\nbob,$b"), ["ann", "bob"]);
+        assert_eq!(accounts("colleagues,\nbob,$b"), ["?", "bob"]);
+        assert_eq!(accounts("colleagues\nann"), ["?", "ann"]);
+        assert_eq!(accounts("ann"), ["ann"]);
     }
 
     #[test]
@@ -431,7 +422,7 @@ mod tests {
     #[test]
     fn a_heading_is_an_account_only_below_another_or_beside_a_hash() {
         assert_eq!(read("# staff\nOur staff\nName\nann"), ["4 ann  IMPORTED"]);
-        assert_eq!(read("ann\nuser"), ["1 ann  IMPORTED", "2 user  IMPORTED"]);
+        assert_eq!(read("@ann:a\nuser"), ["1 @ann:a  IMPORTED", "2 user  IMPORTED"]);
         assert_eq!(read("user\t$a"), ["1 user $a "]);
     }
 
@@ -461,7 +452,7 @@ mod tests {
     #[test]
     fn only_at_the_top_is_a_line_taken_for_the_hint_of_a_delimiter() {
         assert_eq!(read("sep=,\nname,hash\nbob,\nsep=,"), ["3 bob  ", "4 sep=  "]);
-        assert_eq!(read("ann\nsep=1"), ["1 ann  IMPORTED", "2 sep=1  IMPORTED"]);
+        assert_eq!(read("@ann:a\nsep=1"), ["1 @ann:a  IMPORTED", "2 sep=1  IMPORTED"]);
     }
 
     #[test]
