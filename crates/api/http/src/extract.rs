@@ -160,12 +160,19 @@ pub(crate) fn token_in(headers: &HeaderMap, uri: &Uri) -> Result<AccessToken> {
     access_token(authorization, uri.query().unwrap_or_default())
 }
 
-/// Each proxy adds whom it heard from. The client is the nearest of those that is no proxy of ours.
 pub fn client_address(settings: &Settings, headers: &HeaderMap, extensions: &Extensions) -> IpAddr {
-    let peer = extensions.get::<PeerAddress>();
-    let mut nearest = peer.map_or(Ipv4Addr::LOCALHOST.into(), |peer| peer.0);
-    let headers = headers.get_all("x-forwarded-for").iter().rev();
-    let hops = headers.flat_map(|header| header.as_bytes().rsplit(|byte| *byte == b','));
+    let peer = extensions.get::<PeerAddress>().map_or(Ipv4Addr::LOCALHOST.into(), |peer| peer.0);
+    let forwarded_for = headers.get_all("x-forwarded-for").iter().map(HeaderValue::as_bytes);
+    client_behind(settings, peer, forwarded_for)
+}
+
+/// Each proxy adds whom it heard from. The client is the nearest of those that is no proxy of ours.
+pub fn client_behind<'a>(
+    settings: &Settings,
+    mut nearest: IpAddr,
+    forwarded_for: impl DoubleEndedIterator<Item = &'a [u8]>,
+) -> IpAddr {
+    let hops = forwarded_for.rev().flat_map(|header| header.rsplit(|byte| *byte == b','));
     for hop in hops.map_while(|hop| str::from_utf8(hop).ok()?.trim().parse().ok()) {
         if !settings.is_proxy(nearest) {
             break;

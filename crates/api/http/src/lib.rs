@@ -35,7 +35,7 @@ pub use endpoint::{Undecoded, parameters};
 pub use error::{ApiError, ApiResult, Refusal};
 pub use extract::{
     Client, Extract, Incoming, Open, Repeatable, Sender, access_token, check_client_json,
-    client_address,
+    client_address, client_behind,
 };
 pub use interactive_auth::{OwnSession, aim_of_session};
 pub use limiter::{GuessLimiter, Limiter, client_of};

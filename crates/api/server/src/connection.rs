@@ -3,7 +3,13 @@
 //! We read each request's head. A sync or a frequent write is answered here. `hyper` is set up for
 //! each other request, because its buffers are many times the size of all else that a parked poll holds.
 
-use std::{future::poll_fn, io, pin::pin, sync::Arc, time::Duration};
+use std::{
+    future::poll_fn,
+    io,
+    pin::pin,
+    sync::{Arc, atomic::AtomicBool},
+    time::Duration,
+};
 
 use axum::Router;
 use halyard_budget as budget;
@@ -40,8 +46,9 @@ pub struct Server {
     pub sliding_syncs: [Tally; 2],
     pub slow_readers: SlowReaders,
     pub drain: Drain,
-    /// Leaves out trusted proxies, whose connections are many clients'.
     pub holders: Mutex<Holders>,
+    /// Half of all connections are taken.
+    pub is_crowded: AtomicBool,
     pub sliding_bodies: Bodies,
     pub pickup: Arc<Pickup>,
 }
@@ -101,6 +108,9 @@ async fn next_sync(
             head = read_head(socket, &server.shortcuts, last) => head?,
             () = alarm.after(IDLE_TIMEOUT) => break,
         };
+        if !matches!(head, Ok(Head::Repeat(_))) {
+            server.note_client(socket, *peer);
+        }
         let goes_on = match head {
             Ok(Head::Sync(request, length)) => {
                 *last = Some(request);

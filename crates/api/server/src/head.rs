@@ -56,6 +56,14 @@ pub fn parse<'a>(
     Ok(None)
 }
 
+/// Each `X-Forwarded-For` of a head that has been parsed.
+pub fn forwarded_for(received: &[u8]) -> Vec<&[u8]> {
+    let mut headers = [httparse::EMPTY_HEADER; MOST_HEADERS];
+    _ = Request::new(&mut headers).parse(received);
+    let named = headers.into_iter().filter(|it| it.name.eq_ignore_ascii_case("x-forwarded-for"));
+    named.map(|it| it.value).collect()
+}
+
 fn too_large(message: String) -> Error {
     Error::refused(431, "M_TOO_LARGE", message)
 }

@@ -5,12 +5,12 @@ use std::{
     io,
     net::{IpAddr, SocketAddr, TcpListener},
     pin::{Pin, pin},
-    sync::Arc,
+    sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
 
 use halyard_budget::with_tab;
-use halyard_http::{ApiError, Ctx, PeerAddress, Tally, client_of};
+use halyard_http::{ApiError, Ctx, PeerAddress, Tally, client_behind, client_of};
 use halyard_media::Media;
 use halyard_model::Error;
 use halyard_worker::prefetch;
@@ -30,6 +30,7 @@ use crate::{
     alarm::Drain,
     connection::{Server, converse},
     door::{Door, HEALTH_CHECK},
+    head,
     pickup::Pickup,
     routed, sliding,
     slow::SlowReaders,
@@ -85,6 +86,7 @@ pub async fn serve(
         sliding_syncs: sliding::DIALECTS.map(|it| Tally::new(&Method::POST, sliding::path(it))),
         sliding_bodies: Default::default(),
         holders: Default::default(),
+        is_crowded: Default::default(),
         slow_readers,
         ctx,
         drain: Drain::new(),
@@ -123,6 +125,7 @@ pub async fn serve(
             unsettled -= BACKLOG_TO_SETTLE;
             sleep(SETTLING).await;
         }
+        server.is_crowded.store(2 * connections.len() >= files - reserved, Relaxed);
         match Socket::new(stream) {
             Ok(mut socket) if has_room_for(peer.ip()) => {
                 unsettled = MOST_UNSETTLED.min(unsettled + 1);
@@ -137,9 +140,7 @@ pub async fn serve(
                     if let Err(error) = ended {
                         tracing::debug!(%error, "a client's connection ended");
                     }
-                    if let Some(holder) = server.holder(peer) {
-                        server.holders.lock().remove(holder, socket.connection().0);
-                    }
+                    server.holders.lock().remove(socket.connection().0);
                 });
             }
             Ok(socket) => {
@@ -188,11 +189,22 @@ impl Server {
         (!self.ctx.settings.is_proxy(peer)).then(|| client_of(peer))
     }
 
+    /// Counts a proxy's connection for the client whose request has just come by it, once that may matter.
+    pub fn note_client(&self, socket: &Socket, peer: PeerAddress) {
+        if self.is_crowded.load(Relaxed) && self.holder(peer).is_none() {
+            let hops = head::forwarded_for(socket.unread()).into_iter();
+            let client = client_behind(&self.ctx.settings, peer.0, hops);
+            if let Some(holder) = self.holder(PeerAddress(client)) {
+                self.holders.lock().add(holder, socket.connection().0);
+            }
+        }
+    }
+
     /// Ends a connection of an address that has more than `peer`, as if its client had hung up.
     fn displace_for(&self, peer: IpAddr) -> bool {
         // The lock keeps the socket open.
         let mut holders = self.holders.lock();
-        let socket = holders.displace_for(client_of(peer));
+        let socket = holders.displace_for(self.holder(PeerAddress(peer)));
         socket.inspect(|socket| _ = shutdown(*socket, Shutdown::Both)).is_some()
     }
 }

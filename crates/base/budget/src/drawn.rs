@@ -75,9 +75,9 @@ mod tests {
 
     use super::*;
 
-    #[tokio::test(start_paused = true)]
-    async fn two_parties_who_draw_all_that_they_can_do_not_hold_up_a_page_of_history() {
-        for (name, nth) in ["ann", "bob"].into_iter().cycle().zip(0..32) {
+    /// While these parties draw all that they can.
+    async fn draw_a_page_beside(parties: &'static [&str]) -> Option<Result<()>> {
+        for (name, nth) in parties.iter().cycle().zip(0..32) {
             tokio::spawn(async move {
                 let mut drawn = Drawn::nothing();
                 for mib in 1..=if nth < 2 { 2048 } else { 32 } {
@@ -87,7 +87,21 @@ mod tests {
             });
         }
         tokio::time::sleep(PATIENCE / 2).await;
-        let drawn = Drawn::nothing().raise_to(Some(Party::named("cy")), FIRST_BYTES).now_or_never();
-        assert_eq!(drawn, Some(Ok(())));
+        Drawn::nothing().raise_to(Some(Party::named("cy")), FIRST_BYTES).now_or_never()
+    }
+
+    #[test]
+    fn it_takes_three_parties_to_hold_up_a_page_of_history() {
+        let beside = |parties| {
+            let mut runtime = tokio::runtime::Builder::new_current_thread();
+            runtime
+                .enable_time()
+                .start_paused(true)
+                .build()
+                .unwrap()
+                .block_on(draw_a_page_beside(parties))
+        };
+        assert_eq!(beside(&["ann", "bob"]), Some(Ok(())));
+        assert_eq!(beside(&["ann", "bob", "eve"]), None, "that gap has been closed");
     }
 }

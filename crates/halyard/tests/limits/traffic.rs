@@ -103,6 +103,28 @@ async fn an_address_that_holds_every_connection_gives_way_to_others() -> Result<
     Ok(())
 }
 
+#[cfg(target_os = "linux")]
+#[tokio::test]
+async fn so_does_one_behind_a_proxy() -> Result<()> {
+    let (server, _remotes) = serve_under(&["prlimit", "--nofile=600"]).await?;
+    let ask_for = async |host: u8| {
+        let headers = [format!("x-forwarded-for: 192.0.2.{host}")];
+        let mut connection = Connection::begin(&server, VERSIONS, &headers).await?;
+        anyhow::Ok((connection.outcome().await? == "200").then_some(connection))
+    };
+    let mut held = Vec::new();
+    for _ in 0..320 {
+        held.extend(ask_for(2).await?);
+    }
+    let mut other = ask_for(3).await?.context("another client is refused")?;
+    for _ in 0..320 {
+        held.extend(ask_for(2).await?);
+    }
+    other.send(format!("{VERSIONS} HTTP/1.1\r\nhost: test\r\n\r\n")).await?;
+    assert_eq!(other.outcome().await?, "200");
+    Ok(())
+}
+
 #[tokio::test]
 async fn one_users_writes_are_paced_and_anothers_are_not() -> Result<()> {
     let (server, _remotes) = serve_under(&WITH_RATE_LIMITS).await?;
