@@ -24,6 +24,9 @@ impl<R: IncomingRequest + Send + 'static> Extract for Signed<R> {
         services.server_limiter.check(origin.as_str())?;
         incoming.admit::<R>(Party::named(&origin)).await?;
         incoming.take_share(origin.as_str(), None).await?;
+        // A worker that has been cut off or frozen may not have heard of a denial.
+        services.worker.pass_fence().await?;
+        services.peers.admit(&origin).await?;
         if let Cow::Owned(renamed) = defused(incoming.request.body()) {
             *incoming.request.body_mut() = renamed.into();
         }

@@ -3,7 +3,7 @@
 use std::{fs, time::Duration};
 
 use anyhow::{Context, Result};
-use halyard_sim::{Device, RemoteServer, Remotes};
+use halyard_sim::{Device, Draft, RemoteServer, Remotes, escape};
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
 
@@ -116,4 +116,35 @@ async fn a_store_with_another_key_than_the_running_nodes_does_not_start() -> Res
     fs::write(&file, right_key)?;
     site.start(&["store-2"])?;
     site.settle().await.map(drop)
+}
+
+#[tokio::test]
+async fn a_worker_that_cannot_hear_of_a_denial_takes_nothing_from_a_server() -> Result<()> {
+    let remotes = Remotes::start(&["far.test"]).await?;
+    let (far, site) = (&remotes.servers()[0], Site::among(&NODES, &remotes).await?);
+    let is_licensed =
+        async || Ok(site.metrics("log-1").await?.contains("halyard_map_licences 1\n"));
+    crate::site::eventually("the worker has a licence", is_licensed).await?;
+    far.transaction(Vec::new(), Vec::new()).await?;
+    site.signal(&["log-1"], nix::sys::signal::Signal::SIGSTOP)?;
+    let taken = timeout(Duration::from_secs(1), far.transaction(Vec::new(), Vec::new())).await;
+    assert!(!matches!(taken, Ok(Ok(_))));
+    Ok(())
+}
+
+/// A known issue.
+#[tokio::test]
+async fn a_denied_servers_message_still_comes_through_another() -> Result<()> {
+    let remotes = Remotes::start(&["bad.test", "far.test"]).await?;
+    let (bad, far) = (&remotes.servers()[0], &remotes.servers()[1]);
+    let site = Site::among(&NODES, &remotes).await?;
+    let ann = site.homeserver.register("ann").await?;
+    let room = ann.create_room(json!({ "preset": "public_chat" })).await?;
+    for server in [bad, far] {
+        server.join(&room, &server.user("bob")).await?;
+    }
+    site.admin("servers deny bad.test").await?;
+    let spam = bad.build(&room, Draft::message(&bad.user("bob"), "spam")).await?;
+    far.transaction(vec![json!(bad.pdu(&room, &spam).await?.json)], Vec::new()).await?;
+    ann.get(&format!("/rooms/{}/event/{}", escape(&room), escape(&spam))).await.map(drop)
 }
