@@ -41,7 +41,7 @@ class Life:
         self.users = [home.register(name) for name in self.NAMES]
         self.aliases = [f"#{name}:{home.name}" for name in self.NAMES]
         self.rooms, self.all_rooms, self.said, self.files, self.sessions = [], [], {}, [], []
-        self.present = set()
+        self.present, self.purged_stays = set(), set()
         self.shared = self.open_room()
         join(self.far, self.shared, home)
         history(self.far, self.shared)
@@ -106,6 +106,9 @@ class Life:
 
     def purge(self, _: User, name: str, room: str) -> None:
         arrives(self.far, self.shared, say(self.root, self.shared, "keep a copy"))
+        if room == self.shared:
+            members = self.ask(self.root, "GET", f"/rooms/{room}/members")["chunk"]
+            self.purged_stays |= {it["state_key"] for it in members}
         del self.said[room][: self.chance.randrange(len(self.said[room]))]
         body = {"purge_up_to_event_id": self.said[room][0], "delete_local_events": name != "a"}
         purge = self.administer("POST", f"{ADMIN}/purge_history/{room}", body)["purge_id"]

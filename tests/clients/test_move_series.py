@@ -15,7 +15,7 @@ import pytest
 from changing_server import Life
 from old_server import Synapse, attempt, history
 from rigs.synapse import Authority
-from servers import PASSWORD, Halyard, User, eventually
+from servers import PASSWORD, POOL, Halyard, User, eventually
 from test_providers import start_site, title_after
 
 SEED = os.environ.get("MOVE_SEED", "1")
@@ -119,10 +119,11 @@ def test_a_series_of_passes_ends_as_one_pass_does(database: str, tmp_path: Path)
         assert all(wanted[f"{room} for {life.root.id}"] for room in life.rooms)
         # A stay is not on record if Synapse fetched it again only after a pass had gone by it.
         for user in life.users:
-            if life.shared not in wanted[f"join of {user.id}"]:
+            is_out = life.shared not in wanted[f"join of {user.id}"]
+            if is_out and user.id in life.purged_stays:
                 seen, allowed = (it.pop(f"{life.shared} for {user.id}") for it in (got, wanted))
-                assert all(event in allowed for event in seen)
-                for view in got, wanted:
+                assert seen == [event for event in allowed if event in seen]
+                for view in () if seen else (got, wanted):
                     view[f"leave of {user.id}"].pop(life.shared, None)
         differing = [f"{it}:\n  {got[it]}\n  {wanted[it]}" for it in got if got[it] != wanted[it]]
         assert not differing, "\n".join(differing)
@@ -165,3 +166,22 @@ def test_sessions_end_when_they_would_have(tmp_path: Path) -> None:
         assert soft_logouts(plain) + soft_logouts(renewed) == [True] * 6
         assert all(refresh(it).get("soft_logout") for it in [stale, bounded, renewed])
         assert soft_logouts(refresh(plain)) == [None] * 3
+
+
+@pytest.mark.parametrize(("bridges", "status"), [([], 200), (["irc"], 403)])
+def test_no_token_is_an_admins_if_a_bridge_may_have_got_it(
+    bridges: list[str], status: int, tmp_path: Path
+) -> None:
+    home = Synapse(Authority(tmp_path))
+    with home.running:
+        home.run(tmp_path, [], "sqlite")
+        server, ann = Successor(home.running, tmp_path / "halyard", home), home.register("ann")
+        home.shut_down()
+        home.sql("UPDATE users SET admin = 1")
+        for bridge in bridges:
+            home.sql("INSERT INTO application_services_state (as_id) VALUES (?)", bridge)
+        server.copy("--last")
+        login = {"type": "m.login.password", "user": ann.id, "password": PASSWORD}
+        tokens = [ann.token, server.call("POST", "/login", login)["access_token"]]
+        url = f"{server.url}/_synapse/admin/v1/server_version?access_token="
+        assert [POOL.request("GET", url + it).status for it in tokens] == [status, 200]

@@ -3,7 +3,7 @@
 mod data;
 mod keys;
 mod sending;
-mod sign_on;
+pub mod sign_on;
 mod stores;
 
 use std::{

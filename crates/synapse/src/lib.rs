@@ -124,6 +124,7 @@ pub async fn import(
             rooms::end(&pass).await?;
         }
         if may_end() {
+            accounts::sign_on::note_bridges(&pass).await?;
             servers::ask_again(&pass).await?;
             whole.note(HAS_ENDED, Some(1)).await?;
         }

@@ -89,9 +89,7 @@ impl Services {
             return Ok(None);
         }
         let registry = self.bridges.registry().await?;
-        // Each change raises the version, and nothing says whom a removed or replaced registration held.
-        let has_forgotten = registry.version as usize > registry.all().count();
-        let is_doubtful = has_forgotten
+        let is_doubtful = registry.has_forgotten()
             || registry
                 .all()
                 .any(|it| it.has_user(&user) && it.holder_for(&user) == Holder::Bridge);

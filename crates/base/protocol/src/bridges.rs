@@ -159,6 +159,11 @@ pub struct Registry {
 }
 
 impl Registry {
+    /// Each change raises the version, and nothing says whom a removed or replaced registration held.
+    pub fn has_forgotten(&self) -> bool {
+        self.version as usize > self.all().count()
+    }
+
     pub fn numbered(&self) -> impl Iterator<Item = (BridgeNo, &Arc<Registration>)> {
         self.bridges.iter().filter_map(|it| Some((it.number, it.registration.as_ref()?)))
     }
@@ -181,7 +186,7 @@ macro_rules! owned_by_registry {
         }
     )*};
 }
-owned_by_registry!(AddBridge, RemoveBridge, SettleBridge, ReadRegistry);
+owned_by_registry!(AddBridge, NoteFormerBridges, RemoveBridge, SettleBridge, ReadRegistry);
 
 /// One with the same id is replaced, and keeps its queue.
 #[derive(Clone, Serialize, Deserialize)]
@@ -191,6 +196,12 @@ request!(Command AddBridge -> BridgeNo);
 #[derive(Clone, Serialize, Deserialize)]
 pub struct RemoveBridge(pub String);
 request!(Command RemoveBridge -> ());
+
+/// The homeserver before us had bridges. From now on the registry [has forgotten](Registry::has_forgotten) one.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct NoteFormerBridges;
+request!(Command NoteFormerBridges -> ());
+crate::ordered!(Adds: NoteFormerBridges);
 
 /// Does nothing if the bridge has changed again. A removed one is forgotten.
 #[derive(Clone, Serialize, Deserialize)]

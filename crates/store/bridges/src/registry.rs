@@ -5,8 +5,8 @@ use std::sync::Arc;
 use halyard_model::{AccountChange, Epoch, Error, Result};
 use halyard_partition::{Builder, Job, Rows, Table, TableNo, Txn};
 use halyard_protocol::bridges::{
-    AddBridge, Bridge, BridgeNo, CopyRegistry, REGISTRY, ReadRegistry, Registration, Registry,
-    RemoveBridge, SettleBridge,
+    AddBridge, Bridge, BridgeNo, CopyRegistry, NoteFormerBridges, REGISTRY, ReadRegistry,
+    Registration, Registry, RemoveBridge, SettleBridge,
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -51,6 +51,13 @@ pub fn register(builder: &mut Builder) {
         .slow_command(add)
         .slow_command(remove)
         .slow_command(settle)
+        .slow_command(|txn, NoteFormerBridges| {
+            let registry = read(txn);
+            if !registry.has_forgotten() {
+                write(txn, &Registry { version: registry.version + 1, ..registry });
+            }
+            Ok(())
+        })
         .command(copy)
         .query(|view, ReadRegistry| Ok(Arc::new(read(view))))
         .job(|cluster, AnnounceBridge(number)| halyard_runner::announce(cluster, number));

@@ -8,6 +8,7 @@ use std::{
 use anyhow::Result;
 use halyard_model::{AccessToken, now_ms};
 use halyard_protocol::{
+    bridges::NoteFormerBridges,
     moving::MovedRefreshToken,
     sign_on::{ExternalId, Link},
 };
@@ -53,4 +54,16 @@ pub async fn copy_links(pass: &Arc<Pass>, refused: HashSet<OwnedUserId>) -> Resu
         (Entry::Link(id.clone()), Link { id, user, replaces: true })
     });
     entries::write(pass, links.collect()).await
+}
+
+/// Synapse's tokens do not say whether a bridge got them. If it had any, none is to be an admin's.
+pub async fn note_bridges(pass: &Pass) -> Result<()> {
+    let sql = "SELECT as_id FROM application_services_state
+        UNION SELECT appservice_id FROM users WHERE appservice_id IS NOT NULL";
+    if pass.settings.features.contains(&"app_service_config_files")
+        || !pass.database.rows::<(String,)>(sql, &[]).await?.is_empty()
+    {
+        pass.target.call(|cluster| async move { cluster.write(NoteFormerBridges).await }).await?;
+    }
+    Ok(())
 }
