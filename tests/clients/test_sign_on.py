@@ -52,13 +52,13 @@ def test_a_refresh_can_be_repeated_until_its_answer_has_been_used(site: Site) ->
     ann = site.register("ann")
     first = site.log_in(ann.id, refresh_token=True)
     assert first["expires_in_ms"] == 3_600_000 and "expires_in_ms" not in site.log_in(ann.id)
+    path = f"/rooms/{ann.create_room(False)}/send/m.room.message/once"
+    sent = site.call("PUT", path, {"body": "hi"}, first["access_token"])
     _lost, second = refresh(site, first), refresh(site, first)
     third = refresh(site, second)
     assert site.whoami(third)["device_id"] == first["device_id"]
-
-    path = f"/rooms/{ann.create_room(False)}/send/m.room.message/once"
-    sent = [site.call("PUT", path, {"body": "hi"}, it["access_token"]) for it in (first, third)]
-    assert sent[0] == sent[1]
+    assert site.whoami(first)["soft_logout"] and site.whoami(second) == site.whoami(third)
+    assert site.call("PUT", path, {"body": "hi"}, third["access_token"]) == sent
 
     admin(site, "accounts", "lock", ann.id)
     assert refresh(site, third)["soft_logout"]
@@ -121,6 +121,8 @@ def test_a_refresh_leaves_messages_as_cheap_as_they_were(site: Site) -> None:
 
     assert not is_checked_from_memory()
     eventually("the worker holds the session", is_checked_from_memory)
+    tokens = refresh(site, tokens)
+    eventually("it holds the new token", is_checked_from_memory)
     for _ in range(5):
         tokens = refresh(site, tokens)
         assert is_checked_from_memory()

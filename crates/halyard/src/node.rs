@@ -230,6 +230,7 @@ impl Node {
                     halyard_http::sign_on::lasting_seal(&self.founding_secret),
                 )?;
                 let services = self.start_worker(cluster.clone(), feed, sign_on)?;
+                halyard_sign_on::keep_asking(&services, site.as_ref());
                 let site = site.map(|it| it.into_router(services.clone())).unwrap_or_default();
                 signing_key::keep_archived(&cluster, &services.feed, &services.peers).await;
                 // By then the archive has shown whether history is lost.
@@ -278,12 +279,12 @@ impl Node {
             server_name,
             identity: self.identity.clone(),
             bridges: Bridges::start(cluster.clone(), feed.clone(), worker.clone()),
+            quotas: Default::default(),
             sign_on,
             worker,
             cluster,
             feed,
             peers,
-            quotas: Default::default(),
             write_limiter: limiter(500, 20),
             login_limiter: limiter(30, 5000),
             guess_limiter: GuessLimiter::new(limiter),

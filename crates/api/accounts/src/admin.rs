@@ -1,14 +1,31 @@
 //! What an operator can do to accounts, with a handle on the cluster and no HTTP.
 
+use futures::future::{join_all, try_join_all};
 use halyard_cluster::Cluster;
-use halyard_model::{Error, Result};
-use halyard_protocol::accounts::{CreateAccount, Devices, ReadCredentials, SetPassword};
+use halyard_model::{Error, Life, Result};
+use halyard_protocol::{
+    accounts::{CreateAccount, Devices, ReadCredentials, SetPassword},
+    backing::{EndBacking, RemoveLink},
+    sign_on::{EndBridgedSessions, ExternalId, FindBridgedSessions},
+};
 use ruma::{OwnedUserId, UserId};
 
 use crate::passwords;
 
+const SHORTEST_PASSWORD: usize = 8;
+const ENDED_AT_ONCE: usize = 32;
+
+/// For a password that is chosen for somebody else.
+pub async fn hash_password(password: String) -> Result<String> {
+    if password.chars().count() < SHORTEST_PASSWORD {
+        let cause = format!("The password needs at least {SHORTEST_PASSWORD} characters");
+        return Err(Error::refused(400, "M_WEAK_PASSWORD", cause));
+    }
+    passwords::hash(password).await
+}
+
 pub async fn create_account(cluster: &Cluster, user: OwnedUserId, password: String) -> Result<()> {
-    let password_hash = Some(passwords::hash(password).await?);
+    let password_hash = Some(hash_password(password).await?);
     cluster.write(CreateAccount { user, password_hash, login: None }).await
 }
 
@@ -27,6 +44,37 @@ pub async fn require_own_password(cluster: &Cluster, user: &UserId) -> Result<()
 
 /// Also logs out all of the user's devices.
 pub async fn reset_password(cluster: &Cluster, user: OwnedUserId, password: String) -> Result<()> {
-    let password_hash = passwords::hash(password).await?;
+    let password_hash = hash_password(password).await?;
     cluster.write(SetPassword { user, checked: None, password_hash, log_out: Devices::All }).await
+}
+
+/// Also ends all of the user's sessions: first, so that a repeat still finds the link, and again for a
+/// login that came in between.
+pub async fn unlink(cluster: &Cluster, id: ExternalId, user: OwnedUserId) -> Result<()> {
+    let end = EndBacking { user: user.clone() };
+    cluster.write(end.clone()).await?;
+    cluster.write(RemoveLink { id, user }).await?;
+    cluster.write(end).await
+}
+
+/// Ends each token that the bridge has got by a login or a registration. One partition's failure stops no other.
+pub async fn end_sessions_of_bridge(cluster: &Cluster, id: &str) -> Result<()> {
+    if cluster.format() < EndBridgedSessions::SINCE {
+        return Ok(());
+    }
+    let (log, bridge) = (&*cluster.frontier().await?, Life::of_bridge(id));
+    let go_through = |partition| async move {
+        let mut next = Some(None);
+        while let Some(after) = next {
+            let find = FindBridgedSessions { bridge, after };
+            let (users, last) = cluster.read_partition(log, partition, find).await?;
+            for some in users.chunks(ENDED_AT_ONCE) {
+                let ends = some.iter().map(|it| EndBridgedSessions { user: it.clone(), bridge });
+                try_join_all(ends.map(|end| cluster.write(end))).await?;
+            }
+            next = last.map(Some);
+        }
+        Ok(())
+    };
+    join_all(log.map.partition_ids().map(go_through)).await.into_iter().collect()
 }

@@ -4,9 +4,10 @@
 //! operator. The name that a provider gives is no more than a wish for a new account's.
 
 use halyard_http::{Services, sign_on::Person};
-use halyard_model::{Error, Result};
+use halyard_model::{Error, Result, now_ms};
 use halyard_protocol::{
     accounts::{CheckedPassword, ReadCredentials, name_in_use},
+    backing::{self, Backing, NoteBacking},
     sign_on::{CreateAccountFor, Link, ReadLink},
 };
 use ruma::{OwnedUserId, UserId};
@@ -22,7 +23,7 @@ const MAX_DISPLAY_NAME_BYTES: usize = 256;
 /// `None` if they have no account yet.
 pub async fn recognise(services: &Services, person: &Person) -> Result<Option<Proof>> {
     match services.read(ReadLink { id: person.id.clone() }).await? {
-        Some(user) => prove(services, user).await.map(Some),
+        Some(user) => prove(services, person, user).await.map(Some),
         None => Ok(None),
     }
 }
@@ -37,7 +38,7 @@ pub async fn enrol(services: &Services, person: Person, name: &str) -> Result<Pr
     if services.read(ReadCredentials { user: user.clone() }).await?.is_none() {
         free_user_id(services, name).await?;
     }
-    let Person { id, display_name } = person;
+    let Person { id, display_name, .. } = person.clone();
     let display_name = display_name.filter(|it| (1..=MAX_DISPLAY_NAME_BYTES).contains(&it.len()));
     // Of requests that race, each makes the account that the first has chosen.
     let mut lost = 0;
@@ -53,7 +54,8 @@ pub async fn enrol(services: &Services, person: Person, name: &str) -> Result<Pr
             made => break made.map(|()| chosen)?,
         }
     };
-    prove(services, services.cluster.write(Link { id, user, replaces: false }).await?).await
+    let user = services.cluster.write(Link { id, user, replaces: false }).await?;
+    prove(services, &person, user).await
 }
 
 /// `wish`, unless a name has been chosen before.
@@ -67,12 +69,23 @@ async fn choose(services: &Services, topic: Topic<'_>, wish: &UserId) -> Result<
     }
 }
 
-async fn prove(services: &Services, user: OwnedUserId) -> Result<Proof> {
+async fn prove(services: &Services, person: &Person, user: OwnedUserId) -> Result<Proof> {
     let credentials = services.read(ReadCredentials { user: user.clone() }).await?;
     let credentials =
         credentials.ok_or_else(|| Error::forbidden(format!("{user} has no account")))?;
     if credentials.deactivated {
         return Err(deactivated());
     }
-    Ok(Proof { user, checked: CheckedPassword(credentials.password_hash.unwrap_or_default()) })
+    if services.cluster.format() < backing::FORMAT {
+        let checked = CheckedPassword(credentials.password_hash.unwrap_or_default());
+        return Ok(Proof { user, checked });
+    }
+    let Person { id, inquiry, .. } = person.clone();
+    let backing = Backing { id: id.clone(), inquiry, due_ts: now_ms() };
+    let checked = services.cluster.write(NoteBacking { user: user.clone(), backing }).await?;
+    // If it is unlinked after this, that ends the backing just noted.
+    if services.read(ReadLink { id }).await?.as_ref() != Some(&user) {
+        return Err(Error::forbidden(format!("You are no longer linked to {user}")));
+    }
+    Ok(Proof { user, checked })
 }

@@ -1,19 +1,24 @@
 //! Refresh tokens, for `/refresh` and for OAuth.
 //!
 //! A refresh token is `hlr_<sealed>`. It holds its session's own token, from which each refresh makes
-//! a new [`Envelope`], and its [`Lineage`], by which the store tells whether it is spent.
+//! a new [`Envelope`], and its [`Lineage`], by which the store tells whether it is spent. That token
+//! follows from a *root*, which no envelope holds, so none can be made into a refresh token.
 
 use halyard_http::{
     ApiResult, Connection, Ctx, Extract, Incoming, Open, Routes, Services,
     sign_on::{Envelope, parse_token},
 };
-use halyard_model::{AccessToken, Result, now_ms};
+use halyard_model::{AccessToken, Added, Result, Session, now_ms};
 use halyard_protocol::sign_on::{
-    Lineage, Refresh, RefreshForeign, Revoke, SessionOf, spent_refresh_token,
+    Lineage, Refresh, RefreshForeign, Renew, Revoke, SessionOf, spent_refresh_token,
 };
-use ruma::{DeviceId, OwnedDeviceId, UserId, api::client::session::refresh_token};
+use ruma::{OwnedDeviceId, UserId, api::client::session::refresh_token};
 use serde::{Deserialize, Serialize};
-use std::time::Duration;
+use std::{ops::Range, time::Duration};
+use tokio::time::timeout;
+
+/// A worker that is silent for longer may still take a message under the old token, until its date.
+const WORKERS_AWAITED_FOR: Duration = Duration::from_secs(2);
 
 /// Tells OAuth's clients apart. `None` stands for the legacy API.
 pub type ClientTag = Option<u128>;
@@ -31,6 +36,7 @@ struct RefreshToken {
     device: OwnedDeviceId,
     client: ClientTag,
     lineage: Lineage,
+    root: Added<u128, 6>,
 }
 
 pub(crate) fn routes() -> Routes {
@@ -38,46 +44,78 @@ pub(crate) fn routes() -> Routes {
 }
 
 impl Tokens {
-    /// The first of a new session, whose own token is `token`.
-    pub fn expiring(
+    /// For a `session` that has yet to be stored, and was made for `token`. They expire only if there is
+    /// a `client` that can refresh.
+    pub(crate) fn first(
         services: &Services,
-        user: &UserId,
-        device: &DeviceId,
+        session: &mut Session,
         token: String,
-        client: ClientTag,
+        client: Option<ClientTag>,
     ) -> Self {
-        RefreshToken { token, device: device.to_owned(), client, lineage: Lineage::default() }
-            .next(services, user)
-    }
-
-    /// In the legacy API a token expires only if its client has said that it can refresh.
-    pub(crate) fn legacy(
-        services: &Services,
-        user: &UserId,
-        device: &DeviceId,
-        token: String,
-        can_refresh: bool,
-    ) -> Self {
-        match can_refresh {
-            true => Self::expiring(services, user, device, token, None),
-            false => Self { access: token, refresh: None, expires_in: None },
-        }
+        let Some(client) = client else {
+            return Self { access: token, refresh: None, expires_in: None };
+        };
+        let first =
+            RefreshToken::first(services, token, rand::random(), session.device.clone(), client);
+        let (ts, own) = (now_ms(), first.own().expect("we have just made it"));
+        let (secret, expires_ts) =
+            (first.root.get().map(|_| rand::random()), ts + lifetime_ms(services));
+        session.token_hash =
+            secret.map_or(own.hash, |it| Session::hash_in_turn(&own.hash, it, expires_ts));
+        first.next(services, &own.user, secret, ts..expires_ts)
     }
 }
 
+fn lifetime_ms(services: &Services) -> u64 {
+    services.sign_on.token_lifetime.as_millis() as u64
+}
+
 impl RefreshToken {
+    /// Its session's own token is one like `token` that follows from `root`, once the format allows.
+    fn first(
+        services: &Services,
+        token: String,
+        root: u128,
+        device: OwnedDeviceId,
+        client: ClientTag,
+    ) -> Self {
+        let root = Added::if_allowed(services.cluster.format(), root);
+        let rooted = root.get().map(|root| AccessToken::rooted_in(&token, *root));
+        let token = rooted.map_or(token, |it| it.expect("we have just made it"));
+        Self { token, device, client, lineage: Lineage::default(), root }
+    }
+
     fn open(services: &Services, text: &str) -> Option<Self> {
         services.sign_on.lasting_seal.open("refresh", text.strip_prefix("hlr_")?)
     }
 
-    fn next(mut self, services: &Services, user: &UserId) -> Tokens {
-        let (seal, lifetime) = (services.sign_on.lasting_seal, services.sign_on.token_lifetime);
+    fn own(&self) -> Result<AccessToken> {
+        let own = AccessToken::parse(&self.token)?;
+        let is_genuine = !AccessToken::is_rooted(&self.token)
+            || self.root.get().is_some_and(|root| {
+                AccessToken::rooted_in(&self.token, *root).as_ref() == Ok(&self.token)
+            });
+        is_genuine.then_some(own).ok_or_else(AccessToken::unknown)
+    }
+
+    fn next(
+        mut self,
+        services: &Services,
+        user: &UserId,
+        secret: Option<u128>,
+        lasts: Range<u64>,
+    ) -> Tokens {
+        let seal = services.sign_on.lasting_seal;
         self.lineage = self.lineage.child(rand::random());
         let refresh = Some(format!("hlr_{}", seal.close("refresh", &self)));
-        let expires_ts = now_ms() + lifetime.as_millis() as u64;
-        let envelope =
-            Envelope { token: self.token, expires_ts, is_of_oauth: self.client.is_some() };
-        Tokens { access: envelope.close(seal, user), refresh, expires_in: Some(lifetime) }
+        let envelope = Envelope {
+            token: self.token,
+            expires_ts: lasts.end,
+            is_of_oauth: self.client.is_some(),
+            secret: secret.map(|it| Added::if_allowed(Renew::SINCE, it)).unwrap_or_default(),
+        };
+        let expires_in = Some(Duration::from_millis(lasts.end - lasts.start));
+        Tokens { access: envelope.close(seal, user), refresh, expires_in }
     }
 }
 
@@ -117,17 +155,32 @@ pub async fn refresh(
 ) -> Result<Tokens> {
     let given = RefreshToken::open(services, text).filter(|given| given.client == client);
     let given = given.ok_or_else(AccessToken::unknown)?;
-    let AccessToken { user, hash: token_hash, .. } = AccessToken::parse(&given.token)?;
+    let AccessToken { user, hash: token_hash, .. } = given.own()?;
     let (device, lineage) = (given.device.clone(), given.lineage);
     // By session, so that an ended one's token cannot use up its user's allowance.
     services.write_limiter.check(&blake3::Hash::from(token_hash).to_hex())?;
-    let noted =
-        services.cluster.write(Refresh { user: user.clone(), device, token_hash, lineage }).await;
+    let refresh = Refresh { user: user.clone(), device, token_hash, lineage };
+    let (ts, lifetime_ms) = (now_ms(), lifetime_ms(services));
+    let of_old_session = || services.sign_on.lasting_seal.digest(&given.token);
+    let key = (services.cluster.format() >= Renew::SINCE)
+        .then(|| given.root.get().copied().unwrap_or_else(of_old_session));
+    let noted = match key {
+        Some(key) => {
+            let renew = Renew { user: user.clone(), key, ts, lifetime_ms, refresh };
+            services.cluster.write(renew).await
+        }
+        None => services.cluster.write(refresh).await.map(|()| ts + lifetime_ms),
+    };
     if noted == Err(spent_refresh_token()) {
         let revoke = Revoke { user: user.clone(), session: SessionOf::Token { hash: token_hash } };
         end_replayed(services, revoke, connection).await?;
     }
-    noted.map(|()| given.next(services, &user))
+    let expires_ts = noted?;
+    let secret = key.map(|key| Renew::secret(key, expires_ts));
+    if secret.is_some() {
+        drop(timeout(WORKERS_AWAITED_FOR, services.cluster.enforce_logouts(user.as_str())).await);
+    }
+    Ok(given.next(services, &user, secret, ts..expires_ts))
 }
 
 /// Ends a session whose spent code or refresh token has come again, since two parties hold it.
@@ -149,11 +202,13 @@ async fn refresh_foreign(services: &Services, text: &str) -> Result<Tokens> {
     let user =
         AccessToken::user_of_foreign(&text.replacen("syr_", "syt_", 1), &services.server_name);
     let user = user.ok_or_else(AccessToken::foreign)?;
-    let token = AccessToken::issue(&user, services.sign_on.lasting_seal.digest(text));
-    let (refresh_hash, token_hash) = (AccessToken::hash(text), AccessToken::hash(&token));
-    let command = RefreshForeign { user: user.clone(), refresh_hash, token_hash, ts: now_ms() };
+    let (secret, ts) = (services.sign_on.lasting_seal.digest(text), now_ms());
+    let first =
+        RefreshToken::first(services, AccessToken::issue(&user, secret), secret, "".into(), None);
+    let (refresh_hash, token_hash) = (AccessToken::hash(text), AccessToken::hash(&first.token));
+    let command = RefreshForeign { user: user.clone(), refresh_hash, token_hash, ts };
     let device = services.cluster.write(command).await?;
-    Ok(Tokens::expiring(services, &user, &device, token, None))
+    Ok(RefreshToken { device, ..first }.next(services, &user, None, ts..ts + lifetime_ms(services)))
 }
 
 /// Ends the session of an access token or a refresh token. Any other text is passed over.

@@ -121,9 +121,9 @@ async fn answer_earlier(
         let earlier = (!made.id.is_empty()).then(|| made.id.into());
         let (device, name) =
             (request.device_id.clone().or(earlier), request.initial_device_display_name.clone());
-        let (device, token) =
-            start_session(services, Warrant::Password(proof), device, name).await?;
-        add_session(services, &mut response, device, token, request.refresh_token);
+        let (warrant, client) = (Warrant::Password(proof), request.refresh_token.then_some(None));
+        let (device, tokens) = start_session(services, warrant, device, name, client).await?;
+        add_session(&mut response, device, tokens);
     }
     Ok(Some(attempt.answer(response)))
 }
@@ -184,19 +184,13 @@ fn answer(
     can_refresh: bool,
 ) -> (Option<Login>, register::v3::Response) {
     let mut response = register::v3::Response::new(user.into());
-    let Some((login, token)) = login else { return (None, response) };
-    add_session(services, &mut response, login.session.device.clone(), token, can_refresh);
+    let Some((mut login, token)) = login else { return (None, response) };
+    let tokens = Tokens::first(services, &mut login.session, token, can_refresh.then_some(None));
+    add_session(&mut response, login.session.device.clone(), tokens);
     (Some(login), response)
 }
 
-fn add_session(
-    services: &Services,
-    response: &mut register::v3::Response,
-    device: OwnedDeviceId,
-    token: String,
-    can_refresh: bool,
-) {
-    let tokens = Tokens::legacy(services, &response.user_id, &device, token, can_refresh);
+fn add_session(response: &mut register::v3::Response, device: OwnedDeviceId, tokens: Tokens) {
     response.device_id = Some(device);
     response.access_token = Some(tokens.access);
     (response.refresh_token, response.expires_in) = (tokens.refresh, tokens.expires_in);
@@ -223,9 +217,13 @@ async fn register_for_bridge(
         Default::default(),
         bridge.holder_for(&user),
     )?;
+    let login = crate::sessions::for_bridge(services, &bridge.id, login);
     let (login, response) =
         answer(services, &user, (!request.inhibit_login).then_some(login), request.refresh_token);
     services.cluster.write(CreateAccount { user, password_hash: None, login }).await?;
+    if response.access_token.is_some() {
+        crate::sessions::require_registered(services, &bridge.id).await?;
+    }
     Ok(response)
 }
 

@@ -15,7 +15,7 @@ use halyard_protocol::{
     },
     bridges::StartSessionForBridge,
     moving,
-    sign_on::RedeemTicket,
+    sign_on::{EndBridgedSessions, RedeemTicket},
 };
 use ruma::{
     DeviceId, OwnedDeviceId, OwnedUserId, UserId,
@@ -33,7 +33,7 @@ use crate::{
     external, passwords,
     proofs::{Proof, Ticket},
     reauthentication::require_password,
-    refreshing::Tokens,
+    refreshing::{ClientTag, Tokens},
 };
 
 pub fn routes() -> Routes {
@@ -56,6 +56,19 @@ pub fn new_login(
 ) -> Result<(Login, String)> {
     let device = device.unwrap_or_else(DeviceId::new);
     login_with_secret(user, device, display_name, rand::random(), life, holder)
+}
+
+/// Makes it one that ends with the bridge's removal.
+pub fn for_bridge(
+    services: &Services,
+    id: &str,
+    (mut login, mut token): (Login, String),
+) -> (Login, String) {
+    if services.cluster.format() >= EndBridgedSessions::SINCE {
+        token = AccessToken::got_by(&token, Life::of_bridge(id));
+        login.session.token_hash = AccessToken::hash(&token);
+    }
+    (login, token)
 }
 
 pub fn login_with_secret(
@@ -246,9 +259,8 @@ async fn log_in(
         }
     };
     let user = warrant.user().to_owned();
-    let (device, token) =
-        start_session(&ctx, warrant, body.device_id, body.initial_device_display_name).await?;
-    let tokens = Tokens::legacy(&ctx, &user, &device, token, body.refresh_token);
+    let (name, client) = (body.initial_device_display_name, body.refresh_token.then_some(None));
+    let (device, tokens) = start_session(&ctx, warrant, body.device_id, name, client).await?;
     let mut response = login::v3::Response::new(user, tokens.access, device);
     (response.refresh_token, response.expires_in) = (tokens.refresh, tokens.expires_in);
     Ok(response)
@@ -280,36 +292,37 @@ async fn warrant_of_bridge(
     if user != bridge.sender && found.iter().flatten().any(|account| account.is_admin) {
         return Err(Error::forbidden("A bridge cannot log in as an admin of this server"));
     }
-    Ok(Warrant::Bridge(bridge.holder_for(&user), user))
+    Ok(Warrant::Bridge { id: bridge.id.clone(), holder: bridge.holder_for(&user), user })
 }
 
 /// What allows a session to start.
 pub enum Warrant {
     Password(Proof),
     Ticket(Ticket),
-    Bridge(Holder, OwnedUserId),
+    Bridge { id: String, holder: Holder, user: OwnedUserId },
 }
 
 impl Warrant {
     fn user(&self) -> &UserId {
         match self {
             Self::Password(proof) | Self::Ticket(Ticket { proof, .. }) => &proof.user,
-            Self::Bridge(_, user) => user,
+            Self::Bridge { user, .. } => user,
         }
     }
 
     fn holder(&self) -> Holder {
-        if let Self::Bridge(holder, _) = self { *holder } else { Holder::Owner }
+        if let Self::Bridge { holder, .. } = self { *holder } else { Holder::Owner }
     }
 }
 
-/// The device, and its session's token.
+/// The device, and its tokens. Those expire if there is a `client` that can refresh.
 pub async fn start_session(
     ctx: &Services,
     warrant: Warrant,
     device: Option<OwnedDeviceId>,
     display_name: Option<String>,
-) -> Result<(OwnedDeviceId, String)> {
+    client: Option<ClientTag>,
+) -> Result<(OwnedDeviceId, Tokens)> {
     let (owner, may_replace_token) = (warrant.user().to_owned(), device.is_some());
     let life = match device.clone() {
         Some(device) => {
@@ -318,7 +331,12 @@ pub async fn start_session(
         }
         None => Life::default(),
     };
-    let (login, token) = new_login(&owner, device, display_name, life, warrant.holder())?;
+    let new = new_login(&owner, device, display_name, life, warrant.holder())?;
+    let (mut login, token) = match &warrant {
+        Warrant::Bridge { id, .. } => for_bridge(ctx, id, new),
+        _ => new,
+    };
+    let tokens = Tokens::first(ctx, &mut login.session, token, client);
     let device = login.session.device.clone();
     match warrant {
         Warrant::Password(Proof { user, checked }) => {
@@ -331,14 +349,22 @@ pub async fn start_session(
             let start = StartSession { user: user.clone(), checked, login };
             ctx.cluster.write(RedeemTicket { user, ticket, expires_ts, start }).await?
         }
-        Warrant::Bridge(_, user) => {
-            _ = ctx.cluster.write(StartSessionForBridge { user, login }).await?
+        Warrant::Bridge { id, user, .. } => {
+            ctx.cluster.write(StartSessionForBridge { user, login }).await?;
+            require_registered(ctx, &id).await?
         }
     }
     if may_replace_token {
         ctx.cluster.enforce_logouts(owner.as_str()).await?;
     }
-    Ok((device, token))
+    Ok((device, tokens))
+}
+
+/// After a bridge's login has been stored. A removal that came before may have missed that session.
+pub async fn require_registered(services: &Services, id: &str) -> Result<()> {
+    services.worker.pass_fence().await?;
+    let is_registered = services.bridges.registry().await?.all().any(|it| it.id == id);
+    is_registered.then_some(()).ok_or_else(AccessToken::unknown)
 }
 
 async fn log_out(
@@ -378,7 +404,7 @@ async fn change_password(
         ctx.cluster.enforce_logouts(user.as_str()).await?;
     }
     // With a password of its own, the account would outlive its entry at the provider.
-    let checked = Some(checked?).filter(|checked| !checked.0.is_empty());
+    let checked = Some(checked?).filter(CheckedPassword::has_password);
     if checked.is_none() {
         return Err(Error::forbidden("Your password is not kept by this server").into());
     }

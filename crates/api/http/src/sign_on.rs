@@ -1,14 +1,14 @@
 //! What every endpoint needs of sign-on: its settings, and access tokens that expire.
 //!
-//! A session has one token for all its life. A client that can refresh never sees that one, but gets
-//! it in an [`Envelope`] with a date: `hly_<shard>_.<sealed>`. So stores and workers know a session by
-//! the same hash however often it is refreshed, and expiry is judged from the text alone.
+//! A session has one token of its own. A client that can refresh never sees that one, but gets it in an
+//! [`Envelope`] with a date and a secret: `hly_<shard>_.<sealed>`. The stored hash covers both, and each
+//! refresh replaces it. So whoever can open an old envelope finds nothing that opens the session.
 
 use std::{sync::OnceLock, time::Duration};
 
 use futures::future::BoxFuture;
-use halyard_model::{AccessToken, Format, Result, Shard};
-use halyard_protocol::sign_on::ExternalId;
+use halyard_model::{AccessToken, Added, Format, Result, Session, Shard};
+use halyard_protocol::{backing::Inquiry, sign_on::ExternalId};
 use ruma::UserId;
 use serde::{Deserialize, Serialize};
 
@@ -50,6 +50,9 @@ pub trait Directory: Send + Sync {
         name: &'a str,
         password: &'a str,
     ) -> BoxFuture<'a, Result<Option<Person>>>;
+
+    /// The entries of these names that may log in.
+    fn find<'a>(&'a self, names: Vec<&'a str>) -> BoxFuture<'a, Result<Vec<ExternalId>>>;
 }
 
 /// Someone whom a provider or the directory has vouched for.
@@ -57,6 +60,9 @@ pub trait Directory: Send + Sync {
 pub struct Person {
     pub id: ExternalId,
     pub display_name: Option<String>,
+    /// The pages of format 5 carry a person without it.
+    #[serde(skip)]
+    pub inquiry: Inquiry,
 }
 
 /// From now on envelopes can be opened.
@@ -73,6 +79,8 @@ pub struct Envelope {
     pub token: String,
     pub expires_ts: u64,
     pub is_of_oauth: bool,
+    /// Without one, the stored hash is that of `token`.
+    pub secret: Added<u128, 6>,
 }
 
 impl Envelope {
@@ -90,8 +98,14 @@ impl Envelope {
 /// With or without an envelope.
 pub fn parse_token(text: &str) -> Result<AccessToken> {
     match Envelope::open(text) {
-        Some(Envelope { token, expires_ts, .. }) => {
-            Ok(AccessToken { expires_ts, ..AccessToken::parse(&token)? })
+        Some(Envelope { token, expires_ts, secret, .. }) => {
+            let own = AccessToken::parse(&token)?;
+            let in_turn = |secret| Session::hash_in_turn(&own.hash, secret, expires_ts);
+            Ok(AccessToken {
+                expires_ts,
+                hash: secret.into_inner().map_or(own.hash, in_turn),
+                ..own
+            })
         }
         None => AccessToken::parse(text),
     }

@@ -58,7 +58,7 @@ pub async fn serve(known: Known<'_>, wish: &Wish) -> Result<Response> {
             ctx.cluster.write(SetProfile { user, field: ProfileField::DisplayName(name) }).await?;
             "Your name is saved."
         }
-        "password" if !checked.0.is_empty() => {
+        "password" if checked.has_password() => {
             ctx.guess_limiter.check_logged_in(&user)?;
             let password_hash = hash_password(filled.password.clone()).await?;
             let log_out = filled.keep.as_ref().map_or(Devices::All, |_| Devices::These(Vec::new()));
@@ -143,7 +143,7 @@ async fn overview(known: Known<'_>, notice: Option<&str>) -> Result<Response> {
         h2 { "Devices" }
         @if devices.is_empty() { p { "No device is signed in." } }
         (form(html! { ul { @for device in &devices { li { (describe(device)) } } } }))
-        @if !known.proof.checked.0.is_empty() {
+        @if known.proof.checked.has_password() {
             h2 { "New password" }
             (form(html! {
                 (page::password_field("new-password"))

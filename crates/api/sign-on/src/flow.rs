@@ -10,6 +10,7 @@ use halyard_account_api::{
 };
 use halyard_http::sign_on::Person;
 use halyard_model::{Error, Result, now_ms};
+use halyard_protocol::backing::{self, Inquiry};
 use http::header::HOST;
 use maud::{Markup, html};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -38,6 +39,8 @@ enum Who {
     /// A provider knows them, and they have yet to choose a name here.
     Newcomer(Person),
     Known(Proof),
+    /// A newcomer, from format 6 on.
+    Traceable(Person, Inquiry),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -105,6 +108,10 @@ pub async fn step(visit: Visit) -> Result<Response> {
             return flow.serve(&visit, proof, &filled).await;
         }
         (Who::Newcomer(person), ..) => (external::enrol(ctx, person.clone(), name).await, false),
+        (Who::Traceable(person, inquiry), ..) => {
+            let person = Person { inquiry: inquiry.clone(), ..person.clone() };
+            (external::enrol(ctx, person, name).await, false)
+        }
         (_, _, Some(provider)) => return providers::send_to(&visit, provider, flow).await,
         (_, "sign-in", _) => {
             (prove_by_password(ctx, visit.address, name, &filled.password).await, false)
@@ -172,7 +179,7 @@ impl Flow {
             );
         let name = page::field("User name", "name", "username", name);
         let (title, fields, other_way) = match self.who {
-            Who::Newcomer(_) => {
+            Who::Newcomer(_) | Who::Traceable(..) => {
                 let fields =
                     html! { (page::alert(problem)) (name) button.main { "Create account" } };
                 return Ok(page::show(ctx, "Choose a user name", self.form(visit, fields)));
@@ -215,7 +222,10 @@ impl Flow {
         person: Person,
         name: Option<String>,
     ) -> Result<Response> {
-        self.who = Who::Newcomer(person.clone());
+        self.who = match visit.ctx.cluster.format() >= backing::FORMAT {
+            true => Who::Traceable(person.clone(), person.inquiry.clone()),
+            false => Who::Newcomer(person.clone()),
+        };
         let Some(name) = name else { return self.greet(visit, false).await };
         match external::enrol(&visit.ctx, person, &name).await {
             Ok(proof) => self.go_on_as(visit, proof).await,

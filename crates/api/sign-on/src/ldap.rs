@@ -7,7 +7,7 @@ use base64::{Engine, engine::general_purpose::STANDARD};
 use futures::{FutureExt, future::BoxFuture};
 use halyard_http::sign_on::{Directory, Person};
 use halyard_model::{Error, Result};
-use halyard_protocol::sign_on::ExternalId;
+use halyard_protocol::{backing::Inquiry, sign_on::ExternalId};
 use ldap3::{LdapConnAsync, LdapConnSettings, Scope, SearchEntry, ldap_escape};
 use tokio::{sync::Semaphore, time::timeout};
 use url::Url;
@@ -41,7 +41,8 @@ impl Ldap {
         })
     }
 
-    async fn ask(&self, name: &str, password: &str) -> anyhow::Result<Option<Person>> {
+    /// The entries of these names that pass the filter, and the connection.
+    async fn search(&self, names: &[&str]) -> anyhow::Result<(Vec<SearchEntry>, ldap3::Ldap)> {
         let settings::Ldap {
             base,
             bind_dn,
@@ -51,7 +52,6 @@ impl Ldap {
             id_attribute,
             ..
         } = &self.settings;
-        let _connection = self.connections.acquire().await?;
         let starts_tls = self.url.scheme() == "ldap" && !is_loopback(&self.url);
         let options = LdapConnSettings::new().set_starttls(starts_tls);
         let connecting = LdapConnAsync::from_url_with_settings(options, &self.url);
@@ -61,7 +61,11 @@ impl Ldap {
             let bound = ldap.simple_bind(dn, password).await?;
             bound.success().context("`bind_dn` or `bind_password_file` is refused")?;
         }
-        let filter = format!("(&{filter}({user_attribute}={}))", ldap_escape(name));
+        let names = names.iter().map(|name| format!("({user_attribute}={})", ldap_escape(*name)));
+        let filter = match Vec::from_iter(names).as_slice() {
+            [one] => format!("(&{filter}{one})"),
+            several => format!("(&{filter}(|{}))", several.concat()),
+        };
         let found = ldap
             .search(
                 base,
@@ -72,18 +76,42 @@ impl Ldap {
             .await?;
         let (mut entries, _) = found.success().context("cannot search `base`")?;
         entries.retain(|entry| !entry.is_ref() && !entry.is_intermediate());
+        let decode = || Vec::from_iter(entries.into_iter().map(SearchEntry::construct));
+        Ok((halyard_budget::contain("directory", decode)?, ldap))
+    }
+
+    fn id_of(&self, entry: &SearchEntry) -> anyhow::Result<ExternalId> {
+        let id = value_of(entry, &self.settings.id_attribute);
+        Ok(ExternalId::new(PROVIDER_ID, &id.context("an entry lacks `id_attribute`")?))
+    }
+
+    /// The operator is told the cause, and the user is not.
+    async fn reporting<T>(&self, work: impl Future<Output = anyhow::Result<T>>) -> Result<T> {
+        let in_turn = async {
+            let _connection = self.connections.acquire().await?;
+            work.await
+        };
+        timeout(PATIENCE, in_turn).await.context("`url` does not answer").flatten().map_err(
+            |error| {
+                tracing::warn!("[sign_on.ldap]: {error:#}");
+                Error::unavailable("the directory cannot be asked")
+            },
+        )
+    }
+
+    async fn ask(&self, name: &str, password: &str) -> anyhow::Result<Option<Person>> {
+        let (entries, mut ldap) = self.search(&[name]).await?;
         let Ok([entry]) = <[_; 1]>::try_from(entries) else { return Ok(None) };
-        let entry = halyard_budget::contain("directory", || SearchEntry::construct(entry))?;
         let bound = ldap.simple_bind(&entry.dn, password).await?;
         drop(ldap.unbind().await);
         if REFUSALS.contains(&bound.rc) {
             return Ok(None);
         }
         bound.success()?;
-        let id = value_of(&entry, id_attribute).context("an entry lacks `id_attribute`")?;
         Ok(Some(Person {
-            id: ExternalId::new(PROVIDER_ID, &id),
-            display_name: value_of(&entry, name_attribute),
+            id: self.id_of(&entry)?,
+            display_name: value_of(&entry, &self.settings.name_attribute),
+            inquiry: Inquiry::Directory,
         }))
     }
 }
@@ -106,12 +134,17 @@ impl Directory for Ldap {
             if password.is_empty() {
                 return Ok(None);
             }
-            let answer = timeout(PATIENCE, self.ask(name, password)).await;
-            answer.context("`url` does not answer").flatten().map_err(|error| {
-                tracing::warn!("[sign_on.ldap]: {error:#}");
-                Error::unavailable("the directory cannot be asked")
-            })
+            self.reporting(self.ask(name, password)).await
         }
         .boxed()
+    }
+
+    fn find<'a>(&'a self, names: Vec<&'a str>) -> BoxFuture<'a, Result<Vec<ExternalId>>> {
+        let finding = async move {
+            let (entries, mut ldap) = self.search(&names).await?;
+            drop(ldap.unbind().await);
+            entries.iter().map(|entry| self.id_of(entry)).collect()
+        };
+        self.reporting(finding).boxed()
     }
 }

@@ -15,6 +15,8 @@ mod clients;
 mod code_grant;
 mod device_grant;
 mod flow;
+mod id_token;
+mod inquiries;
 mod ldap;
 mod legacy;
 mod oauth;
@@ -31,6 +33,7 @@ use halyard_http::{
     Ctx, Seal,
     sign_on::{Directory, SignOn},
 };
+pub use inquiries::keep_asking;
 pub use ldap::PROVIDER_ID as LDAP;
 pub use settings::Settings;
 
@@ -46,7 +49,7 @@ pub struct Site {
     /// Without a last slash.
     public_url: String,
     has_oauth: bool,
-    providers: Vec<Provider>,
+    providers: Vec<Arc<Provider>>,
 }
 
 /// Reads the secrets. There is no site unless something needs a browser.
@@ -63,7 +66,7 @@ pub fn open(
         let mut site = Site { public_url, has_oauth, providers: Vec::new() };
         for provider in &settings.providers {
             let callback = site.url(&format!("callback/{}", provider.id));
-            site.providers.push(Provider::open(provider, callback)?);
+            site.providers.push(Provider::open(provider, callback)?.into());
         }
         anyhow::Ok(site)
     });

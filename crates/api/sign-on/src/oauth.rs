@@ -140,11 +140,11 @@ async fn log_in(
     ticket: Ticket,
     device: OwnedDeviceId,
 ) -> Result<Tokens> {
-    let (ctx, user) = (&visit.ctx, ticket.proof.user.clone());
+    let (ctx, warrant) = (&visit.ctx, Warrant::Ticket(ticket));
     ctx.write_limiter.check_address(visit.address)?;
-    let (device, token) =
-        start_session(ctx, Warrant::Ticket(ticket), Some(device), Some(client.name)).await?;
-    Ok(Tokens::expiring(ctx, &user, &device, token, Some(client.tag)))
+    Ok(start_session(ctx, warrant, Some(device), Some(client.name), Some(Some(client.tag)))
+        .await?
+        .1)
 }
 
 pub async fn revoke(visit: Visit) -> Result<Response> {

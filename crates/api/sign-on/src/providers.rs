@@ -1,26 +1,27 @@
 //! Sends a browser to an OpenID Connect provider, and learns from its return who the user is.
 
-use std::time::Duration;
+use std::{sync::OnceLock, time::Duration};
 
 use anyhow::{Context, ensure};
 use axum::response::{IntoResponse, Redirect, Response};
 use futures::{FutureExt, future::BoxFuture};
 use halyard_account_api::external;
-use halyard_http::sign_on::Person;
-use halyard_model::{Error, Result};
-use halyard_protocol::sign_on::ExternalId;
+use halyard_http::{Services, sign_on::Person};
+use halyard_model::{Error, Result, now_ms};
+use halyard_protocol::{backing::Inquiry, sign_on::ExternalId};
 use maud::{Markup, html};
 use openidconnect::{
-    AsyncHttpClient, AuthType, AuthorizationCode, ClaimsVerificationError, ClientId, ClientSecret,
-    CsrfToken, EndpointMaybeSet, EndpointNotSet, EndpointSet, HttpRequest, HttpResponse, IssuerUrl,
-    Nonce, OAuth2TokenResponse, PkceCodeChallenge, PkceCodeVerifier, RedirectUrl, Scope,
-    TokenResponse,
+    AsyncHttpClient, AuthType, AuthorizationCode, ClientId, ClientSecret, CsrfToken,
+    EndpointMaybeSet, EndpointNotSet, EndpointSet, HttpRequest, HttpResponse, IssuerUrl, Nonce,
+    OAuth2TokenResponse, PkceCodeChallenge, PkceCodeVerifier, RedirectUrl, RefreshToken,
+    RequestTokenError, Scope, TokenResponse,
     core::{
         CoreAuthPrompt, CoreAuthenticationFlow, CoreClient, CoreClientAuthMethod,
-        CoreJwsSigningAlgorithm, CoreProviderMetadata, CoreUserInfoClaims,
+        CoreErrorResponseType, CoreProviderMetadata, CoreUserInfoClaims,
     },
 };
 use serde::{Deserialize, Serialize};
+use serde_json::Value;
 use tokio::{
     sync::Mutex,
     time::{Instant, timeout},
@@ -28,6 +29,7 @@ use tokio::{
 
 use crate::{
     flow::Flow,
+    id_token::Signed,
     settings::{self, read_secret},
     visit::{Visit, invalid},
 };
@@ -38,6 +40,10 @@ const METADATA_KEPT: Duration = Duration::from_secs(30);
 /// A login at the provider that is older confirms nothing.
 const FRESH_FOR_S: i64 = 20 * 60;
 const LONGEST_ANSWER_BYTES: usize = 1 << 20;
+/// The scope for a refresh token that outlasts the user's session in the browser.
+const OFFLINE: &str = "offline_access";
+/// A provider is asked about a user again when its access token expires, or else after this long.
+const LONGEST_TRUST: Duration = Duration::from_secs(3600);
 
 type Client = CoreClient<
     EndpointSet,
@@ -52,8 +58,21 @@ pub struct Provider {
     settings: settings::Provider,
     secret: Option<String>,
     callback: RedirectUrl,
-    http: Http,
+    http: reqwest::Client,
     metadata: Mutex<Option<(Instant, CoreProviderMetadata)>>,
+}
+
+/// A provider still knows a user.
+pub struct Renewed {
+    pub inquiry: Inquiry,
+    pub due_ts: u64,
+}
+
+impl Renewed {
+    /// Also if a clock that ran ahead has set the time.
+    pub fn is_due(due_ts: u64) -> bool {
+        !(1..=2 * LONGEST_TRUST.as_millis() as u64).contains(&due_ts.saturating_sub(now_ms()))
+    }
 }
 
 /// The `state` that the provider hands back. It opens only at that provider's own callback.
@@ -75,12 +94,14 @@ pub fn buttons(visit: &Visit) -> Markup {
 fn find<'a>(visit: &'a Visit, id: &str) -> Result<&'a Provider> {
     visit.ctx.write_limiter.check_address(visit.address)?;
     let found = visit.site.providers.iter().find(|it| it.settings.id == id);
-    found.ok_or_else(|| Error::not_found("There is no such provider"))
+    found.map(|it| &**it).ok_or_else(|| Error::not_found("There is no such provider"))
 }
 
 pub async fn send_to(visit: &Visit, id: &str, flow: Flow) -> Result<Response> {
     let provider = find(visit, id)?;
-    let client = provider.client(provider.reporting(provider.metadata(METADATA_KEPT)).await?);
+    let metadata = provider.reporting(provider.metadata(METADATA_KEPT)).await?;
+    let offline = provider.is_asked_offline(&metadata).then(|| Scope::new(OFFLINE.into()));
+    let client = provider.client(metadata);
     let ((challenge, verifier), nonce) =
         (PkceCodeChallenge::new_random_sha256(), Nonce::new_random());
     let is_reauthentication = flow.is_reauthentication();
@@ -93,7 +114,12 @@ pub async fn send_to(visit: &Visit, id: &str, flow: Flow) -> Result<Response> {
             || nonce,
         )
         .add_scope(Scope::new("profile".into()))
+        .add_scopes(offline)
         .set_pkce_challenge(challenge);
+    // The standard asks for this with that scope. Most providers do without, and so show no further page.
+    if provider.settings.offline_access == Some(true) {
+        request = request.add_prompt(CoreAuthPrompt::Consent);
+    }
     if is_reauthentication {
         request = request.add_prompt(CoreAuthPrompt::Login);
     }
@@ -120,7 +146,7 @@ pub async fn callback(visit: Visit) -> Result<Response> {
     }
     let code = request.code.ok_or_else(|| invalid(format!("{place} has not signed you in")))?;
     let (person, name) = provider
-        .reporting(provider.identify(code, nonce, verifier, flow.is_reauthentication()))
+        .reporting(provider.identify(&visit.ctx, code, nonce, verifier, flow.is_reauthentication()))
         .await?;
     let creates = creates_accounts.unwrap_or(visit.ctx.settings.open_registration);
     match external::recognise(&visit.ctx, &person).await? {
@@ -146,7 +172,7 @@ impl Provider {
             settings: settings.clone(),
             secret,
             callback: RedirectUrl::new(callback)?,
-            http: Http(http),
+            http,
             metadata: Mutex::default(),
         })
     }
@@ -168,7 +194,7 @@ impl Provider {
             return Ok(metadata.clone());
         }
         let issuer = IssuerUrl::new(self.settings.issuer.clone())?;
-        let metadata = CoreProviderMetadata::discover_async(issuer, &self.http).await;
+        let metadata = CoreProviderMetadata::discover_async(issuer, &self.http()).await;
         Ok(kept
             .insert((Instant::now(), metadata.context("discovery at `issuer` failed")?))
             .1
@@ -185,36 +211,92 @@ impl Provider {
             .set_redirect_uri(self.callback.clone())
     }
 
+    fn http(&self) -> Http {
+        Http(self.http.clone(), OnceLock::new())
+    }
+
+    fn is_asked_offline(&self, metadata: &CoreProviderMetadata) -> bool {
+        let mut listed = metadata.scopes_supported().into_iter().flatten();
+        self.settings.offline_access.unwrap_or_else(|| listed.any(|it| **it == OFFLINE))
+    }
+
+    fn inquiry(&self, services: &Services, token: &RefreshToken) -> Inquiry {
+        let purpose = format!("token of {}", self.settings.id);
+        Inquiry::Provider(services.sign_on.lasting_seal.close(purpose, token.secret()))
+    }
+
+    /// `None` unless it is this provider's.
+    pub fn token_in(&self, services: &Services, inquiry: &Inquiry) -> Option<String> {
+        let Inquiry::Provider(token) = inquiry else { return None };
+        services.sign_on.lasting_seal.open(format!("token of {}", self.settings.id), token)
+    }
+
+    /// So that no token is spent on a provider whose answer would be lost.
+    pub async fn require_up(&self) -> Result<()> {
+        self.reporting(self.metadata(Duration::from_secs(1))).await.map(drop)
+    }
+
+    /// `None` if it has withdrawn that refresh token.
+    pub async fn renew(&self, services: &Services, token: String) -> Result<Option<Renewed>> {
+        let asking = async {
+            let (client, http) = (self.client(self.metadata(METADATA_KEPT).await?), self.http());
+            let token = RefreshToken::new(token);
+            let tokens = match client.exchange_refresh_token(&token)?.request_async(&http).await {
+                Err(RequestTokenError::ServerResponse(refusal))
+                    if *refusal.error() == CoreErrorResponseType::InvalidGrant =>
+                {
+                    return Ok(None);
+                }
+                tokens => tokens.context("it does not say whether it still knows a user")?,
+            };
+            let trust = tokens.expires_in().map_or(LONGEST_TRUST, |it| it.min(LONGEST_TRUST));
+            Ok(Some(Renewed {
+                inquiry: self.inquiry(services, tokens.refresh_token().unwrap_or(&token)),
+                due_ts: now_ms() + trust.as_millis() as u64,
+            }))
+        };
+        self.reporting(asking).await
+    }
+
     /// With the user name that they go by there.
     async fn identify(
         &self,
+        services: &Services,
         code: String,
         nonce: Nonce,
         verifier: PkceCodeVerifier,
         must_be_fresh: bool,
     ) -> anyhow::Result<(Person, Option<String>)> {
         let metadata = self.metadata(METADATA_KEPT).await?;
-        let client = self.client(metadata.clone());
+        let (client, http) = (self.client(metadata.clone()), self.http());
         let exchange =
             client.exchange_code(AuthorizationCode::new(code))?.set_pkce_verifier(verifier);
-        let tokens = exchange.request_async(&self.http).await;
+        let tokens = exchange.request_async(&http).await;
         let tokens = tokens.context("the code, `client_id` or `client_secret_file` is refused")?;
-        let id_token = tokens.id_token().context("it gave no ID token")?;
-        let verify = |metadata: CoreProviderMetadata| {
-            let mut algorithms = metadata.id_token_signing_alg_values_supported().clone();
-            algorithms.retain(|it| *it != CoreJwsSigningAlgorithm::None);
-            let client = self.client(metadata);
-            // Some also name the client's project, or its sister clients.
-            let verifier = client.id_token_verifier().set_other_audience_verifier_fn(|_| true);
-            id_token.claims(&verifier.set_allowed_algs(algorithms), &nonce)
-        };
-        let claims = match verify(metadata) {
+        let (id_token, signed) =
+            tokens.id_token().zip(http.1.get()).context("it gave no ID token")?;
+        if signed.check(&metadata, self.secret.as_deref()).is_err() {
             // It may have a new key. Only the provider itself can send us here.
-            Err(ClaimsVerificationError::SignatureVerification(_)) => {
-                verify(self.metadata(Duration::ZERO).await?)
+            signed.check(&self.metadata(Duration::ZERO).await?, self.secret.as_deref())?;
+        }
+        // Some also name the client's project, or its sister clients.
+        let verifier = client.id_token_verifier().set_other_audience_verifier_fn(|_| true);
+        let claims = id_token.claims(&verifier.insecure_disable_signature_check(), &nonce)?;
+        // Any other refresh token ends with the user's session at the provider.
+        let is_offline = self.is_asked_offline(&metadata);
+        let inquiry = match tokens.refresh_token().filter(|_| is_offline) {
+            Some(token) => self.inquiry(services, token),
+            None => {
+                let settings::Provider { id, offline_access, .. } = &self.settings;
+                ensure!(*offline_access != Some(true), "it has not granted `offline_access`");
+                if offline_access.is_none() {
+                    tracing::warn!(
+                        "{id:?} of [[sign_on.providers]] has not granted `offline_access`, so removing this user there will end no session"
+                    );
+                }
+                Inquiry::Impossible
             }
-            verified => verified,
-        }?;
+        };
         let age_s =
             claims.auth_time().map_or(0, |it| claims.issue_time().timestamp() - it.timestamp());
         ensure!(!must_be_fresh || age_s <= FRESH_FOR_S, "it has ignored `prompt=login`");
@@ -227,7 +309,7 @@ impl Provider {
                 client.user_info(tokens.access_token().clone(), Some(claims.subject().clone()))
         {
             // The names are only wishes, so a login goes on without them.
-            match request.request_async(&self.http).await {
+            match request.request_async(&http).await {
                 Ok::<CoreUserInfoClaims, _>(more) => {
                     name = name.or(more.preferred_username().cloned());
                     display_name = display_name.or(more.name().cloned());
@@ -241,12 +323,12 @@ impl Provider {
         }
         let id = ExternalId::new(&self.settings.id, claims.subject());
         let display_name = display_name.and_then(|it| Some(it.get(None)?.to_string()));
-        Ok((Person { id, display_name }, name.map(|it| it.to_string())))
+        Ok((Person { id, display_name, inquiry }, name.map(|it| it.to_string())))
     }
 }
 
-/// `openidconnect` would bring a second release of `reqwest`.
-struct Http(reqwest::Client);
+/// `openidconnect` would bring a second release of `reqwest`. This keeps the first ID token that passes.
+struct Http(reqwest::Client, OnceLock<Signed>);
 
 impl Http {
     async fn fetch(&self, request: HttpRequest) -> anyhow::Result<HttpResponse> {
@@ -257,6 +339,12 @@ impl Http {
         while let Some(chunk) = answer.chunk().await? {
             response.body_mut().extend(chunk);
             ensure!(response.body().len() <= LONGEST_ANSWER_BYTES, "its answer is too long");
+        }
+        ensure!(!response.status().is_server_error(), "it answers {}", response.status());
+        let mut body = serde_json::from_slice(response.body()).unwrap_or(Value::Null);
+        if let Some(Value::String(token)) = body.get_mut("id_token") {
+            *token = self.1.get_or_init(|| Signed(token.clone())).trimmed()?;
+            *response.body_mut() = body.to_string().into();
         }
         Ok(response)
     }

@@ -31,6 +31,8 @@ pub struct Provider {
     pub client_secret_file: Option<PathBuf>,
     /// Unless it is set, it follows `open_registration`.
     pub creates_accounts: Option<bool>,
+    /// Whether a login needs that scope. Unless it is set, it is asked for if the provider lists it.
+    pub offline_access: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -19,6 +19,10 @@ use crate::{Error, Result, Shard};
 static SERVER_NAME: OnceLock<OwnedServerName> = OnceLock::new();
 /// Starts the hash of a token that Halyard did not issue.
 const FOREIGN: [u8; 8] = *b"foreign.";
+/// Follows the holder's mark in a token that is [rooted](AccessToken::rooted_in). It is no hexadecimal digit.
+const ROOTED: char = 'r';
+/// Nor is this, which follows the secret of a token that [a bridge got](AccessToken::got_by).
+const GOT_BY: char = 'g';
 
 /// Tells a device from deleted ones that had its id, and so scopes its transaction ids. It is zero
 /// for a device that cannot have had a forerunner.
@@ -94,7 +98,24 @@ impl AccessToken {
     }
 
     pub fn issue_for(user: &UserId, secret: u128, life: Life, holder: Holder) -> String {
-        let secret = life.scope(&format!("{}{secret:032x}", holder.mark()));
+        Self::text(user, &format!("{secret:032x}"), life, holder)
+    }
+
+    /// A token like `text`, whose secret follows from `root` and does not give that away.
+    pub fn rooted_in(text: &str, root: u128) -> Result<String> {
+        let Self { user, life, holder, .. } = Self::parse(text)?;
+        let hash: [u8; 32] = Sha256::digest(root.to_le_bytes()).into();
+        let secret = u128::from_le_bytes(*hash.first_chunk().expect("it is half as long"));
+        let rooted = Self::text(&user, &format!("{ROOTED}{secret:032x}"), life, holder);
+        Ok(Self::bridge_in(text).map(|bridge| Self::got_by(&rooted, bridge)).unwrap_or(rooted))
+    }
+
+    pub fn is_rooted(text: &str) -> bool {
+        text.split('_').nth(2).is_some_and(|secret| secret.contains(ROOTED))
+    }
+
+    fn text(user: &UserId, secret: &str, life: Life, holder: Holder) -> String {
+        let secret = life.scope(&format!("{}{secret}", holder.mark()));
         format!("hly_{}_{secret}_{}", Shard::of(user), URL_SAFE_NO_PAD.encode(user.as_str()))
     }
 
@@ -102,8 +123,22 @@ impl AccessToken {
         let mut hash: [u8; 32] = Sha256::digest(text).into();
         if !text.starts_with("hly_") {
             hash[..FOREIGN.len()].copy_from_slice(&FOREIGN);
+        } else if let Some(Life(bridge)) = Self::bridge_in(text) {
+            *hash.last_chunk_mut().expect("it is longer") = bridge.to_le_bytes();
         }
         hash
+    }
+
+    /// Has a token, and the end of its hash, name [the bridge](Life::of_bridge) that it is given to.
+    pub fn got_by(text: &str, Life(bridge): Life) -> String {
+        let secret_ends = text.match_indices(['_', '-']).nth(2).expect("it is one of ours").0;
+        let (secret, rest) = text.split_at(secret_ends);
+        format!("{secret}{GOT_BY}{bridge:x}{rest}")
+    }
+
+    pub fn bridge_in(text: &str) -> Option<Life> {
+        let (_, bridge) = text.split(['_', '-']).nth(2)?.split_once(GOT_BY)?;
+        u64::from_str_radix(bridge, 16).ok().map(Life)
     }
 
     /// From now on Synapse's tokens are read as those of this server's users.

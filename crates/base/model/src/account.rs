@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use ruma::{OwnedDeviceId, OwnedRoomId, OwnedUserId};
 use serde::{Deserialize, Serialize};
+use sha2::{Digest, Sha256};
 
 use crate::{AccessToken, Json, Result, now_ms};
 
@@ -95,6 +96,8 @@ const NO_TOKEN: &[u8; 16] = b"it has no token.";
 /// Nor with these. Half of the token's hash follows them, and then the time of the session's end.
 const ENDS: &[u8; 8] = b"it ends.";
 const KEPT_OF_HASH: std::ops::Range<usize> = 8..24;
+/// What the hashes of all of one session's tokens share.
+const OF_SESSION: std::ops::Range<usize> = 16..24;
 
 impl Session {
     /// Stands for a token's hash when a bridge acts as a user and names no device.
@@ -114,17 +117,45 @@ impl Session {
         parts.concat().try_into().expect("they have 32 bytes")
     }
 
-    /// Whether the token that hashes to `given` is that of the session, which may have ended.
+    /// As given to [`Self::hash_until`].
+    pub fn ends_ts(token_hash: &[u8; 32]) -> Option<u64> {
+        let last = u64::from_le_bytes(*token_hash.last_chunk().expect("it is longer"));
+        token_hash.starts_with(ENDS).then_some(last)
+    }
+
+    pub fn was_got_by(token_hash: &[u8; 32], bridge: crate::Life) -> bool {
+        token_hash.ends_with(&bridge.0.to_le_bytes())
+    }
+
+    /// Whether some token opens it now.
+    pub fn is_open(token_hash: &[u8; 32]) -> bool {
+        Self::has_token(token_hash) && Self::ends_ts(token_hash).is_none_or(|end| now_ms() < end)
+    }
+
+    /// For one of the tokens that a session has in turn. It covers the date, so nobody can extend that.
+    pub fn hash_in_turn(own_hash: &[u8; 32], secret: u128, expires_ts: u64) -> [u8; 32] {
+        let session = &own_hash[OF_SESSION.start..];
+        let text = [session, &secret.to_le_bytes(), &expires_ts.to_le_bytes()].concat();
+        let mut hash: [u8; 32] = Sha256::digest(text).into();
+        hash[OF_SESSION.start..].copy_from_slice(session);
+        hash
+    }
+
+    /// Tells it from the user's other sessions, however often it is refreshed.
+    pub fn name(token_hash: &[u8; 32]) -> &[u8] {
+        &token_hash[OF_SESSION]
+    }
+
+    /// Whether the token that hashes to `given` is one of the session's. Either may have ended.
     pub fn is_of(token_hash: &[u8; 32], given: &[u8; 32]) -> bool {
-        token_hash == given
-            || token_hash.starts_with(ENDS) && token_hash[KEPT_OF_HASH] == given[KEPT_OF_HASH]
+        Self::name(token_hash) == Self::name(given)
     }
 
     /// Refuses unless that token opens the session now.
     pub fn check(token_hash: &[u8; 32], given: &[u8; 32]) -> Result<()> {
-        let ends_ts = || u64::from_le_bytes(*token_hash.last_chunk().expect("it is longer"));
+        let is_newest = || *token_hash == Self::hash_until(*given, Self::ends_ts(token_hash));
         match Self::is_of(token_hash, given) {
-            true if token_hash == given || now_ms() < ends_ts() => Ok(()),
+            true if token_hash == given || is_newest() && Self::is_open(token_hash) => Ok(()),
             true => Err(AccessToken::expired()),
             false => Err(AccessToken::refusal(given)),
         }

@@ -4,6 +4,7 @@
 //! of a position. Nothing here names the event graph's logic, so the sync side can depend on it.
 
 pub mod accounts;
+pub mod backing;
 pub mod bridges;
 pub mod deferred;
 pub mod delayed;

@@ -1,6 +1,6 @@
 //! What sign-on keeps in the stores. Nothing here is written for someone who has not logged in.
 
-use halyard_model::Error;
+use halyard_model::{Error, Format, Life};
 use ruma::{OwnedDeviceId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
@@ -29,7 +29,7 @@ impl Lineage {
     }
 }
 
-/// Notes the use of a refresh token, or refuses it. No session changes, so no worker is told.
+/// Notes the use of a refresh token, or refuses it. From format 6 on it comes in a [`Renew`].
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Refresh {
     pub user: OwnedUserId,
@@ -38,6 +38,31 @@ pub struct Refresh {
     pub lineage: Lineage,
 }
 request!(Command Refresh by user -> ());
+
+/// Also replaces the session's access token by [the next](halyard_model::Session::hash_in_turn). The reply
+/// is that one's date. One that a refresh has only just given is given again: a client's requests each
+/// refresh when they find the old one expired, and must not end each other's.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Renew {
+    pub user: OwnedUserId,
+    /// The same for all of a session's refreshes.
+    pub key: u128,
+    pub ts: u64,
+    pub lifetime_ms: u64,
+    pub refresh: Refresh,
+}
+request!(Command Renew by user -> u64);
+crate::ordered!(ByState: Renew);
+
+impl Renew {
+    pub const SINCE: Format = Format(6);
+
+    /// That of the access token with this date.
+    pub fn secret(key: u128, expires_ts: u64) -> u128 {
+        let hash = blake3::hash(&[&key.to_le_bytes()[..], &expires_ts.to_le_bytes()].concat());
+        u128::from_le_bytes(*hash.as_bytes().first_chunk().expect("it is half as long"))
+    }
+}
 
 pub fn spent_refresh_token() -> Error {
     Error::refused(401, "M_UNKNOWN_TOKEN", "The refresh token has been replaced by a later one")
@@ -75,6 +100,31 @@ request!(Command Revoke by user -> () {
 pub enum SessionOf {
     Token { hash: [u8; 32] },
     Ticket { id: u128, expires_ts: u64 },
+}
+
+/// The users of a partition for whom [that bridge](Life::of_bridge) has got a token that works. It looks
+/// at some users after `after`, and also gives the last of those.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct FindBridgedSessions {
+    pub bridge: Life,
+    pub after: Option<OwnedUserId>,
+}
+request!(Query FindBridgedSessions -> (Vec<OwnedUserId>, Option<OwnedUserId>));
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct EndBridgedSessions {
+    pub user: OwnedUserId,
+    pub bridge: Life,
+}
+request!(Command EndBridgedSessions by user -> () {
+    fn ends_sessions(&self) -> bool {
+        true
+    }
+});
+crate::ordered!(ByKey: EndBridgedSessions);
+
+impl EndBridgedSessions {
+    pub const SINCE: Format = Format(6);
 }
 
 /// Refused unless a session could start now.

@@ -22,14 +22,24 @@ use halyard_protocol::{
         DeactivateAsOperator, ListAccounts, ListedAccount, ReadCredentials, SetAdmin, SetLocked,
         SetSuspended,
     },
-    sign_on::{ExternalId, Link},
+    backing,
+    sign_on::{ExternalId, Link, ReadLink},
 };
 use itertools::Itertools;
 
 use super::{account_list::AccountList, print_lines, remote::Remote};
 use crate::config::{decoded, read_text};
 
-const SHORTEST_PASSWORD: usize = 8;
+#[derive(clap::Args)]
+pub struct Linked {
+    name: String,
+    /// The `id` of one of [[sign_on.providers]], or ldap
+    #[arg(long)]
+    provider: String,
+    /// Their `sub` at the provider, or their entry's `id_attribute`
+    #[arg(long, allow_hyphen_values = true)]
+    subject: String,
+}
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -37,7 +47,7 @@ pub enum Command {
     Create { name: String },
     /// Create many accounts, and print their devices and access tokens. Safe to run again
     Import {
-        /// A name on each line, or JSON or a table (CSV, TSV) with `user`, `password_hash` and
+        /// A name on each line below the header `name`, or JSON or a table (CSV, TSV) with `user`, `password_hash` and
         /// `devices`. - is standard input
         file: PathBuf,
     },
@@ -55,15 +65,9 @@ pub enum Command {
         json: bool,
     },
     /// Let someone at a provider, or in the directory, log in to an account that exists
-    Link {
-        name: String,
-        /// The `id` of one of [[sign_on.providers]], or ldap
-        #[arg(long)]
-        provider: String,
-        /// Their `sub` at the provider, or their entry's `id_attribute`
-        #[arg(long, allow_hyphen_values = true)]
-        subject: String,
-    },
+    Link(Linked),
+    /// Take that back, and end all of the account's sessions
+    Unlink(Linked),
     /// Refuse an account's logins and requests. It keeps its devices, keys and rooms
     Lock { name: String },
     /// Take back a lock
@@ -129,7 +133,7 @@ pub async fn run(
             println!("{user} has a new password, and all of their devices are logged out.");
         }
         Command::List { json } => list(&cluster, json).await?,
-        Command::Link { name, provider, subject } => {
+        Command::Link(Linked { name, provider, subject }) => {
             let (user, sign_on) = (remote.local_user(&name)?, &config.sign_on);
             let is_directory = provider == halyard_sign_on::LDAP && sign_on.ldap.is_some();
             let is_known = is_directory || sign_on.providers.iter().any(|it| it.id == provider);
@@ -140,8 +144,23 @@ pub async fn run(
                 .await?
                 .with_context(|| format!("{user} has no account"))?;
             let id = ExternalId::new(&provider, &subject);
+            let former = linked(&cluster, &id).await?.filter(|former| *former != user);
+            if let Some(former) = former.filter(|_| cluster.format() >= backing::FORMAT) {
+                admin::unlink(&cluster, id.clone(), former.clone()).await?;
+                println!("The sessions of {former}, who had that link, have ended.");
+            }
             let user = cluster.write(Link { id, user, replaces: true }).await?;
             println!("{subject} of {provider} logs in as {user}.");
+        }
+        Command::Unlink(Linked { name, provider, subject }) => {
+            let (user, id) = (remote.local_user(&name)?, ExternalId::new(&provider, &subject));
+            let is_linked = linked(&cluster, &id).await?.as_ref() == Some(&user);
+            ensure!(is_linked, "{subject} of {provider} is not linked to {user}");
+            ensure!(cluster.format() >= backing::FORMAT, "run `halyard admin finalize` first");
+            admin::unlink(&cluster, id, user.clone()).await?;
+            println!(
+                "{subject} of {provider} no longer logs in as {user}, whose sessions have ended."
+            );
         }
         Command::Lock { ref name } | Command::Unlock { ref name } => {
             let (user, is_locked) =
@@ -243,11 +262,11 @@ fn password() -> Result<String> {
         BufReader::new(decoded(io::stdin())).lines().next().transpose()?.unwrap_or_default()
     };
     ensure!(!password.is_empty(), "the password is empty");
-    ensure!(
-        password.chars().count() >= SHORTEST_PASSWORD,
-        "the password is too short: it needs at least {SHORTEST_PASSWORD} characters"
-    );
     Ok(password)
+}
+
+async fn linked(cluster: &Cluster, id: &ExternalId) -> Result<Option<ruma::OwnedUserId>> {
+    Ok(cluster.read(&*cluster.frontier().await?, ReadLink { id: id.clone() }).await?)
 }
 
 /// Goes on past a line that is refused.

@@ -3,7 +3,7 @@
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
-use halyard_account_api::has_ever_joined;
+use halyard_account_api::{admin::end_sessions_of_bridge, has_ever_joined};
 use halyard_cluster::Cluster;
 use halyard_model::Position;
 use halyard_protocol::{
@@ -30,7 +30,7 @@ pub enum Command {
     },
     /// Print each bridge's id, user and URL
     List,
-    /// End a bridge's token, and drop what it has not taken. Its users and rooms stay
+    /// End a bridge's token and logins, and drop what it has not taken. Its users and rooms stay
     Remove { id: String },
 }
 
@@ -49,7 +49,12 @@ pub async fn run(remote: &Remote, command: Command) -> Result<()> {
             }
         }
         Command::Remove { id } => {
-            remote.cluster().await?.write(RemoveBridge(id.clone())).await?;
+            let cluster = remote.cluster().await?;
+            let removed = cluster.write(RemoveBridge(id.clone())).await;
+            // Also if an earlier attempt has removed it.
+            let ended = end_sessions_of_bridge(&cluster, &id).await;
+            ended.context("some of the bridge's logins may still work. Run this again")?;
+            removed?;
             println!("{id} is removed.");
         }
     }

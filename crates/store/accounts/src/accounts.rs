@@ -15,7 +15,8 @@ use halyard_protocol::{
 use ruma::{OwnedUserId, UserId};
 
 use crate::{
-    AnnounceProfile, LeaveRooms, account_data, delayed, devices, erasing, inbox, oversight,
+    AnnounceProfile, LeaveRooms, account_data, backing, delayed, devices, erasing, inbox,
+    oversight,
     tables::{
         ACCOUNTS, ADMINS, AccountRow, CREATED_TS, ERASED, KEY_COUNTS, KEY_STREAMS, LOCKED,
         PROFILE_CHANGES, SESSIONS, SIGNING_KEYS, SUSPENDED,
@@ -92,8 +93,14 @@ pub fn require_unchanged(
     checked: Option<CheckedPassword>,
 ) -> Result<()> {
     let Some(CheckedPassword(hash)) = checked else { return Ok(()) };
-    if active(rows, user)?.credentials.password_hash.unwrap_or_default() != hash {
+    let stored = active(rows, user)?.credentials.password_hash.unwrap_or_default();
+    if hash.lines().next().unwrap_or_default() != stored {
         return Err(Error::forbidden("The password has just been changed"));
+    }
+    let ends = backing::times_ended(rows, user);
+    let needs_no_backing = hash == stored && (ends == 0 || !hash.is_empty());
+    if !needs_no_backing && hash != CheckedPassword::backed(&stored, ends).0 {
+        return Err(Error::forbidden("This login has been ended. Begin again"));
     }
     Ok(())
 }

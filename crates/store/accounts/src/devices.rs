@@ -112,6 +112,31 @@ pub fn log_in(txn: &mut Txn, user: &UserId, login: Login) {
     txn.publish_account(user, AccountChange::SessionStarted(session));
 }
 
+/// Has the device's session go on under another hash.
+pub fn replace_token(txn: &mut Txn, user: &UserId, session: Session) {
+    if SESSIONS.get(txn, (user, &session.device)) == Some(session.token_hash) {
+        return;
+    }
+    SESSIONS.put(txn, (user, &session.device), session.token_hash);
+    txn.publish_account(user, AccountChange::SessionStarted(session));
+}
+
+/// Ends the tokens whose hashes are meant, and the pushes that they asked for. The devices stay, for a
+/// login that names one.
+pub fn expire(txn: &mut Txn, user: &UserId, is_meant: impl Fn(&[u8; 32]) -> bool) -> Result<()> {
+    txn.need_time()?;
+    for device in all(txn, user) {
+        let hash = SESSIONS.get(txn, (user, &device));
+        let Some(hash) = hash.filter(|it| Session::has_token(it) && is_meant(it)) else { continue };
+        in_order(txn, &device)?;
+        sign_on::forget_refreshes(txn, user, &device);
+        pushers::clear(txn, user, &device);
+        let token_hash = Session::hash_until(hash, Some(0));
+        replace_token(txn, user, Session { device, token_hash });
+    }
+    Ok(())
+}
+
 pub fn delete(txn: &mut Txn, user: &UserId, which: Devices) -> Result<()> {
     // An inbox may be long.
     txn.need_time()?;

@@ -6,6 +6,7 @@ use halyard_protocol::bridges::{
     BridgedSession, DeleteTakenMail, ReadSessionForBridge, StartSessionForBridge,
     UploadSigningKeysForBridge,
 };
+use halyard_protocol::sign_on::{EndBridgedSessions, FindBridgedSessions};
 use ruma::{
     DeviceId, OwnedDeviceId, OwnedRoomAliasId, OwnedRoomId, OwnedUserId, RoomAliasId, UserId,
 };
@@ -17,7 +18,22 @@ use crate::{
     },
 };
 
+const USERS_A_PAGE: usize = 1024;
+
 pub fn register(builder: &mut Builder) {
+    builder.query(|view, FindBridgedSessions { bridge, after }| {
+        let mut users = Vec::from_iter(users_after(view, after.as_deref()).take(USERS_A_PAGE));
+        let last = users.last().cloned();
+        users.retain(|user| {
+            let devices = devices::all(view, user);
+            let mut hashes = devices.iter().filter_map(|it| SESSIONS.get(view, (user, it)));
+            hashes.any(|it| Session::was_got_by(&it, bridge))
+        });
+        Ok((users, last))
+    });
+    builder.command(|txn, EndBridgedSessions { user, bridge }| {
+        devices::expire(txn, &user, |hash| Session::was_got_by(hash, bridge))
+    });
     builder.quick_query(read_session).command(delete_taken).command(start_session).command(
         |txn, UploadSigningKeysForBridge { user, keys }| {
             accounts::active(txn, &user)?;

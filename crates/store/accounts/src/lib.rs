@@ -12,6 +12,7 @@ mod account_data;
 mod accounts;
 mod aliases;
 mod announcements;
+mod backing;
 mod backup;
 mod copies;
 mod cross_signing;
@@ -62,6 +63,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     accounts::register(builder);
     aliases::register(builder);
     announcements::register(builder, server_name);
+    backing::register(builder);
     backup::register(builder);
     copies::register(builder);
     cross_signing::register(builder);

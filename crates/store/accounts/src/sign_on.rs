@@ -5,25 +5,29 @@ use std::collections::HashSet;
 use halyard_model::{AccessToken, Error, Life, Result, Session};
 use halyard_partition::{Builder, Table, TableNo, Txn};
 use halyard_protocol::{
+    Command,
     accounts::{CreateAccount, Devices, Login},
+    backing::RemoveLink,
     moving::{MovedRefreshToken, Unlink},
     sign_on::{
         CheckProof, CreateAccountFor, ExternalId, LeaveDecision, Lineage, Link, ReadDecision,
-        ReadLink, RedeemTicket, Refresh, RefreshForeign, Revoke, SessionOf, spent_refresh_token,
-        spent_ticket,
+        ReadLink, RedeemTicket, Refresh, RefreshForeign, Renew, Revoke, SessionOf,
+        spent_refresh_token, spent_ticket,
     },
 };
 use ruma::{DeviceId, OwnedDeviceId as Device, OwnedUserId as User, UserId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    accounts, devices,
+    accounts, backing, devices,
     tables::{ACCOUNTS, LOCKED, SESSIONS},
 };
 
 /// A spent ticket is remembered for this long after its end, since workers' clocks differ.
 /// It stays while its session does, which a replay must end.
 const CLOCK_SLACK_MS: u64 = 24 * 3_600_000;
+/// Longer than a usual poll, which learns only at its end that its token has expired.
+const JUST_GIVEN_MS: u64 = 120_000;
 const CLEARED_A_COMMIT: usize = 64;
 
 pub const REFRESHES: Table<(User, Device), Refreshes> = Table::new(TableNo::Refreshes);
@@ -42,13 +46,15 @@ pub enum Refreshes {
     Foreign(Vec<[u8; 32]>),
     /// The same with their limits, from format 6 on.
     Moved(Vec<MovedRefreshToken>),
+    /// The last that was used, and the date of the access token that it gave.
+    Renewed(Lineage, u64),
 }
 
 impl Refreshes {
     fn foreign(&self, hash: [u8; 32]) -> Option<MovedRefreshToken> {
         let unlimited = MovedRefreshToken { hash, expires_ts: None, session_ends_ts: None };
         match self {
-            Self::LastUsed(_) => None,
+            Self::LastUsed(_) | Self::Renewed(..) => None,
             Self::Foreign(hashes) => hashes.contains(&hash).then_some(unlimited),
             Self::Moved(tokens) => tokens.iter().find(|token| token.hash == hash).copied(),
         }
@@ -58,6 +64,7 @@ impl Refreshes {
 pub fn register(builder: &mut Builder) {
     builder
         .command(refresh)
+        .command(renew)
         .command(refresh_foreign)
         .command(revoke)
         .command(redeem)
@@ -67,8 +74,16 @@ pub fn register(builder: &mut Builder) {
             if let Some(known) = LINKS.get(txn, &id).filter(|known| !replaces || *known == user) {
                 return Ok(known);
             }
+            txn.in_order(&[<Link as Command>::NAME])?;
             LINKS.put(txn, &id, &user);
             Ok(user)
+        })
+        .command(|txn, RemoveLink { id, user }| {
+            txn.in_order(&[<Link as Command>::NAME])?;
+            if LINKS.get(txn, id.as_ref().to_owned()) == Some(user) {
+                LINKS.delete(txn, id.as_ref().to_owned());
+            }
+            Ok(())
         })
         .step(|txn, id, Unlink| {
             LINKS.delete(txn, id);
@@ -94,8 +109,12 @@ pub fn forget_refreshes(txn: &mut Txn, user: &UserId, device: &DeviceId) {
 
 fn refresh(txn: &mut Txn, Refresh { user, device, token_hash, lineage }: Refresh) -> Result<()> {
     let key = (&user, &device);
-    Session::check(&SESSIONS.get(txn, key).ok_or_else(AccessToken::unknown)?, &token_hash)?;
-    if matches!(REFRESHES.get(txn, key), Some(Refreshes::LastUsed(used)) if !lineage.may_follow(used))
+    let stored = SESSIONS.get(txn, key).filter(|it| Session::is_of(it, &token_hash));
+    if !Session::is_open(&stored.ok_or_else(AccessToken::unknown)?) {
+        return Err(AccessToken::expired());
+    }
+    if let Some(Refreshes::LastUsed(used) | Refreshes::Renewed(used, _)) = REFRESHES.get(txn, key)
+        && !lineage.may_follow(used)
     {
         return Err(spent_refresh_token());
     }
@@ -104,6 +123,26 @@ fn refresh(txn: &mut Txn, Refresh { user, device, token_hash, lineage }: Refresh
     }
     REFRESHES.put(txn, key, &Refreshes::LastUsed(lineage));
     Ok(())
+}
+
+fn renew(txn: &mut Txn, command: Renew) -> Result<u64> {
+    let Renew { user, key, ts, lifetime_ms, refresh: given } = command;
+    let Refresh { device, token_hash, lineage, .. } = given.clone();
+    let expires_ts = match REFRESHES.get(txn, (&user, &device)) {
+        Some(Refreshes::Renewed(_, date))
+            if date.abs_diff(ts + lifetime_ms) < JUST_GIVEN_MS.min(lifetime_ms / 2) =>
+        {
+            date
+        }
+        _ => ts + lifetime_ms,
+    };
+    refresh(txn, given)?;
+    REFRESHES.put(txn, (&user, &device), &Refreshes::Renewed(lineage, expires_ts));
+    let ends_ts = SESSIONS.get(txn, (&user, &device)).as_ref().and_then(Session::ends_ts);
+    let next = Session::hash_in_turn(&token_hash, Renew::secret(key, expires_ts), expires_ts);
+    let token_hash = Session::hash_until(next, ends_ts);
+    devices::replace_token(txn, &user, Session { device, token_hash });
+    Ok(expires_ts)
 }
 
 fn refresh_foreign(txn: &mut Txn, command: RefreshForeign) -> Result<Device> {
@@ -137,11 +176,12 @@ fn redeem(txn: &mut Txn, command: RedeemTicket) -> Result<()> {
     if SPENT_TICKETS.contains(txn, (&user, expires_ts, ticket)) {
         return Err(spent_ticket());
     }
-    let live = HashSet::<_>::from_iter(SESSIONS.scan(txn, (&user,)).map(|row| row.value));
+    let sessions = Vec::from_iter(SESSIONS.scan(txn, (&user,)).map(|row| row.value));
+    let live = HashSet::<_>::from_iter(sessions.iter().map(Session::name));
     let old = SPENT_TICKETS
         .scan(txn, (&user,))
         .take_while(|row| row.key.1 + CLOCK_SLACK_MS < start.login.ts);
-    let done = old.filter(|row| !live.contains(&row.value)).map(|row| row.key);
+    let done = old.filter(|row| !live.contains(Session::name(&row.value))).map(|row| row.key);
     for key in Vec::from_iter(done.take(CLEARED_A_COMMIT)) {
         SPENT_TICKETS.delete(txn, key);
     }
@@ -151,7 +191,8 @@ fn redeem(txn: &mut Txn, command: RedeemTicket) -> Result<()> {
 
 fn create_account(txn: &mut Txn, command: CreateAccountFor) -> Result<()> {
     let CreateAccountFor { user, id, display_name } = command;
-    if MADE_FOR.get(txn, &user).as_ref() == Some(&id) {
+    // Not once it has been unlinked.
+    if MADE_FOR.get(txn, &user).as_ref() == Some(&id) && backing::times_ended(txn, &user) == 0 {
         return Ok(());
     }
     accounts::create(txn, CreateAccount { user: user.clone(), password_hash: None, login: None })?;

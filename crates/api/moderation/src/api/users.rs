@@ -3,7 +3,10 @@
 pub mod devices;
 
 use futures::future::OptionFuture;
-use halyard_account_api::{admin, checked_profile_field, free_user_id, hash_password};
+use halyard_account_api::{
+    admin::{self, hash_password},
+    checked_profile_field, free_user_id,
+};
 use halyard_http::{JsonReply, WithStatus};
 use halyard_model::{Error, Membership, Result};
 use halyard_protocol::{
@@ -100,6 +103,12 @@ struct Changes {
 }
 
 impl Changes {
+    fn set_anything(&self) -> bool {
+        let texts = [&self.password, &self.displayname, &self.avatar_url];
+        texts.into_iter().flatten().any(|it| !it.is_empty())
+            || [self.admin, self.locked].contains(&Some(true))
+    }
+
     fn check(&self, call: &Call, user: &UserId, is_deactivated: bool) -> Result<()> {
         let has_any = |list: &Option<Vec<_>>| list.as_ref().is_some_and(|it| !it.is_empty());
         if has_any(&self.threepids) || has_any(&self.external_ids) || self.user_type.is_some() {
@@ -133,6 +142,11 @@ pub async fn put(call: Call) -> Result<WithStatus<JsonReply<Value>>> {
     if is_deactivated {
         // A repeat must wait for the workers, as the first attempt may still be doing.
         cluster.write(deactivate).await?;
+        if changes.set_anything() {
+            return Err(Error::invalid_param(
+                "The account is deactivated, and takes no other change",
+            ));
+        }
         return Ok(WithStatus(StatusCode::OK, get(call).await?));
     }
     let name = changes.displayname.map(Some).map(checked_profile_field).transpose()?;

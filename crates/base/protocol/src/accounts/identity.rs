@@ -67,6 +67,18 @@ pub struct Credentials {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct CheckedPassword(pub String);
 
+impl CheckedPassword {
+    /// For someone whom a provider or the directory has vouched for. It is also refused once the
+    /// account's [backing](crate::backing) has ended more than so many times.
+    pub fn backed(hash: &str, ends: u32) -> Self {
+        Self(format!("{hash}\n{ends}"))
+    }
+
+    pub fn has_password(&self) -> bool {
+        self.0.lines().next().is_some_and(|hash| !hash.is_empty())
+    }
+}
+
 #[derive(Clone, Serialize, Deserialize)]
 pub struct StartSession {
     pub user: OwnedUserId,

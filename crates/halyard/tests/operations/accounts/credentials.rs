@@ -21,7 +21,7 @@ async fn imported_token(site: &Site, name: &str) -> Result<String> {
 }
 
 /// Its namespace holds every user.
-fn write_bridge(site: &Site, id: &str, sender: &str) -> Result<()> {
+pub fn write_bridge(site: &Site, id: &str, sender: &str) -> Result<()> {
     let registration = json!({
         "id": id, "url": null, "as_token": id, "hs_token": "b", "sender_localpart": sender,
         "namespaces": { "users": [{ "regex": "@.*", "exclusive": false }] },

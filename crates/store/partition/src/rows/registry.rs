@@ -195,6 +195,7 @@ pub enum TableNo {
     ExternalIds = 682,
     AccountsMadeFor = 683,
     Decisions = 684,
+    Backings = 960,
     Suspended = 760,
     Admins = 761,
     AccountsCreated = 762,

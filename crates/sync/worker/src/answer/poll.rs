@@ -10,7 +10,7 @@ use std::{
 };
 
 use halyard_answer::{Body, Dialect, SyncToken};
-use halyard_model::{AccessToken, Error, Position, Result};
+use halyard_model::{AccessToken, Error, Position, Result, Session};
 use metrics::Gauge;
 use tokio::time::timeout;
 
@@ -59,6 +59,7 @@ pub(crate) struct Poll<'a, B> {
     pub sliding: Option<Box<Sliding>>,
     /// The poll may wait no longer.
     pub must_answer: bool,
+    has_parked: bool,
 }
 
 impl<'a, B: Backend> Poll<'a, B> {
@@ -78,7 +79,7 @@ impl<'a, B: Backend> Poll<'a, B> {
         let must_answer =
             params.full_state || sliding.as_ref().is_some_and(|it| it.asks_for_more());
         let ticket = shared.published.ticket();
-        Self { shared, access, params, ticket, token, sliding, must_answer }
+        Self { shared, access, params, ticket, token, sliding, must_answer, has_parked: false }
     }
 
     /// The token that says which to-device messages the device holds.
@@ -122,7 +123,17 @@ impl<'a, B: Backend> Poll<'a, B> {
                 true => user.bell.notified(),
                 false => user.keys_bell.notified(),
             };
-            match self.try_to_answer(user, quiet_upto).await? {
+            let outcome = 'found: {
+                if !self.has_parked || self.access.check_expiry().is_ok() {
+                    match self.try_to_answer(user, quiet_upto).await {
+                        Err(Halt::Failed(error))
+                            if self.has_parked && error == AccessToken::expired() => {}
+                        outcome => break 'found outcome?,
+                    }
+                }
+                Box::pin(self.stay_if_quiet(user, quiet_upto)).await?
+            };
+            match outcome {
                 Outcome::Answer(body) => return Ok(body),
                 Outcome::Quiet { upto, may_park } => {
                     quiet_upto = upto;
@@ -138,7 +149,23 @@ impl<'a, B: Backend> Poll<'a, B> {
                 () = patience.as_mut() => true,
                 () = rung => false,
             };
-            self.access.check_expiry()?;
+            self.has_parked = true;
+        }
+    }
+
+    /// Its token has expired or been replaced while it was parked. It is refused only when it would be
+    /// answered: the refresh itself wakes it, and a client does not refresh twice for one request.
+    async fn stay_if_quiet(&self, user: &Arc<User>, quiet_upto: Position) -> Result<Outcome, Halt> {
+        let position = self.shared.published.now().position;
+        let newest =
+            user.with_account(position, |it| Some(it.session(&self.access.hash)?.token_hash));
+        let hash = newest.await?.filter(Session::is_open).ok_or_else(AccessToken::expired)?;
+        let access = AccessToken { hash, ..self.access.clone() };
+        let mut probe = Poll::new(self.shared, &access, self.params);
+        (probe.ticket, probe.must_answer) = (self.ticket, self.must_answer);
+        match probe.try_to_answer(user, quiet_upto).await? {
+            Outcome::Answer(_) => Err(AccessToken::expired().into()),
+            quiet => Ok(quiet),
         }
     }
 

@@ -1,0 +1,166 @@
+//! Keeps asking the directory and each provider whether they still [back](halyard_protocol::backing)
+//! those who logged in through them.
+//!
+//! Only a clear no ends anything. After any other failure the next round asks again.
+
+use std::{sync::Arc, time::Duration};
+
+use futures::{StreamExt, stream};
+use halyard_http::{Ctx, Services, sign_on::Directory};
+use halyard_model::{Error, PartitionId, Result, now_ms};
+use halyard_protocol::{
+    backing::{self, Backing, Inquiry, ListBacked, SwapBacking},
+    sign_on::ReadLink,
+    tasks::Duty,
+};
+use halyard_runner::{in_shifts, persist};
+use ruma::{OwnedUserId, UserId};
+use tokio::time::{Instant, sleep};
+
+use crate::{
+    Site,
+    providers::{Provider, Renewed},
+};
+
+const DUTY: Duty = Duty { name: "inquiries", slots: |_| 1 };
+/// A round is followed by a rest that is four times as long, within these bounds.
+const SHORTEST_REST: Duration = Duration::from_secs(5);
+const LONGEST_REST: Duration = Duration::from_secs(60);
+const REST_AFTER_PAGE: Duration = Duration::from_millis(50);
+const AT_ONCE: usize = 8;
+/// Longer than a provider is waited for.
+const CLAIMED_FOR_MS: u64 = 60_000;
+
+type Accounts = Vec<(OwnedUserId, Option<Backing>)>;
+
+/// Each has rounds of its own, so that one which hangs holds up no other.
+enum Asked {
+    Directory,
+    Provider(Arc<Provider>),
+}
+
+pub fn keep_asking(ctx: &Ctx, site: Option<&Site>) {
+    let providers = site.into_iter().flat_map(|it| it.providers.clone()).map(Asked::Provider);
+    for asked in providers.chain(ctx.sign_on.directory.as_ref().map(|_| Asked::Directory)) {
+        let (network, ctx) = (ctx.cluster.network(), ctx.clone());
+        network.spawn(
+            async move { in_shifts(ctx.cluster.clone(), DUTY, |_| asked.round(&ctx)).await },
+        );
+    }
+}
+
+impl Asked {
+    async fn round(&self, ctx: &Ctx) {
+        let began = Instant::now();
+        if ctx.cluster.format() >= backing::FORMAT {
+            for partition in Vec::from_iter(ctx.cluster.map().partition_ids()) {
+                if let Err(error) = self.go_through(ctx, partition).await {
+                    tracing::debug!(%error, "an inquiry will be tried again");
+                }
+            }
+        }
+        sleep((4 * began.elapsed()).clamp(SHORTEST_REST, LONGEST_REST)).await;
+    }
+
+    async fn go_through(&self, ctx: &Ctx, partition: PartitionId) -> Result<()> {
+        let (mut next, mut outcome) = (Some(None), Ok(()));
+        while let Some(after) = next {
+            let log = ctx.feed.fresh().await?;
+            let page = ctx.cluster.read_partition(&log, partition, ListBacked { after }).await?;
+            outcome = outcome.and(match (self, ctx.sign_on.directory.as_deref()) {
+                (Self::Provider(provider), _) => ask_provider(ctx, provider, page.accounts).await,
+                (Self::Directory, Some(directory)) => {
+                    ask_directory(ctx, directory, page.accounts).await
+                }
+                (Self::Directory, None) => Ok(()),
+            });
+            next = page.next.map(Some);
+            if next.is_some() {
+                sleep(REST_AFTER_PAGE).await;
+            }
+        }
+        outcome
+    }
+}
+
+async fn swap(
+    services: &Services,
+    user: &UserId,
+    expected: Option<&Backing>,
+    next: Option<Backing>,
+) -> Result<bool> {
+    let (ends, expected) = (next.is_none(), expected.cloned());
+    let is_done = services.cluster.write(SwapBacking { user: user.into(), expected, next }).await?;
+    if is_done && ends {
+        tracing::info!(%user, "their provider or directory no longer knows them, so their sessions end");
+    }
+    Ok(is_done)
+}
+
+async fn ask_directory(
+    services: &Services,
+    directory: &dyn Directory,
+    mut accounts: Accounts,
+) -> Result<()> {
+    accounts.retain(|(_, it)| it.as_ref().is_none_or(|it| it.inquiry == Inquiry::Directory));
+    if accounts.is_empty() {
+        return Ok(());
+    }
+    let names = Vec::from_iter(accounts.iter().map(|(user, _)| user.localpart()));
+    let mut found = directory.find(names).await?;
+    for (user, backing) in &accounts {
+        // A directory that misreads a question about several must not end anything by that.
+        if let Some(backing) = backing
+            && !found.contains(&backing.id)
+            && !directory.find(vec![user.localpart()]).await?.contains(&backing.id)
+        {
+            swap(services, user, Some(backing), None).await?;
+        }
+    }
+    // Sessions from Synapse, or from before format 6, have no backing yet.
+    found.retain(|id| accounts.iter().all(|(_, it)| it.as_ref().is_none_or(|it| it.id != *id)));
+    for id in found {
+        let linked = services.read(ReadLink { id: id.clone() }).await?;
+        if let Some(user) = linked.filter(|user| accounts.iter().any(|it| it.0 == *user)) {
+            let backing = Backing { id, inquiry: Inquiry::Directory, due_ts: now_ms() };
+            swap(services, &user, None, Some(backing)).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn ask_provider(ctx: &Ctx, provider: &Arc<Provider>, accounts: Accounts) -> Result<()> {
+    let due = Vec::from_iter(accounts.into_iter().filter_map(|(user, backing)| {
+        let backing = backing.filter(|it| Renewed::is_due(it.due_ts))?;
+        let token = provider.token_in(ctx, &backing.inquiry)?;
+        Some(renew(ctx.clone(), provider.clone(), user, backing, token))
+    }));
+    if !due.is_empty() {
+        provider.require_up().await?;
+    }
+    // Each is finished even if the duty moves, since the provider may have replaced its token.
+    let done: Vec<_> =
+        stream::iter(due).map(tokio::spawn).buffer_unordered(AT_ONCE).collect().await;
+    done.into_iter().try_for_each(|it| it.map_err(Error::unavailable)?)
+}
+
+/// Claims the token first, since a provider takes a second use for a theft.
+async fn renew(
+    ctx: Ctx,
+    provider: Arc<Provider>,
+    user: OwnedUserId,
+    backing: Backing,
+    token: String,
+) -> Result<()> {
+    let claimed = Backing { due_ts: now_ms() + CLAIMED_FOR_MS, ..backing.clone() };
+    if swap(&ctx, &user, Some(&backing), Some(claimed.clone())).await? {
+        let next = match provider.renew(&ctx, token).await {
+            Ok(renewed) => {
+                renewed.map(|Renewed { inquiry, due_ts }| Backing { inquiry, due_ts, ..backing })
+            }
+            Err(_) => Some(backing),
+        };
+        persist(|| swap(&ctx, &user, Some(&claimed), next.clone())).await;
+    }
+    Ok(())
+}

@@ -1,0 +1,78 @@
+//! Each account's [backing](halyard_protocol::backing), and the end of its sessions with that.
+
+use halyard_model::{Result, Session};
+use halyard_partition::{Builder, Rows, Table, TableNo, Txn, View};
+use halyard_protocol::{
+    accounts::CheckedPassword,
+    backing::{Backed, Backing, EndBacking, Inquiry, ListBacked, NoteBacking, SwapBacking},
+};
+use ruma::{OwnedUserId, UserId};
+use serde::{Deserialize, Serialize};
+
+use crate::{
+    accounts, delayed, devices,
+    tables::{ACCOUNTS, SESSIONS},
+};
+
+const ACCOUNTS_A_PAGE: usize = 100;
+
+const BACKINGS: Table<OwnedUserId, BackingRow> = Table::new(TableNo::Backings).undoable();
+
+#[derive(Default, Serialize, Deserialize)]
+struct BackingRow {
+    times_ended: u32,
+    current: Option<Backing>,
+}
+
+pub fn register(builder: &mut Builder) {
+    builder.command(note).command(swap).query(list);
+    builder.command(|txn, EndBacking { user }| end(txn, &user));
+}
+
+fn read(rows: &Rows, user: &UserId) -> BackingRow {
+    BACKINGS.get(rows, user).unwrap_or_default()
+}
+
+pub fn times_ended(rows: &Rows, user: &UserId) -> u32 {
+    read(rows, user).times_ended
+}
+
+fn note(txn: &mut Txn, NoteBacking { user, backing }: NoteBacking) -> Result<CheckedPassword> {
+    let hash = accounts::active(txn, &user)?.credentials.password_hash.unwrap_or_default();
+    let BackingRow { times_ended, current } = read(txn, &user);
+    if backing.inquiry != Inquiry::Impossible || current.is_none_or(|it| it.id != backing.id) {
+        BACKINGS.put(txn, &user, &BackingRow { times_ended, current: Some(backing) });
+    }
+    Ok(CheckedPassword::backed(&hash, times_ended))
+}
+
+fn swap(txn: &mut Txn, SwapBacking { user, expected, next }: SwapBacking) -> Result<bool> {
+    let row = read(txn, &user);
+    match next {
+        _ if row.current != expected => return Ok(false),
+        None => end(txn, &user)?,
+        current => BACKINGS.put(txn, &user, &BackingRow { current, ..row }),
+    }
+    Ok(true)
+}
+
+fn end(txn: &mut Txn, user: &UserId) -> Result<()> {
+    let times_ended = times_ended(txn, user) + 1;
+    BACKINGS.put(txn, user, &BackingRow { times_ended, current: None });
+    delayed::cancel_all(txn, user);
+    devices::expire(txn, user, |_| true)
+}
+
+fn list(view: &View, ListBacked { after }: ListBacked) -> Result<Backed> {
+    let users = Vec::from_iter(ACCOUNTS.users(view, after.as_deref()).take(ACCOUNTS_A_PAGE));
+    let next = users.get(ACCOUNTS_A_PAGE - 1).cloned();
+    let accounts = users.into_iter().filter_map(|user| {
+        let backing = read(view, &user).current;
+        let may_be_backed =
+            backing.is_some() || ACCOUNTS.get(view, &user)?.credentials.password_hash.is_none();
+        let is_open = |it| SESSIONS.get(view, (&user, &it)).is_some_and(|it| Session::is_open(&it));
+        (may_be_backed && devices::all(view, &user).into_iter().any(is_open))
+            .then_some((user, backing))
+    });
+    Ok(Backed { accounts: accounts.collect(), next })
+}
