@@ -2,13 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use futures::future::try_join;
+use futures::future::{try_join, try_join_all};
 use halyard_http::Services;
-use halyard_model::Result;
-use halyard_protocol::accounts::NoteRemoteKeys;
-use ruma::{ServerName, api::federation::transactions::edu::Edu};
+use halyard_model::{Error, Format, Result};
+use halyard_protocol::accounts::{NoteRemoteKeys, NoteRemoteKeysAt};
+use ruma::{OwnedUserId, ServerName, api::federation::transactions::edu::Edu};
 
-use crate::{to_device, write_all};
+use crate::to_device;
+
+const STAND_INS: usize = 32;
 
 /// Handles a transaction's to-device, device-list and signing-key EDUs, with one command for each
 /// user whom they concern. Those that are malformed or speak for another server's user are dropped.
@@ -34,6 +36,20 @@ pub async fn receive_edus(services: &Services, origin: &ServerName, edus: Vec<Ed
             && to_device::check(&batch.ev_type.to_string(), &batch.messages).is_ok()
     });
     rekeyed.retain(|user| user.server_name() == origin);
-    let notes = rekeyed.into_iter().map(|user| NoteRemoteKeys { user }).collect();
-    try_join(to_device::deliver(services, batches), write_all(services, notes)).await.map(drop)
+    let notes = try_join_all(rekeyed.into_iter().map(|user| note_keys(services, user)));
+    try_join(to_device::deliver(services, batches), notes).await.map(drop)
+}
+
+async fn note_keys(Services { cluster, .. }: &Services, user: OwnedUserId) -> Result<()> {
+    let own = cluster.write(NoteRemoteKeys { user: user.clone() });
+    if cluster.format() < Format(6) {
+        return own.await;
+    }
+    if let Some(outcome) = cluster.unless_down(cluster.partition_of(user.as_str()), own).await {
+        return outcome;
+    }
+    let mut owners = (0..STAND_INS).map(|nth| format!("{user}/{nth}"));
+    let owner = owners.find(|owner| !cluster.is_down(cluster.partition_of(owner)));
+    let owner = owner.ok_or_else(|| Error::unavailable("the partitions are down"))?;
+    cluster.write(NoteRemoteKeysAt { owner, user }).await
 }
