@@ -12,8 +12,8 @@
 //! 4. If a holder is silent, the partitions on which the user ever had a room [bar](Bar) its licence
 //!    instead. They then refuse its vouchers for good. The worker falls back on the fence, and asks
 //!    for a new licence.
-//! 5. A licence is *retired*, and leaves the map, once its holder has given it up or every
-//!    partition has barred it. From then on no logout waits for it.
+//! 5. A licence is *retired*, and leaves the map, once its holder has given it up, or has a successor
+//!    at its [post](post), or every partition has barred it. From then on no logout waits for it.
 //!
 //! So when a logout is acknowledged, each licence is in one of three states. Its holder has seen the
 //! logout. Or it is barred wherever the token could be vouched for. Or it was listed later, and
@@ -38,6 +38,7 @@ use halyard_protocol::{
 };
 use tokio::time::{sleep_until, timeout};
 
+use self::post::Post;
 use crate::{
     Batcher, Cluster,
     calls::{GetFrontier, Licensing},
@@ -47,6 +48,7 @@ use crate::{
 
 #[cfg(test)]
 mod model;
+mod post;
 
 /// How long a logout waits for a worker before it also tries to bar it.
 const PATIENCE: Duration = Duration::from_millis(250);
@@ -113,9 +115,10 @@ impl Cluster {
     /// From now on this node asks for a licence, and retires those of workers that are gone. It
     /// must answer [`CatchUp`].
     pub fn seek_licence(&self) {
-        let wanted = Some(Licence::first_of(rand::random()));
+        let post = Post::at(self.network().listening_at());
+        let wanted = Some(Licence::first_of(post.process(rand::random())));
         *self.licensing() = Licensing { wanted, retired: Vec::new() };
-        self.network().spawn(self.clone().tend_licences());
+        self.network().spawn(self.clone().tend_licences(post));
     }
 
     /// The one that this node asks for. It counts only as of a frontier whose map lists it.
@@ -224,7 +227,7 @@ impl Cluster {
         }
     }
 
-    async fn tend_licences(self) {
+    async fn tend_licences(self, post: Post) {
         let retire_others = async {
             loop {
                 sleep_until(next_tick(self.network(), TEND_EVERY)).await;
@@ -240,7 +243,7 @@ impl Cluster {
                 let map = self.map();
                 let Licensing { wanted, retired } = &mut *self.licensing();
                 let is_given_up = |licence: &Licence| {
-                    wanted.is_some_and(|own| own.process() == licence.process() && own != *licence)
+                    wanted.is_some_and(|own| post.has_had(licence.process()) && own != *licence)
                 };
                 let is_retired =
                     |licence: &Licence| retired.contains(licence) || is_given_up(licence);

@@ -23,6 +23,7 @@ pub struct Network(Arc<Shared>);
 
 struct Shared {
     address: String,
+    listening_at: std::sync::OnceLock<std::net::SocketAddr>,
     terms: Terms,
     handlers: Handlers,
     dialogues: Dialogues,
@@ -47,6 +48,7 @@ impl Network {
     pub fn new(secret: &[u8; 32], own_address: impl Into<String>) -> Self {
         let network = Self(Arc::new(Shared {
             address: own_address.into(),
+            listening_at: Default::default(),
             terms: Terms::new(secret),
             handlers: Handlers::default(),
             dialogues: Dialogues::default(),
@@ -66,6 +68,11 @@ impl Network {
 
     pub fn address(&self) -> &str {
         &self.0.address
+    }
+
+    /// The socket's own address, which it holds until the network closes.
+    pub fn listening_at(&self) -> Option<std::net::SocketAddr> {
+        self.0.listening_at.get().copied()
     }
 
     pub fn terms(&self) -> &Terms {
@@ -179,6 +186,7 @@ impl Network {
 
     /// Accepts other nodes' connections until [`Self::close`].
     pub fn serve(&self, listener: TcpListener) -> impl Future<Output = ()> + Send + use<> {
+        _ = listener.local_addr().map(|at| self.0.listening_at.set(at));
         let network = self.clone();
         async move {
             while let Some(accepted) = network.0.closed.run_until_cancelled(listener.accept()).await

@@ -244,10 +244,12 @@ async fn a_logout_needs_its_rooms_partition_only_while_a_worker_is_silent() -> R
     site.stop("sync-1").await?;
     eventually("the licence is given up", async || has_licences(&site, 1).await).await?;
 
-    // A known issue: nobody knows that a crashed worker is not merely cut off, so its licence stays.
-    site.kill(&["sync-2"]).await?;
-    site.start(&["sync-2"])?;
-    last.via(1).get("/account/whoami").await?;
+    // Nobody knows that a crashed worker is not merely cut off, until its successor listens in its place.
+    site.start(&["sync-1"])?;
+    eventually("the worker has a licence", async || has_licences(&site, 2).await).await?;
+    site.kill(&["sync-1"]).await?;
     assert_eq!(retry(&last, Method::POST, "/logout", 401).await?, 503);
+    site.start(&["sync-1"])?;
+    eventually("the successor retires it", async || is_logged_out(&last).await).await?;
     Ok(())
 }
