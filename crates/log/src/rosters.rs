@@ -13,8 +13,11 @@
 
 use std::{io, sync::Arc, time::Duration};
 
+use futures::{StreamExt, stream};
 use halyard_cluster::{Cluster, calls::GetRoster};
-use halyard_model::{CommitHash, CommitNo, Epoch, Frontier, Hint, PartitionId, Record, Roster};
+use halyard_model::{
+    CommitHash, CommitNo, Epoch, Era, Frontier, Hint, PartitionId, Record, Roster,
+};
 use halyard_protocol::{Declined, history::ReadRoster};
 use halyard_replica::{Batch, View};
 use rand::seq::IteratorRandom;
@@ -22,6 +25,7 @@ use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
 use crate::{
+    copies,
     leader::Leader,
     machine::{Entry, encode, read},
 };
@@ -31,6 +35,7 @@ const ADDITIONS_MAX: u16 = 1024;
 /// After a whole restart every worker may ask for every roster. They also lend to each other.
 const BETWEEN_ANSWERS: Duration = Duration::from_millis(100);
 const BETWEEN_SEEDS: Duration = Duration::from_secs(1);
+const SEEDS_AT_ONCE: usize = 8;
 
 #[derive(Serialize, Deserialize)]
 pub struct Seed {
@@ -45,6 +50,8 @@ pub struct Rosters {
     epoch: Epoch,
     by_partition: Vec<Kept>,
     last_answer: Option<Instant>,
+    /// In this era, the data folders have shown that the log is no copy.
+    vouched_in: Option<Era>,
 }
 
 #[derive(Default)]
@@ -132,6 +139,7 @@ impl Rosters {
             epoch: log.epoch,
             by_partition: kept.collect::<Result<_, _>>()?,
             last_answer: None,
+            vouched_in: None,
         })
     }
 
@@ -194,6 +202,11 @@ impl Rosters {
         kept.is_some_and(|kept| !matches!(kept.earlier, Earlier::Exact(_)))
     }
 
+    fn is_unknown(&self, id: PartitionId) -> bool {
+        let kept = self.by_partition.get(usize::from(id.0));
+        kept.is_some_and(|kept| matches!(kept.earlier, Earlier::Unknown))
+    }
+
     fn lend(&mut self, ReadRoster { partition, epoch }: ReadRoster) -> Option<Arc<Roster>> {
         let is_rested = self.last_answer.is_none_or(|at| at.elapsed() >= BETWEEN_ANSWERS);
         (is_rested && epoch == self.epoch).then_some(())?;
@@ -208,24 +221,56 @@ pub async fn answer(
     leader: Arc<Leader>,
     GetRoster(wanted): GetRoster,
 ) -> Result<Option<Arc<Roster>>, Declined> {
-    leader.fence().await?;
-    Ok(leader.rosters.lock().lend(wanted))
+    let log = leader.fence().await?;
+    let rosters = &mut *leader.rosters.lock();
+    // A log that has gone back lacks those who came later, and their syncs would lack the room.
+    if !log.is_sure_of(wanted.partition) && rosters.vouched_in != Some(log.era()) {
+        return Ok(None);
+    }
+    let ordered = log.partitions.get(usize::from(wanted.partition.0));
+    let is_unused = log.epoch == wanted.epoch && ordered.is_some_and(|it| it.commit == CommitNo(0));
+    Ok(is_unused.then(Arc::default).or_else(|| rosters.lend(wanted)))
 }
 
 pub async fn keep_seeded(leader: Arc<Leader>, cluster: Cluster) {
+    tokio::join!(ask_folders(&leader, &cluster), seed_all(&leader, &cluster));
+}
+
+/// Ahead of any call, since silent nodes make it take longer than a worker waits.
+async fn ask_folders(leader: &Leader, cluster: &Cluster) {
+    loop {
+        sleep(BETWEEN_SEEDS).await;
+        let log = leader.frontier();
+        if leader.leadership().is_ok()
+            && !log.map.partition_ids().all(|id| log.is_sure_of(id))
+            && leader.rosters.lock().vouched_in != Some(log.era())
+            && copies::vouch_for_log(cluster.network(), &log.map).await
+        {
+            leader.rosters.lock().vouched_in = Some(log.era());
+        }
+    }
+}
+
+async fn seed_all(leader: &Arc<Leader>, cluster: &Cluster) {
     loop {
         sleep(BETWEEN_SEEDS).await;
         let log = leader.frontier();
         let lacks = |id: &PartitionId| {
             leader.rosters.lock().needs_seed(*id) && log.horizon(*id).ordered.commit > CommitNo(0)
         };
-        // At random, since one may be down.
-        let partition = log.map.partition_ids().filter(lacks).choose(&mut rand::rng());
-        if let Some(partition) = partition
-            && let Err(Declined::Failed(error)) = seed(&leader, &cluster, partition).await
-        {
-            tracing::debug!(%error, %partition, "cannot give the log a roster yet");
-        }
+        let is_unknown = |id: &PartitionId| leader.rosters.lock().is_unknown(*id);
+        let (mut due, too_wide): (Vec<_>, Vec<_>) =
+            log.map.partition_ids().filter(lacks).partition(is_unknown);
+        // The loss of a partition whose roster is unknown holds up everyone. The others can wait.
+        due.extend(too_wide.into_iter().choose(&mut rand::rng()));
+        due.sort_by_key(|id| cluster.is_down(*id));
+        let seed = |partition| async move {
+            let seeded = seed(leader, cluster, partition).await;
+            if let Err(Declined::Failed(error)) = seeded {
+                tracing::debug!(%error, %partition, "cannot give the log a roster yet");
+            }
+        };
+        stream::iter(due).for_each_concurrent(SEEDS_AT_ONCE, seed).await;
     }
 }
 

@@ -1,7 +1,8 @@
 //! Tells a worker whom a partition holds, also while the partition waits.
 //!
 //! A worker can load nobody until it has every roster. One copy is enough for that, with no leader
-//! and no quorum, if it holds the last commit that the log has ordered: then it lacks no member.
+//! and no quorum, if it holds the last commit that the log has ordered, and the log is sure of having
+//! lost none: then it lacks no member.
 
 use std::sync::Arc;
 
@@ -22,7 +23,10 @@ pub(super) fn serve(store: &Store) {
 async fn read(store: Store, query: ReadRoster) -> Option<Arc<Roster>> {
     let hosted = store.hosted(query.partition).ok()?;
     let log = store.0.cluster.frontier().await.ok()?;
-    if log.epoch != query.epoch || hosted.id.0 >= log.map.partition_count() {
+    if log.epoch != query.epoch
+        || hosted.id.0 >= log.map.partition_count()
+        || !log.is_sure_of(hosted.id)
+    {
         return None;
     }
     let horizon = log.horizon(hosted.id);

@@ -30,8 +30,10 @@ pub struct Rosters {
 impl Rosters {
     pub fn new(since: Arc<Frontier>) -> Self {
         let ids = || since.map.partition_ids();
-        let has_commits = |id: &PartitionId| since.horizon(*id).ordered.commit > CommitNo(0);
-        let mut missing: Vec<_> = ids().filter(has_commits).collect();
+        let may_have_commits = |id: &PartitionId| {
+            since.horizon(*id).ordered.commit > CommitNo(0) || !since.is_sure_of(*id)
+        };
+        let mut missing: Vec<_> = ids().filter(may_have_commits).collect();
         // Workers that start together must not all ask the same stores first.
         missing.shuffle(&mut rand::rng());
         let by_partition = ids().map(|_| Roster::default()).collect();
