@@ -7,7 +7,11 @@
 
 use std::collections::BTreeMap;
 
-use futures::{StreamExt, TryStreamExt, future::try_join, stream};
+use futures::{
+    StreamExt, TryStreamExt,
+    future::{join_all, try_join},
+    stream,
+};
 use halyard_http::{ApiResult, Client, Ctx, Repeatable, Routes, Sender, Services};
 use halyard_identity::nests_too_deeply;
 use halyard_model::{Error, Json, Result};
@@ -64,26 +68,33 @@ pub fn check_content(content: &str) -> Result<()> {
 
 /// Puts the messages for our own users in their inboxes, in order. They must have passed [`check`].
 pub async fn deliver(services: &Services, batches: Vec<DirectDeviceContent>) -> Result<()> {
-    let mut by_recipient = BTreeMap::<_, Vec<_>>::new();
+    let map = services.cluster.map();
+    let mut by_partition = BTreeMap::<_, BTreeMap<_, Vec<_>>>::new();
     for (user, delivery) in batches.into_iter().flat_map(deliveries) {
         if services.is_local(&user) {
-            by_recipient.entry(user).or_default().push(delivery);
+            let neighbours = by_partition.entry(map.partition_of(user.as_str())).or_default();
+            neighbours.entry(user).or_default().push(delivery);
         }
     }
-    let recipients = stream::iter(by_recipient).map(Ok);
-    let delivering = recipients.try_for_each_concurrent(FAN_OUT, |(user, mut left)| async move {
-        let mut has_begun = false;
-        while !left.is_empty() {
-            let command = DeliverToDevice { user: user.clone(), deliveries: left.clone() };
-            let finished = services.cluster.write(command).await;
-            left.drain(
-                ..finished.map_err(|error| if has_begun { error.in_doubt() } else { error })?,
-            );
-            has_begun = true;
-        }
-        Ok(())
+    // Each partition has its share of the places, so one that is down keeps back only its own users' mail.
+    let all = by_partition.values().map(BTreeMap::len).sum::<usize>();
+    let parts = by_partition.into_values().map(|recipients| async move {
+        let places = (FAN_OUT * recipients.len()).div_ceil(all);
+        let to_one = |(user, deliveries)| deliver_to(services, user, deliveries);
+        stream::iter(recipients).map(Ok).try_for_each_concurrent(places, to_one).await
     });
-    delivering.await
+    join_all(Vec::from_iter(parts)).await.into_iter().collect()
+}
+
+async fn deliver_to(services: &Services, user: OwnedUserId, mut left: Vec<Delivery>) -> Result<()> {
+    let mut has_begun = false;
+    while !left.is_empty() {
+        let command = DeliverToDevice { user: user.clone(), deliveries: left.clone() };
+        let finished = services.cluster.write(command).await;
+        left.drain(..finished.map_err(|error| if has_begun { error.in_doubt() } else { error })?);
+        has_begun = true;
+    }
+    Ok(())
 }
 
 fn deliveries(batch: DirectDeviceContent) -> impl Iterator<Item = (OwnedUserId, Delivery)> {

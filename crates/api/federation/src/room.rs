@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use futures::future::try_join_all;
+use futures::{StreamExt, stream::FuturesUnordered};
 use halyard_http::Services;
 use halyard_model::{Error, Event, Frontier, Membership, Result, SignedEvent, StateKey};
 use halyard_peers::by_size;
@@ -78,7 +78,7 @@ pub async fn is_joined(services: &Services, room: &RoomId, user: &UserId) -> Res
     Ok(event.is_some_and(|event| event.membership == Some(Membership::Join)))
 }
 
-/// Of the rooms whose members may join `room`, those that we can see `user` in.
+/// Of the rooms whose members may join `room`, one that we can see `user` in.
 pub async fn member_of(
     services: &Services,
     room: &RoomId,
@@ -90,7 +90,15 @@ pub async fn member_of(
             is_joined(services, &room, user).await? && is_resident(services, &room).await?;
         Ok::<_, Error>(member.then_some(room))
     });
-    Ok(try_join_all(checks).await?.into_iter().flatten().collect())
+    let (mut checks, mut outcome) = (FuturesUnordered::from_iter(checks), Ok(Vec::new()));
+    while let Some(check) = checks.next().await {
+        match check {
+            Ok(Some(room)) => return Ok(vec![room]),
+            Ok(None) => {}
+            Err(error) => outcome = Err(error),
+        }
+    }
+    outcome
 }
 
 /// Reads the graph with our own right to all of it.

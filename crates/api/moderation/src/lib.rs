@@ -58,7 +58,10 @@ pub async fn account(cluster: &Cluster, user: &UserId) -> Result<AccountFacts> {
 
 /// Every room in which a user, who may be another server's, has had a membership.
 async fn rooms_of(cluster: &Cluster, user: &UserId) -> Result<Vec<MemberRoom>> {
-    Ok(read_all(cluster, RoomsOf::uncounted(vec![user.into()])).await?.concat().concat())
+    let log = cluster.frontier().await?;
+    let ask = |id| cluster.read_partition(&log, id, RoomsOf::uncounted(vec![user.into()]));
+    let partitions = cluster.partitions_of_member(&log, user.as_str()).await;
+    Ok(in_order(partitions.into_iter().map(ask).collect()).await?.concat().concat())
 }
 
 /// An object of `facts`.

@@ -2,6 +2,7 @@
 
 use std::collections::BTreeSet;
 
+use futures::{StreamExt, stream::FuturesUnordered};
 use halyard_cluster::{Cluster, current_stamp};
 use halyard_model::{Error, Result};
 use halyard_protocol::{
@@ -10,7 +11,7 @@ use halyard_protocol::{
 };
 use ruma::OwnedRoomId;
 
-use crate::{read_all, rooms_of, write_all};
+use crate::{rooms_of, write_all};
 
 const LONGEST_REASON_BYTES: usize = 1000;
 
@@ -43,9 +44,11 @@ pub async fn begin(
 pub async fn outcome(cluster: &Cluster, task: &str) -> Result<Outcome> {
     let unknown = || Error::not_found("There is no such task");
     let count = task.split_once('-').filter(|_| task.len() < 32).ok_or_else(unknown)?.1;
-    let rooms = read_all(cluster, ReadRedactions { task: task.into() }).await?.concat();
-    if count != rooms.len().to_string() {
-        return Err(unknown());
+    let (log, mut rooms) = (cluster.frontier().await?, Vec::new());
+    let ask = |id| cluster.read_partition(&log, id, ReadRedactions { task: task.into() });
+    let mut replies = FuturesUnordered::from_iter(log.map.partition_ids().map(ask));
+    while count != rooms.len().to_string() {
+        rooms.extend(replies.next().await.ok_or_else(unknown)??);
     }
     Ok(Outcome {
         is_under_way: rooms.iter().any(|room| room.is_under_way),

@@ -1,11 +1,12 @@
 //! Users report events, rooms and users. The answer does not tell whether a room or a user exists.
 
+use halyard_cluster::unless;
 use halyard_http::{ApiResult, Client, Ctx, Routes};
-use halyard_model::{Error, Membership, Result};
+use halyard_model::{Error, Format, Membership, Result};
 use halyard_protocol::{
     Viewer,
     history::{ReadEvent, RoomOf},
-    reports::{FileReport, Report},
+    reports::{FileReport, FileReportLater, REPORTS, Report},
 };
 use ruma::api::client::{
     reporting::report_user::v3 as of_user,
@@ -22,7 +23,12 @@ async fn file(ctx: &Ctx, report: Report) -> Result<()> {
     if report.reason.as_ref().is_some_and(|reason| reason.len() > LONGEST_REASON_BYTES) {
         return Err(Error::too_large(format!("A reason has at most {LONGEST_REASON_BYTES} bytes")));
     }
-    ctx.cluster.write(FileReport(report)).await
+    let (cluster, partition) = (&ctx.cluster, ctx.cluster.partition_of(REPORTS));
+    let has_other_way = || cluster.format() >= Format(6) && cluster.is_down(partition);
+    match unless(has_other_way, cluster.write(FileReport(report.clone()))).await {
+        Some(filed) => filed,
+        None => cluster.write(FileReportLater(report)).await.map_err(Error::in_doubt),
+    }
 }
 
 async fn of_event(ctx: Ctx, request: Client<of_event::Request>) -> ApiResult<of_event::Response> {

@@ -119,8 +119,12 @@ pub async fn upgrade(ctx: Ctx, request: Client<Request>) -> ApiResult<Response> 
         match replacing.await {
             Ok(true) => {
                 complete(&ctx, &under_way.0).await.map_err(Error::in_doubt)?;
-                move_addresses(&ctx, old, &new, &user).await.map_err(Error::in_doubt)?;
-                under_way.end();
+                if move_reachable_addresses(&ctx, old, &new, &user)
+                    .await
+                    .map_err(Error::in_doubt)?
+                {
+                    under_way.end();
+                }
                 return Ok(Response::new(new));
             }
             Ok(false) => {
@@ -402,17 +406,36 @@ pub async fn move_addresses(
     new: &RoomId,
     user: &UserId,
 ) -> Result<()> {
-    let frontier = services.feed.current();
-    let aliases = services.cluster.read_all(&frontier, ListAliases { room: old.into() }).await?;
-    for alias in aliases.concat() {
-        let (room, creator, replaces) = (new.into(), user.into(), Some(old.into()));
-        match services.cluster.write(CreateAlias { alias, room, creator, replaces }).await {
-            // Another request has moved it.
-            Err(Error::Refused { status: 409, .. }) => {}
-            moved => moved?,
+    let are_all_moved = move_reachable_addresses(services, old, new, user).await?;
+    are_all_moved
+        .then_some(())
+        .ok_or_else(|| Error::unavailable("a partition that may hold aliases is down"))
+}
+
+/// Passes over the partitions that are down. Returns whether there was none.
+async fn move_reachable_addresses(
+    services: &Services,
+    old: &RoomId,
+    new: &RoomId,
+    user: &UserId,
+) -> Result<bool> {
+    let (cluster, frontier) = (&services.cluster, &services.feed.current());
+    let move_aliases = |id| async move {
+        for alias in cluster.read_partition(frontier, id, ListAliases { room: old.into() }).await? {
+            let (room, creator, replaces) = (new.into(), user.into(), Some(old.into()));
+            match cluster.write(CreateAlias { alias, room, creator, replaces }).await {
+                // Another request has moved it.
+                Err(Error::Refused { status: 409, .. }) => {}
+                moved => moved?,
+            }
         }
-    }
-    move_listings(services, old, new).await
+        Ok(())
+    };
+    let each = frontier.map.partition_ids().map(|id| cluster.unless_down(id, move_aliases(id)));
+    let outcomes = futures::future::join_all(Vec::from_iter(each)).await;
+    let are_all_up = outcomes.iter().all(Option::is_some);
+    outcomes.into_iter().flatten().collect::<Result<()>>()?;
+    move_listings(services, old, new).await.and(Ok(are_all_up))
 }
 
 fn find<'a>(state: &'a [Arc<Event>], kind: &str) -> Option<&'a Arc<Event>> {

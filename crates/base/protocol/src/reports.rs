@@ -48,6 +48,18 @@ pub struct Filed {
 pub struct FileReport(pub Report);
 request!(Command FileReport -> ());
 
+/// Leaves it with its reporter's account, which files it once the reports' partition is back.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FileReportLater(pub Report);
+request!(Command FileReportLater -> ());
+crate::ordered!(Adds: FileReportLater);
+
+impl Owned for FileReportLater {
+    fn owner(&self) -> &str {
+        self.0.reporter.as_str()
+    }
+}
+
 /// Deletes it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CloseReport(pub u64);

@@ -79,6 +79,15 @@ request!(Command ChangePolicy -> ());
 pub struct ReadPolicy;
 request!(Query ReadPolicy -> Arc<ServerPolicy>);
 
+/// Asks a worker for its copy. `None` unless that holds for all that was ordered before the call.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct BorrowPolicy;
+
+impl halyard_wire::Message for BorrowPolicy {
+    const NAME: &'static str = "moderation.BorrowPolicy";
+    type Reply = Option<Arc<ServerPolicy>>;
+}
+
 impl Owned for ChangePolicy {
     fn owner(&self) -> &str {
         SERVER_POLICY

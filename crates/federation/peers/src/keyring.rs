@@ -8,11 +8,12 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::future::BoxFuture;
 use halyard_cluster::Cluster;
-use halyard_model::{Error, Result};
+use halyard_model::{Error, PartitionId, Result};
 use halyard_protocol::{
     notary::{KeyDocument, ReadKeyDocuments, SaveKeyDocument},
     outgoing::{ReadServerKeys, SaveServerKeys, ServerKey},
 };
+use halyard_runner::persist;
 use quick_cache::sync::Cache;
 use ruma::{
     MilliSecondsSinceUnixEpoch, OwnedServerName, OwnedServerSigningKeyId, ServerName, UInt,
@@ -25,6 +26,7 @@ use ruma::{
 };
 use tokio::{
     sync::OnceCell,
+    task::AbortHandle,
     time::{Instant, timeout},
 };
 
@@ -54,26 +56,36 @@ pub trait KeyArchive: Send + Sync + 'static {
 
 impl KeyArchive for Cluster {
     fn load(&self, server: OwnedServerName) -> BoxFuture<'_, Result<Vec<ServerKey>>> {
-        Box::pin(async {
-            let frontier = self.frontier().await?;
-            self.read(&frontier, ReadServerKeys { server }).await
+        unless_down(self, self.partition_of(server.as_str()), async {
+            self.read(&*self.frontier().await?, ReadServerKeys { server }).await
         })
     }
 
     fn save(&self, save: SaveServerKeys) -> BoxFuture<'_, Result<bool>> {
-        Box::pin(self.write(save))
+        unless_down(self, self.partition_of(save.server.as_str()), self.write(save))
     }
 
     fn load_documents(&self, server: OwnedServerName) -> BoxFuture<'_, Result<Vec<KeyDocument>>> {
-        Box::pin(async {
-            let frontier = self.frontier().await?;
-            self.read(&frontier, ReadKeyDocuments { server }).await
+        unless_down(self, self.partition_of(server.as_str()), async {
+            self.read(&*self.frontier().await?, ReadKeyDocuments { server }).await
         })
     }
 
     fn save_document(&self, save: SaveKeyDocument) -> BoxFuture<'_, Result<()>> {
-        Box::pin(self.write(save))
+        unless_down(self, self.partition_of(save.server.as_str()), self.write(save))
     }
+}
+
+fn unless_down<'a, T>(
+    cluster: &'a Cluster,
+    partition: PartitionId,
+    call: impl Future<Output = Result<T>> + Send + 'a,
+) -> BoxFuture<'a, Result<T>> {
+    Box::pin(async move { cluster.unless_down(partition, call).await.ok_or_else(archive_is_down)? })
+}
+
+pub(crate) fn archive_is_down() -> Error {
+    Error::unavailable("the partition that keeps this server's keys is down")
 }
 
 /// The one way to write the archive. If another node writes first, `change` is made to its keys.
@@ -138,6 +150,9 @@ struct Fetching {
     not_before: Option<Instant>,
     last_ended: Option<Instant>,
     failing: Option<(Outage, Error)>,
+    lacks_archive: bool,
+    /// The last keys that were left to be archived later.
+    unarchived: Option<(Vec<ServerKey>, AbortHandle)>,
 }
 
 impl Fetching {
@@ -236,9 +251,13 @@ impl Peers {
         needs: &[Need],
     ) -> Result<(Arc<[ServerKey]>, Option<Error>)> {
         if self.identity().is_ours(server) {
-            let held = self.own_keys_held().await?.lock().clone();
+            let current = [keys::own_key(self.identity())];
+            let held = match self.own_keys_held().await {
+                Err(_) if all_met(needs, &current) => current.as_slice().into(),
+                held => held?.lock().clone(),
+            };
             let keys = match all_met(needs, &held) {
-                true if all_met(needs, &[keys::own_key(self.identity())]) => held,
+                true if all_met(needs, &current) => held,
                 true => self.own_keys().await?,
                 false => self.reload_own_keys().await?,
             };
@@ -255,7 +274,16 @@ impl Peers {
             || is_caller
                 && fetching.last_ended.is_some_and(|it| it.elapsed() >= CALLER_ASKED_AFTER);
         if due && !all_met(needs, &held()) {
-            self.refresh(server, needs, &known, &mut fetching).await?;
+            let refreshed = self.refresh(server, needs, &known, &mut fetching).await;
+            fetching.lacks_archive = refreshed == Err(archive_is_down());
+            match fetching.lacks_archive {
+                true => Box::pin(self.do_without_archive(server, &known, &mut fetching)).await,
+                false => refreshed?,
+            }
+        }
+        // Only the archive can tell that a key is not to be had.
+        if fetching.lacks_archive && !all_met(needs, &held()) {
+            return Err(archive_is_down());
         }
         match &fetching.failing {
             Some((outage, error @ Error::Unavailable(_)))
@@ -319,6 +347,29 @@ impl Peers {
         }
         fetching.note(server, published.err());
         Ok(())
+    }
+
+    /// Takes the server's own word, and archives that once it can.
+    async fn do_without_archive(
+        &self,
+        server: &ServerName,
+        known: &Known,
+        fetching: &mut Fetching,
+    ) {
+        let published = self.ask_server(server).await;
+        fetching.not_before = Some(Instant::now() + REFETCH_AFTER);
+        let Ok(mut published) = published else { return };
+        let merged = keys::merge(&known.keys.lock(), published.clone());
+        *known.keys.lock() = merged.into();
+        if let Some((earlier, archiving)) = fetching.unarchived.take() {
+            archiving.abort();
+            published = keys::merge(&earlier, published);
+        }
+        let (peers, server, keys) = (self.clone(), server.to_owned(), published.clone());
+        let archiving = tokio::spawn(async move {
+            persist(|| peers.learn(&server, |held| keys::extend(held, keys.clone()))).await
+        });
+        fetching.unarchived = Some((published, archiving.abort_handle()));
     }
 
     /// Changes another server's keys in the archive, and then in memory.

@@ -1,21 +1,35 @@
 //! The open reports. One holds no copy of its event, so a redaction leaves nothing here.
 
-use halyard_model::{Error, Result, now_ms};
-use halyard_partition::{Builder, Table, TableNo, Txn, View};
-use halyard_protocol::reports::{CloseReport, FileReport, Filed, ListReports, REPORTS, ReadReport};
-use ruma::OwnedUserId;
+use halyard_model::{Error, Format, Result, now_ms};
+use halyard_partition::{Builder, Job, Table, TableNo, Txn, View};
+use halyard_protocol::reports::{
+    CloseReport, FileReport, FileReportLater, Filed, ListReports, REPORTS, ReadReport,
+};
+use ruma::{OwnedUserId, UserId};
+use serde::{Deserialize, Serialize};
 
 const OPEN: Table<(String, u64), Filed> = Table::new(TableNo::Reports).undoable();
 const COUNT: Table<String, u64> = Table::new(TableNo::ReportCount);
-/// The times and ids of each user's last reports, oldest first.
+/// The times and ids of each user's last reports, oldest first. Under the account itself, those
+/// that were left with it.
 const RECENT: Table<(String, OwnedUserId), Vec<(u64, u64)>> = Table::new(TableNo::RecentReports);
 
 const MOST_A_DAY: usize = 100;
 const DAY_MS: u64 = 24 * 3600 * 1000;
 
+#[derive(Clone, Serialize, Deserialize)]
+struct HandInReport(FileReport);
+
+impl Job for HandInReport {
+    const NAME: &'static str = "HandInReport";
+    const RUNS_APART: bool = true;
+}
+
 pub fn register(builder: &mut Builder) {
     builder
         .slow_command(file)
+        .command(leave)
+        .job(|cluster, HandInReport(report)| async move { cluster.write(report).await })
         .command(|txn, CloseReport(id)| {
             OPEN.delete(txn, (REPORTS, id));
             Ok(())
@@ -25,20 +39,40 @@ pub fn register(builder: &mut Builder) {
 }
 
 fn file(txn: &mut Txn, FileReport(report): FileReport) -> Result<()> {
-    let (ts, key) = (now_ms(), (REPORTS, &report.reporter));
-    let mut recent = RECENT.get(txn, key).unwrap_or_default();
-    recent.retain(|(then, _)| then.abs_diff(ts) < DAY_MS);
+    let (ts, key) = (now_ms(), (REPORTS, &*report.reporter));
+    let recent = of_the_day(txn, key, ts);
     if recent.iter().filter_map(|it| OPEN.get(txn, (REPORTS, it.1))).any(|it| it.report == report) {
         return Ok(());
     }
+    let id = COUNT.get(txn, REPORTS).unwrap_or(0) + 1;
+    count(txn, key, ts, id)?;
+    COUNT.put(txn, REPORTS, &id);
+    OPEN.put(txn, (REPORTS, id), &Filed { id, ts, report });
+    Ok(())
+}
+
+fn leave(txn: &mut Txn, FileReportLater(report): FileReportLater) -> Result<()> {
+    if txn.format() < Format(6) {
+        return Err(Error::unavailable("the upgrade is being finalized"));
+    }
+    count(txn, (report.reporter.as_str(), &report.reporter), now_ms(), 0)?;
+    txn.enqueue(&HandInReport(FileReport(report)));
+    Ok(())
+}
+
+fn of_the_day(txn: &Txn, key: (&str, &UserId), ts: u64) -> Vec<(u64, u64)> {
+    let mut recent = RECENT.get(txn, key).unwrap_or_default();
+    recent.retain(|(then, _)| then.abs_diff(ts) < DAY_MS);
+    recent
+}
+
+fn count(txn: &mut Txn, key: (&str, &UserId), ts: u64, id: u64) -> Result<()> {
+    let mut recent = of_the_day(txn, key, ts);
     if recent.len() >= MOST_A_DAY {
         return Err(Error::forbidden(format!("An account may make {MOST_A_DAY} reports a day")));
     }
-    let id = COUNT.get(txn, REPORTS).unwrap_or(0) + 1;
     recent.push((ts, id));
-    COUNT.put(txn, REPORTS, &id);
     RECENT.put(txn, key, &recent);
-    OPEN.put(txn, (REPORTS, id), &Filed { id, ts, report });
     Ok(())
 }
 

@@ -5,6 +5,8 @@ are restarted in turn with SIGTERM. A message must then cross each way within 15
 other server's name hashes. With `--lists` they hold that of the lists of denied servers instead, which are empty. With `--control` neither.
 """
 
+# Also: --lists
+
 import asyncio
 import sys
 

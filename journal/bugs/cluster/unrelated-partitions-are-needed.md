@@ -1,0 +1,16 @@
+# Reports, the lists of servers and some requests needed an unrelated partition
+
+Found by the model-run tests of overload and of containment. Each got 503 while a partition was down that held none of its rooms or accounts.
+
+| What | Cause | Fix |
+|---|---|---|
+| A report | One partition keeps them all | While that is down, the reporter's account keeps it in a job. From format 6 |
+| All federation of a restarted worker | It must read the lists of allowed and denied servers | It borrows another worker's copy, which that checks behind the fence. If no worker has one, it still refuses everyone |
+| Transactions from one server, after a restart | Its keys are archived on the partition of its name | The worker asks the server, and archives the answer later. It rejects nothing for lack of a key meanwhile |
+| A restricted join | It looked in every allowed room | The first that has the user suffices |
+| An upgrade, `rooms purge` | A room's aliases may be on any partition | Each partition goes apart, and a job does the rest |
+| `redact` | It asked every partition for the user's rooms, and for its progress | It asks a worker's rosters, and stops once it has heard of all its rooms |
+| A to-device message to many | Recipients that were down took all 256 places, and the first error ended the rest | Each partition has its share |
+
+## Test
+`report_needs_a_foreign_partition.py`, `restarted_worker_stops_federating.py` and `healthy_rooms_wait_for_foreign_partitions.py` in `tests/known_issues`.
