@@ -22,10 +22,7 @@ async def case() -> str | None:
             return groups[str(partition_of(owner))].replicas
 
         keepers = stores("@bridges:halyard.invalid")
-        number = 1
-        while stores(f"bridge/{number}") & keepers:
-            await Bridge(f"other{number}").add(cluster, session, {"url": None})
-            number += 1
+        bridge.name = next(it for n in range(999) if not stores(f"@{(it := f'bot{n}')}:tern.test") & keepers)
         bot = await bridge.add(cluster, session)
         name = next(it for n in range(999) if not stores(f"@{(it := f'ann{n}')}:tern.test") & keepers)
         ann = await Device.register(session, cluster.urls[0], name)

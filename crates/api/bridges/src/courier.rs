@@ -36,8 +36,8 @@ use halyard_model::{Added, Cursor, Error, Format, Frontier, PartitionId, Positio
 use halyard_protocol::{
     At, Command, Stamp,
     bridges::{
-        BeginTransaction, BridgeNo, REGISTRY, ReadRegistry, ReadTransaction, Registration,
-        Transaction,
+        BeginTransaction, BeginTransactionAt, BridgeNo, Home, REGISTRY, ReadRegistry,
+        ReadTransaction, ReadTransactionAt, Registration, Transaction,
     },
     tasks::{Slot, TaskId},
 };
@@ -110,9 +110,14 @@ impl Bridges {
         let courier =
             Courier { bridges: self, number, bridge, changed_in, heard, taken, departures };
         let owner = number.owner();
-        let stored = self.cluster.read(&courier.log(), ReadTransaction { owner }).await?;
+        let mut stored = self.cluster.read(&courier.log(), ReadTransaction { owner }).await?;
+        let home = stored.as_ref().and_then(|it| it.value.home.get().cloned());
+        if let Some(home) = home.clone() {
+            stored =
+                self.cluster.read(&courier.log(), ReadTransactionAt { home }).await?.or(stored);
+        }
         let briefing = stored.as_ref().and_then(|it| it.value.briefing.into_inner());
-        courier.heard.send_modify(|heard| heard.briefing = briefing);
+        courier.heard.send_modify(|heard| (heard.briefing, heard.home) = (briefing, home));
         let Err(error) = tokio::try_join!(
             courier.keep_delivering(stored),
             courier.keep_briefing(),
@@ -214,20 +219,30 @@ impl Courier<'_> {
         let briefing = self.heard.borrow().briefing;
         // Random, so that neither a restore nor an earlier homeserver has used it.
         let id = rand::random_range(1 << 40..1 << 53);
+        let home = self.heard.borrow().home.clone();
+        let first_home = || Home { account: self.bridge.sender.clone(), after: id };
         let value = Transaction {
             id,
             epoch: log.epoch,
             after,
             typing,
             until: until.map(|it| Added::if_allowed(format, it)).unwrap_or_default(),
+            home: Added::if_allowed(format, home.clone().unwrap_or_else(first_home)),
             marks: Added::if_allowed(format, self.heard.borrow().marks()),
             briefing: briefing.map(|it| Added::if_allowed(format, it)).unwrap_or_default(),
         };
         let (owner, bridge) = (self.number.owner(), self.number);
         let begin = BeginTransaction { owner, bridge, follows, next: value.clone() };
-        if !self.bridges.write_within(&log, begin).await? {
+        let is_next = match home {
+            Some(home) => {
+                self.bridges.write_within(&log, BeginTransactionAt { home, begin }).await?
+            }
+            None => self.bridges.write_within(&log, begin).await?,
+        };
+        if !is_next {
             return Err(Error::unavailable("another worker has begun the next transaction"));
         }
+        self.heard.send_modify(|heard| heard.home = value.home.get().cloned());
         // None came between the last one and ours, so the first such record is ours.
         self.until(|heard| heard.begun.is_some()).await;
         Ok(At { position: self.heard.borrow().begun.expect("it was waited for"), value })

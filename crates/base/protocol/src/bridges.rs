@@ -320,6 +320,22 @@ pub struct Transaction {
     /// The last one that was finished.
     pub briefing: Added<Briefing, 6>,
     pub marks: Added<Marks, 6>,
+    /// Where the following ones are stored.
+    pub home: Added<Home, 6>,
+}
+
+/// With the bridge's own user, so that the bridge needs no majority of an unrelated partition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Home {
+    pub account: OwnedUserId,
+    /// The id of the last transaction that is stored with [its number](BridgeNo::owner).
+    pub after: u64,
+}
+
+impl AsRef<str> for Home {
+    fn as_ref(&self) -> &str {
+        self.account.as_str()
+    }
 }
 
 /// How far the log had come as a transaction was begun, in terms that outlast its positions.
@@ -386,6 +402,21 @@ pub struct ReadTransaction {
     pub owner: String,
 }
 request!(Query ReadTransaction by owner -> Option<At<Transaction>>);
+
+/// These two do the same at a [`Home`].
+#[derive(Clone, Serialize, Deserialize)]
+pub struct BeginTransactionAt {
+    pub home: Home,
+    pub begin: BeginTransaction,
+}
+request!(Command BeginTransactionAt by home -> bool);
+ordered!(ByState: BeginTransactionAt);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReadTransactionAt {
+    pub home: Home,
+}
+request!(Query ReadTransactionAt by home -> Option<At<Transaction>>);
 
 /// The hash under which a bridge acts as that user and device. Refused if it cannot.
 #[derive(Clone, PartialEq, Eq, Hash, Serialize, Deserialize)]

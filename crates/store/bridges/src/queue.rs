@@ -5,10 +5,12 @@ use std::collections::BTreeMap;
 use halyard_model::{CommitNo, Cursor, Error, Format, Result};
 use halyard_partition::{Builder, Job, Row, Rows, THIS_COMMIT, Table, TableNo, Txn, View};
 use halyard_protocol::{
+    At,
     accounts::AcknowledgeToDevice,
     bridges::{
-        BeginTransaction, BridgeNo, DeleteTakenMail, FindQueuedUpTo, Item, LocateCommit, Queued,
-        ReadBridgeQueue, ReadTransaction, Transaction, TrimBridgeQueue,
+        BeginTransaction, BeginTransactionAt, BridgeNo, DeleteTakenMail, FindQueuedUpTo, Item,
+        LocateCommit, Queued, ReadBridgeQueue, ReadTransaction, ReadTransactionAt, Transaction,
+        TrimBridgeQueue,
     },
 };
 use ruma::{OwnedDeviceId, OwnedUserId};
@@ -23,6 +25,8 @@ const QUEUE: Table<Key, Owed> = Table::new(TableNo::BridgeQueue);
 /// Where each queue now begins, so that no scan steps over the engine's tombstones.
 const STARTS: Table<u32, (CommitNo, u32)> = Table::new(TableNo::BridgeQueueStarts);
 const TRANSACTIONS: Table<String, Transaction> = Table::new(TableNo::BridgeTransactions);
+const AT_HOME: Table<(OwnedUserId, u64), Transaction> =
+    Table::new(TableNo::BridgeTransactionsAtHome);
 
 const TRIMMED_A_COMMIT: usize = 1024;
 
@@ -60,13 +64,17 @@ pub fn register(builder: &mut Builder) {
             cluster.write(AcknowledgeToDevice { user, device, upto }).await
         })
         .command(begin)
+        .command(begin_at_home)
         .quick_query(|view, ReadTransaction { owner }| {
-            let overtaken = || Error::Overloaded { retry_after_ms: 100 };
-            TRANSACTIONS
-                .stamped(view, &owner)
-                .map(|it| view.at(it).ok_or_else(overtaken))
-                .transpose()
+            current(view, TRANSACTIONS.stamped(view, &owner))
+        })
+        .quick_query(|view, ReadTransactionAt { home }| {
+            current(view, AT_HOME.stamped(view, (&home.account, home.after)))
         });
+}
+
+fn current(view: &View, row: Option<(CommitNo, Transaction)>) -> Result<Option<At<Transaction>>> {
+    row.map(|it| view.at(it).ok_or(Error::Overloaded { retry_after_ms: 100 })).transpose()
 }
 
 pub fn push(txn: &mut Txn, bridge: BridgeNo, items: Vec<Owed>) {
@@ -169,17 +177,36 @@ fn trim(
     Ok(has_more)
 }
 
-fn begin(
-    txn: &mut Txn,
-    BeginTransaction { owner, bridge, follows, next }: BeginTransaction,
-) -> Result<bool> {
-    txn.check_era()?;
-    let is_next = TRANSACTIONS.get(txn, &owner).map(|current| current.id) == follows;
+fn begin(txn: &mut Txn, begin: BeginTransaction) -> Result<bool> {
+    let is_next = follows(txn, &begin, TRANSACTIONS.get(txn, &begin.owner).map(|it| it.id))?;
     if is_next {
-        TRANSACTIONS.put(txn, &owner, &next);
-        bridge.transaction_hints().into_iter().for_each(|hint| txn.name_in_record(hint));
+        TRANSACTIONS.put(txn, &begin.owner, &begin.next);
     }
     Ok(is_next)
+}
+
+fn begin_at_home(
+    txn: &mut Txn,
+    BeginTransactionAt { home, begin }: BeginTransactionAt,
+) -> Result<bool> {
+    if txn.format() < Format(6) {
+        return Err(Error::unavailable("the upgrade is being finalized"));
+    }
+    let key = (&home.account, home.after);
+    let is_next = follows(txn, &begin, Some(AT_HOME.get(txn, key).map_or(home.after, |it| it.id)))?;
+    if is_next {
+        AT_HOME.put(txn, key, &begin.next);
+    }
+    Ok(is_next)
+}
+
+/// If it follows the current one, the commit's record says so.
+fn follows(txn: &mut Txn, begin: &BeginTransaction, current: Option<u64>) -> Result<bool> {
+    txn.check_era()?;
+    if current == begin.follows {
+        begin.bridge.transaction_hints().into_iter().for_each(|hint| txn.name_in_record(hint));
+    }
+    Ok(current == begin.follows)
 }
 
 #[cfg(test)]

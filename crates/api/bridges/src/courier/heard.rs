@@ -4,7 +4,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use halyard_cluster::{Subscription, Update};
 use halyard_model::{Cursor, Error, Frontier, Hint, Json, PartitionId, Position, Record, Result};
-use halyard_protocol::bridges::{Briefing, LocateCommit, Marks, REGISTRY};
+use halyard_protocol::bridges::{Briefing, Home, LocateCommit, Marks, REGISTRY};
 use ruma::{OwnedRoomId, OwnedUserId};
 
 use super::Courier;
@@ -28,6 +28,8 @@ pub struct Heard {
     pub doubts_registry: bool,
     /// The last one that was finished.
     pub briefing: Option<Briefing>,
+    /// Of the next transaction.
+    pub home: Option<Home>,
 }
 
 impl Heard {
@@ -42,6 +44,7 @@ impl Heard {
             typing: BTreeMap::new(),
             doubts_registry: true,
             briefing: None,
+            home: None,
         }
     }
 

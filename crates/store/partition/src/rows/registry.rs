@@ -217,6 +217,7 @@ pub enum TableNo {
     BridgeQueue = 676,
     BridgeQueueStarts = 677,
     BridgeTransactions = 678,
+    BridgeTransactionsAtHome = 994,
 
     // store/outgoing
     OutgoingQueue = 176,
