@@ -19,6 +19,8 @@ pub const LARGEST_PAGE: u32 = 1000;
 /// a token to go on from.
 const MOST_EVENTS_SCANNED: usize = 5000;
 const MOST_BYTES_SCANNED: usize = 32 << 20;
+/// Of events that may each cost [a read](Reader::sees).
+const MOST_EVENTS_RECALLED: usize = 200;
 
 pub struct Walk<'a> {
     pub from: PageToken,
@@ -58,19 +60,20 @@ impl Walk<'_> {
         let limit = self.limit.min(LARGEST_PAGE) as usize;
         let (entries, unreadable) = Default::default();
         let mut walked = Walked { entries, end: self.from, more: true, unreadable };
-        let (mut scanned, mut bytes_kept, mut bytes_scanned) = (0, 0, 0);
+        let (mut scanned, mut bytes_kept, mut bytes_scanned, mut recalled) = (0, 0, 0, 0);
         let is_full =
             |walked: &Walked, bytes| walked.entries.len() == limit || bytes >= MOST_TIMELINE_BYTES;
         while walked.more
             && !is_full(&walked, bytes_kept)
             && scanned < MOST_EVENTS_SCANNED
             && bytes_scanned < MOST_BYTES_SCANNED
+            && recalled < MOST_EVENTS_RECALLED
         {
             let size = limit.max(scanned).min(LARGEST_PAGE as usize) as u32;
             let page = self.page(reader, walked.end, Cursor::end_of(reach), size).await?;
             walked.more = page.more;
             for entry in page.entries.into_iter().filter(|it| !it.event.event.is_purged()) {
-                if is_full(&walked, bytes_kept) {
+                if is_full(&walked, bytes_kept) || recalled == MOST_EVENTS_RECALLED {
                     walked.more = true;
                     break;
                 }
@@ -79,7 +82,8 @@ impl Walk<'_> {
                 walked.end = past(entry.cursor);
                 let event = &entry.event.event;
                 bytes_scanned += event.bytes();
-                let is_hidden = !reader.viewer().can_see(&entry);
+                recalled += usize::from(reader.viewer().may_have_forgotten(entry.cursor.position));
+                let is_hidden = !reader.sees(&entry).await?;
                 if (is_hidden || event.is_blank()) && !reader.ctx.is_local(&event.sender) {
                     walked.unreadable.push(Unreadable { event: event.id.clone(), is_hidden });
                 }

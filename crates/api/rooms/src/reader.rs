@@ -12,7 +12,7 @@ use halyard_model::{
     StateKey, Visibility,
 };
 use halyard_protocol::{
-    Owned, Query,
+    At, Owned, Query,
     deferred::Deferring,
     history::{Entry, MemberRoom, ReadEvent, ReadState, RoomOf, State},
     moving::{Bearing, FindMoved},
@@ -124,9 +124,23 @@ impl Reader {
     pub async fn event(&self, event: &EventId) -> Result<Entry> {
         let entry =
             self.read(ReadEvent { room: self.room.clone(), event: event.to_owned() }).await?;
-        entry
-            .filter(|entry| self.viewer().can_see(entry))
-            .ok_or_else(|| Error::not_found(format!("There is no event {event} that you may see")))
+        match entry {
+            Some(entry) if self.sees(&entry).await? => Ok(entry),
+            _ => Err(Error::not_found(format!("There is no event {event} that you may see"))),
+        }
+    }
+
+    /// Costs a read where the user [may have forgotten](Viewer::may_have_forgotten) a stay.
+    pub async fn sees(&self, entry: &Entry) -> Result<bool> {
+        let (viewer, position) = (self.viewer(), entry.cursor.position);
+        let sees = viewer.can_see(entry);
+        if sees || !viewer.may_have_forgotten(position) {
+            return Ok(sees);
+        }
+        let own = Select::Keys(vec![StateKey::member(&self.user)]);
+        let value =
+            self.read_state(position, &own).await?.events.first().and_then(|it| it.membership);
+        Ok(Viewer { memberships: &[At { position, value }], ..viewer }.can_see(entry))
     }
 
     pub fn render<T>(&self, event: &Event) -> Raw<T> {

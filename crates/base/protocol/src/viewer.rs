@@ -19,6 +19,9 @@ pub struct Viewer<'a> {
 }
 
 impl Viewer<'_> {
+    /// A list of memberships with so many may lack some between its first and its second.
+    pub const MOST_STAYS: usize = 128;
+
     /// The same viewer, knowing nothing after `position`.
     pub fn upto(self, position: Position) -> Self {
         let known = self.memberships.partition_point(|change| change.position <= position);
@@ -54,6 +57,12 @@ impl Viewer<'_> {
 
     pub fn first_join(self) -> Option<Position> {
         Some(self.memberships.iter().find(|change| is_join(change))?.position)
+    }
+
+    /// Whether only the room's state can tell what the user was at `position`.
+    pub fn may_have_forgotten(self, position: Position) -> bool {
+        let stays = |it: Self| it.memberships.iter().filter(|change| is_join(change)).count();
+        stays(self) >= Self::MOST_STAYS && stays(self.upto(position)) == 1
     }
 
     /// The commit that last ended a stay as a joined member.

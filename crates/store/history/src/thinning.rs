@@ -7,9 +7,10 @@ use halyard_model::{
     CommitNo,
     Membership::{self, Invite, Join},
 };
+use halyard_protocol::Viewer;
 
 const RECENT_CHANGES: usize = 32;
-const MOST_STAYS: usize = 128;
+const MOST_STAYS: usize = Viewer::MOST_STAYS;
 /// Of a run of invites that has not ended. So an ignored user's repeats do not hide an earlier invite.
 const FIRST_INVITES: usize = 8;
 

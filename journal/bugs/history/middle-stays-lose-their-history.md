@@ -1,0 +1,21 @@
+# Past 128 stays in a room, a user lost the history of the middle ones
+
+Found by a model-run reading of the manual, which admitted it. It is fixed but for a rest.
+
+## How it showed
+
+A user joined and left 200 times a room that shows history only to those who are joined. Messages from the middle stays were missing from their pages, and got 404.
+
+## Cause
+
+The list of a user's changes of membership [is thinned](../../bounding-one-account.md#thinning-memberships), since each of their loads reads it, and visibility was judged from that list alone.
+
+## Fix
+
+The room's state still has every change. A page or a single event now asks it wherever the list may have been thinned. That costs a read for each event, so such a page ends after 200.
+
+Syncs, past state, lists of threads and bundles still judge by the list, and leave those times out. No fix for them was tried.
+
+## Test
+
+`tests/known_issues/fixed/middle_stays_lose_their_history.py`. `the_list_stays_short_and_grants_nothing_and_its_recent_part_is_exact` shows the thinning.
