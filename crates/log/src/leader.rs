@@ -27,6 +27,7 @@ use parking_lot::Mutex;
 use tokio::time::timeout;
 
 use crate::{
+    jumps::Jumps,
     machine::{Entry, LogMachine, Sealed},
     notices::Notices,
     proofs::Proofs,
@@ -54,6 +55,7 @@ pub struct Leader {
     /// For the next reign.
     pub grants: Mutex<BTreeMap<PartitionId, Grant>>,
     notices: Mutex<Notices>,
+    jumps: Mutex<Jumps>,
     is_sealed: Arc<AtomicBool>,
     /// An epoch that an operator is about to end.
     suspended: Mutex<Option<Epoch>>,
@@ -80,6 +82,7 @@ impl Leader {
             proofs,
             grants: Mutex::default(),
             notices,
+            jumps: Mutex::default(),
             is_sealed,
             suspended,
             doubts,
@@ -260,13 +263,17 @@ impl Leader {
             && self.loss.lock().is_some_and(|noted| !self.frontier().may_have_lost_after(noted));
         drawn.take_if(|(_, reign)| reign.kind != kind || *reign.unproven != unproven);
         drawn.take_if(|(_, reign)| may_have_lost && !reign.may_have_lost);
+        // Then tokens from after a snapshot of memory are not taken for this history's.
+        drawn.take_if(|_| self.jumps.lock().has_one_happened());
         let mut grants = self.grants.lock();
         grants.retain(|partition, grant| self.frontier().may_grant(*partition, grant));
         let grants = Vec::from_iter(grants.clone());
         drawn.take_if(|(_, reign)| grants.iter().any(|grant| !reign.grants.contains(grant)));
         let draw = || {
             let (unproven, grants) = (unproven.into(), grants.into());
-            (leadership, Reign { unproven, may_have_lost, grants, ..kind.number(rand::random()) })
+            // Such a snapshot repeats its random numbers.
+            let number = rand::random::<u32>() ^ halyard_model::now_ms() as u32;
+            (leadership, Reign { unproven, may_have_lost, grants, ..kind.number(number) })
         };
         let record = Record::Reign(drawn.get_or_insert_with(draw).1.clone());
         self.frontier().accepts(&record).then_some(record)

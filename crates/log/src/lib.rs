@@ -10,6 +10,7 @@ pub mod copies;
 pub mod doubts;
 mod founding;
 mod grants;
+mod jumps;
 mod leader;
 mod lineage;
 mod machine;

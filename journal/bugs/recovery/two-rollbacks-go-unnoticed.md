@@ -40,9 +40,9 @@ its own record there, and refuse one that saw another. The two devices can hold 
 carry something of that record, and the log must remember something to compare it with. A tag of k bits a position lets one lost token in 2^k
 through. The partitions cannot supply it, since they keep no typing notices and drop old commits. That is state for every position, for good, on
 the way of every sync, where the log now keeps no record at all. Forgetting old tags would reset honest tokens, against Monotonic, or admit
-lost ones. More frequent reigns only narrow the gap, and need fresh random numbers, which a snapshot of memory repeats. None of this was built.
+lost ones. More frequent reigns only narrow the gap, and need fresh random numbers, which a snapshot of memory repeats.
 
-The device's token did not go back, so we looked again for a cheap way to use it. Each was judged on paper, and none is sound.
+The device's token did not go back, so we looked again for a cheap way to use it. None is sound by itself.
 
 | Way | What gets through |
 |---|---|
@@ -52,6 +52,15 @@ The device's token did not go back, so we looked again for a cheap way to use it
 | Begin a reign when the wall clock jumps against the monotonic one | Whatever is ordered before the clock is set. A jump does not tell a rollback from a pause either, but a reign would be harmless |
 | Begin a reign when the hypervisor's generation id changes | Hosts that give none, and what is ordered before the kernel passes it on |
 
-So it is listed among the limits, with its price: it can be avoided, but only by state that grows with every position.
+The first and the fourth are built, since each covers what the other lets through, unless the log is busy before its clock is set. A token that is ahead now records a loss,
+whose reign resets it. A jump of a second begins a reign, whose number also depends on the time. That costs two readings of the clock in each round.
 
-**Test.** `a_log_that_returns_to_a_snapshot_of_its_memory_admits_a_lost_position` in `crates/base/model/src/frontier.rs` asserts the fault.
+The rest is listed among the limits, with its price: it can be avoided, but only by state that grows with every position.
+
+**Test.** `a_log_that_returns_to_a_snapshot_of_its_memory_admits_a_lost_position` in `crates/base/model/src/frontier.rs` asserts what is left.
+`a_token_that_is_ahead_within_its_reign_shows_a_loss_and_is_never_accepted` and `tests/known_issues/fixed/set_clock_keeps_the_reign.py` play the two rules on real nodes. No test resumes a real snapshot of memory.
+
+## A snapshot of disks, without an archive
+
+The cluster's disks, files and peers are then just those of one that was stopped at the snapshot and has now been started. That one must keep its one-time keys, so no rule can tell
+until a device shows a later token. To drop the keys at every whole restart would hide it, at the price of all keys at each power cut and each restart of a single server.

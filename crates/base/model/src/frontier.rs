@@ -207,11 +207,15 @@ impl Frontier {
 
     /// Whether that position was lost, and no record need have said so. Only a restart parts two
     /// histories, so however often lost tokens are shown, they add one record for each restart at most.
+    /// One that is ahead within this very reign shows a snapshot of memory, and its record ends the reign.
     pub fn shows_new_loss(&self, era: Era, position: Position) -> bool {
         let is_of = |epoch: &Epoch| (era.0 ^ epoch.0) >> u32::BITS == 0;
         let is_recorded = self.whole_since > Position(0)
             && self.restarted_at.is_none_or(|restart| position < restart);
-        !self.admits(era, position) && !self.replaced.iter().any(is_of) && !is_recorded
+        match self.admits(era, position) {
+            true => position > self.position,
+            false => !self.replaced.iter().any(is_of) && !is_recorded,
+        }
     }
 
     pub fn is_provisional(&self) -> bool {
@@ -424,6 +428,8 @@ mod tests {
             log
         });
         assert!(lost != resumed && admits(&resumed, &lost));
+        assert!(snapshot.shows_new_loss(lost.era(), lost.position), "unless it comes in time");
+        assert!(!admits(&after(&snapshot, [2]), &lost));
     }
 
     #[test]

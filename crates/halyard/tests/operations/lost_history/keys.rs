@@ -397,3 +397,19 @@ async fn an_outdated_fallback_key_is_given_out_until_its_device_is_asked_for_ano
     assert_eq!(claim(&ann).await?, "new");
     Ok(())
 }
+
+/// No test can resume a snapshot of memory, so this makes the token that a device would then hold.
+#[tokio::test]
+async fn a_token_that_is_ahead_within_its_reign_shows_a_loss_and_is_never_accepted() -> Result<()> {
+    let site = Site::of(&ONE).await?;
+    let ann = owner_of_keys(&site).await?;
+    let key = halyard::config::Config::load(&site.config(ONE[0]))?.cluster_key()?;
+    let tokens = halyard_answer::Tokens::new(&key.founding);
+    let mut token = tokens.parse_sync(ann.get("/sync").await?["next_batch"].as_str().unwrap())?;
+    token.position.0 += 5;
+    let path = format!("/sync?since={}", tokens.print_sync(&token));
+    let is_reset = async || Ok(ann.request(Method::GET, &path, None).await?.status == 200);
+    crate::site::eventually("the device is reset", is_reset).await?;
+    assert_eq!(claim(&ann).await?, FALLBACK);
+    Ok(())
+}

@@ -275,13 +275,14 @@ impl<B: Backend> Poll<'_, B> {
     ) -> Result<Own> {
         let device = account.admit(&self.access.hash, IfLocked::Refuse)?;
         let token = self.token.as_ref().map_err(Error::clone)?.as_ref();
-        let since = match token.map(|token| since(token, frontier)).transpose()? {
+        let since = token.map(|token| since(token, frontier));
+        if let (Some(Ok(Since::LostEpoch) | Err(_)), Some(token)) = (&since, token) {
+            self.shared.rollbacks.note(token, frontier);
+        }
+        let since = match since.transpose()? {
             Some(Since::Position(position)) => Since::Position(position.max(quiet_upto)),
             other => other.unwrap_or(Since::Nothing),
         };
-        if let (Since::LostEpoch, Some(token)) = (since, token) {
-            self.shared.rollbacks.note(token, frontier);
-        }
         let own = self
             .receipt()
             .filter(|it| it.device == device.tag && frontier.vouches_for(it.era, it.position));
