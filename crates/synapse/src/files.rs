@@ -85,9 +85,11 @@ async fn read(pass: &Pass, id: &str, length: u64) -> Result<Vec<u8>> {
 
 /// For one that Synapse has deleted or quarantined since an earlier pass.
 async fn take_back(pass: Arc<Pass>, owner: String) -> Result<()> {
-    pass.target.steps_for(&owner).note(COPIED, None).await?;
-    if let Some(media) = pass.target.media {
-        media.delete(&owner[PREFIX.len()..]).await?;
+    if let Some((media, cluster)) = pass.target.media.zip(pass.target.cluster.as_ref()) {
+        // Before the note goes, so that a pass after a take-over still finds the file.
+        cluster.acting().await?.require_server()?;
+        pass.target.steps_for(&owner).note(COPIED, None).await?;
+        media.delete(cluster, &owner[PREFIX.len()..]).await?;
     }
     Ok(())
 }

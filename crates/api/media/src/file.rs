@@ -8,17 +8,21 @@ use axum::{
 };
 use bytes::Bytes;
 use futures::{StreamExt, stream::BoxStream};
-use halyard_http::{ApiResult, Reply};
+use halyard_http::{ApiResult, Reply, sign_on::opened_lasting_seal};
 use halyard_model::{Error, Result, now_ms};
 use halyard_protocol::files::Upload;
 use http::header::{
     CACHE_CONTROL, CONTENT_DISPOSITION, CONTENT_LENGTH, CONTENT_SECURITY_POLICY, CONTENT_TYPE,
     HeaderName, X_CONTENT_TYPE_OPTIONS,
 };
-use ruma::http_headers::{ContentDisposition, ContentDispositionType};
+use ruma::{
+    UserId,
+    http_headers::{ContentDisposition, ContentDispositionType},
+};
 use serde::{Deserialize, Serialize};
 
 const LONGEST_TEXT_BYTES: usize = 255;
+const RANDOM_DIGITS: usize = 20;
 const UNKNOWN_TYPE: &str = "application/octet-stream";
 /// The spec's list of what is safe to show in place.
 const INLINE_TYPES: &str = "text/css text/plain text/csv application/json application/ld+json \
@@ -42,6 +46,20 @@ pub struct MediaId(String);
 impl MediaId {
     pub fn random() -> Self {
         Self(format!("{:032x}", rand::random::<u128>()))
+    }
+
+    /// Its end shows us, and nobody else, whose it is. A restore may lose every other record of that.
+    pub fn new_for(user: &UserId) -> Self {
+        Self::tagged(&Self::random().0[..RANDOM_DIGITS], user)
+    }
+
+    pub fn was_made_for(&self, user: &UserId) -> bool {
+        self.0.get(..RANDOM_DIGITS).is_some_and(|start| Self::tagged(start, user) == *self)
+    }
+
+    fn tagged(start: &str, user: &UserId) -> Self {
+        let tag = opened_lasting_seal().digest(&format!("upload {start} of {user}"));
+        Self(start.to_owned() + &format!("{tag:032x}")[RANDOM_DIGITS..])
     }
 
     pub fn parse(text: String) -> Result<Self> {

@@ -20,10 +20,12 @@ pub use file::MediaId;
 pub use folder::create_folder_once;
 use futures::stream::BoxStream;
 use halyard_bucket::Place;
+use halyard_cluster::Cluster;
 use halyard_http::Routes;
 use halyard_model::{Error, Result};
 use halyard_protocol::files::Upload;
 pub use picture::{Size, shrink_standard_input};
+use ruma::UserId;
 pub use upload::route as upload_route;
 
 use crate::{
@@ -75,8 +77,15 @@ impl Media {
         store.give_to_owner(&path).map(|()| upload)
     }
 
-    /// Deletes one of our files, and its thumbnails.
-    pub async fn delete(&self, id: &str) -> Result<()> {
+    /// Those that their ids show to be the user's. It lists the whole store.
+    pub async fn uploaded_by(&self, user: &UserId) -> Result<Vec<MediaId>> {
+        let Some(store) = &self.store else { return Ok(Vec::new()) };
+        store.find(|id| id.was_made_for(user)).await
+    }
+
+    /// Deletes one of our files, and its thumbnails. A rehearsal may not, since it may share the store.
+    pub async fn delete(&self, cluster: &Cluster, id: &str) -> Result<()> {
+        cluster.acting().await?.require_server()?;
         let id = MediaId::parse(id.into())?;
         for size in [None].into_iter().chain(picture::SIZES.map(Some)) {
             self.own_store()?.delete(&media_store::path(&id, size)).await?;

@@ -181,6 +181,16 @@ impl MediaStore {
         Ok(())
     }
 
+    /// Looks at the name of every file.
+    pub async fn find(&self, is_wanted: impl Fn(&MediaId) -> bool) -> Result<Vec<MediaId>> {
+        let (mut all, mut found) = (self.objects().await?.list(Some(&"files".into())), Vec::new());
+        while let Some(file) = timeout(BUCKET_PATIENCE, all.next()).await.map_err(failed)? {
+            let name = file.map_err(failed)?.location.filename().map(String::from);
+            found.extend(name.and_then(|it| MediaId::parse(it).ok()).filter(&is_wanted));
+        }
+        Ok(found)
+    }
+
     pub async fn delete(&self, path: &Path) -> Result<()> {
         match self.objects().await?.delete(path).await {
             Err(error) if !is_absent(&error) => Err(failed(error)),

@@ -91,7 +91,7 @@ async fn upload(ctx: &Ctx, media: &Media, head: Parts, body: &mut Body) -> Resul
     let quota_bytes = if is_limited { media.limits.account_bytes } else { u64::MAX };
     // A count, even for a moment, tells a starting node that the folder was made and is away.
     store.ensure_present().await?;
-    let id = MediaId::random();
+    let id = MediaId::new_for(&user);
     let upload = label.upload(&id, file.len() as u64);
     // Counted first, so that a crash in between costs the account a file's worth, and stores nothing
     // that no quota covers.

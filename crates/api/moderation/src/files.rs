@@ -4,7 +4,7 @@ use std::{collections::BTreeSet, fmt, str::FromStr};
 
 use halyard_cluster::Cluster;
 use halyard_media::{Media, MediaId};
-use halyard_model::{Error, Event, Json, Result, StateKey};
+use halyard_model::{Error, Event, Json, Position, Result, StateKey};
 use halyard_protocol::{
     accounts::{Likeness, ReadLikenesses},
     files::{FileKey, ListUploads, Mark, MarkFile, Marking, ReadMarks, Upload},
@@ -67,6 +67,25 @@ pub async fn uploads(cluster: &Cluster, user: &UserId) -> Result<Vec<(Upload, Op
 pub async fn of_user(cluster: &Cluster, user: &UserId) -> Result<BTreeSet<Address>> {
     let all = uploads(cluster, user).await?.into_iter();
     Ok(all.map(|(it, _)| Address { server: user.server_name().into(), id: it.id }).collect())
+}
+
+/// Gives how many were found, and [how many of those](quarantine_all) were new. Those that the account
+/// lists go first, since the search for others is slow, and may fail.
+pub async fn quarantine_of_user<E: From<Error>>(
+    cluster: &Cluster,
+    media: impl FnOnce() -> Result<&'static Media, E>,
+    user: &UserId,
+    by: Option<OwnedUserId>,
+) -> Result<(usize, usize), E> {
+    let listed = of_user(cluster, user).await?;
+    let new = quarantine_all(cluster, listed.clone(), by.clone()).await?;
+    let mut lost = BTreeSet::new();
+    if cluster.frontier().await?.may_have_lost_after(Position(0)) {
+        let all = media()?.uploaded_by(user).await?.into_iter();
+        let all = all.map(|id| Address { server: user.server_name().into(), id: id.to_string() });
+        lost.extend(all.filter(|file| !listed.contains(file)));
+    }
+    Ok((listed.len() + lost.len(), new + quarantine_all(cluster, lost, by).await?))
 }
 
 /// Reads every event of the room.
@@ -170,12 +189,12 @@ pub async fn delete(
     if file.server != ours {
         return Err(Error::invalid_param("Another server's file can only be quarantined"));
     }
-    // A rehearsal may share the server's folder or bucket.
+    // Or a rehearsal would mark a file that it may not delete.
     cluster.acting().await?.require_server()?;
     let marks = cluster.read_each(&*cluster.frontier().await?, vec![file.key()], ReadMarks).await?;
     if marks == [None] && media.read(&file.id).await?.is_none() {
         return Err(Error::not_found(format!("There is no {file}")));
     }
     mark(cluster, file, Marking::Set(Mark::Deleted)).await?;
-    media.delete(&file.id).await
+    media.delete(cluster, &file.id).await
 }

@@ -74,8 +74,16 @@ pub async fn run(
             println!("{address} is quarantined.");
         }
         Command::Quarantine { whose, .. } => {
-            let all = whose.files(remote, cluster).await?;
-            let (found, new) = (all.len(), files::quarantine_all(cluster, all, None).await?);
+            let (found, new) = match &whose.user {
+                Some(name) => {
+                    files::quarantine_of_user(cluster, media, &remote.local_user(name)?, None)
+                        .await?
+                }
+                None => {
+                    let all = whose.files(remote, cluster).await?;
+                    (all.len(), files::quarantine_all(cluster, all, None).await?)
+                }
+            };
             println!(
                 "Quarantined {new} of {found} files. Any others are protected, or were down already."
             );

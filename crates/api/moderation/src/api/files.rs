@@ -1,7 +1,5 @@
 //! Listing files and taking them down.
 
-use std::collections::BTreeSet;
-
 use halyard_model::{Error, Result};
 use halyard_protocol::{
     files::{Mark, Marking, Upload},
@@ -75,18 +73,18 @@ pub async fn of_room(call: Call) -> Answer {
     answer(json!({"local": those(true), "remote": those(false)}))
 }
 
-async fn quarantine_all(call: &Call, all: BTreeSet<Address>) -> Answer {
-    let count = files::quarantine_all(call.cluster(), all, Some(call.admin.clone())).await?;
-    answer(json!({"num_quarantined": count}))
-}
-
 pub async fn quarantine_of_user(call: Call) -> Answer {
-    quarantine_all(&call, files::of_user(call.cluster(), &call.local_user()?).await?).await
+    let (user, media, by) =
+        (call.local_user()?, || Result::<_>::Ok(call.media), Some(call.admin.clone()));
+    let (_, count) = files::quarantine_of_user(call.cluster(), media, &user, by).await?;
+    answer(json!({"num_quarantined": count}))
 }
 
 pub async fn quarantine_of_room(call: Call) -> Answer {
     let room: OwnedRoomId = call.argument(0)?;
-    quarantine_all(&call, files::of_room(call.cluster(), &call.ctx.server_name, &room).await?).await
+    let all = files::of_room(call.cluster(), &call.ctx.server_name, &room).await?;
+    let count = files::quarantine_all(call.cluster(), all, Some(call.admin.clone())).await?;
+    answer(json!({"num_quarantined": count}))
 }
 
 /// A path without a server names one of ours.
