@@ -39,6 +39,7 @@ mod opening;
 mod orders;
 mod restore;
 mod rounds;
+mod sequel;
 mod source;
 pub mod standing;
 mod tracks;
@@ -49,8 +50,10 @@ pub use self::{
     condition::{Condition, ReadArchiveId, ReadCondition, report, tell_id},
     cuts::Owner,
     objects::Objects,
+    opening::history_of,
     restore::Moment,
     rounds::lead,
+    sequel::{Amender, Sequel},
     source::serve,
 };
 

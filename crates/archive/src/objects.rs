@@ -90,6 +90,31 @@ impl fmt::Display for Damaged {
     }
 }
 
+#[derive(Debug)]
+pub(crate) struct Missing(pub String);
+
+impl fmt::Display for Missing {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}: it has expired, or was deleted", self.0)
+    }
+}
+
+/// No further attempt would read it.
+pub(crate) fn is_lost(error: &anyhow::Error) -> bool {
+    error.is::<Damaged>() || error.is::<Missing>()
+}
+
+pub(crate) fn unless_lost<T>(read: Result<T>) -> Result<Option<T>> {
+    unless(read, is_lost)
+}
+
+fn unless<T>(read: Result<T>, is_expected: fn(&anyhow::Error) -> bool) -> Result<Option<T>> {
+    match read {
+        Err(error) if is_expected(&error) => Ok(None),
+        read => read.map(Some),
+    }
+}
+
 /// It matches its checksum, and no secret was given.
 #[derive(Debug)]
 struct Encrypted;
@@ -101,18 +126,12 @@ impl fmt::Display for Encrypted {
 }
 
 pub(crate) fn unless_encrypted<T>(read: Result<T>) -> Result<Option<T>> {
-    match read {
-        Err(error) if error.is::<Encrypted>() => Ok(None),
-        read => read.map(Some),
-    }
+    unless(read, anyhow::Error::is::<Encrypted>)
 }
 
 /// `None` if an object that was read does not match its checksum.
 pub(crate) fn unless_damaged<T>(read: Result<T>) -> Result<Option<T>> {
-    match read {
-        Err(error) if error.is::<Damaged>() => Ok(None),
-        read => read.map(Some),
-    }
+    unless(read, anyhow::Error::is::<Damaged>)
 }
 
 pub(crate) fn sealed(pieces: Vec<Bytes>) -> Vec<Bytes> {
@@ -305,7 +324,7 @@ impl Objects {
 
     pub(crate) async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Bytes> {
         let found = self.find(name, range).await?;
-        found.with_context(|| format!("{name} is not in {self}: it has expired, or was deleted"))
+        found.with_context(|| Missing(format!("{name} is not in {self}")))
     }
 
     /// The last parts of the names of the objects and folders in `folder`, in order.

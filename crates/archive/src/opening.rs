@@ -7,6 +7,7 @@ use halyard_model::{Era, Frontier};
 use tokio::time::Instant;
 
 use crate::{
+    Moment,
     cuts::{Cut, CutName, Label},
     objects::{Reserve, unless_damaged},
     rounds::Leader,
@@ -65,9 +66,14 @@ impl Leader<'_> {
             }
         };
         let twins = || record.archives.values().filter(|known| known.id == archive.id);
-        let is_copy = (found.is_none() || twins().next().is_some())
-            && twins().all(|known| *known != archive)
-            && tip.is_some();
+        let is_copy = match &tip {
+            None => false,
+            // After an upgrade or a restore, nothing says whether it is the original.
+            Some(tip) if found.is_some() && twins().count() == 0 => {
+                !Moment::of(objects.clone(), tip.clone()).is_complete().await?
+            }
+            Some(_) => twins().all(|known| *known != archive),
+        };
         // One of another history would bring back what was given up.
         let whole = objects.newest_readable(|it| it.is_whole).await?;
         let whole = whole.filter(|whole| whole.is_of(log.epoch, Some(history_of(log))) && !is_copy);

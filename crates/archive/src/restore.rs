@@ -3,7 +3,7 @@
 //! A node reads the cuts since the oldest of its bases, and only its own partitions' files and
 //! slices. What it has fetched or applied is on its disk, so a second run goes on from there.
 
-use std::{collections::BTreeMap, fmt, sync::Arc};
+use std::{collections::BTreeMap, fmt, ops::Range, sync::Arc};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -16,10 +16,10 @@ use tokio::task::spawn_blocking;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
-    Objects, Owner,
+    Objects, Owner, Sequel,
     choice::{self, time_text},
     cuts::{Cut, PART_BYTES, Round, Slice},
-    objects::{unless_damaged, unless_encrypted},
+    objects::{Missing, unless_damaged, unless_encrypted, unless_lost},
     source::group,
     standing::Site,
     tracks::Written,
@@ -106,6 +106,27 @@ impl Moment {
         Ok(Self { objects, cut: cut.into(), owner, site, frontier, generation })
     }
 
+    /// Of any cut. Only the partitions that it [has](Self::has) can be read.
+    pub(crate) fn of(objects: Objects, cut: Cut) -> Self {
+        let (owner, frontier, generation) =
+            (cut.owner.clone(), cut.frontier.clone(), cut.generation);
+        let site = Site::of(&frontier.map, cut.seat.clone());
+        Self { objects, cut: cut.into(), owner, site, frontier, generation }
+    }
+
+    pub(crate) fn has(&self, id: PartitionId) -> bool {
+        let target = &self.frontier.partitions[usize::from(id.0)];
+        self.cut.name.is_whole || self.cut.tracks.get(&id).is_some_and(|it| it.is_at(target))
+    }
+
+    /// `None` if the archive has no later cut.
+    pub async fn sequel(&self) -> Result<Option<Sequel>> {
+        if self.objects.newest(|_| true).await? == Some(self.cut.name) {
+            return Ok(None);
+        }
+        Sequel::find(self.objects.clone(), self.cut.frontier.clone(), self.cut.history).await
+    }
+
     pub fn with_secret(self, founding_secret: &[u8; 32]) -> Self {
         Self { objects: self.objects.with_secret(founding_secret), ..self }
     }
@@ -119,7 +140,7 @@ impl Moment {
     }
 
     /// Those that these partitions may need.
-    async fn slices(&self, ids: &[PartitionId]) -> Result<Slices> {
+    pub(crate) async fn slices(&self, ids: &[PartitionId]) -> Result<Slices> {
         let Some(since) = ids.iter().map(|id| self.written(*id).base.since).min() else {
             return Ok(Vec::new());
         };
@@ -142,7 +163,8 @@ impl Moment {
         let (mut slices, mut next) = (Vec::new(), Some(last));
         while let Some(name) = next.filter(|name| name.round >= since) {
             let step = steps.remove(&name);
-            let step = step.with_context(|| format!("{name} is not in {}", self.objects))??;
+            let step =
+                step.with_context(|| Missing(format!("{name} is not in {}", self.objects)))??;
             slices.extend(step.slices.into_iter().rev().map(|slice| (name.round, slice)));
             next = step.after;
         }
@@ -232,12 +254,7 @@ impl Moment {
     /// The same as far as that needs no secret: every object is there, and matches its checksum.
     pub async fn verify_checksums(&self) -> Result<()> {
         let verify = async |id, slices: &Slices| {
-            let (base, listing) = (&self.written(id).base, self.listing(id).await?);
-            let slices =
-                slices.iter().filter(|it| it.0 >= base.since && self.is_kin(id, it.1.partition));
-            let slices =
-                slices.map(|(round, it)| (round.slices(it.object), Some(it.bytes.clone())));
-            let all = listing.parts(PART_BYTES).map(|part| (base.part(part), None)).chain(slices);
+            let all = self.objects_of(id, slices).await?;
             let check = async |(name, range): (String, _)| {
                 unless_encrypted(self.objects.get(&name, range).await).map(drop)
             };
@@ -246,12 +263,54 @@ impl Moment {
         self.for_each(&self.frontier.map.partition_ids().collect_vec(), verify).await
     }
 
+    /// Whether every object is there on which later cuts would build. It reads no base or slice.
+    pub(crate) async fn is_complete(&self) -> Result<bool> {
+        let written = self.cut.tracks.iter().filter(|(_, track)| track.written.is_some());
+        let ids = Vec::from_iter(written.map(|(id, _)| *id));
+        let Some(slices) = unless_lost(self.slices(&ids).await)? else { return Ok(false) };
+        let mut listed = BTreeMap::new();
+        for id in ids {
+            let Some(all) = unless_lost(self.objects_of(id, &slices).await)? else {
+                return Ok(false);
+            };
+            for (name, _) in all {
+                let (folder, file) = name.rsplit_once('/').expect("it is in a span");
+                if !listed.contains_key(folder) {
+                    listed.insert(folder.to_owned(), self.objects.list(folder).await?);
+                }
+                if listed[folder].binary_search(&file.into()).is_err() {
+                    return Ok(false);
+                }
+            }
+        }
+        // The slices that a first base will need were not looked for.
+        Ok(self.cut.tracks.values().all(|track| track.written.is_some()))
+    }
+
+    async fn objects_of(
+        &self,
+        id: PartitionId,
+        slices: &Slices,
+    ) -> Result<Vec<(String, Option<Range<u64>>)>> {
+        let (base, listing) = (&self.written(id).base, self.listing(id).await?);
+        let slices =
+            slices.iter().filter(|it| it.0 >= base.since && self.is_kin(id, it.1.partition));
+        let slices = slices.map(|(round, it)| (round.slices(it.object), Some(it.bytes.clone())));
+        let all = listing.parts(PART_BYTES).map(|part| (base.part(part), None)).chain(slices);
+        Ok(all.collect())
+    }
+
     /// Leaves a finished seed of each of these partitions on `disk`.
     pub async fn restore(&self, disk: &Disk, ids: &[PartitionId]) -> Result<()> {
         self.for_each(ids, async |id, slices| self.restore_one(disk, id, slices).await).await
     }
 
-    async fn restore_one(&self, disk: &Disk, id: PartitionId, slices: &Slices) -> Result<()> {
+    pub(crate) async fn restore_one(
+        &self,
+        disk: &Disk,
+        id: PartitionId,
+        slices: &Slices,
+    ) -> Result<()> {
         let seed = Arc::new(match disk.seed(group(id))? {
             Some(seed) => seed,
             None => self.plant(disk, id).await?,

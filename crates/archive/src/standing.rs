@@ -11,10 +11,12 @@
 //! majority before its first answer, and with each change.
 //!
 //! A copy's map has the addresses of the original, which would take its nodes for its own. So the
-//! log nodes of a copy that shares no address with the original call none of them.
+//! log nodes of a copy that shares no address with the original call none of them. Its other nodes
+//! and its operator [ask them](ask_for_shunned) for those addresses.
 
 mod record;
 mod site;
+pub mod stores;
 
 use std::{
     collections::BTreeSet,
@@ -37,8 +39,9 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
     task::spawn_blocking,
-    time::{Instant, sleep},
+    time::{Instant, sleep, timeout},
 };
+use tokio_util::sync::CancellationToken;
 
 use self::record::Saved;
 pub(crate) use self::record::{Known, Mandate, Record};
@@ -50,6 +53,8 @@ use crate::gathering::SILENCE;
 
 /// For nodes that have joined or restarted.
 const SHARE_EVERY: Duration = Duration::from_secs(2);
+/// A log node that starts may first look for its original.
+const RECALLED_WITHIN: Duration = Duration::from_secs(8);
 const ELSEWHERE: Declined = Declined::Elsewhere { leader: None };
 
 /// The cluster's time since all its log nodes last started. It is only in memory, so no copy has it.
@@ -65,6 +70,7 @@ struct Share {
     /// `None` from a new folder, which has no say.
     record: Option<Record>,
     run: Run,
+    shunned: BTreeSet<String>,
 }
 
 impl Message for Share {
@@ -82,6 +88,45 @@ impl Message for ReadSeat {
     type Reply = Option<Seat>;
 }
 
+#[derive(Serialize, Deserialize)]
+struct ReadShunned;
+
+impl Message for ReadShunned {
+    const NAME: &'static str = "standing.ReadShunned";
+    /// `None` from a new folder.
+    type Reply = Option<BTreeSet<String>>;
+}
+
+/// Keeps `confined` from the addresses that the log's nodes shun. Returns how many, if a node knew.
+pub async fn ask_for_shunned(
+    asking: &Network,
+    logs: &[String],
+    confined: &Network,
+) -> Option<usize> {
+    let ask = |it| timeout(RECALLED_WITHIN, asking.call_unless_silent(it, ReadShunned, SILENCE));
+    let mut replies = FuturesUnordered::from_iter(logs.iter().map(String::as_str).map(ask));
+    while let Some(reply) = replies.next().await {
+        let shunned = match reply {
+            Ok(Ok(Some(shunned))) => shunned,
+            Ok(Err(WireError::Unhandled)) => BTreeSet::new(),
+            _ => continue,
+        };
+        let count = shunned.len();
+        confined.confine(move |address| !shunned.contains(address));
+        return Some(count);
+    }
+    None
+}
+
+/// Those of when this folder last ran, unless that was with release 0.4.0.
+pub fn last_log_addresses(data_dir: &Path) -> Result<Vec<String>> {
+    Ok(read_saved(data_dir)?.map_or(Vec::new(), |saved| saved.site.log))
+}
+
+fn read_saved(data_dir: &Path) -> Result<Option<Saved>> {
+    Saved::read(data_dir).context("cannot read the file `standing`")
+}
+
 /// One log node's part.
 pub struct Warden {
     host: Host,
@@ -93,6 +138,7 @@ pub struct Warden {
     last_log: Vec<String>,
     is_copy: bool,
     has_archive: bool,
+    has_recalled: CancellationToken,
     state: Mutex<State>,
     saved: Arc<tokio::sync::Mutex<Option<Saved>>>,
 }
@@ -116,6 +162,11 @@ pub(crate) fn held_back(why: &str) -> Acting {
     ))
 }
 
+/// Whether a cluster runs where the server does, which it may do before it acts as that.
+pub fn is_at_servers_site(acting: &Acting) -> bool {
+    !matches!(acting, Acting::HeldBack(_)) || *acting == held_back(crate::claim::WATCHING)
+}
+
 impl Warden {
     /// To be called before the node listens, since a node that lacks these calls is of release 0.4.0.
     pub fn serve(
@@ -126,7 +177,7 @@ impl Warden {
         is_copy: bool,
         has_archive: bool,
     ) -> Result<Arc<Self>> {
-        let saved = Saved::read(data_dir).context("cannot read the file `standing`")?;
+        let saved = read_saved(data_dir)?;
         let run = Run { id: rand::random(), age: Duration::ZERO, has_held_claim: false };
         let state = Mutex::new(State {
             record: saved.clone().map(|saved| saved.record_at(&site, is_copy)),
@@ -146,12 +197,21 @@ impl Warden {
             last_log,
             is_copy,
             has_archive,
+            has_recalled: CancellationToken::new(),
             state,
             saved,
         });
         let seat = warden.site.seat.clone();
         network.on(move |ReadSeat| std::future::ready(seat.clone()));
-        let [sharing, asked, told] = [(); 3].map(|()| warden.clone());
+        let [sharing, asked, told, shunning] = [(); 4].map(|()| warden.clone());
+        network.on(move |ReadShunned| {
+            let warden = shunning.clone();
+            async move {
+                warden.has_recalled.cancelled().await;
+                let Share { record, shunned, .. } = warden.own_share();
+                record.map(|_| shunned)
+            }
+        });
         network.on(move |theirs: Share| {
             let warden = sharing.clone();
             async move {
@@ -171,9 +231,9 @@ impl Warden {
         Ok(warden)
     }
 
-    /// To be called before the log starts. Until [`Self::recall`], a copy calls only its own log.
+    /// To be called before the log starts. Until [`Self::recall`], what may be a copy calls only its own log.
     pub fn confine_copy(&self) {
-        if self.is_copy {
+        if self.is_copy || self.last_log != self.site.log {
             let own = self.site.log.clone();
             self.network.confine(move |address| own.iter().any(|it| it == address));
         }
@@ -188,7 +248,7 @@ impl Warden {
     }
 
     /// To be called with the map that is on the disk, which shows where a folder of release 0.4.0 ran.
-    pub async fn recall(&self, map: &ClusterMap, original: BTreeSet<String>) {
+    pub async fn recall(&self, map: &ClusterMap, original: BTreeSet<String>, plan: &[String]) {
         if self.is_copy && map.version > 0 {
             let (record, shunned) = Default::default();
             let earlier = Saved { site: Site::of(map, None), record, shunned };
@@ -200,8 +260,12 @@ impl Warden {
         {
             *standing = Standing::Server;
         }
-        self.shun(|shunned| shunned.extend(original));
+        self.shun(|shunned| {
+            shunned.retain(|address| !plan.contains(address));
+            shunned.extend(original);
+        });
         self.save().await;
+        self.has_recalled.cancel();
     }
 
     fn shun(&self, edit: impl FnOnce(&mut BTreeSet<String>)) {
@@ -307,8 +371,8 @@ impl Warden {
     }
 
     fn own_share(&self) -> Share {
-        let run = self.run();
-        Share { record: self.state.lock().record.clone(), run }
+        let (run, state) = (self.run(), self.state.lock());
+        Share { record: state.record.clone(), run, shunned: state.shunned.clone() }
     }
 
     async fn share(&self) -> Result<()> {
@@ -336,13 +400,24 @@ impl Warden {
             }
         }
         ensure!(has_majority(&map, &heard), "too few of the log's nodes answer");
-        self.state.lock().record.get_or_insert_default();
+        if self.state.lock().record.is_none() {
+            let standing = match stores::was_any_a_rehearsals(cluster).await {
+                true => Standing::Rehearsal,
+                false => Standing::Server,
+            };
+            self.state.lock().record.get_or_insert(Record { standing, ..Record::default() });
+        }
         self.save().await;
         self.state.lock().shared_in = Some(term);
         Ok(())
     }
 
-    async fn take_in(&self, Share { record, run }: Share) {
+    async fn take_in(&self, Share { record, run, shunned }: Share) {
+        if !shunned.is_empty() && record >= self.state.lock().record {
+            self.shun(|own| {
+                own.extend(shunned.into_iter().filter(|it| !self.site.log.contains(it)))
+            });
+        }
         let own = self.run();
         {
             let mut state = self.state.lock();

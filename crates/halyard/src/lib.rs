@@ -11,4 +11,5 @@ pub mod process;
 mod secret_file;
 mod signing_key;
 pub mod threads;
+mod twins;
 mod upgrades;

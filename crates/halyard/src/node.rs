@@ -1,16 +1,15 @@
 //! Starts a node's roles, in the order in which they depend on each other.
 
-use std::{collections::BTreeSet, sync::Arc, time::Duration};
+use std::{sync::Arc, time::Duration};
 
-use anyhow::{Context, Result, ensure};
-use futures::{StreamExt, stream::FuturesUnordered};
+use anyhow::{Context, Result};
 use halyard_account_api::import::Importer;
-use halyard_archive::standing::Warden;
+use halyard_archive::standing::{Warden, stores};
 use halyard_bridges::Bridges;
 use halyard_cluster::{Cluster, Feed};
 use halyard_http::{GuessLimiter, Limiter, Services, Settings};
 use halyard_identity::Identity;
-use halyard_log::{Origin, copies::Folder, doubts, recovery::Peek};
+use halyard_log::{Origin, copies::Folder, doubts};
 use halyard_model::{ClusterMap, Placement, Role};
 use halyard_peers::{PeerSettings, Peers};
 use halyard_replica::{Disk, DiskConfig, GroupId, Host, Member};
@@ -30,7 +29,7 @@ use crate::{
     media_folder,
     monitor::{self, Vitals},
     process::stop_requested,
-    secret_file, signing_key, upgrades,
+    secret_file, signing_key, twins, upgrades,
 };
 
 /// The exit code after a disk error. Starting again is the cure: the node then checks its disk, and
@@ -96,6 +95,8 @@ impl Node {
         admin::end_restore(&config.node.data_dir)?;
         let disk = config.node.keeps_data().then(|| open_disk(&config)).transpose()?;
         upgrades::mark_disk(&network, disk.clone())?;
+        stores::serve(&network, &config.node.data_dir);
+        twins::notice_snapshot(&config, &network).await?;
         let origin = Origin::of(&config.node.data_dir);
         let is_copy = origin.is_copy();
         let folder = disk.as_ref().map(|disk| Folder::serve(origin, disk, &network));
@@ -167,20 +168,13 @@ impl Node {
             log = Some(halyard_log::start(host, network, config.bootstrap(), replace_after).await?);
         }
         if let Some(warden) = &self.warden {
-            let map = network.call(network.address(), Peek).await?.frontier.map.clone();
-            let planned = config.bootstrap().nodes;
-            let plan = Vec::from_iter(planned.values().map(|it| it.address.clone()));
-            let original = warden.original(&map, &plan);
-            if map.nodes.values().chain(planned.values()).any(|it| !it.roles.contains(&Role::Log)) {
-                require_out_of_reach(config, &original).await?;
-            }
-            warden.recall(&map, original).await;
+            twins::recall(config, network, warden).await?;
         }
 
         let mut entry = halyard_model::Node::new(node.address.to_string(), node.roles.clone());
         entry.client_url = node.client_url();
-        let cluster =
-            Cluster::join(network.clone(), config.seeds(), node.name.clone(), entry).await;
+        let joining = Cluster::join(network.clone(), config.seeds(), node.name.clone(), entry);
+        let cluster = twins::join(config, network, joining).await?;
         upgrades::follow_map(&cluster)?;
         log.iter().for_each(|log| log.keep_rosters(&cluster));
         self.monitor.watch_cluster(cluster.clone());
@@ -190,6 +184,9 @@ impl Node {
             network.spawn(report_room(host.clone(), cluster.clone()));
             network.spawn(doubts::settle(host.clone(), cluster.clone(), log));
             network.spawn(folder.keep_original(host.clone(), cluster.clone()));
+        }
+        if node.has(Role::Store) {
+            network.spawn(stores::follow(cluster.clone(), node.data_dir.clone()));
         }
         halyard_archive::report(None);
         self.warden.iter().for_each(|it| network.spawn(it.clone().keep_shared(cluster.clone())));
@@ -332,26 +329,6 @@ impl Node {
         }
         self.network.close();
     }
-}
-
-/// Only a copy's log nodes know the original's addresses for another cluster's. Its other nodes
-/// would call them as soon as the log gave out its map.
-async fn require_out_of_reach(config: &Config, original: &BTreeSet<String>) -> Result<()> {
-    let peek = async |address: String| {
-        let network = config.network("a copy")?;
-        let is_running = network.call(&address, Peek).await.is_ok();
-        network.close();
-        ensure!(
-            !is_running,
-            "this data folder is a copy, and its original still runs at {address}. Stop that \
-             cluster, keep the copy on another network, or rehearse from a restore"
-        );
-        Ok(())
-    };
-    let mut peeks = FuturesUnordered::new();
-    original.iter().for_each(|address| peeks.push(peek(address.clone())));
-    while peeks.next().await.transpose()?.is_some() {}
-    Ok(())
 }
 
 async fn report_room(host: Host, cluster: Cluster) {

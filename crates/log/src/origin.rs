@@ -16,6 +16,7 @@ use std::{
 
 const FILE: &str = "origin";
 const EMPTY: &str = "began empty\n";
+const MARKED: &str = "a copy\n";
 
 #[derive(Clone)]
 pub struct Origin(PathBuf);
@@ -49,7 +50,11 @@ impl Origin {
     }
 
     pub fn mark_as_copy(&self) -> io::Result<()> {
-        self.write(|_| "a copy\n".into())
+        self.write(|_| MARKED.into())
+    }
+
+    pub fn is_marked_as_copy(&self) -> bool {
+        fs::read(self.0.join(FILE)).is_ok_and(|noted| noted == MARKED.as_bytes())
     }
 
     fn write(&self, text: impl FnOnce(&Path) -> String) -> io::Result<()> {

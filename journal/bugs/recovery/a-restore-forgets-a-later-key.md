@@ -1,6 +1,6 @@
 # A restore forgets a signing key that came after the backup
 
-Found by the model-run test of the operator's tools. It is open.
+Found by the model-run test of the operator's tools. It is fixed where there is an archive, whose later keys a restore now [keeps](../../amending-a-restore.md).
 
 ## How it showed
 
@@ -10,9 +10,9 @@ the members.
 
 ## Cause
 
-Our past keys are kept only in the archive, which the restore takes back.
+Our past keys are kept only in a row, which the restore takes back.
 
-## Why it is open
+## Why it is open without an archive
 
 Nothing that is restored knows the later key, and the old key cannot vouch for it: its secret is gone when the new one is first used.
 Other servers hold it, but a key document is signed only by its own key, so any of them could make one up and then speak as our

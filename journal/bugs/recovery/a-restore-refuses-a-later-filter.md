@@ -18,7 +18,7 @@ characters, against about 125 in plain base64, which matters since every poll ca
 Ids were first kept to 255 characters, or about five room ids, in the belief that the spec's grammar for opaque identifiers applies. It does not: the only
 rule is that an id does not start with `{`. The real bound is the URL, of which proxies usually pass 8 KiB, so an id may now take half of that.
 
-Larger filters still name rows, as do ids that were given out earlier. If a restore takes such a row away, no server can know what it said. Answering
+Larger filters still name rows, as do ids that were given out earlier. A restore [keeps](../../amending-a-restore.md) those that the archive has. If it takes such a row away, no server can know what it said. Answering
 without a filter would end the 400s, but a bot would then act on the rooms that it had excluded.
 
 ## Test

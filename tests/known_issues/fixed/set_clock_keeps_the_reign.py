@@ -1,6 +1,7 @@
 """When its clock is set, as after a return to a snapshot of memory, the log begins a new reign. No honest token is reset by that.
 
-A quiet server's position shows it, since a reign's beginning is its only record. With --control the clock is left alone, and there must be none.
+A quiet server's position shows it, since a reign's beginning is its only record.
+With --control the clock is left alone, and there must be none.
 """
 
 import json

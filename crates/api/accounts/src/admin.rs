@@ -1,10 +1,13 @@
 //! What an operator can do to accounts, with a handle on the cluster and no HTTP.
 
 use futures::future::{join_all, try_join_all};
+use std::collections::BTreeSet;
+
 use halyard_cluster::Cluster;
-use halyard_model::{Error, Life, Result};
+use halyard_model::{Error, Life, Position, Result};
+use halyard_protocol::history::RoomsOf;
 use halyard_protocol::{
-    accounts::{CreateAccount, Devices, ReadCredentials, SetPassword},
+    accounts::{CreateAccount, DescribeAccounts, Devices, ReadCredentials, SetPassword},
     backing::{EndBacking, RemoveLink},
     sign_on::{EndBridgedSessions, ExternalId, FindBridgedSessions},
 };
@@ -24,9 +27,49 @@ pub async fn hash_password(password: String) -> Result<String> {
     passwords::hash(password).await
 }
 
-pub async fn create_account(cluster: &Cluster, user: OwnedUserId, password: String) -> Result<()> {
+pub async fn create_account(
+    cluster: &Cluster,
+    user: OwnedUserId,
+    password: String,
+    is_for_owner: bool,
+) -> Result<()> {
     let password_hash = Some(hash_password(password).await?);
-    cluster.write(CreateAccount { user, password_hash, login: None }).await
+    let create = CreateAccount { user: user.clone(), password_hash, login: None };
+    if is_for_owner {
+        return halyard_bridges::create_for_owner(cluster, create).await;
+    }
+    LostNames::among(cluster, vec![user.clone()]).await?.refuse(&user)?;
+    cluster.write(create).await
+}
+
+/// Names that have no account, and have joined a room that is still here.
+pub struct LostNames(BTreeSet<OwnedUserId>);
+
+impl LostNames {
+    pub async fn among(cluster: &Cluster, users: Vec<OwnedUserId>) -> Result<Self> {
+        let (log, mut lost) = (cluster.frontier().await?, BTreeSet::new());
+        if !log.may_have_lost_after(Position(0)) {
+            return Ok(Self(lost));
+        }
+        let accounts = cluster.read_each(&log, users.clone(), DescribeAccounts).await?;
+        let free = users.into_iter().zip(accounts).filter(|(_, account)| account.is_none());
+        let free = Vec::from_iter(free.map(|(user, _)| user));
+        for rooms in cluster.read_all(&log, RoomsOf::uncounted(free.clone())).await? {
+            let known = free.iter().zip(rooms).filter(|(_, rooms)| crate::has_ever_joined(rooms));
+            lost.extend(known.map(|(user, _)| user.clone()));
+        }
+        Ok(Self(lost))
+    }
+
+    pub fn refuse(&self, user: &UserId) -> Result<()> {
+        if self.0.contains(user) {
+            return Err(Error::forbidden(format!(
+                "{user} was lost, but has rooms. `halyard admin accounts create --lost` gives it back \
+                 to its owner"
+            )));
+        }
+        Ok(())
+    }
 }
 
 /// For a server with a provider or a directory, before a reset.

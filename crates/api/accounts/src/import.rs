@@ -23,7 +23,9 @@ use ruma::{DeviceId, OwnedDeviceId, OwnedServerName, OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
 use serde_json::{json, value::RawValue};
 
-use crate::{FAN_OUT, passwords, registration::new_user_id, sessions::login_with_secret};
+use crate::{
+    FAN_OUT, admin::LostNames, passwords, registration::new_user_id, sessions::login_with_secret,
+};
 
 pub const MAX_BATCH: usize = 1000;
 const SHORTEST_SECRET: usize = 16;
@@ -130,9 +132,12 @@ impl Importer {
         let salted = Vec::from_iter(salted.filter_map(|it| self.user_id(&it.user).ok()));
         let known =
             if salted.is_empty() { Sessions::new() } else { sessions_of(cluster, salted).await? };
+        let users = entries.iter().flatten().filter_map(|it| self.user_id(&it.user).ok());
+        let lost = LostNames::among(cluster, users.collect()).await?;
         let mut commands = Vec::new();
         let prepare = |entry: Result<Entry>| {
             let (command, imported) = self.prepare(entry?, &known)?;
+            lost.refuse(&command.user)?;
             commands.push(command);
             Ok(imported)
         };

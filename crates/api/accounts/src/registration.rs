@@ -220,7 +220,11 @@ async fn register_for_bridge(
     let login = crate::sessions::for_bridge(services, &bridge.id, login);
     let (login, response) =
         answer(services, &user, (!request.inhibit_login).then_some(login), request.refresh_token);
-    services.cluster.write(CreateAccount { user, password_hash: None, login }).await?;
+    let create = CreateAccount { user, password_hash: None, login };
+    match bridge.reserves_user(&create.user) {
+        true => halyard_bridges::create_for_owner(&services.cluster, create).await?,
+        false => services.cluster.write(create).await?,
+    }
     if response.access_token.is_some() {
         crate::sessions::require_registered(services, &bridge.id).await?;
     }

@@ -17,6 +17,7 @@ mod lookups;
 use std::sync::Arc;
 
 use halyard_cluster::{Cluster, Feed};
+use halyard_protocol::accounts::{CreateAccount, CreateForOwner, name_is_closed};
 pub use halyard_protocol::bridges::Registration;
 use halyard_worker::Worker;
 
@@ -43,5 +44,18 @@ impl Bridges {
             .spawn(async move { drop(halyard_runner::persist(|| reading.registry()).await) });
         halyard_runner::run_tasks(cluster, feed, bridges.clone());
         bridges
+    }
+}
+
+/// Makes an account whose name is known to go to its owner, even while a restore has closed names.
+pub async fn create_for_owner(
+    cluster: &Cluster,
+    create: CreateAccount,
+) -> halyard_model::Result<()> {
+    match cluster.write(create.clone()).await {
+        Err(error) if error == name_is_closed(&create.user) => {
+            cluster.write(CreateForOwner(create)).await
+        }
+        created => created,
     }
 }

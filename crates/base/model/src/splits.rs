@@ -141,6 +141,17 @@ impl ClusterMap {
         path
     }
 
+    /// Whether some owner is in `id` here, and in `theirs` in a map with the same roots and any splits.
+    pub fn shares_owners(&self, id: PartitionId, other: &Self, theirs: PartitionId) -> bool {
+        self.ancestry(id).last() == other.ancestry(theirs).last()
+            && self.bits_of(id).zip(other.bits_of(theirs)).all(|(ours, theirs)| ours == theirs)
+    }
+
+    /// The further bits that all its owners have.
+    fn bits_of(&self, id: PartitionId) -> impl Iterator<Item = bool> {
+        self.path_to(id).into_iter().map(move |split| self.ancestry(id).any(|it| it == split.child))
+    }
+
     /// The split that a leader is to make now.
     pub fn splitting(&self) -> Option<Split> {
         let child = PartitionId(self.partition_count());

@@ -3,6 +3,7 @@
 
 mod aliases;
 mod backup;
+mod closed_names;
 mod data;
 mod identity;
 mod keys;
@@ -11,6 +12,7 @@ mod sync;
 
 pub use aliases::*;
 pub use backup::*;
+pub use closed_names::*;
 pub use data::*;
 pub use identity::*;
 pub use keys::*;

@@ -10,8 +10,9 @@ use std::{
 
 use tokio::task::coop::unconstrained;
 
+use bytes::Bytes;
 use crc32fast::Hasher;
-use xxhash_rust::xxh3::Xxh3;
+use xxhash_rust::xxh3::{Xxh3, xxh3_128};
 
 use crate::{
     disk::{Disk, Kind, Listing, RESERVED, Tree, View},
@@ -140,6 +141,19 @@ impl Seed {
     /// Seeds that are given one `name` must be as alike as two replicas after one entry.
     pub fn finish(&self, name: u128) -> io::Result<()> {
         block_on(self.0.write([(SEED_KEY.into(), Some(encode(&name).into()))], 0))?;
+        self.0.flush()
+    }
+
+    /// Changes a finished one, and its name with it. `None` deletes a row.
+    pub fn amend(&self, mut rows: Vec<(Bytes, Option<Bytes>)>) -> io::Result<()> {
+        let old: Option<u128> = self.view().decoded(SEED_KEY)?;
+        let name = xxh3_128(&encode(&(old, &rows)));
+        rows.push((SEED_KEY.into(), Some(encode(&name).into())));
+        let rows = rows.into_iter().map(|(key, row)| (key.into(), row.map(Into::into)));
+        block_on(self.0.write(Vec::from_iter(rows), 0))
+    }
+
+    pub fn flush(&self) -> io::Result<()> {
         self.0.flush()
     }
 

@@ -44,7 +44,12 @@ pub struct Linked {
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Create an account. Its password is asked for, or read from standard input
-    Create { name: String },
+    Create {
+        name: String,
+        /// It goes to the owner of an account that a restore or a forced recovery has lost, with its rooms
+        #[arg(long)]
+        lost: bool,
+    },
     /// Create many accounts, and print their devices and access tokens. Safe to run again
     Import {
         /// A name on each line below the header `name`, or JSON or a table (CSV, TSV) with `user`, `password_hash` and
@@ -118,9 +123,9 @@ pub async fn run(
     let importer = Importer::new(config.server_name.clone(), config.cluster_key()?.newest());
     let cluster = remote.visit().await?;
     match command {
-        Command::Create { name } => {
+        Command::Create { name, lost } => {
             let user = importer.user_id(&name)?;
-            admin::create_account(&cluster, user.clone(), password()?).await?;
+            admin::create_account(&cluster, user.clone(), password()?, lost).await?;
             println!("{user}");
         }
         Command::Import { file } => import(&cluster, &importer, &file).await?,

@@ -3,13 +3,11 @@
 use std::{path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
-use halyard_account_api::{admin::end_sessions_of_bridge, has_ever_joined};
+use halyard_account_api::admin::{LostNames, end_sessions_of_bridge};
 use halyard_cluster::Cluster;
-use halyard_model::Position;
 use halyard_protocol::{
     accounts::{ListDevices, ReadCredentials},
     bridges::{AddBridge, BridgeNo, ReadRegistry, Registration, RemoveBridge},
-    history::RoomsOf,
 };
 use tokio::time::{sleep, timeout};
 
@@ -114,10 +112,10 @@ async fn sign_of_an_owner(
         return Ok(None);
     }
     let Some(credentials) = cluster.read(log, ReadCredentials { user: user() }).await? else {
-        let is_lost = log.may_have_lost_after(Position(0))
-            && has_ever_joined(
-                &cluster.read_all(log, RoomsOf::uncounted(vec![user()])).await?.concat().concat(),
-            );
+        if super::closed_names::are_closed(cluster, log).await? {
+            return Ok(Some("may have been lost in the restore"));
+        }
+        let is_lost = LostNames::among(cluster, vec![user()]).await?.refuse(&user()).is_err();
         return Ok(is_lost.then_some("was lost, but has rooms"));
     };
     let signs = [

@@ -6,18 +6,17 @@
 use std::path::Path;
 
 use anyhow::{Context, Result};
-use halyard_cluster::Cluster;
 
 use super::remote::Remote;
 use crate::config::read_text;
 
-pub async fn adopt(Remote { config, network }: &Remote, file: &Path) -> Result<()> {
-    let name = &config.server_name;
+pub async fn adopt(remote: &Remote, file: &Path) -> Result<()> {
+    let name = &remote.config.server_name;
     let wanted =
         || format!("{} must hold what {name} gave at /_matrix/key/v2/server", file.display());
     let document = serde_json::from_str(&read_text(file)?).with_context(wanted)?;
     let former = halyard_peers::former_keys(name, &document).with_context(wanted)?;
-    let cluster = Cluster::visit(network.clone(), config.log_addresses()).await?;
+    let cluster = remote.visit().await?;
     halyard_peers::adopt_keys(&cluster, name, &former).await?;
     for id in former.iter().map(|key| &key.id) {
         println!("{id} vouches for {name}'s past events, and is published as an old key.");

@@ -8,6 +8,7 @@ mod accounts;
 mod backup;
 mod bridges;
 mod calls;
+mod closed_names;
 mod files;
 mod force;
 mod former_keys;
@@ -40,7 +41,10 @@ use halyard_cluster::{admin::Request, outlet::Decision};
 use halyard_media::Media;
 
 use self::remote::Remote;
-pub(crate) use self::{backup::end_restore, calls::serve};
+pub(crate) use self::{
+    backup::end_restore,
+    calls::{Inspect, serve},
+};
 use crate::{config::Config, local};
 
 #[derive(clap::Args)]
@@ -121,6 +125,8 @@ enum Command {
         #[command(flatten)]
         purpose: backup::Purpose,
     },
+    /// After a restore, give out free names again. First give lost accounts back to their owners
+    ReopenNames,
     /// Make this cluster the server, if it is a rehearsal. Stop any other first
     TakeOver,
     /// Go on with what the archive's folder or bucket holds now, even if that is nothing
@@ -230,6 +236,7 @@ pub async fn run(Args { config, dir, command }: Args) -> Result<()> {
             }
             backup::restore(&configs()?, source, &purpose).await?;
         }
+        Command::ReopenNames => closed_names::reopen(&remote()?).await?,
         Command::TakeOver => {
             remote()?.visit().await?.decide(Decision::TakeOver).await?;
             println!("This cluster is now the server.");

@@ -6,6 +6,7 @@ use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail};
 use futures::future::join_all;
+use halyard_archive::standing::ask_for_shunned;
 use halyard_cluster::Cluster;
 use halyard_cluster::admin::{self, Request};
 use halyard_log::recovery::Peek;
@@ -14,7 +15,7 @@ use halyard_replica::{GroupId, Status};
 use halyard_wire::{Message, Network};
 use itertools::Itertools;
 use ruma::OwnedUserId;
-use tokio::time::timeout;
+use tokio::{sync::OnceCell, time::timeout};
 
 use super::calls::{Inspect, Inspected};
 use crate::config::Config;
@@ -24,6 +25,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 pub struct Remote {
     pub config: Config,
     pub network: Network,
+    is_confined: OnceCell<()>,
 }
 
 pub struct Survey {
@@ -39,8 +41,17 @@ pub struct Survey {
 }
 
 impl Remote {
+    /// The map of a copy has addresses of the original. Whoever got it through these calls none of them.
+    async fn log_addresses(&self) -> Vec<String> {
+        let logs = self.config.log_addresses();
+        let ask =
+            async || ask_for_shunned(&self.network, &logs, &self.network).await.map(drop).ok_or(());
+        _ = self.is_confined.get_or_try_init(ask).await;
+        logs
+    }
+
     pub async fn visit(&self) -> Result<Cluster> {
-        Ok(Cluster::visit(self.network.clone(), self.config.log_addresses()).await?)
+        Ok(Cluster::visit(self.network.clone(), self.log_addresses().await).await?)
     }
 
     /// A whole id is taken as it is, since a bridge's users and old accounts may have capitals.
@@ -59,7 +70,7 @@ impl Remote {
 
     pub fn new(config: Config) -> Result<Self> {
         halyard_http::sign_on::lasting_seal(&config.cluster_key()?.founding);
-        Ok(Self { network: config.network("operator")?, config })
+        Ok(Self { network: config.network("operator")?, config, is_confined: OnceCell::new() })
     }
 
     pub async fn call<M: Message>(&self, address: &str, message: M) -> Result<M::Reply> {
@@ -69,15 +80,15 @@ impl Remote {
     }
 
     pub async fn cluster(&self) -> Result<Cluster> {
-        Ok(Cluster::visit(self.network.clone(), self.config.log_addresses()).await?)
+        self.visit().await
     }
 
     pub async fn ask_log(&self, request: Request) -> Result<Arc<Frontier>> {
-        Ok(admin::ask(&self.network, &self.config.log_addresses(), request).await?.frontier)
+        Ok(admin::ask(&self.network, &self.log_addresses().await, request).await?.frontier)
     }
 
     pub async fn survey(&self) -> Result<Survey> {
-        let configured = self.config.log_addresses();
+        let configured = self.log_addresses().await;
         let peeks = join_all(configured.iter().map(|address| self.call(address, Peek))).await;
         let (peeked, failures): (Vec<_>, Vec<_>) = peeks.into_iter().partition_result();
         let frontiers = peeked.into_iter().map(|peeked| peeked.frontier);

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep};
 use super::{
     backup::archive_problems,
     calls::Inspected,
-    lost,
+    closed_names, lost,
     remote::{Remote, Survey},
     secret, upgrade,
 };
@@ -105,6 +105,9 @@ pub async fn show(
                 report.problems.extend(secret::problems(remote, &survey));
                 report.pending.extend(upgrade::pending(&survey));
                 report.pending.extend(secret::pending(remote));
+                if report.problems.is_empty() {
+                    report.pending.extend(closed_names::pending(remote, &survey).await);
+                }
                 Ok(report)
             }
             Err(error) => Err(error),

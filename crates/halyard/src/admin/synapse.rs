@@ -3,7 +3,6 @@
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
-use halyard_cluster::Cluster;
 use halyard_model::Role;
 use halyard_synapse::{Settings, Stage};
 
@@ -37,14 +36,15 @@ pub async fn run(args: Args, configs: impl FnOnce() -> Result<Vec<Config>>) -> R
     }
     // Only a sync node's file need say where media goes.
     let config = configs()?.into_iter().min_by_key(|it| !it.node.has(Role::Sync));
-    let Remote { config, network } = Remote::new(config.expect("a cluster has a node"))?;
+    let remote = Remote::new(config.expect("a cluster has a node"))?;
+    let config = &remote.config;
     ensure!(
         config.server_name == settings.server_name,
         "Synapse is {}, and this cluster is {}. Events and ids hold the name, so it must stay",
         settings.server_name,
         config.server_name
     );
-    let cluster = Cluster::visit(network, config.log_addresses()).await?;
+    let cluster = remote.visit().await?;
     let stage =
         if args.last { Stage::Last { accepts_damage: args.accept_damage } } else { Stage::Ahead };
     let report = halyard_synapse::import(settings, cluster, config.media.open()?, stage).await?;

@@ -1,5 +1,7 @@
 //! Continuous backup to a folder, and restoring from it. `tests/interop/bucket.py` uses a bucket.
 
+mod amending;
+
 use std::{
     cell::RefCell,
     collections::{BTreeMap, BTreeSet},

@@ -9,7 +9,7 @@ use serde_json::json;
 
 use crate::{
     archive::{ONE, archived, archiving, files_of, restore},
-    site::{LOGS, Site, assert_refused, copy_dir, eventually, output},
+    site::{LOGS, Site, assert_refused, copy_dir, eventually, node, output},
 };
 
 /// With the same keys and archive, at other addresses.
@@ -42,6 +42,7 @@ async fn a_copy_and_a_restore_elsewhere_stay_rehearsals_while_the_server_is_down
         for _ in 0..2 {
             twin.start(nodes)?;
             twin.until("status", "is a rehearsal").await?;
+            twin.admin("reopen-names").await?;
             twin.homeserver.register(&format!("ann{}", rand::random::<u32>())).await?;
             twin.kill(nodes).await?;
         }
@@ -89,15 +90,55 @@ async fn a_copy_with_nodes_outside_the_log_starts_only_once_the_original_is_gone
     copy.homeserver.login("ann").await.map(drop)
 }
 
+/// Folders that pass for the original. Those of release 0.4.0 do not say where they ran.
+#[tokio::test]
+async fn snapshots_of_three_nodes_are_a_rehearsal_beside_the_running_original() -> Result<()> {
+    let nodes = ["node-1", "node-2", "node-3"];
+    let (mut site, mut copy) = with_copy(&nodes).await?;
+    nodes.iter().try_for_each(|node| fs::remove_file(copy.data(node).join("origin")))?;
+    fs::remove_file(copy.data("node-3").join("standing"))?;
+    copy.start(&nodes)?;
+    assert!(!copy.ended("node-3").await?.success());
+    site.kill(&["node-3"]).await?;
+    copy.start(&["node-3"])?;
+    copy.until("status", "is a rehearsal").await?;
+    copy.homeserver.register("bob").await?;
+    site.start(&["node-3"])?;
+    site.settle().await?;
+    assert!(site.homeserver.login("bob").await.is_err());
+    Ok(())
+}
+
+#[tokio::test]
+async fn nothing_of_a_copy_that_has_partly_started_calls_the_original() -> Result<()> {
+    let nodes = ["log-1", "sync-1", "store-1", "store-2", "store-3"];
+    let (mut site, mut copy) = with_copy(&nodes).await?;
+    let status = site.settle().await?;
+    let address = node(&status, "store-3").and_then(|it| it["address"].as_str()).unwrap();
+    site.kill(&nodes).await?;
+    // Its first start looks whether the original runs.
+    copy.start(&nodes[..1])?;
+    copy.until("status", "is a rehearsal").await?;
+    let original = std::net::TcpListener::bind(address)?;
+    original.set_nonblocking(true)?;
+    copy.start(&nodes[1..4])?;
+    copy.until("status", "waiting for store-3").await?;
+    copy.until("force-recovery --accept-lost-writes", "new epoch").await?;
+    copy.homeserver.login("ann").await?;
+    assert!(original.accept().is_err());
+    Ok(())
+}
+
 #[tokio::test]
 async fn a_rehearsal_asks_no_other_server_until_it_takes_over() -> Result<()> {
     let remotes = Remotes::start(&["far.test"]).await?;
     let site = Site::among(&ONE, &remotes).await?;
+    site.homeserver.register("ann").await?;
     site.admin("backup backup").await?;
     let mut twin = twin_of(&site, &ONE).await?;
     twin.admin(&format!("restore {}", site.path("backup").display())).await?;
     twin.start(&ONE)?;
-    let ann = twin.homeserver.register("ann").await?;
+    let ann = twin.homeserver.login("ann").await?;
     let is_held_back = async || {
         let reply = ann.request_once(Method::GET, "/profile/@zed:far.test", None).await?;
         anyhow::Ok(reply.status >= 500)

@@ -5,10 +5,11 @@ use halyard_partition::{Builder, Rows, Txn, View};
 use halyard_protocol::{
     At,
     accounts::{
-        Account, AccountStatus, CheckedPassword, CreateAccount, Credentials, Deactivate,
-        DeactivateAsOperator, DeviceStatus, Devices, ImportAccount, Likeness, LoadAccounts, Login,
-        Profile, ProfileField, ReadCredentials, ReadLikenesses, ReadProfile, SetLocked,
-        SetPassword, SetProfile, StampProfile, StartSession, name_in_use,
+        Account, AccountStatus, CheckedPassword, CreateAccount, CreateForOwner, Credentials,
+        Deactivate, DeactivateAsOperator, DeviceStatus, Devices, ImportAccount, Likeness,
+        LoadAccounts, Login, Profile, ProfileField, ReadCredentials, ReadLikenesses, ReadProfile,
+        SetLocked, SetPassword, SetProfile, StampProfile, StartSession, name_in_use,
+        name_is_closed,
     },
     push::{ForRooms, ReadForRooms},
 };
@@ -29,6 +30,7 @@ const PROFILE_KEY: &str = "profile";
 pub fn register(builder: &mut Builder) {
     builder
         .command(create)
+        .command(|txn, CreateForOwner(command)| create_for_owner(txn, command))
         .import(import)
         .command(|txn, StartSession { user, checked, login }| {
             require_unchanged(txn, &user, Some(checked))?;
@@ -44,15 +46,7 @@ pub fn register(builder: &mut Builder) {
             }
             deactivate(txn, user)
         })
-        .command(|txn, DeactivateAsOperator { user, erases }| {
-            let missing = || Error::not_found(format!("{user} has no account"));
-            let account = ACCOUNTS.get(txn, &user).ok_or_else(missing)?;
-            let erases = erases && !ERASED.contains(txn, &user);
-            if erases {
-                erasing::begin(txn, &user);
-            }
-            if erases || !account.credentials.deactivated { deactivate(txn, user) } else { Ok(()) }
-        })
+        .command(deactivate_as_operator)
         .quick_query(|view, ReadCredentials { user }| {
             Ok(ACCOUNTS.get(view, user).map(|account| account.credentials))
         })
@@ -105,7 +99,15 @@ pub fn require_unchanged(
     Ok(())
 }
 
-pub fn create(
+/// Every way of making an account ends here, but for a move from another homeserver.
+pub fn create(txn: &mut Txn, command: CreateAccount) -> Result<()> {
+    if txn.are_names_closed() && !ACCOUNTS.contains(txn, &command.user) {
+        return Err(name_is_closed(&command.user));
+    }
+    create_for_owner(txn, command)
+}
+
+fn create_for_owner(
     txn: &mut Txn,
     CreateAccount { user, password_hash, login }: CreateAccount,
 ) -> Result<()> {
@@ -188,6 +190,17 @@ fn set_profile(txn: &mut Txn, SetProfile { user, field }: SetProfile) -> Result<
         txn.enqueue(&AnnounceProfile { user });
     }
     Ok(())
+}
+
+pub fn deactivate_as_operator(txn: &mut Txn, command: DeactivateAsOperator) -> Result<()> {
+    let DeactivateAsOperator { user, erases } = command;
+    let missing = || Error::not_found(format!("{user} has no account"));
+    let account = ACCOUNTS.get(txn, &user).ok_or_else(missing)?;
+    let erases = erases && !ERASED.contains(txn, &user);
+    if erases {
+        erasing::begin(txn, &user);
+    }
+    if erases || !account.credentials.deactivated { deactivate(txn, user) } else { Ok(()) }
 }
 
 fn deactivate(txn: &mut Txn, user: OwnedUserId) -> Result<()> {

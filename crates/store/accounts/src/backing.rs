@@ -16,10 +16,10 @@ use crate::{
 
 const ACCOUNTS_A_PAGE: usize = 100;
 
-const BACKINGS: Table<OwnedUserId, BackingRow> = Table::new(TableNo::Backings).undoable();
+pub const BACKINGS: Table<OwnedUserId, BackingRow> = Table::new(TableNo::Backings).undoable();
 
 #[derive(Default, Serialize, Deserialize)]
-struct BackingRow {
+pub struct BackingRow {
     times_ended: u32,
     current: Option<Backing>,
 }

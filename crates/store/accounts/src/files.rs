@@ -1,7 +1,9 @@
 //! Each account's uploads and their total, and the marks on files.
 
+use std::io;
+
 use halyard_model::{Error, Result};
-use halyard_partition::{Builder, Rows, Table, TableNo, Txn};
+use halyard_partition::{Builder, Rows, Table, TableNo, Txn, amending::Later};
 use halyard_protocol::{
     accounts::{CountUpload, HasUploads, RefundUpload},
     files::{ListUploads, Mark, MarkFile, Marking, NoteUpload, ReadMarks, Upload},
@@ -78,4 +80,20 @@ fn mark(txn: &mut Txn, MarkFile { file, marking }: MarkFile) -> Result<Option<Ma
         _ => {}
     }
     Ok(had)
+}
+
+/// A restore leaves the files themselves alone, so they must still be found by their uploader.
+pub fn follow_uploads(later: &Later, txn: &mut Txn, user: &UserId) -> Result<()> {
+    later.follow_all(txn, &UPLOADS, (user,));
+    later.follow(txn, &UPLOADED_BYTES, user);
+    Ok(())
+}
+
+pub fn amend(later: &Later) -> io::Result<()> {
+    MARKS.scan(later, ()).filter(|row| row.value.hides()).try_for_each(|row| {
+        later.amend("files taken down", &row.key, |txn| {
+            later.follow(txn, &MARKS, &row.key);
+            Ok(())
+        })
+    })
 }

@@ -11,6 +11,7 @@
 mod account_data;
 mod accounts;
 mod aliases;
+mod amending;
 mod announcements;
 mod backing;
 mod backup;
@@ -45,6 +46,7 @@ mod upgrades;
 mod watches;
 mod whereabouts;
 
+pub use amending::amend;
 pub use announcements::{AnnounceKeys, AnnounceProfile, LeaveRooms};
 pub use for_bridges::{
     all_aliases, has_token, key_counts, room_and_maker, to_device_message, users_after,

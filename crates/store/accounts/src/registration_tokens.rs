@@ -1,7 +1,9 @@
 //! Registration tokens. A token is its own owner, so it is never spent more often than allowed.
 
+use std::io;
+
 use halyard_model::{Error, Result};
-use halyard_partition::{Builder, Rows, Table, TableNo, Txn};
+use halyard_partition::{Builder, Rows, Table, TableNo, Txn, amending::Later};
 use halyard_protocol::accounts::{
     CreateRegistrationToken, DeleteRegistrationToken, FindRegistrationToken, IsAdmitted,
     LimitRegistrationToken, ListRegistrationTokens, ReadRegistrationToken, RefundRegistrationToken,
@@ -34,14 +36,7 @@ pub fn register(builder: &mut Builder) {
             set_terms(txn, &token_hash, &token);
             Ok(describe(txn, &token_hash))
         })
-        .slow_command(|txn, DeleteRegistrationToken { token_hash }| {
-            txn.in_order(&[TERMS_KEY])?;
-            REGISTRATION_TOKENS.delete(txn, &token_hash);
-            TERMS.delete(txn, &token_hash);
-            ADMITTED.clear(txn, (&token_hash,));
-            SHARERS.clear(txn, (&token_hash,));
-            Ok(())
-        })
+        .slow_command(|txn, DeleteRegistrationToken { token_hash }| delete(txn, &token_hash))
         .command(|txn, SealRegistrationToken { token_hash, sealed }| {
             if let Some(terms) = TERMS.get(txn, &token_hash) {
                 TERMS.restate(txn, &token_hash, &RegistrationToken { token: sealed, ..terms });
@@ -66,6 +61,32 @@ pub fn register(builder: &mut Builder) {
                 None => REGISTRATION_TOKENS.scan(view, ()).any(|row| usable(&row.value, now_ts)),
             })
         });
+}
+
+fn delete(txn: &mut Txn, hash: &str) -> Result<()> {
+    txn.in_order(&[TERMS_KEY])?;
+    REGISTRATION_TOKENS.delete(txn, hash);
+    TERMS.delete(txn, hash);
+    ADMITTED.clear(txn, (hash,));
+    SHARERS.clear(txn, (hash,));
+    Ok(())
+}
+
+/// A restore gives back no token, and no use of one.
+pub fn amend(later: &Later) -> io::Result<()> {
+    REGISTRATION_TOKENS.scan(&later.restored(), ()).map(|row| row.key).try_for_each(|hash| {
+        later.amend("registration tokens' limits", &hash, |txn| {
+            if later.change(txn, |rows| REGISTRATION_TOKENS.stamped(rows, &hash)).is_none() {
+                return Ok(());
+            }
+            let Some((old, new)) = terms(txn, &hash).zip(terms(later, &hash)) else {
+                return delete(txn, &hash);
+            };
+            ADMITTED.scan(later, (&hash,)).for_each(|row| ADMITTED.put(txn, row.key, &()));
+            set_terms(txn, &hash, &RegistrationToken { token: old.token, ..new });
+            Ok(())
+        })
+    })
 }
 
 fn uses_here(rows: &Rows, hash: &str) -> u32 {

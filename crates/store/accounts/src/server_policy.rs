@@ -1,9 +1,9 @@
 //! The servers that the operator allows and denies.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use halyard_model::{AccountChange, Error, Result};
-use halyard_partition::{Builder, Table, TableNo, Txn};
+use halyard_partition::{Builder, Table, TableNo, Txn, amending::Later};
 use halyard_protocol::server_policy::{ChangePolicy, ReadPolicy, SERVER_POLICY, ServerPolicy};
 
 const POLICY: Table<String, ServerPolicy> = Table::new(TableNo::ServerPolicy).undoable();
@@ -39,4 +39,11 @@ fn change(txn: &mut Txn, change: ChangePolicy) -> Result<()> {
     let owner = SERVER_POLICY.try_into().expect("it is spelt as an account");
     txn.publish_account(owner, AccountChange::SessionEnded("".into()));
     Ok(())
+}
+
+pub fn amend(later: &Later) -> io::Result<()> {
+    later.amend("lists of servers", SERVER_POLICY, |txn| {
+        later.follow(txn, &POLICY, SERVER_POLICY);
+        Ok(())
+    })
 }

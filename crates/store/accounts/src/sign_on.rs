@@ -32,9 +32,9 @@ const CLEARED_A_COMMIT: usize = 64;
 
 pub const REFRESHES: Table<(User, Device), Refreshes> = Table::new(TableNo::Refreshes);
 /// By the time at which they expire, each with the session that it started.
-const SPENT_TICKETS: Table<(User, u64, u128), [u8; 32]> = Table::new(TableNo::SpentTickets);
-const LINKS: Table<String, User> = Table::new(TableNo::ExternalIds).undoable();
-const MADE_FOR: Table<User, ExternalId> = Table::new(TableNo::AccountsMadeFor);
+pub const SPENT_TICKETS: Table<(User, u64, u128), [u8; 32]> = Table::new(TableNo::SpentTickets);
+pub const LINKS: Table<String, User> = Table::new(TableNo::ExternalIds).undoable();
+pub const MADE_FOR: Table<User, ExternalId> = Table::new(TableNo::AccountsMadeFor);
 /// Each with the time at which it expires.
 const DECISIONS: Table<(String, u128), (u64, String)> = Table::new(TableNo::Decisions).undoable();
 

@@ -1,9 +1,9 @@
 //! The registry, which one partition owns, and the copy that every partition decides its commits by.
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use halyard_model::{AccountChange, Epoch, Error, Result};
-use halyard_partition::{Builder, Job, Rows, Table, TableNo, Txn};
+use halyard_partition::{Builder, Job, Rows, Table, TableNo, Txn, amending::Later};
 use halyard_protocol::bridges::{
     AddBridge, Bridge, BridgeNo, CopyRegistry, NoteFormerBridges, REGISTRY, ReadRegistry,
     Registration, Registry, RemoveBridge, SettleBridge,
@@ -100,6 +100,22 @@ fn remove(txn: &mut Txn, RemoveBridge(id): RemoveBridge) -> Result<()> {
     let number = number_of(&registry, &id).ok_or_else(unknown)?;
     set(txn, registry, number, None);
     Ok(())
+}
+
+/// A restore brings back no bridge's token that has ended.
+pub fn amend(later: &Later) -> io::Result<()> {
+    later.amend("lists of bridges", REGISTRY, |txn| {
+        let Some(Some(new)) = later.change(txn, |rows| ORIGINAL.stamped(rows, REGISTRY)) else {
+            return Ok(());
+        };
+        for (number, old) in read(txn).numbered() {
+            let new = new.all().find(|it| it.id == old.id).cloned();
+            if new.as_ref().is_none_or(|it| it.as_token_hash != old.as_token_hash) {
+                set(txn, read(txn), number, new);
+            }
+        }
+        Ok(())
+    })
 }
 
 fn set(

@@ -9,6 +9,7 @@ mod servers;
 
 use halyard_partition::Builder;
 pub use queue::{owes_up_to, redact_pdu, send_edu, send_pdus};
+pub use servers::amend;
 
 pub fn register(builder: &mut Builder) {
     builder

@@ -1,9 +1,11 @@
 //! Other servers' keys, which every node must know.
 
+use std::io;
+
 use halyard_model::Result;
-use halyard_partition::{Table, TableNo, Txn, View};
+use halyard_partition::{Table, TableNo, Txn, View, amending::Later};
 use halyard_protocol::outgoing::{ReadServerKeys, SaveServerKeys, ServerKey};
-use ruma::OwnedServerName;
+use ruma::{OwnedServerName, ServerName};
 
 const KEYS: Table<OwnedServerName, Vec<ServerKey>> = Table::new(TableNo::ServerKeys);
 
@@ -17,4 +19,12 @@ pub fn save_keys(txn: &mut Txn, save: SaveServerKeys) -> Result<bool> {
 
 pub fn read_keys(view: &View, read: ReadServerKeys) -> Result<Vec<ServerKey>> {
     Ok(KEYS.get(view, &read.server).unwrap_or_default())
+}
+
+/// After a restore, other servers give back what we signed with later keys.
+pub fn amend(later: &Later, us: &ServerName) -> io::Result<()> {
+    later.amend("lists of signing keys", us, |txn| {
+        later.follow(txn, &KEYS, us.to_owned());
+        Ok(())
+    })
 }

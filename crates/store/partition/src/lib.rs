@@ -7,6 +7,7 @@
 //!
 //! Every table has its line in [`TableNo`]. A [`Migration`] brings old rows up to date.
 
+pub mod amending;
 mod builder;
 mod engine;
 mod erasure;

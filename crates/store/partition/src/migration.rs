@@ -265,6 +265,20 @@ impl Rows {
         let reached = later.rfind(|format| PROGRESS.get(self, &*row_of(*format)).is_some());
         reached.unwrap_or(self.least_format)
     }
+
+    pub(crate) fn has_note(&self, name: &str) -> bool {
+        PROGRESS.contains(self, name)
+    }
+}
+
+/// A fact about the whole partition. Every release passes over a name that it does not know.
+pub(crate) fn set_note(txn: &mut Txn, name: &str, is_set: bool) -> Result<()> {
+    match (txn.has_note(name), is_set) {
+        (false, true) => PROGRESS.put(txn, name, &Progress::Done),
+        (true, false) => PROGRESS.delete(txn, name),
+        _ => {}
+    }
+    Ok(())
 }
 
 fn row_of(format: Format) -> String {

@@ -62,6 +62,14 @@ impl Txn {
         TAKEN.contains(self, (&*self.owner,))
     }
 
+    /// For an owner that a restore takes from `later` rows. If a pass brought it, the next may again.
+    pub fn let_move_go_on(&mut self, later: &Rows) {
+        let owner = self.owner.clone();
+        if TAKEN.contains(later, (&*owner,)) {
+            TAKEN.put(self, (&*owner,), &(0, 0));
+        }
+    }
+
     pub fn note(&self, name: &str) -> Option<i64> {
         self.note_of(&self.owner, name)
     }

@@ -36,7 +36,7 @@ use std::sync::Arc;
 
 pub use halyard_graph::{Resolver, Server};
 use halyard_model::Result;
-use halyard_partition::{Builder, Migration, Txn, View};
+use halyard_partition::{Builder, Migration, Txn, View, amending::Later};
 
 /// `Server::new(identity)` resolves state as the spec says.
 pub fn register(builder: &mut Builder, server: Server) {
@@ -112,4 +112,9 @@ fn query<Q, R>(
 ) -> impl Fn(&View, Q) -> Result<R> + use<Q, R> {
     let server = server.clone();
     move |view, query| answer(&server, view, query)
+}
+
+/// The takedowns that a restore keeps.
+pub fn amend(later: &Later) -> std::io::Result<()> {
+    shutting::amend(later).and_then(|()| redacting::amend(later))
 }

@@ -17,7 +17,7 @@ use std::{sync::Arc, time::Duration};
 
 use halyard_graph::{Change, EventNo, Head, Node, Server, Writes};
 use halyard_history::{Place, PurgeStep};
-use halyard_model::{Added, Result, now_ms};
+use halyard_model::{Added, CommitNo, Result, now_ms};
 use halyard_partition::{Builder, Job, Rows, Table, TableNo, Txn, View};
 use halyard_protocol::erased_users::erased_copy;
 use halyard_protocol::purging::{
@@ -143,6 +143,30 @@ pub fn is_being_shut(rows: &Rows, room: &RoomId) -> bool {
     PURGES.get(rows, room).is_some_and(|purge| purge.evicts)
 }
 
+/// Whether all that the room had at `commit` is purged, or is being.
+pub fn takes_all_upto(rows: &Rows, room: &RoomId, commit: CommitNo) -> bool {
+    PURGES.get(rows, room).is_some_and(|purge| purge.before_ms == u64::MAX)
+        || halyard_history::purged_upto(rows, room) >= commit
+}
+
+/// Leaves even the first step to the job.
+pub fn shut_soon(txn: &mut Txn, room: &RoomId, before_ms: u64) -> Result<()> {
+    let mut purge = raised(txn, PURGES.get(txn, room).unwrap_or_default(), before_ms, true);
+    purge.progress.is_under_way = true;
+    PURGES.put(txn, room, &purge);
+    txn.enqueue(&GoOnPurging(room.into()));
+    Ok(())
+}
+
+fn raised(rows: &Rows, was: Purge, before_ms: u64, evicts: bool) -> Purge {
+    let mut purge =
+        Purge { before_ms: before_ms.max(was.before_ms), evicts: evicts || was.evicts, ..was };
+    if before_ms == u64::MAX {
+        purge.emptied_ms = Added::if_allowed(rows.format(), now_ms());
+    }
+    purge
+}
+
 /// Raises the goal to `before_ms`, and takes a step towards it.
 pub fn step(
     server: &Server,
@@ -152,11 +176,7 @@ pub fn step(
     evicts: bool,
 ) -> Result<()> {
     let was = PURGES.get(txn, room).unwrap_or_default();
-    let mut purge =
-        Purge { before_ms: before_ms.max(was.before_ms), evicts: evicts || was.evicts, ..was };
-    if before_ms == u64::MAX {
-        purge.emptied_ms = Added::if_allowed(txn.format(), now_ms());
-    }
+    let mut purge = raised(txn, was, before_ms, evicts);
     let mut turn = Turn::new(server, txn, room);
     let head = turn.head().cloned().ok_or_else(unknown_room)?;
     let has_evicted = purge.evicts && evict(&mut turn, room)?;

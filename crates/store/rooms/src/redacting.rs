@@ -3,11 +3,11 @@
 //! As in a [purge](crate::purging), a step is one commit, which holds its redactions, how far it has
 //! come, and the job that asks for the next. They are ordinary redactions, which other servers get too.
 
-use std::{ops::ControlFlow, sync::Arc, time::Duration};
+use std::{io, ops::ControlFlow, sync::Arc, time::Duration};
 
 use halyard_graph::{Graph, Server};
 use halyard_model::{Error, Event, Json, MEMBER, Result, now_ms};
-use halyard_partition::{Builder, Job, Table, TableNo, Txn};
+use halyard_partition::{Builder, Job, Table, TableNo, Txn, amending::Later};
 use halyard_protocol::{
     oversight::Reached,
     redacting::{Order, Outcome, ReadRedactions, RedactAll},
@@ -18,7 +18,7 @@ use ruma::{EventId, OwnedRoomId};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
-use crate::{command, held, turn::Turn};
+use crate::{command, held, tables::HEADS, turn::Turn};
 
 const TASKS: Table<(String, OwnedRoomId), Task> = Table::new(TableNo::RedactionTasks).undoable();
 
@@ -55,13 +55,7 @@ impl Job for GoOnRedacting {
 
 pub fn register(builder: &mut Builder, server: &Arc<Server>) {
     builder
-        .command(|txn, RedactAll { room, task, order }| {
-            txn.in_order(&["redact", order.user.as_str()])?;
-            let outcome = Outcome { is_under_way: true, ..Outcome::default() };
-            TASKS.put(txn, (&task, &room), &Task { order, reached: None, outcome });
-            txn.enqueue(&GoOnRedacting { room, task });
-            Ok(())
-        })
+        .command(begin)
         .slow_command(command(server, step))
         .query(|view, ReadRedactions { task }| {
             Ok(TASKS.scan(view, (task,)).map(|row| row.value.outcome).collect())
@@ -70,6 +64,25 @@ pub fn register(builder: &mut Builder, server: &Arc<Server>) {
         .job(|cluster, job: GoOnRedacting| async move {
             cluster.write(job).await.map_err(Error::unavailable)
         });
+}
+
+fn begin(txn: &mut Txn, RedactAll { room, task, order }: RedactAll) -> Result<()> {
+    txn.in_order(&["redact", order.user.as_str()])?;
+    let outcome = Outcome { is_under_way: true, ..Outcome::default() };
+    TASKS.put(txn, (&task, &room), &Task { order, reached: None, outcome });
+    txn.enqueue(&GoOnRedacting { room, task });
+    Ok(())
+}
+
+/// After a restore, each later order is carried out again.
+pub fn amend(later: &Later) -> io::Result<()> {
+    TASKS.scan(later, ()).try_for_each(|row| {
+        let ((task, room), order) = (row.key, row.value.order);
+        later.amend("orders to redact", room.clone(), |txn| {
+            let is_due = HEADS.contains(txn, (&room,)) && !TASKS.contains(txn, (&task, &room));
+            if is_due { begin(txn, RedactAll { room, task, order }) } else { Ok(()) }
+        })
+    })
 }
 
 fn is_due(order: &Order, event: &Event) -> bool {

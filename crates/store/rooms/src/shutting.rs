@@ -1,10 +1,10 @@
 //! Blocks a room, or shuts it. Our users then leave in the first steps of a [purge](crate::purging).
 
-use std::sync::Arc;
+use std::{io, sync::Arc};
 
 use halyard_graph::{Change, Server};
 use halyard_model::{Delta, Error, Json, MEMBER, Membership, Result, now_ms};
-use halyard_partition::{Builder, Job, Rows, Table, TableNo, Txn, View};
+use halyard_partition::{Builder, Job, Rows, Table, TableNo, Txn, View, amending::Later};
 use halyard_protocol::{
     accounts::{DeleteAlias, ListAliases, ResolveAlias},
     finding::SetListed,
@@ -68,7 +68,36 @@ pub fn is_blocked(txn: &Txn, room: &RoomId) -> bool {
 }
 
 fn shut(server: &Server, txn: &mut Txn, command: ShutRoom) -> Result<()> {
-    let ShutRoom { room, block, purges, mut notice } = command;
+    shut_by(txn, command, |txn, room, before_ms| purging::step(server, txn, room, before_ms, true))
+}
+
+/// A restore lifts no block, and a room that was shut later is shut again.
+pub fn amend(later: &Later) -> io::Result<()> {
+    for room in later.rooms(None) {
+        if BLOCKS.contains(later, &room) {
+            later.amend("blocks of rooms", &room, |txn| {
+                later.follow(txn, &BLOCKS, &room);
+                Ok(())
+            })?;
+        }
+        later.amend("shutdowns of rooms", &room, |txn| {
+            let shutdown = later.change(txn, |rows| SHUTDOWNS.stamped(rows, &room)).flatten();
+            let Some((notice, (newest, _))) = shutdown.zip(HEADS.stamped(txn, (&room,))) else {
+                return Ok(());
+            };
+            let purges = purging::takes_all_upto(later, &room, newest);
+            let command = ShutRoom { room: room.clone(), block: None, purges, notice };
+            shut_by(txn, command, purging::shut_soon)
+        })?;
+    }
+    Ok(())
+}
+
+fn shut_by(
+    txn: &mut Txn,
+    ShutRoom { room, block, purges, mut notice }: ShutRoom,
+    begin_purge: impl FnOnce(&mut Txn, &RoomId, u64) -> Result<()>,
+) -> Result<()> {
     let has_members = HEADS.get(txn, (&room,)).is_some_and(|head| head.has_local_members());
     if has_members && !is_being_shut(txn, &room) {
         EVICTED.clear(txn, (&room,));
@@ -79,7 +108,7 @@ fn shut(server: &Server, txn: &mut Txn, command: ShutRoom) -> Result<()> {
         crate::moving::MEMBER_CHANGES.delete(txn, &room);
     }
     if HEADS.contains(txn, (&room,)) {
-        purging::step(server, txn, &room, if purges { u64::MAX } else { 0 }, true)?;
+        begin_purge(txn, &room, if purges { u64::MAX } else { 0 })?;
     } else if block.is_none() {
         return Err(unknown_room());
     }

@@ -47,7 +47,7 @@ impl Bridges {
                 password_hash: None,
                 login: None,
             };
-            match self.cluster.write(create).await {
+            match crate::create_for_owner(&self.cluster, create).await {
                 Err(error) if !error.is_refusal() => return Err(error),
                 _ => {}
             }

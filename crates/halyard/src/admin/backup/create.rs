@@ -15,8 +15,11 @@ use std::{
 
 use anyhow::{Context, Result, anyhow, ensure};
 use futures::future::{join_all, try_join_all};
-use halyard_archive::standing::{ReadSeat, Seat};
-use halyard_cluster::{admin::Request, outlet::Acting};
+use halyard_archive::{
+    history_of,
+    standing::{ReadSeat, Seat, is_at_servers_site},
+};
+use halyard_cluster::admin::Request;
 use halyard_model::{Frontier, PartitionId};
 use halyard_replica::{Generation, GroupId};
 use halyard_wire::WireError;
@@ -78,11 +81,12 @@ pub async fn create(remote: &Remote, folder: &Path) -> Result<()> {
         server_name: remote.config.server_name.clone(),
         cluster: remote.config.fingerprint()?.to_string(),
         replaced: frontier.replaced.to_vec(),
+        history: Some(history_of(&frontier)),
         frontier: Arc::unwrap_or_clone(frontier),
         hashes: hashes.into_values().collect(),
         generation: cut.generation,
         seat: cut.seat,
-        was_held_back: matches!(acting, Acting::HeldBack(_)),
+        was_held_back: !is_at_servers_site(&acting),
     };
     let backup = Backup::finish(folder, contents, remote.network.terms().format())?;
     // The folder's own name, and those of the parents that were made for it.

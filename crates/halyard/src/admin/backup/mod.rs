@@ -2,6 +2,7 @@
 //!
 //! The manifest is written last, so a folder without one is not a backup.
 
+mod amending;
 mod choice;
 mod condition;
 mod create;
@@ -17,7 +18,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use halyard_archive::standing::Seat;
-use halyard_model::{Epoch, Format, Frontier, PartitionId, WithoutReigns};
+use halyard_model::{Epoch, Era, Format, Frontier, PartitionId, WithoutReigns};
 use halyard_replica::{FORMAT_VERSION, Generation, OLDEST_FORMAT_VERSION};
 use ruma::OwnedServerName;
 use serde::{Deserialize, Serialize};
@@ -65,6 +66,9 @@ struct Contents {
     /// The cluster did not act as the server, so its site is not the server's.
     #[serde(default)]
     was_held_back: bool,
+    /// Finds its place in the archive. Release 0.4.0 writes none.
+    #[serde(default)]
+    history: Option<Era>,
 }
 
 /// A backup whose manifest has been checked, or has just been written.

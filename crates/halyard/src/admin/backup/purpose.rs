@@ -1,4 +1,4 @@
-//! Whether a restored cluster is to be the server.
+//! Whether a restored cluster is to be the server, and what it keeps of later times.
 
 use halyard_archive::standing::{Site, Standing};
 
@@ -12,6 +12,9 @@ pub struct Purpose {
     /// Keep it from acting as the server, even at the old cluster's addresses
     #[arg(long, conflicts_with = "take_over")]
     rehearsal: bool,
+    /// Also undo the later logouts, passwords, new accounts and takedowns that the archive knows of
+    #[arg(long)]
+    pub exactly: bool,
 }
 
 impl Purpose {

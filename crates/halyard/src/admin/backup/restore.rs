@@ -14,16 +14,17 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use halyard_archive::{
-    Moment, Owner,
-    standing::{Site, Standing, note_restore},
+    Moment, Owner, Sequel,
+    standing::{Site, Standing, note_restore, stores},
     time_text,
 };
 use halyard_log::Bootstrap;
 use halyard_model::{ClusterMap, Format, Frontier, PartitionId};
+use halyard_partition::amending::close_names;
 use halyard_replica::{Disk, Generation, GroupId};
 use itertools::Itertools;
 
-use super::{Backup, Purpose, rows_file};
+use super::{Backup, Purpose, amending::amend, rows_file};
 use crate::{
     config::{Config, plan::Plan, secrets},
     node::open_disk,
@@ -33,6 +34,8 @@ use crate::{
 const UNFINISHED_FILE: &str = "restoring";
 /// The same file from then until the node starts.
 const FINISHED_FILE: &str = "restored";
+/// Earlier rows cannot be read until they have been migrated.
+const OLDEST_AMENDED: Format = Format(5);
 
 pub enum Source {
     Backup(Backup),
@@ -122,6 +125,27 @@ impl Source {
         Ok(())
     }
 
+    async fn sequel(&self, config: &Config) -> Result<Option<Sequel>> {
+        let contents = match self {
+            Self::Archive(moment) => return moment.sequel().await,
+            Self::Backup(backup) => &backup.contents,
+        };
+        let find = async {
+            let archive = config.archive.as_ref().context("there is no archive")?;
+            ensure!(self.format() >= OLDEST_AMENDED, "the backup is from before release 0.4.0");
+            let objects = archive.open()?.with_secret(&config.cluster_key()?.founding);
+            let found = Sequel::find(objects, contents.frontier.clone(), contents.history).await?;
+            found.context("the archive knows nothing of them")
+        };
+        // A single backup is also for when the archive is lost.
+        let warn = |why: &anyhow::Error| {
+            println!(
+                "Repeat the logouts, changes of password and takedowns since the backup: {why:#}."
+            );
+        };
+        Ok(find.await.inspect_err(warn).ok())
+    }
+
     async fn seed(&self, disk: &Disk, partitions: &[PartitionId]) -> Result<()> {
         let folder = match self {
             Self::Backup(backup) => &backup.folder,
@@ -157,8 +181,9 @@ pub async fn restore(configs: &[Config], source: Source, purpose: &Purpose) -> R
     let source = &source.with_secret_of(configs[0])?;
     let (log, generation) = source.log();
     let partitions = log.partitions.len().try_into()?;
+    let name = source.name() + if purpose.exactly { " exactly" } else { "" };
     let share = |config: &&Config| {
-        check(config, source)?;
+        check(config, source, &name)?;
         let mut map = Bootstrap { partitions, ..config.bootstrap() }.first_map()?;
         map.raise_format(source.format());
         Ok((partitions_of(&config.node.name, &map), map))
@@ -167,9 +192,9 @@ pub async fn restore(configs: &[Config], source: Source, purpose: &Purpose) -> R
     if let Source::Backup(backup) = source {
         backup.verify(shares.iter().flat_map(|(held, _)| held).copied().unique())?;
     }
+    let sequel = if purpose.exactly { None } else { source.sequel(configs[0]).await? };
     let dirs = || configs.iter().map(|config| &config.node.data_dir);
-    dirs()
-        .try_for_each(|dir| secrets::write_private(&dir.join(UNFINISHED_FILE), &source.name()))?;
+    dirs().try_for_each(|dir| secrets::write_private(&dir.join(UNFINISHED_FILE), &name))?;
     fail::fail_point!("restore.step");
     let standing = purpose.standing(&configs, source.site());
     for (config, (held, map)) in configs.iter().zip(shares) {
@@ -181,11 +206,22 @@ pub async fn restore(configs: &[Config], source: Source, purpose: &Purpose) -> R
             if config.node.has(halyard_model::Role::Log) {
                 note_restore(&config.node.data_dir, config.site(), standing, generation)?;
             }
+            if config.node.has(halyard_model::Role::Store) {
+                stores::note(&config.node.data_dir, standing == Standing::Rehearsal)?;
+            }
             if has_log {
                 halyard_log::recovery::restore(&disk, &log, &map, generation)?;
                 fail::fail_point!("restore.step");
             }
-            source.seed(&disk, &held).await
+            source.seed(&disk, &held).await?;
+            for partition in &held {
+                let seed = disk.seed(GroupId(partition.0.into()))?.context("its rows are gone")?;
+                close_names(&seed).and_then(|()| seed.flush())?;
+            }
+            match &sequel {
+                Some(sequel) => amend(config, &disk, &held, sequel).await,
+                None => Ok(()),
+            }
         };
         fill.await.with_context(|| format!("cannot restore {name}"))?;
         println!("{name} has {} of the groups.", held.len() + usize::from(has_log));
@@ -196,6 +232,10 @@ pub async fn restore(configs: &[Config], source: Source, purpose: &Purpose) -> R
         fail::fail_point!("restore.step");
     }
     println!("{source} is restored. Start the cluster once every log and store node has it.");
+    println!(
+        "Nobody gets a new account until `halyard admin reopen-names`, since a free name may be a \
+         lost account's. First give those back with `halyard admin accounts create --lost`."
+    );
     if standing == Standing::Rehearsal {
         println!(
             "It starts as a rehearsal, which reaches no other server and writes no archive. To \
@@ -223,7 +263,7 @@ pub fn end_restore(data_dir: &Path) -> Result<()> {
     }
 }
 
-fn check(config: &Config, source: &Source) -> Result<()> {
+fn check(config: &Config, source: &Source, name: &str) -> Result<()> {
     let ours = config.owner()?;
     let theirs = source.owner().unwrap_or_else(|| {
         eprintln!("The archive's label is lost, so the server's name and secret are not checked.");
@@ -245,7 +285,7 @@ fn check(config: &Config, source: &Source) -> Result<()> {
     let marks = [UNFINISHED_FILE, FINISHED_FILE].map(|file| fs::read_to_string(dir.join(file)));
     if let Some(begun) = marks.into_iter().flatten().next() {
         ensure!(
-            begun == source.name(),
+            begun == name,
             "{} is not empty: it holds a restore of another backup or moment. Give the same one \
              to go on with that, or empty the directory",
             dir.display()

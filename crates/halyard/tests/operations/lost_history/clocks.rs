@@ -102,6 +102,7 @@ async fn of_two_restores_of_one_backup_neither_displaces_the_other() -> Result<(
     keepers.iter().try_for_each(|node| fs::rename(site.data(node), site.path(node)))?;
     site.admin("restore backup").await?;
     site.start(&[&keepers[..], &SYNC].concat())?;
+    site.until("reopen-names", "again").await?;
     let ann = site.homeserver.register("ann").await?;
     site.settle().await?;
 

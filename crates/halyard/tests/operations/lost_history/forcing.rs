@@ -69,6 +69,7 @@ async fn empty_stores_are_forced_although_one_had_joined_the_lost_history() -> R
     site.until("status", "the log has ordered commits that are missing from partition-").await?;
     site.admin(FORCE).await?;
     site.settle().await?;
+    site.admin("reopen-names").await?;
     site.homeserver.register("newcomer").await?;
 
     swap_disks(&mut site, &STORES[1..2]).await?;
@@ -189,7 +190,10 @@ async fn the_name_of_a_lost_account_is_not_free_while_a_room_knows_it() -> Resul
     };
     assert_eq!(ask(&*name).await?.body["errcode"], "M_USER_IN_USE");
     assert_eq!(ask("unborn").await?.status, 200);
-    site.admin_with_input(&format!("accounts create {name}"), "for its owner\n").await.map(drop)
+    let (create, list) = (format!("accounts create {name}"), format!("@{name}:{SERVER}\n"));
+    assert_refused(site.admin_with_input("accounts import -", &list).await, "has rooms");
+    assert_refused(site.admin_with_input(&create, "for anyone\n").await, "has rooms");
+    site.admin_with_input(&format!("{create} --lost"), "for its owner\n").await.map(drop)
 }
 
 /// One for each partition, in their order.

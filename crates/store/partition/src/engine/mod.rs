@@ -35,6 +35,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use halyard_cluster::Cluster;
 use halyard_model::{PartitionId, PerPartition};
 use halyard_replica::Host;
+pub(crate) use machine::rows;
 pub use machine::{progress, splits};
 pub use migrating::{Migrating, ReadMigrations};
 use parking_lot::{Mutex, RwLock};
@@ -75,6 +76,7 @@ impl Builder {
     pub fn start(mut self, host: &Host, cluster: &Cluster) {
         self.command(crate::licences::bar);
         crate::moving::register(&mut self);
+        crate::amending::register(&mut self);
         let store = Store(Arc::new(Shared {
             builder: self,
             cluster: cluster.clone(),

@@ -12,7 +12,7 @@ async def stranger_named(site: Site, name: str) -> Device | None:
     try:
         return await site.user(name)
     except RuntimeError as refusal:
-        if "M_USER_IN_USE" in str(refusal):
+        if ("M_USER_IN_USE" if CONTROL else "restored from a backup") in str(refusal):
             return None
         raise
 

@@ -1,0 +1,42 @@
+//! Keeps a restore from undoing the logouts and takedowns that the archive knows of.
+
+use std::{fs, path::Path};
+
+use anyhow::{Context, Result};
+use halyard_archive::{Amender, Sequel};
+use halyard_model::PartitionId;
+use halyard_partition::amending::{Later, Tally};
+use halyard_replica::Disk;
+use itertools::Itertools;
+
+use crate::{config::Config, node::open_disk};
+
+/// In the data directory. It holds one later partition at a time.
+const SCRATCH_FOLDER: &str = "later";
+
+pub async fn amend(config: &Config, disk: &Disk, held: &[PartitionId], by: &Sequel) -> Result<()> {
+    let mut apart = config.clone();
+    apart.node.data_dir.push(SCRATCH_FOLDER);
+    let scratch = &|| remove(&apart.node.data_dir).and_then(|()| open_disk(&apart));
+    let amend = &|later: &Later| {
+        halyard_accounts::amend(later)?;
+        halyard_bridge_queues::amend(later)?;
+        halyard_outgoing::amend(later, &config.server_name)?;
+        halyard_rooms::amend(later)
+    };
+    let tally = &Tally::default();
+    let gaps = by.amend(&Amender { disk, held, scratch, amend, tally }).await;
+    remove(&apart.node.data_dir)?;
+    for gap in gaps.context("cannot read what came later")? {
+        println!("Some later logouts and takedowns may be undone: {gap:#}.");
+    }
+    let kept = tally.take().iter().map(|(kind, count)| format!("{kind} ({count})")).join(", ");
+    if !kept.is_empty() {
+        println!("{} keeps these from later on: {kept}. --exactly keeps none.", config.node.name);
+    }
+    Ok(())
+}
+
+fn remove(folder: &Path) -> Result<()> {
+    if folder.exists() { Ok(fs::remove_dir_all(folder)?) } else { Ok(()) }
+}

@@ -1,0 +1,40 @@
+//! The operator's side of the names that a restore has closed.
+
+use std::time::Duration;
+
+use anyhow::Result;
+use halyard_cluster::Cluster;
+use halyard_model::{Frontier, PartitionId};
+use halyard_protocol::accounts::{AreNamesClosed, ReopenNames};
+use tokio::time::timeout;
+
+use super::remote::{Remote, Survey};
+
+/// For the status, which must not wait for a partition that is down.
+const PATIENCE: Duration = Duration::from_secs(1);
+
+pub async fn reopen(remote: &Remote) -> Result<()> {
+    let (cluster, mut next) = (remote.visit().await?, 0);
+    // The child of a split gets the next id, so none is missed.
+    while next < cluster.frontier().await?.map.partition_count() {
+        cluster.write_partition(PartitionId(next), ReopenNames).await?;
+        next += 1;
+    }
+    println!("Free names are given out again.");
+    Ok(())
+}
+
+fn may_be_closed(log: &Frontier) -> bool {
+    log.map.format() >= AreNamesClosed::SINCE && !log.replaced.is_empty()
+}
+
+pub async fn are_closed(cluster: &Cluster, log: &Frontier) -> Result<bool> {
+    Ok(may_be_closed(log) && cluster.read_all(log, AreNamesClosed).await?.contains(&true))
+}
+
+pub async fn pending(remote: &Remote, survey: &Survey) -> Option<String> {
+    let words = "Nobody gets a new account since the restore, until `halyard admin reopen-names`.";
+    let read = async { are_closed(&remote.visit().await?, &survey.frontier).await };
+    (may_be_closed(&survey.frontier) && timeout(PATIENCE, read).await.ok()?.ok()?)
+        .then(|| words.into())
+}

@@ -1,0 +1,189 @@
+//! A restore lets nobody back in whom the archive knows to have been put out, and frees no name.
+
+use std::fs;
+
+use anyhow::Result;
+use halyard_sim::Device;
+use reqwest::Method;
+use serde_json::json;
+
+use super::{ONE, archived, archiving, destroy};
+use crate::site::{Site, assert_refused, eventually};
+
+const FORCE: &str = "force-recovery --accept-lost-writes";
+
+async fn restore(site: &mut Site, nodes: &[&str], what: &str) -> Result<()> {
+    destroy(site, nodes).await?;
+    site.admin(&format!("restore {what}")).await?;
+    site.start(nodes)?;
+    site.settle().await.map(drop)
+}
+
+async fn is_in(device: &Device) -> Result<bool> {
+    Ok(device.request(Method::GET, "/account/whoami", None).await?.status == 200)
+}
+
+async fn opens(site: &Site, user: &str, password: &str) -> Result<bool> {
+    let identifier = json!({"type": "m.id.user", "user": user});
+    let body = json!({"type": "m.login.password", "identifier": identifier, "password": password});
+    Ok(site.homeserver.request(Method::POST, "/_matrix/client/v3/login", Some(&body)).await?.status
+        == 200)
+}
+
+#[tokio::test]
+async fn later_logouts_and_takedowns_hold_on_every_replica_across_a_split() -> Result<()> {
+    let nodes = ["node-1", "node-2", "node-3"];
+    let mut site = archiving(&nodes).await?;
+    let server = &site.homeserver;
+    let (ann, mal) = (server.register("ann").await?, server.register("mal").await?);
+    let (phone, gone) = (server.login("ann").await?, server.register("gone").await?);
+    let stolen = server.register("bob").await?;
+    let public = || ann.create_room(json!({"preset": "public_chat"}));
+    let (hall, den) = (public().await?, public().await?);
+    for room in [&hall, &den] {
+        gone.join(room).await?;
+        mal.join(room).await?;
+        mal.say(room, "unwanted").await?;
+    }
+    let bridge = json!({"id": "relay", "as_token": "a", "hs_token": "h", "url": null,
+        "sender_localpart": "relay", "namespaces": {}});
+    fs::write(site.path("relay.yaml"), bridge.to_string())?;
+    site.admin("bridges add relay.yaml").await?;
+    site.admin("accounts make-admin mal").await?;
+    let token = site.admin("accounts registration-token").await?;
+    let moment = archived(&site).await?;
+
+    site.admin("split --to 8").await?;
+    site.settle().await?;
+    phone.post("/logout", json!({})).await?;
+    server.register("late").await?;
+    site.admin_with_input("accounts reset-password bob", "a new password\n").await?;
+    for command in [
+        &format!("redact mal --room {hall} --for-good"),
+        &format!("rooms purge {den} --for-good"),
+        &format!("accounts revoke-token {}", token.trim()),
+        "accounts unmake-admin mal",
+        "accounts suspend mal",
+        "accounts lock mal",
+        "accounts deactivate gone --erase --for-good",
+        "servers deny bad.test",
+        "bridges remove relay",
+    ] {
+        site.admin(command).await?;
+    }
+    let lists = async |site: &Site| {
+        let mut lines = Vec::new();
+        for it in ["accounts list", "accounts registration-tokens", "servers list", "bridges list"]
+        {
+            let list = site.admin(it).await?;
+            lines.extend(list.lines().filter(|it| !it.starts_with("@late")).map(String::from));
+        }
+        lines.sort();
+        anyhow::Ok(lines)
+    };
+    let latest = lists(&site).await?;
+    archived(&site).await?;
+
+    restore(&mut site, &nodes, &format!("--archive --at {moment}")).await?;
+    assert_eq!(
+        [is_in(&ann).await?, is_in(&phone).await?, is_in(&stolen).await?],
+        [true, false, false]
+    );
+    assert_eq!(lists(&site).await?, latest);
+    assert!(
+        site.homeserver.login("bob").await.is_err()
+            && opens(&site, "bob", "a new password").await?
+    );
+    assert!(site.homeserver.login("late").await?.join(&den).await.is_err());
+    let is_carried_out = async || {
+        let history = ann.get(&format!("/rooms/{hall}/messages?dir=b")).await?.to_string();
+        let members = ann.get(&format!("/rooms/{hall}/joined_members")).await?.to_string();
+        let purged =
+            ann.request(Method::GET, &format!("/rooms/{den}/messages?dir=b"), None).await?;
+        Ok(!(history + &purged.body.to_string()).contains("unwanted")
+            && !members.contains("@gone")
+            && ann.get("/joined_rooms").await?["joined_rooms"] == json!([hall]))
+    };
+    eventually("the takedowns are carried out again", is_carried_out).await?;
+    site.admin("reopen-names").await?;
+    assert_refused(
+        site.admin_with_input("accounts create late", "a stranger's\n").await,
+        "is taken",
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_backup_is_amended_by_what_was_done_later_and_not_by_what_was_lost() -> Result<()> {
+    let nodes = ["log-1", "store-1", "sync-1"];
+    let mut site = archiving(&nodes).await?;
+    let ann = site.homeserver.register("ann").await?;
+    site.homeserver
+        .register("bob")
+        .await?
+        .put("/profile/@bob:halyard.test/displayname", json!({"displayname": "B"}))
+        .await?;
+    site.homeserver.login("bob").await?;
+    site.stop("store-1").await?;
+    crate::site::copy_dir(&site.data("store-1"), &site.path("old")).await?;
+    site.start(&["store-1"])?;
+    site.settle().await?;
+    site.admin_with_input("accounts reset-password bob", "a new password\n").await?;
+    let phone = site.homeserver.login("ann").await?;
+    site.admin("backup backup").await?;
+    archived(&site).await?;
+
+    site.kill(&["store-1"]).await?;
+    fs::remove_dir_all(site.data("store-1"))?;
+    fs::rename(site.path("old"), site.data("store-1"))?;
+    site.start(&["store-1"])?;
+    site.until("status", "history is lost").await?;
+    site.until(FORCE, "new epoch").await?;
+    site.settle().await?;
+    ann.post("/logout", json!({})).await?;
+    archived(&site).await?;
+
+    restore(&mut site, &nodes, "backup").await?;
+    assert_eq!([is_in(&ann).await?, is_in(&phone).await?], [false, true]);
+    assert!(opens(&site, "bob", "a new password").await?);
+    restore(&mut site, &nodes, "backup --exactly").await?;
+    assert!(is_in(&ann).await?);
+    Ok(())
+}
+
+#[tokio::test]
+async fn no_way_gives_out_a_name_that_the_archive_missed_until_the_operator_says_so() -> Result<()>
+{
+    let mut site = archiving(&ONE).await?;
+    archived(&site).await?;
+    fs::rename(site.path("archive"), site.path("away"))?;
+    site.homeserver.register("ann").await?;
+    site.kill(&ONE).await?;
+    fs::rename(site.path("away"), site.path("archive"))?;
+    fs::remove_dir_all(site.path("data"))?;
+    assert!(site.admin("restore --archive").await?.contains("reopen-names"));
+    site.start(&ONE)?;
+    site.settle().await?;
+    site.admin("split --to 8").await?;
+    site.settle().await?;
+    site.until("status", "reopen-names").await?;
+
+    assert!(format!("{:?}", site.homeserver.register("ann").await.err()).contains("reopen-names"));
+    assert_refused(
+        site.admin_with_input("accounts create ann", "password\n").await,
+        "reopen-names",
+    );
+    let names = String::from_iter((0..20).map(|nth| format!("@ann{nth}:halyard.test\n")));
+    assert_refused(site.admin_with_input("accounts import -", &names).await, "20 of the lines");
+    let bridge = json!({"id": "relay", "as_token": "a", "hs_token": "h", "url": null,
+        "sender_localpart": "bot", "namespaces": {}});
+    fs::write(site.path("relay.yaml"), bridge.to_string())?;
+    assert_refused(site.admin("bridges add relay.yaml").await, "--take-over");
+    site.admin("bridges add relay.yaml --take-over").await?;
+    site.admin_with_input("accounts create ann --lost", "password\n").await?;
+    assert_eq!(site.admin("accounts list").await?.lines().count(), 2);
+
+    site.admin("reopen-names").await?;
+    assert!(!site.admin("status").await?.contains("reopen-names"));
+    site.admin_with_input("accounts import -", &names).await.map(drop)
+}

@@ -1,0 +1,118 @@
+//! What a restore keeps of the accounts of a [later moment](Later): nobody gets in whose right had
+//! ended by then, and every name that had been given out stays its owner's.
+
+use std::io;
+
+use halyard_model::{Result, Session};
+use halyard_partition::{Txn, amending::Later};
+use halyard_protocol::accounts::{DeactivateAsOperator, Devices};
+use ruma::UserId;
+
+use crate::{
+    accounts::deactivate_as_operator,
+    backing::BACKINGS,
+    devices, files,
+    moving::SPELLINGS,
+    registration_tokens, server_policy,
+    sign_on::{LINKS, MADE_FOR, REFRESHES, SPENT_TICKETS},
+    tables::{ACCOUNTS, ADMINS, CREATED_TS, ERASED, FILTERS, LIVES, LOCKED, SESSIONS, SUSPENDED},
+};
+
+pub fn amend(later: &Later) -> io::Result<()> {
+    for user in ACCOUNTS.users(later, None) {
+        later.amend("new accounts", &user, |txn| revive(later, txn, &user))?;
+        later.amend("deactivations", &user, |txn| deactivate(later, txn, &user))?;
+        later.amend("passwords", &user, |txn| follow_password(later, txn, &user))?;
+        later.amend("accounts' sessions", &user, |txn| follow_sessions(later, txn, &user))?;
+        later
+            .amend("locks, suspensions and demotions", &user, |txn| restrict(later, txn, &user))?;
+        later.amend("lists of uploads", &user, |txn| files::follow_uploads(later, txn, &user))?;
+        later.amend("accounts' filters", &user, |txn| {
+            later.follow_all(txn, &FILTERS, (&user,));
+            Ok(())
+        })?;
+    }
+    let restored = later.restored();
+    if restored.format() >= later.format() {
+        for user in SPELLINGS.users(later, None) {
+            later.amend("other spellings of names", &user, |txn| {
+                later.follow(txn, &SPELLINGS, &user);
+                Ok(())
+            })?;
+        }
+    }
+    for link in LINKS.scan(&restored, ()).chain(LINKS.scan(later, ())) {
+        later.amend("links to providers", &link.key, |txn| {
+            later.follow(txn, &LINKS, &link.key);
+            Ok(())
+        })?;
+    }
+    registration_tokens::amend(later)?;
+    files::amend(later)?;
+    server_policy::amend(later)
+}
+
+/// It has its password and profile, and no device, key or room.
+fn revive(later: &Later, txn: &mut Txn, user: &UserId) -> Result<()> {
+    if let Some(account) = ACCOUNTS.get(later, user).filter(|_| !ACCOUNTS.contains(txn, user)) {
+        ACCOUNTS.put(txn, user, &account);
+        devices::list(txn, user, Vec::new());
+        later.follow(txn, &CREATED_TS, user);
+        later.follow(txn, &ERASED, user);
+        later.follow(txn, &MADE_FOR, user);
+        txn.let_move_go_on(later);
+    }
+    Ok(())
+}
+
+fn deactivate(later: &Later, txn: &mut Txn, user: &UserId) -> Result<()> {
+    if !ACCOUNTS.get(later, user).is_some_and(|it| it.credentials.deactivated) {
+        return Ok(());
+    }
+    let erases = ERASED.contains(later, user);
+    deactivate_as_operator(txn, DeactivateAsOperator { user: user.into(), erases })
+}
+
+fn follow_password(later: &Later, txn: &mut Txn, user: &UserId) -> Result<()> {
+    if let Some(Some(new)) = later.change(txn, |rows| ACCOUNTS.stamped(rows, user))
+        && let Some(mut account) = ACCOUNTS.get(txn, user)
+        && !account.credentials.deactivated
+        && account.credentials.password_hash != new.credentials.password_hash
+    {
+        account.credentials.password_hash = new.credentials.password_hash;
+        ACCOUNTS.put(txn, user, &account);
+    }
+    Ok(())
+}
+
+/// A device that has only got another token stays, with that one.
+fn follow_sessions(later: &Later, txn: &mut Txn, user: &UserId) -> Result<()> {
+    let (may_copy, mut ended) = (txn.format() >= later.format(), Vec::new());
+    for row in Vec::from_iter(SESSIONS.scan(txn, (user,))) {
+        let (key, old) = (&row.key, row.value);
+        let is_same_device = LIVES.get(txn, key) == LIVES.get(later, key);
+        match later.change(txn, |rows| SESSIONS.stamped(rows, key)) {
+            Some(Some(new)) if may_copy && is_same_device => SESSIONS.put(txn, key, new),
+            Some(Some(new)) if Session::is_of(&new, &old) && Session::is_open(&new) => {}
+            Some(_) => ended.push(key.1.clone()),
+            None => {}
+        }
+        if may_copy {
+            later.follow(txn, &REFRESHES, key);
+        }
+    }
+    if may_copy {
+        later.follow(txn, &BACKINGS, user);
+    }
+    later.follow_all(txn, &SPENT_TICKETS, (user,));
+    if ended.is_empty() { Ok(()) } else { devices::delete(txn, user, Devices::These(ended)) }
+}
+
+fn restrict(later: &Later, txn: &mut Txn, user: &UserId) -> Result<()> {
+    for (flag, restricts) in [(&LOCKED, true), (&SUSPENDED, true), (&ADMINS, false)] {
+        if flag.contains(later, user) == restricts {
+            later.follow(txn, flag, user);
+        }
+    }
+    Ok(())
+}

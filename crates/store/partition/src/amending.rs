@@ -1,0 +1,156 @@
+//! Changes the rows of a restore before they serve, so that going back in time lets nobody back in.
+//!
+//! An *amendment* is decided like a command, from the rows that a later moment had. It makes no commit:
+//! its rows and jobs are added to the last one. Nobody can tell, since a restore resets every reader.
+//! Each must change nothing if it is made again.
+
+use std::{cell::RefCell, collections::BTreeMap, io, ops::Deref};
+
+use halyard_model::{CommitNo, Result};
+use halyard_protocol::{
+    PARTITION_ITSELF,
+    accounts::{AreNamesClosed, ReopenNames},
+};
+use halyard_replica::{Seed, View};
+use serde::{Serialize, de::DeserializeOwned};
+
+use crate::{
+    AsKey, Builder, Key, Rows, StartsWith, THIS_COMMIT, Table, TableNo, Txn,
+    engine::rows,
+    ledger::{HEAD, JOBS},
+    memo::Memo,
+    migration::set_note,
+    rows::{Packed, decode_key, encode, table_of},
+    txn::{Pace, Verdict},
+};
+
+const NAMES_CLOSED: &str = "names are closed";
+const UNDO: Table<(), ()> = Table::new(TableNo::Undo);
+
+/// How many amendments of each kind changed something.
+pub type Tally = RefCell<BTreeMap<&'static str, u64>>;
+
+/// One partition of a later moment, beside a restored one that has some of its owners.
+pub struct Later<'a> {
+    rows: Rows,
+    seed: &'a Seed,
+    /// The last commit that both have. Unless that is the seed's last, the later history has lost some.
+    parted: CommitNo,
+    is_of_both: &'a dyn Fn(&str) -> bool,
+    tally: &'a Tally,
+}
+
+impl Deref for Later<'_> {
+    type Target = Rows;
+
+    fn deref(&self) -> &Rows {
+        &self.rows
+    }
+}
+
+impl<'a> Later<'a> {
+    pub fn new(
+        view: View,
+        seed: &'a Seed,
+        parted: CommitNo,
+        is_of_both: &'a dyn Fn(&str) -> bool,
+        tally: &'a Tally,
+    ) -> Self {
+        Self { rows: rows(view, THIS_COMMIT), seed, parted, is_of_both, tally }
+    }
+
+    pub fn restored(&self) -> Rows {
+        rows(self.seed.view(), THIS_COMMIT)
+    }
+
+    /// It passes over an owner who is another partition's at either moment.
+    pub fn amend(
+        &self,
+        kind: &'static str,
+        owner: impl AsRef<str>,
+        decide: impl FnOnce(&mut Txn) -> Result<()>,
+    ) -> io::Result<()> {
+        if (self.is_of_both)(owner.as_ref()) && amend(self.seed, owner.as_ref(), decide)? {
+            *self.tally.borrow_mut().entry(kind).or_default() += 1;
+        }
+        Ok(())
+    }
+
+    /// What a row has become, if it was changed after the two parted. One that was only lost was not.
+    pub fn change<V: Serialize>(
+        &self,
+        restored: &Rows,
+        read: impl Fn(&Rows) -> Option<(CommitNo, V)>,
+    ) -> Option<Option<V>> {
+        match (read(restored), read(self)) {
+            (Some((_, old)), Some((_, new))) if encode(&old) == encode(&new) => None,
+            // An earlier restore added its amendments to that very commit.
+            (_, Some((written, new))) => (written >= self.parted).then_some(Some(new)),
+            (old, None) => old.filter(|(written, _)| *written <= self.parted).map(|_| None),
+        }
+    }
+
+    /// Takes over that [change](Self::change). The value must be one that the restored format allows.
+    pub fn follow<K: Key, V: Serialize + DeserializeOwned>(
+        &self,
+        txn: &mut Txn,
+        table: &Table<K, V>,
+        key: impl AsKey<Key = K>,
+    ) {
+        match self.change(txn, |rows| table.stamped(rows, &key)) {
+            Some(Some(value)) => table.put(txn, key, &value),
+            Some(None) => table.delete(txn, key),
+            None => {}
+        }
+    }
+
+    /// The same for each later row whose key starts with `prefix`.
+    pub fn follow_all<K: Key + StartsWith<P::Key>, V: Serialize + DeserializeOwned, P: AsKey>(
+        &self,
+        txn: &mut Txn,
+        table: &Table<K, V>,
+        prefix: P,
+    ) {
+        table.scan(self, prefix).for_each(|row| self.follow(txn, table, row.key));
+    }
+}
+
+fn amend(
+    seed: &Seed,
+    owner: &str,
+    decide: impl FnOnce(&mut Txn) -> Result<()>,
+) -> io::Result<bool> {
+    let stored = rows(seed.view(), THIS_COMMIT);
+    let mut changes =
+        match Txn::run(stored.afresh(), owner.into(), Pace::Slow, Memo::default(), decide).0 {
+            Verdict::Commit(draft, ()) => draft.changes,
+            Verdict::Reply(reply) => return reply.map(|()| false).map_err(io::Error::other),
+            Verdict::NeedsTime(_) => unreachable!("it had time"),
+        };
+    let commit = HEAD.get(&stored, ()).unwrap_or_default().commit;
+    changes.retain(|change| table_of(&change.key) != Some(UNDO.id().0));
+    for change in changes.iter_mut().filter(|it| table_of(&it.key) == Some(JOBS.id().0)) {
+        let (queue, _, place): (String, CommitNo, u32) = decode_key(&change.key);
+        let taken = JOBS.scan(&stored, (&queue, commit)).next_back().map_or(0, |it| it.key.2 + 1);
+        change.key = JOBS.change((queue, THIS_COMMIT, taken + place), None).key;
+    }
+    seed.amend(Packed::new(&changes, commit).rows().collect()).map(|()| true)
+}
+
+/// No restore can know every account that was made after its moment.
+pub fn close_names(seed: &Seed) -> io::Result<()> {
+    amend(seed, PARTITION_ITSELF, |txn| set_note(txn, NAMES_CLOSED, true)).map(drop)
+}
+
+impl Rows {
+    /// From a restore until the operator reopens them.
+    pub fn are_names_closed(&self) -> bool {
+        self.has_note(NAMES_CLOSED)
+    }
+}
+
+pub(crate) fn register(builder: &mut Builder) {
+    builder
+        .command(|txn, ReopenNames| set_note(txn, NAMES_CLOSED, false))
+        .quick_query(|view, AreNamesClosed| Ok(view.are_names_closed()));
+}

@@ -1,0 +1,32 @@
+# Amending a restore
+
+A restore to an earlier moment brought back every token, password and file that had been ended since, although the archive held the later rows.
+
+## Where the later facts come from
+
+| Option | |
+|---|---|
+| A list of logouts and takedowns, written beside the cuts | Every such command would have to remember it, and archives of 0.4.0 have none |
+| The entries after the moment | They break off at each new base after a gap, and a single backup may be older than all of them |
+| The rows of the latest moment | Chosen. It needs nothing new in the archive, and costs a second download |
+
+## How they get in
+
+| Option | |
+|---|---|
+| Commands, sent once the cluster runs | A dead token works until then, unless every worker waits for them |
+| A migration that runs before a partition serves | It needs a new table, which a cluster of format 5 may not have |
+| Rows and jobs added to the last commit, before any node starts | Chosen. A new epoch resets every reader, so nobody needs a commit to hear of it. The commands' own code decides what is written |
+
+Each amendment changes the name of its seed. So nodes that saw different latest moments do not take their rows for the same, and copy the founder's.
+
+## A later history that has lost something
+
+The first design took whatever differed. But a restore is most wanted after a forced recovery on old disks, and the latest rows then have old passwords and lack
+good sessions. So a row counts only if it was written after the two histories parted, and a deletion only if the row was there before that. The first cut of each
+later history says where they parted, to within the seconds before that cut. What was done in those seconds can be missed, if that history had also lost commits.
+
+## What is not kept
+
+An intruder's changes are later facts too, so the command lists what it kept, and `--exactly` keeps nothing. Grants are never kept. `purge-history` is not either, since
+undoing it is a likely reason for the restore. Bans and leaves are events whose parents are gone, and cannot be put back.
