@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use halyard_cluster::{
     Cluster, Feed,
-    calls::{FetchPackedBody, GetFrontier, Heard, Heartbeat},
+    calls::{FetchPackedBody, GetFrontier, Heard, Heartbeat, MapNews},
     shards::{GetDealt, GetShards},
 };
 use halyard_model::{Result, Role};
@@ -33,7 +33,15 @@ pub fn start(cluster: &Cluster, feed: &Feed) {
     let tail = feed.tail().clone();
     pass_up(cluster, move |cluster, Heartbeat { reports, map_version }| {
         let tail = tail.clone();
-        async move { cluster.report(reports).await.map(|()| Heard::since(map_version, &tail.borrow())) }
+        async move {
+            let own = cluster.map();
+            cluster.report(reports).await?;
+            let tail = tail.borrow();
+            let heard = Heard::since(map_version, &tail);
+            // A sealed log has no feed, and a forced recovery changes its map.
+            let is_stale = tail.frontier.map.version.max(map_version) < own.version;
+            Ok(if is_stale { Heard { news: MapNews::Whole(own), ..heard } } else { heard })
+        }
     });
     pass_up(cluster, async |cluster, GetShards(known)| cluster.shards_or_newer(known).await);
     pass_up(cluster, async |cluster, GetDealt(worker)| cluster.dealt_to(worker).await);
