@@ -247,15 +247,20 @@ impl Hosted {
             return Err(self.elsewhere());
         }
         if horizon.may_be_short {
-            Box::pin(self.ensure_none_after(horizon.ordered.commit)).await?;
+            Box::pin(self.ensure_none_after(store, horizon.ordered.commit)).await?;
         }
         Ok(())
     }
 
     /// A later commit may have been acknowledged, and only a leader knows that there is none.
-    async fn ensure_none_after(&self, ordered: CommitNo) -> Result<(), Declined> {
+    async fn ensure_none_after(&self, store: &Store, ordered: CommitNo) -> Result<(), Declined> {
         let leads = matches!(timeout(LOG_WAIT, self.group.read_barrier()).await, Ok(Ok(())));
         if ordered < self.newest_commit() {
+            let now = timeout(LOG_WAIT, store.0.cluster.frontier()).await;
+            // Not `Unavailable`, after which the reader would bring the same horizon again.
+            if matches!(now, Ok(Ok(now)) if now.is_sure_of(self.id)) {
+                return Err(Declined::Failed(Error::Overloaded { retry_after_ms: 100 }));
+            }
             let log = self.findings.log();
             return Err(Declined::Failed(match log.map(|log| log.reign_kind) {
                 Ok(ReignKind::AfterLoss) | Err(_) => self.refusal(Loss::InLog),
