@@ -4,6 +4,9 @@
 //! the map's address is looked for at every other that is known for it: the configured one, the
 //! one from which it has greeted this node, and those that other log nodes use. The map's comes
 //! first, so that a second process under a name does not displace the first.
+//!
+//! An old disk may name only nodes that are gone. So the leader greets the voters that do not follow
+//! it, and a replica that waits also asks those whom it has only heard of.
 
 use std::{
     collections::{BTreeMap, BTreeSet},
@@ -14,8 +17,8 @@ use std::{
 
 use futures::future::join_all;
 use halyard_cluster::next_tick;
-use halyard_model::{ClusterMap, Node, Role};
-use halyard_replica::{Group, Member, Members};
+use halyard_model::{ClusterMap, Role};
+use halyard_replica::{Group, Member, Members, Phase, Status, machine_of};
 use halyard_wire::{Lane, Message, Network};
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -56,14 +59,13 @@ pub fn of(map: &ClusterMap) -> Members {
 
 /// Stores that have no part in the log, if possible on other machines.
 fn arbiters(map: &ClusterMap) -> Vec<Member> {
-    fn machine(node: &Node) -> Option<&str> {
-        Some(node.address.rsplit_once(':')?.0)
-    }
-    let machines = Vec::from_iter(map.log.replicas.iter().map(|name| machine(&map.nodes[name])));
+    let machines =
+        Vec::from_iter(map.log.replicas.iter().map(|name| machine_of(&map.nodes[name].address)));
     let stores =
         map.nodes.iter().filter(|(_, it)| it.serves(Role::Store) && !it.roles.contains(&Role::Log));
-    let best =
-        stores.k_smallest_by_key(ARBITERS, |(_, it)| (!it.live, machines.contains(&machine(it))));
+    let best = stores.k_smallest_by_key(ARBITERS, |(_, it)| {
+        (!it.live, machines.contains(&machine_of(&it.address)))
+    });
     best.map(|(name, node)| Member { name: name.clone(), address: node.address.clone() }).collect()
 }
 
@@ -100,12 +102,12 @@ pub fn follow(
             let listed = Members { planned: of(&configured).planned, ..listed };
             let look = async {
                 loop {
-                    let members = relocated(listed.clone(), &moved);
+                    let members = relocated(listed.clone(), &moved, &finder.own);
                     *finder.in_use.lock() = all(&members).cloned().collect();
                     group.set_members(members);
                     sleep_until(next_tick(&finder.network, LOOK_EVERY)).await;
                     finder.note(all(&of(&configured)).chain(&moved).cloned());
-                    moved = finder.find_moved(&listed, group.is_ready()).await;
+                    moved = finder.find_moved(&listed, group.status()).await;
                 }
             };
             tokio::select! {
@@ -125,23 +127,36 @@ impl Finder {
     }
 
     /// The members that answer only at another address than the listed one, with that address.
-    async fn find_moved(&self, listed: &Members, is_ready: bool) -> Vec<Member> {
+    /// While this replica waits, also the nodes that are not listed at all.
+    async fn find_moved(&self, listed: &Members, own: Status) -> Vec<Member> {
         let hints = mem::take(&mut *self.hints.lock());
+        let is_ready = own.phase == Phase::Ready;
         // Otherwise this node has nothing to tell, and nothing to ask.
         let greets_all = !is_ready || all(listed).all(|member| *member != self.own);
         let peers = all(listed).filter(|member| member.name != self.own.name);
         let searches = peers.map(async |Member { name, address }| {
             let others = hints.get(name).into_iter().flatten().filter(|other| *other != address);
             let others = Vec::from_iter(others);
-            if (others.is_empty() && !greets_all) || self.is_at(name, address).await {
+            let greets = greets_all || own.unheard.contains(name) || !others.is_empty();
+            if !greets || self.is_at(name, address).await {
                 return None;
             }
-            let answers = join_all(others.iter().map(|other| self.is_at(name, other))).await;
-            let (found, _) = others.into_iter().zip(answers).find(|(_, is_there)| *is_there)?;
-            Some(Member { name: name.clone(), address: found.clone() })
+            self.find(name, others).await
         });
-        let found = join_all(searches).await.into_iter().flatten();
-        found.chain([self.own.clone()]).collect()
+        // One with no history would join any cluster that calls it.
+        let waits = !own.voters.is_empty() && matches!(own.phase, Phase::Waiting(_));
+        let unlisted =
+            hints.iter().filter(|it| waits && all(listed).all(|known| known.name != *it.0));
+        let unlisted =
+            unlisted.map(|(name, addresses)| self.find(name, addresses.iter().collect()));
+        let (moved, unlisted) = tokio::join!(join_all(searches), join_all(unlisted));
+        moved.into_iter().chain(unlisted).flatten().chain([self.own.clone()]).collect()
+    }
+
+    async fn find(&self, name: &str, addresses: Vec<&String>) -> Option<Member> {
+        let answers = join_all(addresses.iter().map(|address| self.is_at(name, address))).await;
+        let (found, _) = addresses.into_iter().zip(answers).find(|(_, is_there)| *is_there)?;
+        Some(Member { name: name.into(), address: found.clone() })
     }
 
     async fn is_at(&self, name: &str, address: &str) -> bool {
@@ -156,11 +171,14 @@ fn all(members: &Members) -> impl Iterator<Item = &Member> {
     members.wanted.iter().chain(&members.others)
 }
 
-fn relocated(mut members: Members, moved: &[Member]) -> Members {
+fn relocated(mut members: Members, moved: &[Member], own: &Member) -> Members {
     for member in members.wanted.iter_mut().chain(&mut members.others) {
         if let Some(found) = moved.iter().find(|found| found.name == member.name) {
             member.clone_from(found);
         }
     }
+    let is_unlisted = |found: &&Member| all(&members).chain([own]).all(|it| it.name != found.name);
+    let unlisted = moved.iter().filter(is_unlisted).cloned().collect_vec();
+    members.others.extend(unlisted);
     members
 }

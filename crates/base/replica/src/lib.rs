@@ -56,4 +56,4 @@ pub use recovery::{
 pub use replica::{Phase, Status};
 pub use storage::Pause;
 pub use survey::{Majority, majority};
-pub use types::{GroupId, Member, Members, encode};
+pub use types::{GroupId, Member, Members, encode, machine_of};

@@ -29,6 +29,10 @@ pub struct Member {
     pub address: String,
 }
 
+pub fn machine_of(address: &str) -> Option<&str> {
+    Some(address.rsplit_once(':')?.0)
+}
+
 /// Where a group should be.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Members {

@@ -15,7 +15,7 @@ use crate::{
     },
     replica::Replica,
     survey::Survey,
-    types::{Member, ReplicaId},
+    types::{Member, ReplicaId, machine_of},
 };
 
 /// Longer than most faults of a network, because a pledge has its price.
@@ -94,10 +94,10 @@ async fn round(
     match errand {
         Errand::Pledge { ticket } => {
             let is_early = before.is_none() && silence < SILENCE;
-            if is_early && keeps_pledge_of(replica, bond.shunned) {
+            let (rider, shunned) = (arbitration::file(replica).await, node(bond.shunned));
+            if is_early && may_be_needed_by(replica, bond.shunned, &keeper, rider.as_ref()) {
                 return Ok((heard, Errand::None));
             }
-            let (rider, shunned) = (arbitration::file(replica).await, node(bond.shunned));
             // A peer whose process has ended will need the keeper anyway.
             if let Some(shunned) = shunned.as_ref().filter(|_| is_early && rider.is_none())
                 && !survey.is_gone(shunned).await
@@ -130,9 +130,22 @@ async fn round(
     Ok((heard, errand))
 }
 
-/// That peer may start on this replica's word alone, and must then not be shunned.
-fn keeps_pledge_of(replica: &Replica, peer: ReplicaId) -> bool {
-    replica.custodies.lock().get(&peer).is_some_and(|custody| custody.pledge.is_some())
+/// Whether `peer` could start on this replica's word alone once `keeper` is dead, while a pledge with
+/// `rider` could not be voided. That takes every arbiter, as a start on a spare does.
+fn may_be_needed_by(
+    replica: &Replica,
+    peer: ReplicaId,
+    keeper: &Member,
+    rider: Option<&Rider>,
+) -> bool {
+    let kept = replica.custodies.lock().get(&peer).cloned().unwrap_or_default();
+    let is_spare = kept.rider.get().is_some_and(|it| it.is_spare);
+    let dies_with_keeper = |arbiter: &Member| {
+        let machine = machine_of(&arbiter.address);
+        machine == machine_of(&keeper.address) && machine != machine_of(replica.network.address())
+    };
+    kept.pledge.is_some()
+        && rider.is_none_or(|it| !is_spare && it.arbiters.iter().any(dies_with_keeper))
 }
 
 async fn leave(
