@@ -72,7 +72,9 @@ impl Folder {
                 sleep(RETRY_INTERVAL).await;
             }
             self.is_copy.send_replace(false);
-            self.on_disk(renew).await;
+            while !self.on_disk(renew).await {
+                sleep(RENEWAL_INTERVAL).await;
+            }
         }
         loop {
             sleep(RENEWAL_INTERVAL).await;
@@ -80,28 +82,24 @@ impl Folder {
         }
     }
 
-    async fn on_disk(&self, work: fn(&Origin)) {
+    async fn on_disk(&self, work: fn(&Origin) -> bool) -> bool {
         let origin = self.origin.clone();
-        drop(spawn_blocking(move || work(&origin)).await);
+        spawn_blocking(move || work(&origin)).await.unwrap_or(false)
     }
 }
 
 /// An operator may put a copy in the folder's place first, and restart the node afterwards.
-fn renew_unless_replaced(origin: &Origin) {
-    if !origin.is_copy() {
-        renew(origin);
-    }
+fn renew_unless_replaced(origin: &Origin) -> bool {
+    !origin.is_copy() && renew(origin)
 }
 
-fn renew(origin: &Origin) {
-    tolerate(origin.renew());
+fn renew(origin: &Origin) -> bool {
+    tolerate(origin.renew())
 }
 
-/// A node with a full disk must still start.
-fn tolerate(written: io::Result<()>) {
-    if let Err(error) = written {
-        tracing::warn!(%error, "cannot write the file `origin`");
-    }
+/// A node with a full disk must still start. Says whether the file was written.
+fn tolerate(written: io::Result<()>) -> bool {
+    written.inspect_err(|error| tracing::warn!(%error, "cannot write the file `origin`")).is_ok()
 }
 
 fn is_unused(log: &Frontier) -> bool {

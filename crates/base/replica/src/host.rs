@@ -298,8 +298,8 @@ impl Replicas {
         let is_superseded = self.is_superseded(&left_behind).await;
         self.may_give_way.store(is_superseded, SeqCst);
         let Ok(groups) = self.disk.groups() else { return };
-        let others = groups.into_iter().filter(|group| *group != left_behind.group);
-        let spared = others.map(async |group| {
+        // Its own too: a lone replica may lead for a moment in a generation that all else has forgotten.
+        let spared = groups.into_iter().map(async |group| {
             let replica = self.get(group);
             // As is the child of a split that was given up with the rest.
             let is_unknown = self.holders.get().is_some_and(|of| of(group).is_empty());

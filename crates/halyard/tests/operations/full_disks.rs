@@ -3,6 +3,7 @@
 use std::{fs, time::Duration};
 
 use anyhow::{Context, Result};
+use halyard_log::Origin;
 use halyard_sim::{Method, escape};
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
@@ -125,4 +126,21 @@ async fn no_read_misses_the_last_commit_of_a_log_that_went_back_and_is_full() ->
     until_listening(&site).await?;
     assert_eq!(timeout(PATIENCE, ann.request(Method::GET, &path, None)).await??.status, 200);
     Ok(())
+}
+
+/// A folder in the draft's place fails each write of `origin`, as a disk with no room at all does.
+#[tokio::test]
+async fn a_copy_that_could_not_be_marked_as_the_original_is_marked_later() -> Result<()> {
+    let mut site = Site::of(&["node-1"]).await?;
+    let (origin, draft) =
+        (Origin::of(&site.data("node-1")), site.data("node-1").join("origin.new"));
+    site.stop("node-1").await?;
+    origin.mark_as_copy()?;
+    fs::create_dir(&draft)?;
+    site.start(&["node-1"])?;
+    let has_failed =
+        async || Ok(fs::read_to_string(site.path("log"))?.contains("the file `origin`"));
+    eventually("a write fails", has_failed).await?;
+    fs::remove_dir(draft)?;
+    eventually("it is the original", async || Ok(!origin.is_copy())).await
 }

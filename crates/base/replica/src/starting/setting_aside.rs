@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use tokio::time::sleep;
+use tokio::time::{sleep, timeout};
 
 use crate::{
     disk::{Disk, View, blocking},
@@ -19,10 +19,12 @@ use crate::{
 
 const FOLDER: &str = "outvoted";
 const RETRY_INTERVAL: Duration = Duration::from_secs(600);
+const ROOM_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 
 pub async fn set_rows_aside(replica: &Replica) -> Infallible {
     let group = replica.group;
     loop {
+        let room = replica.disk.spare_bytes();
         match replica.storage.save_for_operator(&replica.disk, group).await {
             Ok(path) => {
                 tracing::warn!(
@@ -35,7 +37,13 @@ pub async fn set_rows_aside(replica: &Replica) -> Infallible {
             }
             Err(error) => tracing::error!(%group, %error, "cannot set an outvoted copy aside"),
         }
-        sleep(RETRY_INTERVAL).await;
+        // Each attempt writes until the disk is full, so the next needs far more room.
+        let freed = async {
+            while replica.disk.spare_bytes() / 2 <= room {
+                sleep(ROOM_CHECK_INTERVAL).await;
+            }
+        };
+        drop(timeout(RETRY_INTERVAL, freed).await);
     }
 }
 

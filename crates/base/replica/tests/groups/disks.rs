@@ -274,7 +274,7 @@ fn a_disk_of_another_node_cluster_or_version_or_in_use_is_refused() {
     assert!(matches!(cluster.open_error(own), OpenError::UnknownFormat { found: 1, .. }));
 }
 
-fn fill(cluster: &Cluster, node: usize) {
+pub fn fill(cluster: &Cluster, node: usize) {
     let ballast: Vec<u8> = (0..8 << 20).map(|_| rand::random()).collect();
     fs::write(cluster.dir(node).join("ballast"), ballast).unwrap();
     eventually("the disk is full", || cluster.node(node).host.disk().is_full().then_some(()));

@@ -10,6 +10,7 @@ use tokio::time::Instant;
 
 use crate::{
     cluster::{A_WHILE, Cluster, eventually, files, name},
+    disks::fill,
     register::digest,
 };
 
@@ -243,6 +244,12 @@ fn until_kept_waiting(cluster: &Cluster, nodes: Range<usize>, rival: usize) {
 
 /// The third has followed two old disks, which have then got their newer ones back.
 fn with_a_right_disk_that_lagged(is_log_sure: bool, has_a_write_of_its_own: bool) -> Cluster {
+    let mut cluster = following_two_old_disks(is_log_sure, has_a_write_of_its_own);
+    swap(&mut cluster, 0..2);
+    cluster
+}
+
+fn following_two_old_disks(is_log_sure: bool, has_a_write_of_its_own: bool) -> Cluster {
     let mut cluster = Cluster::started(3, 0);
     cluster.begin_marking();
     (0..3).for_each(|node| cluster.kill(node));
@@ -264,8 +271,27 @@ fn with_a_right_disk_that_lagged(is_log_sure: bool, has_a_write_of_its_own: bool
     eventually("it follows", || {
         (cluster.status(2).applied_index >= cluster.status(0).applied_index).then_some(())
     });
-    swap(&mut cluster, 0..2);
     cluster
+}
+
+#[test]
+fn an_outvoted_replica_on_a_full_disk_gives_way_once_it_has_room() {
+    let mut cluster = following_two_old_disks(false, false);
+    (0..3).for_each(|node| cluster.kill(node));
+    cluster.quota_bytes = Some(8 << 20);
+    cluster.start(2);
+    fill(&cluster, 2);
+    cluster.quota_bytes = None;
+    (0..2).for_each(|node| cluster.swap_disks(node));
+    (0..2).for_each(|node| cluster.start(node));
+    eventually("it tries to save its rows", || {
+        cluster.dir(2).join("outvoted").exists().then_some(())
+    });
+    cluster.write_through(&[0, 1], 1, 1);
+    let gives_way = || cluster.node(2).group.outvoted().now_or_never();
+    assert_eq!(gives_way(), None);
+    std::fs::remove_file(cluster.dir(2).join("ballast")).unwrap();
+    eventually("it gives way", gives_way);
 }
 
 #[test]
@@ -331,4 +357,21 @@ fn disks_that_end_in_an_unacknowledged_entry_do_not_wait_for_a_peer_that_knows_o
         until_led(&cluster, going_on.clone());
         going_on.for_each(|node| cluster.assert_holds_all(node));
     }
+}
+
+#[test]
+fn a_replica_keeps_its_database_while_those_that_left_it_behind_have_no_majority() {
+    let mut cluster = Cluster::started(3, 0);
+    (0..3).for_each(|node| cluster.kill(node));
+    (1..3).for_each(|node| cluster.start(node));
+    cluster.force(1..3);
+    cluster.write_through(&[1, 2], 1, 1);
+    // As far as it can tell.
+    cluster.misdirect(&[(0, 2)]);
+    cluster.start(0);
+    let failure = |cluster: &Cluster| cluster.node(0).host.disk().failed().now_or_never();
+    std::thread::sleep(A_WHILE);
+    assert_eq!(failure(&cluster), None);
+    cluster.misdirect(&[]);
+    eventually("it gives way", || failure(&cluster));
 }
