@@ -73,6 +73,16 @@ partition has no copy up.
 
 If each side holds a commit that the other lacks, and the log is not sure, the group waits for the operator. Either commit may have been acknowledged.
 
+No rule can choose. Let stores A and B hold commit *x*, C hold *y* under the same number, and the log, which has restarted whole, neither.
+
+| Past | Acknowledged |
+|---|---|
+| A and B saved *x*, and the log ordered it. They and the log ran on snapshots, where C saved *y*. A and B have their newer disks again | *x* |
+| A and B saved *x*, and crashed before the log had it. On snapshots they saved *y* with C, and the log ordered it. Now they have the disks with *x* again, and the log its snapshot | *y* |
+
+Every disk is the same after both, so going on with either side gives up an acknowledged write in one of them. `they_wait_for_it_if_the_log_may_have_ordered_that_write_and_lost_it` holds the wait.
+Folders that are no [copies](../docs/recovery.md#after-a-loss) cannot make the log sure, since a snapshot passes for the original.
+
 ## Tests
 
 `crates/store/partition/tests/replicated/mixed_disks.rs` starts 60 mixes of current, old, stale and rival disks. Single cases are in

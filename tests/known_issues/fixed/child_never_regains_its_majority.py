@@ -4,13 +4,12 @@
 2. Both halves take writes, more than their Raft logs keep.
 3. store-1 dies for good. store-3 starts again, on its own disk.
 
-store-2 has every commit, so all must be served again, at the latest after `force-recovery`.
+store-2 has every commit, so all must be served again, without forcing.
 With --control the split ends before store-3 dies. With --old-disk store-3 takes part in the split, and returns on a copy from before it.
 """
 
 # Also: --old-disk
 
-import asyncio
 import sys
 
 from ops import CONTROL, run, sites
@@ -41,23 +40,7 @@ async def main() -> list[str]:
         site.start("store-3")
         print("exits:", await supervise(site, 25))
         print(await site.must("status"))
-        if not await unwritable(people) and not await unreadable(people):
-            return []
-        print("forcing:", await site.admin("force-recovery", "--accept-lost-writes"))
-        await asyncio.sleep(3)
-        if not (refused := await unwritable(people)):
-            return await unreadable(people)
-        await site.stop("store-2")
-        site.start("store-2")
-        await asyncio.sleep(5)
-        missing = await unreadable(people)
-        print(set(refused), set(missing))
-        return [
-            (
-                f"even after force-recovery {len(refused)} of {len(people)} users cannot write, "
-                f"and once store-2 has restarted {len(missing)} cannot read"
-            )
-        ]
+        return await unwritable(people) or await unreadable(people)
 
 
 run(main)

@@ -22,6 +22,9 @@
 //! restarted whole, its word stands in for nobody until a leader with a quorum has *proven* it. That
 //! leader first reminds it of a grant that it has forgotten, and until then it orders no commit.
 //!
+//! B may have no entries at all, as when it missed the fork that began the group. That is merely the
+//! oldest of disks, and C's shows whether the log speaks for them.
+//!
 //! If A had applied entries beyond the base, it is a [rival](super::rivals). The log never ordered
 //! them, so it sets its rows aside and copies the others'.
 
@@ -65,7 +68,8 @@ impl Witness {
 
     /// Whether a grant has left this replica behind.
     pub fn has_overtaken(&self, replica: &Report) -> bool {
-        self.speaks_for(replica) && replica.generation() < self.newest()
+        let is_blank = replica.last().is_none() && self.grant.is_some();
+        (is_blank || self.speaks_for(replica)) && replica.generation() < self.newest()
     }
 }
 
@@ -73,8 +77,9 @@ impl Hearing<'_> {
     /// `None` if the log has nothing to add to what the peers say.
     pub(super) fn by_grant(&self, state: State) -> Option<(State, Action)> {
         let own = &self.reports[self.me];
+        let sponsor = self.sponsor()?;
         let Testimony { witness, is_held } =
-            self.testimony.filter(|it| it.witness.speaks_for(own))?;
+            self.testimony.filter(|it| it.witness.speaks_for(sponsor))?;
         let newest = witness.newest();
         let went_on = |it: &Report| it.leads_without_doubt() && it.generation() == newest;
         if witness.has_overtaken(own)

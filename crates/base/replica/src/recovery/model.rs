@@ -27,6 +27,8 @@ use self::world::{Event, Fault, Set, World};
 /// To show that the checker finds what each prevents.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Safeguard {
+    /// Nobody forces a replica that may be on an old disk to go on with one peer.
+    Waiting,
     Floor,
     Fencing,
     PreVoteTerm,
@@ -94,6 +96,8 @@ enum Disks {
     Own,
     FromTheFounding,
     FromAnyMoment,
+    /// From before the fork that began the group: a voter's id, and no entries.
+    FromBeforeASplit,
 }
 
 impl Model for Group {
@@ -182,6 +186,7 @@ const FORGETTING: Group = Group {
     ..WITNESSED_TWICE
 };
 const ROLLED_BACK: Group = Group { may_log_forget_commits: true, delays: 0, ..WITNESSED };
+const SPLIT: Group = Group { disks: Disks::FromBeforeASplit, ..WITNESSED };
 const FORCED: Group =
     Group { may_be_forced: true, disks: Disks::Own, last_term: 1, restarts: 2, ..THREE };
 
@@ -217,6 +222,10 @@ safe! {
     two_replicas_that_pledge_and_restart_are_safe: BOTH_PLEDGING;
     a_pledge_is_safe_while_the_members_change: MOVING_AND_PLEDGING;
     a_grant_is_safe_with_a_late_message: WITNESSED;
+    a_grant_to_a_voter_that_missed_the_split_is_safe: SPLIT;
+    so_are_two: Group { disks: SPLIT.disks, ..WITNESSED_TWICE };
+    and_one_while_a_store_is_drained: Group { disks: SPLIT.disks, ..MOVING_AND_WITNESSED };
+    and_one_although_the_log_goes_back_too: Group { disks: SPLIT.disks, ..ROLLED_BACK };
     two_grants_are_safe: WITNESSED_TWICE;
     a_grant_is_safe_while_the_members_change: MOVING_AND_WITNESSED;
     a_pledge_is_safe_across_an_election: Group { last_term: 2, candidates: 0b011, ..PLEDGING };
@@ -255,6 +264,7 @@ macro_rules! breaks {
 
 breaks! {
     without_the_floor_an_old_disk_elects_a_log_that_lacks_a_commit: THREE, Floor => Loss;
+    without_waiting_one_death_and_one_old_disk_lose_a_commit: Group { disks: THREE.disks, restarts: 1, ..FORCED }, Waiting => Loss;
     without_fencing_a_forgotten_acknowledgement_commits_an_entry_that_is_then_lost: FIVE, Fencing => Loss;
     without_the_term_of_pre_votes_a_forgotten_vote_elects_a_second_leader: FIVE, PreVoteTerm => TwoLeaders;
     without_its_givers_state_a_pledge_covers_nothing_earlier: Group { delays: 0, ..PLEDGING }, PledgedState => TwoLeaders;
@@ -264,6 +274,7 @@ breaks! {
     without_tickets_a_late_deposit_binds_nobody: Group { restarts: 1, ..PLEDGING }, Tickets => TwoLeaders;
     without_its_members_a_pledge_to_a_keeper_that_lags_hides_a_change: Group { candidates: 0b0101, last_term: 2, ..MOVING_AND_PLEDGING }, PledgedMembers => TwoLeaders;
     without_the_last_commit_a_grant_loses_it: Group { delays: 0, ..WITNESSED }, LastCommit => Loss;
+    without_the_last_commit_a_grant_to_a_blank_voter_loses_it: Group { delays: 0, ..SPLIT }, LastCommit => Loss;
     without_its_condition_a_late_grant_loses_a_commit: WITNESSED, GrantCondition => Loss;
     without_the_fence_the_log_orders_what_the_group_has_given_up: Group { delays: 0, ..WITNESSED }, LogFence => Loss;
     without_a_fresh_grant_a_replica_forgets_part_of_its_generation: Group { restarts: 2, delays: 0, ..WITNESSED }, FreshGrant => TwoLeaders;

@@ -95,6 +95,17 @@ impl Hearing<'_> {
         Some((term, voters.allies().filter_map(Report::last).max()?)).filter(|_| is_able)
     }
 
+    /// Whose history the asker has: its own, or, for a voter with no entries, that which it would copy.
+    pub fn sponsor(&self) -> Option<&Report> {
+        let own = &self.reports[self.me];
+        if own.last().is_some() {
+            return Some(own);
+        }
+        let voters =
+            Voters::newest(self.reports).filter(|it| it.ids().any(|id| Some(id) == own.id))?;
+        voters.allies().max_by_key(|it| it.last())
+    }
+
     /// The nodes whose Raft log would be the base of a grant.
     pub fn most_recent(&self) -> impl Iterator<Item = (&String, &Report)> {
         let base = self.majority_of_allies().map(|(_, last)| last);
@@ -154,7 +165,9 @@ impl Hearing<'_> {
 
 /// Whether these replicas could elect a leader.
 pub fn has_majority(reports: &Reports) -> bool {
-    Voters::newest(reports).is_some_and(|voters| voters.most_allies(|_| true))
+    Voters::newest(reports).is_some_and(|voters| {
+        voters.most_allies(|_| true) && voters.allies().any(|it| it.last().is_some())
+    })
 }
 
 /// Whether these replicas could elect a leader, without any that is left behind or may give way.

@@ -151,12 +151,13 @@ async fn found(replica: &Replica, members: Membership, reports: &Reports) -> io:
         replica.storage.adopt_term(term).await?;
     }
     // Release 0.3.0 numbered a restored log by the clock, and this may be the first start since.
-    let is_forced = replica.allegiance.lock().invited_to.is_some();
-    let witness = match replica.outside.witness.get().filter(|_| from_seed && !is_forced) {
+    let forced = replica.allegiance.lock().invited_to;
+    let witness = match replica.outside.witness.get().filter(|_| from_seed && forced.is_none()) {
         Some(ask) => ask(replica.group).await,
         None => None,
     };
-    replica.storage.found(members, witness.map(|it| it.generation).unwrap_or_default()).await?;
+    let least = forced.or(witness.map(|it| it.generation));
+    replica.storage.found(members, least.unwrap_or_default()).await?;
     Ok(Admission::Founded)
 }
 
@@ -212,9 +213,14 @@ async fn keep_seed_if_same(replica: &Replica, reports: &Reports) -> io::Result<(
 
 pub fn nudge(replica: &Replica) {
     let Ok(Some(history)) = replica.storage.history() else { return };
-    for (_, node) in history.membership.nodes().filter(|(id, _)| **id != replica.storage.id) {
+    let members = replica.members.borrow();
+    // A replica with no entries knows its peers only from the map.
+    let peers =
+        history.membership.nodes().map(|(_, node)| members.locate(node)).chain(&members.wanted);
+    let mut peers = BTreeMap::from_iter(peers.map(|node| (&*node.name, node.clone())));
+    peers.remove(replica.name());
+    for node in peers.into_values() {
         let (network, group) = (replica.network.clone(), replica.group);
-        let node = replica.members.borrow().locate(node).clone();
         replica.network.spawn(async move {
             Survey::new(&network, group).nudge(&node).await;
         });
@@ -285,7 +291,7 @@ pub async fn hear(replica: &Replica, round: Round) -> io::Result<Heard> {
     if round.may_ask_log
         && is_due
         && (matches!(hearing.verdict(), Verdict::Wait(_)) || hearing.is_outlived())
-        && own.last().is_some()
+        && hearing.sponsor().is_some()
     {
         witness = survey.witness().await;
     }

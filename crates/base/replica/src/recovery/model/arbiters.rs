@@ -10,8 +10,13 @@ use crate::recovery::arbiters::{Docket, Motion};
 const PLEDGES: u64 = 3;
 const REACHES: [[bool; 2]; 3] = [[true, true], [true, false], [false, true]];
 
-/// With a motion that is taken for carried, whatever the arbiters say.
-struct Arbitration(Option<Motion>);
+#[derive(Default)]
+struct Arbitration {
+    /// It is taken for carried, whatever the arbiters say.
+    skipped: Option<Motion>,
+    /// A giver may start on a pledge that its keeper has forgotten, if every arbiter agrees.
+    outlasts_keeper: bool,
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Kept {
@@ -28,6 +33,7 @@ struct World {
     /// To this keeper.
     bond: Option<(usize, Kept)>,
     kept: [Option<Kept>; 2],
+    forgotten: [Option<Kept>; 2],
     dockets: [Docket; 2],
     serial: u64,
     started_on: Option<Kept>,
@@ -51,7 +57,7 @@ impl Arbitration {
     fn carries(&self, world: &mut World, kept: Kept, motion: Motion, reach: [bool; 2]) -> bool {
         let named = (0..2).filter(|it| kept.arbiters[*it]);
         let votes = named.map(|it| reach[it] && world.dockets[it].agrees(kept.serial, motion));
-        motion.is_carried(&Vec::from_iter(votes)) || self.0 == Some(motion)
+        motion.is_carried(&Vec::from_iter(votes)) || self.skipped == Some(motion)
     }
 }
 
@@ -92,8 +98,9 @@ impl Model for Arbitration {
             }
             (Crash, false) => (world.is_down, world.bond) = (true, None),
             (Start, true) => {
-                let kept = world.kept[keeper]?;
-                if self.carries(&mut world, kept, Motion::to_start_on(kept.is_spare), reach) {
+                let kept = world.kept[keeper].or(world.forgotten[keeper])?;
+                let motion = Motion::to_start_on(kept.is_spare || world.kept[keeper].is_none());
+                if self.carries(&mut world, kept, motion, reach) {
                     (world.is_down, world.bond) = (false, Some((keeper, kept)));
                     world.started_on = Some(kept);
                 }
@@ -105,11 +112,15 @@ impl Model for Arbitration {
                     world.bond = None;
                 }
             }
-            (KeeperForgets, _) => world.kept[keeper] = None,
+            (KeeperForgets, _) => {
+                world.forgotten[keeper] =
+                    world.kept[keeper].take().filter(|_| self.outlasts_keeper);
+            }
             (ArbiterForgets, _) => world.dockets[keeper] = Docket::default(),
             _ => return None,
         }
-        for (keeper, kept) in world.kept.iter_mut().enumerate() {
+        for (keeper, kept) in (0..2).cycle().zip(world.kept.iter_mut().chain(&mut world.forgotten))
+        {
             let is_free = !world.is_down && world.bond.is_none_or(|bond| bond.0 != keeper);
             kept.iter_mut().for_each(|kept| kept.is_broken |= is_free);
         }
@@ -132,12 +143,19 @@ const SAFE: &str = "no giver starts on a pledge that it has broken";
 
 #[test]
 fn a_pledge_with_arbiters_counts_only_while_it_was_kept() {
-    Arbitration(None).checker().spawn_bfs().join().assert_properties();
+    Arbitration::default().checker().spawn_bfs().join().assert_properties();
 }
 
 #[test]
 fn without_any_one_motion_a_broken_pledge_counts() {
     for motion in [Motion::Uphold, Motion::Overturn, Motion::Void] {
-        Arbitration(Some(motion)).checker().spawn_bfs().join().assert_any_discovery(SAFE);
+        let model = Arbitration { skipped: Some(motion), ..Arbitration::default() };
+        model.checker().spawn_bfs().join().assert_any_discovery(SAFE);
     }
+}
+
+#[test]
+fn so_does_one_that_the_arbiters_keep_after_its_keeper_has_restarted() {
+    let model = Arbitration { outlasts_keeper: true, ..Arbitration::default() };
+    println!("{:?}", model.checker().spawn_bfs().join().assert_any_discovery(SAFE).into_actions());
 }

@@ -55,6 +55,7 @@ impl Hash for Pledge {
 pub struct Said {
     pub term: Term,
     pub log: Log,
+    pub is_blank: bool,
     pub pledge: Option<Pledge>,
 }
 
@@ -90,9 +91,11 @@ pub struct Answer {
 }
 
 impl Group {
-    fn report(&self, replica: usize, Said { term, log, pledge }: Said) -> Report {
-        let (term, last, membership) = (term.real(), log.last(), self.membership(log));
-        let history = Some(History { term, last, applied: None, applied_count: 0, membership });
+    fn report(&self, replica: usize, Said { term, log, is_blank, pledge }: Said) -> Report {
+        let held = (!is_blank).then(|| (log.last(), self.membership(log)));
+        let (term, (last, membership)) = (term.real(), held.unwrap_or_default());
+        let history = History { term, last, applied: None, applied_count: 0, membership };
+        let history = (!is_blank || term > 0).then_some(history);
         Report { id: Some(id(replica)), history, pledge, ..Report::default() }
     }
 

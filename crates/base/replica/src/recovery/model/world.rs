@@ -56,6 +56,8 @@ struct Replica {
     /// As in openraft, entering a term uses up its vote.
     term: Term,
     log: Log,
+    /// It lacks even the founding entry.
+    is_blank: bool,
     role: Role,
     state: State,
     is_forced: bool,
@@ -66,14 +68,14 @@ struct Replica {
 impl Default for Replica {
     fn default() -> Self {
         let (term, log, role, is_forced, bond, kept) = Default::default();
-        Self { term, log, role, state: State::Ready, is_forced, bond, kept }
+        Self { term, log, is_blank: false, role, state: State::Ready, is_forced, bond, kept }
     }
 }
 
 /// By hand, since hashing is most of the work and most replicas have no pledges.
 impl Hash for Replica {
     fn hash<H: Hasher>(&self, hasher: &mut H) {
-        (self.term, self.log, self.role, self.state, self.is_forced).hash(hasher);
+        (self.term, self.log, self.is_blank, self.role, self.state, self.is_forced).hash(hasher);
         if self.bond.is_some() || !matches!(self.kept, [None, None, None]) {
             (self.bond, self.kept).hash(hasher);
         }
@@ -233,18 +235,18 @@ impl Replica {
     fn admits(&self, term: Term) -> bool {
         let mut allegiance = Allegiance::to(self.term.real());
         allegiance.invited_to = self.forced();
-        allegiance.admits(term.real(), false)
+        allegiance.admits(term.real(), self.is_blank)
     }
 
     fn progress(&mut self) {
-        let [last, applied] = [self.log.last(); 2];
+        let [last, applied] = [self.log.last().filter(|_| !self.is_blank); 2];
         for _ in 0..2 {
             self.state = self.state.next(Input::Progress { last, applied, is_member: true }).0;
         }
     }
 
     fn said(&self, pledge: Option<Pledge>) -> Said {
-        Said { term: self.term, log: self.log, pledge }
+        Said { term: self.term, log: self.log, is_blank: self.is_blank, pledge }
     }
 }
 
@@ -557,7 +559,7 @@ impl Group {
                         };
                         follower.kept = follower.kept.map(|kept| kept.filter(|_| outlasts(kept)));
                     }
-                    follower.log = log;
+                    (follower.log, follower.is_blank) = (log, false);
                 }
                 follower.progress();
                 return Some(Some(Message::Appended { from: to, to: from, log }));
@@ -600,16 +602,17 @@ impl Group {
     }
 
     fn restart(&self, world: &mut World, replica: usize, is_disk_old: bool) {
-        let Replica { mut term, mut log, .. } = world.replicas[replica];
+        let Replica { mut term, mut log, mut is_blank, .. } = world.replicas[replica];
         if is_disk_old {
             (term, log) = world.old_disk(replica);
+            is_blank = self.disks == Disks::FromBeforeASplit;
             world.forgetful = Some(replica);
         }
         let state = match self.lacks(Safeguard::FreshGrant) {
             true => State::Petitioning { since: term.generation() },
             false => State::Asking,
         };
-        world.replicas[replica] = Replica { term, log, state, ..Replica::default() };
+        world.replicas[replica] = Replica { term, log, is_blank, state, ..Replica::default() };
         world.restarts += 1;
         if world.restarts == self.restarts {
             world.copy = None;
