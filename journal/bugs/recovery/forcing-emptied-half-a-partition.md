@@ -19,8 +19,7 @@ the map lacks it. Blank copies then delete themselves, and later children close 
 its parent has shed its rows. As a second guard, neither half sheds until the other has a leader that agrees with the log.
 
 Our first fix stopped at parents that lack the split. A script that takes random stores back to random copies then lost 7 of 16 users: the child
-had moved to stores that went back, while the parent still had its frozen rows. An entry of format 6 now forks such a parent once more, and the copy changes sides.
-The reverse is not done: a parent that is lost on all its stores is founded empty, even if its child has yet to shed.
+had moved to stores that went back, while the parent still had its frozen rows. Such a half is now [founded from those rows](forcing-founded-a-parent-empty.md).
 
 | Weighed on paper | Why not |
 |---|---|

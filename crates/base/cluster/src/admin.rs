@@ -47,6 +47,20 @@ pub struct Status {
     pub partition_leaders: Vec<Option<String>>,
 }
 
+/// In a forced recovery, has a store found a lost partition from the rows that its copy of the
+/// other half has yet to shed. The map need not place it there.
+#[derive(Serialize, Deserialize)]
+pub struct SeedHalf {
+    pub lost: PartitionId,
+    pub from: PartitionId,
+    pub generation: u64,
+}
+
+impl Message for SeedHalf {
+    const NAME: &'static str = "store.SeedHalf";
+    type Reply = Result<()>;
+}
+
 /// Has a store compare its replicas with the log.
 #[derive(Serialize, Deserialize)]
 pub struct Audit;

@@ -167,9 +167,10 @@ async fn serve<M: Machine>(
     Run { host, roll, proposals, .. }: &Run<M>,
 ) -> io::Result<Infallible> {
     let storage = &replica.storage;
-    let had_seed = storage.has_seed()?;
+    let was_blank = storage.log.last().is_none() || storage.has_seed()?;
     let admission = wait_for_peers(replica, host).await?;
-    if had_seed {
+    // It may have begun from a seed meanwhile.
+    if was_blank {
         machine.load()?;
     }
     let (phase, doubts) = (replica.phase.subscribe(), replica.doubts.clone());

@@ -261,6 +261,10 @@ pub struct Majority {
     pub is_unfounded: bool,
     /// Nor have they imported rows.
     pub is_empty: bool,
+    /// Those whose replicas have such rows.
+    pub seeded: Vec<String>,
+    /// Those that keep a database which they have set aside.
+    pub with_set_aside: Vec<String>,
     /// The latest that any of them has noted.
     pub lineage: Option<Lineage>,
 }
@@ -313,15 +317,18 @@ pub async fn majority(
     };
     let last = |side: &Reports| side.values().filter_map(Report::last).max();
     let newest = views.iter().filter_map(|(_, view)| last(view)).max();
-    let is_new = |side: &Reports| newest.is_none() && !side.values().any(|it| it.has_set_aside);
-    let able = sides.filter(|side| is_united(side) && (has_majority(side) || is_new(side)));
+    let able = sides.filter(|side| is_united(side) && (has_majority(side) || newest.is_none()));
     let best = able.max_by_key(|side| (last(side).map(|last| last.index), side.len()))?;
     let lineages = best.values().filter_map(|report| report.lineage.clone());
     let latest = best.values().filter_map(|it| it.history.as_ref()).max_by_key(|it| it.last);
     let ids = Vec::from_iter(latest.iter().flat_map(|it| it.membership.voter_ids()).map(Some));
-    let voters = best.iter().filter(|(_, report)| ids.contains(&report.id));
+    let those = |test: &dyn Fn(&Report) -> bool| {
+        best.iter().filter(|(_, report)| test(report)).map(|(name, _)| name.clone()).collect()
+    };
     Some(Majority {
-        voters: voters.map(|(name, _)| name.clone()).collect(),
+        voters: those(&|it| ids.contains(&it.id)),
+        seeded: those(&|it| it.has_seed && it.id.is_some()),
+        with_set_aside: those(&|it| it.has_set_aside),
         lineage: lineages.max_by_key(|lineage| lineage.replaced.len()),
         is_empty: newest.is_none() && !best.values().any(|report| report.has_seed),
         rivals: views.iter().map(|it| it.0.clone()).filter(|it| !best.contains_key(it)).collect(),

@@ -4,9 +4,10 @@
 //! sealed, the waiting groups go on with the nodes that answer, and the log is renewed in a new epoch
 //! from what the partitions then hold. Each step follows from the disks alone.
 //!
-//! The seal is durable, so if this is cut short
-//! the cluster refuses requests until it has been run again. That run goes on without any partition
-//! that has lost its majority meanwhile, which then holds up only those who need it.
+//! The seal is durable, so if this is cut short the cluster refuses requests until it has been run again.
+//!
+//! No partition keeps the log sealed. One that has lost its majority meanwhile, or whose step fails for
+//! any other reason, is left out of the renewal as it is, and can be forced later.
 
 mod finding;
 
@@ -21,10 +22,11 @@ use futures::{
     future::{join_all, try_join_all},
     stream,
 };
+use halyard_cluster::admin::SeedHalf;
 use halyard_log::recovery::{Renew, Reshape, Suspend, SuspendAgain};
 use halyard_model::{ClusterMap, Epoch, Format, Ordered, PartitionId, Role};
 use halyard_partition::{GiveUpChild, OpenChild, SplitAgain};
-use halyard_replica::{Generation, GroupId, Majority, Phase};
+use halyard_replica::{Generation, GroupId, Phase};
 use itertools::Itertools;
 use parking_lot::Mutex;
 use tokio::time::{Instant, sleep};
@@ -95,10 +97,19 @@ pub async fn run(remote: &Remote, is_accepted: bool) -> Result<()> {
     let may_have_lost = !lost.is_empty() || survey.is_sealed;
     let (earlier, generations) = (&survey.map, Mutex::default());
     let forcing = Forcing { remote, earlier, left_out: &left_out, may_have_lost, generations };
-    let ended = persist(async || forcing.seal(None).await).await.context("cannot seal the log")?;
-    persist(async || forcing.renew(ended).await)
-        .await
-        .context("the log stays sealed until this is run again, or a backup is restored")?;
+    let sealing = persist(PATIENCE, async || forcing.seal(None).await);
+    let ended = sealing.await.context("cannot seal the log")?;
+    if let Err(obstacle) =
+        persist(patience_with_steps(), async || forcing.finish(ended).await).await
+    {
+        forcing.cut_short(ended).await.with_context(|| {
+            format!("{obstacle:#}. The log stays sealed until this is run again, or a backup is restored")
+        })?;
+        bail!(
+            "the cluster is in a new epoch, but not every partition was recovered: {obstacle:#}. \
+             Start every node with its data, and force again if the status then asks for it"
+        );
+    }
     ensure!(
         left_out.is_empty(),
         "the cluster is in a new epoch, but most copies of {} are silent, empty or of different \
@@ -109,14 +120,21 @@ pub async fn run(remote: &Remote, is_accepted: bool) -> Result<()> {
     Ok(())
 }
 
-/// Repeats `attempt` while elections and catching up take their time.
-async fn persist<T>(attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
-    let deadline = Instant::now() + PATIENCE;
+fn patience_with_steps() -> Duration {
+    fail::fail_point!("force.stuck", |_| STEP_DOWN_TIME);
+    PATIENCE
+}
+
+/// Repeats `attempt` while elections and catching up take their time. Each new obstacle is progress.
+async fn persist<T>(patience: Duration, attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
+    let (mut obstacles, mut deadline) = (BTreeSet::new(), Instant::now());
     loop {
         match attempt().await {
-            Err(_) if Instant::now() < deadline => sleep(RETRY_INTERVAL).await,
+            Err(it) if obstacles.insert(it.to_string()) => deadline = Instant::now() + patience,
+            Err(_) if Instant::now() < deadline => {}
             outcome => return outcome,
         }
+        sleep(RETRY_INTERVAL).await;
     }
 }
 
@@ -251,9 +269,14 @@ impl Forcing<'_> {
         Finder::new(self.remote, survey, self.earlier)
     }
 
-    async fn force(&self, survey: &Survey, group: GroupId) -> Result<Generation> {
-        let Majority { nodes, next_generation, .. } = self.finder(survey).majority(group).await?;
-        let generation = self.choose(survey, group, next_generation);
+    /// It is founded with no rows only if that is `planned`.
+    async fn force(&self, survey: &Survey, group: GroupId, planned: &Fate) -> Result<Generation> {
+        let found = self.finder(survey).majority(group).await?;
+        ensure!(!found.is_empty || *planned == Fate::FoundedEmpty, "no copy of {group} answers");
+        let generation = self.choose(survey, group, found.next_generation);
+        // Any other would found it empty, if it missed their answers.
+        let is_seeded = found.is_unfounded && !found.seeded.is_empty();
+        let nodes = if is_seeded { found.seeded } else { found.nodes };
         let addresses = nodes.iter().map(|node| survey.address(node));
         try_join_all(addresses.map(|it| self.remote.call(it, Force(group, generation)))).await?;
         Ok(generation)
@@ -285,7 +308,7 @@ impl Forcing<'_> {
         if !is_suspect || (chosen.is_some() && generation_led(survey, group) >= chosen) {
             return Ok(());
         }
-        let begin = BeginGeneration(group, self.force(survey, group).await?);
+        let begin = BeginGeneration(group, self.force(survey, group, &Fate::Kept).await?);
         self.remote.call(survey.address(leader), begin).await?.map_err(Error::msg)?;
         bail!("{group} has not begun a new generation")
     }
@@ -305,7 +328,7 @@ impl Forcing<'_> {
         };
         try_join_all(log_nodes.map(suspend)).await?;
         if stuck_groups(&survey).contains(&GroupId::LOG) {
-            self.force(&survey, GroupId::LOG).await?;
+            self.force(&survey, GroupId::LOG, &Fate::Kept).await?;
         }
         bail!("the log has no leader")
     }
@@ -314,10 +337,11 @@ impl Forcing<'_> {
     async fn revive(
         &self,
         survey: &Survey,
-        groups: impl Iterator<Item = PartitionId>,
+        groups: impl Iterator<Item = (PartitionId, &Fate)>,
     ) -> Result<()> {
         let stuck = &stuck_groups(survey);
-        let revivals = groups.filter(|id| survey.leader(group_of(*id)).is_none()).map(async |id| {
+        let unled = groups.filter(|(id, _)| survey.leader(group_of(*id)).is_none());
+        let revivals = unled.map(async |(id, fate)| {
             let (group, placement) = (group_of(id), &survey.map.partitions[usize::from(id.0)]);
             // Its voters there may wait for a split that their copies of the parent have lost.
             let parent = survey.map.parent_of(id).map(group_of);
@@ -330,24 +354,59 @@ impl Forcing<'_> {
                 }
             }
             let is_empty = survey.replicas(group).any(|(_, it)| it.phase == Phase::Empty);
-            if is_empty || stuck.contains(&group) {
-                self.force(survey, group).await?;
+            if let Fate::FoundedFrom(from, rows) = fate {
+                let next = self.finder(survey).majority(group).await?.next_generation;
+                let generation = self.choose(survey, group, next).0;
+                let seed = SeedHalf { lost: id, from: *from, generation };
+                self.remote.call(survey.address(&rows.node), seed).await??;
+                fail::fail_point!("force.seeded");
+            } else if is_empty || stuck.contains(&group) {
+                self.force(survey, group, fate).await?;
             }
             address_of_leader(survey, group).map(drop)
         });
         join_all(revivals).await.into_iter().collect()
     }
 
-    /// Takes the plan's next step. Fails until the log has the planned partitions, and each a leader.
-    async fn reshape(&self, survey: &Survey, log: &str) -> Result<()> {
-        let (remote, map) = (self.remote, &survey.map);
+    async fn plan(&self, survey: &Survey) -> Result<Plan> {
+        let map = &survey.map;
         let is_current = map.parents() == survey.frontier.map.parents() && map.roots() > 0;
         ensure!(is_current, "the log's partitions have just changed");
-        let plan = self.finder(survey).plan().await?;
-        let listed = || map.partition_ids().filter(|id| !self.left_out.contains(&group_of(*id)));
+        self.finder(survey).plan().await
+    }
+
+    fn listed(&self, survey: &Survey) -> impl Iterator<Item = PartitionId> {
+        survey.map.partition_ids().filter(|id| !self.left_out.contains(&group_of(*id)))
+    }
+
+    async fn revive_held(&self, survey: &Survey, plan: &Plan) -> Result<()> {
+        let held =
+            self.listed(survey).filter(|id| plan.remains[usize::from(id.0)].path().is_some());
+        self.revive(survey, held.map(|id| (id, &Fate::Kept))).await
+    }
+
+    /// Only the partitions' terms may show which generation a lost log had.
+    async fn begin_generations(&self, survey: &Survey) -> Result<()> {
+        let groups = [GroupId::LOG].into_iter().chain(self.listed(survey).map(group_of));
+        let led = groups.map(|group| self.force_despite_leader(survey, group));
+        join_all(led).await.into_iter().collect()
+    }
+
+    /// Fails if there is one to make, since all that was surveyed is then out of date.
+    async fn change_map(&self, survey: &Survey, change: Option<Reshape>) -> Result<()> {
+        let Some(change) = change else { return Ok(()) };
+        let change = Reshape { map_version: newest_map(survey), ..change };
+        let changed = self.remote.call(address_of_leader(survey, GroupId::LOG)?, change).await?;
+        changed.ok().context("the log changed its leader")?;
+        fail::fail_point!("force.reshaped");
+        bail!("the partitions have yet to hear of each other's splits")
+    }
+
+    /// Takes the plan's next step. Fails until the log has the planned partitions, and each a leader.
+    async fn reshape(&self, survey: &Survey) -> Result<()> {
+        let (remote, map, plan) = (self.remote, &survey.map, self.plan(survey).await?);
         // Until then a group may have a split in its Raft log that no rows show.
-        let held = listed().filter(|id| plan.remains[usize::from(id.0)].path().is_some());
-        self.revive(survey, held).await?;
+        self.revive_held(survey, &plan).await?;
         ensure_unblocked(&plan, self.left_out)?;
         // A store that has run on since before the log went back takes no map until one outranks its own.
         let version = survey.frontier.map.version;
@@ -357,17 +416,9 @@ impl Forcing<'_> {
                 added: Vec::new(),
                 map_version: version,
             });
-        if let Some(reshape) = plan.reshape(map, self.earlier).or(outranking) {
-            let reshape = Reshape { map_version: newest_map(survey), ..reshape };
-            remote.call(log, reshape).await?.ok().context("the log changed its leader")?;
-            fail::fail_point!("force.reshaped");
-            bail!("the partitions have yet to hear of each other's splits");
-        }
-        self.revive(survey, listed()).await?;
-        // Only the partitions' terms may show which generation a lost log had.
-        let groups = [GroupId::LOG].into_iter().chain(listed().map(group_of));
-        let led = groups.map(|group| self.force_despite_leader(survey, group));
-        join_all(led).await.into_iter().collect::<Result<()>>()?;
+        self.change_map(survey, plan.reshape(map, self.earlier).or(outranking)).await?;
+        self.revive(survey, plan.fates().filter(|it| self.listed(survey).contains(&it.0))).await?;
+        self.begin_generations(survey).await?;
 
         let next = plan.next_split();
         let given_up = map.partition_count()..=next.map_or(u16::MAX, |split| split.child.0);
@@ -378,6 +429,7 @@ impl Forcing<'_> {
             }
         }
         let Some(split) = next else { return Ok(()) };
+        fail::fail_point!("force.stuck", |_| bail!("a step fails"));
         remote
             .call(address_of_leader(survey, group_of(split.parent))?, SplitAgain(split))
             .await??;
@@ -385,33 +437,65 @@ impl Forcing<'_> {
         bail!("partition-{} has just been split again", split.parent)
     }
 
-    async fn renew(&self, ended: Epoch) -> Result<()> {
-        let remote = self.remote;
-        let survey = &remote.survey().await?;
-        let leader = |group| address_of_leader(survey, group);
+    /// One in which the log has a leader. `None` once that has been renewed.
+    async fn survey(&self, ended: Epoch) -> Result<Option<Survey>> {
+        let survey = self.remote.survey().await?;
         // A log node that has restarted meanwhile waits, as it did before it was forced.
         if survey.leader(GroupId::LOG).is_none() {
             self.seal(Some(ended)).await?;
         }
-        let log = leader(GroupId::LOG)?;
+        address_of_leader(&survey, GroupId::LOG)?;
         // The reply to an earlier attempt may have been lost.
-        if !survey.is_sealed && survey.frontier.epoch != ended {
-            return Ok(());
-        }
-        let is_included = |group: &GroupId| !self.left_out.contains(group);
-        self.reshape(survey, log).await?;
+        Ok(Some(survey).filter(|it| it.is_sealed || it.frontier.epoch == ended))
+    }
 
+    async fn finish(&self, ended: Epoch) -> Result<()> {
+        let Some(survey) = &self.survey(ended).await? else { return Ok(()) };
+        self.reshape(survey).await?;
+        let partitions = self.stocks(survey).await.into_iter().try_collect()?;
+        // A leader may have finished a split since the survey, but begins none under a sealed log.
+        self.reshape(&self.remote.survey().await?).await?;
+        self.renew(survey, partitions).await
+    }
+
+    /// Renews the log with every planned partition, and leaves out whichever has no leader. It needs no
+    /// store to do anything, and founds or gives up no copy.
+    async fn cut_short(&self, ended: Epoch) -> Result<()> {
+        let with_all_listed = async || {
+            let Some(survey) = self.survey(ended).await? else { return Ok(None) };
+            let plan = self.plan(&survey).await?;
+            self.change_map(&survey, plan.list_all(&survey.map, self.earlier)).await?;
+            anyhow::Ok(Some((survey, plan)))
+        };
+        let reviving = persist(WAIT_FOR_MAJORITY.min(patience_with_steps()), async || {
+            let Some((survey, plan)) = &with_all_listed().await? else { return Ok(()) };
+            self.revive_held(survey, plan).await.and(self.begin_generations(survey).await)
+        });
+        drop(reviving.await);
+        let renewing = persist(PATIENCE, async || {
+            let Some((survey, _)) = &with_all_listed().await? else { return Ok(()) };
+            let stocks = self.stocks(survey).await.into_iter().zip(&survey.frontier.partitions);
+            let stocks =
+                stocks.map(|(held, logged)| held.unwrap_or_else(|_| Ordered::clone(logged)));
+            self.renew(survey, stocks.collect()).await
+        });
+        renewing.await
+    }
+
+    async fn stocks(&self, survey: &Survey) -> Vec<Result<Ordered>> {
         let partitions = (0..).map(GroupId).zip(&survey.frontier.partitions);
         let stocks = partitions.map(async |(group, logged)| {
-            if !is_included(&group) {
+            if self.left_out.contains(&group) {
                 return Ok(Ordered::clone(logged));
             }
-            let stock = remote.call(leader(group)?, TakeStock(group)).await?;
+            let stock =
+                self.remote.call(address_of_leader(survey, group)?, TakeStock(group)).await?;
             stock.with_context(|| format!("{group} changed its leader"))
         });
-        let partitions = join_all(stocks).await.into_iter().try_collect()?;
-        // A leader may have finished a split since the survey, but begins none under a sealed log.
-        self.reshape(&remote.survey().await?, log).await?;
+        join_all(stocks).await
+    }
+
+    async fn renew(&self, survey: &Survey, partitions: Vec<Ordered>) -> Result<()> {
         let least_terms = survey.frontier.map.partition_ids().map(|id| {
             let led = generation_led(survey, GroupId(id.0.into()));
             led.map_or(survey.frontier.least_term(id), Generation::first_term)
@@ -420,7 +504,7 @@ impl Forcing<'_> {
         let replaced =
             survey.answering().flat_map(|(_, node)| node.epochs.clone()).unique().collect();
         let renew = Renew { partitions, least_terms, replaced, map_version: newest_map(survey) };
-        let renewed = remote.call(log, renew).await?;
+        let renewed = self.remote.call(address_of_leader(survey, GroupId::LOG)?, renew).await?;
         renewed.ok().context("the log changed its leader")
     }
 }

@@ -2,7 +2,8 @@
 //!
 //! The disks may hold more splits than the log, or fewer. Ids have no holes, so every child stays that
 //! is older than one which goes on. If its own copies are gone and its parent's are from before the
-//! split or have yet to shed its rows, the parent is split again.
+//! split, the parent is split again. A half whose copies are all empty is founded from the rows that the
+//! other has yet to shed.
 
 use std::collections::BTreeMap;
 
@@ -16,8 +17,15 @@ pub struct Remains {
     pub state: State,
     /// The nodes that it must be placed on, with its voters first.
     pub holders: Vec<String>,
-    /// The other halves whose rows it still has. Known only once it has a leader.
-    pub unshed: Vec<PartitionId>,
+    pub unshed: Vec<Unshed>,
+}
+
+/// The rows of `taker` as of `split`, which one node's copy of the other half still has.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Unshed {
+    pub taker: PartitionId,
+    pub split: Split,
+    pub node: String,
 }
 
 #[derive(Clone, Debug)]
@@ -34,6 +42,7 @@ pub enum State {
 pub enum Fate {
     Kept,
     SplitAgain,
+    FoundedFrom(PartitionId, Unshed),
     /// No partition has its owners' rows.
     FoundedEmpty,
     Blocked(String),
@@ -69,9 +78,15 @@ impl Plan {
             hints.iter().filter(|(child, parent)| is_short(**child) || is_short(**parent));
         let youngest = named.iter().map(|it| it.child).chain(unsettled.map(|it| *it.0)).max();
 
+        let frozen = |id| {
+            let all = (0..).map(PartitionId).zip(&remains);
+            let all = all.flat_map(|(from, it)| it.unshed.iter().map(move |rows| (from, rows)));
+            let newest = all.filter(|it| it.1.taker == id).max_by_key(|it| it.1.split.child);
+            newest.map(|(from, rows)| Fate::FoundedFrom(from, rows.clone()))
+        };
         let by_itself = |id| match of(id).state.clone() {
             State::Held(_) => Fate::Kept,
-            State::Gone(None) => Fate::FoundedEmpty,
+            State::Gone(None) => frozen(id).unwrap_or(Fate::FoundedEmpty),
             State::Gone(Some(why)) | State::Short(why) => Fate::Blocked(why),
         };
         let partitions = vec![Placement::default(); roots.into()];
@@ -88,10 +103,12 @@ impl Plan {
                 fitting.min_by_key(|id| (is_short(*id), shape.path_to(*id).len()))
             };
             let parent = certain.or(hinted).or_else(widest).with_context(|| mixed(child))?;
-            let has_split =
-                of(parent).path().is_some_and(|it| it.contains(&Split { parent, child }));
-            let is_blank = matches!(of(child).state, State::Gone(None));
-            let has_given_away = has_split && !(is_blank && of(parent).unshed.contains(&child));
+            let heir = match &fates[usize::from(parent.0)] {
+                Fate::FoundedFrom(from, _) => *from,
+                _ => parent,
+            };
+            let has_given_away =
+                of(heir).path().is_some_and(|it| it.contains(&Split { parent, child }));
             // One that has run and does not name itself was founded empty.
             let goes_on = is_short(child) || certain.is_some() && of(child).path().is_some();
             fates.push(match &fates[usize::from(parent.0)] {
@@ -124,6 +141,15 @@ impl Plan {
     /// ends before [`Self::next_split`]. `earlier` is the map from before any such change.
     pub fn reshape(&self, map: &ClusterMap, earlier: &ClusterMap) -> Option<Reshape> {
         let count = self.next_split().map_or(self.shape.partition_count(), |it| it.child.0);
+        self.listing(count, map, earlier)
+    }
+
+    /// The same, when no more children will be made. A parent then keeps the rows of those that it lacks.
+    pub fn list_all(&self, map: &ClusterMap, earlier: &ClusterMap) -> Option<Reshape> {
+        self.listing(self.shape.partition_count(), map, earlier)
+    }
+
+    fn listing(&self, count: u16, map: &ClusterMap, earlier: &ClusterMap) -> Option<Reshape> {
         let wanted = &self.shape.parents()[..usize::from(count - map.roots())];
         let shared = wanted.iter().zip(map.parents()).take_while(|(a, b)| a == b).count();
         let parents = if shared < map.parents().len() { &wanted[..shared] } else { wanted };
@@ -241,6 +267,23 @@ mod tests {
         assert_eq!(fate(copy(0, &[]), State::Held(Vec::new())), Fate::SplitAgain);
         assert_eq!(fate(copy(0, &[]), State::Short(why())), blocked);
         assert_eq!(fate(State::Short(why()), State::Gone(None)), blocked);
+    }
+
+    #[test]
+    fn a_lost_parent_gets_the_newest_rows_that_a_child_has_yet_to_shed() {
+        let log = map(&[0, 0]);
+        let rows = |child| {
+            let split = Split { parent: PartitionId(0), child: PartitionId(child) };
+            Unshed { taker: split.parent, split, node: String::new() }
+        };
+        let states = [State::Gone(None), copy(1, &[]), copy(2, &[0, 0]), copy(3, &[0, 0])];
+        let mut plan = plan(&states, &log).unwrap();
+        assert_eq!(plan.fates[0], Fate::FoundedEmpty);
+        for child in [2, 3] {
+            plan.remains[usize::from(child)].unshed.push(rows(child));
+            plan = Plan::new(ROOTS, plan.remains, &BTreeMap::new()).unwrap();
+            assert_eq!(plan.fates[0], Fate::FoundedFrom(PartitionId(child), rows(child)));
+        }
     }
 
     #[test]

@@ -118,6 +118,25 @@ async fn with_a_log_of_three_the_status_says_what_to_type() -> Result<()> {
     load.step().await
 }
 
+/// The stores get their map first, so they wait by the time that the log does.
+#[tokio::test]
+async fn a_log_and_stores_that_both_wait_are_forced_together() -> Result<()> {
+    let keepers = [LOGS, STORES].concat();
+    let mut site = Site::of(&[&keepers[..], &["sync-1"]].concat()).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    site.kill(&keepers).await?;
+    site.start(&[&LOGS, &STORES[1..]].concat())?;
+    until_only_partitions_wait(&site, STORES[0]).await?;
+    site.kill(&LOGS).await?;
+    site.start(&LOGS[1..])?;
+    site.until("status", "Start log-1 and store-1 with").await?;
+    let said = load.said();
+    site.admin("force-recovery --accept-lost-writes").await?;
+    load.take_reset().await?;
+    assert_eq!(load.said(), said);
+    load.step().await
+}
+
 /// Two users whose accounts outlast an outage, and of whom only the first has a room that does not.
 struct TwoUsers([(Syncer, String); 2]);
 

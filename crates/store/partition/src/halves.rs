@@ -93,10 +93,10 @@ impl Halves {
         self.is_whole() || owner_of(key).is_none_or(|owner| self.keeps(&owner, CommitNo(0)))
     }
 
-    /// The partitions that got the halves which are yet to be shed.
-    pub fn takers(&self) -> impl Iterator<Item = PartitionId> {
+    /// The partitions that got the halves which are yet to be shed, and by which splits.
+    pub fn takers(&self) -> impl Iterator<Item = (PartitionId, Split)> {
         let unshed = self.taken.iter().filter(|half| half.commit > self.shed);
-        unshed.map(|half| if half.is_childs { half.split.parent } else { half.split.child })
+        unshed.map(|it| (if it.is_childs { it.split.parent } else { it.split.child }, it.split))
     }
 
     /// The commit of the newest split, if the other half is yet to be shed.
@@ -105,13 +105,15 @@ impl Halves {
     }
 }
 
-/// Turns a copy of the parent into the child of one of its unshed splits. What the parent has
-/// written since is of its own owners, so the split counts as made only now.
-pub(crate) fn change_sides(split: Split, commit: CommitNo, target: &mut impl Target) {
+/// Turns a copy of a partition into `taker`, if it has yet to shed that one's rows. What it has
+/// written since their split is of its own owners, so that counts as made only at `commit`, its last.
+pub(crate) fn change_sides(taker: PartitionId, commit: CommitNo, target: &mut impl Target) -> bool {
     let mut halves = Halves::stored(|key| target.get(key));
+    let Some((_, split)) = halves.takers().find(|it| it.0 == taker) else { return false };
     halves.taken.retain(|half| half.split.child < split.child);
-    halves.taken.push(Half { split, is_childs: true, commit });
+    halves.taken.push(Half { split, is_childs: taker == split.child, commit });
     target.write(HALVES.change((), Some(&halves)), commit);
+    true
 }
 
 /// Sheds the other halves of the splits up to `commit`.

@@ -24,8 +24,9 @@ pub fn judge(me: &str, members: &Members, reports: &Reports, forced: bool) -> Ve
     if !missing.is_empty() {
         return Verdict::Wait(missing);
     }
-    // The plan may have changed since the restore, so that only a spare has the rows.
-    let spares = members.others.iter().filter(|_| !forced);
+    // The plan may have changed since the restore, so that only a spare has the rows. Or they are
+    // from the other half of a split.
+    let spares = members.others.iter().filter(|node| !forced || node.name == me);
     let has_seed = |node: &&Member| reports.get(&node.name).is_some_and(|it| it.has_seed);
     let seeded = members.wanted.iter().chain(spares).find(has_seed);
     if seeded.is_none() && !reports[me].may_found && !forced {

@@ -1,6 +1,6 @@
 //! Lets an entry begin a second group, with all that the first has up to there.
 //!
-//! Each replica that applies the entry first copies itself: its id, its rows from before that batch, and
+//! Each member that applies the entry first copies itself: its id, its rows from before that batch, and
 //! the batch's entries. The rows' files never change, so they are linked and not copied. The new group
 //! thus has the same members, terms and history, and needs no founding. Its machine applies the entry
 //! too, and must not fork again.
@@ -17,16 +17,18 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     io,
+    ops::Bound,
 };
 
 use parking_lot::Mutex;
 
-use super::{Applied, Rows, Storage, log::entry_key};
+use super::{Applied, Rows, SEED_KEY, Storage, log::entry_key};
 use crate::{
-    disk::{Kind, blocking},
+    disk::{Kind, RESERVED, Tree, View, blocking},
     host::Host,
+    machine::Batch,
     replica::Phase,
-    types::{Entry, GroupId, NOBODY, ReplicaId, Vote, encode},
+    types::{Entry, GroupId, Membership, NOBODY, ReplicaId, Vote, encode},
 };
 
 /// How a node's replicas have come to be, since it started.
@@ -39,6 +41,10 @@ pub struct Births {
 }
 
 impl Storage {
+    fn has_entries(&self) -> io::Result<bool> {
+        Ok(self.history()?.is_some_and(|it| it.last.is_some()))
+    }
+
     /// Whether it may start without asking, which it may only once.
     pub fn take_birthright(&self) -> bool {
         self.disk.births().newborn.lock().remove(&self.group).unwrap_or(false)
@@ -61,6 +67,35 @@ impl Host {
         disk.put(&Kind::ReplicaId.key(child), &id).await
     }
 
+    /// Gives this node's blank replica of `group` rows to found it from: those of its replica of `from`,
+    /// with what `change` writes. That may refuse them.
+    pub async fn seed_from(
+        &self,
+        from: GroupId,
+        group: GroupId,
+        change: impl FnOnce(View, &mut Batch) -> bool,
+    ) -> io::Result<()> {
+        let disk = self.disk();
+        let unfit = || io::Error::other(format!("{group} cannot be founded from {from} here"));
+        let seed = Storage::load(disk, from)?.ok_or_else(unfit)?.rows.linked_as(group).await?;
+        let mut batch = Batch::new(seed.view());
+        if !change(seed.view(), &mut batch) {
+            return Err(unfit());
+        }
+        // Their place in the other group's log, and its members.
+        let reserved = seed.view().scan(Bound::Included(RESERVED), Bound::Unbounded);
+        let deletions: io::Result<Vec<_>> = reserved.map(|row| Ok((row?.0, None))).collect();
+        seed.write(deletions?, 0).await?;
+        batch.put_reserved(SEED_KEY.into(), encode(&rand::random::<u128>()));
+        seed.write(batch.into_writes(), 0).await?;
+        let seed = blocking(move || seed.flush().map(|()| seed)).await?;
+        if Storage::load_or_create(disk, group).await?.has_entries()? {
+            return Err(unfit());
+        }
+        disk.forest().keep(&seed);
+        disk.put(&Kind::Seed.key(group), &seed.name()).await
+    }
+
     /// Saves the rows of a closed replica for the operator, and deletes it to make way for a later
     /// fork. One that has only just been forked stays, as does one whose rows find no room.
     pub async fn give_up_fork(&self, child: GroupId) -> io::Result<()> {
@@ -81,24 +116,34 @@ impl Host {
 }
 
 impl Rows {
+    async fn linked_as(&self, group: GroupId) -> io::Result<Tree> {
+        let (files, disk) = (self.files().await?, self.disk.clone());
+        blocking(move || disk.forest().draft_from(group, |dir| files.link_into(dir))).await
+    }
+
     /// `entries` follow the rows, and the last of them is the one that forks.
-    pub async fn fork(&self, child: GroupId, entries: &[Entry], is_ready: bool) -> io::Result<()> {
+    pub async fn fork(
+        &self,
+        child: GroupId,
+        entries: &[Entry],
+        members: &Membership,
+        is_ready: bool,
+    ) -> io::Result<()> {
         fail::fail_point!("fork.lost", |_| Ok(()));
         let (disk, last) = (&self.disk, entries.last().expect("one forks").log_id);
         let opened = disk.births().opened.lock().await;
-        let Some(parent) = Storage::load(disk, self.group)? else { return Ok(()) };
+        // One that has joined since is no member of the new group.
+        let parent =
+            Storage::load(disk, self.group)?.filter(|it| members.get_node(&it.id).is_some());
+        let Some(parent) = parent else { return Ok(()) };
         if let Some(held) = Storage::load(disk, child)? {
-            let has_entries = held.history()?.is_some_and(|it| it.last.is_some());
-            if has_entries || opened.contains(&child) {
+            if held.has_entries()? || opened.contains(&child) {
                 return Ok(());
             }
             held.delete().await?;
         }
 
-        let (files, drafting) = (self.files().await?, disk.clone());
-        let rows =
-            blocking(move || drafting.forest().draft_from(child, |dir| files.link_into(dir)));
-        let rows = rows.await?;
+        let rows = self.linked_as(child).await?;
         fail::fail_point!("fork.linked");
         let mut batch = disk.batch();
         let mut put = |kind: Kind, value| batch.insert(disk.raft(), kind.key(child), value);

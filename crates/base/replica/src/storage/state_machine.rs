@@ -131,7 +131,8 @@ impl RaftStateMachine<Types> for StateMachine {
             waiting.extend(responder);
             batched.push(entry);
             if let Some(child) = batch.forked {
-                self.rows.fork(child, &batched, (self.is_ready)()).await?;
+                let members = self.applied.membership.membership();
+                self.rows.fork(child, &batched, members, (self.is_ready)()).await?;
             }
             if let Some(full) = open.take_if(|it| bytes >= BATCH_BYTES || it.forked.is_some()) {
                 batched.clear();

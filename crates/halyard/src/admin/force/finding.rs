@@ -9,14 +9,14 @@ use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use halyard_model::{ClusterMap, PartitionId, Placement, Role};
 use halyard_partition::ListUnshed;
-use halyard_replica::{GroupId, Majority, Member};
+use halyard_replica::{GroupId, Majority, Member, Phase};
 use itertools::Itertools;
 
-use super::{group_of, persist, reshaping_stores};
+use super::{group_of, reshaping_stores};
 use crate::admin::{
     lost,
     remote::{Remote, Survey},
-    reshaping::{Plan, Remains, State},
+    reshaping::{Plan, Remains, State, Unshed},
 };
 
 pub const GROUPS_AT_ONCE: usize = 16;
@@ -89,6 +89,15 @@ impl<'a> Finder<'a> {
         // Only a log that works has shown the operator that the partition's history is lost.
         let may_be_empty = self.survey.leader(GroupId::LOG).is_some();
         let found = found.filter(|found| !found.is_empty || may_be_empty);
+        if let Some(found) = found.as_ref().filter(|found| found.is_empty && has_all(found)) {
+            ensure!(
+                found.with_set_aside.is_empty(),
+                "all copies of {group} are empty, and forcing cannot make up a majority while the \
+                 databases that are set aside on {} may hold it. Restore a backup, or move their \
+                 set-aside-N folders away and restart them",
+                found.with_set_aside.join(", ")
+            );
+        }
         found.filter(|found| !found.is_unfounded || has_all(found)).with_context(|| {
             format!(
                 "most copies of {group} ({}) are silent, empty or of different histories, and \
@@ -108,17 +117,7 @@ impl<'a> Finder<'a> {
         let path_on = |name: &str| self.survey.nodes[name].as_ref().ok()?.splits.get(&group);
         let mut holders = Vec::from_iter(self.on_disk(group).map(str::to_owned));
         if let Some(path) = leader.and_then(path_on) {
-            let asked = reshaping_stores(self.survey).find(|(name, _)| leader == Some(name));
-            // No store serves a partition that the map lacks. The plan is made anew once it is listed.
-            let is_listed = id.0 < self.survey.map.partition_count();
-            let unshed = match asked.filter(|_| is_listed && !path.is_empty()) {
-                Some((name, _)) => {
-                    // A child's group can have a leader before that store serves the partition.
-                    let at = self.survey.address(name);
-                    persist(async || Ok(self.remote.call(at, ListUnshed(id)).await??)).await?
-                }
-                None => Vec::new(),
-            };
+            let unshed = self.unshed(id, leader.as_slice()).await?;
             return Ok(Remains { state: State::Held(path.clone()), holders, unshed });
         }
         let found = self.ask(group).await;
@@ -127,19 +126,44 @@ impl<'a> Finder<'a> {
             let blank = found.as_ref().filter(|found| found.is_empty);
             blank.is_some_and(|it| placement.has_majority(|name| it.nodes.contains(&name.into())))
         });
+        let mut unshed = Vec::new();
         let state = match self.accept(group, found) {
             Ok(found) if found.is_empty => State::Gone(None),
             Ok(found) => {
                 holders.retain(|name| found.nodes.contains(name));
                 // A voter may have yet to make its copy.
                 holders = found.voters.into_iter().chain(holders).unique().collect();
+                unshed = self.unshed(id, &holders.iter().map(|it| &**it).collect_vec()).await?;
                 let paths = holders.iter().filter_map(|name| path_on(name));
                 State::Held(paths.max_by_key(|it| it.len()).cloned().unwrap_or_default())
             }
             Err(why) if is_gone => State::Gone(Some(why.to_string())),
             Err(why) => State::Short(why.to_string()),
         };
-        Ok(Remains { state, holders, unshed: Vec::new() })
+        Ok(Remains { state, holders, unshed })
+    }
+
+    /// What the copies on `nodes`, and those that follow one of them, have of other halves. The fittest
+    /// founder comes last.
+    async fn unshed(&self, id: PartitionId, nodes: &[&str]) -> Result<Vec<Unshed>> {
+        let (survey, group, mut all) = (self.survey, group_of(id), Vec::new());
+        let status = |group, node: &str| Some(survey.replicas(group).find(|it| it.0 == node)?.1);
+        for (name, node) in reshaping_stores(survey) {
+            let leader =
+                || status(group, name).filter(|it| it.phase == Phase::Ready)?.leader.as_deref();
+            if node.splits.get(&group).is_some_and(|path| !path.is_empty())
+                && (nodes.contains(&name) || leader().is_some_and(|it| nodes.contains(&it)))
+            {
+                let takers = self.remote.call(survey.address(name), ListUnshed(id)).await??;
+                let rows = |(taker, split)| Unshed { taker, split, node: name.into() };
+                all.extend(takers.into_iter().map(rows));
+            }
+        }
+        // One that has joined the lost history can only be called.
+        all.sort_by_key(|it| {
+            status(group_of(it.taker), &it.node).is_none_or(|it| it.phase != Phase::CatchingUp)
+        });
+        Ok(all)
     }
 
     pub async fn plan(&self) -> Result<Plan> {

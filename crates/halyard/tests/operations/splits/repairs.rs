@@ -9,7 +9,7 @@ use super::{HURRY, assert_whole, partitions, split_to};
 use crate::{
     load::Load,
     lost_history::{copy_disks, exchange_disks, swap_disks},
-    site::{LOGS, STORES, SYNCS, Site, assert_refused},
+    site::{LOGS, STORES, SYNCS, Site, assert_refused, eventually},
 };
 
 const FORCE: &str = "force-recovery --accept-lost-writes";
@@ -20,14 +20,18 @@ const BYSTANDERS: usize = 40;
 async fn site_of(stores: &[&str], failpoints: &str) -> Result<(Site, Load)> {
     let nodes = [&LOGS[..1], stores, &SYNCS[..1]].concat();
     let mut site = Site::planned(&nodes).await?;
+    let load = populate(&mut site, &nodes, failpoints).await?;
+    Ok((site, load))
+}
+
+async fn populate(site: &mut Site, nodes: &[&str], failpoints: &str) -> Result<Load> {
     site.environment.insert("FAILPOINTS", failpoints.into());
-    site.start(&nodes)?;
+    site.start(nodes)?;
     site.settle().await?;
     for number in 0..BYSTANDERS {
         site.homeserver.register(&format!("bystander{number}")).await?;
     }
-    let load = Load::new(&site.homeserver).await?;
-    Ok((site, load))
+    Load::new(&site.homeserver).await
 }
 
 fn holders(status: &Value, id: usize) -> Vec<&'static str> {
@@ -128,4 +132,72 @@ async fn a_parent_that_ran_on_under_a_newer_map_makes_its_lost_child_again() -> 
     swap_disks(&mut site, &LOGS[..1]).await?;
     site.until(FORCE, "new epoch").await?;
     assert_recovered(&site, &mut load, 5).await
+}
+
+#[tokio::test]
+async fn a_step_that_never_succeeds_leaves_the_log_unsealed_and_costs_no_rows() -> Result<()> {
+    let (mut site, mut load) = lose_earlier_splits(&[]).await?;
+    site.environment.insert("FAILPOINTS", "force.stuck=return".into());
+    assert_refused(site.admin(FORCE).await, "in a new epoch, but not every partition");
+    site.environment.remove("FAILPOINTS");
+    site.until("status", "history is lost").await?;
+    assert!(!site.admin("status").await?.contains("has not finished"));
+    site.until(FORCE, "new epoch").await?;
+    assert_recovered(&site, &mut load, 8).await
+}
+
+/// Six stores have one replica each, so the two halves share none.
+async fn lose_every_copy_of(half: usize, also: &[&str]) -> Result<()> {
+    let first = [&LOGS[..1], &STORES, &SYNCS[..1]].concat();
+    let mut site = Site::planned(&first).await?;
+    site.environment.insert("HALYARD__CLUSTER__PARTITIONS", "1".into());
+    let mut load = populate(&mut site, &first, &format!("{HURRY};split.unshed=return")).await?;
+    split(&site, 0).await?;
+    site.replan(&SIX[3..], &[]).await?;
+    site.start(&SIX[3..])?;
+    eventually("the halves are apart", async || {
+        site.settle().await?;
+        let copies =
+            |store| fs::read_dir(site.data(store).join("db/rows")).map_or(0, Iterator::count);
+        Ok(SIX.into_iter().all(|store| copies(store) == 1))
+    })
+    .await?;
+    let lost = [&holders(&site.settle().await?, half), also].concat();
+    site.kill(&lost).await?;
+    lost.iter().try_for_each(|node| fs::remove_dir_all(site.data(node)))?;
+    site.environment.insert("FAILPOINTS", format!("{HURRY};force.seeded=panic").into());
+    site.start(&lost)?;
+    site.until("status", "history is lost").await?;
+    assert_refused(site.admin(FORCE).await, "seeded");
+    site.environment.insert("FAILPOINTS", HURRY.into());
+    site.admin(FORCE).await?;
+    assert_recovered(&site, &mut load, 2).await
+}
+
+#[tokio::test]
+async fn a_lost_parent_is_founded_from_the_rows_that_its_child_has_not_shed() -> Result<()> {
+    lose_every_copy_of(0, &[]).await
+}
+
+#[tokio::test]
+async fn so_is_a_child_that_had_moved_away_and_was_lost_with_the_log() -> Result<()> {
+    lose_every_copy_of(1, &LOGS[..1]).await
+}
+
+#[tokio::test]
+async fn a_child_goes_on_unforced_with_a_store_that_missed_the_split_while_another_is_dead()
+-> Result<()> {
+    let (mut site, mut load) = site_of(&STORES, HURRY).await?;
+    site.kill(&STORES[2..]).await?;
+    site.admin("split partition-0").await?;
+    site.until("status", "partition-4").await?;
+    // Every partition has to answer this.
+    site.until("accounts list", "@bystander").await?;
+    site.kill(&STORES[..1]).await?;
+    site.environment.insert("FAILPOINTS", format!("{HURRY};fork.lost=1*return").into());
+    site.start(&STORES[2..])?;
+    for number in 0..BYSTANDERS {
+        site.homeserver.register(&format!("newcomer{number}")).await?;
+    }
+    load.step().await
 }

@@ -10,7 +10,7 @@ use tokio::sync::watch;
 
 use crate::{
     Builder, Rows, THIS_COMMIT, erasure, expiry,
-    halves::{self, Halving},
+    halves::Halving,
     hashes,
     ledger::{COMMITS, Entry, HEAD, Head, Target},
     migration::Migrations,
@@ -50,11 +50,6 @@ impl Ledger {
         }
     }
 
-    fn fork(&mut self, child: PartitionId, batch: &mut Batch) {
-        batch.fork(GroupId(child.0.into()));
-        self.child = Some(child);
-    }
-
     fn publish(&self, view: &View, oldest: Option<CommitNo>) {
         let oldest =
             oldest.or_else(|| self.migrations.serves_from(&rows(view.clone(), THIS_COMMIT)));
@@ -92,7 +87,7 @@ impl Machine for Ledger {
 
     /// A split that has begun cannot be taken back, and its parent leaves no store until it has ended.
     fn may_use_reserve(entry: &Entry) -> bool {
-        entry.halving.get().is_some() || entry.rebirth.get().is_some()
+        entry.halving.get().is_some()
     }
 
     fn mark(view: View, unapplied: &[Entry], number: Option<u64>) -> Option<Mark> {
@@ -121,18 +116,13 @@ impl Machine for Ledger {
 
     fn apply(&mut self, _term: u64, entry: Entry, batch: &mut Batch) -> io::Result<bool> {
         let (before, halving) = (self.head.commit, entry.halving.into_inner());
-        let rebirth = entry.rebirth.into_inner();
         let is_accepted = self.head.apply(entry, batch);
         if let Some(halving @ Halving { split, known_side, .. }) = halving.filter(|_| is_accepted) {
             halving.apply(known_side.unwrap_or(self.id == split.child), self.head.commit, batch);
             if known_side.is_none() && self.id == split.parent {
-                self.fork(split.child, batch);
+                batch.fork(GroupId(split.child.0.into()));
+                self.child = Some(split.child);
             }
-        }
-        match rebirth.filter(|_| is_accepted) {
-            Some(split) if self.id == split.parent => self.fork(split.child, batch),
-            Some(split) => halves::change_sides(split, self.head.commit, batch),
-            None => {}
         }
         if let Some(rows) = expiry::due(before, self.head.commit) {
             batch.expire(rows);

@@ -1,13 +1,16 @@
 //! What a forced recovery asks of the stores, while the log is sealed, about splits that some disks
 //! have lost.
 
-use halyard_model::{ClusterMap, Error, Format, PartitionId, Result, Split};
-use halyard_replica::GroupId;
+use std::io;
+
+use halyard_cluster::admin::SeedHalf;
+use halyard_model::{ClusterMap, Error, PartitionId, Result, Split};
+use halyard_replica::{Batch, Generation, GroupId};
 use halyard_wire::Message;
 use serde::{Deserialize, Serialize};
 
-use super::{Store, splitting};
-use crate::THIS_COMMIT;
+use super::{Store, machine::rows, splitting};
+use crate::{THIS_COMMIT, halves::change_sides, ledger::HEAD};
 
 /// Has the parent's leader make a split whose child would be the next in the map.
 #[derive(Serialize, Deserialize)]
@@ -18,13 +21,13 @@ impl Message for SplitAgain {
     type Reply = Result<()>;
 }
 
-/// Asks a partition's leader whose rows it has yet to shed, and could give away again.
+/// Asks a store whose rows its copy of a partition has yet to shed, whether or not that is open.
 #[derive(Serialize, Deserialize)]
 pub struct ListUnshed(pub PartitionId);
 
 impl Message for ListUnshed {
     const NAME: &'static str = "store.ListUnshed";
-    type Reply = Result<Vec<PartitionId>>;
+    type Reply = Result<Vec<(PartitionId, Split)>>;
 }
 
 /// Sets aside the node's copy of a child that the map lacks, since its id will be used again.
@@ -48,11 +51,11 @@ impl Message for OpenChild {
 pub(super) fn serve(store: &Store) {
     on(store, |store, SplitAgain(split)| split_again(store, split));
     on(store, |store, GiveUpChild(child)| give_up(store, child));
-    on(store, |store, ListUnshed(parent)| async move {
-        let rows = store.hosted(parent).map_err(|_| deposed(parent))?.rows(THIS_COMMIT);
-        let is_allowed = store.0.cluster.format() >= Format(6);
-        Ok(rows.halves().takers().filter(|_| is_allowed).collect())
+    on(store, |store, ListUnshed(id)| async move {
+        let view = store.0.host.disk().view(GroupId(id.0.into())).map_err(Error::unavailable)?;
+        Ok(view.map_or(Vec::new(), |view| rows(view, THIS_COMMIT).halves().takers().collect()))
     });
+    on(store, |store, half| async move { seed(&store, half).await.map_err(Error::unavailable) });
     on(store, |store, OpenChild(child)| async move {
         if store.hosted(child).is_err() {
             store.0.unawaited.lock().insert(child);
@@ -83,12 +86,19 @@ async fn split_again(store: Store, split: Split) -> Result<()> {
     store.0.host.lead_afresh(GroupId(split.parent.0.into())).await;
     let hosted = store.hosted(split.parent).map_err(|_| deposed(split.parent))?;
     let leadership = (*hosted.group.leadership().borrow()).ok_or_else(|| deposed(split.parent))?;
-    if hosted.rows(THIS_COMMIT).halves().path().any(|made| made == split) {
-        let born = splitting::bear_again(&store, &hosted, leadership, split).await;
-        return born.map_err(Error::unavailable);
-    }
     // Migrations go on in both halves, and the renewal starts every walk through the owners anew.
     splitting::split(&store, &hosted, leadership, &map, |_| true).await.map_err(Error::unavailable)
+}
+
+async fn seed(store: &Store, SeedHalf { lost, from, generation }: SeedHalf) -> io::Result<()> {
+    let (host, [group, from]) = (&store.0.host, [lost, from].map(|id| GroupId(id.0.into())));
+    let turn = |view, batch: &mut Batch| {
+        change_sides(lost, HEAD.get(&rows(view, THIS_COMMIT), ()).unwrap_or_default().commit, batch)
+    };
+    host.seed_from(from, group, turn).await?;
+    host.force_recovery(group, Generation(generation));
+    store.0.forks.send_replace(());
+    Ok(())
 }
 
 async fn give_up(store: Store, child: PartitionId) -> Result<()> {

@@ -22,7 +22,7 @@ use std::{convert::Infallible, io, sync::Arc, time::Duration};
 
 use bytes::Bytes;
 use halyard_cluster::admin::Testimony;
-use halyard_model::{Added, ClusterMap, PartitionId, Split};
+use halyard_model::{Added, ClusterMap, PartitionId};
 use halyard_protocol::new_request_id;
 use halyard_replica::{GroupId, Leadership, erasure_wait};
 use tokio::{sync::oneshot, time::sleep};
@@ -116,23 +116,6 @@ pub(super) async fn split(
     }
 }
 
-/// Makes the child of an earlier split again, if the parent still has its rows.
-pub(super) async fn bear_again(
-    store: &Store,
-    hosted: &Hosted,
-    leadership: Leadership,
-    split: Split,
-) -> Result<(), Stumble> {
-    let rows = hosted.rows(THIS_COMMIT);
-    if rows.halves().takers().all(|taker| taker != split.child) {
-        return Err("the child's rows have just been shed");
-    }
-    let mut entry =
-        entry_of(store, hosted, &rows, Prepared::whole(Draft::silent(Vec::new()), None));
-    entry.rebirth = Added::if_allowed(store.0.cluster.format(), split);
-    replicate(hosted, leadership, entry).await?.then_some(()).ok_or("another entry came first")
-}
-
 fn entry_of(store: &Store, hosted: &Hosted, rows: &Rows, commit: Prepared) -> Entry {
     let mut pipeline = resume_pipeline(store, hosted, rows);
     pipeline.seal(commit, Owed { owner: PARTITION_ITSELF.into(), queues: Vec::new(), reply: None });
@@ -162,9 +145,10 @@ pub(super) async fn shed_in_time(store: &Store, hosted: &Hosted) -> Infallible {
 }
 
 async fn are_taken_over(store: &Store, hosted: &Hosted) -> bool {
+    fail::fail_point!("split.unshed", |_| false);
     let takers = Vec::from_iter(hosted.rows(THIS_COMMIT).halves().takers());
     let Ok(audited) = store.0.cluster.audit().await else { return false };
-    takers.iter().all(|id| matches!(audited.get(id), Some(Testimony::Agrees(_))))
+    takers.iter().all(|(id, _)| matches!(audited.get(id), Some(Testimony::Agrees(_))))
 }
 
 pub(super) fn has_other_half(hosted: &Hosted) -> bool {
@@ -222,12 +206,16 @@ pub(super) fn awaits_fork(
     if !is_held(parent) {
         return awaits_fork(store, map, parent, held);
     }
+    // A copy that is left over is sent no more entries, and is soon deleted with its id.
+    let stays =
+        map.partitions[usize::from(parent.0)].holders().any(|it| it == store.0.cluster.name());
     let may_fork = |parent: Arc<Hosted>| {
         !parent.group.status().voters.is_empty()
             && parent.rows(THIS_COMMIT).halves().path().all(|split| split.child != id)
     };
     let is_lost = store.0.host.doubt().is_some_and(|doubt| doubt.is_loss_known);
-    !is_lost
+    stays
+        && !is_lost
         && !store.0.unawaited.lock().contains(&id)
         && store.hosted(parent).map_or(true, may_fork)
 }
