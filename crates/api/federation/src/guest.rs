@@ -56,14 +56,16 @@ static REFUSED: LazyLock<Cache<(OwnedServerName, OwnedEventId), ()>> =
 pub async fn join(ctx: &Ctx, room: &RoomId, draft: Draft, via: Vec<OwnedServerName>) -> Result<()> {
     let (ctx, room) = (ctx.clone(), room.to_owned());
     // Once the other server has our join, we must finish even if the client hangs up.
-    let joining = tokio::spawn(stamped(current_stamp(), async move {
+    let joining = stamped(current_stamp(), async move {
         let guest = Guest { services: &ctx, room: &room, draft: &draft };
         let servers = guest.candidates(via).await?;
         let handshake = guest.begin(Cause::Request).await?;
         let joined = first_success(servers, |server| guest.join(&handshake, server)).await;
         handshake.end(joined).await
-    }));
-    joining.await.map_err(Error::unavailable)?
+    });
+    tokio::spawn(halyard_cluster::paid_by(halyard_cluster::payer(), joining))
+        .await
+        .map_err(Error::unavailable)?
 }
 
 pub async fn knock(

@@ -166,11 +166,11 @@ async fn fetch_and_commit(
     let (services, server, rules) = (ctx.clone(), origin.clone(), rules_of(&version)?);
     let in_room = room.clone();
     // A long fetch outlives the sender's patience. Its next try then finds the work done.
-    let fetching = tokio::spawn(async move {
+    let fetching = tokio::spawn(halyard_cluster::paid_by(halyard_cluster::payer(), async move {
         let _permit = permit;
         let fetch = Fetch { services: &services, server, room: in_room, rules, is_news: true };
         fetch.commit(&mut branch, Source::Transaction).await.map(|rejected| (rejected, branch))
-    });
+    }));
     let (mut rejected, branch) = fetching.await.map_err(Error::unavailable)??;
     let ids = events.iter().map(|event| event.signed.id.clone()).collect();
     let waiting = ctx.read(FindUnplaced { room: room.clone(), events: ids }).await?;

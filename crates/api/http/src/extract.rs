@@ -303,7 +303,7 @@ impl<R: IncomingRequest + 'static> Client<R> {
         if is_suspended && !crate::suspension::allows::<R>(&incoming.path_args) {
             return Err(Error::suspended());
         }
-        services.quotas.charge::<R>(&services.cluster, &user, incoming.request.body())?;
+        services.quotas.admit_user::<R>(&services.cluster, &user, &incoming)?;
         if matches!(incoming.access(), halyard_budget::Access::Write) {
             services.cluster.note_writer((&user, &device));
         }

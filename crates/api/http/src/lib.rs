@@ -41,6 +41,7 @@ pub use interactive_auth::{OwnSession, aim_of_session};
 pub use limiter::{GuessLimiter, Limiter, client_of};
 pub use message::{Proof, Speaker};
 pub use ordering::{Connection, in_order};
+pub use quota::Quotas;
 pub use routes::{JsonReply, PeerAddress, Reply, Routes, SpeltOut, WithStatus};
 pub use seal::Seal;
 pub use services::{Ctx, Services, Settings, not_in};

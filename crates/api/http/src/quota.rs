@@ -1,108 +1,161 @@
-//! Counts what each account writes, and refuses one that its store finds over its quota.
-//!
-//! No write waits for that. Accounts share a fixed number of counters, and whoever fills one is charged
-//! for all of it, which on average is what they wrote.
+//! Names each write's [payer](halyard_cluster::paid_by), and refuses one who is over their quota.
 
-use std::{
-    any::TypeId,
-    collections::HashSet,
-    hash::{BuildHasher, RandomState},
-    sync::{
-        Arc,
-        atomic::{AtomicU32, Ordering::Relaxed},
-    },
-    time::Duration,
-};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
-use halyard_cluster::Cluster;
+use halyard_cluster::{Cluster, name_payer, paid_by};
 use halyard_model::{Error, Result};
-use halyard_protocol::accounts::CountWrites;
+use halyard_protocol::{
+    Command, Sender,
+    accounts::{CountWrites, OverQuota},
+};
 use http::Method;
 use parking_lot::RwLock;
 use ruma::{
-    OwnedUserId, UserId,
-    api::{
-        IncomingRequest,
-        client::{account, device, keys, membership, session},
-    },
+    OwnedUserId, ServerName, UserId,
+    api::{IncomingRequest, path_builder::PathBuilder},
+    owned_user_id,
 };
 use tokio::time::sleep;
 
-use crate::admission::is_signal;
+use crate::{Incoming, Limiter, suspension::sends_redaction};
 
-const COUNTERS: usize = 1 << 14;
-const CHARGED_AT_ONCE: u32 = 1 << 20;
 /// What a write stores besides its content.
-const ROWS_BYTES: u32 = 1 << 10;
+const ROWS_BYTES: usize = 1 << 10;
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(5);
+const SERVERS_RETRY_MS: u64 = 60_000;
+/// Enough for a device's usual upload of keys.
+const LARGEST_NEED_BYTES: usize = 64 << 10;
+
+/// What an admin does there, such as a purge, is the server's work.
+const ADMIN_API: &str = "/_synapse/admin/";
+/// Parts of the paths of requests that store nothing, can be made only once, or are an admin's.
+const FREE: [&str; 9] = [
+    "/account/deactivate",
+    "/delete_devices",
+    "/keys/query",
+    "/logout",
+    "/publicRooms",
+    "/search",
+    "/sync",
+    "/typing/",
+    "/v1/admin/",
+];
+/// The same for what an account needs in order to read on, secure itself, tidy up and leave.
+const NEEDED: [&str; 10] = [
+    "/account/password",
+    "/delayed_events/",
+    "/filter",
+    "/forget",
+    "/keys/upload",
+    "/leave",
+    "/pushers/set",
+    "/read_markers",
+    "/receipt/",
+    "/redact/",
+];
+
+type Refused = Arc<RwLock<HashSet<OwnedUserId>>>;
 
 pub struct Quotas {
-    key: RandomState,
-    counters: Box<[AtomicU32]>,
-    refused: Arc<RwLock<HashSet<OwnedUserId>>>,
+    refused: Refused,
+    /// Paces, in KiB, what the refused may still write.
+    needs: Limiter,
 }
 
 impl Default for Quotas {
     fn default() -> Self {
-        let counters = (0..COUNTERS).map(|_| AtomicU32::new(0)).collect();
-        Self { key: RandomState::new(), counters, refused: Arc::default() }
+        Self { refused: Refused::default(), needs: Limiter::new(4096, Duration::from_secs(5)) }
     }
-}
-
-/// An account can always read on, secure itself and leave.
-fn is_free<R: IncomingRequest + 'static>() -> bool {
-    let free = [
-        TypeId::of::<keys::get_keys::v3::Request>(),
-        TypeId::of::<keys::upload_keys::v3::Request>(),
-        TypeId::of::<session::logout::v3::Request>(),
-        TypeId::of::<session::logout_all::v3::Request>(),
-        TypeId::of::<device::delete_devices::v3::Request>(),
-        TypeId::of::<account::change_password::v3::Request>(),
-        TypeId::of::<account::deactivate::v3::Request>(),
-        TypeId::of::<membership::leave_room::v3::Request>(),
-    ];
-    !matches!(R::METHOD, Method::PUT | Method::POST)
-        || is_signal::<R>()
-        || free.contains(&TypeId::of::<R>())
 }
 
 impl Quotas {
-    pub(crate) fn charge<R: IncomingRequest + 'static>(
+    /// From now on this worker can be told whom to refuse.
+    pub fn listen(&self, cluster: &Cluster) {
+        let (asking, shared) = (cluster.clone(), self.refused.clone());
+        cluster.network().on(move |OverQuota(payer)| {
+            if shared.write().insert(payer.clone()) {
+                asking.network().spawn(refuse(asking.clone(), shared.clone(), payer));
+            }
+            async {}
+        });
+    }
+
+    pub(crate) fn admit_user<R: IncomingRequest + 'static>(
         &self,
         cluster: &Cluster,
         user: &UserId,
-        body: &[u8],
+        incoming: &Incoming,
     ) -> Result<()> {
-        if is_free::<R>() {
-            Ok(())
-        } else {
-            self.add(cluster, user, body.len() as u32 + ROWS_BYTES)
+        if R::METHOD == Method::GET || incoming.request.uri().path().starts_with(ADMIN_API) {
+            return Ok(());
         }
+        let has_part = |parts: &[&str]| {
+            R::PATH_BUILDER.all_paths().any(|path| parts.iter().any(|it| path.contains(it)))
+        };
+        let (is_free, bytes) =
+            (|| R::METHOD == Method::DELETE || has_part(&FREE), incoming.request.body().len());
+        if self.refused.read().contains(user) && !is_free() {
+            let is_needed = has_part(&NEEDED) || sends_redaction::<R>(&incoming.path_args);
+            if !is_needed || bytes > LARGEST_NEED_BYTES {
+                return Err(over_quota());
+            }
+            self.needs.check_many(user.as_str(), (bytes + ROWS_BYTES) as u32 >> 10)?;
+        }
+        Self::bill(cluster, user.to_owned(), || if is_free() { 0 } else { bytes + ROWS_BYTES });
+        Ok(())
     }
 
-    fn add(&self, cluster: &Cluster, user: &UserId, bytes: u32) -> Result<()> {
+    /// For a page, which is no endpoint.
+    pub async fn write_for<C: Command>(
+        &self,
+        cluster: &Cluster,
+        user: &UserId,
+        command: C,
+    ) -> Result<C::Reply> {
         if self.refused.read().contains(user) {
-            let cause = "This account has lately written its share of the server's free space";
-            return Err(Error::forbidden(cause));
+            return Err(over_quota());
         }
-        let counter = &self.counters[self.key.hash_one(user) as usize % COUNTERS];
-        let uncharged = counter.fetch_add(bytes, Relaxed) % CHARGED_AT_ONCE + bytes;
-        if let bytes @ 1.. = uncharged - uncharged % CHARGED_AT_ONCE {
-            let count = CountWrites { user: user.to_owned(), bytes };
-            cluster.network().spawn(report(cluster.clone(), self.refused.clone(), count));
+        paid_by(Some(user.into()), cluster.write(command)).await
+    }
+
+    /// A server is only put off, so it sends the same again and no event is missed. All that it
+    /// gives us comes by `PUT`.
+    pub(crate) fn admit_server(
+        &self,
+        cluster: &Cluster,
+        server: &ServerName,
+        incoming: &Incoming,
+    ) -> Result<()> {
+        if incoming.request.method() != Method::PUT {
+            return Ok(());
         }
+        let payer = UserId::parse(format!("@*:{server}"));
+        let payer = payer.unwrap_or_else(|_| owned_user_id!("@*:too-long.invalid"));
+        if self.refused.read().contains(&payer) {
+            return Err(Error::Overloaded { retry_after_ms: SERVERS_RETRY_MS });
+        }
+        Self::bill(cluster, payer, || incoming.request.body().len());
         Ok(())
+    }
+
+    /// Until stores can be told of payers, a request costs its `estimate`.
+    fn bill(cluster: &Cluster, payer: OwnedUserId, estimate: impl FnOnce() -> usize) {
+        match cluster.format() >= Sender::PAYS {
+            true => name_payer(payer),
+            false => cluster.charge(&payer, estimate()),
+        }
     }
 }
 
-/// Keeps the user among the `refused` for as long as their store says so.
-async fn report(cluster: Cluster, refused: Arc<RwLock<HashSet<OwnedUserId>>>, count: CountWrites) {
-    let question = CountWrites { bytes: 0, ..count.clone() };
-    if cluster.write(count).await == Ok(false) && refused.write().insert(question.user.clone()) {
-        tracing::warn!(user = %question.user, "an account is over its quota, and cannot write");
-        while cluster.write(question.clone()).await != Ok(true) {
-            sleep(ASK_AGAIN_AFTER).await;
-        }
-        refused.write().remove(&question.user);
+fn over_quota() -> Error {
+    Error::forbidden("This account has lately written its share of the server's free space")
+}
+
+/// Keeps the payer among the `refused` for as long as their store says so.
+async fn refuse(cluster: Cluster, refused: Refused, payer: OwnedUserId) {
+    tracing::warn!(user = %payer, "an account is over its quota, and cannot write");
+    while cluster.write(CountWrites { user: payer.clone(), bytes: 0 }).await != Ok(true) {
+        sleep(ASK_AGAIN_AFTER).await;
     }
+    refused.write().remove(&payer);
 }

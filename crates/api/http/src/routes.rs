@@ -133,6 +133,7 @@ impl Routes {
                 None => answer,
             }
         };
+        let handle = move |ctx, incoming| halyard_cluster::paid_by(None, handle(ctx, incoming));
         if is_frequent::<X::Request>() {
             self.1.push(Shortcut {
                 method: X::Request::METHOD,

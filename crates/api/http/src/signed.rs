@@ -22,6 +22,7 @@ impl<R: IncomingRequest + Send + 'static> Extract for Signed<R> {
         let origin = services.peers.verify_request(&incoming.request).await?;
         // Only now, or anyone could spend another server's allowance.
         services.server_limiter.check(origin.as_str())?;
+        services.quotas.admit_server(&services.cluster, &origin, &incoming)?;
         incoming.admit::<R>(Party::named(&origin)).await?;
         incoming.take_share(origin.as_str(), None).await?;
         // A worker that has been cut off or frozen may not have heard of a denial.

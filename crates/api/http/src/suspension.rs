@@ -33,10 +33,13 @@ const OPEN: [&str; 22] = [
     "tags",
 ];
 
+pub fn sends_redaction<R: 'static>(path_args: &[String]) -> bool {
+    TypeId::of::<R>() == TypeId::of::<send::Request>()
+        && path_args.get(1).is_some_and(|kind| kind == "m.room.redaction")
+}
+
 pub fn allows<R: IncomingRequest + 'static>(path_args: &[String]) -> bool {
-    let sends_redaction = TypeId::of::<R>() == TypeId::of::<send::Request>()
-        && path_args.get(1).is_some_and(|kind| kind == "m.room.redaction");
     R::METHOD == Method::GET
-        || sends_redaction
+        || sends_redaction::<R>(path_args)
         || R::PATH_BUILDER.all_paths().flat_map(|path| path.split('/')).any(|it| OPEN.contains(&it))
 }

@@ -75,6 +75,7 @@ pub async fn serve(
     draining: CancellationToken,
 ) {
     ctx.cluster.report_serving_clients();
+    ctx.quotas.listen(&ctx.cluster);
     halyard_federation::run_errands(ctx.clone());
     halyard_room_api::settle_upgrades(ctx.clone());
     let slow_readers = SlowReaders::new(SLOW_READERS_BYTES);

@@ -55,7 +55,8 @@ pub async fn serve(known: Known<'_>, wish: &Wish) -> Result<Response> {
         }
         "rename" => {
             let name = Some(filled.name.clone()).filter(|name| !name.is_empty());
-            ctx.cluster.write(SetProfile { user, field: ProfileField::DisplayName(name) }).await?;
+            let rename = SetProfile { user: user.clone(), field: ProfileField::DisplayName(name) };
+            ctx.quotas.write_for(&ctx.cluster, &user, rename).await?;
             "Your name is saved."
         }
         "password" if checked.has_password() => {

@@ -13,7 +13,9 @@ use halyard_model::{
     ClusterMap, Commit, CommitNo, Error, Frontier, Node, Parcel, PartitionId, Record, ReignKind,
     Result, Roster, Seen, Shard, TypingRecord,
 };
-use halyard_protocol::{Command, Disorder, Order, Owned, Query, Stamp, Write, licences::Voucher};
+use halyard_protocol::{
+    Command, Disorder, Order, Owned, Query, Sender, Stamp, Write, licences::Voucher,
+};
 use halyard_wire::{Message, Network};
 use tokio::{
     sync::watch,
@@ -31,6 +33,7 @@ use crate::{
     licences::{RollCall, roll_calls},
     links::{Links, Seeds},
     pauses::FIRST_PAUSE,
+    payers::{Meter, payer},
     reads,
     route::Answer,
     shards::{GetDealt, GetShards, ShardMap},
@@ -50,6 +53,7 @@ struct Shared {
     frontiers: Batcher<(), Arc<Frontier>>,
     roll_calls: Batcher<(), Arc<RollCall>>,
     throttle: halyard_budget::Throttle,
+    meter: Meter,
     heartbeats: Arc<Heartbeats>,
     shards: parking_lot::Mutex<Arc<ShardMap>>,
 }
@@ -88,6 +92,7 @@ impl Cluster {
             roll_calls: roll_calls(&links),
             shards: Default::default(),
             throttle: Default::default(),
+            meter: Meter::default(),
             heartbeats,
             links,
         }))
@@ -162,13 +167,15 @@ impl Cluster {
         self.0.throttle.check(owning(), || command.claim())?;
         self.refuse_after_loss().await?;
         let (request, stamp) = (halyard_protocol::new_request_id(), stamps::current());
+        let sender = &Sender::new(payer().filter(|_| self.format() >= Sender::PAYS), voucher);
         let attempt = |settles| {
             let links = &self.0.links;
             self.across_splits(move || {
                 let partition = owning();
                 let (command, is_patient) = (command.clone(), writes_are_patient());
+                let sender = sender.clone();
                 let write =
-                    Write { partition, request, settles, is_patient, stamp, voucher, command };
+                    Write { partition, request, settles, is_patient, stamp, sender, command };
                 links.ask_leader(partition, write)
             })
         };
@@ -394,6 +401,10 @@ impl Cluster {
 
     pub(crate) fn roll_calls(&self) -> &Batcher<(), Arc<RollCall>> {
         &self.0.roll_calls
+    }
+
+    pub(crate) fn meter(&self) -> &Meter {
+        &self.0.meter
     }
 
     pub(crate) fn links(&self) -> &Links {

@@ -99,14 +99,14 @@ impl Cluster {
         partition: PartitionId,
         command: C,
     ) -> Result<C::Reply> {
-        let (request, stamp, voucher) = (new_request_id(), None, None);
+        let (request, stamp) = (new_request_id(), None);
         let write = Write {
             partition,
             request,
             settles: false,
             is_patient: false,
             stamp,
-            voucher,
+            sender: halyard_protocol::Sender::Unnamed,
             command,
         };
         self.links().ask_leader(partition, write).await.reply

@@ -1,8 +1,9 @@
 //! Commands, queries, and the envelopes in which they reach a partition.
 
 use halyard_budget::{Claim, Party, Share};
-use halyard_model::{Commit, CommitNo, Error, Horizon, PartitionId, Position};
+use halyard_model::{Commit, CommitNo, Error, Format, Horizon, PartitionId, Position};
 use halyard_wire::{Lane, Message};
+use ruma::OwnedUserId;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{HasOrder, Stamp, licences::Voucher};
@@ -133,9 +134,42 @@ pub struct Write<C> {
     pub is_patient: bool,
     /// Without one, the command takes its turn whenever it arrives.
     pub stamp: Option<Stamp>,
-    /// Present if its sender was checked without a fence.
-    pub voucher: Option<Voucher>,
+    pub sender: Sender,
+    /// Nothing can follow it, since it may gain fields.
     pub command: C,
+}
+
+/// An account, or the user `*` of another server.
+pub type Payer = OwnedUserId;
+
+/// Whose request a command serves. The first two have the bytes of an `Option<Voucher>`.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Sender {
+    Unnamed,
+    Vouched(Voucher),
+    /// What the command and its jobs store counts against this quota.
+    Paying(Payer, Option<Voucher>),
+}
+
+impl Sender {
+    /// The first format with [`Self::Paying`].
+    pub const PAYS: Format = Format(6);
+
+    pub fn new(payer: Option<Payer>, voucher: Option<Voucher>) -> Self {
+        match payer {
+            Some(payer) => Self::Paying(payer, voucher),
+            None => voucher.map_or(Self::Unnamed, Self::Vouched),
+        }
+    }
+
+    /// Present if they were checked without a fence.
+    pub fn voucher(&self) -> Option<Voucher> {
+        match self {
+            Self::Unnamed => None,
+            Self::Vouched(voucher) => Some(*voucher),
+            Self::Paying(_, voucher) => *voucher,
+        }
+    }
 }
 
 /// The time, then 80 random bits. Recent ids lie together, which makes them cheap to store and find.

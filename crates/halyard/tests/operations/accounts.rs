@@ -2,6 +2,7 @@
 
 mod credentials;
 mod endings;
+mod quota;
 
 use std::{fs, time::Duration};
 

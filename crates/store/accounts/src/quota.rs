@@ -1,4 +1,4 @@
-//! How much an account may write: a share of the space that is left.
+//! How much an account or another server may write: a share of the space that is left.
 //!
 //! The quota shrinks as the disk fills, so no few accounts can fill it, whatever its size and however
 //! many bytes their writes turn into. Stores hold about the same, so the account's own stands for all.
@@ -14,6 +14,8 @@ const WRITTEN: Table<OwnedUserId, Written> = Table::new(TableNo::WrittenBytes);
 
 const HALF_LIFE_MS: f64 = 30.0 * 86_400_000.0;
 const SHARE_OF_SPARE: f64 = 1.0 / 8.0;
+/// Another server speaks for many, so it may have written as much as is left.
+const SHARES_OF_A_SERVER: u64 = 8;
 /// Months of an ordinary account's writes. Only a full disk refuses those.
 const LEAST_QUOTA_BYTES: f64 = (16 << 20) as f64;
 
@@ -41,7 +43,8 @@ pub fn register(builder: &mut Builder, spare_bytes: impl Fn() -> u64 + Send + Sy
         if bytes > 0 {
             WRITTEN.put(txn, &user, &written);
         }
-        Ok(written.fits(spare_bytes()))
+        let shares = if user.localpart() == "*" { SHARES_OF_A_SERVER } else { 1 };
+        Ok(written.fits(spare_bytes().saturating_mul(shares)))
     });
 }
 

@@ -147,6 +147,8 @@ impl Awaited {
 pub(crate) struct QueuedJob {
     pub name: String,
     pub job: Bytes,
+    /// That of the command which left it.
+    pub payer: Added<Option<ruma::OwnedUserId>, 6>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

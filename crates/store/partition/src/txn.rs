@@ -7,8 +7,10 @@
 use std::{any::Any, ops::Deref, sync::Arc};
 
 use bytes::{Bytes, BytesMut};
-use halyard_model::{AccountChange, AccountCommit, Commit, Error, Hint, Result, RoomCommit};
-use ruma::UserId;
+use halyard_cluster::Cluster;
+use halyard_model::{AccountChange, AccountCommit, Added, Commit, Error, Hint, Result, RoomCommit};
+use halyard_protocol::Sender;
+use ruma::{OwnedUserId, UserId};
 
 use crate::{
     Job, Rows, THIS_COMMIT,
@@ -21,6 +23,8 @@ use crate::{
 
 /// Enough for all the rows of most commands.
 const ARENA_BYTES: usize = 8 << 10;
+/// About what a commit leaves besides its rows: its summary, its outline and its record.
+const COMMIT_BYTES: usize = 256;
 
 pub struct Txn {
     rows: Rows,
@@ -29,6 +33,8 @@ pub struct Txn {
     pub(crate) owner: Arc<str>,
     pub(crate) stamping: Option<Stamping>,
     pub(crate) keeps_undo: bool,
+    pub(crate) undo_bytes: usize,
+    charged_to: Option<OwnedUserId>,
     pace: Pace,
     memo: Memo,
     body: Commit,
@@ -96,6 +102,8 @@ impl Txn {
             owner,
             stamping: None,
             keeps_undo: false,
+            undo_bytes: 0,
+            charged_to: None,
             pace,
             memo,
             body: Commit::Silent,
@@ -135,6 +143,24 @@ impl Txn {
         }
         debug_assert_eq!(self.stray_key(), None, "a split would take it from {}", self.owner);
         reply
+    }
+
+    /// Runs `decide`, and counts the rows that it leaves against the quota of `sender`.
+    pub(crate) fn charged<R>(
+        &mut self,
+        cluster: &Cluster,
+        sender: &Sender,
+        decide: impl FnOnce(&mut Self) -> Result<R>,
+    ) -> Result<R> {
+        let Sender::Paying(payer, _) = sender else { return decide(self) };
+        self.charged_to = Some(payer.clone());
+        let reply = decide(self)?;
+        if self.wrote() {
+            let put = self.rows.own.values().filter(|it| it.value.is_some()).map(Change::size);
+            cluster
+                .charge(payer, COMMIT_BYTES + put.sum::<usize>().saturating_sub(self.undo_bytes));
+        }
+        Ok(reply)
     }
 
     /// One that it writes, and that [`owner_of`] gives to another.
@@ -222,7 +248,8 @@ impl Txn {
     /// Has `job` run at least once after this commit is ordered, and after the earlier jobs of
     /// its queue have succeeded. An owner's own queue bears its name.
     pub fn enqueue<J: Job>(&mut self, job: &J) {
-        let queued = QueuedJob { name: J::NAME.to_owned(), job: encode(job) };
+        let payer = Added::if_allowed(self.format(), self.charged_to.clone());
+        let queued = QueuedJob { name: J::NAME.to_owned(), job: encode(job), payer };
         let queue = self.queue_of::<J>();
         JOBS.put(self, (&*queue, THIS_COMMIT, self.jobs), &queued);
         if !self.queues.contains(&queue) {

@@ -77,6 +77,7 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
 pub(crate) fn keep(txn: &mut Txn, key: &[u8], row: Option<Stamped>) {
     UNDO.put(txn, (THIS_COMMIT, Bytes::copy_from_slice(key)), &row);
     txn.keeps_undo = true;
+    txn.undo_bytes += key.len() + row.map_or(0, |(_, value)| value.len());
 }
 
 /// The commits that the reader must take back, oldest first.

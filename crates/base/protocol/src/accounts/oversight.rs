@@ -179,12 +179,22 @@ pub struct RefundUpload {
 request!(Command RefundUpload by user -> ());
 
 /// Adds to what the account has lately written, and says whether that is within its quota.
+/// Another server is counted as its user `*`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CountWrites {
     pub user: OwnedUserId,
     pub bytes: u32,
 }
 request!(Command CountWrites by user -> bool);
+
+/// Tells a worker whom [`CountWrites`] has refused.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OverQuota(pub OwnedUserId);
+
+impl halyard_wire::Message for OverQuota {
+    const NAME: &'static str = "worker.OverQuota";
+    type Reply = ();
+}
 
 /// Whether the account exists, and is not deactivated, locked or suspended.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -40,7 +40,7 @@ async fn write_once(site: &Site, user: &str, kind: &str) -> Result<bool> {
         settles: false,
         is_patient: false,
         stamp: None,
-        voucher: None,
+        sender: halyard_protocol::Sender::Unnamed,
         command,
     };
     let network = Config::load(&site.config(LOGS[0]))?.network("operator")?;

@@ -189,8 +189,10 @@ fn merge(store: &Store, Row { value: one, .. }: &Queued, Row { value: next, .. }
 }
 
 async fn attempt(store: &Store, queued: &Queued, log: Result<Arc<Frontier>>) -> Result<()> {
-    let (stamp, QueuedJob { name, job }) = (Stamp::of_commit(queued.key.1, &*log?), &queued.value);
-    store.0.builder.jobs[name.as_str()](store.0.cluster.clone(), stamp, job).await
+    let (stamp, QueuedJob { name, job, payer }) =
+        (Stamp::of_commit(queued.key.1, &*log?), &queued.value);
+    let run = store.0.builder.jobs[name.as_str()](store.0.cluster.clone(), stamp, job);
+    halyard_cluster::paid_by(payer.get().cloned().flatten(), run).await
 }
 
 async fn run(store: &Store, jobs: Vec<Queued>, log: Result<Arc<Frontier>>) -> Vec<Change> {

@@ -67,7 +67,8 @@ pub(crate) fn serve_command<C: Command>(store: &Store) {
             if hosted.inbox.read().is_none() {
                 return Err(hosted.elsewhere());
             }
-            let vouched_at = write.voucher.map(|voucher| (voucher.era, voucher.position));
+            let voucher = write.sender.voucher();
+            let vouched_at = voucher.map(|voucher| (voucher.era, voucher.position));
             if let Some((era, position)) = write.stamp.and_then(Stamp::seen).or(vouched_at) {
                 hosted.audit_if_unknown(&store, era, position).await?;
             }
@@ -78,10 +79,11 @@ pub(crate) fn serve_command<C: Command>(store: &Store) {
             let mut pass = pass.inspect_err(|_| count_refusal()).map_err(Declined::Shed)?;
             let admitted =
                 hosted.unanswered.try_acquire().map_err(|_| Declined::Failed(overloaded()))?;
-            let Write { request, settles, stamp, voucher, command, .. } = write;
+            let Write { request, settles, stamp, sender, command, .. } = write;
             let (caller, reply) = oneshot::channel();
             let stamp = stamp.map(|stamp| (stamp, hosted.clone()));
             let voucher = voucher.map(|voucher| (voucher, hosted.clone()));
+            let cluster = store.0.cluster.clone();
             let task = Task {
                 name: C::NAME,
                 owner: command.owner().into(),
@@ -94,7 +96,8 @@ pub(crate) fn serve_command<C: Command>(store: &Store) {
                     }
                     let stamping = stamp.as_ref().map(|(stamp, hosted)| hosted.stamping(*stamp));
                     txn.stamped(stamping.transpose()?, |txn| {
-                        Ok(encode(&decide(txn, command.clone())?))
+                        let decide = |txn: &mut _| decide(txn, command.clone());
+                        Ok(encode(&txn.charged(&cluster, &sender, decide)?))
                     })
                 }),
                 caller,

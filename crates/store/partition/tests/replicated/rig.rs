@@ -170,7 +170,7 @@ impl Rig {
             request,
             settles: false,
             stamp: None,
-            voucher: None,
+            sender: halyard_protocol::Sender::Unnamed,
             command,
         };
         let reply = self.client.network().call(&self.bootstrap.nodes[name].address, write).await;

@@ -73,7 +73,7 @@ async fn deliver_strays(rig: &Rig, request: Stamp, old: &Frontier) {
         request,
         settles: false,
         stamp,
-        voucher: None,
+        sender: halyard_protocol::Sender::Unnamed,
         command: swap(667),
     };
     let error = until(async || {

@@ -9,6 +9,9 @@ With `--leave` she joins a room and leaves it with a reason of 60 KB, again and 
 With `--control` she sends such messages to a room, until her quota stops her.
 """
 
+# Also: --leave
+# Also: --to-device
+
 import asyncio
 import base64
 import os

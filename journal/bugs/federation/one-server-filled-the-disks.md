@@ -1,0 +1,29 @@
+# One server could fill the disks
+
+Found by a model-run reading of the docs.
+
+## How it showed
+
+Other servers had no quota.
+
+## Cause
+
+Only the requests of clients were counted.
+
+## Fix
+
+A server pays for what its requests store, [as an account does](../accounts/one-account-filled-the-disks.md). Once it has lately written as much as is free, its transactions, joins
+and invites get 429. Nothing is dropped, so it sends the same again when there is room. An account's eighth would have put off a large honest server on a small disk.
+
+## Cost
+
+While a server is put off, its users are not heard here, and nor are their changes of keys.
+
+## What is left
+
+Each server name has a quota, and a tray in the inbox of each room that we are in. Nothing shows that many names are one party's, and a quota that strangers share would let one of them
+[put off honest servers](../../an-inbox-without-clocks.md#what-is-left).
+
+## Test
+
+`a_server_that_floods_is_put_off_while_there_is_room_for_others`.
