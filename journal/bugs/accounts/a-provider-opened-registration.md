@@ -18,11 +18,6 @@ Unless it is set, it follows `open_registration`. A worker that turns a newcomer
 
 An operator who relied on the default must set it.
 
-## What is left
-
-Removing someone at the provider still ends none of their sessions. A provider tells us nothing after the login. Halyard would have to keep and use
-the provider's refresh tokens, or serve back-channel logout. Neither was built.
-
 ## Test
 
 `test_a_provider_does_not_open_a_closed_registration_unasked` in `tests/clients/test_providers.py`.

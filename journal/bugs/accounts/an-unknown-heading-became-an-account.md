@@ -1,6 +1,6 @@
 # An unknown heading became an account
 
-Found by a model-run reading of the journal. It is fixed in part.
+Found by a model-run reading of the journal.
 
 ## How it showed
 
@@ -12,13 +12,12 @@ A first line in lower case that is no known heading was a name.
 
 ## Fix
 
-It is refused, with its number, if it is a common word for names in one of several languages, or the only bare word above two or more lines that all
-have a whole id or a hash.
+The first of several lines is refused, with its number, unless it has a whole id or a hash. A list of common headings came first, but any other word
+above bare names is the same bytes as a list that begins with a user of that name.
 
-## What is left
+## Cost
 
-Any other word above bare names is the same bytes as a list that begins with a user of that name. Only refusing plain lists would end that, and the
-docs promise to read them.
+A plain list needs the header `name`, or a whole id in its first line.
 
 ## Test
 
