@@ -29,14 +29,17 @@ QUIET_S = 1.5
 
 
 class Network:
-    async def start(self, world: World, has_synapse: bool) -> None:
-        self.halyards = [Halyard(world) for _ in range(2 if has_synapse else 3)]
-        self.servers = [*self.halyards, *([Synapse(world)] if has_synapse else [])]
+    async def start(self, world: World, synapses: int) -> None:
+        self.halyards = [Halyard(world) for _ in range(3 - synapses)]
+        self.servers = [*self.halyards, *(Synapse(world) for _ in range(synapses))]
         for number, server in enumerate(self.servers):
-            server.name = server.listen.address if has_synapse else f"s{number}.test"
+            server.name = server.listen.address if synapses else f"s{number}.test"
         self.links, self.directory = {}, world.directory
         for source, target in itertools.permutations(self.servers, 2):
             tls = world.authority.tls if isinstance(source, Synapse) else None
+            if tls and (shared := [it for it in world.links if it.address == target.name]):
+                self.links[source, target] = shared[0]
+                continue
             self.links[source, target] = link = await Link.to(target.port, tls)
             world.links.append(link)
             if tls:
@@ -63,7 +66,7 @@ class Network:
                 link.set_cut(pair in cut)
             down = [f"{source.name} > {target.name}" for source, target in cut]
             log.append(f"{now - began:.2f}: latency {latency_s}, loss {loss}, cut {down}")
-            if random.random() < 0.1:
+            if random.random() < 0.1 and self.halyards:
                 victim = random.choice(self.halyards)
                 log.append(f"{now - began:.2f}: {victim.name} crashes")
                 await victim.crash()
@@ -160,7 +163,9 @@ parser.add_argument("--first", type=int, default=0, help="the first seed")
 parser.add_argument("--at-once", type=int, default=12, help="rooms that share their faults")
 parser.add_argument("--moves", type=int, default=12, help="that each user tries")
 parser.add_argument("--versions", nargs="+", default=["10", "11", "12"], help="of rooms, by turns")
-parser.add_argument("--synapse", action="store_true", help="as one of the three")
+parser.add_argument(
+    "--synapse", type=int, nargs="?", const=1, default=0, help="as so many of the three"
+)
 parser.add_argument(
     "--gentle",
     action="store_true",

@@ -13,7 +13,7 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use halyard_http::Services;
 use halyard_model::{Error, Membership, Result};
 use halyard_peers::{Checked, Limits, Pdu};
@@ -52,6 +52,7 @@ const MAX_AUTH_DEPTH: usize = 100;
 const FETCHED_SINGLY: usize = 64;
 const MAX_AUTH_EVENTS_A_STEP: usize = 1000;
 const REQUESTS_AT_ONCE: usize = 16;
+const OTHER_SERVERS_ASKED: usize = 3;
 /// A page runs on into history that we have, so pages grow only while they are of use.
 const FIRST_PAGE: u32 = 16;
 const MAX_PAGE_BYTES: usize = 63 << 20;
@@ -385,11 +386,29 @@ impl Fetch<'_> {
             if lacking.is_empty() && branch.added == held {
                 break;
             }
-            let asked = lacking.iter().take(MAX_AUTH_EVENTS_A_STEP).cloned().collect();
-            let found = self.fetch_each(asked).await?;
+            let asked = lacking.iter().take(MAX_AUTH_EVENTS_A_STEP).cloned().collect_vec();
+            let mut found = self.fetch_each(asked.clone()).await?;
+            if found.len() < asked.len()
+                && branch.events().any(|event| removed_user(self.services, event).is_some())
+            {
+                found.extend(self.fetch_elsewhere(asked).await?);
+            }
             self.take_outliers(branch, lacking, found).await?;
         }
         Ok(())
+    }
+
+    /// A server that has removed our last user answers us no more, but others may.
+    async fn fetch_elsewhere(&self, mut ids: Vec<OwnedEventId>) -> Result<Vec<Box<RawValue>>> {
+        ids.truncate(REQUESTS_AT_ONCE);
+        let mut others = servers(self.services, &self.room).await?;
+        others.retain(|it| *it != self.server && *it != self.services.server_name);
+        let asking = others.into_iter().take(OTHER_SERVERS_ASKED).map(|server| {
+            let (room, rules, ids) = (self.room.clone(), self.rules.clone(), ids.clone());
+            let other = Fetch { server, room, rules, ..*self };
+            async move { timeout(MAX_STEP_TIME, other.fetch_each(ids)).await }
+        });
+        Ok(join_all(asking).await.into_iter().flatten().flatten().flatten().collect())
     }
 
     pub async fn fetch_each(&self, ids: Vec<OwnedEventId>) -> Result<Vec<Box<RawValue>>> {

@@ -3,20 +3,22 @@
 //! That side's authors did not know of us, and other software passes nothing on. So after a join we
 //! [ask](crate::standing) for the host's tips, and take those that we lack as if it had sent them. No answer
 //! shows that a split is over, so we go on for as long as we are in the room: ever more seldom, and in the end daily.
+//!
+//! The same question shows if a merge has put all our users out elsewhere. Their messages are then refused.
 
 use std::time::Duration;
 
 use halyard_cluster::stamped;
 use halyard_http::Ctx;
 use halyard_identity::rules_of;
-use halyard_model::{Membership, Result};
+use halyard_model::{Format, Membership, Result};
 use halyard_protocol::{
-    errands::{ReadLocalMember, Task},
+    errands::{NoteUnheard, ReadLocalMember, ReadLocalMembers, Task},
     inbox::ReadHeldInvite,
 };
 use itertools::Itertools;
 use rand::seq::SliceRandom;
-use ruma::{OwnedEventId, OwnedServerName, RoomId, UserId};
+use ruma::{OwnedEventId, OwnedServerName, RoomId, ServerName, UserId};
 
 use crate::{
     fetch::Fetch,
@@ -24,12 +26,13 @@ use crate::{
     inbox::judge_or_park,
     refusals::unless_refused,
     room::{admit, member_event, servers},
-    standing::{Answer, Question},
+    standing::{Answer, Door, Question},
 };
 
 const FIRST_ASKED_AFTER: Duration = Duration::from_secs(60);
 /// The errand begins before its join is committed, which in a huge room takes minutes.
 const JOIN_MAY_TAKE: Duration = Duration::from_secs(3600);
+const MAX_MEMBERS_ASKED_FOR: u8 = 20;
 
 /// How long to wait before asking again, `age` after the join.
 pub fn pause(age: Duration) -> Duration {
@@ -58,13 +61,38 @@ pub async fn follow(
     let known = Vec::from_iter(known.cloned());
     let question = Question { services: ctx, room, user: &user };
     let asked = Vec::from_iter(known.iter().chain(&members).unique().take(SERVERS_TRIED));
-    for server in asked {
-        if let Ok(Answer::Template(template)) = question.ask(server).await {
-            unless_refused(take_tips(ctx, room, server, template.prev_events).await)?;
-            break;
+    let (mut denials, mut tips) = (0, None);
+    for server in &asked {
+        match question.ask(server).await {
+            Ok(Answer::Template(template)) => {
+                tips = Some((server, template.prev_events));
+                break;
+            }
+            Ok(Answer::NothingToLeave) => denials += 1,
+            _ => {}
         }
     }
+    if ctx.cluster.format() >= Format(6) {
+        let is_unheard =
+            denials > 0 && denials == asked.len() && denies_others(question, asked[0]).await?;
+        ctx.cluster.write(NoteUnheard { room: room.into(), is_unheard }).await?;
+    }
+    if let Some((server, tips)) = tips {
+        unless_refused(take_tips(ctx, room, server, tips).await)?;
+    }
     Ok(hosts)
+}
+
+/// Whether a server is in the room, and has none of our other members either.
+async fn denies_others(first: Question<'_>, server: &ServerName) -> Result<bool> {
+    let read = ReadLocalMembers { room: first.room.into(), limit: MAX_MEMBERS_ASKED_FOR + 1 };
+    let members = first.services.read(read).await?;
+    for user in members.iter().filter(|user| *user != first.user) {
+        if !matches!(Question { user, ..first }.ask(server).await?, Answer::NothingToLeave) {
+            return Ok(false);
+        }
+    }
+    Ok(members.len() <= MAX_MEMBERS_ASKED_FOR.into() && first.door(server).await? != Door::Gone)
 }
 
 /// For a join that was refused. If we have signed an invite of the user that no transaction has

@@ -4,25 +4,20 @@
 //! A 503 would do as well, but it holds up all else that the sender has for us. An event leaves one
 //! tray only after it has been committed, refused, or stored in another.
 
-use std::sync::LazyLock;
+mod patience;
 
 use halyard_http::Ctx;
 use halyard_model::{Error, Hint, Json, Result};
-use halyard_peers::Outage;
 use halyard_protocol::inbox::{Awaits, Park, ReadTray, Tray, Unpark};
-use quick_cache::sync::Cache;
-use ruma::{OwnedRoomId, OwnedServerName, RoomId};
+use patience::Patience;
+use ruma::{OwnedServerName, RoomId};
 use serde_json::value::RawValue;
-use tokio::time::Instant;
 
 use crate::{
     judge::{Unplaced, Verdicts, judge},
     refusals::unless_refused,
     room::admit,
 };
-
-static PUT_OFF: LazyLock<Cache<(OwnedServerName, OwnedRoomId), Outage>> =
-    LazyLock::new(|| Cache::new(10_000));
 
 /// Fails only if the sender should try again.
 pub async fn judge_or_park(
@@ -31,20 +26,22 @@ pub async fn judge_or_park(
     room: &RoomId,
     events: Vec<Box<RawValue>>,
 ) -> Result<Verdicts> {
-    let key = (origin.clone(), room.to_owned());
+    let first_event = events.first().map_or("", |event| event.get());
+    let patience = Patience { ctx, key: (origin.clone(), room.to_owned()), first_event };
     let all = || events.iter().map(|event| Json::from(&**event)).collect();
-    let (verdicts, unplaced) = match judge(ctx, origin, room, events.clone()).await {
+    let (judged, is_overdue) = tokio::select! {
+        judged = judge(ctx, origin, room, events.clone()) => (judged, false),
+        () = patience.runs_out() => (Err(Error::unavailable("the events take too long")), true),
+    };
+    let (verdicts, unplaced) = match judged {
         Ok(judged) => {
-            PUT_OFF.remove(&key);
+            patience.renew();
             judged
         }
-        Err(error @ Error::Unavailable(_)) => {
-            let now = Instant::now();
-            let outage = Outage::after_failure(PUT_OFF.get(&key), now);
-            PUT_OFF.insert(key, outage);
-            if outage.may_soon_end(now) || !is_admitted(ctx, room, origin).await? {
-                return Err(error);
-            }
+        Err(Error::Unavailable(_))
+            if (is_overdue || patience.is_spent().await)
+                && is_admitted(ctx, room, origin).await? =>
+        {
             (Verdicts::new(), Unplaced { unjudged: all(), ..Unplaced::default() })
         }
         Err(error) => return Err(error),

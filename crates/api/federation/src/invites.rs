@@ -2,6 +2,8 @@
 
 use std::collections::BTreeMap;
 
+use std::time::Duration;
+
 use halyard_http::{ApiResult, Ctx, Services, Signed};
 use halyard_identity::{Object, named, rules_of};
 use halyard_model::{Error, Json, Membership, Result};
@@ -12,7 +14,7 @@ use halyard_protocol::{
     rooms::{Draft, PrepareEvent, RecordMembership},
 };
 use ruma::{
-    OwnedEventId, OwnedUserId, RoomId, RoomVersionId, ServerName,
+    OwnedEventId, OwnedUserId, RoomId, RoomVersionId, ServerName, UserId,
     api::{
         IncomingRequest, Metadata, error::DeserializationError,
         federation::membership::create_invite::v2,
@@ -20,11 +22,13 @@ use ruma::{
 };
 use serde::Deserialize;
 use serde_json::value::RawValue;
+use tokio::time::timeout;
 
 use crate::{
     preview,
     room::{add_handshake, admit, check_order, is_resident, member_event},
-    watched::ask_soon,
+    standing::{Answer, Question},
+    watched::{ask_soon, contacts},
 };
 
 /// Invites the remote user whom `draft` names.
@@ -179,18 +183,38 @@ pub async fn receive_withdrawal(
         Some(Membership::Invite) => {
             [origin, event.sender.server_name()].contains(&pending.sender.server_name())
         }
-        Some(Membership::Knock) => true,
+        Some(Membership::Knock) => {
+            !host_stands_by(services, origin, room, user, &pending.id).await?
+        }
         _ => return Err(irrelevant()),
     };
     let cites_it = event.auth_events.contains(&pending.id);
     if !entitled || !cites_it {
         // It may yet be true. If the inviter's server has left, one that knew the invite is asked.
         let via = [pending.sender.server_name(), origin].map(Into::into);
-        let via = if cites_it { via.into() } else { Vec::new() };
+        let is_invite = pending.membership == Some(Membership::Invite);
+        let via = if cites_it && is_invite { via.into() } else { Vec::new() };
         ask_soon(services, room, user, Pending { shown: pending.id.clone(), via }).await?;
         return Err(irrelevant());
     }
     let (room, version) = (room.into(), version.clone());
     let record = RecordMembership { room, version, event: event.signed, stripped_state: None };
     services.cluster.write(record).await
+}
+
+/// Whether a knock's host still has it, although another server says that it has ended.
+async fn host_stands_by(
+    services: &Services,
+    origin: &ServerName,
+    room: &RoomId,
+    user: &UserId,
+    knock: &OwnedEventId,
+) -> Result<bool> {
+    /// That server's transaction waits.
+    const ANSWERED_WITHIN: Duration = Duration::from_secs(5);
+    let host =
+        contacts(services, room, user).await?.into_iter().find(|it| *it != services.server_name);
+    let Some(host) = host.filter(|host| host != origin) else { return Ok(false) };
+    let answer = timeout(ANSWERED_WITHIN, Question { services, room, user }.ask(&host)).await;
+    Ok(matches!(answer, Ok(Ok(Answer::Template(it))) if it.auth_events.contains(knock)))
 }

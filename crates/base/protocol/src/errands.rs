@@ -104,7 +104,11 @@ impl Errand {
     pub fn sleeps_at(&self, age: Duration) -> bool {
         let shifted = age.as_secs() + u64::from(Hint::of(self.room.as_str()).0);
         let period = self.task.period_at(age);
-        period.is_some_and(|period| shifted % period.as_secs() >= AWAKE_FOR.as_secs())
+        // An hour later in each period, since a server may be down at the same time every day.
+        period.map(|it| it.as_secs()).is_some_and(|period| {
+            let waking = shifted / period * AWAKE_FOR.as_secs() % period;
+            !(waking..waking + AWAKE_FOR.as_secs()).contains(&(shifted % period))
+        })
     }
 }
 
@@ -237,19 +241,45 @@ impl AsRef<str> for Errand {
     }
 }
 
+/// Our joined users, up to a limit.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadLocalMembers {
+    pub room: OwnedRoomId,
+    pub limit: u8,
+}
+request!(Query ReadLocalMembers in Bulk by room -> Vec<OwnedUserId>);
+
+/// Whether the room's other servers have just denied that any user of ours is in it. While they do,
+/// messages are refused.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NoteUnheard {
+    pub room: OwnedRoomId,
+    pub is_unheard: bool,
+}
+request!(Command NoteUnheard by room -> ());
+
 #[cfg(test)]
 mod tests {
     use super::*;
 
     #[test]
-    fn an_old_errand_is_awake_for_one_hour_in_each_period_for_ever() {
+    fn an_old_errand_is_awake_for_another_hour_in_each_period_for_ever() {
         for (task, days) in [(Task::Follow, 1), (Task::Backfill, 7)] {
             let errand = Errand::new(ruma::room_id!("!room:a.test"), task, "");
-            let hours_awake = |period: u32| {
-                let ages = (0..24 * days).map(|hour| period * days * DAY + hour * AWAKE_FOR);
-                ages.filter(|age| !errand.sleeps_at(*age)).count() as u32
+            let hours_awake = |start: Duration| {
+                let hours = 0..24 * days;
+                Vec::from_iter(hours.filter(|hour| !errand.sleeps_at(start + *hour * AWAKE_FOR)))
             };
-            assert_eq!([0, 1, 2, 8, 1000].map(hours_awake), [24 * days, 24 * days, 1, 1, 1]);
+            let period = days * DAY;
+            assert_eq!([0, 1].map(|it| hours_awake(it * period).len() as u32), [24 * days; 2]);
+            let shift = u64::from(Hint::of(errand.room.as_str()).0) % period.as_secs();
+            for first in [3, 1000] {
+                let starts = (first..first + 24 * days).map(|it| it * period);
+                let hours = starts.map(|start| hours_awake(start - Duration::from_secs(shift)));
+                let mut hours = Vec::from_iter(hours);
+                hours.sort();
+                assert_eq!(hours, Vec::from_iter((0..24 * days).map(|hour| vec![hour])));
+            }
         }
     }
 }

@@ -3,6 +3,8 @@
 //! Everything in it is stored with what it awaits, and the commit that supplies that wakes it. Each
 //! server has a quota in each room. Nothing leaves by age while we are in the room, or may be about to be.
 
+use std::time::Duration;
+
 use halyard_model::{Hint, Json, Receipt};
 use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, ServerName};
 use serde::{Deserialize, Serialize};
@@ -105,3 +107,13 @@ pub struct ReadHeldInvite {
     pub user: OwnedUserId,
 }
 request!(Query ReadHeldInvite by room -> Option<(OwnedEventId, OwnedUserId)>);
+
+/// Notes that a server's events for a room get no 200 yet. The reply is for how long that has gone on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NotePutOff {
+    pub room: OwnedRoomId,
+    pub origin: OwnedServerName,
+    /// Tells a repeat, however late it comes.
+    pub first_event: Hint,
+}
+request!(Command NotePutOff by room -> Duration);

@@ -6,9 +6,6 @@ use tokio::time::Instant;
 
 use crate::back_off;
 
-/// While a server has been out of reach for less than this, whatever needs it is put off. After that
-/// it is taken for dead, so that it holds up nobody else.
-const PATIENCE: Duration = Duration::from_secs(120);
 /// Whoever is put off may try again so seldom that every failure looks like a new outage.
 const FRESH_STARTS: u8 = 2;
 
@@ -21,11 +18,17 @@ pub struct Outage {
 }
 
 impl Outage {
+    /// While a server has been out of reach for less than this, whatever needs it is put off. After that
+    /// it is taken for dead, so that it holds up nobody else.
+    pub const PATIENCE: Duration = Duration::from_secs(120);
+
     /// If nobody has tried for long, the server may have been up for all that time.
     pub fn after_failure(earlier: Option<Self>, now: Instant) -> Self {
         let (since, fresh_starts) = match earlier {
             None => (now, 0),
-            Some(it) if now > it.next_try + PATIENCE / 2 && it.fresh_starts < FRESH_STARTS => {
+            Some(it)
+                if now > it.next_try + Self::PATIENCE / 2 && it.fresh_starts < FRESH_STARTS =>
+            {
                 (now, it.fresh_starts + 1)
             }
             Some(it) => (it.since, it.fresh_starts),
@@ -34,7 +37,7 @@ impl Outage {
     }
 
     pub fn may_soon_end(&self, now: Instant) -> bool {
-        now < self.since + PATIENCE
+        now < self.since + Self::PATIENCE
     }
 }
 

@@ -10,7 +10,7 @@ use std::{
 };
 
 use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
-use halyard_model::{CommitNo, PartitionId, Result};
+use halyard_model::{CommitNo, Error, PartitionId, Result};
 use halyard_peers::{Receipt, now_ms};
 use halyard_protocol::{
     errands::ReadIfRedacted,
@@ -28,7 +28,7 @@ use crate::{
     Sender,
     aside::Aside,
     backlog::{Backlog, Transaction},
-    blame::Blame,
+    blame::{Blame, Suspicion, Trouble},
     convoy::Want,
     queue::Wants,
 };
@@ -100,7 +100,7 @@ impl Destination {
     }
 
     async fn keep_delivering(&self, sender: &Sender) {
-        let (mut most, mut failing_since) = (usize::MAX, None);
+        let (mut most, mut failing) = (usize::MAX, Failing::default());
         let (mut aside, mut has_failed) = (Aside::new(Instant::now()), false);
         loop {
             let Some(mut transaction) = self.backlog().next(most) else {
@@ -116,8 +116,7 @@ impl Destination {
                 continue;
             };
             let (started, is_full) = (Instant::now(), transaction.is_full);
-            let outcome =
-                self.deliver(sender, &mut transaction, &mut aside, &mut failing_since).await;
+            let outcome = self.deliver(sender, &mut transaction, &mut aside, &mut failing).await;
             has_failed = outcome.is_none();
             match outcome {
                 // Halving finds the payload at fault, so that it alone waits.
@@ -189,13 +188,13 @@ impl Destination {
         sender: &Sender,
         transaction: &mut Transaction,
         aside: &mut Aside,
-        failing_since: &mut Option<Instant>,
+        failing: &mut Failing,
     ) -> Option<Outcome> {
         let (id, started) = (rand::random(), Instant::now());
         let mut place = None;
         let outcome = loop {
-            let failing_for = failing_since.map_or(Duration::ZERO, |since| since.elapsed());
-            let blame = Blame::after(failing_for, held_of(transaction), aside.has_refused());
+            let began = Instant::now();
+            let blame = failing.suspicion.blame(began, held_of(transaction), aside.has_refused());
             let attempt = async {
                 if aside.precedes_transaction(Instant::now()) {
                     self.offer_aside(sender, aside, blame).await?;
@@ -205,7 +204,10 @@ impl Destination {
             };
             let error = match attempt.await {
                 Ok(outcome) => break outcome,
-                Err(error) => error,
+                Err((error, trouble)) => {
+                    failing.suspicion.note(trouble, began);
+                    error
+                }
             };
             metrics::counter!("halyard_federation_send_failures_total").increment(1);
             // Typing is stale by the next try.
@@ -214,7 +216,7 @@ impl Destination {
             if is_stranger && place.is_none() {
                 place = sender.strangers.try_acquire().ok();
             }
-            let failing_for = failing_since.get_or_insert(started).elapsed();
+            let failing_for = failing.since.get_or_insert(started).elapsed();
             if is_expired(now_ms().saturating_sub(queued_at_ms), failing_for)
                 || (is_stranger && place.is_none())
             {
@@ -232,7 +234,7 @@ impl Destination {
         };
         // Halving goes on without another wait.
         if matches!(outcome, Outcome::Done) || transaction.held <= 1 {
-            *failing_since = None;
+            *failing = Failing::default();
         }
         metrics::counter!("halyard_federation_transactions_sent_total").increment(1);
         if std::mem::take(&mut self.backlog().stalled) {
@@ -242,7 +244,12 @@ impl Destination {
     }
 
     /// Goes on with a round, to its end or to a payload that is refused. Fails if the server does.
-    async fn offer_aside(&self, sender: &Sender, aside: &mut Aside, blame: Blame) -> Result<()> {
+    async fn offer_aside(
+        &self,
+        sender: &Sender,
+        aside: &mut Aside,
+        blame: Blame,
+    ) -> Result<(), (Error, Trouble)> {
         let blame = blame.max(if aside.has_refused() { Blame::Anything } else { Blame::Failures });
         let mut most = usize::MAX;
         loop {
@@ -298,21 +305,25 @@ impl Destination {
         payloads: &[Payload],
         tries: usize,
         blame: Blame,
-    ) -> Result<Outcome> {
+    ) -> Result<Outcome, (Error, Trouble)> {
         let send = |id, payloads| sender.peers.send_transaction(&self.server, id, payloads);
         for _ in 0..tries {
             sender.pace.take_turn().await;
             let (error, is_final) = match send(id, payloads).await {
                 Ok(Receipt::Taken) => return Ok(Outcome::Done),
                 Ok(Receipt::Refused(error)) => (error, true),
-                Ok(Receipt::Failed(error)) if blame < Blame::Failures => return Err(error),
-                Err(error) if blame < Blame::Anything => return Err(error),
+                Ok(Receipt::Failed(error)) if blame < Blame::Failures => {
+                    return Err((error, Trouble::Fails));
+                }
+                Err(error) if blame < Blame::Anything => {
+                    return Err((error, Trouble::SilentOrBusy));
+                }
                 Ok(Receipt::Unverified(error) | Receipt::Failed(error)) | Err(error) => {
                     (error, false)
                 }
             };
             if !matches!(send(rand::random(), &[]).await, Ok(Receipt::Taken)) {
-                return Err(error);
+                return Err((error, Trouble::TakesNothing));
             }
             if is_final {
                 break;
@@ -339,6 +350,13 @@ impl Destination {
     pub fn remind(&self) {
         self.is_up.notify_one();
     }
+}
+
+/// A server's failures in a row.
+#[derive(Default)]
+struct Failing {
+    since: Option<Instant>,
+    suspicion: Suspicion,
 }
 
 fn held_of(Transaction { payloads, held, .. }: &Transaction) -> &[Payload] {

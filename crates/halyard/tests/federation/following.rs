@@ -10,7 +10,7 @@ use serde_json::json;
 use tempfile::TempDir;
 use tokio::time::timeout;
 
-use crate::{FAY, NED, Stage, pending::PATIENCE};
+use crate::{FAY, NED, Stage, pending::PATIENCE, until};
 
 const LATER: &str = "
 #include <sys/syscall.h>
@@ -105,4 +105,37 @@ async fn an_invite_is_still_asked_about_after_a_week() -> Result<()> {
     s.far.refuse(&s.leave_template(&room));
     clock.skip(&mut s, 8 * 24 * 60 * MINUTE).await?;
     s.until_listed_under(&room, "leave").await
+}
+
+#[tokio::test]
+async fn messages_are_refused_only_while_every_other_server_denies_our_membership() -> Result<()> {
+    let (clock, mut s) = Clock::with_stage().await?;
+    let [(undone, _), (disputed, _)] = [s.join_far().await?, s.join_far().await?];
+    for (server, room) in [(&s.far, &undone), (&s.near, &undone), (&s.far, &disputed)] {
+        server.refuse(&s.leave_template(room));
+    }
+    let unsent = s.near.build(&disputed, Draft::message(NED, "found by asking")).await?;
+    clock.skip(&mut s, MINUTE).await?;
+    until(async || Ok(s.alice.say(&undone, "anyone?").await.is_err())).await?;
+    let refusal = s.alice.say(&undone, "anyone?").await.unwrap_err();
+    assert!(format!("{refusal:#}").contains("no other server counts you"), "{refusal:#}");
+    s.until_held(&disputed, &unsent).await?;
+    s.alice.say(&disputed, "hello").await?;
+
+    s.near.answer(&s.leave_template(&undone), json!({ "event": { "auth_events": [] } }));
+    clock.skip(&mut s, 2 * MINUTE).await?;
+    until(async || Ok(s.alice.say(&undone, "back").await.is_ok())).await
+}
+
+#[tokio::test]
+async fn a_server_that_had_not_heard_of_our_join_has_its_users_devices_asked_for_again()
+-> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let (room, fork) = s.join_far().await?;
+    let algorithm = json!({ "algorithm": "m.megolm.v1.aes-sha2" });
+    s.far.send(&room, Draft::state(FAY, "m.room.encryption", "", algorithm)).await?;
+    let synced = s.alice.get("/sync").await?;
+    let next = format!("/sync?since={}", escape(synced["next_batch"].as_str().unwrap()));
+    s.near.send(&room, Draft::message(NED, "the other side").after([fork])).await?;
+    until(async || Ok(s.alice.get(&next).await?["device_lists"]["changed"] == json!([NED]))).await
 }

@@ -266,3 +266,20 @@ async fn an_invitees_new_keys_reach_no_server_of_the_room_but_the_inviters() -> 
     assert!(!has(&s.near, "m.device_list_update"));
     Ok(())
 }
+
+#[tokio::test]
+async fn a_third_server_ends_a_knock_only_if_its_host_does_not_stand_by_it() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = s.far.create_room(FAY, "12", "knock")?;
+    s.knock(&room, s.near.name()).await?;
+    let stands = json!({ "event": { "auth_events": s.near.tips(&room)? } });
+    s.near.answer(&s.leave_template(&room), stands);
+    let kick = s.far.build(&room, Draft::member(FAY, &s.alice.user_id, "leave")).await?;
+    let kick = vec![json!(s.far.pdu(&room, &kick).await?.json)];
+    s.far.transaction(kick.clone(), Vec::new()).await?;
+    assert_eq!(section(&s.alice, &room).await?, "knock");
+    s.near.refuse(&s.leave_template(&room));
+    s.far.transaction(kick, Vec::new()).await?;
+    assert_eq!(section(&s.alice, &room).await?, "leave");
+    Ok(())
+}

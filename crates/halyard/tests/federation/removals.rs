@@ -300,3 +300,17 @@ async fn a_join_from_a_server_that_is_out_counts_although_it_follows_anothers_ev
     assert!(s.shown(&said).await.is_err());
     Ok(())
 }
+
+#[tokio::test]
+async fn a_ban_is_heard_although_only_a_third_server_gives_what_authorises_it() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let room = joined(&s).await?;
+    s.near.send(&room, Draft::join(NED)).await?;
+    let levels = Draft::state(FAY, "m.room.power_levels", "", json!({ "users": { FAY: 99 } }));
+    let unsent = s.far.build(&room, levels).await?;
+    let ban = s.far.build(&room, Draft::member(FAY, &s.alice.user_id, "ban")).await?;
+    shut_out(&s, &room, &unsent);
+    offer(&s, &room, &[&ban]).await?;
+    assert_eq!(section(&s.alice, &room).await?, "leave");
+    Ok(())
+}

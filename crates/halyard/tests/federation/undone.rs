@@ -224,3 +224,18 @@ async fn the_guest_of_our_undone_joiner_stays_and_can_be_invited_anew() -> Resul
     }
     Ok(())
 }
+
+/// Synapse rejoins before it has sent the leave, and from then on cites only the join.
+#[tokio::test]
+async fn a_server_whose_own_leave_beats_its_rejoin_gets_an_event_that_merges_them() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let rule = json!({ "join_rule": "invite" });
+    let fork = s.alice.set_state(&s.room, "m.room.join_rules", "", rule).await?;
+    let leave = s.withheld(Draft::member(FAY, FAY, "leave"), &fork).await?;
+    let rejoin = s.withheld(Draft::join(FAY), &fork).await?;
+    s.far.deliver(&s.room, &[&rejoin]).await?;
+    s.far.deliver(&s.room, &[&leave]).await?;
+    let is_sent =
+        || s.far.received_pdus().iter().any(|it| it.prev_events.iter().any(|id| *id == *leave));
+    eventually("it is sent", is_sent).await
+}

@@ -11,7 +11,7 @@ use std::{collections::BTreeSet, sync::LazyLock};
 
 use halyard_model::{Json, Membership, Result};
 use halyard_protocol::rooms::Draft;
-use ruma::{OwnedUserId, events::TimelineEventType};
+use ruma::{OwnedEventId, OwnedUserId, ServerName, events::TimelineEventType};
 use serde::{Deserialize, Serialize};
 
 use crate::{
@@ -97,12 +97,23 @@ impl Graph<'_> {
 
     /// Does nothing if none of our users may send the empty event.
     pub fn merge_tips(&mut self, now_ms: u64) -> Result<()> {
-        let slots = self.storage.member_slots(&self.server.identity.server_name).into_iter();
-        let members = slots.filter_map(|slot| self.at_slot(self.head.current, slot));
-        let members = members.filter(|it| it.pdu.membership == Some(Membership::Join));
-        let members = members.filter_map(|it| Some(it.pdu.member()?.to_owned())).take(AT_MOST);
+        let members = self.members_of(&self.server.identity.server_name, AT_MOST);
         let safest = self.safest_senders(&Contested::default());
         self.cite_tips(safest.into_iter().chain(members).collect(), now_ms)
+    }
+
+    pub fn own_tips(&self) -> Vec<OwnedEventId> {
+        let tips = self.head.tips.keys().rev().take(MAX_PARENTS).map(|no| self.node(*no));
+        let own = tips.filter(|it| self.is_local(&it.pdu.fields.sender) && !it.is_purged());
+        own.map(|it| it.id().clone()).collect()
+    }
+
+    /// A server's joined users.
+    pub fn members_of(&self, server: &ServerName, limit: usize) -> Vec<OwnedUserId> {
+        let slots = self.storage.member_slots(server).into_iter();
+        let members = slots.filter_map(|slot| self.at_slot(self.head.current, slot));
+        let joined = members.filter(|it| it.is_join()).take(limit);
+        joined.filter_map(|it| Some(it.pdu.member()?.to_owned())).collect()
     }
 
     fn cite_tips(&mut self, senders: Vec<OwnedUserId>, now_ms: u64) -> Result<()> {

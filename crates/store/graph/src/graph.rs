@@ -104,6 +104,8 @@ pub struct Graph<'a> {
     pub adopted: BTreeSet<EventNo>,
     /// A live event follows a gap that only hidden events had shown.
     pub(crate) passes_gap: bool,
+    /// As in [`Change`].
+    pub(crate) has_late_news: bool,
     /// How much the audiences of this turn's events may take.
     pub(crate) audience_bytes: usize,
     nodes: RefCell<FxHashMap<EventNo, Arc<Node>>>,
@@ -155,6 +157,7 @@ impl<'a> Graph<'a> {
             presumed: Vec::new(),
             adopted: BTreeSet::new(),
             passes_gap: false,
+            has_late_news: false,
             audience_bytes: MAX_AUDIENCE_BYTES,
             head,
             nodes: RefCell::default(),

@@ -1,7 +1,8 @@
 //! Finds the members whom their own server may have taken to be out of the room, while we did not.
 //!
 //! A server tells no room of the devices of a user who is out of it. If a merge then undoes the removal,
-//! Synapse does not make up for that, and here no delta says that the user is back.
+//! Synapse does not make up for that, and here no delta says that the user is back. Nor does it make up
+//! for the time in which it had not heard of our own join.
 
 use std::collections::BTreeSet;
 
@@ -13,6 +14,8 @@ use crate::{Graph, Node, doubt::MAX_CHANGES_SEARCHED, storage::State};
 
 /// The newest of a turn's.
 const MAX_SIDES_COMPARED: usize = 20;
+/// Each costs a commit.
+const MAX_USERS_A_SERVER: usize = 100;
 
 impl Graph<'_> {
     /// Those whose removal this turn brings in vain, or shows their own server to have undone.
@@ -30,7 +33,25 @@ impl Graph<'_> {
             let users = dropped.filter_map(|it| self.removed_in_vain(&*self.node_if(it.old)?));
             users.filter(|user| user.server_name() == merge.sender().server_name())
         });
-        news.iter().filter_map(|event| self.removed_in_vain(event)).chain(undone).collect()
+        let removed = news.iter().filter_map(|event| self.removed_in_vain(event));
+        removed.chain(undone).chain(self.members_of_unaware_servers()).collect()
+    }
+
+    /// Of the servers that wrote one of this turn's events on a side which lacks our way into the room.
+    fn members_of_unaware_servers(&self) -> Vec<OwnedUserId> {
+        let placed =
+            self.placed.iter().rev().take(MAX_SIDES_COMPARED).map(|it| self.node(it.event));
+        let is_aside = |it: &Node| self.head.tips.len() > 1 || it.pdu.fields.prev_events.len() > 1;
+        let events =
+            Vec::from_iter(placed.filter(|it| is_aside(it) && !self.is_local(it.sender())));
+        let Some(entry) = events.first().and_then(|_| self.entry()) else { return Vec::new() };
+        let lacks_us = |state| entry.slot.is_some_and(|it| self.forest.get(state, it) < entry.no);
+        let unaware = events.iter().filter(|it| {
+            let sides = it.prev_events().filter_map(|id| self.state_after(id));
+            sides.chain(it.states.map(|it| it.before)).any(lacks_us) && self.was_tip(it)
+        });
+        let servers = BTreeSet::from_iter(unaware.map(|it| it.sender().server_name()));
+        servers.into_iter().flat_map(|it| self.members_of(it, MAX_USERS_A_SERVER)).collect()
     }
 
     /// The remote user whose present stay this event would have ended.

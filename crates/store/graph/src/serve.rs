@@ -87,7 +87,13 @@ impl Graph<'_> {
                 let parents =
                     Vec::from_iter(children.flat_map(|child| child.pdu.fields.prev_events.clone()));
                 let known = [earliest.as_slice(), latest].concat();
-                self.ancestors(&parents, &known, *limit, *min_depth).into_iter().rev().collect()
+                let mut page = self.ancestors(&parents, &known, *limit, *min_depth);
+                let passed = self.passed_by(&members, earliest, &page);
+                // Otherwise it is filling in its history.
+                if !earliest.is_empty() && !latest.iter().any(|id| passed.contains(id)) {
+                    page.retain(|it| parents.contains(it.id()) || !passed.contains(it.id()));
+                }
+                page.into_iter().rev().collect()
             }
             Walk::AuthChain(id) => {
                 let events = whole(self.auth_chain(&[self.served(id)?.no]));
@@ -123,6 +129,22 @@ impl Graph<'_> {
             false => self.as_seen_by(event, &members),
         });
         Ok(GraphEvents { events: events.collect(), auth_chain: Vec::new() })
+    }
+
+    /// A server's `tips`, its join and what lies behind them, as far back as a page goes. Synapse would make tips of
+    /// those that it has not placed, and their old state would undo memberships on every server.
+    fn passed_by(
+        &self,
+        members: &[SlotNo],
+        tips: &[OwnedEventId],
+        page: &[Arc<Node>],
+    ) -> HashSet<OwnedEventId> {
+        let depth = page.iter().map(|it| it.pdu.fields.depth).min().unwrap_or(u64::MAX);
+        let held = members.iter().filter_map(|slot| self.at_slot(self.head.current, *slot));
+        let join = held.take(MAX_PARENTS).filter(|it| it.is_join()).min_by_key(|it| it.no);
+        let from = Vec::from_iter(tips.iter().cloned().chain(join.map(|it| it.id().clone())));
+        let passed = self.ancestors(&from, &[], MAX_WALK_EVENTS, depth);
+        passed.iter().flat_map(|it| it.pdu.fields.prev_events.clone()).chain(from).collect()
     }
 
     /// Notes the end of a remote user's stay in current state. The rest of the turn's events may be

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use halyard_model::{Json, Membership, Result, SignedEvent, Visibility};
 use itertools::Itertools;
 use ruma::{EventId, OwnedEventId, OwnedServerName, ServerName};
+use ruma_state_res::Event;
 
 use crate::{
     EventNo, Graph, Node, SlotNo,
@@ -147,24 +148,28 @@ impl Graph<'_> {
     }
 
     /// A server soft-fails its cause if the sender is no member on its own side, as when two joins undo
-    /// each other. So an empty event of ours then cites the cause, and takes its place.
+    /// each other. So an empty event of ours then cites the cause, and takes its place. Likewise where a
+    /// user's own leave beats their rejoin: that made their server forget the leave as a tip.
     pub(crate) fn speak_for_doubtful_causes(&mut self, now_ms: u64) -> Result<()> {
         let mut doubters = BTreeSet::new();
         for slot in self.forest.diff(self.current_at_start, self.head.current) {
             let Some(join) = self.node_if(slot.old).filter(|it| it.is_join()) else { continue };
             self.note_departure(Some(&join), self.node_if(slot.new).as_deref());
             let server = join.pdu.fields.sender.server_name();
-            if let Some(cause) = self.causes.get(server).and_then(|no| self.node_if(*no))
-                && let Some(side) = join.states
-                && self.membership_of(side.after, cause.pdu.fields.sender.as_str())
-                    != Some(Membership::Join)
-            {
-                doubters.insert(server.to_owned());
-            }
+            let Some((cause, side)) = self.causes.get(server).zip(join.states) else { continue };
+            let is_doubtful = match self.node_if(*cause) {
+                Some(cause) => {
+                    let sender = cause.pdu.fields.sender.as_str();
+                    self.membership_of(side.after, sender) != Some(Membership::Join)
+                }
+                None => self.node_if(slot.new).is_some_and(|it| it.sender() == join.sender()),
+            };
+            doubters.extend(is_doubtful.then(|| server.to_owned()));
         }
         doubters.retain(|server| {
             let members = self.storage.member_slots(server);
             !self.has_member(self.head.current, &members, Visibility::Joined)
+                && self.admit(server).is_ok()
         });
         let last = self.head.last_event;
         if !doubters.is_empty() {

@@ -22,6 +22,10 @@ const ENTRY_BYTES: usize = 64;
 pub struct RoomCache {
     pub head: Head,
     pub history: HistoryMemo,
+    /// It has been seen not to be [unheard](crate::errands::unheard).
+    pub is_heard: bool,
+    /// As [`crate::gaps::late_news`] keeps it.
+    pub has_late_news: Option<bool>,
     entries: RefCell<Entries>,
 }
 
@@ -37,7 +41,13 @@ struct Entries {
 
 impl RoomCache {
     pub fn new(head: Head) -> Self {
-        Self { head, history: HistoryMemo::default(), entries: RefCell::default() }
+        Self {
+            head,
+            history: HistoryMemo::default(),
+            is_heard: false,
+            has_late_news: None,
+            entries: RefCell::default(),
+        }
     }
 
     pub fn absorb(&mut self, Writes { head, nodes, pages, slots, .. }: Writes) {

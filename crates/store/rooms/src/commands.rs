@@ -74,6 +74,9 @@ pub fn send_event(server: &Server, txn: &mut Txn, command: SendEvent) -> Result<
     order::of_draft(txn, &draft)?;
     halyard_history::check_relation(txn, &room, &draft)?;
     let mut turn = draft_turn(server, txn, &room, !member_of.is_empty())?;
+    if draft.state_key.is_none() && draft.kind != "m.room.redaction" {
+        turn.require_heard()?;
+    }
     let event = turn.run(|graph| {
         let target = draft.state_key.as_ref().and_then(|user| graph.membership(user));
         let (transaction, now_ms) = (transaction.clone(), timestamp.unwrap_or_else(now_ms));
@@ -183,6 +186,7 @@ pub fn join_room(server: &Server, txn: &mut Txn, command: JoinRoom) -> Result<Re
     // Others have had the join for a while, and no change of keys was announced to the room meanwhile.
     halyard_history::note_rekeyed(txn, &room, &user);
     errands::end(txn, &Errand::new(&room, Task::Leave, user));
+    errands::unheard::forget(txn, &room);
     Ok(received)
 }
 

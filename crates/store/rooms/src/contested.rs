@@ -20,6 +20,8 @@ const CONTESTED: Table<(OwnedRoomId,), Contested> = Table::new(TableNo::Conteste
 const FORKED: Table<(OwnedRoomId,), EventNo> = Table::new(TableNo::Forked);
 /// Every Halyard in a room sees the same silence. About so many end it, whatever the room's size.
 const CITING_SERVERS: usize = 4;
+/// A room of more is seldom silent for long.
+const MAX_SERVERS_REMINDED: usize = 32;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 struct AwaitCitation(OwnedRoomId);
@@ -79,11 +81,24 @@ fn merge_if_silent(server: &Server, txn: &mut Txn, room: &RoomId) -> Result<()> 
     let Some(known) = FORKED.get(txn, (room,)) else { return Ok(()) };
     FORKED.delete(txn, (room,));
     let mut turn = Turn::new(server, txn, room);
-    let Some(head) = turn.head().filter(|head| head.awaits_merge()).cloned() else { return Ok(()) };
+    let Some(head) = turn.head().filter(|head| head.awaits_merge()).cloned() else {
+        return repeat_own_tips(server, &mut turn, room);
+    };
     let rounds = halyard_history::servers(turn.txn, room).len().div_ceil(CITING_SERVERS);
     if head.last_event() == known && now_ms().is_multiple_of(rounds as u64) {
         return turn.run(|graph| graph.merge_tips(now_ms()));
     }
     note_fork(turn.txn, room, &head);
     Ok(())
+}
+
+/// For a fork that was merged by itself. Synapse has dropped that merge if one fetch of its parents failed.
+fn repeat_own_tips(server: &Server, turn: &mut Turn, room: &RoomId) -> Result<()> {
+    let mut others = halyard_history::servers(turn.txn, room);
+    others.retain(|other| !server.identity.is_ours(other));
+    if others.is_empty() || others.len() > MAX_SERVERS_REMINDED {
+        return Ok(());
+    }
+    let tips = turn.run(|graph| Ok(graph.own_tips()))?;
+    others.iter().try_for_each(|other| turn.pass_on(other, &tips))
 }

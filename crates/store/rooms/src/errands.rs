@@ -1,5 +1,7 @@
 //! Stores the rooms' [errands](halyard_protocol::errands), which sync nodes run.
 
+pub mod unheard;
+
 use std::time::Duration;
 
 use halyard_model::{Error, Hint, Json, Result, now_ms};
@@ -51,10 +53,19 @@ pub fn add_within_limits(txn: &mut Txn, AddErrand { errand, items }: AddErrand) 
     }
 }
 
+/// An older [`Task::Follow`] asks too seldom.
+const YOUNG: Duration = Duration::from_secs(600);
+
+/// For when a server refuses us history, as it does if it takes us to be out of the room.
+pub fn follow_anew(txn: &mut Txn, room: &RoomId) {
+    let errand = Errand::new(room, Task::Follow, "");
+    if load(txn, &errand).is_some_and(|load| age(load) > YOUNG) {
+        add(txn, errand, &[]);
+    }
+}
+
 /// The errand's item is our own server, since no host is to be preferred.
 fn follow(txn: &mut Txn, FollowRoom { room, us }: FollowRoom) -> Result<()> {
-    /// An older errand may be from an earlier loss, and asks too seldom.
-    const YOUNG: Duration = Duration::from_secs(600);
     let (errand, no_host) = (Errand::new(&room, Task::Follow, ""), Json::of(&us));
     let is_young = load(txn, &errand).is_some_and(|load| age(load) < YOUNG);
     if !is_young || !items(txn, &errand).contains(&no_host) {

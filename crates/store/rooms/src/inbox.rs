@@ -11,6 +11,7 @@
 
 pub mod invites;
 mod migration;
+mod put_off;
 pub mod receipts;
 
 mod spool;
@@ -38,9 +39,11 @@ const STALE_AFTER_MS: u64 = 7 * 24 * 3600 * 1000;
 pub fn register(builder: &mut Builder, server: &Arc<Server>) {
     spool::register(builder);
     invites::register(builder, server);
+    errands::unheard::register(builder, server);
     migration::register(builder);
     receipts::register(builder, server);
     builder
+        .command(put_off::note)
         .slow_command(park)
         .slow_command(drop_stale)
         .slow_command(|txn, Unpark { tray, events }| {
@@ -95,6 +98,9 @@ fn park(txn: &mut Txn, Park { tray, events, is_quiet }: Park) -> Result<()> {
     }
     let errand = tray.errand();
     let earlier = errands::load(txn, &errand).unwrap_or_default();
+    if tray.awaits == Awaits::History && earlier.items == 0 {
+        errands::follow_anew(txn, &tray.room);
+    }
     let mut load = match is_quiet {
         true => errands::append(txn, &errand, earlier, &events),
         false => errands::add(txn, errand.clone(), &events),

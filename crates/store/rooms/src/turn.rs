@@ -11,7 +11,8 @@ use ruma::{OwnedEventId, RoomId, RoomVersionId, ServerName, UserId};
 use crate::{
     cache::{CachedRows, RoomCache},
     contested::{self, lapses},
-    gaps::background,
+    errands::unheard,
+    gaps::{background, late_news},
     hosted,
     inbox::{self, invites, receipts},
     nodes, pending, purging, shutting,
@@ -47,6 +48,19 @@ impl<'a> Turn<'a> {
     /// Before their rows change behind the cache.
     pub fn forget_messages(&mut self) {
         self.cache.iter_mut().for_each(|cache| cache.forget_messages());
+    }
+
+    pub fn require_heard(&mut self) -> Result<()> {
+        let unsure = self.cache.as_mut().filter(|it| !it.is_heard && it.head.has_remote_members());
+        if let Some(cache) = unsure {
+            unheard::check(self.txn, self.room)?;
+            cache.is_heard = true;
+        }
+        Ok(())
+    }
+
+    pub fn doubt_being_heard(&mut self) {
+        self.cache.iter_mut().for_each(|cache| cache.is_heard = false);
     }
 
     /// Here, because the room's history keeps the watches in its memo.
@@ -132,6 +146,9 @@ impl<'a> Turn<'a> {
             }
             let is_last_out = had_local_members && !has_local_members;
             let farewell = if is_last_out { change.outgoing.clone() } else { Vec::new() };
+            if is_federated {
+                late_news::follow(self.txn, self.room, &mut cache.has_late_news, &mut change);
+            }
             dropped.extend(self.publish(change, is_federated, &mut cache.history));
             purging::cut_down_late(self.txn, self.room, &mut writes, &dropped);
             let rows = RoomRows { rows: self.txn, room: self.room };
@@ -240,9 +257,15 @@ impl<'a> Turn<'a> {
     fn pass_on_sticky(&mut self, server: &ServerName) -> Result<()> {
         let ours = &self.server.identity.server_name;
         let ids = halyard_history::sticky_from(self.txn, self.room, ours);
-        if !ids.is_empty() && server != ours {
+        self.pass_on(server, &ids)
+    }
+
+    /// Sends a server these events as it could fetch them.
+    pub fn pass_on(&mut self, server: &ServerName, ids: &[OwnedEventId]) -> Result<()> {
+        if !ids.is_empty() && !self.server.identity.is_ours(server) {
             let events = self.run(|graph| {
-                let served = ids.into_iter().flat_map(|id| graph.serve(server, &Walk::Event(id)));
+                let served =
+                    ids.iter().flat_map(|id| graph.serve(server, &Walk::Event(id.clone())));
                 Ok(served.flat_map(|served| served.events).collect())
             })?;
             unsent::pass_on(self.txn, self.room, server.to_owned(), events);
@@ -271,6 +294,7 @@ impl<'a> Turn<'a> {
             contested,
             lapsed,
             is_ours: _,
+            has_late_news: _,
         } = change;
         lapses::note(self.txn, self.room, lapsed);
         contested.into_iter().for_each(|it| contested::note(self.txn, self.room, it));

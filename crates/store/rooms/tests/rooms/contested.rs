@@ -82,3 +82,12 @@ fn a_fork_is_not_merged_while_events_come_or_once_someone_has_merged_it() {
     scene.send(message(ANN, "hello")).unwrap();
     assert_eq!([(); 2].map(|()| scene.cites_after(true)), [false, false]);
 }
+
+#[test]
+fn our_event_that_ended_a_fork_is_sent_once_more_if_nothing_follows_it() {
+    let mut scene = Scene::crossed_by(closing());
+    scene.send(message(ANN, "merge")).unwrap();
+    assert!(!scene.cites_after(true) && !scene.cites_after(true));
+    let sent = scene.sent_to("b.test").into_iter();
+    assert_eq!(sent.filter(|it| it["content"]["body"] == "merge").count(), 2);
+}

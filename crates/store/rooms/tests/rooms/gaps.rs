@@ -235,3 +235,17 @@ fn a_redaction_in_a_gap_acts_although_its_sender_has_been_demoted_or_banned() {
         assert!(scene.is_redacted(&said), "case {case}");
     }
 }
+
+#[test]
+fn a_message_that_is_sent_after_its_child_makes_the_next_timeline_limited() {
+    let (mut scene, _) = Scene::joined(RoomVersionId::V11);
+    scene.partition.finalize();
+    scene.commit();
+    let [late, child] = ["late", "child"].map(|body| scene.history.append(message(BOB, body)));
+    scene.receive(scene.claiming(&child, &child));
+    assert_eq!(scene.push(&[&late]), None);
+    for is_limited in [true, false] {
+        let next = scene.history.append(message(BOB, "next"));
+        assert_eq!(scene.push(&[&next]).unwrap().gap, is_limited);
+    }
+}

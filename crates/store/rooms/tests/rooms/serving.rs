@@ -293,3 +293,24 @@ fn a_redaction_that_tells_a_server_that_it_is_out_still_names_its_target() {
     scene.push(&[&redaction]);
     assert_eq!(scene.sent_to("c.test").last().unwrap()["redacts"], json!(said));
 }
+
+/// `old <- Cara joins <- base <- {hers, lacked <- newest}`
+#[test]
+fn missing_events_end_where_the_askers_tips_or_join_have_passed() {
+    let (mut scene, _) = Scene::joined(RoomVersionId::V11);
+    let cara = "@cara:c.test";
+    let old = scene.remote(message(BOB, "old"));
+    scene.remote(member(cara, cara, "join"));
+    let [base, lacked, newest] =
+        ["base", "lacked", "newest"].map(|it| scene.remote(message(BOB, it)));
+    let hers = scene.history.add(&[&base], message(cara, "hers"));
+    let missing = |scene: &Scene, latest: &OwnedEventId| {
+        let (earliest, latest) = (vec![hers.clone()], vec![latest.clone()]);
+        let page = scene.ask("c.test", Walk::Missing { earliest, latest, limit: 10, min_depth: 0 });
+        Vec::from_iter(page.unwrap().events.into_iter().map(|it| it.id))
+    };
+    assert_eq!(missing(&scene, &newest), [base.clone(), lacked.clone()]);
+    scene.push(&[&hers]);
+    assert_eq!(missing(&scene, &newest), [lacked]);
+    assert!(missing(&scene, &base).contains(&old));
+}

@@ -1,0 +1,60 @@
+//! Refuses messages in a room whose other servers all deny that any user of ours is in it.
+//!
+//! A merge can put our users out there by events that nobody will give us. A leave of our own could not be
+//! taken back, and those servers may only be behind. So this lasts only while they go on saying so.
+
+use std::sync::Arc;
+
+use halyard_graph::Server;
+use halyard_model::{Error, Format, Result, now_ms};
+use halyard_partition::{Builder, Rows, Table, TableNo, Txn, View};
+use halyard_protocol::errands::{Errand, NoteUnheard, ReadLocalMembers, Task};
+use ruma::{OwnedRoomId, OwnedUserId, RoomId};
+
+use crate::{command, queries, query, turn::Turn};
+
+/// When they last said so.
+const UNHEARD: Table<(OwnedRoomId,), u64> = Table::new(TableNo::Unheard);
+/// They are asked again each minute.
+const HOLDS_FOR_MS: u64 = 150_000;
+
+pub fn register(builder: &mut Builder, server: &Arc<Server>) {
+    builder.slow_command(command(server, note)).query(query(server, read_members));
+}
+
+fn read_members(server: &Server, view: &View, query: ReadLocalMembers) -> Result<Vec<OwnedUserId>> {
+    let members = queries::read(server, view, &query.room, |graph| {
+        Ok(graph.members_of(&server.identity.server_name, query.limit.into()))
+    });
+    Ok(members?.unwrap_or_default())
+}
+
+fn note(server: &Server, txn: &mut Txn, command: NoteUnheard) -> Result<()> {
+    let NoteUnheard { room, is_unheard } = command;
+    if !is_unheard || txn.format() < Format(6) {
+        forget(txn, &room);
+        return Ok(());
+    }
+    let is_news = !holds(txn, &room);
+    UNHEARD.put(txn, (&room,), &now_ms());
+    super::add(txn, Errand::new(&room, Task::Follow, ""), &[]);
+    let mut turn = Turn::new(server, txn, &room);
+    turn.doubt_being_heard();
+    // A server that has lost our join finds it behind our next event.
+    turn.run(|graph| if is_news { graph.merge_tips(now_ms()) } else { Ok(()) })
+}
+
+pub fn forget(txn: &mut Txn, room: &RoomId) {
+    if UNHEARD.contains(txn, (room,)) {
+        UNHEARD.delete(txn, (room,));
+    }
+}
+
+pub fn check(rows: &Rows, room: &RoomId) -> Result<()> {
+    let why = "no other server counts you as a member of this room. Leave it, and join again";
+    if holds(rows, room) { Err(Error::forbidden(why)) } else { Ok(()) }
+}
+
+fn holds(rows: &Rows, room: &RoomId) -> bool {
+    UNHEARD.get(rows, (room,)).is_some_and(|at_ms| at_ms.abs_diff(now_ms()) < HOLDS_FOR_MS)
+}
