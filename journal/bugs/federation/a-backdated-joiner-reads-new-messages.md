@@ -20,8 +20,12 @@ A kick needs no other server to judge as we do. When a remote user comes into cu
 event of one of our users forbids that way in, she kicks him in the same commit. That event may be the join rules, the power levels or the inviter's removal.
 Her clients never hold him as joined, and the kick's reason says that it was automatic.
 
-The cost: an honest user is kicked too, if his join crossed the closing and he changed his name before the merge, or his invite crossed his inviter's demotion or
-removal. Without that second event of his, resolution would have put him out. The kick also marks the room as read for her.
+The first form was too wide, as the model-run test of the fix and seed 87 of honest use showed. It kicked an invitee from a public room, and a user whom the closer had since invited, and it cleared
+her unread counts. It also missed the guest of a backdated joiner. Now the room must need an invite, he must hold none that we took, his inviter's way in is judged too, and our timelines do not list the kick.
+A restricted room is left alone, since we cannot see whom it would admit.
+
+The cost: in such a room an honest user is kicked too, if his join crossed the closing and he changed his name before the merge, or his invite crossed his inviter's demotion or
+removal. Current state would not admit him either way.
 
 ## What no server can avoid
 

@@ -12,9 +12,9 @@ Synapse tells only the servers that share a room with a user at that moment. Her
 
 ## Fix
 
-In an encrypted room, a member is put into `device_lists.changed` when a removal of theirs arrives without effect, and again when an event of their own server
-merges it away, since a device may come in between. It takes a new job, so it holds from `finalize` on.
+In an encrypted room, a member is put into `device_lists.changed` when a removal of theirs arrives without effect, when it is merged away, and when their
+server next writes, since a device may come in between. At first only a merge by their own server counted, and the model-run test of the fix had a third server merge. It takes a new job, so it holds from `finalize` on.
 
 ## Test
 
-`tests/known_issues/fixed/synapse_users_device_is_missed_after_an_undone_kick.py`.
+`tests/known_issues/fixed/synapse_users_device_is_missed_after_an_undone_kick.py` and `device_is_missed_when_a_third_server_merges.py`.

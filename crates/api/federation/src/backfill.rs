@@ -188,15 +188,33 @@ async fn fill(
     events.retain(|event| end.is_none_or(|end| precedes(event, end)));
     let _permit = fetch.services.peers.fetch_permit(&fetch.server).await;
     let mut branch = Branch::behind(asked.iter().map(|id| (id.clone(), id.clone())).collect());
-    // No page holds an event that its server has rejected, and only that leads to what lies behind it.
     if fetch.extend(&mut branch, events.clone()).await?.is_none() && end.is_none() {
-        let left_out = fetch.fetch_each(asked.into()).await?;
-        fetch.extend(&mut branch, [left_out, events].concat()).await?;
+        find_way_into(&fetch, &mut branch, events, asked.into()).await?;
     }
     fetch.commit(&mut branch, Source::Backfill).await?;
     let lacking = fetch.unknown(asked.into(), true).await?;
     let given = Vec::from_iter(asked.iter().filter(|id| !lacking.contains(id)).cloned());
     if given.is_empty() { Err(nothing()) } else { Ok(given) }
+}
+
+/// No page holds the events that its server has rejected, and only those lead to what lies behind them.
+async fn find_way_into(
+    fetch: &Fetch<'_>,
+    branch: &mut Branch,
+    page: Vec<Box<RawValue>>,
+    mut left_out: Vec<OwnedEventId>,
+) -> Result<()> {
+    let began = Instant::now();
+    while branch.added < MAX_BACKFILL_EVENTS as usize
+        && began.elapsed() < MAX_ASKING_TIME
+        && fetch.extend(branch, fetch.fetch_each(left_out).await?).await?.is_some()
+        && fetch.extend(branch, page.clone()).await?.is_none()
+    {
+        let parents = branch.events().flat_map(|it| &it.prev_events);
+        let wanted = BTreeSet::from_iter(parents.filter(|id| branch.is_wanted(id)));
+        left_out = wanted.into_iter().take(PARENTS_A_REQUEST).cloned().collect();
+    }
+    Ok(())
 }
 
 fn precedes(event: &RawValue, end: Moment) -> bool {

@@ -9,61 +9,90 @@
 //! must follow that, and any member can date such a branch back. So the server of the user whose change
 //! was got round kicks him in her name, in the same commit. A kick is an event, so all servers agree on it.
 
-use std::sync::Arc;
+use std::{iter::successors, sync::Arc};
 
 use halyard_model::{Error, Json, MEMBER, Membership, Result};
 use halyard_protocol::rooms::Draft;
 use ruma_state_res::Event;
 use serde_json::json;
 
-use crate::{Graph, Node, storage::State};
+use crate::{Graph, Node, graph::JOIN_RULES, storage::State};
 
 const REASON: &str = "Removed automatically: joined under rules that no longer applied";
 
 impl Graph<'_> {
     /// To be called once the turn has its seal.
     pub(crate) fn kick_intruders(&mut self, now_ms: u64) -> Result<()> {
-        if self.current_at_start == State::EMPTY {
+        let known = self.current_at_start;
+        if known == State::EMPTY || known == self.head.current || !self.needs_invites() {
             return Ok(());
         }
         for slot in self.forest.diff(self.current_at_start, self.head.current) {
-            let Some(join) = self.node_if(slot.new).filter(|it| it.is_join()) else { continue };
-            if self.is_local(join.sender()) || self.node_if(slot.old).is_some_and(|it| it.is_join())
-            {
-                continue;
-            }
-            let Some(door) = self.door_passed_by(&self.way_in(&join)) else { continue };
+            let entry = self.node_if(slot.new).filter(|it| it.is_join() || is_invite(it));
+            let Some(entry) = entry else { continue };
+            let Some(user) = entry.pdu.member().filter(|it| !self.is_local(it)) else { continue };
+            let door = self.door_behind(&entry).filter(|_| !self.is_welcome(&entry));
+            let Some(door) = door else { continue };
             let kick = Draft {
                 sender: door.sender().into(),
                 kind: MEMBER.into(),
-                state_key: Some(join.sender().to_string()),
+                state_key: Some(user.to_string()),
                 content: Json::of(&json!({ "membership": "leave", "reason": REASON })),
             };
-            match self.send(&kick, &[], None, now_ms) {
+            match self.send_unshown(&kick, now_ms) {
                 Err(Error::Refused { status: 403, .. }) => continue,
                 sent => sent?,
-            };
+            }
             // His server may be honest, and then needs the kick's ancestors to take it.
             if let Some(Some(_)) = self.seal {
-                self.departures.insert(join.sender().server_name().into(), self.head.last_event);
+                self.departures.insert(user.server_name().into(), self.head.last_event);
             }
         }
         Ok(())
     }
 
-    /// The invite that a stay began with, or else its first join.
-    fn way_in(&self, join: &Arc<Node>) -> Arc<Node> {
-        let stay = self.memberships_up_to(join.clone()).take_while(|it| it.is_join());
-        let first = stay.last().unwrap_or_else(|| join.clone());
-        let earlier = self.replaced_membership(&first);
-        earlier.filter(|it| it.pdu.membership == Some(Membership::Invite)).unwrap_or(first)
+    /// A restricted room may admit anyone, for all that we can see.
+    fn needs_invites(&self) -> bool {
+        let rules = self.at_slot(self.head.current, JOIN_RULES);
+        let rule: Option<String> = rules.and_then(|it| it.pdu.content_field("join_rule"));
+        matches!(rule.as_deref(), Some("invite" | "knock" | "private"))
     }
 
-    /// A current event of ours that forbids a way in, which we never took and which it does not follow.
+    /// Whether a member event's user was joined or invited before this turn, or some tip holds an invite of
+    /// his that we took from a member.
+    fn is_welcome(&self, entry: &Node) -> bool {
+        let known = self.current_at_start;
+        let held = |state| entry.slot.and_then(|slot| self.at_slot(state, slot));
+        let is_by_member =
+            |it: &Node| self.membership_of(known, it.sender().as_str()) == Some(Membership::Join);
+        let mut at_tips = self.head.tips.values().filter_map(|state| held(*state));
+        held(known).is_some_and(|it| it.is_join() || is_invite(&it))
+            || at_tips.any(|it| is_invite(&it) && self.was_tip(&it) && is_by_member(&it))
+    }
+
+    /// The door that the user of a join or an invite has got past, or else his inviter, or that one's.
+    fn door_behind(&self, entry: &Arc<Node>) -> Option<Arc<Node>> {
+        let inviter = |entry: &Arc<Node>| {
+            let invite = self.start_of_stay(entry).1?;
+            let mut cited = self.auth_of(&invite).into_iter();
+            cited.find(|it| it.is_join() && it.sender() == invite.sender() && !self.is_welcome(it))
+        };
+        successors(Some(entry.clone()), inviter).find_map(|entry| {
+            let (join, invite) = self.start_of_stay(&entry);
+            let was_taken = join.iter().chain(&invite).any(|it| self.was_tip(it));
+            self.door_passed_by(&*invite.or(join).filter(|_| !was_taken)?)
+        })
+    }
+
+    /// Its first join, and the invite before that.
+    fn start_of_stay(&self, entry: &Arc<Node>) -> (Option<Arc<Node>>, Option<Arc<Node>>) {
+        let line = || self.memberships_up_to(entry.clone());
+        let earlier = line().find(|it| !it.is_join());
+        (line().take_while(|it| it.is_join()).last(), earlier.filter(|it| is_invite(it)))
+    }
+
+    /// A current event of ours that forbids a way in, and does not follow it.
     fn door_passed_by(&self, way_in: &Node) -> Option<Arc<Node>> {
-        if self.was_tip(way_in) {
-            return None;
-        }
         let auth = self.auth_of(way_in);
         let follows = |state| {
             let held = way_in.slot.and_then(|slot| self.at_slot(state, slot));
@@ -76,6 +105,10 @@ impl Graph<'_> {
                 && self.check_with(way_in, State::EMPTY, &with_it()).is_err()
         })
     }
+}
+
+fn is_invite(event: &Node) -> bool {
+    event.pdu.membership == Some(Membership::Invite)
 }
 
 impl Node {

@@ -18,7 +18,7 @@ const MAX_SIDES_COMPARED: usize = 20;
 const MAX_USERS_A_SERVER: usize = 100;
 
 impl Graph<'_> {
-    /// Those whose removal this turn brings in vain, or shows their own server to have undone.
+    /// Those whose removal this turn brings in vain, or merges away.
     pub(crate) fn lapsed_members(&self) -> BTreeSet<OwnedUserId> {
         let events = self.placed.iter().rev().filter(|it| !it.ours).map(|it| self.node(it.event));
         let news = events.filter(|it| it.is_state() || it.pdu.fields.prev_events.len() > 1);
@@ -26,12 +26,11 @@ impl Graph<'_> {
         let sides = news.iter().flat_map(|merge| {
             let merged = merge.states.map_or(State::EMPTY, |it| it.before);
             let sides = merge.prev_events().filter_map(|id| self.state_after(id));
-            sides.filter(move |side| *side != merged).map(move |side| (merge, side, merged))
+            sides.filter(move |side| *side != merged).map(move |side| (side, merged))
         });
-        let undone = sides.take(MAX_SIDES_COMPARED).flat_map(|(merge, side, merged)| {
+        let undone = sides.take(MAX_SIDES_COMPARED).flat_map(|(side, merged)| {
             let dropped = self.forest.diff(side, merged).into_iter();
-            let users = dropped.filter_map(|it| self.removed_in_vain(&*self.node_if(it.old)?));
-            users.filter(|user| user.server_name() == merge.sender().server_name())
+            dropped.filter_map(|it| self.removed_in_vain(&*self.node_if(it.old)?))
         });
         let removed = news.iter().filter_map(|event| self.removed_in_vain(event));
         removed.chain(undone).chain(self.members_of_unaware_servers()).collect()

@@ -86,10 +86,11 @@ impl Graph<'_> {
 
     /// Adds an event that its sender did not ask for. If it were shown, it would mark the room as read.
     pub(crate) fn send_unshown(&mut self, draft: &Draft, now_ms: u64) -> Result<()> {
-        let Composed { node, parents, before } =
-            self.compose(draft, Object::default(), None, now_ms)?;
+        let content = self.content_of(draft, &[])?;
+        let Composed { node, parents, before } = self.compose(draft, content, None, now_ms)?;
         let node = self.place(node, Some(before));
         self.advance_tips(&parents, Some(&node));
+        self.settle()?;
         let (event, shown) = (node.no, Shown::Never);
         self.placed.push(Placement { event, shown, gap: false, ours: true, transaction: None });
         Ok(())

@@ -174,7 +174,6 @@ impl Graph<'_> {
         let last = self.head.last_event;
         if !doubters.is_empty() {
             self.merge_tips(now_ms)?;
-            self.settle()?;
         }
         if self.head.last_event > last {
             self.causes.extend(doubters.into_iter().map(|it| (it, self.head.last_event)));

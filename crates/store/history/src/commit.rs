@@ -56,6 +56,13 @@ pub fn commit(
     let arrived = timeline.iter().map(|shown| &shown.event).chain(&redacted);
     let sticking =
         arrived.filter(|event| event.is_still_sticky()).map(|it| it.id.clone()).collect();
+    // A member event that was only state learns what it replaced.
+    if timeline
+        .iter()
+        .any(|it| it.event.membership.is_some() && events::is_stored(txn, room, &it.event.id))
+    {
+        memo.forget_speakers();
+    }
     body.deltas = state::apply(txn, room, deltas);
     previews::follow(txn, server_name, room, &body.deltas);
     // Their audiences are differences from the state that the deltas lead to.

@@ -32,13 +32,17 @@ impl HistoryMemo {
     pub(crate) fn follow(&mut self, body: &RoomCommit) {
         self.totals = Some(body.totals);
         if !body.redacted.is_empty() || self.speakers_bytes > SPEAKERS_BYTES_MAX {
-            (self.speakers, self.speakers_bytes) = Default::default();
+            self.forget_speakers();
         }
         for delta in &body.deltas {
             if let Ok(user) = <&UserId>::try_from(delta.key.key.as_str()) {
                 self.speakers.remove(user);
             }
         }
+    }
+
+    pub(crate) fn forget_speakers(&mut self) {
+        (self.speakers, self.speakers_bytes) = Default::default();
     }
 
     pub(crate) fn member_event(

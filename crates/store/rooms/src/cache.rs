@@ -26,6 +26,8 @@ pub struct RoomCache {
     pub is_heard: bool,
     /// As [`crate::gaps::late_news`] keeps it.
     pub has_late_news: Option<bool>,
+    /// As [`crate::contested::lapses`] keeps it.
+    pub has_lapsed: Option<bool>,
     entries: RefCell<Entries>,
 }
 
@@ -46,6 +48,7 @@ impl RoomCache {
             history: HistoryMemo::default(),
             is_heard: false,
             has_late_news: None,
+            has_lapsed: None,
             entries: RefCell::default(),
         }
     }

@@ -148,6 +148,7 @@ impl<'a> Turn<'a> {
             let farewell = if is_last_out { change.outgoing.clone() } else { Vec::new() };
             if is_federated {
                 late_news::follow(self.txn, self.room, &mut cache.has_late_news, &mut change);
+                lapses::follow(self.txn, self.room, &mut cache.has_lapsed, &writes.head, &change);
             }
             dropped.extend(self.publish(change, is_federated, &mut cache.history));
             purging::cut_down_late(self.txn, self.room, &mut writes, &dropped);
@@ -292,11 +293,10 @@ impl<'a> Turn<'a> {
             departing,
             addressed,
             contested,
-            lapsed,
+            lapsed: _,
             is_ours: _,
             has_late_news: _,
         } = change;
-        lapses::note(self.txn, self.room, lapsed);
         contested.into_iter().for_each(|it| contested::note(self.txn, self.room, it));
         if is_federated {
             invites::forget_arrived(self.txn, self.room, &deltas);

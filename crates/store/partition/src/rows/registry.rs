@@ -118,6 +118,7 @@ pub enum TableNo {
     PutOff = 980,
     Unheard = 981,
     LateNews = 982,
+    Lapsed = 983,
     Errands = 181,
     ErrandItems = 182,
     Omitted = 183,

@@ -22,6 +22,9 @@ fn merged(
     came_first: bool,
 ) -> (Option<Membership>, [bool; 2]) {
     let (mut scene, _) = Scene::joined(V11);
+    if way_in.sender != CARA {
+        scene.remote(setting(ADMIN, "join_rules", json!({ "join_rule": "invite" })));
+    }
     let fork = scene.remote(levels(ADMIN, ann, 0));
     let side = [way_in, member(CARA, CARA, "join")].map(|it| scene.history.append(it));
     if came_first {
@@ -60,4 +63,18 @@ fn a_way_in_that_we_took_before_the_room_closed_costs_no_kick() {
 fn a_backdated_joiner_stays_if_the_rooms_closer_may_not_kick() {
     let outcome = merged(50, closing(), member(CARA, CARA, "join"), false);
     assert_eq!(outcome, (Some(Membership::Join), [false, true]));
+}
+
+#[test]
+fn an_invite_that_an_intruder_makes_in_the_commit_that_lets_her_in_ends_too() {
+    let (mut scene, _) = Scene::joined(V11);
+    let (fork, guest) = (scene.remote(levels(ADMIN, 60, 0)), "@guest:d.test");
+    let side = ["join"; 2].map(|it| scene.history.append(member(CARA, CARA, it)));
+    let door = scene.history.add(&[&fork], closing());
+    scene.push(&[&door]);
+    let merge = scene.history.add(&[&door, &side[1]], message(BOB, "merge"));
+    let invite = scene.history.append(member(CARA, guest, "invite"));
+    let commit = scene.push(&[&side[0], &side[1], &merge, &invite]).unwrap();
+    let held = commit.deltas.iter().map(|it| it.new.as_ref().unwrap().membership);
+    assert_eq!(Vec::from_iter(held), [Some(Membership::Leave); 2]);
 }
