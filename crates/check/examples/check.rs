@@ -45,6 +45,9 @@ enum Command {
         /// Give each cluster 18 relays, so that they form a tree
         #[arg(long)]
         tree: bool,
+        /// Play the side load: bridges, /v4/sync, purges, delayed events and sign-on
+        #[arg(long)]
+        side: bool,
     },
     /// Load a running cluster named halyard.test while something else breaks it, and save the record
     Record {
@@ -92,7 +95,7 @@ async fn main() -> Result<ExitCode> {
         Command::Show { seeds } => {
             seeds.into_iter().for_each(|seed| println!("{:?}", Schedule::new(Ordeal::Faults, seed)))
         }
-        Command::Seeds { seeds, halyard, previous, out, faketime, keep, ordeal, tree } => {
+        Command::Seeds { seeds, halyard, previous, out, faketime, keep, ordeal, tree, side } => {
             for seed in seeds {
                 let dir = std::path::absolute(out.join(seed.to_string()))?;
                 let setup = Setup {
@@ -102,6 +105,9 @@ async fn main() -> Result<ExitCode> {
                     previous: previous.as_deref().map(fs::canonicalize).transpose()?,
                 };
                 let mut schedule = Schedule::new(ordeal, seed);
+                if side {
+                    schedule = schedule.with_side_load();
+                }
                 if tree {
                     schedule.grow_tree();
                 }

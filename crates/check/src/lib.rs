@@ -10,11 +10,13 @@
 //! | `drill` | The runbook's procedures, on that cluster |
 //! | `staggered` | The same and worse, one node at a time |
 //! | `splitting` | Splits of partitions, with faults in the middle |
+//! | `archiving` | A restore from the archive |
 //! | `gateway` | Takes the pushes of a drill |
 //! | `workload` | Writers, forks and readers |
 //! | `record` | What they sent and got |
 //! | `judge` | Whether that keeps the promises |
 
+mod archiving;
 mod drill;
 mod gateway;
 pub mod judge;
@@ -57,7 +59,10 @@ pub async fn play(schedule: &Schedule, setup: &Setup) -> Result<Record> {
     let rig = Rig::start(schedule, setup, &remotes, &gateway).await?;
     let homeserver = Homeserver::new(SERVER_NAME, &rig.client_urls())?;
     let admin = Admin::new(rig.admin_urls(), rig.admin_password().await?)?;
-    let mut workload = Workload::start(&homeserver, admin, &remotes, schedule.seed, 1).await?;
+    let mut workload = match schedule.has_side_load {
+        true => Workload::start_side(&homeserver, admin, &remotes, schedule.seed, &rig).await?,
+        false => Workload::start(&homeserver, admin, &remotes, schedule.seed, 1).await?,
+    };
     if schedule.episodes.is_empty() || schedule.ordeal == Ordeal::Split {
         workload.add_pushes(&homeserver, gateway).await?;
     }
@@ -96,6 +101,9 @@ impl Session {
         }
         if self.ordeal == Ordeal::Split {
             return self.split_during(&schedule.episodes).await;
+        }
+        if self.ordeal == Ordeal::Archive {
+            return self.restore_archive_after(&schedule.episodes).await;
         }
         for episode in &schedule.episodes {
             self.suffer(episode).await?;

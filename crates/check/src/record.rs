@@ -26,6 +26,8 @@ pub const PRIVATE_RECEIPT: &str = "m.read.private";
 pub const TIMELINE_LIMIT: usize = 50;
 /// How long a typing notice lasts.
 pub const TYPING_LASTS: Micros = 30 * SECOND;
+/// The most that a restore from the archive may lose.
+pub const ARCHIVE_LAG: Micros = 10 * SECOND;
 
 /// For a write, from its first attempt until its acknowledgement.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
@@ -61,6 +63,14 @@ pub struct Record {
     pub echoes: Vec<Notice>,
     pub logins: Vec<Login>,
     pub readers: Vec<Reader>,
+    /// Each has one user. A transaction is a poll that starts at zero, and ends when it was taken.
+    pub bridges: Vec<Reader>,
+    /// Each is a user, and the label of a message that came in one transaction with their kick, after it.
+    pub secrets: BTreeSet<(String, String)>,
+    pub purges: Vec<Purge>,
+    pub delayed: Vec<Delayed>,
+    /// The labels and ids of the events in their rooms, oldest first, once none was scheduled.
+    pub delayed_histories: BTreeMap<String, Vec<(String, String)>>,
     pub reads_at_tokens: Vec<ReadAtToken>,
     pub transcripts: Vec<Transcript>,
     pub probes: Vec<Probe>,
@@ -76,6 +86,8 @@ pub struct Record {
     /// which their callers waited before trying again.
     pub hung: Vec<(Span, String)>,
     pub restore: Option<Box<Restore>>,
+    /// If the restore was from the archive, when the cluster stopped writing to that.
+    pub disks_lost_at: Option<Micros>,
 }
 
 #[derive(Debug, Clone, Serialize, Deserialize)]
@@ -97,6 +109,13 @@ impl Record {
         let versions = self.versions.iter().map(|version| (version.span, &*version.key.kind));
         let notes = self.notes.iter().map(|note| (note.span, &*note.id.sender));
         messages.chain(versions).chain(notes)
+    }
+
+    /// The acknowledged writes that a server is still owed. A purged message may come without its label.
+    pub fn missing_exports(&self) -> impl Iterator<Item = (&String, &Export)> {
+        let is_purged =
+            |it: &Export| self.purges.iter().any(|purge| purge.doomed.contains(&it.label));
+        self.federation.missing().filter(move |(_, export)| !is_purged(export))
     }
 
     /// Whether no fault was under way at any time in the span.
@@ -145,8 +164,7 @@ impl Federation {
         }
     }
 
-    /// The acknowledged writes that a server is still owed.
-    pub fn missing(&self) -> impl Iterator<Item = (&String, &Export)> {
+    fn missing(&self) -> impl Iterator<Item = (&String, &Export)> {
         let got = self.received.iter().flat_map(|(server, streams)| {
             streams.values().flatten().map(move |label| (server, label))
         });
@@ -169,6 +187,31 @@ pub struct Message {
     /// The id in each acknowledgement, those that the sender pretended to lose included.
     pub event_ids: BTreeSet<String>,
     pub span: Span,
+}
+
+/// A purge of a room's history, from its request until it was complete.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Purge {
+    pub room: String,
+    /// It must take every message that was acknowledged before this.
+    pub up_to: Micros,
+    /// The labels of all that it may take, oldest first, as `/messages` gave them after that time.
+    pub doomed: Vec<String>,
+    pub span: Span,
+}
+
+/// An event that was scheduled.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub struct Delayed {
+    pub room: String,
+    pub label: String,
+    /// The `delay_id` in each acknowledgement.
+    pub ids: BTreeSet<String>,
+    pub span: Span,
+    /// A cancellation was acknowledged.
+    pub is_cancelled: bool,
+    /// The label that its user gave the same key, once a cancellation had been answered.
+    pub overwritten_by: Option<String>,
 }
 
 /// A piece of room state, a user's receipt in a room, or a piece of account data.
@@ -234,7 +277,7 @@ pub struct Notice {
     pub span: Span,
 }
 
-/// An imported account's only device.
+/// An imported account's only device, or a session that OAuth gave.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub struct Login {
     pub user: String,
@@ -248,6 +291,13 @@ pub struct Login {
     pub uses: Vec<(Span, bool)>,
     /// When a poll that was parked before the logout ended.
     pub unparked: Option<Micros>,
+}
+
+impl Login {
+    pub fn new(user: &str, import: Span, tokens: BTreeSet<String>) -> Self {
+        let (conflicts, uses) = Default::default();
+        Self { user: user.into(), import, tokens, conflicts, logout: None, uses, unparked: None }
+    }
 }
 
 /// What a reader was told of a room at one of its tokens. A refusal tells it nothing.

@@ -229,6 +229,10 @@ pub enum Ordeal {
     Trimmed,
     /// Two of six stores fail
     NoQuorum,
+    /// Each worker hangs in turn, twice, with a store's failure in between
+    Hangs,
+    /// The log's leader and a store die. Then every disk is lost, and the archive is restored
+    Archive,
 }
 
 #[derive(Debug, Clone)]
@@ -237,6 +241,8 @@ pub struct Schedule {
     pub ordeal: Ordeal,
     pub nodes: Vec<Role>,
     pub episodes: Vec<Episode>,
+    /// Whether the load is that of bridges, `/v4/sync`, purges, delayed events and sign-on.
+    pub has_side_load: bool,
 }
 
 impl Schedule {
@@ -309,6 +315,18 @@ impl Schedule {
             Ordeal::Balanced => {
                 [Kind::Kill, Kind::Pause, Kind::Isolate].map(|kind| episode((kind, Sync))).into()
             }
+            Ordeal::Hangs => {
+                let hangs = [0, 1].map(|rank| Episode::of(Kind::Pause, Sync, rank, A_WHILE));
+                hangs
+                    .iter()
+                    .cloned()
+                    .chain([episode((Kind::Kill, Store))])
+                    .chain(hangs.clone())
+                    .collect()
+            }
+            Ordeal::Archive => {
+                [Log, Store].map(|it| Episode::of(Kind::Kill, it, 0, A_WHILE / 3)).into()
+            }
             _ => Vec::new(),
         };
         let mut resize = |role, count| {
@@ -332,10 +350,17 @@ impl Schedule {
             Ordeal::OneDead if seed % 2 == 1 => resize(Log, 5),
             Ordeal::Staggered if seed / 8 % 2 == 1 => resize(Log, 5),
             Ordeal::NoQuorum => resize(Store, 6),
+            Ordeal::Hangs => resize(Sync, 2),
             Ordeal::Grow | Ordeal::Outgrow => nodes = vec![Sync],
             _ => {}
         }
-        Self { seed, ordeal, nodes, episodes }
+        Self { seed, ordeal, nodes, episodes, has_side_load: false }
+    }
+
+    /// Without clock jumps, which rightly end logins and change what a purge takes.
+    pub fn with_side_load(mut self) -> Self {
+        self.episodes.retain(|it| it.faults.iter().all(|fault| fault.kind != Kind::ClockJump));
+        Self { has_side_load: true, ..self }
     }
 
     /// Adds relays until there are enough for some to hang below others.
@@ -354,7 +379,13 @@ impl Schedule {
             (Role::Sync, rng.random_range(2..=3)),
         ];
         let nodes = counts.iter().flat_map(|&(role, count)| vec![role; count]).collect();
-        let mut schedule = Self { seed, ordeal: Ordeal::Faults, nodes, episodes: Vec::new() };
+        let mut schedule = Self {
+            seed,
+            ordeal: Ordeal::Faults,
+            nodes,
+            episodes: Vec::new(),
+            has_side_load: false,
+        };
         let first = Kind::ALL[seed as usize % Kind::ALL.len()];
         let kinds = &Kind::ALL[..Kind::ALL.len() - usize::from(first != Kind::ClockJump)];
         while schedule.episodes.len() < EPISODES {

@@ -14,14 +14,15 @@ use tempfile::TempDir;
 
 /// One test for each schedule, so that they can run side by side.
 macro_rules! the_promises_hold {
-    ($($test:ident: $ordeal:ident $seed:literal,)*) => {
+    ($($test:ident: $ordeal:ident $seed:literal $($change:ident)?,)*) => {
         const PLAYED: &[(Ordeal, u64)] = &[$((Ordeal::$ordeal, $seed)),*];
 
         mod the_promises_hold {
             $(
                 #[tokio::test(flavor = "multi_thread", worker_threads = 4)]
                 async fn $test() {
-                    super::no_answer_is_wrong(super::Ordeal::$ordeal, $seed).await;
+                    let schedule = super::Schedule::new(super::Ordeal::$ordeal, $seed);
+                    super::no_answer_is_wrong(schedule$(.$change())?).await;
                 }
             )*
         }
@@ -48,6 +49,10 @@ the_promises_hold! {
     // Partitions that no grant can mend, since the stores that remain lack their last commits.
     in_forcing_old_stores_0: ForceOld 0,
     while_partitions_split_11: Split 11,
+    // With bridges, `/v4/sync`, purges, delayed events, the account page and OAuth.
+    for_the_side_load_while_workers_hang_1: Hangs 1 with_side_load,
+    for_the_side_load_through_a_restore_6: Drill 6 with_side_load,
+    for_the_side_load_through_a_restore_from_the_archive_1: Archive 1 with_side_load,
 }
 
 #[test]
@@ -59,9 +64,9 @@ fn the_seeds_cover_every_fault_that_needs_no_library() {
     }
 }
 
-async fn no_answer_is_wrong(ordeal: Ordeal, seed: u64) {
+async fn no_answer_is_wrong(schedule: Schedule) {
     let dir = TempDir::with_prefix("halyard-faults-").unwrap();
-    let failure = match play(&Schedule::new(ordeal, seed), &setup(&dir)).await {
+    let failure = match play(&schedule, &setup(&dir)).await {
         Ok(record) => {
             let verdict = judge(&record);
             println!("{verdict}");

@@ -9,7 +9,7 @@ use crate::record::{Federation, Record, SECOND, Span};
 
 pub fn judge(record: &Record, verdict: &mut Verdict) {
     let federation = &record.federation;
-    for (server, export) in federation.missing() {
+    for (server, export) in record.missing_exports() {
         // Typing is dropped if it cannot be sent at once.
         let soon = Span { end: export.span.end + 2 * SECOND, ..export.span };
         if export.stream != Federation::TYPING || record.is_calm(soon) {

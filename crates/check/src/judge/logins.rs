@@ -1,4 +1,4 @@
-//! Judges imported accounts: one token each, which works from the import until the logout.
+//! Judges imported accounts, and logins by OAuth: one token each, which works from the import until the logout.
 
 use super::{Promise, Verdict};
 use crate::record::{Login, NEVER};
@@ -20,7 +20,10 @@ pub fn judge(login: &Login, verdict: &mut Verdict) {
         } else if accepted && span.end < login.import.start {
             verdict.broken(Promise::Private, format!("a token outlived a restore: {login:?}"));
         } else if !accepted && login.import.end <= span.start && span.end < leaving {
-            verdict.broken(Promise::Durable, format!("an imported token was refused: {login:?}"));
+            verdict.broken(
+                Promise::Durable,
+                format!("a token was refused before its logout: {login:?}"),
+            );
         }
     }
 }

@@ -1,6 +1,8 @@
 //! Judges a record against the promises in `docs/promises.md`. No IO happens here.
 
+mod bridges;
 mod containment;
+mod delayed;
 mod device_lists;
 mod federation;
 mod filters;
@@ -9,6 +11,7 @@ mod logins;
 mod notes;
 mod one_time_keys;
 mod polls;
+mod purges;
 mod reads_at_tokens;
 mod restore;
 #[cfg(test)]
@@ -34,6 +37,7 @@ pub enum Promise {
     Durable,
     /// The part of Durable that says that a retry has no second effect.
     Once,
+    NeverLate,
     Exact,
     Fresh,
     Monotonic,
@@ -48,13 +52,20 @@ pub enum Promise {
     KeepsPolls,
     /// A partition without a majority holds up nobody else.
     Contained,
+    /// The archive is at most 10 s behind.
+    Archived,
 }
 
 impl Promise {
     pub fn is_time_bound(self) -> bool {
         matches!(
             self,
-            Self::Prompt | Self::WritesResume | Self::Takeover | Self::KeepsPolls | Self::Contained
+            Self::Prompt
+                | Self::WritesResume
+                | Self::Takeover
+                | Self::KeepsPolls
+                | Self::Contained
+                | Self::Archived
         )
     }
 }
@@ -105,11 +116,12 @@ pub fn judge(record: &Record) -> Verdict {
         }
     }
     match &record.restore {
-        None => judge_answers(record, NEVER, &mut verdict),
+        None => judge_answers(record.clone(), NEVER, &mut verdict),
         Some(restore) => {
             let before = Record { outages: record.outages.clone(), ..restore.before.clone() };
-            judge_answers(&before, restore.at, &mut verdict);
-            judge_answers(&restore::survivors(record, restore), NEVER, &mut verdict);
+            judge_answers(before, restore.at, &mut verdict);
+            judge_answers(restore::survivors(record, restore), NEVER, &mut verdict);
+            restore::judge_archive(record, restore, &mut verdict);
         }
     }
     record
@@ -125,11 +137,15 @@ pub fn judge(record: &Record) -> Verdict {
     verdict
 }
 
-fn judge_answers(record: &Record, ended: Micros, verdict: &mut Verdict) {
+fn judge_answers(record: Record, ended: Micros, verdict: &mut Verdict) {
+    purges::judge(&record, verdict);
+    let record = &purges::undone(record);
     if !record.lacks_history() {
         history::judge(record, verdict);
         federation::judge(record, verdict);
+        bridges::judge(record, verdict);
     }
+    delayed::judge(record, ended, verdict);
     one_time_keys::judge(record, ended, verdict);
     record.logins.iter().for_each(|login| logins::judge(login, verdict));
     polls::judge(record, verdict);

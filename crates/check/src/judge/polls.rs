@@ -25,14 +25,16 @@ pub struct Case<'a, 'v> {
     /// The answer must hold whatever was acknowledged before this. A token is a place in one
     /// order, so this is the poll's start, or the start of a later write that the answer shows.
     pub complete_until: Micros,
-    index: usize,
-    verdict: &'v mut Verdict,
+    /// A poll, or a bridge's transaction.
+    pub what: &'static str,
+    pub index: usize,
+    pub verdict: &'v mut Verdict,
 }
 
 impl Case<'_, '_> {
     pub fn broken(&mut self, promise: Promise, evidence: impl fmt::Display) {
         let (user, index, Poll { since, span, .. }) = (&self.reader.user, self.index, self.poll);
-        let poll = format_args!("poll {index} of {user} (since {since:?}, {span:?})");
+        let poll = format_args!("{} {index} of {user} (since {since:?}, {span:?})", self.what);
         self.verdict.broken(promise, format_args!("{poll}: {evidence}"));
     }
 
@@ -80,7 +82,8 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
             };
             let shown = timelines.starts(answer).chain(values.starts(answer));
             let complete_until = shown.fold(poll.span.start, Micros::max);
-            let case = &mut Case { reader, poll, answer, complete_until, index, verdict };
+            let case =
+                &mut Case { reader, poll, answer, complete_until, what: "poll", index, verdict };
             judge_reset(case, due);
             values.judge(case, &mut client.held);
             if has_history {

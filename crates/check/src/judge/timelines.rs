@@ -3,6 +3,8 @@
 //! A lasting member's timelines must spell out that history, with gaps only where `limited` says
 //! so. A lurker's unread count is the length of that history so far. Anybody else may see only
 //! what was sent while they were in the room.
+//!
+//! A device that is behind a purge is told so by `limited`. A bridge is just not sent what went.
 
 use std::collections::{BTreeSet, HashMap};
 
@@ -15,6 +17,11 @@ pub struct Timelines<'a> {
     after_gaps: &'a BTreeSet<String>,
     /// For each place in a room's history, the earliest acknowledgement at or after it.
     due: HashMap<&'a str, Vec<Micros>>,
+    secrets: &'a BTreeSet<(String, String)>,
+    /// Each is a room, a time, and a place. From that time on, what precedes the place may be gone.
+    floors: Vec<(&'a str, Micros, usize)>,
+    /// Whether readers are told when they miss what is below a floor.
+    marks_gaps: bool,
 }
 
 /// The place of the next message that a client expects in each room, and whether a gap may
@@ -34,7 +41,33 @@ impl<'a> Timelines<'a> {
             }
             due.insert(room.as_str(), earliest);
         }
-        Self { sent, places, after_gaps: &record.after_gaps, due }
+        let floors = record.purges.iter().filter_map(|purge| {
+            Some((&*purge.room, purge.span.start, places.get(&**purge.doomed.last()?)? + 1))
+        });
+        let (Record { after_gaps, secrets, .. }, floors) = (record, floors.collect());
+        Self { sent, places, after_gaps, due, secrets, floors, marks_gaps: true }
+    }
+
+    /// What a restore kept, a bridge has had before it.
+    pub fn for_bridges(record: &'a Record) -> Self {
+        let mut timelines = Self { marks_gaps: false, ..Self::new(record) };
+        let Some(restore) = &record.restore else { return timelines };
+        for (room, history) in &record.histories {
+            let sent = history.iter().filter_map(|label| timelines.sent.get(&**label));
+            let restored = sent.take_while(|message| message.span.start < restore.at).count();
+            timelines.floors.push((room, restore.at, restored));
+        }
+        timelines
+    }
+
+    fn floor(&self, room: &str, case: &Case) -> Option<usize> {
+        let floors = self.floors.iter().filter(|it| it.0 == room && it.1 < case.poll.span.end);
+        floors.map(|&(_, _, place)| place).max()
+    }
+
+    /// The first place from `next` on that the reader may not miss without being told.
+    fn first_owed(&self, room: &str, case: &Case, next: usize) -> usize {
+        if self.marks_gaps { next } else { next.max(self.floor(room, case).unwrap_or(0)) }
     }
 
     fn messages(&self, part: &RoomAnswer) -> impl Iterator<Item = &'a Message> {
@@ -57,6 +90,7 @@ impl<'a> Timelines<'a> {
         }
         for room in &reader.rooms {
             let (next, after_gap) = cursors.get(room.as_str()).copied().unwrap_or_default();
+            let next = self.first_owed(room, case, next);
             let due = self.due.get(room.as_str()).and_then(|due| due.get(next));
             if let Some(&due) = due.filter(|&&due| due < case.complete_until && !after_gap) {
                 case.lacks(due, format!("{room} stops before place {next}, acknowledged at {due}"));
@@ -68,6 +102,7 @@ impl<'a> Timelines<'a> {
         let is_whole = case.reader.state_after && case.poll.since.is_some() && !case.answer.reset;
         let follows_gap =
             part.messages.first().is_some_and(|label| self.after_gaps.contains(label));
+        let follows_gap = follows_gap || self.floor(&part.room, case) >= Some(*next);
         if part.limited && is_whole && !follows_gap && part.event_count < TIMELINE_LIMIT {
             case.broken(Promise::Exact, format!("limited without need: {part:?}"));
         }
@@ -82,7 +117,7 @@ impl<'a> Timelines<'a> {
             };
             if place < *next {
                 case.broken(Promise::Ordered, format!("{label} is repeated or late"));
-            } else if place > *next && !*after_gap {
+            } else if place > self.first_owed(&part.room, case, *next) && !*after_gap {
                 case.broken(Promise::Durable, format!("skips {} before {label}", place - *next));
             }
             (*next, *after_gap) = ((*next).max(place + 1), false);
@@ -97,7 +132,11 @@ impl<'a> Timelines<'a> {
         if values.is_stranger(user, room, case.poll.span.end) {
             case.broken(Promise::Private, format!("shows {room} to a stranger"));
         }
-        for message in self.messages(part).filter(|m| !values.may_be_member(user, room, m.span)) {
+        let was_away = |message: &&Message| {
+            !values.may_be_member(user, room, message.span)
+                || self.secrets.contains(&(user.clone(), message.label.clone()))
+        };
+        for message in self.messages(part).filter(was_away) {
             case.broken(Promise::Private, format!("was away for {message:?}"));
         }
     }

@@ -27,7 +27,11 @@ fn value_after<'a>(line: &[&'a Version], count: usize) -> &'a Option<String> {
     line[..count].last().map_or(&None, |version| &version.value)
 }
 
-impl Held<'_> {
+impl<'a> Held<'a> {
+    pub fn apply(&mut self, answer: &'a Answer) {
+        self.values.extend(answer.changes.iter().map(|(key, value)| (key, value)));
+    }
+
     fn value(&self, key: &Key) -> &Option<String> {
         self.values.get(key).copied().unwrap_or(&None)
     }
@@ -100,19 +104,22 @@ impl<'a> Values<'a> {
     }
 
     pub fn judge(&self, case: &mut Case<'a, '_>, held: &mut Held<'a>) {
-        let Case { reader, answer, .. } = *case;
-        held.values.extend(answer.changes.iter().map(|(key, value)| (key, value)));
+        let reader = case.reader;
+        held.apply(case.answer);
         let visited = self.0.keys().filter(|key| key.kind == MEMBER && key.name == reader.user);
         let (visiting, away): (Vec<&Key>, Vec<&Key>) =
             visited.partition(|key| is_join(held.value(key)));
-        for (&key, versions) in &self.0 {
-            if key.owner == reader.user
+        self.judge_keys(case, held, |key| {
+            key.owner == reader.user
                 || reader.rooms.contains(&key.owner)
                 || visiting.iter().any(|membership| membership.owner == key.owner)
                 || away.contains(&key)
-            {
-                self.judge_key(case, held, key, versions);
-            }
+        });
+    }
+
+    pub fn judge_keys(&self, case: &mut Case, held: &mut Held<'a>, is_owed: impl Fn(&Key) -> bool) {
+        for (&key, versions) in self.0.iter().filter(|(key, _)| is_owed(key)) {
+            self.judge_key(case, held, key, versions);
         }
     }
 

@@ -1,5 +1,6 @@
 //! A cluster on this machine, made with `halyard cluster plan` and `halyard node`.
 
+mod archive;
 mod disks;
 mod faults;
 mod growth;
@@ -10,6 +11,7 @@ mod zones;
 
 use std::{
     collections::BTreeMap,
+    ffi::OsString,
     fs,
     net::{Ipv4Addr, SocketAddr},
     path::PathBuf,
@@ -59,6 +61,8 @@ pub struct Rig {
     setup: Setup,
     /// The URL of each remote server, and of the push gateway.
     peers: BTreeMap<String, String>,
+    /// The variables with which nodes and `halyard admin` override the plan.
+    settings: BTreeMap<&'static str, OsString>,
 }
 
 impl Rig {
@@ -94,7 +98,20 @@ impl Rig {
             whole: None,
             setup: setup.clone(),
             peers: peers.chain([(Gateway::NAME.into(), gateway.url.clone())]).collect(),
+            settings: BTreeMap::new(),
         };
+        if schedule.has_side_load {
+            let url = format!("https://{SERVER_NAME}");
+            rig.settings.insert("HALYARD__CLIENTS__PUBLIC_URL", url.into());
+        }
+        if schedule.ordeal == Ordeal::Archive {
+            let folder = setup.dir.join(archive::FOLDER);
+            fs::create_dir(&folder)?;
+            rig.settings.insert("HALYARD__ARCHIVE__FOLDER", folder.into());
+        }
+        for node in rig.nodes.iter_mut().chain(&mut rig.spares) {
+            node.environment.extend(rig.settings.clone());
+        }
         for node in rig.nodes.iter_mut().filter(|_| schedule.ordeal == Ordeal::Upgrade) {
             node.executable = setup.previous.clone().context("an upgrade needs an older build")?;
         }

@@ -124,6 +124,12 @@ impl Rig {
         }
     }
 
+    pub async fn add_bridge(&self, id: &str, registration: &Value) -> Result<()> {
+        let file = format!("bridge-{id}.yaml");
+        fs::write(self.setup.dir.join(&file), registration.to_string())?;
+        self.admin(&["bridges", "add", &file]).await
+    }
+
     pub async fn admin_password(&self) -> Result<String> {
         let page = String::from_utf8(self.admin_on(self.worker(), &["page"]).await?.stdout)?;
         let password = page.lines().find_map(|line| line.strip_prefix("password: "));
@@ -156,7 +162,11 @@ impl Rig {
             Some(dir) => command.args(["admin", "--dir"]).arg(dir),
             None => command.args(["admin", "--config"]).arg(node.config()),
         };
-        command.args(arguments).current_dir(&self.setup.dir).kill_on_drop(true);
+        command
+            .args(arguments)
+            .envs(&self.settings)
+            .current_dir(&self.setup.dir)
+            .kill_on_drop(true);
         async move { command.output().await }
     }
 

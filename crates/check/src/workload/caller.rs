@@ -1,6 +1,6 @@
 //! A client that loses replies, moves between workers, and retries until it is acknowledged.
 
-use std::time::Duration;
+use std::{iter::repeat, time::Duration};
 
 use anyhow::{Result, bail};
 use futures::{FutureExt, future::BoxFuture};
@@ -22,6 +22,8 @@ pub struct Caller {
     pub run: Run,
     /// How likely it is to go to another worker after a success. With zero, it never goes.
     pub restlessness: f64,
+    /// It hangs up on its first few attempts at a request, each time later.
+    pub is_impatient: bool,
     worker: usize,
 }
 
@@ -64,7 +66,14 @@ impl Caller {
     pub fn new(device: &Device, run: &Run, seed: u64) -> Self {
         let mut rng = Xoshiro256PlusPlus::seed_from_u64(seed);
         let worker = rng.random_range(0..1 << 16);
-        Self { device: device.clone(), run: run.clone(), restlessness: 0.1, worker, rng }
+        Self {
+            device: device.clone(),
+            run: run.clone(),
+            restlessness: 0.1,
+            is_impatient: false,
+            worker,
+            rng,
+        }
     }
 
     /// A caller for requests alongside this one's.
@@ -86,6 +95,12 @@ impl Caller {
     pub async fn pause(&mut self, millis: u64) -> bool {
         sleep(Duration::from_millis(self.rng.random_range(millis / 2..=millis * 3 / 2))).await;
         self.run.is_writing()
+    }
+
+    /// How long it gives each attempt at one request.
+    pub fn waits(&self) -> impl Iterator<Item = Duration> + use<> {
+        let brief = self.is_impatient.then_some([16, 8, 4, 2].map(|part| SILENCE / part));
+        brief.into_iter().flatten().chain(repeat(SILENCE))
     }
 
     /// With a wait shorter than [`SILENCE`], it hangs up when that is over.
@@ -138,7 +153,8 @@ impl Caller {
         let deadline = Instant::now() + PATIENCE;
         // Some writes hang up in mid-request, and some throw their first acknowledgement away.
         let hang_up = Duration::from_micros(self.rng.random_range(0..10_000));
-        let mut waits = self.rng.random_bool(0.02).then_some(hang_up).into_iter();
+        let mut waits =
+            self.rng.random_bool(0.02).then_some(hang_up).into_iter().chain(self.waits());
         let replies_wanted = 1 + usize::from(self.rng.random_bool(0.05));
         while written.replies.len() < replies_wanted {
             let wait = waits.next().unwrap_or(SILENCE);

@@ -39,7 +39,7 @@ pub async fn await_all(run: &Run, remotes: &[RemoteServer], gateway: Option<&Gat
         sleep(Duration::from_millis(500)).await;
         remotes.iter().for_each(|remote| note_received(run, remote));
         gateway.into_iter().for_each(|gateway| note_pushed(run, gateway));
-        if run.record().federation.missing().all(|(_, e)| e.stream == Federation::TYPING) {
+        if run.record().missing_exports().all(|(_, e)| e.stream == Federation::TYPING) {
             return;
         }
     }

@@ -129,15 +129,10 @@ pub async fn imports(mut caller: Caller, admin: Admin, lobby: String, workers: u
         let users = [(); BATCH].map(|()| format!("{}.{seed}", caller.run.label()));
         let import = admin.import(&users, DEVICE);
         let first = caller.demand(&import, &[200]).await;
-        let logins = users.iter().enumerate().map(|(entry, user)| Login {
-            user: user.clone(),
-            import: first.span,
-            tokens: outcomes(&first, entry),
-            conflicts: BTreeSet::new(),
-            logout: None,
-            uses: Vec::new(),
-            unparked: None,
-        });
+        let logins = users
+            .iter()
+            .enumerate()
+            .map(|(entry, user)| Login::new(user, first.span, outcomes(&first, entry)));
         let mut logins = logins.collect_vec();
         for login in &mut logins {
             use_token(&mut caller, login).await;
@@ -180,7 +175,7 @@ fn device(caller: &Caller, login: &Login) -> Device {
 }
 
 /// Returns a sync token, if it was accepted.
-async fn use_token(caller: &mut Caller, login: &mut Login) -> Option<String> {
+pub async fn use_token(caller: &mut Caller, login: &mut Login) -> Option<String> {
     let request = Request::new(&device(caller, login), Method::GET, "/sync", None);
     let used = caller.demand(&request, &[200, 401]).await;
     note_use(login, &used);

@@ -16,6 +16,8 @@
 //! | A tinkerer | Changes a profile, a push rule and the like, and reads them back |
 //! | A writer who reads back, with new accounts each time | Races for names and aliases, changes passwords, joins remote rooms and the like, and reads the result |
 //! | An operator | Imports accounts, whose devices are used and logged out |
+//!
+//! `side` has another load, for what this one leaves out.
 
 mod caller;
 mod containment;
@@ -28,6 +30,7 @@ mod reads_at_tokens;
 mod remote;
 mod run;
 mod settings;
+mod side;
 mod whole_answers;
 mod writers;
 
@@ -87,9 +90,35 @@ pub struct Workload {
     listener: Device,
     remotes: Vec<RemoteServer>,
     gateway: Option<Gateway>,
+    side: Option<side::Side>,
 }
 
 impl Workload {
+    fn new(
+        admin: Admin,
+        remotes: &Remotes,
+        seed: u64,
+        key_owner: &Device,
+        listener: &Device,
+    ) -> Result<Self> {
+        let began_unix_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis().try_into()?;
+        Ok(Self {
+            run: Arc::new(run::Shared::new(Record { began_unix_ms, ..Record::default() })),
+            next_seed: seed << 16,
+            writers: JoinSet::new(),
+            readers: JoinSet::new(),
+            resting: Vec::new(),
+            rooms: Vec::new(),
+            admin,
+            seed,
+            key_owner: key_owner.clone(),
+            listener: listener.clone(),
+            remotes: remotes.servers().to_vec(),
+            gateway: None,
+            side: None,
+        })
+    }
+
     /// Makes the accounts and rooms, and starts the load. `pace` multiplies the busy rooms' senders.
     pub async fn start(
         server: &Homeserver,
@@ -130,27 +159,12 @@ impl Workload {
         let forkers = forked.iter().map(|room| Forker::join(remote, &members[0], room, &pawns));
         let forkers = try_join_all(forkers).await?;
 
-        let began_unix_ms = SystemTime::UNIX_EPOCH.elapsed()?.as_millis().try_into()?;
-        let versions = forkers.iter().map(Forker::first_version).collect();
-        let run =
-            Arc::new(run::Shared::new(Record { began_unix_ms, versions, ..Record::default() }));
         let rooms = iproduct!(&members[..1], &busy).chain(hermits.iter().zip(&quiet));
         let rooms =
             rooms.chain([(&typists[0], &typed_in), (&hasty[0], &hurried), (&typists[1], &lobby)]);
-        let mut load = Self {
-            run,
-            next_seed: seed << 16,
-            writers: JoinSet::new(),
-            readers: JoinSet::new(),
-            resting: Vec::new(),
-            rooms: rooms.map(|(member, room)| (member.clone(), room.clone())).collect(),
-            admin: admin.clone(),
-            seed,
-            key_owner: members[0].clone(),
-            listener: typists[0].clone(),
-            remotes: remotes.servers().to_vec(),
-            gateway: None,
-        };
+        let mut load = Self::new(admin.clone(), remotes, seed, &members[0], &typists[0])?;
+        load.run.record().versions.extend(forkers.iter().map(Forker::first_version));
+        load.rooms.extend(rooms.map(|(member, room)| (member.clone(), room.clone())));
         load.address(remote, &[&forked[0], &forked[1], &typed_in, &hurried, &quiet[0]]);
         load.address(flaky, &[&forked[0], &plain[0], &hurried]);
         for (member, (lazy, section)) in members.iter().zip(iproduct!([false, true], DIALECTS)) {
@@ -327,6 +341,10 @@ impl Workload {
         self.run.now()
     }
 
+    pub(crate) fn lose_disks_at(&self, at: Micros) {
+        self.run.record().disks_lost_at = Some(at);
+    }
+
     /// Stops the load, so that the cluster can go back to some time in this span.
     pub async fn suspend(&mut self, mut backup: Span, is_one_position: bool) {
         let before = self.settle().await;
@@ -354,9 +372,11 @@ impl Workload {
         }
         let (owner, remotes) = (self.key_owner.clone(), self.remotes.clone());
         for remote in &remotes {
+            self.expect(remote, [Federation::stream("notes", &remote.user("admin"))]);
             self.write(&owner, |caller| exports::notes(caller, remote.user("admin")));
         }
         self.write(&owner, |caller| exports::collect(caller, remotes));
+        self.resume_side();
     }
 
     pub async fn finish(mut self) -> Record {
@@ -375,6 +395,7 @@ impl Workload {
             run.break_down("one-time keys never run out".into());
         }
         self.resting.extend(take(&mut self.readers).join_all().await);
+        self.settle_side().await;
         imports::use_all(&mut claimer).await;
         settings::read_all(&mut claimer).await;
         exports::await_all(&run, &self.remotes, self.gateway.as_ref()).await;
@@ -414,16 +435,22 @@ async fn create_room(members: &[Device], version: &str) -> Result<String> {
     Ok(room)
 }
 
-async fn read_back(member: &Device, room: &str, run: &Run) -> Result<()> {
+/// All the events of `/messages`, oldest first.
+async fn history(member: &Device, room: &str) -> Result<Vec<Value>> {
     let (mut history, mut from) = (Vec::new(), String::new());
     loop {
         let page =
             member.get(&format!("/rooms/{}/messages?dir=b&limit=500{from}", escape(room))).await?;
-        history.extend(page["chunk"].as_array().into_iter().flatten().filter_map(readers::label));
+        history.extend(page["chunk"].as_array().into_iter().flatten().cloned());
         let Some(end) = page["end"].as_str() else { break };
         from = format!("&from={}", escape(end));
     }
     history.reverse();
+    Ok(history)
+}
+
+async fn read_back(member: &Device, room: &str, run: &Run) -> Result<()> {
+    let history = history(member, room).await?.iter().filter_map(readers::label).collect();
     let state = member.state(room).await?;
     let mut record = run.record();
     record.histories.insert(room.into(), history);

@@ -28,6 +28,7 @@ const HASTY_TIMEOUTS_MS: [u64; 4] = [0, 1, 10, 100];
 /// What each dialect calls its state section.
 pub const DIALECTS: [&str; 4] = ["state_after", "org.matrix.msc4222.state_after", "state", SLIDING];
 const SLIDING: &str = "required_state";
+pub const STABLE_SLIDING: &str = "required_state of /v4/sync";
 
 pub struct Poller {
     caller: Caller,
@@ -135,10 +136,18 @@ impl Poller {
         self.since = (from..polls.len()).find(|&index| polls[index].answer().is_some());
     }
 
+    fn sliding(&self) -> Option<Dialect> {
+        match self.section {
+            SLIDING => Some(Dialect::Sliding),
+            STABLE_SLIDING => Some(Dialect::StableSliding),
+            _ => None,
+        }
+    }
+
     fn request(&self, token: Option<&str>, wait: Duration) -> Request {
-        if self.section == SLIDING {
+        if let Some(dialect) = self.sliding() {
             let (path, body) =
-                sliding::request(Dialect::Sliding, token, wait, TIMELINE_LIMIT as u64, self.lazy);
+                sliding::request(dialect, token, wait, TIMELINE_LIMIT as u64, self.lazy);
             let body = body.parse().expect("a request is JSON");
             return Request::new(&self.caller.device, Method::POST, &path, Some(&body));
         }
@@ -164,12 +173,10 @@ impl Poller {
         let attempt = self.caller.attempt(&request, wait + SILENCE).await;
         let span = Span { start, end: self.caller.run.now() };
         let outcome = match attempt {
-            Attempt::Answered(reply) if reply.status == 200 && self.section == SLIDING => {
-                self.read_sliding(&reply)
-            }
-            Attempt::Answered(reply) if reply.status == 200 => {
-                Outcome::Answered(self.read(&reply.body))
-            }
+            Attempt::Answered(reply) if reply.status == 200 => match self.sliding() {
+                Some(dialect) => self.read_sliding(dialect, &reply),
+                None => Outcome::Answered(self.read(&reply.body)),
+            },
             Attempt::Answered(reply) => {
                 Outcome::Refused { status: reply.status, body: reply.body.to_string() }
             }
@@ -178,8 +185,8 @@ impl Poller {
         self.reader.polls.push(Poll { since: self.since, span, outcome });
     }
 
-    fn read_sliding(&self, reply: &Reply) -> Outcome {
-        let body = sliding::as_sync(Dialect::Sliding, &reply.body.to_string(), &self.reader.user);
+    fn read_sliding(&self, dialect: Dialect, reply: &Reply) -> Outcome {
+        let body = sliding::as_sync(dialect, &reply.body.to_string(), &self.reader.user);
         match body.and_then(|body| Ok(body.parse()?)) {
             Ok(body) => Outcome::Answered(self.read(&body)),
             Err(error) => Outcome::Refused { status: 200, body: format!("{error:#}") },
@@ -212,10 +219,12 @@ impl Poller {
 
     fn read_room(&self, room: &str, part: &Value, answer: &mut Answer) {
         let timeline = events(&part["timeline"]);
-        let state = events(&part[if self.section == SLIDING { DIALECTS[0] } else { self.section }]);
+        let state = events(&part[self.sliding().map_or(self.section, |_| DIALECTS[0])]);
         let in_timeline = || timeline.iter().filter_map(|event| entry(room, event));
         answer.changes.extend(state.iter().filter_map(|e| entry(room, e)));
-        let emptied = state.iter().filter(|e| e["content"] == json!({}));
+        // A stub has no id.
+        let has_stubs = self.section == STABLE_SLIDING;
+        let emptied = state.iter().filter(|e| e["content"] == json!({}) && !has_stubs);
         answer.tombstones.extend(emptied.filter_map(|event| {
             let is_marked = event["unsigned"]["org.halyard.deleted"] == true;
             Some((entry(room, event)?.0, text(&event["event_id"]).filter(|_| is_marked)))
@@ -264,6 +273,6 @@ pub fn label(event: &Value) -> Option<String> {
     text(&event["content"]["body"])
 }
 
-fn text(value: &Value) -> Option<String> {
+pub fn text(value: &Value) -> Option<String> {
     value.as_str().map(str::to_owned)
 }

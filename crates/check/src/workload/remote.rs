@@ -12,7 +12,7 @@
 use std::slice::from_ref;
 
 use anyhow::Result;
-use halyard_sim::{Device, Draft, RemoteServer, escape};
+use halyard_sim::{Device, Draft, Method, RemoteServer, escape};
 use rand::RngExt;
 use serde_json::{Value, json};
 use tokio::time::timeout;
@@ -20,7 +20,7 @@ use tokio::time::timeout;
 use super::{
     PATIENCE, Run,
     caller::{Caller, SILENCE},
-    writers::{late_retry, note_content},
+    writers::{late_retry, note_content, set},
 };
 use crate::{
     REMOTE_NAMES,
@@ -48,10 +48,8 @@ impl Forker {
         room: &str,
         pawns: &[Device],
     ) -> Result<Self> {
-        let admin = remote.user("admin");
-        remote.join(room, &admin).await?;
-        let tips = vec![creator.set_power(room, &[(&admin, 100)]).await?];
-        remote.pdu(room, &tips[0]).await?;
+        let (admin, tips) =
+            (remote.user("admin"), vec![join_as_admin(remote, creator, room).await?]);
         let path = format!("/rooms/{}/state/{POWER_LEVELS}/", escape(room));
         let mut power_levels = creator.get(&path).await?;
         power_levels["invite"] = json!(50);
@@ -145,6 +143,44 @@ impl Forker {
             Message { room: self.room.clone(), label, after, event_ids: [].into(), span }
         }));
         delivered.map(|()| ids.swap_remove(2))
+    }
+}
+
+/// Returns the event that gave the remote user power.
+pub async fn join_as_admin(remote: &RemoteServer, creator: &Device, room: &str) -> Result<String> {
+    let admin = remote.user("admin");
+    remote.join(room, &admin).await?;
+    let promotion = creator.set_power(room, &[(&admin, 100)]).await?;
+    remote.pdu(room, &promotion).await.map(|_| promotion)
+}
+
+/// The caller keeps joining. Each time, one transaction brings its kick and then a message.
+pub async fn evictions(mut caller: Caller, remote: RemoteServer, room: String) {
+    let (admin, user) = (remote.user("admin"), caller.device.user_id.clone());
+    let key = Key::new(&room, MEMBER, &user);
+    let evict = async |caller: &mut Caller| {
+        let join = (
+            Method::POST,
+            format!("/rooms/{}/join", escape(&room)),
+            json!({"reason": caller.run.label()}),
+        );
+        set(caller, (key.clone(), Some(JOIN)), join).await;
+        let joined = caller.device.state_id(&room, MEMBER, &user).await?;
+        let kick = remote.build(&room, Draft::member(&admin, &user, LEAVE).after([joined])).await?;
+        let label = caller.run.label();
+        let secret = remote.build(&room, Draft::message(&admin, &label).after([&kick])).await?;
+        let (span, delivered) = deliver(&caller.run, &remote, &room, &[kick, secret]).await;
+        let mut record = caller.run.record();
+        record.versions.push(Version { key: key.clone(), value: None, span });
+        record.secrets.insert((user.clone(), label.clone()));
+        let event_ids = [].into();
+        record.messages.push(Message { room: room.clone(), label, after: None, event_ids, span });
+        delivered
+    };
+    while caller.pause(1500).await {
+        if let Err(error) = evict(&mut caller).await {
+            caller.run.break_down(format!("kicking {user}: {error:#}"));
+        }
     }
 }
 

@@ -11,7 +11,10 @@ use super::{
     caller::{Caller, Request},
     writers::set,
 };
-use crate::record::{Key, Version};
+use crate::{
+    SERVER_NAME,
+    record::{Key, Version},
+};
 
 const BACKUP: &str = "m.megolm_backup.v1.curve25519-aes-sha2";
 
@@ -25,8 +28,7 @@ pub async fn settings(mut caller: Caller, admin: Admin, seed: u64) -> Option<()>
         let ((path, pointer, mut body), value) =
             (settings.choose(&mut caller.rng)?.clone(), caller.run.label());
         *body.pointer_mut(pointer)? = json!(value);
-        let key =
-            Key::new(Key::SETTINGS, &path, &format!("{pointer} {}", caller.device.access_token));
+        let key = key(&caller.device, &path, pointer);
         set(&mut caller, (key.clone(), Some(&value)), (Method::PUT, path, body)).await;
         read(&mut caller, key).await?;
     }
@@ -37,7 +39,7 @@ pub async fn settings(mut caller: Caller, admin: Admin, seed: u64) -> Option<()>
 fn paths(device: &Device, backup: &str) -> Vec<(String, &'static str, Value)> {
     let user = escape(&device.user_id);
     vec![
-        (format!("/profile/{user}/displayname"), "/displayname", json!({"displayname": ""})),
+        (profile(&device.user_id), "/displayname", json!({"displayname": ""})),
         (format!("/devices/{}", device.device_id), "/display_name", json!({"display_name": ""})),
         (format!("/user/{user}/account_data/a"), "/value", json!({"value": ""})),
         ("/pushrules/global/content/a".into(), "/pattern", json!({"pattern": "", "actions": []})),
@@ -49,9 +51,27 @@ fn paths(device: &Device, backup: &str) -> Vec<(String, &'static str, Value)> {
     ]
 }
 
-/// A key's kind is its path, and its name has all else that is needed to read it. After a restore,
-/// its account may be gone.
-async fn read(caller: &mut Caller, key: Key) -> Option<()> {
+/// A key's kind is its path, and its name has all else that is needed to read it.
+fn key(device: &Device, path: &str, pointer: &str) -> Key {
+    Key::new(Key::SETTINGS, path, &format!("{pointer} {}", device.access_token))
+}
+
+pub fn display_name(device: &Device) -> Key {
+    key(device, &profile(&device.user_id), "/displayname")
+}
+
+fn profile(user: &str) -> String {
+    format!("/profile/{}/displayname", escape(user))
+}
+
+/// A display name starts as the account's name, and a device's as empty. The others start with none.
+fn is_initial(path: &str, value: &str) -> bool {
+    path == profile(&format!("@{value}:{SERVER_NAME}"))
+        || path.starts_with("/devices/") && value.is_empty()
+}
+
+/// After a restore, the key's account may be gone.
+pub async fn read(caller: &mut Caller, key: Key) -> Option<()> {
     let (pointer, token) = key.name.split_once(' ')?;
     let mut device = caller.device.clone();
     device.access_token = token.into();
@@ -59,8 +79,7 @@ async fn read(caller: &mut Caller, key: Key) -> Option<()> {
     let asked = caller.demand(&request, &[200, 401, 404]).await;
     let value =
         asked.replies.last()?.body.pointer(pointer).and_then(Value::as_str).map(str::to_owned);
-    // A display name starts as the account's name, and a device's as empty. Neither is a label.
-    let value = value.filter(|value| !value.contains('.') && !value.is_empty());
+    let value = value.filter(|value| !is_initial(&key.kind, value));
     caller.run.record().readings.push(Version { key, value, span: asked.span });
     Some(())
 }
@@ -72,4 +91,12 @@ pub async fn read_all(caller: &mut Caller) -> Option<()> {
         read(caller, key).await?;
     }
     Some(())
+}
+
+#[test]
+fn only_a_settings_own_first_value_counts_as_unset() {
+    let name = profile("@w1.4:halyard.test");
+    assert!(is_initial(&name, "w1.4") && is_initial("/devices/CHECK", ""));
+    assert!(!is_initial(&name, "") && !is_initial(&name, "w2.4"));
+    assert!(!is_initial("/devices/CHECK", "w1.4") && !is_initial("/room_keys/version/1", ""));
 }

@@ -33,7 +33,7 @@ fn event_ids(written: &Written) -> impl Iterator<Item = String> {
 }
 
 /// Returns the message's index in the record.
-async fn say(caller: &mut Caller, room: &str) -> usize {
+pub async fn say(caller: &mut Caller, room: &str) -> usize {
     let label = caller.run.label();
     let written = caller.demand(&message(&caller.device, room, &label), &[200]).await;
     let event_ids = event_ids(&written).collect();

@@ -2,7 +2,9 @@
 //!
 //! Times are in milliseconds here. Ann is a lasting member of the room, and Vic visits it.
 
+mod bridges;
 mod containment;
+mod delayed;
 mod device_lists;
 mod federation;
 mod history;
@@ -10,6 +12,7 @@ mod logins;
 mod notes;
 mod one_time_keys;
 mod polls;
+mod purges;
 mod reads_at_tokens;
 mod restore;
 mod timelines;

@@ -1,7 +1,7 @@
 use super::*;
 
 /// The backup is made between the messages `b` and `c`, and Ann presents her newest token.
-fn broken_after_restore(doctor: impl FnOnce(&mut Record)) -> Vec<Promise> {
+pub fn broken_after_restore(doctor: impl FnOnce(&mut Record)) -> Vec<Promise> {
     broken_by(|r| {
         r.restore = Some(Box::new(Restore {
             backup: span(170, 180),
@@ -88,4 +88,12 @@ fn forcing_with_an_old_disk_may_lose_only_what_came_after_the_copy() {
     assert!(forced(250, "k5").contains(&Durable));
     assert_eq!(forced(170, "k2"), [Once], "it was uploaded before the forcing");
     assert_eq!(forced(170, "k3"), [Once], "its claim came after the copy");
+}
+
+#[test]
+fn the_archive_may_lack_only_the_last_ten_seconds() {
+    // `c` was acknowledged at 220 ms.
+    let lost_at = |ms: u64| broken_after_restore(|r| r.disks_lost_at = Some(ms * 1000));
+    assert_eq!(lost_at(10_200), []);
+    assert_eq!(lost_at(10_300), [Archived]);
 }
