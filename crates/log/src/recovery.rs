@@ -197,12 +197,15 @@ pub(crate) fn renewed(old: &Frontier, epoch: Epoch, renew: Renew) -> Frontier {
 }
 
 /// The record of a loss is only a precaution, unless a partition lacks what the log had ordered, or
-/// the log has gone back. One that replaces a lost log has ordered nothing.
+/// the log has gone back. One that replaces a lost log has ordered nothing, but has forgotten the
+/// record of any restore or forcing.
 pub(crate) fn renewed_vouched_for(old: &Frontier, epoch: Epoch, renew: Renew) -> Frontier {
-    let is_whole = old.position == Position(0)
-        || renew.partitions.iter().zip(&old.partitions).all(|(held, logged)| {
+    let is_whole = match old.position {
+        Position(0) => renew.replaced.iter().filter(|it| **it != old.epoch).count() == 1,
+        _ => renew.partitions.iter().zip(&old.partitions).all(|(held, logged)| {
             agrees(held, logged) && (held.commit != logged.commit || held.hash == logged.hash)
-        });
+        }),
+    };
     let mut new = renewed(old, epoch, renew);
     new.set_last_sign_of_loss(is_whole.then(|| old.last_sign_of_loss()));
     new

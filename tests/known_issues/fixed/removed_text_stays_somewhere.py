@@ -107,6 +107,7 @@ class Room:
                 return not (await self.ann.must("GET", in_room(self.id, "messages?dir=b")))["chunk"]
 
             assert await eventually(is_empty, 120, 0.5), "the policy purges nothing"
+            await self.ann.must("PUT", in_room(self.id, "state/m.room.retention/"), {})
         elif self.way_out in PURGES:
             await operate(cluster, "rooms", self.way_out, self.id, "--for-good", *["--keep-days=0"] * (self.way_out != "purge"))
 

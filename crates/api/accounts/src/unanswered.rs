@@ -53,6 +53,10 @@ impl Attempt {
         made: &str,
         write: impl Future<Output = Result<()>>,
     ) -> Result<()> {
+        // Its retry may be under way already, and would not see the note.
+        if Connection::has_own_ended() {
+            return Err(Error::unavailable("the client has hung up"));
+        }
         self.made = Some(made.into());
         let written = self.during(write).await;
         if let Err(Error::Refused { .. } | Error::Overloaded { .. }) = written {

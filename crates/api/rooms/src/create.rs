@@ -1,16 +1,19 @@
 //! `createRoom`.
 
+use std::collections::BTreeSet;
+
 use halyard_account_api::{claim_alias, unanswered::Attempt};
-use halyard_federation::{invite_or_keep_trying, is_joined, member_event};
+use halyard_federation::{invite_or_keep_trying, member_event};
 use halyard_http::{ApiResult, Client, Ctx, Services};
-use halyard_model::{Error, Format, Membership, Result, SignedEvent};
+use halyard_model::{Cursor, Error, Format, Membership, Result, SignedEvent, StateKey};
 use halyard_protocol::{
     accounts::DeleteAlias,
     finding::SetListed,
+    history::{ReadTimeline, RoomOf},
     rooms::{CreateListedRoom, CreateRoom, Draft},
 };
 use ruma::{
-    MilliSecondsSinceUnixEpoch, OwnedRoomId, RoomId, UserId,
+    MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedUserId, RoomId, UserId,
     api::client::room::{
         Visibility,
         create_room::v3::{Request, Response},
@@ -21,6 +24,7 @@ use serde_json::json;
 use crate::{
     membership::MemberChange,
     new_room::NewRoom,
+    paging::LARGEST_PAGE,
     send::{check_invitee, invitee},
 };
 
@@ -52,7 +56,7 @@ pub async fn create_room(ctx: Ctx, request: Client<Request>) -> ApiResult<Respon
         queue.push(invite.draft(&ctx).await?);
     }
 
-    if let Some(room) = adopt_earlier(&ctx, &user, &mut attempt).await? {
+    if let Some(room) = adopt_earlier(&ctx, &user, &body.invite, &mut attempt).await? {
         attempt.during(invite_remotes(&ctx, &room, remote_invites)).await?;
         return Ok(attempt.answer(Response::new(room)));
     }
@@ -91,15 +95,27 @@ pub async fn create_room(ctx: Ctx, request: Client<Request>) -> ApiResult<Respon
     Ok(attempt.answer(Response::new(room)))
 }
 
-/// The room of an equal request that got no answer, if it was made and its creator is still in it.
+/// The room of an equal request that got no answer, if it was made, and all that has happened in
+/// it since are the memberships of those whom the request invites.
 async fn adopt_earlier(
     services: &Services,
     user: &UserId,
+    invited: &[OwnedUserId],
     attempt: &mut Attempt,
 ) -> Result<Option<OwnedRoomId>> {
     let Some(made) = attempt.earlier(services).await? else { return Ok(None) };
     let room = RoomId::parse(&made.id).map_err(Error::invalid_param)?;
-    let is_usable = is_joined(services, &room, user).await?;
+    let own = services.read(RoomOf { room: room.clone(), user: user.into() }).await?;
+    let Some(join) = own.and_then(|own| own.memberships.into_iter().next()) else {
+        return Ok(None);
+    };
+    let [after, before] = [join.position, services.feed.current().position].map(Cursor::end_of);
+    let since =
+        ReadTimeline { room: room.clone(), after, before, backwards: true, limit: LARGEST_PAGE };
+    let since = services.read(since).await?;
+    let keys = BTreeSet::from_iter(invited.iter().map(|user| Some(StateKey::member(user))));
+    let is_usable =
+        !since.more && since.entries.iter().all(|it| keys.contains(&it.event.event.slot()));
     Ok((is_usable && attempt.adopt(made).await?).then_some(room))
 }
 

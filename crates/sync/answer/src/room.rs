@@ -259,6 +259,10 @@ impl Stay {
         // What the device was sent while its user was out, such as a decline, does not lead up to this.
         let was_shown_out = since.is_some_and(|since| viewer.upto(since).was_ever_removed());
         timeline.limited |= is_reset || returns || (continues.is_none() && was_shown_out);
+        // This may shorten the timeline, so it comes before all that goes by its events.
+        if timeline.limited {
+            Box::pin(bundles::attach(question, room, &mut timeline)).await?;
+        }
 
         if let Some(ordering) = question.synapse_ordering
             && let Some(state) = Box::pin(state_after_move(question, room, ordering, at)).await?
@@ -298,9 +302,6 @@ impl Stay {
             self.add_members(heroes);
             let members = room.members(at, &self.members_needed(question)).await?;
             self.add_members(members);
-        }
-        if self.timeline.limited {
-            Box::pin(bundles::attach(question, room, &mut self.timeline)).await?;
         }
         let superseded = self.superseded();
         let mut state_at_start = self.state_at_start(question, room, &superseded).await?;
