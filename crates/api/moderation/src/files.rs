@@ -179,6 +179,23 @@ pub async fn mark(cluster: &Cluster, file: &Address, marking: Marking) -> Result
     Err(Error::refused(409, "M_UNKNOWN", format!("{file} is {obstacle}")))
 }
 
+/// Fails if it is an address of ours without a file. The mark is set even then, since an upload may be under way.
+pub async fn quarantine(
+    cluster: &Cluster,
+    media: Option<&Media>,
+    ours: &ServerName,
+    file: &Address,
+    by: Option<OwnedUserId>,
+) -> Result<()> {
+    mark(cluster, file, Marking::Set(Mark::Quarantined(by))).await?;
+    match media.filter(|_| file.server == ours) {
+        Some(media) if media.read(&file.id).await?.is_none() => {
+            Err(Error::not_found(format!("There is no {file}. The address is barred all the same")))
+        }
+        _ => Ok(()),
+    }
+}
+
 /// The mark comes first, so that a thumbnail which is being made is never served.
 pub async fn delete(
     cluster: &Cluster,

@@ -6,7 +6,7 @@ use anyhow::{Result, ensure};
 use halyard_cluster::Cluster;
 use halyard_media::Media;
 use halyard_moderation::files::{self, Address};
-use halyard_protocol::files::{Mark, Marking};
+use halyard_protocol::files::Marking;
 use ruma::OwnedRoomOrAliasId;
 
 use super::{print_lines, remote::Remote, rooms::resolve};
@@ -70,8 +70,13 @@ pub async fn run(
     match command {
         Command::List(whose) => print_lines(whose.files(remote, cluster).await?)?,
         Command::Quarantine { address: Some(address), .. } => {
-            files::mark(cluster, &address, Marking::Set(Mark::Quarantined(None))).await?;
+            let ours = &remote.config.server_name;
+            let media = (address.server == *ours).then(media).and_then(Result::ok);
+            files::quarantine(cluster, media, ours, &address, None).await?;
             println!("{address} is quarantined.");
+            if media.is_none() {
+                println!("Whether a file has that address cannot be seen from here.");
+            }
         }
         Command::Quarantine { whose, .. } => {
             let (found, new) = match &whose.user {

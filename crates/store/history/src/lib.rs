@@ -45,7 +45,7 @@ pub use erased_users::{erase as erase_user, hide_erased};
 pub use events::{Place, event_if_held, is_stored, stored_event};
 pub use finding::{have_changed, set_listed, setting};
 pub use gaps::{
-    holes::{missing_depth, read as read_holes},
+    holes::{missing_depth, newest_missing, read as read_holes},
     migration::{Refiling, first_live_event, record_hole},
 };
 use halyard_partition::Builder;

@@ -6,7 +6,7 @@
 use std::{io, ops::ControlFlow, sync::Arc, time::Duration};
 
 use halyard_graph::{Graph, Server};
-use halyard_model::{Error, Event, Json, MEMBER, Result, now_ms};
+use halyard_model::{Error, Event, Json, MEMBER, Result, StateKey, now_ms};
 use halyard_partition::{Builder, Job, Table, TableNo, Txn, amending::Later};
 use halyard_protocol::{
     oversight::Reached,
@@ -97,10 +97,18 @@ fn is_due(order: &Order, event: &Event) -> bool {
         Some(_) if event.kind == MEMBER => !fields().is_ok_and(|it| it.len() == 1),
         Some(_) => SHOWN_STATE.contains(&&*event.kind),
     };
-    event.sender == order.user
-        && event.unsigned.redacted_because.is_none()
+    // An invite repeats its invitee's profile.
+    let shows_profile = || {
+        event.slot() == Some(StateKey::member(&order.user))
+            && fields().is_ok_and(|it| {
+                it.get("displayname")
+                    .is_some_and(|name| name.is_string() && name != order.user.localpart())
+                    || it.get("avatar_url").is_some_and(Value::is_string)
+            })
+    };
+    event.unsigned.redacted_because.is_none()
         && order.dated.contains(&event.origin_server_ts)
-        && says_something()
+        && if event.sender == order.user { says_something() } else { shows_profile() }
 }
 
 fn step(server: &Server, txn: &mut Txn, job: GoOnRedacting) -> Result<()> {
@@ -114,6 +122,15 @@ fn step(server: &Server, txn: &mut Txn, job: GoOnRedacting) -> Result<()> {
         due.extend((most > 0 && is_due(&order, &event)).then(|| event.id.clone()));
         if due.len() < most { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     })?;
+    // We hold all that our own users have sent.
+    if reached.is_none()
+        && !server.identity.is_ours(order.user.server_name())
+        && let Some(missing) = halyard_history::newest_missing(txn, &job.room)
+    {
+        let cause = "the history up to this event has not been fetched. Have a member page back, and redact again";
+        outcome.failed += 1;
+        outcome.failures.insert(0, (missing, format!("In {}: {cause}", job.room)));
+    }
     let reached = reached.filter(|_| (due.len() as u64) < left);
 
     if !due.is_empty() {

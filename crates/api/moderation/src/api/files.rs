@@ -101,7 +101,9 @@ pub async fn mark(call: Call, marking: Marking) -> Answer {
 
 pub async fn quarantine(call: Call) -> Answer {
     let by = Some(call.admin.clone());
-    mark(call, Marking::Set(Mark::Quarantined(by))).await
+    files::quarantine(call.cluster(), Some(call.media), &call.ctx.server_name, &address(&call)?, by)
+        .await
+        .map(done)
 }
 
 pub async fn delete(call: Call) -> Answer {

@@ -113,6 +113,13 @@ pub fn missing_depth(rows: &Rows, room: &RoomId, event: Option<&EventId>) -> u64
     holes.take(MAX_HOLES_READ).map(|row| row.value).max().unwrap_or(0)
 }
 
+/// An event that we lack, in history that is not purged.
+pub fn newest_missing(rows: &Rows, room: &RoomId) -> Option<OwnedEventId> {
+    let (_, commit, index, event) = HOLES.scan(rows, (room,)).next_back()?.key;
+    let floor = purging::floor(rows, room).map(|it| (it.place.commit, it.place.index));
+    (Some((commit, index)) > floor).then_some(event)
+}
+
 pub fn read(view: &View, query: ReadHoles) -> Result<Vec<Hole>> {
     let [after, before] = [query.after, query.before].map(|cursor| place_of(view, cursor));
     let floor = purging::floor(view, &query.room).filter(|_| !query.also_purged);

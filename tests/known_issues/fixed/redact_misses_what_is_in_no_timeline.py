@@ -7,6 +7,8 @@ that the spammer sent redacted. The spam must be redacted or listed, and not be 
 --control: the admin pages back before redacting, or with --knock is in the room from the start.
 """
 
+# Also: --knock
+
 import sys
 
 from admin_kit import FAR, NEAR, new_admin, redact_all
