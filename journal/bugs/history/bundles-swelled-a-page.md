@@ -12,7 +12,7 @@ Bundles were read after the page had been cut.
 
 ## Fix
 
-A page of `/messages`, `/relations` or either side of `/context` ends where its events and their bundles fill it. `/threads` is still bounded only by its 100 roots.
+A page of `/messages`, `/relations` or either side of `/context` ends where its events and their bundles fill it.
 
 ## Test
 

@@ -1,16 +1,18 @@
 """A new private room has only its creator in it, so what she says there reaches nobody else (Private).
 
-Ann's `createRoom` gets no answer, but her sync shows the room. She names it, invites Bob, and they talk. She then asks for
+Ann's `createRoom` invites a user of a server that hangs, so she gives up on it. But her sync shows the room.
+She names it, invites Bob, and they talk. She then asks for
 another private room in the same words, and writes there. Bob must not read that. With `--control` the first request is answered.
 """
 
 import asyncio
-import signal
+import socket
 
 from ops import CONTROL, bodies, in_room, patiently, run, say, sites
 from promises.client import eventually
+from promises.cluster import next_address
 
-PRIVATE = {"preset": "private_chat"}
+PRIVATE = {"preset": "private_chat", "invite": ["@sam:slow.test"]}
 
 
 async def main() -> list[str]:
@@ -21,15 +23,16 @@ async def main() -> list[str]:
         return bool(await new_rooms())
 
     async with sites() as (site,):
-        await site.launch("log-1", "store-1", "sync-1")
-        ann, bob, store = await site.user("ann"), await site.user("bob"), site.nodes["store-1"].process
+        host, port = next_address().split(":")
+        site.peers["slow.test"] = f"http://{host}:{port}"
+        await site.launch("node-1")
+        ann, bob = await site.user("ann"), await site.user("bob")
         old = await ann.create_room()
-        if not CONTROL:
-            store.send_signal(signal.SIGSTOP)
-        await ann.call("POST", "/createRoom", PRIVATE, 30 if CONTROL else 0.5)
-        await asyncio.sleep(0.1)
-        store.send_signal(signal.SIGCONT)
-        assert await eventually(has_come, 20, 0.2), "the first try made no room"
+        with socket.create_server((host, 0 if CONTROL else int(port))):
+            asking = asyncio.create_task(ann.call("POST", "/createRoom", PRIVATE))
+            assert await eventually(has_come, 20), "the first try made no room"
+            await asking if CONTROL else asking.cancel()
+            await asyncio.sleep(1)
         (first,) = await new_rooms()
         await patiently(ann, "PUT", in_room(first, "state/m.room.name/"), {"name": "With Bob"})
         await patiently(ann, "POST", in_room(first, "invite"), {"user_id": bob.user})

@@ -37,9 +37,13 @@ pub async fn list(ctx: Ctx, request: Repeatable<Client<Request>>) -> ApiResult<R
     let before = from.map_or(Cursor::end_of(at), PageToken::upper_bound);
     let (room, limit) = (reader.room.clone(), limit.min(MOST_THREADS));
     let query = ReadThreads { room, at, before, limit, reader: reader.viewer().into() };
-    let threads = reader.read(query).await?;
+    let mut threads = reader.read(query.clone()).await?;
 
     let bundles = Bundles::read(&reader, &threads.roots).await?;
+    // Only the store knows where a shorter page ends.
+    if let Some(last) = bundles.filling(&threads.roots) {
+        threads = reader.read(ReadThreads { limit: last as u32 + 1, ..query }).await?;
+    }
     let is_wanted = |root: &&Entry| {
         let bundle = bundles.by_event.get(&root.event.event.id);
         bundle.and_then(|bundle| bundle.thread.as_ref()).is_some_and(|thread| {
@@ -67,26 +71,24 @@ pub struct Bundles<'a> {
 }
 
 impl<'a> Bundles<'a> {
-    pub async fn read(reader: &'a Reader, entries: &[Entry]) -> Result<Self> {
-        Self::read_within(reader, entries, usize::MAX).await
-    }
-
     /// Ends the page where its events and their bundles fill it.
     pub async fn of_page(reader: &'a Reader, page: &mut Walked) -> Result<Self> {
-        let bundles = Self::read_within(reader, &page.entries, MOST_TIMELINE_BYTES).await?;
-        let mut bytes = 0;
-        let fills = |entry: &Entry| {
-            let event = &entry.event.event;
-            bytes += event.bytes() + bundles.by_event.get(&event.id).map_or(0, Bundle::bytes);
-            bytes >= MOST_TIMELINE_BYTES
-        };
-        if let Some(last) = page.entries.iter().position(fills) {
-            end_with(page, last);
-        }
+        let bundles = Self::read(reader, &page.entries).await?;
+        bundles.filling(&page.entries).into_iter().for_each(|last| end_with(page, last));
         Ok(bundles)
     }
 
-    async fn read_within(reader: &'a Reader, entries: &[Entry], most_bytes: usize) -> Result<Self> {
+    /// The place of the entry with which a page is full.
+    fn filling(&self, entries: &[Entry]) -> Option<usize> {
+        let mut bytes = 0;
+        entries.iter().map(|entry| &entry.event.event).position(|event| {
+            bytes += event.bytes() + self.by_event.get(&event.id).map_or(0, Bundle::bytes);
+            bytes >= MOST_TIMELINE_BYTES
+        })
+    }
+
+    /// It may lack the bundles of entries that no page has room for.
+    pub async fn read(reader: &'a Reader, entries: &[Entry]) -> Result<Self> {
         let mut bundles = Self { reader, ignored: Ignored::new(), by_event: HashMap::new() };
         let events = entries.iter().map(|entry| &entry.event.event);
         let events: Vec<_> =
@@ -101,7 +103,7 @@ impl<'a> Bundles<'a> {
         };
         bundles.ignored = ignored_users(reader).await?.into_iter().collect();
         let (room, ignored) = (reader.room.clone(), bundles.ignored.clone());
-        let most_bytes = Added::if_allowed(reader.ctx.cluster.format(), most_bytes);
+        let most_bytes = Added::if_allowed(reader.ctx.cluster.format(), MOST_TIMELINE_BYTES);
         let query =
             ReadBundles { room, events, at, reader: reader.viewer().into(), ignored, most_bytes };
         bundles.by_event.extend(reader.read(query).await?);
