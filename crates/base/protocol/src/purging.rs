@@ -34,6 +34,7 @@ pub struct ShutRoom {
 }
 request!(Command ShutRoom by room -> () {
     const AWAITS_JOBS: bool = true;
+    const JOBS_MAY_FOLLOW: bool = true;
 });
 
 impl ShutRoom {

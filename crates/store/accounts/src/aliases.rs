@@ -1,8 +1,11 @@
 //! Room aliases. An alias is its own owner, so two requests for one name are decided in turn.
 
+use futures::future::join_all;
+use halyard_cluster::Cluster;
 use halyard_model::{Error, Result};
 use halyard_partition::{Builder, Txn};
 use halyard_protocol::accounts::{CreateAlias, DeleteAlias, ListAliases, ResolveAlias};
+use ruma::RoomId;
 
 use crate::tables::{ALIASES, ALIASES_BY_ROOM};
 
@@ -40,4 +43,22 @@ fn delete(txn: &mut Txn, DeleteAlias { alias, user, room, moderates }: DeleteAli
     ALIASES_BY_ROOM.delete(txn, (&room, &alias));
     ALIASES.delete(txn, &alias);
     Ok(())
+}
+
+/// For a job. A partition that is down cuts no other short.
+pub async fn delete_all(cluster: &Cluster, room: &RoomId) -> Result<()> {
+    let log = &cluster.frontier().await?;
+    let each = log.map.partition_ids().map(|id| async move {
+        for alias in cluster.read_partition(log, id, ListAliases { room: room.into() }).await? {
+            let named = cluster.read(log, ResolveAlias { alias: alias.clone() }).await?;
+            let Some((_, user)) = named else { continue };
+            let delete = DeleteAlias { alias, user, room: room.into(), moderates: true };
+            match cluster.write(delete).await {
+                Err(Error::Refused { status: 404, .. }) => {}
+                deleted => deleted?,
+            }
+        }
+        Ok(())
+    });
+    join_all(Vec::from_iter(each)).await.into_iter().collect()
 }

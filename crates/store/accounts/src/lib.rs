@@ -46,6 +46,7 @@ mod upgrades;
 mod watches;
 mod whereabouts;
 
+pub use aliases::delete_all as delete_aliases;
 pub use amending::amend;
 pub use announcements::{AnnounceKeys, AnnounceProfile, LeaveRooms};
 pub use for_bridges::{

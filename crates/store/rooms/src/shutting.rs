@@ -6,7 +6,6 @@ use halyard_graph::{Change, Server};
 use halyard_model::{Delta, Error, Json, MEMBER, Membership, Result, now_ms};
 use halyard_partition::{Builder, Job, Rows, Table, TableNo, Txn, View, amending::Later};
 use halyard_protocol::{
-    accounts::{DeleteAlias, ListAliases, ResolveAlias},
     finding::SetListed,
     purging::{Block, ReadBlock, ReadShutdown, SetBlock, ShutRoom, Shutdown},
     rooms::Draft,
@@ -48,18 +47,7 @@ pub fn register(builder: &mut Builder, server: &Arc<Server>) {
         .quick_query(|view, ReadBlock { room }| Ok(BLOCKS.get(view, room)))
         .query(|view, ReadShutdown { room }| Ok(shutdown(view, &room)))
         .job(|cluster, DeleteAliases(room)| async move {
-            let log = cluster.frontier().await?;
-            for alias in cluster.read_all(&log, ListAliases { room: room.clone() }).await?.concat()
-            {
-                let named = cluster.read(&log, ResolveAlias { alias: alias.clone() }).await?;
-                let Some((_, user)) = named else { continue };
-                let delete = DeleteAlias { alias, user, room: room.clone(), moderates: true };
-                match cluster.write(delete).await {
-                    Err(Error::Refused { status: 404, .. }) => {}
-                    deleted => deleted?,
-                }
-            }
-            Ok(())
+            halyard_accounts::delete_aliases(&cluster, &room).await
         });
 }
 
