@@ -18,7 +18,7 @@ use std::fmt;
 pub use follower::{Carries, FILTERED_TYPE, Findings, Follower, Gaps, Role, RoomRecord};
 pub use history::{Commit, Fact, History, Shown};
 use serde::{Deserialize, Serialize};
-pub use signals::{GUEST_PREFIX, SignalKind, is_guest};
+pub use signals::{GUEST_PREFIX, SignalKind, TYPING_TIMEOUT_MS, is_guest};
 pub use stream::Stream;
 
 use crate::clock::Micros;

@@ -20,6 +20,7 @@ pub enum SignalKind {
     Membership,
 }
 
+pub const TYPING_TIMEOUT_MS: u32 = 120_000;
 pub const GUEST_PREFIX: &str = "@guest.";
 
 /// A guest's membership is judged here, and the rest of a room's state against its history.
@@ -39,6 +40,13 @@ struct SignalWrite {
     previous: Option<usize>,
     next: Option<usize>,
     is_dropped: bool,
+}
+
+impl SignalWrite {
+    /// For a notice of typing. An answer is as of any moment between its request and its head.
+    fn may_have_run_out(&self, at: Micros) -> bool {
+        at >= self.started + 1000 * Micros::from(TYPING_TIMEOUT_MS)
+    }
 }
 
 /// The writers' record for one room.
@@ -186,6 +194,9 @@ impl SignalAudit {
                 SignalKind::Marker if writer != user => continue,
                 // Typing is the one thing that need not outlive a crash.
                 SignalKind::Typing if timing.interrupted => continue,
+                SignalKind::Typing if held.is_none() && write.may_have_run_out(timing.head) => {
+                    continue;
+                }
                 SignalKind::Keys => keys_changed.contains(writer),
                 _ => signals.and_later(index).any(|write| write.value.as_ref() == held),
             };

@@ -363,6 +363,21 @@ fn receipts_may_be_merged_but_the_last_must_arrive() {
 }
 
 #[test]
+fn a_typing_notice_is_owed_until_it_may_have_run_out() {
+    for (seconds, expected) in [(119, vec![Fresh]), (120, vec![])] {
+        let mut scene = Scene::audited();
+        {
+            let (now, mut signals) = (scene.tick(), scene.record.signals.lock());
+            let (index, _) =
+                signals.start((SignalKind::Typing, BOB.into()), None, now, now).unwrap();
+            signals.acked(index, now);
+        }
+        scene.now += seconds * SECOND;
+        assert_eq!(scene.sync(json!({})), expected);
+    }
+}
+
+#[test]
 fn a_dropped_receipt_is_not_awaited_and_does_not_stand_for_the_one_before() {
     for (shown, expected) in [("$1", vec![]), ("$2", vec![Fresh])] {
         let mut scene = Scene::audited();

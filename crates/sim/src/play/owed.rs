@@ -35,23 +35,30 @@ impl<'a> Owed<'a> {
         Self { world, series, counter, last_arrival: 0, waits_until: Instant::now() + SILENCE }
     }
 
+    fn hear(&mut self, at: Micros) {
+        if at > self.last_arrival {
+            (self.last_arrival, self.waits_until) = (at, Instant::now() + SILENCE);
+        }
+    }
+
     /// `drain` takes what has come since it was last called. None of `withheld` may be among it.
+    /// `last_heard` is when its receiver last got anything: a room may wait long for its turn.
     pub async fn check(
         &mut self,
         room: usize,
         withheld: &[u32],
         name: impl Fn() -> String,
         drain: impl Fn() -> Arrivals,
+        last_heard: impl Fn() -> Micros,
     ) {
         let (room, stats) = (&self.world.rooms[room], &self.world.stats);
         let mut missing: FxHashSet<_> = room.record.messages.lock().owed().collect();
         withheld.iter().for_each(|number| _ = missing.remove(number));
         let (owed, mut came) = (missing.len(), FxHashSet::default());
         loop {
+            self.hear(last_heard());
             for (stamp, at) in drain() {
-                if at > self.last_arrival {
-                    (self.last_arrival, self.waits_until) = (at, Instant::now() + SILENCE);
-                }
+                self.hear(at);
                 if let Mark::Number(number) = stamp.mark
                     && came.insert(number)
                 {

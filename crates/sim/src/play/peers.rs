@@ -38,6 +38,6 @@ pub async fn check_durable(world: &World, servers: &[RemoteServer]) {
     let mut owed = Owed::new(world, Series::Federated, Counter::FederatedEvents);
     for (room, server) in listeners(world, servers) {
         let drain = || server.listening().drain(world.rooms[room].id());
-        owed.check(room, &[], || server.name().to_owned(), drain).await;
+        owed.check(room, &[], || server.name().to_owned(), drain, || 0).await;
     }
 }

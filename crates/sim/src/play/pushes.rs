@@ -54,6 +54,8 @@ type Key = (usize, String);
 #[derive(Default)]
 struct Heard {
     pushes: FxHashMap<Key, Arrivals>,
+    /// When each account's last push came.
+    last: FxHashMap<usize, Micros>,
     malformed: Option<String>,
 }
 
@@ -73,7 +75,10 @@ impl Gateway {
         let notify = async move |body: Bytes| {
             let (read, mut heard) = (read(&body), heard.lock());
             match read {
-                Ok(Some((key, arrival))) => heard.pushes.entry(key).or_default().push(arrival),
+                Ok(Some((key, arrival))) => {
+                    heard.last.insert(key.0, arrival.1);
+                    heard.pushes.entry(key).or_default().push(arrival);
+                }
                 Ok(None) => {}
                 Err(error) => heard.malformed = Some(format!("{error:#}")),
             }
@@ -91,8 +96,9 @@ impl Gateway {
             let key = (account, world.rooms[room].id().to_owned());
             let own = world.rooms[room].sent_by_pushers.lock().remove(&account);
             let drain = || self.heard.lock().pushes.remove(&key).unwrap_or_default();
+            let last_heard = || self.heard.lock().last.get(&account).copied().unwrap_or(0);
             let name = || format!("the pusher of {}", world.user_id(account));
-            owed.check(room, &own.unwrap_or_default(), name, drain).await;
+            owed.check(room, &own.unwrap_or_default(), name, drain, last_heard).await;
         }
         let heard = std::mem::take(&mut *self.heard.lock());
         let members: FxHashSet<_> =

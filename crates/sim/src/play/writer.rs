@@ -21,7 +21,7 @@ use super::{
 };
 use crate::{
     Device, Refusal,
-    checks::SignalKind,
+    checks::{SignalKind, TYPING_TIMEOUT_MS},
     client::connection::Connection,
     clock::{self, Micros},
     escape,
@@ -35,7 +35,6 @@ use crate::{
 pub const MAX_WRITES_IN_FLIGHT: usize = 1024;
 /// With this many waiting, the schedule itself is held up, which shows as lateness.
 const MAX_WRITES_WAITING: usize = 1_000_000;
-const TYPING_TIMEOUT_MS: u32 = 120_000;
 
 /// Returns once every write of this slice is acknowledged or handed to its forked room.
 pub async fn play(
