@@ -154,3 +154,13 @@ def test_an_update_restarts_every_node_while_a_client_chats(tmp_path: Path) -> N
         )
         assert status.returncode == 0, status.stdout + status.stderr
         assert all(zone in status.stdout for zone in ("east", "north", "west")), status.stdout
+
+        [job] = (it for it in manifests if it["kind"] == "Job")
+        assert job["metadata"]["annotations"]["helm.sh/hook"] == "pre-upgrade"
+        hook = Pod("hook", 0, next(hosts), job["spec"]["template"]["spec"], tmp_path)
+        hook.start(cleanup, [HALYARD], files, addresses)
+        assert hook.process.wait(PATIENCE_S) == 0
+        store.process.terminate()
+        store.process.wait(PATIENCE_S)
+        hook.start(cleanup, [HALYARD], files, addresses)
+        assert hook.process.wait(PATIENCE_S) != 0, "an update would begin with a store down"

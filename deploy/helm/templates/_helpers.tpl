@@ -53,3 +53,13 @@ securityContext:
   readOnlyRootFilesystem: true
   capabilities: { drop: [ALL] }
 {{- end }}
+
+{{/* The volumes with a node's file and its keys. */}}
+{{- define "halyard.files" -}}
+- name: config
+  configMap: { name: {{ .Release.Name }}-nodes }
+- name: secrets
+  secret:
+    secretName: {{ required "set secretName to a Secret that holds cluster.key and signing.key" .Values.secretName | quote }}
+    defaultMode: 0440
+{{- end }}

@@ -91,12 +91,7 @@ spec:
             - { name: secrets, mountPath: /etc/halyard-secrets }
             - { name: data, mountPath: /var/lib/halyard }
       volumes:
-        - name: config
-          configMap: { name: {{ $.Release.Name }}-nodes }
-        - name: secrets
-          secret:
-            secretName: {{ required "set secretName to a Secret that holds cluster.key and signing.key" $.Values.secretName | quote }}
-            defaultMode: 0440
+        {{- include "halyard.files" $ | nindent 8 }}
   {{- if not $set.storage }}
         - { name: data, emptyDir: {} }
   {{- else }}
