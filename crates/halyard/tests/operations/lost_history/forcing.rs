@@ -57,6 +57,10 @@ async fn empty_stores_are_forced_although_one_had_joined_the_lost_history() -> R
 
     site.kill(&STORES).await?;
     fs::remove_dir_all(site.data(STORES[0]))?;
+    // A restored group can only be joined by a snapshot, and this store gets no piece of one.
+    let folder = Config::load(&site.config(STORES[0]))?.node.data_dir;
+    site.environment
+        .insert("FAILPOINTS", format!("before piece {}=return", folder.display()).into());
     site.start(&STORES)?;
     eventually("the emptied store has joined", async || {
         let status: Value = serde_json::from_str(&site.admin("status --json").await?)?;
