@@ -139,7 +139,7 @@ class Story:
             code, said = await self.site.admin("status")
             problems = [line for line in said.splitlines() if line.startswith("- ")]
             excuses = (f"{self.dead} is down", "short of a ready replica", "moving", f"waiting for {self.dead}:") if self.dead else ()
-            if not any(words in said for words in ("history is lost", "force-recovery", "run it again")):
+            if not any(words in said for words in ("history is lost", "force-recovery", "would be refused", "run it again")):
                 calm = time.monotonic()
                 if code == 0 and calm > began + HESITATION_S * bool(self.dead) and all(it[2:].startswith(excuses) for it in problems):
                     return False
@@ -168,8 +168,11 @@ class Story:
                 if not await self.asks_for_forcing():
                     return True
             raise BrokenError(f"the status still asks for forcing after: {said}")
-        if "new epoch" in said or "seal" in said or "run it again" in await self.site.must("status"):
+        advice = await self.site.must("status")
+        if "new epoch" in said or "seal" in said or "run it again" in advice:
             raise BrokenError(f"forcing began and did not finish: {said}")
+        if "would be refused" not in advice and (await self.site.admin(FORCE[0]))[1] == said:
+            raise BrokenError(f"the status does not say that forcing is refused: {said}")
         owners = [it for user, room in self.people for it in (user.user, room)] + [None] * (LOGS[0] in self.ages)
         if self.disks().are_of_one_history() and all(map(self.disks().has_majority, owners)):
             raise BrokenError(f"every group has a majority, and forcing says: {said}")

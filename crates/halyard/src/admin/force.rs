@@ -215,6 +215,11 @@ async fn await_majorities(remote: &Remote) -> Result<(Survey, BTreeSet<GroupId>)
     }
 }
 
+/// Why a first run would refuse, as the disks are now.
+pub async fn refusal(remote: &Remote, survey: &Survey) -> Option<Error> {
+    ensure_feasible(Finder::new(remote, survey, &survey.map), &BTreeSet::new()).await.err()
+}
+
 /// A group without a majority would keep the log sealed, and so stop all the others too. A node that
 /// one group leaves behind gives up its copies of all, so no other may depend on it.
 async fn ensure_feasible(finder: Finder<'_>, left_out: &BTreeSet<GroupId>) -> Result<()> {

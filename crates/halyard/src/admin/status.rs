@@ -19,12 +19,13 @@ use tokio::time::{Instant, sleep};
 use super::{
     backup::archive_problems,
     calls::Inspected,
-    closed_names, lost,
+    closed_names, force, lost,
     remote::{Remote, Survey},
     secret, upgrade,
 };
 use crate::config::Cluster;
 
+const LOST: &str = "history is lost";
 const WAIT_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Serialize)]
@@ -95,7 +96,7 @@ pub async fn show(
     wait: Option<Duration>,
 ) -> Result<()> {
     let deadline = Instant::now() + wait.unwrap_or_default();
-    let report = loop {
+    let (report, survey) = loop {
         let report = match remote.survey().await {
             Ok(survey) => {
                 let lost = lost::history(remote, &survey).await;
@@ -108,20 +109,58 @@ pub async fn show(
                 if report.problems.is_empty() {
                     report.pending.extend(closed_names::pending(remote, &survey).await);
                 }
-                Ok(report)
+                Ok((report, survey))
             }
             Err(error) => Err(error),
         };
-        if report.as_ref().is_ok_and(|it| it.problems.is_empty()) || Instant::now() >= deadline {
+        if report.as_ref().is_ok_and(|(it, _)| it.problems.is_empty()) || Instant::now() >= deadline
+        {
             break report?;
         }
         sleep(WAIT_INTERVAL).await;
     };
     match json {
         true => writeln!(io::stdout(), "{}", serde_json::to_string_pretty(&report)?)?,
-        false => report.write(TabWriter::new(io::stdout()), admin)?,
+        false => {
+            report.write(TabWriter::new(io::stdout()))?;
+            advise(remote, &survey, &report, admin).await?;
+        }
     }
     ensure!(wait.is_none() || report.problems.is_empty(), "the cluster is not yet in order");
+    Ok(())
+}
+
+/// Names only steps that can work.
+async fn advise(remote: &Remote, survey: &Survey, report: &Report, admin: &str) -> io::Result<()> {
+    let stopped = report.groups.iter().filter(|group| group.leader.is_none());
+    let awaited = stopped.flat_map(|group| group.replicas.values()).flat_map(|it| &it.waits_for);
+    let awaited = awaited.sorted().dedup().collect_vec();
+    if awaited.is_empty() && !report.problems.iter().any(|it| it.starts_with(LOST)) {
+        return Ok(());
+    }
+    let running = awaited.iter().filter(|name| survey.nodes.get(**name).is_some_and(Result::is_ok));
+    let (running, mut out) = (running.format(", ").to_string(), io::stdout());
+    if !running.is_empty() {
+        writeln!(
+            out,
+            "\nRunning, but out of reach or without the copy that is waited for: {running}. If that is \
+             on an old or empty disk, stop it and give it its newest one."
+        )?;
+    }
+    if !survey.is_sealed
+        && let Some(why) = force::refusal(remote, survey).await
+    {
+        writeln!(out, "\nForcing would be refused: {why:#}.")?;
+    } else if !awaited.is_empty() {
+        writeln!(
+            out,
+            "\nStart {} with its data, which loses nothing. After a whole restart nothing else \
+             can show that the other disks are not snapshots. If it is gone for good, start \
+             every other node and run:\n\n    {admin} force-recovery --accept-lost-writes\n\n\
+             That resets every client, and loses writes if one of the remaining disks is an old copy.",
+            awaited.iter().format(" and ")
+        )?;
+    }
     Ok(())
 }
 
@@ -144,8 +183,7 @@ impl Report {
         let nodes: Vec<_> =
             survey.nodes.keys().map(|name| NodeReport::of(survey, name, &groups)).collect();
 
-        let mut problems =
-            lost.iter().map(|cause| format!("history is lost: {cause}")).collect_vec();
+        let mut problems = lost.iter().map(|cause| format!("{LOST}: {cause}")).collect_vec();
         if survey.is_sealed {
             problems.push("a forced recovery has not finished; run it again".into());
         }
@@ -199,7 +237,7 @@ impl Report {
         }
     }
 
-    fn write(&self, mut out: impl Write, admin: &str) -> io::Result<()> {
+    fn write(&self, mut out: impl Write) -> io::Result<()> {
         writeln!(out, "The log is at position {} of epoch {}.", self.position, self.epoch)?;
         writeln!(out, "The cluster has format {}.\n", self.format)?;
         writeln!(out, "NODE\tROLES\tSTATE\tADDRESS\tVERSION\tREPLICAS\tLEADS")?;
@@ -237,19 +275,6 @@ impl Report {
         match &self.problems[..] {
             [] => writeln!(out, "\nEverything is in order.")?,
             problems => writeln!(out, "\nNot in order:\n- {}", problems.join("\n- "))?,
-        }
-        let stopped = self.groups.iter().filter(|group| group.leader.is_none());
-        let awaited =
-            stopped.flat_map(|group| group.replicas.values()).flat_map(|it| &it.waits_for);
-        let awaited = awaited.sorted().dedup().join(" and ");
-        if !awaited.is_empty() {
-            writeln!(
-                out,
-                "\nStart {awaited} with its data, which loses nothing. After a whole restart nothing else \
-                 can show that the other disks are not snapshots. If it is gone for good, start \
-                 every other node and run:\n\n    {admin} force-recovery --accept-lost-writes\n\n\
-                 That resets every client, and loses writes if one of the remaining disks is an old copy."
-            )?;
         }
         out.flush()
     }
