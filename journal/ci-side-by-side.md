@@ -16,6 +16,6 @@ The first failure also showed a real livelock: each repeat of another server's d
 
 On an otherwise quiet machine, a run took 603 s with its dependencies built, and 696 s from a clean checkout. In the latter one test failed, because a
 store of its new cluster never listened. Only the log's end was printed, and 154 repeats passed, so the cause is unknown. It may be a rare
-fault at the start, or a signal that another test sent to a reused process id. That rig now prints the log's start too.
+fault at the start, or a signal that another test sent to a reused process id. That rig now prints the log's start too. [A later hunt](bugs/recovery/a-store-never-listened.md) did not reproduce it.
 
 Merging the end-to-end binaries was not tried. The whole workspace with its tests compiles in 13 minutes of CPU, against 31 for its dependencies.
