@@ -53,6 +53,12 @@ async fn write_to(site: &Site, partition: PartitionId) -> Result<()> {
     eventually("a write is acknowledged", async || write_once(site, &user, "other").await).await
 }
 
+async fn commits_ordered(site: &Site) -> Result<u64> {
+    let status: Value = serde_json::from_str(&site.admin("status --json").await?)?;
+    let groups = status["groups"].as_array().context("no groups")?;
+    Ok(groups.iter().filter_map(|group| group["commit"].as_u64()).sum())
+}
+
 /// Stops the worker, and copies the log's disk. The copy lacks only one acknowledged write, whose
 /// path is returned.
 ///
@@ -65,15 +71,16 @@ pub async fn copy_log_before_last_commit(site: &mut Site, user: &str) -> Result<
         for partition in 0..4 {
             write_to(site, PartitionId(partition)).await?;
         }
+        let copied = commits_ordered(site).await?;
         site.kill(&LOGS[..1]).await?;
         copy_dir(&site.data(LOGS[0]), &site.path(LOGS[0])).await?;
         site.start(&LOGS[..1])?;
         site.until("status", "The log is at").await?;
         let kind = format!("last{attempt}");
-        if write_once(site, user, &kind).await? {
+        if write_once(site, user, &kind).await? && commits_ordered(site).await? == copied + 1 {
             return Ok(format!("/user/{user}/account_data/{kind}"));
         }
-        // The leader changed. The write may have taken effect, so the next needs a new copy.
+        // The leader changed, or a job ended. There may be more commits, so the next needs a new copy.
         fs::remove_dir_all(site.path(LOGS[0]))?;
     }
     bail!("no write was acknowledged")
