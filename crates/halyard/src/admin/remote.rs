@@ -96,6 +96,15 @@ impl Remote {
             let failures = failures.iter().map(|error| format!("{error:#}")).join("; ");
             bail!("no log node answers. Is the cluster running? ({failures})");
         };
+        let survey = self.survey_by(frontier).await?;
+        // The newest map may be that of a log node which holds another history than the leader.
+        match (1..survey.map.version).contains(&survey.frontier.map.version) {
+            true => self.survey_by(survey.frontier).await,
+            false => Ok(survey),
+        }
+    }
+
+    async fn survey_by(&self, frontier: Arc<Frontier>) -> Result<Survey> {
         let mut map = match frontier.map.version {
             0 => {
                 let nodes = self.config.bootstrap().nodes;

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use halyard_model::{
     AccountChange, AccountCommit, Added, Commit, CommitHash, CommitNo, CommitRecord, Hint, Json,
-    PartitionId, Position, Result, RoomCommit, Split,
+    PartitionId, Position, Result, RoomCommit,
 };
 use serde::{Deserialize, Serialize};
 
@@ -165,8 +165,6 @@ pub(crate) struct Entry {
     /// Keys of [`DEFERRED`] whose commit an earlier leader never sealed.
     pub abandoned: Vec<(u64, u32)>,
     pub halving: Added<Halving, 5>,
-    /// Its last commit makes a lost child again, from the rows that the parent has yet to shed.
-    pub rebirth: Added<Split, 6>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

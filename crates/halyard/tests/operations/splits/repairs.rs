@@ -201,3 +201,21 @@ async fn a_child_goes_on_unforced_with_a_store_that_missed_the_split_while_anoth
     }
     load.step().await
 }
+
+#[tokio::test]
+async fn forcing_ends_although_a_log_node_that_it_leaves_behind_has_a_later_split() -> Result<()> {
+    let nodes = [&LOGS[..], &STORES[..1], &SYNCS[..1]].concat();
+    let mut site = Site::planned(&nodes).await?;
+    let mut load = populate(&mut site, &nodes, HURRY).await?;
+    copy_disks(&mut site, &LOGS).await?;
+    // The map gets further than the old log takes it by itself.
+    split_to(&site, 8).await?;
+    load.step().await?;
+    swap_disks(&mut site, &LOGS).await?;
+    site.until("status", "history is lost").await?;
+    swap_disks(&mut site, &LOGS[2..]).await?;
+    site.until("status", "log-3 holds another history").await?;
+    site.admin(FORCE).await?;
+    load.take_reset().await?;
+    load.step().await
+}
