@@ -30,3 +30,4 @@ later history says where they parted, to within the seconds before that cut. Wha
 
 An intruder's changes are later facts too, so the command lists what it kept, and `--exactly` keeps nothing. Grants are never kept. `purge-history` is not either, since
 undoing it is a likely reason for the restore. Bans and leaves are events whose parents are gone, and cannot be put back.
+A user whom they had put out leaves anew, which is also what other servers believe.

@@ -128,6 +128,7 @@ impl Sequel {
                 (amender.amend)(&Later::new(
                     rows.view(),
                     &seed,
+                    old.format(),
                     parted,
                     &is_of_both,
                     amender.tally,

@@ -23,9 +23,11 @@ would show that the key was ours once, but not until when. A key that was stolen
 No rule avoids that. In one cluster we signed an event with the later key. In another that key was stolen and replaced, and the thief signed the same
 event afterwards. The backup and the secrets are the same, and the thief's server can give the same answers, so both events are taken or neither is.
 
+A list of used keys beside the key file was weighed too. It is lost with the machine, and a node often cannot write there.
+
 So the operator has to supply it. [The docs](../../../docs/federation.md#keys) say what to keep after a change of key, and how
 `adopt-keys` brings it back.
 
 ## Test
 
-`tests/known_issues/operator/restore_forgets_a_later_key.py` shows it.
+`tests/known_issues/operator/restore_forgets_a_later_key.py` shows it. `tests/known_issues/fixed/restore_ignores_what_the_archive_knows.py` has an archive.

@@ -5,6 +5,7 @@
 //! resolution.
 
 mod alerts;
+mod amending;
 mod annotations;
 mod commit;
 mod counter;
@@ -40,6 +41,7 @@ mod totals;
 mod unread;
 mod watches;
 
+pub use amending::amend;
 pub use commit::{RoomChange, commit, empty_body, forget};
 pub use erased_users::{erase as erase_user, hide_erased};
 pub use events::{Place, event_if_held, is_stored, stored_event};
@@ -70,6 +72,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     let (describing, listing, rekeying) = (ours.clone(), ours.clone(), ours.clone());
     let catching_up = ours.clone();
     migrations::register(builder);
+    amending::register(builder);
     annotations::register(builder);
     deferring::register(builder);
     #[cfg(next_release)]

@@ -9,7 +9,9 @@ use halyard_model::{
     CommitNo, Delta, Event, Hint, Membership, Result, RoomTotals, Roster, StateKey,
     THREADS_LISTED_UNASKED,
 };
-use halyard_partition::{Builder, Rows, THIS_COMMIT, Table, TableNo, Txn, Versioned, View};
+use halyard_partition::{
+    Builder, Rows, THIS_COMMIT, Table, TableNo, Txn, Versioned, View, amending::Later,
+};
 use halyard_protocol::{
     At,
     history::{HEROES_KEPT, MemberRoom, ReadHeroes, ReadServers, RoomOf, RoomsOf},
@@ -50,6 +52,22 @@ impl Standing {
         thin(&mut standing.changes);
         standing
     }
+}
+
+/// Our users who have since begun or ceased to be joined to a room, and which of the two.
+pub fn later_turns(
+    later: &Later,
+    us: &ServerName,
+) -> impl Iterator<Item = (OwnedUserId, OwnedRoomId, bool)> {
+    let restored = later.restored();
+    let is_joined =
+        |it: Standing| it.changes.last().is_some_and(|it| it.1 == Some(Membership::Join));
+    let ours = STANDINGS.users_first(later).filter(move |user| user.server_name() == us);
+    ours.flat_map(|user| STANDINGS.scan(later, (user,))).filter_map(move |row| {
+        let was = STANDINGS.get(&restored, &row.key).is_some_and(is_joined);
+        let is = is_joined(later.change(&restored, |rows| STANDINGS.stamped(rows, &row.key))??);
+        (was != is).then_some((row.key.0, row.key.1, is))
+    })
 }
 
 /// A member delta, whether or not it changes the membership.

@@ -6,7 +6,7 @@
 
 use std::{cell::RefCell, collections::BTreeMap, io, ops::Deref};
 
-use halyard_model::{CommitNo, Result};
+use halyard_model::{CommitNo, Format, Result};
 use halyard_protocol::{
     PARTITION_ITSELF,
     accounts::{AreNamesClosed, ReopenNames},
@@ -34,6 +34,8 @@ pub type Tally = RefCell<BTreeMap<&'static str, u64>>;
 pub struct Later<'a> {
     rows: Rows,
     seed: &'a Seed,
+    /// The restored cluster's, which a partition without commits has not noted.
+    format: Format,
     /// The last commit that both have. Unless that is the seed's last, the later history has lost some.
     parted: CommitNo,
     is_of_both: &'a dyn Fn(&str) -> bool,
@@ -52,15 +54,16 @@ impl<'a> Later<'a> {
     pub fn new(
         view: View,
         seed: &'a Seed,
+        format: Format,
         parted: CommitNo,
         is_of_both: &'a dyn Fn(&str) -> bool,
         tally: &'a Tally,
     ) -> Self {
-        Self { rows: rows(view, THIS_COMMIT), seed, parted, is_of_both, tally }
+        Self { rows: rows(view, THIS_COMMIT), seed, format, parted, is_of_both, tally }
     }
 
     pub fn restored(&self) -> Rows {
-        rows(self.seed.view(), THIS_COMMIT)
+        rows(self.seed.view(), THIS_COMMIT).of_format(self.format)
     }
 
     /// It passes over an owner who is another partition's at either moment.
@@ -70,7 +73,9 @@ impl<'a> Later<'a> {
         owner: impl AsRef<str>,
         decide: impl FnOnce(&mut Txn) -> Result<()>,
     ) -> io::Result<()> {
-        if (self.is_of_both)(owner.as_ref()) && amend(self.seed, owner.as_ref(), decide)? {
+        if (self.is_of_both)(owner.as_ref())
+            && amend(self.seed, self.restored(), owner.as_ref(), decide)?
+        {
             *self.tally.borrow_mut().entry(kind).or_default() += 1;
         }
         Ok(())
@@ -117,10 +122,10 @@ impl<'a> Later<'a> {
 
 fn amend(
     seed: &Seed,
+    stored: Rows,
     owner: &str,
     decide: impl FnOnce(&mut Txn) -> Result<()>,
 ) -> io::Result<bool> {
-    let stored = rows(seed.view(), THIS_COMMIT);
     let mut changes =
         match Txn::run(stored.afresh(), owner.into(), Pace::Slow, Memo::default(), decide).0 {
             Verdict::Commit(draft, ()) => draft.changes,
@@ -139,7 +144,8 @@ fn amend(
 
 /// No restore can know every account that was made after its moment.
 pub fn close_names(seed: &Seed) -> io::Result<()> {
-    amend(seed, PARTITION_ITSELF, |txn| set_note(txn, NAMES_CLOSED, true)).map(drop)
+    let stored = rows(seed.view(), THIS_COMMIT);
+    amend(seed, stored, PARTITION_ITSELF, |txn| set_note(txn, NAMES_CLOSED, true)).map(drop)
 }
 
 impl Rows {

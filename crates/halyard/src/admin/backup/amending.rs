@@ -21,6 +21,7 @@ pub async fn amend(config: &Config, disk: &Disk, held: &[PartitionId], by: &Sequ
     let amend = &|later: &Later| {
         halyard_accounts::amend(later)?;
         halyard_bridge_queues::amend(later)?;
+        halyard_history::amend(later, &config.server_name)?;
         halyard_outgoing::amend(later, &config.server_name)?;
         halyard_rooms::amend(later)
     };
