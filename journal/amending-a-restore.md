@@ -23,8 +23,10 @@ Each amendment changes the name of its seed. So nodes that saw different latest 
 ## A later history that has lost something
 
 The first design took whatever differed. But a restore is most wanted after a forced recovery on old disks, and the latest rows then have old passwords and lack
-good sessions. So a row counts only if it was written after the two histories parted, and a deletion only if the row was there before that. The first cut of each
-later history says where they parted, to within the seconds before that cut. What was done in those seconds can be missed, if that history had also lost commits.
+good sessions. The second took each row that was written after the histories parted, from the end of every later history. [That let people in](bugs/archive/amendments-went-wrong.md).
+
+Now the commits' hashes say where they parted, and a row counts only if the later history alone has changed it since. Where the hashes have expired, after half a
+million commits, that history's first cut stands in, which may be seconds late.
 
 ## What is not kept
 

@@ -1,20 +1,21 @@
 //! What the archive knows of the time after a restore's moment.
 //!
-//! A *stretch* is a run of cuts between which no history was given up. The end of each that follows
-//! the moment is a witness: a restore reads its partitions one at a time, and is
-//! [amended](halyard_partition::amending) by them.
+//! A *stretch* is a run of cuts between which no history was given up. The end of the last is a *witness*:
+//! a restore reads its partitions one at a time, and is [amended](halyard_partition::amending) by them.
+//! Where that has lost some of the moment itself, so is the end of the newest stretch that has not. No
+//! other is, since an operator may have given it up on purpose.
 //!
 //! ```text
-//! ──┬──── moment ──── end        Both ends are witnesses. The second stretch has lost what came
-//!   └──────────────────── end    just before the moment, which its first cut shows.
+//! ──┬──── moment ──── end        Both ends are witnesses.
+//!   └──────────────────── end
 //! ```
 
-use std::io;
+use std::{collections::BTreeMap, io};
 
 use anyhow::{Context, Result, anyhow};
 use halyard_model::{CommitNo, Era, Frontier, PartitionId};
 use halyard_partition::amending::{Later, Tally};
-use halyard_replica::Disk;
+use halyard_replica::{Disk, Seed, View};
 use itertools::Itertools;
 
 use crate::{
@@ -36,6 +37,9 @@ struct Stretch {
     /// Its last cut, and its last whole one for the partitions that the former lacks.
     ends: Vec<Cut>,
 }
+
+/// The partitions that need a further witness, each with its rows as they were before any.
+type Open = BTreeMap<PartitionId, (View, Seed)>;
 
 /// One node's restore.
 pub struct Amender<'a> {
@@ -74,20 +78,34 @@ impl Sequel {
 
     /// Returns what it had to do without, since an earlier moment is also the way around damage.
     pub async fn amend(&self, amender: &Amender<'_>) -> Result<Vec<anyhow::Error>> {
-        let mut gaps = Vec::new();
-        for (nth, stretch) in self.stretches.iter().enumerate() {
-            let mut left = amender.held.to_vec();
+        let (mut gaps, mut open) = (Vec::new(), Open::new());
+        for held in amender.held {
+            let seed = amender.disk.seed(group(*held))?.context("the restored rows are gone")?;
+            open.insert(*held, (seed.view(), seed));
+        }
+        for (nth, stretch) in self.stretches.iter().enumerate().rev() {
+            let has_lost = |held| {
+                self.parted(nth, held, &self.restored, held) < commit_of(&self.restored, held)
+            };
+            let mut left = Vec::from_iter(
+                open.keys().copied().filter(|it| self.is_last(nth) || !has_lost(*it)),
+            );
             let mut gap = anyhow!("the archive has no later moment of every partition");
             for end in &stretch.ends {
                 let witness = Moment::of(self.objects.clone(), end.clone());
-                match self.amend_by(&witness, nth, amender, &mut left).await {
+                match self.amend_by(&witness, nth, amender, &mut left, &mut open).await {
                     Err(error) if is_lost(&error) => gap = error,
                     outcome => outcome?,
                 }
             }
+            open.retain(|held, _| !left.contains(held) || has_lost(*held));
             gaps.extend((!left.is_empty()).then_some(gap));
         }
         Ok(gaps)
+    }
+
+    fn is_last(&self, nth: usize) -> bool {
+        nth + 1 == self.stretches.len()
     }
 
     /// Leaves in `left` those that the witness could not wholly speak for.
@@ -97,6 +115,7 @@ impl Sequel {
         nth: usize,
         amender: &Amender<'_>,
         left: &mut Vec<PartitionId>,
+        open: &mut Open,
     ) -> Result<()> {
         let (old, new) = (&self.restored.map, &witness.frontier.map);
         let is_news = |(id, held): &(PartitionId, PartitionId)| {
@@ -107,7 +126,8 @@ impl Sequel {
         let pairs = new.partition_ids().cartesian_product(left.clone()).filter(is_news);
         let (usable, lacking): (Vec<_>, Vec<_>) = pairs.partition(|(id, _)| witness.has(*id));
         let mut unheard = Vec::from_iter(lacking.into_iter().map(|(_, held)| held));
-        let (usable, mut outcome) = (usable.into_iter().into_group_map(), Ok(()));
+        let (usable, mut lossy, mut outcome) =
+            (usable.into_iter().into_group_map(), Vec::new(), Ok(()));
         let slices = witness.slices(&usable.keys().copied().collect_vec()).await?;
         for (id, held) in usable.into_iter().sorted() {
             let scratch = (amender.scratch)()?;
@@ -121,28 +141,29 @@ impl Sequel {
             }
             let rows = scratch.seed(group(id))?.context("the later rows are gone")?;
             for held in held {
-                let seed = amender.disk.seed(group(held))?.context("the restored rows are gone")?;
                 let is_of_both =
                     |it: &str| (old.partition_of(it), new.partition_of(it)) == (held, id);
-                let parted = self.parted(nth, held, &witness.frontier, id);
-                (amender.amend)(&Later::new(
-                    rows.view(),
-                    &seed,
-                    old.format(),
-                    parted,
-                    &is_of_both,
-                    amender.tally,
-                ))?;
-                seed.flush()?;
+                let ((original, seed), parted) =
+                    (&open[&held], self.parted(nth, held, &witness.frontier, id));
+                let (own, tally) = ((seed, original.clone()), amender.tally);
+                let later = Later::new(rows.view(), own, old.format(), parted, &is_of_both, tally);
+                let has_all = later.has(commit_of(&self.restored, held));
+                lossy.extend((!has_all).then_some(held));
+                if has_all || self.is_last(nth) {
+                    (amender.amend)(&later).and_then(|()| seed.flush())?;
+                }
             }
         }
+        open.retain(|held, _| {
+            !left.contains(held) || unheard.contains(held) || lossy.contains(held)
+        });
         left.retain(|held| unheard.contains(held));
         outcome
     }
 
-    /// The last commit of `held` that every stretch up to this one began with.
+    /// The last commit of `held` that this stretch may have begun with.
     fn parted(&self, nth: usize, held: PartitionId, end: &Frontier, id: PartitionId) -> CommitNo {
-        let starts = self.stretches[..=nth].iter().flat_map(|it| &it.start);
+        let starts = self.stretches[nth].start.iter();
         let commits = starts.flat_map(|start| {
             let links = start.map.partition_ids().filter(move |it| {
                 start.map.shares_owners(*it, &self.restored.map, held)

@@ -2,7 +2,7 @@
 
 1. Ann is in a room on another server, and Cat of that server is in one of ours. A backup is taken.
 2. The signing key is changed. Bea joins our room. Ann leaves the other, stores a large filter, and a file of hers is quarantined.
-3. Dan registers, joins an encrypted room of Cat's, and Cat fetches his keys. The backup is restored, with the old signing key.
+3. Dan adds a device, joins an encrypted room of Cat's, and Cat fetches his keys. The backup is restored, with the old signing key.
 
 With --control there is no restore.
 """
@@ -25,6 +25,7 @@ async def main() -> list[str]:
         ours.partitions = 16
         await federate([(ours, ["node-1"]), (theirs, ["node-1"])])
         ann, bea, cat = await ours.user("ann"), await ours.user("bea"), await theirs.user("cat")
+        dan = await ours.user("dan")
         near, far = await ann.create_room(), await cat.create_room()
         await patiently(cat, "POST", join_path(near, ours.name), {})
         await patiently(ann, "POST", join_path(far, theirs.name), {})
@@ -39,7 +40,7 @@ async def main() -> list[str]:
         stored = (await ann.must("POST", f"/user/{escape(ann.user)}/filter", large))["filter_id"]
         file = (await request(ours.session, "POST", f"{ann.url}/_matrix/media/v3/upload", ann.token, "unwanted")).body["content_uri"]
         await ours.must("files", "quarantine", file)
-        dan = await ours.user("dan")
+        dan = await dan.another()
         await dan.insist("POST", "/keys/upload", dan.identity())
         await patiently(dan, "POST", join_path(await cat.create_room(encrypted=True), theirs.name), {})
         assert (await patiently(cat, "POST", "/keys/query", {"device_keys": {dan.user: []}}))["device_keys"][dan.user]

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
+use anyhow::{Context, Result};
 use halyard_cluster::Cluster;
 use halyard_model::{Frontier, PartitionId};
 use halyard_protocol::accounts::{AreNamesClosed, ReopenNames};
@@ -17,24 +17,28 @@ pub async fn reopen(remote: &Remote) -> Result<()> {
     let (cluster, mut next) = (remote.visit().await?, 0);
     // The child of a split gets the next id, so none is missed.
     while next < cluster.frontier().await?.map.partition_count() {
-        cluster.write_partition(PartitionId(next), ReopenNames).await?;
+        let reopened = cluster.write_partition(PartitionId(next), ReopenNames).await;
+        reopened.context("every partition needs a leader that runs a later release than 0.4.0")?;
         next += 1;
     }
     println!("Free names are given out again.");
     Ok(())
 }
 
-fn may_be_closed(log: &Frontier) -> bool {
-    log.map.format() >= AreNamesClosed::SINCE && !log.replaced.is_empty()
-}
-
+/// A store of release 0.4.0 cannot say, and closes none.
 pub async fn are_closed(cluster: &Cluster, log: &Frontier) -> Result<bool> {
-    Ok(may_be_closed(log) && cluster.read_all(log, AreNamesClosed).await?.contains(&true))
+    let read = cluster.read_all(log, AreNamesClosed);
+    let replies = match log.map.format() >= AreNamesClosed::SINCE {
+        _ if log.replaced.is_empty() => Vec::new(),
+        true => read.await?,
+        false => timeout(PATIENCE, read).await.into_iter().flatten().flatten().collect(),
+    };
+    Ok(replies.contains(&true))
 }
 
 pub async fn pending(remote: &Remote, survey: &Survey) -> Option<String> {
     let words = "Nobody gets a new account since the restore, until `halyard admin reopen-names`.";
     let read = async { are_closed(&remote.visit().await?, &survey.frontier).await };
-    (may_be_closed(&survey.frontier) && timeout(PATIENCE, read).await.ok()?.ok()?)
+    (!survey.frontier.replaced.is_empty() && timeout(PATIENCE, read).await.ok()?.ok()?)
         .then(|| words.into())
 }

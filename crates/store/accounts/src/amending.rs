@@ -13,9 +13,11 @@ use crate::{
     backing::BACKINGS,
     devices, files,
     moving::SPELLINGS,
-    registration_tokens, server_policy,
-    sign_on::{LINKS, MADE_FOR, REFRESHES, SPENT_TICKETS},
-    tables::{ACCOUNTS, ADMINS, CREATED_TS, ERASED, FILTERS, LIVES, LOCKED, SESSIONS, SUSPENDED},
+    pushers, registration_tokens, server_policy,
+    sign_on::{LINKS, MADE_FOR, REFRESHES, Refreshes, SPENT_TICKETS},
+    tables::{
+        ACCOUNTS, ADMINS, CREATED_TS, DEVICES, ERASED, FILTERS, LIVES, LOCKED, SESSIONS, SUSPENDED,
+    },
 };
 
 pub fn amend(later: &Later) -> io::Result<()> {
@@ -52,7 +54,7 @@ pub fn amend(later: &Later) -> io::Result<()> {
     server_policy::amend(later)
 }
 
-/// It has its password and profile, and no device, key or room.
+/// It has its password, profile and devices, and no room.
 fn revive(later: &Later, txn: &mut Txn, user: &UserId) -> Result<()> {
     if let Some(account) = ACCOUNTS.get(later, user).filter(|_| !ACCOUNTS.contains(txn, user)) {
         ACCOUNTS.put(txn, user, &account);
@@ -61,6 +63,12 @@ fn revive(later: &Later, txn: &mut Txn, user: &UserId) -> Result<()> {
         later.follow(txn, &ERASED, user);
         later.follow(txn, &MADE_FOR, user);
         txn.let_move_go_on(later);
+        if txn.format() >= later.format() {
+            devices::list(txn, user, devices::all(later, user));
+            SESSIONS.scan(later, (user,)).for_each(|it| SESSIONS.put(txn, it.key, it.value));
+            DEVICES.scan(later, (user,)).for_each(|it| DEVICES.put(txn, it.key, &it.value));
+            LIVES.scan(later, (user,)).for_each(|it| LIVES.put(txn, it.key, &it.value));
+        }
     }
     Ok(())
 }
@@ -95,10 +103,21 @@ fn follow_sessions(later: &Later, txn: &mut Txn, user: &UserId) -> Result<()> {
             Some(Some(new)) if may_copy && is_same_device => SESSIONS.put(txn, key, new),
             Some(Some(new)) if Session::is_of(&new, &old) && Session::is_open(&new) => {}
             Some(_) => ended.push(key.1.clone()),
+            // Its token may have been refreshed in what the later history lost.
+            None if matches!(later.change(txn, |rows| DEVICES.stamped(rows, key)), Some(None)) => {
+                ended.push(key.1.clone())
+            }
             None => {}
+        }
+        if !SESSIONS.get(txn, key).is_some_and(|now| now == old || Session::is_open(&now)) {
+            pushers::clear(txn, user, &key.1);
         }
         if may_copy {
             later.follow(txn, &REFRESHES, key);
+        } else if let Some(Some(Refreshes::LastUsed(used) | Refreshes::Renewed(used, ..))) =
+            later.change(txn, |rows| REFRESHES.stamped(rows, key))
+        {
+            REFRESHES.put(txn, key, &Refreshes::LastUsed(used));
         }
     }
     if may_copy {

@@ -2,7 +2,7 @@
 //!
 //! An *amendment* is decided like a command, from the rows that a later moment had. It makes no commit:
 //! its rows and jobs are added to the last one. Nobody can tell, since a restore resets every reader.
-//! Each must change nothing if it is made again.
+//! Each must do no harm if it is made again.
 
 use std::{cell::RefCell, collections::BTreeMap, io, ops::Deref};
 
@@ -17,6 +17,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use crate::{
     AsKey, Builder, Key, Rows, StartsWith, THIS_COMMIT, Table, TableNo, Txn,
     engine::rows,
+    hashes,
     ledger::{HEAD, JOBS},
     memo::Memo,
     migration::set_note,
@@ -29,6 +30,8 @@ const UNDO: Table<(), ()> = Table::new(TableNo::Undo);
 
 /// How many amendments of each kind changed something.
 pub type Tally = RefCell<BTreeMap<&'static str, u64>>;
+/// Counts the rows that both histories have changed.
+pub const CONFLICTS: &str = "conflicts";
 
 /// One partition of a later moment, beside a restored one that has some of its owners.
 pub struct Later<'a> {
@@ -36,7 +39,9 @@ pub struct Later<'a> {
     seed: &'a Seed,
     /// The restored cluster's, which a partition without commits has not noted.
     format: Format,
-    /// The last commit that both have. Unless that is the seed's last, the later history has lost some.
+    /// The restored rows before any amendment.
+    original: Rows,
+    /// The last commit that both have.
     parted: CommitNo,
     is_of_both: &'a dyn Fn(&str) -> bool,
     tally: &'a Tally,
@@ -51,15 +56,41 @@ impl Deref for Later<'_> {
 }
 
 impl<'a> Later<'a> {
+    /// They parted at `at_most` or before. That counts only where their commits' hashes have expired.
     pub fn new(
         view: View,
-        seed: &'a Seed,
+        (seed, original): (&'a Seed, View),
         format: Format,
-        parted: CommitNo,
+        at_most: CommitNo,
         is_of_both: &'a dyn Fn(&str) -> bool,
         tally: &'a Tally,
     ) -> Self {
-        Self { rows: rows(view, THIS_COMMIT), seed, format, parted, is_of_both, tally }
+        let [rows, original] = [view, original].map(|it| rows(it, THIS_COMMIT));
+        let (mut low, mut high) = (0, at_most.min(last_commit(&rows)).0);
+        while low < high {
+            let middle = low.midpoint(high + 1);
+            let [ours, theirs] = [&original, &rows].map(|it| hashes::of(it, CommitNo(middle)));
+            match ours.zip(theirs).is_none_or(|(ours, theirs)| ours == theirs) {
+                true => low = middle,
+                false => high = middle - 1,
+            }
+        }
+        Self { rows, seed, format, original, parted: CommitNo(low), is_of_both, tally }
+    }
+
+    /// Whether the later history has that restored commit too.
+    pub fn has(&self, restored: CommitNo) -> bool {
+        restored <= self.parted
+    }
+
+    pub fn has_lost_nothing(&self) -> bool {
+        self.has(last_commit(&self.original))
+    }
+
+    /// Whether a later row may have been written after the two parted.
+    pub fn is_new(&self, written: CommitNo) -> bool {
+        // An earlier restore of this moment added its amendments to that very commit.
+        written > self.parted || (written == self.parted && self.has_lost_nothing())
     }
 
     pub fn restored(&self) -> Rows {
@@ -81,18 +112,25 @@ impl<'a> Later<'a> {
         Ok(())
     }
 
-    /// What a row has become, if it was changed after the two parted. One that was only lost was not.
+    /// What a row has become, if only the later history has changed it since the two parted. Otherwise
+    /// either may hold the newer value. A row is amended once, by the latest moment that has changed it.
     pub fn change<V: Serialize>(
         &self,
         restored: &Rows,
         read: impl Fn(&Rows) -> Option<(CommitNo, V)>,
     ) -> Option<Option<V>> {
-        match (read(restored), read(self)) {
-            (Some((_, old)), Some((_, new))) if encode(&old) == encode(&new) => None,
-            // An earlier restore added its amendments to that very commit.
-            (_, Some((written, new))) => (written >= self.parted).then_some(Some(new)),
-            (old, None) => old.filter(|(written, _)| *written <= self.parted).map(|_| None),
+        let (old, new) = (read(&self.original), read(self));
+        let bytes = |row: &Option<(_, V)>| row.as_ref().map(|it| encode(&it.1));
+        let is_changed =
+            new.as_ref().is_none_or(|it| self.is_new(it.0)) && bytes(&new) != bytes(&old);
+        if !is_changed || bytes(&read(restored)) != bytes(&old) {
+            return None;
         }
+        if old.is_none_or(|it| self.has(it.0)) {
+            return Some(new.map(|it| it.1));
+        }
+        *self.tally.borrow_mut().entry(CONFLICTS).or_default() += u64::from(new.is_some());
+        None
     }
 
     /// Takes over that [change](Self::change). The value must be one that the restored format allows.
@@ -120,6 +158,10 @@ impl<'a> Later<'a> {
     }
 }
 
+fn last_commit(rows: &Rows) -> CommitNo {
+    HEAD.get(rows, ()).unwrap_or_default().commit
+}
+
 fn amend(
     seed: &Seed,
     stored: Rows,
@@ -132,7 +174,7 @@ fn amend(
             Verdict::Reply(reply) => return reply.map(|()| false).map_err(io::Error::other),
             Verdict::NeedsTime(_) => unreachable!("it had time"),
         };
-    let commit = HEAD.get(&stored, ()).unwrap_or_default().commit;
+    let commit = last_commit(&stored);
     changes.retain(|change| table_of(&change.key) != Some(UNDO.id().0));
     for change in changes.iter_mut().filter(|it| table_of(&it.key) == Some(JOBS.id().0)) {
         let (queue, _, place): (String, CommitNo, u32) = decode_key(&change.key);

@@ -72,6 +72,7 @@ pub fn send_event(server: &Server, txn: &mut Txn, command: SendEvent) -> Result<
         return Ok(first);
     }
     order::of_draft(txn, &draft)?;
+    crate::redacting::let_leave(txn, &room, &draft)?;
     halyard_history::check_relation(txn, &room, &draft)?;
     let mut turn = draft_turn(server, txn, &room, !member_of.is_empty())?;
     if draft.state_key.is_none() && draft.kind != "m.room.redaction" {

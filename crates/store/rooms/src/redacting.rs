@@ -6,19 +6,20 @@
 use std::{io, ops::ControlFlow, sync::Arc, time::Duration};
 
 use halyard_graph::{Graph, Server};
+use halyard_history::Place;
 use halyard_model::{Error, Event, Json, MEMBER, Result, StateKey, now_ms};
-use halyard_partition::{Builder, Job, Table, TableNo, Txn, amending::Later};
+use halyard_partition::{Builder, Job, Rows, THIS_COMMIT, Table, TableNo, Txn, amending::Later};
 use halyard_protocol::{
     oversight::Reached,
     redacting::{Order, Outcome, ReadRedactions, RedactAll},
     request,
     rooms::Draft,
 };
-use ruma::{EventId, OwnedRoomId};
+use ruma::{EventId, OwnedRoomId, RoomId};
 use serde::{Deserialize, Serialize};
 use serde_json::{Map, Value, json};
 
-use crate::{command, held, tables::HEADS, turn::Turn};
+use crate::{command, held, turn::Turn};
 
 const TASKS: Table<(String, OwnedRoomId), Task> = Table::new(TableNo::RedactionTasks).undoable();
 
@@ -55,7 +56,7 @@ impl Job for GoOnRedacting {
 
 pub fn register(builder: &mut Builder, server: &Arc<Server>) {
     builder
-        .command(begin)
+        .command(|txn, command| begin(txn, command, None))
         .slow_command(command(server, step))
         .query(|view, ReadRedactions { task }| {
             Ok(TASKS.scan(view, (task,)).map(|row| row.value.outcome).collect())
@@ -66,23 +67,68 @@ pub fn register(builder: &mut Builder, server: &Arc<Server>) {
         });
 }
 
-fn begin(txn: &mut Txn, RedactAll { room, task, order }: RedactAll) -> Result<()> {
+fn begin(
+    txn: &mut Txn,
+    RedactAll { room, task, order }: RedactAll,
+    reached: Option<Reached>,
+) -> Result<()> {
     txn.in_order(&["redact", order.user.as_str()])?;
     let outcome = Outcome { is_under_way: true, ..Outcome::default() };
-    TASKS.put(txn, (&task, &room), &Task { order, reached: None, outcome });
+    TASKS.put(txn, (&task, &room), &Task { order, reached, outcome });
     txn.enqueue(&GoOnRedacting { room, task });
     Ok(())
 }
 
-/// After a restore, each later order is carried out again.
+/// After a restore, each later order is carried out again, on no event that it had not taken.
 pub fn amend(later: &Later) -> io::Result<()> {
     TASKS.scan(later, ()).try_for_each(|row| {
-        let ((task, room), order) = (row.key, row.value.order);
+        let ((first_name, room), Task { order, outcome, .. }) = (row.key, row.value);
+        let task = repeats_in(&room) + &first_name;
         later.amend("orders to redact", room.clone(), |txn| {
-            let is_due = HEADS.contains(txn, (&room,)) && !TASKS.contains(txn, (&task, &room));
-            if is_due { begin(txn, RedactAll { room, task, order }) } else { Ok(()) }
+            if [&first_name, &task].iter().any(|name| TASKS.contains(txn, (name, &room))) {
+                return Ok(());
+            }
+            let (restored, end) =
+                (later.restored(), Place { commit: THIS_COMMIT, index: i64::MAX });
+            let all = halyard_history::events_before(&restored, &room, end);
+            let mut due =
+                all.filter(|(place, it)| later.has(place.commit) && is_due(&order, it)).peekable();
+            let Some(&(newest, _)) = due.peek() else { return Ok(()) };
+            let was_taken = |id: &EventId| {
+                halyard_history::event_if_held(later, &room, id)
+                    .is_some_and(|it| it.unsigned.redacted_because.is_some())
+            };
+            // Its limit counted from events that the restore may have taken away.
+            let limit =
+                match outcome.is_under_way || outcome.redacted + outcome.failed >= order.limit {
+                    true => due.take_while(|(_, event)| was_taken(&event.id)).count() as u64,
+                    false => order.limit,
+                };
+            let (order, reached) =
+                (Order { limit, ..order.clone() }, Some((newest.commit, newest.index + 1)));
+            begin(txn, RedactAll { room: room.clone(), task, order }, reached)
         })
     })
+}
+
+/// How the names of the orders begin that a restore has given again.
+fn repeats_in(room: &RoomId) -> String {
+    format!("again in {room}: ")
+}
+
+/// A restore repeats departures too, and whoever has left can redact nothing.
+pub fn let_leave(rows: &Rows, room: &RoomId, draft: &Draft) -> Result<()> {
+    if draft.kind != MEMBER {
+        return Ok(());
+    }
+    let start = repeats_in(room);
+    let mut repeats = TASKS.range(rows, (start.clone(),)..(format!("{start}{}", char::MAX),));
+    match repeats
+        .any(|it| it.value.outcome.is_under_way && it.value.order.senders.contains(&draft.sender))
+    {
+        true => Err(Error::unavailable("the user's redactions are being sent")),
+        false => Ok(()),
+    }
 }
 
 fn is_due(order: &Order, event: &Event) -> bool {

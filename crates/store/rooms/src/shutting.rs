@@ -69,11 +69,12 @@ pub fn amend(later: &Later) -> io::Result<()> {
             })?;
         }
         later.amend("shutdowns of rooms", &room, |txn| {
-            let shutdown = later.change(txn, |rows| SHUTDOWNS.stamped(rows, &room)).flatten();
-            let Some((notice, (newest, _))) = shutdown.zip(HEADS.stamped(txn, (&room,))) else {
+            let shutdown = SHUTDOWNS.stamped(later, &room).filter(|it| later.is_new(it.0));
+            let Some(((_, notice), (newest, _))) = shutdown.zip(HEADS.stamped(txn, (&room,)))
+            else {
                 return Ok(());
             };
-            let purges = purging::takes_all_upto(later, &room, newest);
+            let purges = later.has(newest) && purging::takes_all_upto(later, &room, newest);
             let command = ShutRoom { room: room.clone(), block: None, purges, notice };
             shut_by(txn, command, purging::shut_soon)
         })?;

@@ -5,7 +5,7 @@ use std::{fs, path::Path};
 use anyhow::{Context, Result};
 use halyard_archive::{Amender, Sequel};
 use halyard_model::PartitionId;
-use halyard_partition::amending::{Later, Tally};
+use halyard_partition::amending::{CONFLICTS, Later, Tally};
 use halyard_replica::Disk;
 use itertools::Itertools;
 
@@ -30,6 +30,12 @@ pub async fn amend(config: &Config, disk: &Disk, held: &[PartitionId], by: &Sequ
     remove(&apart.node.data_dir)?;
     for gap in gaps.context("cannot read what came later")? {
         println!("Some later logouts and takedowns may be undone: {gap:#}.");
+    }
+    if let Some(count @ 1..) = tally.borrow_mut().remove(CONFLICTS) {
+        println!(
+            "{count} later changes, as of passwords, are not kept, since they were made on a history \
+             that had lost part of this one. Repeat any that mattered."
+        );
     }
     let kept = tally.take().iter().map(|(kind, count)| format!("{kind} ({count})")).join(", ");
     if !kept.is_empty() {
