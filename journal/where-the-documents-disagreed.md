@@ -1,0 +1,40 @@
+# Where the documents disagreed
+
+A model-run reading of 0.4.0's pages found 31 places where two of them, or one and the goals, said different things.
+
+## The page was wrong
+
+Each was mended to say what the other page, or the code, does.
+
+| Subject | It now says |
+|---|---|
+| Access tokens | One that came with a refresh token expires |
+| `rate_limits = false` | It turns off five rates |
+| A returning device | No gate refuses it, but a full queue of loads does |
+| A second node that restarts | Writes stop meanwhile. It waits for the first only after an early crash |
+| Moving data by a copy | One-time keys are dropped |
+| What forcing needs | Two copies of three, or none |
+| A leader without its quorum | One page has the times, and the other links to it |
+| A write's 10 s | They come on top of its wait at the gate |
+| `/health` | The node votes in all its groups |
+| The secret's file | A change adds named lines |
+| A restored cluster's format | At least 5 |
+| Upgrades without a stop | From 0.4.0 on |
+
+## The system falls short
+
+The promises keep their words. These are [known issues](../docs/known-issues.md): the 2 s at scale and under overload, slow refusals, a log of three that waits for an operator,
+413 for an answer of a million events, requests that need an unrelated partition, and servers that disagree.
+
+## Weaker promises that stay
+
+| Promise | Why |
+|---|---|
+| A forcing, or a start on a copy, drops one-time keys | A current copy has the same bytes as an old one whose original went on to give a key out. [More](one-record-of-lost-history.md) |
+| A write that lay unread for 2 s gets 503 | Two such requests from one pause cannot be ordered. [More](late-writes.md#a-long-wait-for-the-stamp) |
+| A purge removes what was acknowledged | The operator asked for it |
+
+## Not settled
+
+`state.limit` is ignored, and a soft-failed event in state can be read by its id, although Private names neither. Stock clients ignore the marker of a reset. A panic outside five
+places ends a node. A sync token from before 0.2.0's last 1,024 leaders is reset.
