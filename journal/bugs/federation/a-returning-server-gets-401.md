@@ -13,7 +13,7 @@ Its keys were asked for only after a quarter of the outage, up to ten minutes, a
 ## Fix
 
 A request in a server's name has its keys asked for again 10 s after the last try. While it is out of reach its requests get 503, however long that lasts.
-Anyone can so make a node ask one dead server every 10 s.
+Anyone can so make a node ask one dead server every 10 s. A fetch holds up the checks of that server's events, so the pause is at least five times the last one's length.
 
 ## Test
 

@@ -41,6 +41,7 @@ const FETCH: Limits = Limits { time: Duration::from_secs(10), response_bytes: 64
 /// A server that answered is not asked again sooner than this, whatever keys others cite.
 const REFETCH_AFTER: Duration = Duration::from_secs(1);
 /// However long a server has failed, a request in its name has it asked again after so long.
+/// A fetch holds up the checks of its events, so it is at least five times what the last one took.
 const CALLER_ASKED_AFTER: Duration = Duration::from_secs(10);
 const KEYS_A_QUERY: usize = 64;
 /// Our keys are published from memory if the archive takes longer.
@@ -148,7 +149,7 @@ struct Known {
 #[derive(Default)]
 struct Fetching {
     not_before: Option<Instant>,
-    last_ended: Option<Instant>,
+    for_caller_not_before: Option<Instant>,
     failing: Option<(Outage, Error)>,
     lacks_archive: bool,
     /// The last keys that were left to be archived later.
@@ -159,7 +160,7 @@ impl Fetching {
     /// Records how a request to the server has ended.
     fn note(&mut self, server: &ServerName, failure: Option<Error>) {
         let (earlier, now) = (self.failing.take().map(|(outage, _)| outage), Instant::now());
-        (self.last_ended, self.not_before) = (Some(now), Some(now + REFETCH_AFTER));
+        self.not_before = Some(now + REFETCH_AFTER);
         if let Some(error) = failure {
             tracing::debug!(%server, %error, "cannot fetch keys");
             metrics::counter!("halyard_federation_key_failures_total").increment(1);
@@ -272,7 +273,7 @@ impl Peers {
         let is_caller = matches!(needs, [Need::Request { .. }]);
         let due = fetching.not_before.is_none_or(|time| time <= Instant::now())
             || is_caller
-                && fetching.last_ended.is_some_and(|it| it.elapsed() >= CALLER_ASKED_AFTER);
+                && fetching.for_caller_not_before.is_some_and(|time| time <= Instant::now());
         if due && !all_met(needs, &held()) {
             let refreshed = self.refresh(server, needs, &known, &mut fetching).await;
             fetching.lacks_archive = refreshed == Err(archive_is_down());
@@ -323,6 +324,7 @@ impl Peers {
         if all_met(needs, &archived) {
             return Ok(());
         }
+        let began = Instant::now();
         let published = self.ask_server(server).await;
         let mut found = match &published {
             Ok(published) => {
@@ -346,6 +348,8 @@ impl Peers {
             }
         }
         fetching.note(server, published.err());
+        let pause = CALLER_ASKED_AFTER.max(5 * began.elapsed());
+        fetching.for_caller_not_before = Some(Instant::now() + pause);
         Ok(())
     }
 

@@ -296,12 +296,22 @@ impl Room {
     async fn note_kicks_of_intruders(&mut self, state: &[Value]) -> Result<()> {
         for event in state.iter().filter(|it| it["content"]["membership"] == "leave") {
             let (id, user) = (text(event, "event_id")?, text(event, "state_key")?);
-            if event["sender"] != self.olive.user_id || !user.ends_with(LIAR) {
+            if event["sender"] != self.olive.user_id
+                || !user.ends_with(LIAR)
+                || self.events.contains(&id)
+            {
                 continue;
             }
             self.honest.pdu(&self.id, &id).await?;
+            let replaced = text(&event["unsigned"], "replaces_state")?;
             let admitted = self.state.get(&state_key(MEMBER, &user)).filter(|_| !self.is_private);
-            if admitted.is_some_and(|join| event["unsigned"]["replaces_state"] == **join) {
+            let is_admitted = admitted == Some(&replaced);
+            let is_due = (is_admitted || self.setting.role == Role::Member)
+                && self.graph()?.lock().known(&replaced)?.content()["membership"] == "join"
+                && text(&event["content"], "reason")?.starts_with("Removed automatically")
+                && state.iter().all(|it| it["content"]["join_rule"] != "public");
+            ensure!(is_due, "Wary: {user} got in unaided, or is kicked without cause: {event}");
+            if is_admitted {
                 self.note(id).await?;
             }
         }

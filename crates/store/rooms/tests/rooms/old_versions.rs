@@ -48,8 +48,8 @@ fn a_second_event_under_an_id_changes_nothing_even_if_the_first_came_pruned() {
     }
 }
 
-#[test]
-fn a_checked_event_does_not_clear_a_forgery_that_has_its_id() {
+/// Our join's state has a topic that cannot be checked.
+fn with_unchecked_topic() -> (Scene, OwnedEventId) {
     let mut scene = Scene::outside(V2);
     let topic = scene.history.append(setting(ADMIN, "topic", json!({ "topic": "forged" })));
     let join = scene.history.append(member(ANN, ANN, "join"));
@@ -61,11 +61,21 @@ fn a_checked_event_does_not_clear_a_forgery_that_has_its_id() {
         credit: Credit::Hosted,
     });
     scene.receive(request);
+    (scene, topic)
+}
 
+#[test]
+fn a_checked_event_does_not_clear_a_forgery_that_has_its_id() {
+    let (mut scene, topic) = with_unchecked_topic();
+    let cleared = scene.receive(scene.history.copies(&[&topic])).unwrap();
+    assert_eq!(deltas(&cleared), [("", Some(&topic))]);
+
+    let (mut scene, topic) = with_unchecked_topic();
     let twin = scene.altered(&topic, json!({ "content": { "topic": "true" } })).events;
     assert_eq!(scene.receive(ReceiveEvents { outliers: twin, ..scene.history.push(&[]) }), None);
     assert_eq!(scene.receive(scene.history.copies(&[&topic])), None);
     assert_eq!(scene.shown_content(&topic), None);
+    assert_eq!(scene.pdu(&topic)["content"]["topic"], "true");
 }
 
 #[test]
