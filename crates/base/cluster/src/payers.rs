@@ -18,6 +18,7 @@ use halyard_protocol::{
     Payer, Sender,
     accounts::{CountWrites, OverQuota},
 };
+use tokio::runtime::Handle;
 
 use crate::Cluster;
 
@@ -45,22 +46,25 @@ pub fn payer() -> Option<Payer> {
 pub(crate) struct Meter {
     key: RandomState,
     counters: Box<[AtomicU32]>,
+    /// A slow command is decided on a thread that has none.
+    runtime: Handle,
 }
 
 impl Default for Meter {
     fn default() -> Self {
         let counters = (0..COUNTERS).map(|_| AtomicU32::new(0)).collect();
-        Self { key: RandomState::new(), counters }
+        Self { key: RandomState::new(), counters, runtime: Handle::current() }
     }
 }
 
 impl Cluster {
     /// Returns at once. If that takes the payer over their quota, the workers are told.
     pub fn charge(&self, payer: &Payer, bytes: usize) {
-        let (Meter { key, counters }, bytes) = (self.meter(), bytes.min(1 << 31) as u32);
+        let (Meter { key, counters, runtime }, bytes) = (self.meter(), bytes.min(1 << 31) as u32);
         let counter = &counters[key.hash_one(payer) as usize % COUNTERS];
         let uncharged = counter.fetch_add(bytes, Relaxed) % CHARGED_AT_ONCE + bytes;
         if let bytes @ 1.. = uncharged - uncharged % CHARGED_AT_ONCE {
+            let _entered = runtime.enter();
             self.network().spawn(self.clone().count(CountWrites { user: payer.clone(), bytes }));
         }
     }

@@ -123,17 +123,7 @@ impl<'a, B: Backend> Poll<'a, B> {
                 true => user.bell.notified(),
                 false => user.keys_bell.notified(),
             };
-            let outcome = 'found: {
-                if !self.has_parked || self.access.check_expiry().is_ok() {
-                    match self.try_to_answer(user, quiet_upto).await {
-                        Err(Halt::Failed(error))
-                            if self.has_parked && error == AccessToken::expired() => {}
-                        outcome => break 'found outcome?,
-                    }
-                }
-                Box::pin(self.stay_if_quiet(user, quiet_upto)).await?
-            };
-            match outcome {
+            match self.try_to_answer(user, quiet_upto).await? {
                 Outcome::Answer(body) => return Ok(body),
                 Outcome::Quiet { upto, may_park } => {
                     quiet_upto = upto;
@@ -153,6 +143,20 @@ impl<'a, B: Backend> Poll<'a, B> {
         }
     }
 
+    fn has_expired(&self) -> bool {
+        self.has_parked && self.access.check_expiry().is_err()
+    }
+
+    async fn attempt_or_stay(&self, user: &Arc<User>, quiet_upto: Position, has_passed: bool) -> Result<Outcome, Halt> {
+        if !self.has_expired() {
+            match self.attempt(user, quiet_upto, has_passed).await {
+                Err(Halt::Failed(error)) if self.has_parked && error == AccessToken::expired() => {}
+                outcome => return outcome,
+            }
+        }
+        Box::pin(self.stay_if_quiet(user, quiet_upto)).await
+    }
+
     /// Its token has expired or been replaced while it was parked. It is refused only when it would be
     /// answered: the refresh itself wakes it, and a client does not refresh twice for one request.
     async fn stay_if_quiet(&self, user: &Arc<User>, quiet_upto: Position) -> Result<Outcome, Halt> {
@@ -163,7 +167,8 @@ impl<'a, B: Backend> Poll<'a, B> {
         let access = AccessToken { hash, ..self.access.clone() };
         let mut probe = Poll::new(self.shared, &access, self.params);
         (probe.ticket, probe.must_answer) = (self.ticket, self.must_answer);
-        match probe.try_to_answer(user, quiet_upto).await? {
+        let has_passed = self.shared.published.has_passed(self.ticket);
+        match probe.attempt(user, quiet_upto, has_passed).await? {
             Outcome::Answer(_) => Err(AccessToken::expired().into()),
             quiet => Ok(quiet),
         }
@@ -171,13 +176,13 @@ impl<'a, B: Backend> Poll<'a, B> {
 
     async fn try_to_answer(&self, user: &Arc<User>, quiet_upto: Position) -> Result<Outcome, Halt> {
         let has_passed = self.shared.published.has_passed(self.ticket);
-        if has_passed && let Some(outcome) = self.answer_as_usual(user, quiet_upto) {
+        if has_passed && !self.has_expired() && let Some(outcome) = self.answer_as_usual(user, quiet_upto) {
             return Ok(outcome);
         }
         if !self.must_answer && self.is_up_to_date(user, quiet_upto) {
             return Ok(Outcome::Quiet { upto: quiet_upto, may_park: true });
         }
-        let outcome = within_limit(Box::pin(self.attempt(user, quiet_upto, has_passed))).await?;
+        let outcome = within_limit(Box::pin(self.attempt_or_stay(user, quiet_upto, has_passed))).await?;
         if matches!(outcome, Outcome::Quiet { .. }) {
             halyard_budget::release();
         }
