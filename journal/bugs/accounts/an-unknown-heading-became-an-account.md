@@ -1,6 +1,6 @@
 # An unknown heading became an account
 
-Found by a model-run reading of the journal.
+Found by a model-run reading of the journal. It is fixed in part.
 
 ## How it showed
 
@@ -12,12 +12,13 @@ A first line in lower case that is no known heading was a name.
 
 ## Fix
 
-The first of several lines is refused, with its number, unless it has a whole id or a hash. A list of common headings came first, but any other word
-above bare names is the same bytes as a list that begins with a user of that name.
+It is refused, with its number, if it is a common word for names in one of several languages, or the only bare word above two or more lines that all
+have a whole id or a hash.
 
-## Cost
+## What is left
 
-A plain list needs the header `name`, or a whole id in its first line.
+Any other word above bare names is the same bytes as a list that begins with a user of that name, so no reading can be right for both. We tried refusing every such
+first line. The model-run test of that change found that a plain list, which the docs promise to read, then lost its first user, and we undid it.
 
 ## Test
 

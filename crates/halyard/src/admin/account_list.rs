@@ -18,6 +18,11 @@ const DELIMITERS: [char; 4] = ['\t', ';', '|', ','];
 const LINES_SEARCHED_FOR_HEADER: usize = 10;
 /// What a spreadsheet calls the rows that it adds.
 const TOTALS: [&str; 5] = ["total", "totals", "subtotal", "sum", "count"];
+/// What may head a column of names, and may as well be one of them.
+const POSSIBLE_HEADINGS: &str = "benutzer benutzername nutzer konto mitglied utilisateur utilisateurs nom \
+    identifiant compte usuario usuarios nombre cuenta utente utenti nome gebruiker gebruikersnaam naam \
+    uzytkownik nazwa namn navn nimi email e-mail mail cn samaccountname userprincipalname nick person \
+    people employee employees student students value column1";
 
 /// An entry or its refusal, by the number of its line.
 pub type Numbered = (usize, halyard_model::Result<Entry>);
@@ -89,9 +94,7 @@ impl AccountList {
             let (cells, columns) = (splitter.cells(line), columns.as_deref());
             let entry = match Some(number).cmp(&header) {
                 _ if is_json(line) => Entry::parse(line),
-                _ if unknown_header.is_some_and(|it| it.0 == number) => Err(Error::invalid_param(
-                    "It may be an account or a header. Begin with the header `name`, or write the user as @name:server",
-                )),
+                _ if unknown_header.is_some_and(|it| it.0 == number) => Err(may_be("a header")),
                 Ordering::Less => entry_above_header(cells, columns)?,
                 Ordering::Equal => return None,
                 // Two exports in one file.
@@ -116,9 +119,17 @@ fn may_be(reading: &str) -> Error {
     ))
 }
 
-/// Any word may head a list, so only an id or a hash shows that the first line is an account.
+/// Whether the first line is a word for names, or lacks what all the others have.
 fn may_be_headed(lines: &[(usize, &str)]) -> bool {
-    matches!(lines, [(_, first), _, ..] if !first.contains(['@', '$']))
+    let [(_, first), rest @ ..] = lines else { return false };
+    let is_account = |line: &str| line.contains(['@', '$']);
+    let word = first.trim_matches(|it: char| !it.is_alphanumeric());
+    !rest.is_empty()
+        && !is_account(first)
+        && (POSSIBLE_HEADINGS.split(' ').any(|it| it == word)
+            || delimiter(first).is_none()
+                && rest.len() > 1
+                && rest.iter().all(|(_, line)| is_account(line) && !is_json(line)))
 }
 
 /// What a row below the header may be, other than an account.
@@ -395,9 +406,7 @@ mod tests {
         assert_eq!(accounts("benutzer\nann\nnom"), ["?", "ann", "nom"]);
         assert_eq!(accounts("kayttaja\n@ann:a\n@bob:a"), ["?", "@ann:a", "@bob:a"]);
         assert_eq!(accounts("@benutzer:a\nann"), ["@benutzer:a", "ann"]);
-        assert_eq!(accounts("colleagues,\nbob,$b"), ["?", "bob"]);
-        assert_eq!(accounts("colleagues\nann"), ["?", "ann"]);
-        assert_eq!(accounts("ann"), ["ann"]);
+        assert_eq!(accounts("ann,\nbob,$b"), ["ann", "bob"]);
     }
 
     #[test]
@@ -422,7 +431,7 @@ mod tests {
     #[test]
     fn a_heading_is_an_account_only_below_another_or_beside_a_hash() {
         assert_eq!(read("# staff\nOur staff\nName\nann"), ["4 ann  IMPORTED"]);
-        assert_eq!(read("@ann:a\nuser"), ["1 @ann:a  IMPORTED", "2 user  IMPORTED"]);
+        assert_eq!(read("ann\nuser"), ["1 ann  IMPORTED", "2 user  IMPORTED"]);
         assert_eq!(read("user\t$a"), ["1 user $a "]);
     }
 
@@ -452,7 +461,7 @@ mod tests {
     #[test]
     fn only_at_the_top_is_a_line_taken_for_the_hint_of_a_delimiter() {
         assert_eq!(read("sep=,\nname,hash\nbob,\nsep=,"), ["3 bob  ", "4 sep=  "]);
-        assert_eq!(read("@ann:a\nsep=1"), ["1 @ann:a  IMPORTED", "2 sep=1  IMPORTED"]);
+        assert_eq!(read("ann\nsep=1"), ["1 ann  IMPORTED", "2 sep=1  IMPORTED"]);
     }
 
     #[test]

@@ -52,7 +52,7 @@ pub enum Command {
     },
     /// Create many accounts, and print their devices and access tokens. Safe to run again
     Import {
-        /// A name on each line below the header `name`, or JSON or a table (CSV, TSV) with `user`, `password_hash` and
+        /// A name on each line, or JSON or a table (CSV, TSV) with `user`, `password_hash` and
         /// `devices`. - is standard input
         file: PathBuf,
     },

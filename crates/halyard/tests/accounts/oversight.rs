@@ -78,7 +78,7 @@ async fn a_deactivated_account_leaves_its_rooms_and_every_account_is_listed_once
         .await?;
 
     let names = tempfile::NamedTempFile::new()?;
-    std::fs::write(&names, (0..100).map(|n| format!("@u{n}:halyard.test\n")).collect::<String>())?;
+    std::fs::write(&names, (0..100).map(|n| format!("u{n}\n")).collect::<String>())?;
     stage.operate(&format!("import {}", names.path().display())).await?;
     let list = stage.operate("list --json").await?;
     assert_eq!((list.lines().count(), list.lines().collect::<BTreeSet<_>>().len()), (102, 102));

@@ -46,7 +46,7 @@ async fn a_password_comes_from_standard_input_and_resetting_it_logs_devices_out(
 async fn a_list_of_names_gives_working_tokens_and_names_the_lines_that_were_refused() -> Result<()>
 {
     let site = closed_site().await?;
-    fs::write(site.path("names"), "\u{feff}@ann:halyard.test\r\n\r\n bob \r\n")?;
+    fs::write(site.path("names"), "\u{feff}ann\r\n\r\n @bob:halyard.test \r\n")?;
     assert_refused(site.admin_with_input("accounts import -", "\n").await, "lists no account");
     let printed = site.admin("accounts import names").await?;
     assert_eq!(printed.lines().count(), 2);
