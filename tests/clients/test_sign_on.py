@@ -120,12 +120,14 @@ def test_a_refresh_leaves_messages_as_cheap_as_they_were(site: Site) -> None:
         return fenced() == before
 
     assert not is_checked_from_memory()
-    eventually("the worker holds the session", is_checked_from_memory)
-    tokens = refresh(site, tokens)
-    eventually("it holds the new token", is_checked_from_memory)
     for _ in range(5):
+        eventually("the worker holds the session", is_checked_from_memory)
+        tokens = refresh(site, tokens)
+        # The token is replaced, which costs one fence. A prompt second refresh costs none.
+        assert [is_checked_from_memory(), is_checked_from_memory()] == [False, True]
         tokens = refresh(site, tokens)
         assert is_checked_from_memory()
+        tokens = site.log_in(ann.id, refresh_token=True)
 
 
 def test_a_code_works_once_and_only_on_its_terms(site: Site) -> None:

@@ -17,6 +17,9 @@ missing entry or `invalid_grant` ends it. The sessions then expire and their dev
 
 `accounts unlink` ends it in the same way, and so does moving a link to another account. There was no way to remove a link.
 
+The model-run test of this change found that a provider which lists that scope, but does not allow it to our client, then refused every login. The browser is now sent
+there again without it (`unallowed_offline_scope_refuses_every_login.py`).
+
 ## What else was weighed
 
 Back-channel logout needs setting up at the provider, and tells of a browser's logout, which need not come with a removal. A refresh token without `offline_access` may end with the

@@ -19,6 +19,8 @@ At first every refresh replaced the token, and that stopped matrix-rust-sdk's sy
 refresh ended the first one's retry. A refresh within two minutes of the last now gives the same token again. A refresh also wakes parked polls, so one with the old
 token is now refused only when it has something to say, or its time is up.
 
+The model-run test of this change found that a refresh voided a confirmation under way, which was bound to the whole hash (`refresh_voids_a_confirmation.py`).
+
 ## Cost
 
 Format 6. A refresh waits for a roll call of the workers, for 2 s at most. The first message under a new token passes the fence. A request that is under way with the old token gets a soft logout, and must be repeated.

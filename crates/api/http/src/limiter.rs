@@ -137,6 +137,14 @@ mod tests {
         assert_eq!([(); 3].map(|()| limiter.check_address(office).is_ok()), [true, true, false]);
     }
 
+    /// A known issue.
+    #[test]
+    fn guesses_from_many_addresses_delay_the_owners_login() {
+        let limiter = GuessLimiter::new(|burst, _| Limiter::new(burst, Duration::from_secs(3600)));
+        let from = |host| limiter.check_login(ruma::user_id!("@ann:a"), [192, 0, 2, host].into());
+        assert!((0..50).all(|host| from(host).is_ok()) && from(50).is_err());
+    }
+
     #[test]
     fn addresses_that_one_client_can_use_share_an_allowance() {
         let limiter = Limiter::new(1, Duration::from_secs(3600));

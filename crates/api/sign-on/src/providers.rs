@@ -7,7 +7,7 @@ use axum::response::{IntoResponse, Redirect, Response};
 use futures::{FutureExt, future::BoxFuture};
 use halyard_account_api::external;
 use halyard_http::{Services, sign_on::Person};
-use halyard_model::{Error, Result, now_ms};
+use halyard_model::{Added, Error, Result, now_ms};
 use halyard_protocol::{backing::Inquiry, sign_on::ExternalId};
 use maud::{Markup, html};
 use openidconnect::{
@@ -81,6 +81,8 @@ struct Trip {
     flow: Flow,
     nonce: Nonce,
     verifier: PkceCodeVerifier,
+    /// It asks for [`OFFLINE`], and can do without.
+    tries_offline: Added<bool, 6>,
 }
 
 pub fn buttons(visit: &Visit) -> Markup {
@@ -98,15 +100,24 @@ fn find<'a>(visit: &'a Visit, id: &str) -> Result<&'a Provider> {
 }
 
 pub async fn send_to(visit: &Visit, id: &str, flow: Flow) -> Result<Response> {
+    begin_trip(visit, id, flow, true).await
+}
+
+async fn begin_trip(visit: &Visit, id: &str, flow: Flow, is_first: bool) -> Result<Response> {
     let provider = find(visit, id)?;
     let metadata = provider.reporting(provider.metadata(METADATA_KEPT)).await?;
-    let offline = provider.is_asked_offline(&metadata).then(|| Scope::new(OFFLINE.into()));
+    let is_listed = metadata.scopes_supported().into_iter().flatten().any(|it| **it == OFFLINE);
+    let tries = is_first && is_listed && provider.settings.offline_access.is_none();
+    let tries_offline = Added::if_allowed(visit.ctx.cluster.format(), tries);
+    let offline = provider.is_asked_offline(&tries_offline).then(|| Scope::new(OFFLINE.into()));
     let client = provider.client(metadata);
     let ((challenge, verifier), nonce) =
         (PkceCodeChallenge::new_random_sha256(), Nonce::new_random());
     let is_reauthentication = flow.is_reauthentication();
-    let state =
-        visit.seal(&format!("trip to {id}"), &Trip { flow, nonce: nonce.clone(), verifier });
+    let state = visit.seal(
+        &format!("trip to {id}"),
+        &Trip { flow, nonce: nonce.clone(), verifier, tries_offline },
+    );
     let mut request = client
         .authorize_url(
             CoreAuthenticationFlow::AuthorizationCode,
@@ -135,8 +146,14 @@ pub async fn callback(visit: Visit) -> Result<Response> {
     }
     let (id, request) = (visit.provider.as_deref().unwrap_or_default(), visit.query::<Request>()?);
     let provider = find(&visit, id)?;
-    let Trip { flow, nonce, verifier } = visit.unseal(&format!("trip to {id}"), &request.state)?;
+    let Trip { flow, nonce, verifier, tries_offline } =
+        visit.unseal(&format!("trip to {id}"), &request.state)?;
     flow.check_age()?;
+    // A provider lists its own scopes, which need not all be allowed to us.
+    if request.error.as_deref() == Some("invalid_scope") && tries_offline.get() == Some(&true) {
+        return begin_trip(&visit, id, flow, false).await;
+    }
+    let is_offline = provider.is_asked_offline(&tries_offline);
     let settings::Provider { name: place, creates_accounts, .. } = &provider.settings;
     if let Some(error) = request.error.filter(|it| it != "access_denied") {
         tracing::warn!(
@@ -146,7 +163,14 @@ pub async fn callback(visit: Visit) -> Result<Response> {
     }
     let code = request.code.ok_or_else(|| invalid(format!("{place} has not signed you in")))?;
     let (person, name) = provider
-        .reporting(provider.identify(&visit.ctx, code, nonce, verifier, flow.is_reauthentication()))
+        .reporting(provider.identify(
+            &visit.ctx,
+            code,
+            nonce,
+            verifier,
+            flow.is_reauthentication(),
+            is_offline,
+        ))
         .await?;
     let creates = creates_accounts.unwrap_or(visit.ctx.settings.open_registration);
     match external::recognise(&visit.ctx, &person).await? {
@@ -215,9 +239,8 @@ impl Provider {
         Http(self.http.clone(), OnceLock::new())
     }
 
-    fn is_asked_offline(&self, metadata: &CoreProviderMetadata) -> bool {
-        let mut listed = metadata.scopes_supported().into_iter().flatten();
-        self.settings.offline_access.unwrap_or_else(|| listed.any(|it| **it == OFFLINE))
+    fn is_asked_offline(&self, tries_offline: &Added<bool, 6>) -> bool {
+        self.settings.offline_access.unwrap_or(tries_offline.get() == Some(&true))
     }
 
     fn inquiry(&self, services: &Services, token: &RefreshToken) -> Inquiry {
@@ -266,6 +289,7 @@ impl Provider {
         nonce: Nonce,
         verifier: PkceCodeVerifier,
         must_be_fresh: bool,
+        is_offline: bool,
     ) -> anyhow::Result<(Person, Option<String>)> {
         let metadata = self.metadata(METADATA_KEPT).await?;
         let (client, http) = (self.client(metadata.clone()), self.http());
@@ -283,7 +307,6 @@ impl Provider {
         let verifier = client.id_token_verifier().set_other_audience_verifier_fn(|_| true);
         let claims = id_token.claims(&verifier.insecure_disable_signature_check(), &nonce)?;
         // Any other refresh token ends with the user's session at the provider.
-        let is_offline = self.is_asked_offline(&metadata);
         let inquiry = match tokens.refresh_token().filter(|_| is_offline) {
             Some(token) => self.inquiry(services, token),
             None => {

@@ -68,8 +68,9 @@ fn list(view: &View, ListBacked { after }: ListBacked) -> Result<Backed> {
     let next = users.get(ACCOUNTS_A_PAGE - 1).cloned();
     let accounts = users.into_iter().filter_map(|user| {
         let backing = read(view, &user).current;
-        let may_be_backed =
-            backing.is_some() || ACCOUNTS.get(view, &user)?.credentials.password_hash.is_none();
+        // A password that is kept here takes the place of the directory's.
+        let may_be_backed = backing.as_ref().is_some_and(|it| it.inquiry != Inquiry::Directory)
+            || ACCOUNTS.get(view, &user)?.credentials.password_hash.is_none();
         let is_open = |it| SESSIONS.get(view, (&user, &it)).is_some_and(|it| Session::is_open(&it));
         (may_be_backed && devices::all(view, &user).into_iter().any(is_open))
             .then_some((user, backing))

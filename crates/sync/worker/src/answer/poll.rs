@@ -147,7 +147,12 @@ impl<'a, B: Backend> Poll<'a, B> {
         self.has_parked && self.access.check_expiry().is_err()
     }
 
-    async fn attempt_or_stay(&self, user: &Arc<User>, quiet_upto: Position, has_passed: bool) -> Result<Outcome, Halt> {
+    async fn attempt_or_stay(
+        &self,
+        user: &Arc<User>,
+        quiet_upto: Position,
+        has_passed: bool,
+    ) -> Result<Outcome, Halt> {
         if !self.has_expired() {
             match self.attempt(user, quiet_upto, has_passed).await {
                 Err(Halt::Failed(error)) if self.has_parked && error == AccessToken::expired() => {}
@@ -176,13 +181,17 @@ impl<'a, B: Backend> Poll<'a, B> {
 
     async fn try_to_answer(&self, user: &Arc<User>, quiet_upto: Position) -> Result<Outcome, Halt> {
         let has_passed = self.shared.published.has_passed(self.ticket);
-        if has_passed && !self.has_expired() && let Some(outcome) = self.answer_as_usual(user, quiet_upto) {
+        if has_passed
+            && !self.has_expired()
+            && let Some(outcome) = self.answer_as_usual(user, quiet_upto)
+        {
             return Ok(outcome);
         }
         if !self.must_answer && self.is_up_to_date(user, quiet_upto) {
             return Ok(Outcome::Quiet { upto: quiet_upto, may_park: true });
         }
-        let outcome = within_limit(Box::pin(self.attempt_or_stay(user, quiet_upto, has_passed))).await?;
+        let outcome =
+            within_limit(Box::pin(self.attempt_or_stay(user, quiet_upto, has_passed))).await?;
         if matches!(outcome, Outcome::Quiet { .. }) {
             halyard_budget::release();
         }
