@@ -1,7 +1,7 @@
 """We ask for missed events for as long as we are in the room, and after two days once a day.
 
 Ann brings a.test into Bob's room, Cat follows, and Ann leaves. Bob's next message never gets through. Nine days later
-a.test must fetch it in the room's own hour of the day, and not when it starts at another.
+a.test must fetch it in the room's own hour of that day, and not when it starts at another.
 """
 
 from fed import Call, act, arrives, eventually, join, main, membership, network, say
@@ -28,6 +28,7 @@ async def case() -> str | None:
         said = await say(bob, room, "missed")
         node = net.servers["a.test"].nodes["node-1"]
         own_hour = 9 * 24 + -hint_of(room) % 86400 / 3600
+        own_hour += round((own_hour * 3600 + hint_of(room)) / 86400) % 24
         restart_later(node, own_hour - 12)
         await cat.insist("GET", "/sync")
         if await arrives(cat, room, said, 3):

@@ -78,3 +78,10 @@ fn an_invite_that_an_intruder_makes_in_the_commit_that_lets_her_in_ends_too() {
     let held = commit.deltas.iter().map(|it| it.new.as_ref().unwrap().membership);
     assert_eq!(Vec::from_iter(held), [Some(Membership::Leave); 2]);
 }
+
+#[test]
+fn a_backdated_joiner_stays_in_a_restricted_room() {
+    let door = setting(ANN, "join_rules", json!({ "join_rule": "restricted", "allow": [] }));
+    let outcome = merged(60, door, member(CARA, CARA, "join"), false);
+    assert_eq!(outcome, (Some(Membership::Join), [false, true]));
+}
