@@ -40,9 +40,11 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
 pub fn undone(mut record: Record) -> Record {
     for (room, history) in &mut record.histories {
         let purges = record.purges.iter().filter(|it| it.room == *room && it.span.start != NEVER);
-        let doomed = purges.flat_map(|purge| &purge.doomed).unique();
-        let gone = doomed.take_while(|label| !history.contains(label)).cloned().collect_vec();
-        history.splice(..0, gone);
+        for purge in purges.rev() {
+            let gone = purge.doomed.iter().take_while(|label| !history.contains(label));
+            let gone = gone.cloned().collect_vec();
+            history.splice(..0, gone);
+        }
     }
     record
 }

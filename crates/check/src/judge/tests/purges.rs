@@ -48,3 +48,22 @@ fn a_restore_undoes_only_a_later_purge() {
     assert_eq!(broken_after_restore(|r| purge(r, span(100, 110))), [Private], "Ann is shown `a`");
     assert_eq!(broken_after_restore(|r| purge(r, span(400, 410))), [Durable]);
 }
+
+#[test]
+fn a_later_purge_hides_no_message_that_vanished_from_the_middle() {
+    let purged_again = |labels: &[&str]| {
+        broken_by(|r| {
+            let doomed = |labels: &[&str]| labels.iter().map(|&label| label.into()).collect();
+            let first = Purge {
+                room: ROOM.into(),
+                up_to: 0,
+                doomed: doomed(&["a", "b"]),
+                span: span(400, 410),
+            };
+            r.purges = vec![first.clone(), Purge { doomed: doomed(labels), ..first }];
+            history(r).clear();
+        })
+    };
+    assert_eq!(purged_again(&["a", "b", "c"]), []);
+    assert_eq!(purged_again(&["a", "c"]), [Durable]);
+}
