@@ -42,3 +42,18 @@ one that is at ease reads 1 to 3 ms, whatever its room. We tried to meet both fr
 | The forcing drill waits for the log | Yes, with the schedule that forces old stores | |
 | The chart's client repeats a cut request | No. It bore any number | At most as many as there are workers |
 | A banned moderator's redactions | Yes, but for a message from after the ban | That is back |
+
+## After 0.4.0
+
+| Test | Now |
+|---|---|
+| The fault check's settings | Any empty value, or any with a dot, counted as unset. Only a device's empty name does now, and a display name that is the account's own |
+| The beat of a thousand nodes | Is played at 2,000 commits a second again, beside 2,600, and passes |
+| The smallest cluster's p99 | Still takes 20 s, not 4, with the same limit of 29 ms. In 4 s, one of its four seeds has 30 |
+| `m.room.aliases`, against Synapse | Synapse shows none, so nothing was checked. Halyard must now show exactly those that Synapse accepts from a member. Their content is still not compared |
+| Hidden state after a move | Its content in `/state` is compared. That Halyard also serves it by id is still left out, and is in the guide |
+| The simulator's stalls, and its lost slices | Are still excused. Stalls cannot simply count wherever the server is on the same machine: a test of the fleet pauses a slice there on purpose |
+| A fleet's copied world | Still loses its `origin`, so no run at scale meets the repairs after a loss |
+
+The fault check also has a [side load](../docs/promises.md#the-side-load) now. On release 0.4.0 it found known bugs in its first two runs: a bridge was sent a message from
+after its kick, a restore sent a cancelled delayed event, and another a second time, an abandoned rename landed late, and a login by OAuth was ended before its logout.

@@ -197,13 +197,15 @@ class Room:
     async def feed(self, event: Json) -> str:
         id, (halyard, synapse) = event_id(event, self.version), (it.server for it in self.readers)
         self.events[id] = event
+        members = await self.readers[1].members(self.id) if event["type"] == ALIASES else set()
         await asyncio.gather(self.host.send(halyard, event), self.host.send(synapse, event))
         verdict = await synapse.verdict(id)
         ours, theirs = await asyncio.gather(*(self.look(reader, id) for reader in self.readers))
         self.verdicts[id], is_refused = verdict, verdict in ("dropped", "rejected")
         self.agree("whether it is refused", not ours.before, is_refused)
-        if event["type"] != ALIASES:  # Synapse shows none.
-            self.agree("whether it is shown", ours.is_shown, theirs.is_shown)
+        # Synapse shows no aliases, and Halyard those of members.
+        is_due = theirs.is_shown or (verdict == "accepted" and event["sender"] in members)
+        self.agree("whether it is shown", ours.is_shown, is_due)
         self.agree("current state", difference(ours.current, theirs.current), {})
         if theirs.before:
             self.agree("the state before", difference(ours.before, theirs.before), {})
@@ -244,10 +246,13 @@ class Room:
     async def answers(self, reader: User) -> dict[object, object]:
         answers = {(self.id, "current state"): (current := await reader.state(self.id))}
         as_state = set(current.values())
+        listed = {it["event_id"]: it for it in await reader.call("GET", "rooms", self.id, "state")}
         for id, verdict in reversed(self.verdicts.items()):
             is_hidden = verdict == "soft-failed" or self.events[id]["type"] == ALIASES
             if is_hidden and id in as_state:
-                continue  # Both show it in a later state, but only Halyard also by its id.
+                # Both show it in a later state, but only Halyard also by its id.
+                answers[id, "how it reads as state"] = listed.get(id, {}).get("content")
+                continue
             shown = await reader.has(self.id, id)
             answers[id, "how it reads"] = shown and (shown["type"], shown["content"])
             if shown:

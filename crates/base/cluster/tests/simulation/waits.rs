@@ -58,9 +58,11 @@ fn a_small_cluster_at_a_modest_load_waits_little() {
 
 #[test]
 fn a_thousand_nodes_keep_the_same_beat() {
-    let judge = play(LARGE, 2600.0, 3, 1);
-    assert!(judge.per_second(judge.rounds) <= 52, "{judge}");
-    assert!(judge.wait_ms(50) <= 35 && judge.wait_ms(99) <= 70, "{judge}");
+    for commits_per_s in [2000.0, 2600.0] {
+        let judge = play(LARGE, commits_per_s, 3, 1);
+        assert!(judge.per_second(judge.rounds) <= 52, "{judge}");
+        assert!(judge.wait_ms(50) <= 35 && judge.wait_ms(99) <= 70, "{judge}");
+    }
 }
 
 /// A sync counts twice, in the partition and in the log, and its spread half as much again.
