@@ -98,12 +98,24 @@ impl<'a> Timelines<'a> {
         }
     }
 
+    /// A parent that came after its child makes the next timeline `limited`.
+    fn follows_late_parent(&self, case: &Case, part: &RoomAnswer, next: usize) -> bool {
+        let first = part.messages.first().and_then(|label| self.places.get(&**label));
+        let children = self.after_gaps.iter().filter_map(|label| self.sent.get(&**label));
+        children
+            .filter(|child| child.room == part.room && child.span.start < case.poll.span.end)
+            .filter_map(|child| Some(self.places.get(&*child.label)? + 1))
+            .any(|after| next <= after && first.is_none_or(|&first| first == after))
+    }
+
     fn follow(&self, case: &mut Case, part: &RoomAnswer, (next, after_gap): &mut (usize, bool)) {
         let is_whole = case.reader.state_after && case.poll.since.is_some() && !case.answer.reset;
         let follows_gap =
             part.messages.first().is_some_and(|label| self.after_gaps.contains(label));
-        let follows_gap = follows_gap || self.floor(&part.room, case) >= Some(*next);
-        if part.limited && is_whole && !follows_gap && part.event_count < TIMELINE_LIMIT {
+        let has_cause = follows_gap
+            || self.follows_late_parent(case, part, *next)
+            || self.floor(&part.room, case) >= Some(*next);
+        if part.limited && is_whole && !has_cause && part.event_count < TIMELINE_LIMIT {
             case.broken(Promise::Exact, format!("limited without need: {part:?}"));
         }
         if !part.unexplained.is_empty() {

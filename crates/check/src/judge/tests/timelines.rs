@@ -76,3 +76,15 @@ fn a_parent_that_comes_late_leaves_a_gap_and_is_never_synced_after_its_child() {
     assert_eq!(gapped(false, &[]), [Durable]);
     assert_eq!(gapped(true, &["b"]), [Ordered]);
 }
+
+#[test]
+fn a_late_parent_may_limit_the_next_timeline_and_no_later_one() {
+    let limited = |poll| {
+        broken_by(|r| {
+            r.after_gaps.insert("b".into());
+            answer(r, 0, poll).rooms[0].limited = true;
+        })
+    };
+    assert_eq!(limited(2), []);
+    assert_eq!(limited(4), [Exact]);
+}

@@ -54,13 +54,13 @@ pub async fn logins(caller: Caller, server: Homeserver) -> Option<()> {
     let mut spent = None;
     while browser.caller.pause(300).await {
         let (exchange, import, tokens) = browser.log_in(&app).await?;
-        let token = browser.need(text(&tokens["access_token"]), &tokens)?;
-        let mut login = Login::new(&browser.caller.device.user_id, import, [token.clone()].into());
         // That ends the session which the code gave, but not this one.
         if let Some(earlier) = spent.replace(exchange) {
             browser.expect(Promise::Once, &earlier, 400).await?;
         }
-        browser.refresh(&app, tokens).await;
+        let token = browser.refresh(&app, tokens).await?;
+        let import = Span { end: browser.caller.run.now(), ..import };
+        let mut login = Login::new(&browser.caller.device.user_id, import, [token.clone()].into());
         use_token(&mut browser.caller, &mut login).await;
         let logout = if browser.caller.rng.random_bool(0.75) {
             browser.form("step", &[("flow", &account), ("device", DEVICE)])
@@ -149,8 +149,8 @@ impl Browser {
         self.need(text(&target["code"]), &target)
     }
 
-    /// No refresh that it gave up on spoils the tokens of a later one.
-    async fn refresh(&mut self, app: &str, mut tokens: Value) -> Option<()> {
+    /// No refresh that it gave up on spoils the tokens of a later one. Returns the last access token.
+    async fn refresh(&mut self, app: &str, mut tokens: Value) -> Option<String> {
         for _ in 0..2 {
             let token = text(&tokens["refresh_token"]).unwrap_or_default();
             let fields =
@@ -158,7 +158,7 @@ impl Browser {
             tokens = self.expect(Promise::NeverLate, &self.form("token", &fields), 200).await?;
             self.caller.pause(700).await;
         }
-        Some(())
+        self.need(text(&tokens["access_token"]), &tokens)
     }
 
     async fn expect(&mut self, promise: Promise, request: &Request, due: u16) -> Option<Value> {
