@@ -18,7 +18,7 @@ or a bridge had made.
 and added again as before.
 
 All who register go through `require_free`. A name in a bridge's exclusive namespace stays free for that bridge, which could otherwise never use a
-lost puppet again. The operator's `create` and imports still give out a lost name, as the runbook has them do.
+lost puppet again.
 
 The recipe links only accounts that Synapse had with no password, provider or bridge.
 

@@ -18,4 +18,4 @@ Syncs, past state, lists of threads and bundles still judge by the list, and lea
 
 ## Test
 
-`tests/known_issues/fixed/middle_stays_lose_their_history.py`. `the_list_stays_short_and_grants_nothing_and_its_recent_part_is_exact` shows the thinning.
+`tests/known_issues/fixed/middle_stays_lose_their_history.py`. `tests/known_issues/delivery/middle_stay_loses_its_threads.py` shows what is left.
