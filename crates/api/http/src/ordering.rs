@@ -2,6 +2,7 @@
 
 use std::{
     os::fd::{BorrowedFd, RawFd},
+    pin::pin,
     time::Duration,
 };
 
@@ -13,7 +14,7 @@ use nix::{
     poll::{PollFd, PollFlags, PollTimeout, poll},
     sys::socket::{MsgFlags, recv},
 };
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 
 use crate::{ApiError, ApiResult, Extract, Incoming, Services};
 
@@ -129,10 +130,21 @@ where
     let lay_unread = connection.map_or(Duration::ZERO, Connection::silence);
     let may_have_left = || lay_unread + arrived.elapsed() > SURELY_WAITING;
     for round in 0..Disorder::MAX_ROUNDS {
-        // A stamp from after a long wait at the gate would outrank what the client sent meanwhile.
-        let before_gate = Stamp::of_request(&services.feed.current());
+        // A stamp from after a long wait at the gate would outrank what the client sent meanwhile,
+        // and an unfenced one would rank below what it sent before. So such a wait has its own fence.
+        let fence_in_time = async {
+            let log = timeout(SURELY_WAITING, Box::pin(services.feed.fresh())).await;
+            let log = log.ok().and_then(Result::ok).filter(|_| !may_have_left());
+            Ok(log.map_or(Stamp::ABANDONED, |log| Stamp::of_request(&log)))
+        };
         let was_read_too_late = may_have_left();
-        let extracted = admit(round > 0).await?;
+        let (extracted, before_gate) = {
+            let mut admitting = pin!(admit(round > 0));
+            match timeout(SURELY_WAITING / 4, &mut admitting).await {
+                Ok(extracted) => (extracted?, Stamp::ABANDONED),
+                Err(_) => tokio::try_join!(admitting, fence_in_time)?,
+            }
+        };
         let fenced = Stamp::of_request(&services.feed.current());
         let stamp = if may_have_left() { before_gate } else { fenced };
         let has_hung_up = was_read_too_late || connection.is_some_and(Connection::may_have_ended);
