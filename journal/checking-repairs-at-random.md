@@ -16,3 +16,15 @@ moments, and an operator follows the status. CI plays three seeds. A seed fixes 
 | Whether a refusal did harm | The newest disks return, and must then have everything |
 
 It has no writes during faults, and no node of an earlier release.
+Nor does it write to a partition of which no copy was left.
+
+## What it found
+
+About 300 seeds ran while the fixes were made, of which the last 46 ran on all of them, and passed. The first half had no relay.
+
+| Seeds | Showed |
+|---|---|
+| 1 | [A store that set its database aside without need](bugs/recovery/a-lone-leader-set-a-store-aside.md) |
+| 2 | [A forcing that began and did not finish](bugs/recovery/no-partition-keeps-the-log-sealed.md) |
+| 3 | [Advice that was then refused](bugs/recovery/the-status-advised-what-was-refused.md) |
+| 1 | A refusal that the judge took for needless. Two old copies of a parent had caught up with a newer one, and so passed the split. Only one was still a member, so the judge now allows that |

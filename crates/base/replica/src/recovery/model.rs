@@ -231,6 +231,7 @@ safe! {
     a_pledge_is_safe_across_an_election: Group { last_term: 2, candidates: 0b011, ..PLEDGING };
     two_pledges_are_safe_across_an_election: Group { last_term: 2, candidates: 0b101, ..BOTH_PLEDGING };
     a_pledge_is_safe_across_an_election_while_the_members_change: Group { last_term: 2, ..MOVING_AND_PLEDGING };
+    a_grant_is_safe_with_three_candidates_while_the_members_change: Group { candidates: 0b0111, ..MOVING_AND_WITNESSED };
     a_replica_that_is_ahead_of_a_log_which_forgot_its_grant_is_safe: FORGETTING;
     a_log_and_a_replica_that_go_back_together_are_safe: ROLLED_BACK;
 }
