@@ -206,7 +206,9 @@ impl Node {
             halyard_outgoing::register(&mut store);
             halyard_rooms::register(&mut store, server);
             let disk = host.disk().clone();
-            halyard_accounts::register_quota(&mut store, move || disk.spare_bytes());
+            halyard_accounts::register_quota(&mut store, move || {
+                (disk.spare_bytes(), disk.taken_bytes())
+            });
             store.start(host, &cluster);
         }
         if node.has(Role::Relay) || node.has(Role::Sync) {

@@ -31,7 +31,8 @@ Format 6: a command and a job carry a user id. Until the finalize, workers charg
 
 ## What is left
 
-History that a read or an errand fetches is charged to nobody.
+What a join, a read or an errand fetches is charged to nobody. We did charge a join at first, but the model-run test of this change found that one large room
+then spent its joiner's quota (`one_join_spends_the_quota.py`).
 
 ## Test
 

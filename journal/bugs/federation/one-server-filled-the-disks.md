@@ -15,11 +15,17 @@ Only the requests of clients were counted.
 A server pays for what its requests store, [as an account does](../accounts/one-account-filled-the-disks.md). Once it has lately written as much as is free, its transactions, joins
 and invites get 429. Nothing is dropped, so it sends the same again when there is room. An account's eighth would have put off a large honest server on a small disk.
 
+The model-run test of this change found that delivered to-device messages counted too, so one user silenced her server with 2 of 300 MiB in use
+(`one_user_silences_her_whole_server.py`). No server is now put off until the disk is half full.
+
 ## Cost
 
 While a server is put off, its users are not heard here, and nor are their changes of keys.
 
 ## What is left
+
+Nothing is refunded, so on a disk that is over half full, traffic alone can still put a server off. The disk is that of the store which counts for the server, so where
+not every store has every partition, a flood of one room can fill others first. Both come from reading.
 
 Each server name has a quota, and a tray in the inbox of each room that we are in. Nothing shows that many names are one party's, and a quota that strangers share would let one of them
 [put off honest servers](../../an-inbox-without-clocks.md#what-is-left).

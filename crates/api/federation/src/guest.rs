@@ -63,9 +63,8 @@ pub async fn join(ctx: &Ctx, room: &RoomId, draft: Draft, via: Vec<OwnedServerNa
         let joined = first_success(servers, |server| guest.join(&handshake, server)).await;
         handshake.end(joined).await
     });
-    tokio::spawn(halyard_cluster::paid_by(halyard_cluster::payer(), joining))
-        .await
-        .map_err(Error::unavailable)?
+    // It has no payer, or a room's size could spend its joiner's quota.
+    tokio::spawn(joining).await.map_err(Error::unavailable)?
 }
 
 pub async fn knock(

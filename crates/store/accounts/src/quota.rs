@@ -36,15 +36,19 @@ impl Written {
     }
 }
 
-/// `spare_bytes` says how much this store can still take.
-pub fn register(builder: &mut Builder, spare_bytes: impl Fn() -> u64 + Send + Sync + 'static) {
+/// `space` says how much this store can still take, and how much of its disk is taken.
+pub fn register(builder: &mut Builder, space: impl Fn() -> (u64, u64) + Send + Sync + 'static) {
     builder.command(move |txn, CountWrites { user, bytes }| {
         let written = WRITTEN.get(txn, &user).unwrap_or_default().with(bytes, now_ms());
         if bytes > 0 {
             WRITTEN.put(txn, &user, &written);
         }
-        let shares = if user.localpart() == "*" { SHARES_OF_A_SERVER } else { 1 };
-        Ok(written.fits(spare_bytes().saturating_mul(shares)))
+        let (spare, taken) = space();
+        Ok(match user.localpart() {
+            // Much of what a server writes is soon deleted, so that alone does not show it to fill the disk.
+            "*" => taken <= spare || written.fits(spare.saturating_mul(SHARES_OF_A_SERVER)),
+            _ => written.fits(spare),
+        })
     });
 }
 

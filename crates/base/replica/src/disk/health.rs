@@ -40,6 +40,7 @@ pub struct Health {
     failure: watch::Sender<Option<String>>,
     space: AtomicU8,
     spare_bytes: AtomicU64,
+    pub taken_bytes: AtomicU64,
     pub stalls: Mutex<Stalls>,
 }
 
@@ -54,8 +55,8 @@ impl Drop for Held<'_> {
 
 impl Health {
     pub fn new(config: DiskConfig, directory: Directory) -> Self {
-        let (failure, space, spare_bytes, stalls) = Default::default();
-        Self { config, directory, failure, space, spare_bytes, stalls }
+        let (failure, space, spare_bytes, taken_bytes, stalls) = Default::default();
+        Self { config, directory, failure, space, spare_bytes, taken_bytes, stalls }
     }
 
     /// For reads on this thread.
@@ -138,6 +139,7 @@ impl Health {
             _ => Space::Enough,
         };
         self.spare_bytes.store(free.saturating_sub(reserve(size)), Ordering::Relaxed);
+        self.taken_bytes.store(size.saturating_sub(free), Ordering::Relaxed);
         metrics::gauge!("halyard_disk_free_bytes").set(free as f64);
         if self.space.swap(space as u8, Ordering::Relaxed) != space as u8 {
             match space {

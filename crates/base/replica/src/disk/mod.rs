@@ -238,6 +238,11 @@ impl Disk {
         self.0.health.spare_bytes()
     }
 
+    /// By this node or, unless it has a quota, by anything else.
+    pub fn taken_bytes(&self) -> u64 {
+        self.0.health.taken_bytes.load(std::sync::atomic::Ordering::Relaxed)
+    }
+
     /// Whether proposals are refused for lack of space.
     pub fn is_full(&self) -> bool {
         self.space() != Space::Enough

@@ -56,7 +56,8 @@ async fn a_server_that_floods_is_put_off_while_there_is_room_for_others() -> Res
     site.admin_with_input("accounts import -", &entry.to_string()).await?;
     let send = async |from: usize, nth: usize| {
         let from = &remotes.servers()[from];
-        let messages = json!({ "@ann:halyard.test": { "*": { "a": "x".repeat(50_000) } } });
+        let noise = String::from_iter((0..50_000).map(|_| rand::random_range('a'..='z')));
+        let messages = json!({ "@ann:halyard.test": { "*": { "a": noise } } });
         let content = json!({ "sender": from.user("eve"), "type": "a", "message_id": nth.to_string(), "messages": messages });
         let edus = [json!({ "edu_type": "m.direct_to_device", "content": content })];
         let body =
