@@ -4,6 +4,7 @@
 //! out whatever came after its horizon.
 
 mod change;
+mod holds;
 mod key;
 mod merge;
 mod owners;
@@ -22,6 +23,7 @@ use std::{
 use bytes::Bytes;
 pub(crate) use change::{Change, Packed, Written, unstamp};
 use halyard_model::{CommitNo, Format};
+pub use holds::Holds;
 pub use key::{AsKey, Key, StartsWith, THIS_COMMIT};
 pub(crate) use key::{KEY_BYTES_MAX, TableName, decode_key, table_of, user_and_table};
 pub(crate) use owners::{owner_of, queue_apart};

@@ -3,7 +3,7 @@
 //! To add a table, add a line under its crate with an unused number, and declare the table where it
 //! is used: `const LOCKED: Table<User, ()> = Table::new(TableNo::Locked)`.
 //!
-//! If its key does not start with the room or user whose commands write it, list it in
+//! Say what it [holds](super::holds). If its key does not start with the room or user whose commands write it, list it in
 //! [`owners`](super::owners) too.
 //!
 //! The number is in each stored key, so a released one never changes. A table that is no longer
