@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use halyard_account_api::{claim_alias, unanswered::Attempt};
 use halyard_federation::{invite_or_keep_trying, member_event};
 use halyard_http::{ApiResult, Client, Ctx, Services};
-use halyard_model::{Cursor, Error, Format, Membership, Result, SignedEvent, StateKey};
+use halyard_model::{Cursor, Error, Event, Format, Membership, Result, SignedEvent, StateKey};
 use halyard_protocol::{
     accounts::DeleteAlias,
     finding::SetListed,
@@ -96,7 +96,7 @@ pub async fn create_room(ctx: Ctx, request: Client<Request>) -> ApiResult<Respon
 }
 
 /// The room of an equal request that got no answer, if it was made, and all that has happened in
-/// it since are the memberships of those whom the request invites.
+/// it since are the invites and joins of those whom the request invites.
 async fn adopt_earlier(
     services: &Services,
     user: &UserId,
@@ -114,8 +114,11 @@ async fn adopt_earlier(
         ReadTimeline { room: room.clone(), after, before, backwards: true, limit: LARGEST_PAGE };
     let since = services.read(since).await?;
     let keys = BTreeSet::from_iter(invited.iter().map(|user| Some(StateKey::member(user))));
-    let is_usable =
-        !since.more && since.entries.iter().all(|it| keys.contains(&it.event.event.slot()));
+    let is_as_asked = |event: &Event| {
+        keys.contains(&event.slot())
+            && matches!(event.membership, Some(Membership::Invite | Membership::Join))
+    };
+    let is_usable = !since.more && since.entries.iter().all(|it| is_as_asked(&it.event.event));
     Ok((is_usable && attempt.adopt(made).await?).then_some(room))
 }
 
