@@ -235,6 +235,14 @@ impl<Q: Query> Message for Read<Q> {
     const IS_QUESTION: bool = true;
     type Reply = Result<Measured<Q::Reply>, Declined>;
 
+    /// Its measure stands where the reply has since gained an [`Added`](halyard_model::Added).
+    fn earlier_reply(encoded: &[u8]) -> Option<Self::Reply> {
+        const OK_AND_WITHIN: &[u8] = &[0, 0];
+        let (reply, bytes) =
+            halyard_wire::decode_before_length(encoded.strip_prefix(OK_AND_WITHIN)?)?;
+        Some(Ok(Measured::Within { reply, bytes, share: None }))
+    }
+
     fn lane(&self) -> Lane {
         if self.allowance.is_raised { Lane::Bulk } else { self.query.lane() }
     }

@@ -26,5 +26,6 @@ pub use handlers::Handler;
 pub use line::{Dialogue, Line, Listener, Said};
 pub use message::{Lane, Message};
 pub use network::Network;
+pub use reply::decode_before_length;
 pub use terms::Terms;
 pub use tls::SecretId;

@@ -10,6 +10,11 @@ pub trait Message: Serialize + DeserializeOwned + Send + 'static {
     const IS_QUESTION: bool = false;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
 
+    /// Reads a reply that does not decode as it stands, since an earlier release sent it.
+    fn earlier_reply(_encoded: &[u8]) -> Option<Self::Reply> {
+        None
+    }
+
     /// For a message whose size depends on what it asks.
     fn lane(&self) -> Lane {
         Self::LANE

@@ -170,7 +170,7 @@ impl Network {
     ) -> impl Future<Output = Result<M::Reply, WireError>> + Send + use<M> {
         let forward = Forward::of(address, &message, patience);
         let call = forward.map(|forward| self.call_unless_silent(via, forward, patience));
-        async { reply::decode(call?.await??.into()).await }
+        async { reply::decode::<M>(call?.await??.into()).await }
     }
 
     fn forward_for_others(&self) {

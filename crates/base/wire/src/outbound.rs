@@ -86,7 +86,7 @@ pub struct Pending {
 
 impl Pending {
     pub async fn reply<M: Message>(self) -> Result<M::Reply, WireError> {
-        reply::decode(self.encoded_reply().await?).await
+        reply::decode::<M>(self.encoded_reply().await?).await
     }
 
     pub async fn encoded_reply(mut self) -> Result<BytesMut, WireError> {

@@ -8,7 +8,7 @@ use serde::{Serialize, de::DeserializeOwned};
 use tokio::task::spawn_blocking;
 
 use crate::{
-    WireError,
+    Message, WireError,
     frame::{Header, Outbox, encode_within},
 };
 
@@ -42,11 +42,20 @@ async fn send_in_parts<T: Serialize + Send + 'static>(
     Ok(())
 }
 
-pub async fn decode<T: DeserializeOwned + Send + 'static>(
-    encoded: BytesMut,
-) -> Result<T, WireError> {
+/// Decodes a value that is followed only by its own length, and gives that too. The value sees the
+/// end of the input where it ends.
+pub fn decode_before_length<T: DeserializeOwned>(encoded: &[u8]) -> Option<(T, usize)> {
+    let is_length = |at: &usize| postcard::take_from_bytes(&encoded[*at..]) == Ok((*at, &[][..]));
+    let length = (0..encoded.len()).rev().take(size_of::<usize>()).find(is_length)?;
+    Some((postcard::from_bytes(&encoded[..length]).ok()?, length))
+}
+
+pub async fn decode<M: Message>(encoded: BytesMut) -> Result<M::Reply, WireError> {
     let is_large = encoded.len() > PART_BYTES;
-    let decode = move || Ok(postcard::from_bytes(&encoded)?);
+    let decode = move || {
+        Ok(postcard::from_bytes(&encoded)
+            .or_else(|error| M::earlier_reply(&encoded).ok_or(error))?)
+    };
     if is_large { off_thread(decode).await } else { decode() }
 }
 
