@@ -60,6 +60,12 @@ impl Owned for FileReportLater {
     }
 }
 
+/// Files one that was left with its account, and counted there.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FileLeftReport(pub Report);
+request!(Command FileLeftReport -> ());
+crate::ordered!(Adds: FileLeftReport);
+
 /// Deletes it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CloseReport(pub u64);
@@ -101,4 +107,4 @@ macro_rules! owned_by_reports {
         }
     )*};
 }
-owned_by_reports!(FileReport, CloseReport, ReadReport, ListReports);
+owned_by_reports!(FileReport, FileLeftReport, CloseReport, ReadReport, ListReports);

@@ -3,7 +3,8 @@
 use halyard_model::{Error, Format, Result, now_ms};
 use halyard_partition::{Builder, Job, Table, TableNo, Txn, View};
 use halyard_protocol::reports::{
-    CloseReport, FileReport, FileReportLater, Filed, ListReports, REPORTS, ReadReport,
+    CloseReport, FileLeftReport, FileReport, FileReportLater, Filed, ListReports, REPORTS,
+    ReadReport, Report,
 };
 use ruma::{OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
@@ -18,7 +19,7 @@ const MOST_A_DAY: usize = 100;
 const DAY_MS: u64 = 24 * 3600 * 1000;
 
 #[derive(Clone, Serialize, Deserialize)]
-struct HandInReport(FileReport);
+struct HandInReport(FileLeftReport);
 
 impl Job for HandInReport {
     const NAME: &'static str = "HandInReport";
@@ -27,7 +28,8 @@ impl Job for HandInReport {
 
 pub fn register(builder: &mut Builder) {
     builder
-        .slow_command(file)
+        .slow_command(|txn, FileReport(report)| file(txn, report, MOST_A_DAY))
+        .slow_command(|txn, FileLeftReport(report)| file(txn, report, usize::MAX))
         .command(leave)
         .job(|cluster, HandInReport(report)| async move { cluster.write(report).await })
         .command(|txn, CloseReport(id)| {
@@ -38,14 +40,14 @@ pub fn register(builder: &mut Builder) {
         .query(list);
 }
 
-fn file(txn: &mut Txn, FileReport(report): FileReport) -> Result<()> {
+fn file(txn: &mut Txn, report: Report, most: usize) -> Result<()> {
     let (ts, key) = (now_ms(), (REPORTS, &*report.reporter));
     let recent = of_the_day(txn, key, ts);
     if recent.iter().filter_map(|it| OPEN.get(txn, (REPORTS, it.1))).any(|it| it.report == report) {
         return Ok(());
     }
     let id = COUNT.get(txn, REPORTS).unwrap_or(0) + 1;
-    count(txn, key, ts, id)?;
+    count(txn, key, ts, id, most)?;
     COUNT.put(txn, REPORTS, &id);
     OPEN.put(txn, (REPORTS, id), &Filed { id, ts, report });
     Ok(())
@@ -55,8 +57,8 @@ fn leave(txn: &mut Txn, FileReportLater(report): FileReportLater) -> Result<()> 
     if txn.format() < Format(6) {
         return Err(Error::unavailable("the upgrade is being finalized"));
     }
-    count(txn, (report.reporter.as_str(), &report.reporter), now_ms(), 0)?;
-    txn.enqueue(&HandInReport(FileReport(report)));
+    count(txn, (report.reporter.as_str(), &report.reporter), now_ms(), 0, MOST_A_DAY)?;
+    txn.enqueue(&HandInReport(FileLeftReport(report)));
     Ok(())
 }
 
@@ -66,9 +68,9 @@ fn of_the_day(txn: &Txn, key: (&str, &UserId), ts: u64) -> Vec<(u64, u64)> {
     recent
 }
 
-fn count(txn: &mut Txn, key: (&str, &UserId), ts: u64, id: u64) -> Result<()> {
+fn count(txn: &mut Txn, key: (&str, &UserId), ts: u64, id: u64, most: usize) -> Result<()> {
     let mut recent = of_the_day(txn, key, ts);
-    if recent.len() >= MOST_A_DAY {
+    if recent.len() >= most {
         return Err(Error::forbidden(format!("An account may make {MOST_A_DAY} reports a day")));
     }
     recent.push((ts, id));
