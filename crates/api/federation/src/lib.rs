@@ -26,7 +26,6 @@ mod pending;
 mod preview;
 mod refusals;
 mod room;
-mod spool;
 mod standing;
 mod transaction;
 mod unchecked;

@@ -1,7 +1,7 @@
 //! Takes in a transaction: each room's events as one commit, and all rooms at once.
 //!
-//! The answer is 200 only when every event in it is committed, refused for good, in an [inbox](crate::inbox)
-//! or in the [spool]. Otherwise it is a 5xx, and the sender repeats the transaction, which has no second effect.
+//! The answer is 200 only when every event in it is committed, refused for good or in an [inbox](crate::inbox).
+//! Otherwise it is a 5xx, and the sender repeats the transaction, which has no second effect.
 
 use std::collections::HashMap;
 
@@ -11,8 +11,7 @@ use halyard_model::{Error, Result};
 use halyard_protocol::rooms::AdmitServer;
 use ruma::{
     OwnedRoomId, OwnedServerName,
-    api::federation::transactions::{edu::Edu, send_transaction_message::v1 as send},
-    serde::Raw,
+    api::federation::transactions::send_transaction_message::v1 as send,
 };
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::value::RawValue;
@@ -21,7 +20,6 @@ use crate::{
     edus::{self, ForRooms, RoomEdus},
     inbox::judge_or_park,
     judge::{Verdicts, has_taken_events, version_of},
-    spool,
 };
 
 const MAX_PDUS: usize = 50;
@@ -34,30 +32,17 @@ pub async fn receive(ctx: Ctx, request: Signed<send::Request>) -> ApiResult<send
         return Err(Error::invalid_param(message).into());
     }
     metrics::counter!("halyard_federation_pdus_received_total").increment(body.pdus.len() as u64);
-    let verdicts =
-        spool::take_or_keep(&ctx, &origin, Load { pdus: body.pdus, edus: body.edus }).await;
-    Ok(send::Response::new(verdicts.map_err(Error::in_doubt)?.into_iter().collect()))
-}
-
-/// A transaction's contents, or a part of them.
-#[derive(Clone, Default)]
-pub struct Load {
-    pub pdus: Vec<Box<RawValue>>,
-    pub edus: Vec<Raw<Edu>>,
-}
-
-/// Needs the partition of each room and user that it is for.
-pub async fn take(ctx: &Ctx, origin: &OwnedServerName, body: Load) -> Result<Verdicts> {
-    let (for_rooms, for_accounts) = edus::sort(origin, body.edus);
+    let (for_rooms, for_accounts) = edus::sort(&origin, body.edus);
     let rooms = async {
         let rooms = by_room(body.pdus, for_rooms).into_iter();
-        let rooms = rooms.map(|(room, part)| into_room(ctx, origin, room, part));
+        let rooms = rooms.map(|(room, part)| into_room(&ctx, &origin, room, part));
         // One room's failure does not cut the others short.
         join_all(rooms).await.into_iter().collect::<Result<Vec<_>>>()
     };
     let (verdicts, accounts) =
-        futures::join!(rooms, halyard_account_api::receive_edus(ctx, origin, for_accounts));
-    Ok(accounts.and(verdicts)?.into_iter().flatten().collect())
+        futures::join!(rooms, halyard_account_api::receive_edus(&ctx, &origin, for_accounts));
+    let verdicts = accounts.and(verdicts).map_err(Error::in_doubt)?;
+    Ok(send::Response::new(verdicts.into_iter().flatten().collect()))
 }
 
 /// What a transaction holds for one room.

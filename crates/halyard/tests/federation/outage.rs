@@ -53,7 +53,7 @@ async fn new_keys_are_taken_while_a_partition_without_their_user_is_down() -> Re
 }
 
 #[tokio::test]
-async fn new_keys_are_taken_in_their_rooms_outage_and_announced_after_it() -> Result<()> {
+async fn new_keys_get_503_in_an_outage_and_are_announced_once_accepted() -> Result<()> {
     let stage = Stage::start(Topology::Cluster { log: 1, store: 6, relay: 0, sync: 1 }).await?;
     let encryption = json!({ "algorithm": "m.megolm.v1.aes-sha2" });
     stage.alice.set_state(&stage.room, "m.room.encryption", "", encryption).await?;
@@ -74,13 +74,11 @@ async fn new_keys_are_taken_in_their_rooms_outage_and_announced_after_it() -> Re
     let once = client.put(url).header("authorization", signed).body(body.to_string());
 
     signal_all(Signal::SIGSTOP)?;
-    let taken = timeout(PATIENCE, once.send()).await;
+    let refused = timeout(PATIENCE, once.send()).await;
     signal_all(Signal::SIGCONT)?;
-    assert_eq!(taken??.status(), 200);
+    assert_eq!(refused??.status(), 503);
 
-    let announced = async {
-        while syncer.sync().await?["device_lists"]["changed"] != json!([FAY]) {}
-        Ok(())
-    };
-    timeout(PATIENCE, announced).await?
+    stage.far.request(Method::PUT, "/v1/send/keys", Some(&body)).await?.ok()?;
+    assert_eq!(syncer.sync().await?["device_lists"]["changed"], json!([FAY]));
+    Ok(())
 }

@@ -143,7 +143,6 @@ pub struct NoteRemoteKeys {
 }
 request!(Command NoteRemoteKeys by user -> () {
     const AWAITS_JOBS: bool = true;
-    const JOBS_MAY_FOLLOW: bool = true;
 });
 
 /// The same while that user's partition is down. It holds nothing of theirs, so any owner will do.
@@ -154,6 +153,5 @@ pub struct NoteRemoteKeysAt {
 }
 request!(Command NoteRemoteKeysAt by owner -> () {
     const AWAITS_JOBS: bool = true;
-    const JOBS_MAY_FOLLOW: bool = true;
 });
 crate::ordered!(Adds: NoteRemoteKeysAt);

@@ -50,10 +50,6 @@ const LISTED: &[(Whose, &[TableNo])] = {
                 ServerKeys,
                 MissedPayloads,
                 KeyDocuments,
-                SpooledItems,
-                Spools,
-                SpoolLoads,
-                SpoolTotals,
             ],
         ),
         (
