@@ -7,8 +7,6 @@
 With `--control` no store is killed.
 """
 
-import asyncio
-
 from cases import CONTROL, verdict
 from forkcheck.common import escape
 from outage import staged

@@ -231,12 +231,6 @@ pub enum TableNo {
     MissedPayloads = 186,
     KeyDocuments = 320,
 
-    // store/rooms, for the spool
-    SpooledItems = 990,
-    Spools = 991,
-    SpoolLoads = 992,
-    SpoolTotals = 993,
-
     // No longer used
     JoinLeases = 180,
     Rekeyed = 185,
