@@ -49,7 +49,30 @@ and was then played alone with 1.167.1, behind a proxy that lost the leave: with
 A later release build again passed 999 of 1,000. In seed 855 a user stayed joined on their own server alone, although everyone spoke. Their inviter's join had been undone,
 and [the spec forces both sides' verdicts](bugs/federation/an-undone-joiners-guest-stays.md). The judge still fails such a room.
 
-`--gentle` plays only rooms in which each server keeps a member. CI runs four, which shows that the test works and little else: release 0.2.0 passed 24 of 24.
+`--gentle` plays only rooms in which each server keeps a member. CI runs four beside four of the full form, which shows that the test works and little else: release 0.2.0 passed 24 of 24.
+
+## With the graphs kept
+
+A failing room's graph and traffic are now kept. These runs had `PATIENCE_S=75` and four busy cores. Among Halyards the rooms had versions 1, 2, 6 and 9 to 12, and with Synapse 10 to 12.
+
+| Build | Three Halyards | With Synapse | Failing seeds |
+|---|---|---|---|
+| Before the fixes, release | 408 of 408 | 291 of 300 | 6, 25, 95, 175, 187, 217, 223, 256, 280 |
+| With some of them, debug | 456 of 456 | 306 of 312 | 31, 53, 87; then 6, 25, 80 |
+| `2038d6ed`, debug | 716 of 716 | 298 of 300 | 148, 169 |
+
+Three Synapses (`--synapse 3`) passed 23 of 24. The other room lacked a message, and was not traced.
+
+| Seeds | Cause | Now |
+|---|---|---|
+| 175, 217, 256 | [Our pages became Synapse's tips](bugs/federation/old-history-becomes-synapses-tips.md) | Fixed |
+| 25, 31, 53, 223, 280 | [What Synapse drops or never sends](bugs/federation/what-synapse-drops-is-not-made-up-for.md) | Made up for |
+| 87 | [The automatic kick was too wide](bugs/federation/a-backdated-joiner-reads-new-messages.md) | Fixed |
+| The first 6 | Synapse's merge put our user out, and it then refused us the cause | [Her messages are refused](bugs/federation/messages-that-nobody-hears-get-200.md) |
+| 169 | Synapse dropped our event after one failed fetch, as in 223, and no repeat mended that | Open |
+| 80, 95 | Synapse cited an invite that it had only signed, and seems to have left its ancestors out of its state | Synapse's |
+| 187 | Synapse soft-failed a message from before its rejoin, whose sender had left | Synapse's |
+| 148, the second 6 | A merge of part of the graph put our last user out, and a later event brought her back elsewhere. In 148 we were refused that event's history and state. We infer that it borrowed our state, and that nothing fetched its parents once we were out | Open, and could be fixed |
 
 ## What fails
 

@@ -15,10 +15,11 @@ use halyard_model::{Format, Membership, Result};
 use halyard_protocol::{
     errands::{NoteUnheard, ReadLocalMember, ReadLocalMembers, Task},
     inbox::ReadHeldInvite,
+    outgoing::{IsQueued, IsSetAside},
 };
 use itertools::Itertools;
 use rand::seq::SliceRandom;
-use ruma::{OwnedEventId, OwnedServerName, RoomId, ServerName, UserId};
+use ruma::{OwnedEventId, OwnedServerName, RoomId, UserId};
 
 use crate::{
     fetch::Fetch,
@@ -74,7 +75,7 @@ pub async fn follow(
     }
     if ctx.cluster.format() >= Format(6) {
         let is_unheard =
-            denials > 0 && denials == asked.len() && denies_others(question, asked[0]).await?;
+            denials > 0 && denials == asked.len() && deny_all(question, &asked).await?;
         ctx.cluster.write(NoteUnheard { room: room.into(), is_unheard }).await?;
     }
     if let Some((server, tips)) = tips {
@@ -83,11 +84,21 @@ pub async fn follow(
     Ok(hosts)
 }
 
-/// Whether a server is in the room, and has none of our other members either.
-async fn denies_others(first: Question<'_>, server: &ServerName) -> Result<bool> {
-    let read = ReadLocalMembers { room: first.room.into(), limit: MAX_MEMBERS_ASKED_FOR + 1 };
-    let members = first.services.read(read).await?;
-    for user in members.iter().filter(|user| *user != first.user) {
+/// Whether these servers are owed no join of our members, and the first is in the room and has none of them.
+async fn deny_all(first: Question<'_>, servers: &[&OwnedServerName]) -> Result<bool> {
+    let (Question { services, room, .. }, server) = (first, servers[0]);
+    let read = ReadLocalMembers { room: room.into(), limit: MAX_MEMBERS_ASKED_FOR + 1 };
+    let members = services.read(read).await?;
+    for user in &members {
+        let Some(join) = member_event(services, room, user).await? else { return Ok(false) };
+        for &server in servers {
+            let queued =
+                IsQueued { room: room.into(), event: join.id.clone(), server: server.clone() };
+            let aside = IsSetAside { server: server.clone(), room: room.into() };
+            if services.read(queued).await? || services.read(aside).await? {
+                return Ok(false);
+            }
+        }
         if !matches!(Question { user, ..first }.ask(server).await?, Answer::NothingToLeave) {
             return Ok(false);
         }

@@ -51,7 +51,8 @@ pub fn forget(txn: &mut Txn, room: &RoomId) {
 }
 
 pub fn check(rows: &Rows, room: &RoomId) -> Result<()> {
-    let why = "no other server counts you as a member of this room. Leave it, and join again";
+    let why = "no other server counts you as a member of this room. \
+        Join again once all users of this server have left it";
     if holds(rows, room) { Err(Error::forbidden(why)) } else { Ok(()) }
 }
 
