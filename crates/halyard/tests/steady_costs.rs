@@ -35,6 +35,10 @@ const FIRST_REMOTE_PORT: u16 = 1040;
 /// opens, and the oracle causes the last whenever it asks for an event before that has arrived.
 const INCIDENTAL: [&str; 3] = ["Query.ReadPasses", "Query.ReadSeats", "Query.FindEvent"];
 
+const CHECK_OF_JOINS: &str = "Query.ReadForRooms";
+/// Of progress, five seconds apart.
+const LINES_OF_SET_UP: usize = 6;
+
 const MOST_READS_PER_DELIVERY: f64 = 0.06;
 const MOST_INCIDENTAL_READS_PER_DELIVERY: f64 = 0.25;
 const MOST_ROWS_PER_COMMIT: f64 = 9.0;
@@ -140,6 +144,10 @@ async fn play(workload: &str, server: &Launched, url: &str) -> Result<Vec<Counts
         }
     }
     ensure!(simulator.wait().await?.success(), "the run failed:\n{}", server.log_tail());
+    // The set-up's joins are checked in the background, which may outlast it by some seconds.
+    if let Some(&checks) = totals.get(LINES_OF_SET_UP).and_then(|it| it.reads.get(CHECK_OF_JOINS)) {
+        totals[0].reads.insert(CHECK_OF_JOINS.into(), checks);
+    }
     Ok(totals)
 }
 
