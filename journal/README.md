@@ -68,6 +68,7 @@ became of each decision.
 | [Quiet groups, and an idle node's wake-ups](quiet-groups.md) | Idle groups share one roll call for each pair of nodes | Stands |
 | [Leaders whose commands queue](leaders-whose-commands-queue.md) | Such a leader hands over to a peer that does better | Stands |
 | [Starved leaders](starved-leaders.md) | A leader that is short of CPU waits for late answers | Stands |
+| [Amending a restore](amending-a-restore.md) | What a restore keeps of later times |
 
 ## Writes and stores
 
@@ -155,6 +156,7 @@ became of each decision.
 | [Asking for missed events without end](asking-for-missed-events.md) | An old errand sleeps but for an hour a day | Stands |
 | [Old room versions](old-room-versions.md) | Events stay canonical text, and the first event under an id stays | Stands |
 | [Thousands of servers in one room](thousands-of-servers.md) | Shared catch-up reads, and a pace that follows the number of busy servers | Stands |
+| [Limits of federation, revisited](limits-of-federation-revisited.md) | Which were narrowed, and why the others stand |
 
 ## Limits, media and push
 
@@ -177,6 +179,7 @@ became of each decision.
 | [Waiting out a crowd](waiting-out-a-crowd.md) | Gates are patient while devices return | Stands |
 | [A delayed event is claimed before it is sent](a-delayed-event-is-claimed.md) | A delayed event is sent once | Stands |
 | [Takedowns without a read](takedowns-without-a-read.md) | A suspended account has no pass, and redacting scans instead of keeping an index | Stands |
+| [What the quotas drop](what-the-quotas-drop.md) | What can be lost after a 200, and the prices of keeping it |
 
 ## Testing
 
@@ -200,6 +203,8 @@ became of each decision.
 | [CI side by side](ci-side-by-side.md) | Stages and tests run in parallel, weighted by the cores that they need | Stands |
 | [A lived-in workload, zones, and simulators that fail](a-lived-in-workload.md) | Three million rooms, zones that are cut off, and simulators that are late or lost | Stands |
 | [An independent check of 0.4.0](an-independent-check.md) | Records of clients under faults, judged against each promise | Stands |
+| [Checking repairs at random](checking-repairs-at-random.md) | Seeded splits, rollbacks and forcing, on real processes |
+| [Where the documents disagreed](where-the-documents-disagreed.md) | Which page was wrong, and where the system falls short |
 
 ## Records
 

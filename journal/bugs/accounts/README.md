@@ -3,9 +3,9 @@
 | Bug | Found by | Today |
 |---|---|---|
 | [An import skips or renames an odd name, and exits with 0](an-import-changes-odd-names.md) | Model-run test of the operator's tools | Fixed by [not guessing](../../imports-that-do-not-guess.md) |
-| [A restore undoes later logouts and password changes](a-restore-undoes-a-logout.md) | Model-run test of the operator's tools | Open |
+| [A restore undoes later logouts and password changes](a-restore-undoes-a-logout.md) | Model-run test of the operator's tools | Fixed, with a rest |
 | [A repeated import gives the tokens of devices that are in use](import-gives-a-live-token.md) | Model-run reading of the journal and the docs | Fixed by [not guessing](../../imports-that-do-not-guess.md) |
-| [A stranger could register a lost account's name, and have its rooms](a-lost-name-is-free.md) | Model-run test of the operator's tools | In part |
+| [A stranger could register a lost account's name, and have its rooms](a-lost-name-is-free.md) | Model-run test of the operator's tools | Fixed, with a rest |
 | [A restore gave out one-time keys a second time](a-restore-hands-out-a-key-twice.md) | Model-run test of the operator's tools | Fixed by [one record](../../one-record-of-lost-history.md) |
 | [After a move from Synapse, a stranger could take a locked user's rooms](a-locked-name-is-free-after-synapse.md) | Model-run test of the operator's tools | Fixed |
 | [A client could not delete its name or avatar](a-profile-field-cannot-be-deleted.md) | Model-run test of clients | Fixed |
@@ -52,3 +52,13 @@
 | [A redaction at a stalled worker skipped a room](a-late-redaction-skipped-a-room.md) | Model-run test of the fix that caused it | Fixed |
 | [Removing a bridge gave its old token an admin's rights](a-removed-bridges-token-became-an-admins.md) | Model-run test of the fix before | Fixed, with a rest |
 | [After an upgrade a provider still opened a closed registration](an-upgraded-provider-let-anyone-in.md) | Model-run test of the fix before | Fixed |
+| [A bridge's logins outlived it](a-bridges-logins-outlived-it.md) | Model's reading | Fixed, with a rest |
+| [An account over its quota could not delete](a-full-account-could-not-delete.md) | Model-run test of clients | Fixed |
+| [A removal at the provider ended no session](a-removal-ended-no-session.md) | Model-run reading of the docs | Fixed, with a rest |
+| [A retried registration found its name taken](a-retried-registration-found-its-name-taken.md) | Model-run reading of loosened tests | Fixed, with a rest |
+| [A stolen token's delayed events outlived it](a-stolen-tokens-delayed-events-outlived-it.md) | Model-run reading of the docs | Fixed |
+| [An odd claim refused every login](an-odd-claim-refused-every-login.md) | Model-run test of clients | Fixed |
+| [An old access token opened its session](an-old-token-opened-its-session.md) | Model-run reading of the docs | Fixed, with a rest |
+| [One account filled the disks](one-account-filled-the-disks.md) | Model-run test of clients | Fixed, with a rest |
+| [One client took all of a proxy's connections](one-client-took-a-proxys-connections.md) | Model-run reading of the docs | Fixed, with a rest |
+| [The admin API took what it should refuse](the-admin-api-took-too-much.md) | Model-run test of clients | Fixed |

@@ -20,3 +20,12 @@
 | [An old snapshot at another address took the archive](a-snapshot-elsewhere-takes-the-archive.md) | Model-run test of rehearsals | Fixed |
 | [On loopback, a trial on the data of 0.4.0 acted as the server](an-old-backup-on-loopback-is-no-rehearsal.md) | Model-run test of rehearsals | Fixed |
 | [Forcing a rehearsal stopped a real node](forcing-a-rehearsal-stops-a-real-node.md) | Model-run test of rehearsals | Fixed |
+| [A backup from the watch was restored in place as a rehearsal](a-backup-in-the-watch-is-a-rehearsal.md) | Model-run test of rehearsals | Fixed |
+| [A copy that was given the server's addresses never started](a-copy-shuns-its-own-addresses.md) | Model-run test of the operator's tools | Fixed |
+| [A rehearsal whose log was emptied and forced became the server](a-forced-rehearsal-becomes-the-server.md) | Model-run test of the operator's tools | Fixed |
+| [A pass from Synapse deleted a shared file in a rehearsal](a-rehearsed-pass-deletes-a-file.md) | Model's reading of the code | Fixed |
+| [What a restore kept of later times was wrong in eight ways](amendments-went-wrong.md) | Model-run test of that fix | Fixed |
+| [An archive that was moved in the upgrade's restart could not be restored](an-upgrade-builds-on-a-torn-archive.md) | Model-run test of the operator's tools | Fixed |
+| [Moving nodes in turn stopped the server](moving-in-turn-stops-the-server.md) | Model-run test of the operator's tools | Fixed |
+| [Snapshots, and a copy that had partly started, could reach the real cluster](snapshots-join-the-real-cluster.md) | Model-run test of rehearsals | Fixed, with a rest |
+| [The archive held messages and password hashes unencrypted](the-archive-was-readable.md) | Model-run reading of the manual | Fixed, with a rest |

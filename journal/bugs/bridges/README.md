@@ -20,3 +20,4 @@
 | [One member's receipts or event types stopped a bridge for good](receipts-swell-a-transaction.md) | Model-run test of admins' tools | Fixed |
 | [Redactions swelled a transaction, and stopped a bridge for good](redactions-swell-a-transaction.md) | Model-run test of connectors | Fixed |
 | [State that was made whole stayed empty at a bridge](restored-state-stays-empty.md) | Model-run test of admins' tools | Fixed |
+| [An upgraded worker sent bridges nothing while a store ran 0.4.0](an-upgraded-worker-stops-a-bridge.md) | Model-run test of the fixes | Fixed |

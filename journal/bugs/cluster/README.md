@@ -45,3 +45,12 @@
 | [Requests that waited for a dead partition or a silent server closed a worker's gate](waiting-closes-the-gate.md) | Model-run test of recorded requests | Fixed |
 | [Key uploads that waited for a dead partition closed a worker's gate](waiting-for-jobs-closes-the-gate.md) | Model-run test of recorded requests | Fixed |
 | [`finalize` took a node that was not yet heard for an old one](finalize-took-an-unheard-node-for-an-old-one.md) | Tests of kept data | Fixed |
+| [A deleted device was not announced in healthy rooms while another room was down](a-key-change-waits-for-another-room.md) | Model-run test of containment | Fixed |
+| [The simulator reported Durable and Fresh broken after the loss of a zone](a-lost-zone-seemed-to-break-durable-and-fresh.md) | Plays on 30 machines | Fixed |
+| [A logout waited for a worker that had crashed and was running again](a-restarted-workers-licence-stops-logouts.md) | Model-run test of overload | Fixed, with a rest |
+| [A write that had waited 2 s was overtaken by an earlier one](a-slow-write-kept-a-stale-stamp.md) | Fault check's side load | Fixed |
+| [A Helm update could begin with a pod down, and the chart's HAProxy was untested](an-update-begins-with-a-pod-down.md) | Reading | Fixed, with a rest |
+| [Replies that waited for a dead partition closed a healthy one](held-replies-close-a-healthy-partition.md) | Model-run test of overload | Fixed |
+| [Requests that waited for a user's load closed a worker's gate](loads-close-the-gate.md) | Model-run test of containment | Fixed |
+| [Bridges, reports, the lists of servers and some requests needed an unrelated partition](unrelated-partitions-are-needed.md) | Model-run tests of overload and of containment | Fixed, with a rest |
+| [What still needs an unrelated partition](what-still-needs-an-unrelated-partition.md) | Model-run test of overload | Open |

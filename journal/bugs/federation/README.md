@@ -100,3 +100,19 @@
 | [What we owed another server was dropped without a trace after seven days, or at once after a clock's jump](what-a-peer-is-owed-is-dropped.md) | Model-run test of recorded requests | Fixed |
 | [Two wildcards in a row never matched, and a display name was taken as a pattern](wildcards-and-names.md) | Model-run test of reported bugs | Fixed |
 | [One malformed key request stopped all sending to a Synapse](one-payload-stopped-all-sending.md) | Model-run test of federation with a real Synapse | Fixed |
+| [A join that was dated back let a server read a closed room](a-backdated-joiner-reads-new-messages.md) | Model-run test of federation | Fixed, with a rest |
+| [One message for a dead partition stops all that its server sends](a-dead-partition-stops-a-server.md) | Model-run tests of peers and of overload | Open |
+| [One deeply nested event failed its whole transaction](a-deep-event-fails-its-transaction.md) | Model-run test of federation, as a lead | Fixed |
+| [A denial rested on clocks](a-denial-rested-on-clocks.md) | Model-run reading of the journal | Fixed, with a rest |
+| [A Synapse user's new device was never announced after a merge undid their kick](a-device-is-missed-after-an-undone-kick.md) | Model-run test of several servers | Fixed |
+| [A server that returned from a long outage of its keys got 401](a-returning-server-gets-401.md) | Model-run test of federation | Fixed |
+| [A server that was down at one hour each day never asked for some rooms' missed events](an-errand-wakes-at-the-same-hour.md) | Reading | Fixed |
+| [In room versions 1 and 2, a late key put a member out or emptied a message](an-old-room-loses-a-member-whose-key-came-late.md) | Model-run test of several servers | Fixed, with a rest |
+| [After an outage, a moment of 500s shuffled to-device messages](an-outage-counts-against-a-payload.md) | Model-run test of the fixes | Fixed |
+| [Any server that knew a knock's id could end it](any-server-ends-a-knock.md) | Model's review of what peers are trusted with | Fixed |
+| [A server that one room put off stayed blocked for far longer than two minutes](each-worker-waits-anew.md) | Model-run test of several servers | Fixed |
+| [We acknowledged messages that every other server would hide](messages-that-nobody-hears-get-200.md) | Random honest use | Fixed, with a rest |
+| [Our pages of missing events made Synapse put members out](old-history-becomes-synapses-tips.md) | Random honest use | Fixed |
+| [One server could fill the disks](one-server-filled-the-disks.md) | Model-run reading of the docs | Fixed, with a rest |
+| [Of two users who joined at once, one stayed joined on her own server alone](two-joins-undo-each-other.md) | Model-run test of several servers | Fixed |
+| [Four ways in which we and Synapse stayed apart](what-synapse-drops-is-not-made-up-for.md) | Random honest use | Fixed, with a rest |

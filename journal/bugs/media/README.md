@@ -13,3 +13,5 @@
 | [An upload outlived a takedown](an-upload-outlived-a-takedown.md) | Model-run test of the admin API | Fixed |
 | [One refused thumbnail refused every size](one-refused-thumbnail-refused-all.md) | Model-run test of the admin API | Fixed |
 | [A room's quarantine took an earlier profile picture](a-quarantine-took-an-earlier-profile-picture.md) | Model-run test of the fixes to delayed events and removal | Fixed |
+| [A mistyped quarantine reported success](a-mistyped-quarantine-reported-success.md) | Model-run reading of the docs | Fixed |
+| [After a restore, a user's quarantine left their later files served](a-restore-hides-a-users-files.md) | Model-run test of takedowns | Fixed |

@@ -18,3 +18,5 @@
 | [Paging from Synapse's token skipped events](synapses-token-skips-history.md) | Model-run test of rehearsals and federated moves | Fixed |
 | [The last pass ended a move while Synapse ran](the-last-pass-ends-beside-synapse.md) | Model-run test of the move | Fixed |
 | [The next pass forgot an account's damage](the-next-pass-forgets-damage.md) | Model-run test of the operator's tools | Fixed |
+| [A token that a bridge got on Synapse was an admin's](a-bridges-token-stayed-an-admins.md) | Model-run reading of an earlier fix | Fixed, with a rest |
+| [The way back to Synapse revived ended logins and used keys](the-way-back-revives-logins.md) | Model-run reading of the guide | Fixed |

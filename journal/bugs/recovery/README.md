@@ -4,9 +4,9 @@
 |---|---|---|
 | [A restore moves the published expiry of a replaced signing key](a-restore-extends-an-expired-key.md) | Model-run test of the operator's tools | Fixed |
 | [The upgrade from 0.2.0 keeps some of its damage, and misplaces a side branch](an-upgrade-keeps-damage.md) | Model-run test of the operator's tools | In part. History and redactions are [repaired](../../placing-late-events.md) |
-| [A restore forgets a signing key that came after the backup](a-restore-forgets-a-later-key.md) | Model-run test of the operator's tools | Open |
-| [A filter that was stored after the backup gets 400, and no reset](a-restore-refuses-a-later-filter.md) | Model-run test of the operator's tools | Fixed, but for very large filters |
-| [A user who left another server's room after a backup is in it again after the restore](a-restore-undoes-a-remote-leave.md) | Model's reading of the code | Open |
+| [A restore forgets a signing key that came after the backup](a-restore-forgets-a-later-key.md) | Model-run test of the operator's tools | Fixed, with a rest |
+| [A filter that was stored after the backup gets 400, and no reset](a-restore-refuses-a-later-filter.md) | Model-run test of the operator's tools | Fixed, with a rest |
+| [A user who left another server's room after a backup is in it again after the restore](a-restore-undoes-a-remote-leave.md) | Model's reading of the code | Fixed, with a rest |
 | [After every disk went back, a sleeping device never hears of another server's change of keys](a-rollback-hides-a-remote-device.md) | Model-run test of clients | Fixed by [one record](../../one-record-of-lost-history.md) |
 | [With one member down, the restart of a second stops a group of three](a-second-restart-stops-a-group.md) | Model-run test of storage | Open |
 | [A disk from before a single node grew served alone](a-disk-from-before-growth-serves-alone.md) | Model-run test of the operator's tools | In part |
@@ -91,3 +91,16 @@
 | [Two log nodes ran on their own disks, and waited](two-running-log-nodes-wait.md) | Model-run test of overload | Fixed, with a rest |
 | [A pledge vouched for an old log](a-pledge-vouches-for-an-old-log.md) | Model-run test of the fixes to recovery | Fixed |
 | [Forcing asked a child that no store served](forcing-asked-an-unlisted-child.md) | Two runs of CI | Fixed |
+| [A store set its database aside for a leader that had no majority](a-lone-leader-set-a-store-aside.md) | Seeded check of repairs | Fixed |
+| [A power cut during a split stalled the child's users for 10 s](a-power-cut-in-a-split-stalled-the-child.md) | Model-run test under random faults | Fixed |
+| [After an orderly stop, a second log node could not crash for 15 s](a-stopped-log-node-delayed-a-pledge.md) | Model-run test of the fixes to recovery | Fixed, with a rest |
+| [A store of a new cluster once never listened](a-store-never-listened.md) | CI | Open |
+| [A log node on a snapshot waited for peers that were removed](an-old-log-node-waited-for-removed-peers.md) | Reading | Fixed |
+| [A log on old disks lent a short roster, and a sync lacked a room](an-old-logs-roster-hides-a-room.md) | Model-run test of recorded requests | Fixed, with a rest |
+| [An old `set-aside-N/` made forcing refuse to give a split up](an-old-set-aside-folder-blocked-forcing.md) | Model-run test of the fixes to recovery | Fixed |
+| [Forcing founded a lost parent empty, although its child had the rows](forcing-founded-a-parent-empty.md) | Reading | Fixed, with a rest |
+| [With a relay, forcing across a split never ended](forcing-hung-behind-a-relay.md) | Model-run test of the fixes to recovery | Fixed |
+| [Any step that failed for one partition kept the whole log sealed](no-partition-keeps-the-log-sealed.md) | Random rollbacks | Fixed, with a rest |
+| [A partition that was lost soon after a forcing stopped every sync at a new worker](rosters-come-slowly-after-a-forcing.md) | Reading | Fixed, with a rest |
+| [The status advised starting nodes that ran, or a forcing that was refused](the-status-advised-what-was-refused.md) | Model-run test of random rollbacks | Fixed |
+| [Two repairs gave up on a full disk](two-repairs-gave-up-on-a-full-disk.md) | Reading | Fixed |

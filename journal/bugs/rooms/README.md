@@ -2,7 +2,7 @@
 
 | Bug | Found by | Today |
 |---|---|---|
-| [A repeated `createRoom` makes a second room](repeated-create-room.md) | Model-run reading of the journal and the docs | Open |
+| [A repeated `createRoom` makes a second room](repeated-create-room.md) | Model-run reading of the journal and the docs | Fixed, with a rest |
 | [An upgrade lacked a ban that came before its tombstone](upgrade-misses-a-racing-ban.md) | Model-run test of clients | Fixed |
 | [`createRoom` got 200 and dropped an invite if the invitee's server failed for a moment](create-room-drops-a-remote-invite.md) | Model-run test of federation | Fixed |
 | [The directory showed a deleted alias, even once it named another room](directory-shows-a-deleted-alias.md) | Model-run test of reported bugs | Fixed |
@@ -36,3 +36,10 @@
 | [Overdue delayed events were shuffled](overdue-delayed-events-were-shuffled.md) | Model-run test of connectors | Fixed |
 | [A delayed invite held up later events](a-delayed-invite-held-up-later-events.md) | Model-run test of the fixes to delayed events and removal | Fixed |
 | [Delayed state failed before the finalize](delayed-state-failed-before-the-finalize.md) | Model-run test of the fixes to delayed events and removal | Fixed |
+| [A delayed leave overtook an invite](a-delayed-leave-overtook-an-invite.md) | Model-run test of the second fixes to delayed events | Fixed |
+| [A forcing failed every delayed event](a-forcing-failed-every-delayed-event.md) | Model-run test of the fixes to recovery | Fixed |
+| [A lost log forgot an earlier loss](a-lost-log-forgot-an-earlier-loss.md) | Model-run test of the fixes to writes and sync | Fixed |
+| [A new direct room invited nobody](a-new-direct-room-invited-nobody.md) | Model-run test of the fixes to quotas and retries | Fixed |
+| [A new room was one in use](a-new-room-was-one-in-use.md) | Model-run test of the fixes to writes and sync | Fixed |
+| [A restored store sent a cancelled event](a-restored-store-sent-a-cancelled-event.md) | Model-run test of the fixes to writes and sync | Fixed |
+| [A retry during a stall took effect twice](a-retry-during-a-stall-took-effect-twice.md) | Model-run test of the fixes to writes and sync | Fixed, with a rest |

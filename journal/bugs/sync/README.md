@@ -43,3 +43,9 @@
 | [Past 100 unread threads, two workers gave different counts](thread-count-forgets-unlisted-replies.md) | Model-run test of sync | Fixed |
 | [Typing never ended if two of a user's rooms shared a hint](typing-never-ended-in-alike-rooms.md) | Model-run test of sync | Fixed |
 | [A merge showed an erased user's name](a-merge-showed-an-erased-name.md) | Model-run test of sync | Fixed |
+| [A quiet room was not told its lists](a-quiet-room-was-not-told-its-lists.md) | Model-run test of Fresh | Fixed |
+| [An unignore uncovered no sticky event or receipt](an-unignore-uncovered-nothing.md) | Model-run tests of sync and of clients | Fixed |
+| [Bundles pushed out a sticky event](bundles-pushed-out-a-sticky-event.md) | Model-run test of the fixes to writes and sync | Fixed |
+| [`initial` wiped a banned room's state](initial-wiped-a-banned-rooms-state.md) | Model-run test of clients | Fixed |
+| [One member's references refused every sync of another](references-refused-every-sync.md) | Model-run stress test | Fixed |
+| [Renewed typing never came](renewed-typing-never-came.md) | Model-run test of Fresh | Fixed, with a rest |
