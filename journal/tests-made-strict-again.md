@@ -57,3 +57,11 @@ one that is at ease reads 1 to 3 ms, whatever its room. We tried to meet both fr
 
 The fault check also has a [side load](../docs/promises.md#the-side-load) now. On release 0.4.0 it found known bugs in its first two runs: a bridge was sent a message from
 after its kick, a restore sent a cancelled delayed event, and another a second time, an abandoned rename landed late, and a login by OAuth was ended before its logout.
+
+A model's second reading of the later changes found these looser, and they stand:
+
+| Test | What now passes |
+|---|---|
+| The fault check's `follows_late_parent` | Any number of `limited` timelines without messages after a late parent, where one is due |
+| `random_repairs.py` | A status that says forcing would be refused, although it then succeeds |
+| `test_a_refresh_leaves_messages_as_cheap_as_they_were` | A fence from a session's third refresh on |

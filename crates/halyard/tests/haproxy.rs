@@ -208,8 +208,7 @@ async fn a_write_is_sent_again_only_if_it_has_a_transaction_id() -> Result<()> {
         is_acknowledged(format!("/rooms/{room}/state/org.example/1")),
     );
     // A known issue: HAProxy 3 closes the client's connection along with the hung worker's.
-    let version = Command::new("haproxy").arg("-v").output().await?.stdout;
-    assert_eq!(outcomes, (!version.starts_with(b"HAProxy version 3."), false));
+    assert_eq!(outcomes, (!cuts_requests().await, false));
     Ok(())
 }
 
@@ -287,10 +286,9 @@ impl Mocks {
     async fn worker_of(&self, shard: usize) -> Option<usize> {
         tokio::time::sleep(Duration::from_millis(20)).await;
         let ask = || self.client.get(&self.url).bearer_auth(format!("hly_{shard}_")).send();
-        // A request that is cut as its worker is marked down says nothing of the others.
         let reply = match ask().await {
-            Ok(reply) => reply,
-            Err(_) => ask().await.ok()?,
+            Err(_) if cuts_requests().await => ask().await.ok()?,
+            reply => reply.ok()?,
         };
         reply.text().await.ok()?.parse().ok()
     }
@@ -380,4 +378,10 @@ async fn a_long_sliding_sync_is_sent_again_when_its_worker_is_killed() -> Result
     let (reply, _) = tokio::try_join!(user.request_once(Method::POST, &path, Some(&body)), fault)?;
     assert_eq!(reply.body["rooms"][&stage.room]["timeline"][0]["content"]["body"], "still here");
     Ok(())
+}
+
+/// A known issue: HAProxy 3 closes a request's connection as its worker is marked down.
+async fn cuts_requests() -> bool {
+    let version = Command::new("haproxy").arg("-v").output().await;
+    version.is_ok_and(|it| it.stdout.starts_with(b"HAProxy version 3."))
 }
