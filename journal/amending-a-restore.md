@@ -28,6 +28,9 @@ good sessions. The second took each row that was written after the histories par
 Now the commits' hashes say where they parted, and a row counts only if the later history alone has changed it since. Where the hashes have expired, after half a
 million commits, that history's first cut stands in, which may be seconds late.
 
+Only the latest history has a say. Asking an older one for what the latest had lost brought back an intruder's work, since the archive does not know why a history
+was given up. The price is that an honest change of password in such a history is undone, as in 0.4.0. The command warns of it.
+
 ## What is not kept
 
 An intruder's changes are later facts too, so the command lists what it kept, and `--exactly` keeps nothing. Grants are never kept. `purge-history` is not either, since

@@ -282,9 +282,16 @@ impl Objects {
         let get = |objects: Arc<dyn ObjectStore>| {
             let has_moved = has_moved.clone();
             let (path, options) = (Path::from(name), GetOptions::new().with_range(range.clone()));
+            let (end, whence) =
+                (range.as_ref().map_or(0, |it| it.end), format!("{name} in {self}"));
             async move {
                 match objects.get_opts(&path, options).await {
                     Err(error) if is_absent(&error) => Ok(None),
+                    Err(_)
+                        if end > 0 && objects.head(&path).await.is_ok_and(|it| it.size < end) =>
+                    {
+                        bail!(Damaged(whence))
+                    }
                     found => {
                         let mut found = found?;
                         let (time, tag) = (found.meta.last_modified.timestamp(), &found.meta.e_tag);

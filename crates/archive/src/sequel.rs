@@ -1,14 +1,8 @@
 //! What the archive knows of the time after a restore's moment.
 //!
-//! A *stretch* is a run of cuts between which no history was given up. The end of the last is a *witness*:
+//! A *stretch* is a run of cuts between which no history was given up. The end of the last is the *witness*:
 //! a restore reads its partitions one at a time, and is [amended](halyard_partition::amending) by them.
-//! Where that has lost some of the moment itself, so is the end of the newest stretch that has not. No
-//! other is, since an operator may have given it up on purpose.
-//!
-//! ```text
-//! ──┬──── moment ──── end        Both ends are witnesses.
-//!   └──────────────────── end
-//! ```
+//! No other stretch has a say, since an operator may have given it up on purpose.
 
 use std::{collections::BTreeMap, io};
 
@@ -28,18 +22,20 @@ use crate::{
 pub struct Sequel {
     objects: Objects,
     restored: Frontier,
-    stretches: Vec<Stretch>,
-}
-
-struct Stretch {
-    /// Its first cut's, unless the moment is in this stretch.
+    /// That of the last stretch's first cut, unless the moment is in that stretch.
     start: Option<Frontier>,
     /// Its last cut, and its last whole one for the partitions that the former lacks.
     ends: Vec<Cut>,
 }
 
-/// The partitions that need a further witness, each with its rows as they were before any.
-type Open = BTreeMap<PartitionId, (View, Seed)>;
+struct Progress {
+    /// Each with its rows as they were before any amendment.
+    seeds: BTreeMap<PartitionId, (View, Seed)>,
+    /// Those that no cut has wholly spoken for.
+    left: Vec<PartitionId>,
+    /// Whether the witness has lost some of the moment.
+    is_lossy: bool,
+}
 
 /// One node's restore.
 pub struct Amender<'a> {
@@ -69,65 +65,54 @@ impl Sequel {
         let is_own = |first: &Cut| first.is_of(restored.epoch, history);
         let follows = |it: &Cut| it.replaced.contains(&restored.epoch);
         let all = all.into_iter().skip_while(|(first, _)| !is_own(first) && !follows(first));
-        let stretches = Vec::from_iter(all.map(|(first, ends)| Stretch {
-            start: (!is_own(&first)).then_some(first.frontier),
-            ends,
-        }));
-        Ok((!stretches.is_empty()).then_some(Self { objects, restored, stretches }))
+        Ok(all.last().map(|(first, ends)| {
+            let start = (!is_own(&first)).then_some(first.frontier);
+            Self { objects, restored: restored.clone(), start, ends }
+        }))
     }
 
     /// Returns what it had to do without, since an earlier moment is also the way around damage.
     pub async fn amend(&self, amender: &Amender<'_>) -> Result<Vec<anyhow::Error>> {
-        let (mut gaps, mut open) = (Vec::new(), Open::new());
+        let (mut seeds, left) = (BTreeMap::new(), amender.held.to_vec());
         for held in amender.held {
             let seed = amender.disk.seed(group(*held))?.context("the restored rows are gone")?;
-            open.insert(*held, (seed.view(), seed));
+            seeds.insert(*held, (seed.view(), seed));
         }
-        for (nth, stretch) in self.stretches.iter().enumerate().rev() {
-            let has_lost = |held| {
-                self.parted(nth, held, &self.restored, held) < commit_of(&self.restored, held)
-            };
-            let mut left = Vec::from_iter(
-                open.keys().copied().filter(|it| self.is_last(nth) || !has_lost(*it)),
-            );
-            let mut gap = anyhow!("the archive has no later moment of every partition");
-            for end in &stretch.ends {
-                let witness = Moment::of(self.objects.clone(), end.clone());
-                match self.amend_by(&witness, nth, amender, &mut left, &mut open).await {
-                    Err(error) if is_lost(&error) => gap = error,
-                    outcome => outcome?,
-                }
+        let mut progress = Progress { seeds, left, is_lossy: false };
+        let mut gap = anyhow!("the archive has no later moment of every partition");
+        for end in &self.ends {
+            let witness = Moment::of(self.objects.clone(), end.clone());
+            match self.amend_by(&witness, amender, &mut progress).await {
+                Err(error) if is_lost(&error) => gap = error,
+                outcome => outcome?,
             }
-            open.retain(|held, _| !left.contains(held) || has_lost(*held));
-            gaps.extend((!left.is_empty()).then_some(gap));
+        }
+        let mut gaps = Vec::from_iter((!progress.left.is_empty()).then_some(gap));
+        if progress.is_lossy {
+            gaps.push(anyhow!(
+                "the cluster has since gone back to before this moment, and what it gave up then \
+                 is not kept. Repeat those, and the changes of password, from between the two"
+            ));
         }
         Ok(gaps)
     }
 
-    fn is_last(&self, nth: usize) -> bool {
-        nth + 1 == self.stretches.len()
-    }
-
-    /// Leaves in `left` those that the witness could not wholly speak for.
     async fn amend_by(
         &self,
         witness: &Moment,
-        nth: usize,
         amender: &Amender<'_>,
-        left: &mut Vec<PartitionId>,
-        open: &mut Open,
+        Progress { seeds, left, is_lossy }: &mut Progress,
     ) -> Result<()> {
         let (old, new) = (&self.restored.map, &witness.frontier.map);
         let is_news = |(id, held): &(PartitionId, PartitionId)| {
-            let is_own = self.stretches[nth].start.is_none();
+            let is_own = self.start.is_none();
             old.shares_owners(*held, new, *id)
                 && (!is_own || commit_of(&witness.frontier, *id) > commit_of(&self.restored, *held))
         };
         let pairs = new.partition_ids().cartesian_product(left.clone()).filter(is_news);
         let (usable, lacking): (Vec<_>, Vec<_>) = pairs.partition(|(id, _)| witness.has(*id));
         let mut unheard = Vec::from_iter(lacking.into_iter().map(|(_, held)| held));
-        let (usable, mut lossy, mut outcome) =
-            (usable.into_iter().into_group_map(), Vec::new(), Ok(()));
+        let (usable, mut outcome) = (usable.into_iter().into_group_map(), Ok(()));
         let slices = witness.slices(&usable.keys().copied().collect_vec()).await?;
         for (id, held) in usable.into_iter().sorted() {
             let scratch = (amender.scratch)()?;
@@ -144,27 +129,20 @@ impl Sequel {
                 let is_of_both =
                     |it: &str| (old.partition_of(it), new.partition_of(it)) == (held, id);
                 let ((original, seed), parted) =
-                    (&open[&held], self.parted(nth, held, &witness.frontier, id));
+                    (&seeds[&held], self.parted(held, &witness.frontier, id));
                 let (own, tally) = ((seed, original.clone()), amender.tally);
                 let later = Later::new(rows.view(), own, old.format(), parted, &is_of_both, tally);
-                let has_all = later.has(commit_of(&self.restored, held));
-                lossy.extend((!has_all).then_some(held));
-                if has_all || self.is_last(nth) {
-                    (amender.amend)(&later).and_then(|()| seed.flush())?;
-                }
+                *is_lossy |= !later.has(commit_of(&self.restored, held));
+                (amender.amend)(&later).and_then(|()| seed.flush())?;
             }
         }
-        open.retain(|held, _| {
-            !left.contains(held) || unheard.contains(held) || lossy.contains(held)
-        });
         left.retain(|held| unheard.contains(held));
         outcome
     }
 
-    /// The last commit of `held` that this stretch may have begun with.
-    fn parted(&self, nth: usize, held: PartitionId, end: &Frontier, id: PartitionId) -> CommitNo {
-        let starts = self.stretches[nth].start.iter();
-        let commits = starts.flat_map(|start| {
+    /// The last commit of `held` that the last stretch may have begun with.
+    fn parted(&self, held: PartitionId, end: &Frontier, id: PartitionId) -> CommitNo {
+        let commits = self.start.iter().flat_map(|start| {
             let links = start.map.partition_ids().filter(move |it| {
                 start.map.shares_owners(*it, &self.restored.map, held)
                     && start.map.shares_owners(*it, &end.map, id)
@@ -179,7 +157,7 @@ fn commit_of(log: &Frontier, id: PartitionId) -> CommitNo {
     log.partitions[usize::from(id.0)].commit
 }
 
-/// Takes the first stretch off `names`, and gives its first cut and its [ends](Stretch::ends).
+/// Takes the first stretch off `names`, and gives its first cut and its [ends](Sequel::ends).
 async fn take_stretch(
     objects: &Objects,
     names: &mut Vec<CutName>,

@@ -32,6 +32,8 @@ const UNDO: Table<(), ()> = Table::new(TableNo::Undo);
 pub type Tally = RefCell<BTreeMap<&'static str, u64>>;
 /// Counts the rows that both histories have changed.
 pub const CONFLICTS: &str = "conflicts";
+/// Counts the events that a later order may have redacted, and that stay whole.
+pub const UNREDACTED: &str = "unredacted";
 
 /// One partition of a later moment, beside a restored one that has some of its owners.
 pub struct Later<'a> {
@@ -107,9 +109,13 @@ impl<'a> Later<'a> {
         if (self.is_of_both)(owner.as_ref())
             && amend(self.seed, self.restored(), owner.as_ref(), decide)?
         {
-            *self.tally.borrow_mut().entry(kind).or_default() += 1;
+            self.count(kind, 1);
         }
         Ok(())
+    }
+
+    pub fn count(&self, kind: &'static str, more: u64) {
+        *self.tally.borrow_mut().entry(kind).or_default() += more;
     }
 
     /// What a row has become, if only the later history has changed it since the two parted. Otherwise
@@ -129,7 +135,7 @@ impl<'a> Later<'a> {
         if old.is_none_or(|it| self.has(it.0)) {
             return Some(new.map(|it| it.1));
         }
-        *self.tally.borrow_mut().entry(CONFLICTS).or_default() += u64::from(new.is_some());
+        self.count(CONFLICTS, new.is_some().into());
         None
     }
 

@@ -3,12 +3,15 @@
 //! As in a [purge](crate::purging), a step is one commit, which holds its redactions, how far it has
 //! come, and the job that asks for the next. They are ordinary redactions, which other servers get too.
 
-use std::{io, ops::ControlFlow, sync::Arc, time::Duration};
+use std::{collections::BTreeSet, io, ops::ControlFlow, sync::Arc, time::Duration};
 
 use halyard_graph::{Graph, Server};
 use halyard_history::Place;
 use halyard_model::{Error, Event, Json, MEMBER, Result, StateKey, now_ms};
-use halyard_partition::{Builder, Job, Rows, THIS_COMMIT, Table, TableNo, Txn, amending::Later};
+use halyard_partition::{
+    Builder, Job, Rows, THIS_COMMIT, Table, TableNo, Txn,
+    amending::{Later, UNREDACTED},
+};
 use halyard_protocol::{
     oversight::Reached,
     redacting::{Order, Outcome, ReadRedactions, RedactAll},
@@ -83,32 +86,46 @@ fn begin(
 pub fn amend(later: &Later) -> io::Result<()> {
     TASKS.scan(later, ()).try_for_each(|row| {
         let ((first_name, room), Task { order, outcome, .. }) = (row.key, row.value);
-        let task = repeats_in(&room) + &first_name;
+        let task = |nth: usize| format!("{}{first_name} {nth}", repeats_in(&room));
         later.amend("orders to redact", room.clone(), |txn| {
-            if [&first_name, &task].iter().any(|name| TASKS.contains(txn, (name, &room))) {
+            let is_known = |name: &String| TASKS.contains(txn, (name, &room));
+            if outcome.redacted == 0 || is_known(&first_name) || is_known(&task(0)) {
                 return Ok(());
             }
-            let (restored, end) =
-                (later.restored(), Place { commit: THIS_COMMIT, index: i64::MAX });
-            let all = halyard_history::events_before(&restored, &room, end);
-            let mut due =
-                all.filter(|(place, it)| later.has(place.commit) && is_due(&order, it)).peekable();
-            let Some(&(newest, _)) = due.peek() else { return Ok(()) };
-            let was_taken = |id: &EventId| {
-                halyard_history::event_if_held(later, &room, id)
-                    .is_some_and(|it| it.unsigned.redacted_because.is_some())
-            };
-            // Its limit counted from events that the restore may have taken away.
-            let limit =
-                match outcome.is_under_way || outcome.redacted + outcome.failed >= order.limit {
-                    true => due.take_while(|(_, event)| was_taken(&event.id)).count() as u64,
-                    false => order.limit,
-                };
-            let (order, reached) =
-                (Order { limit, ..order.clone() }, Some((newest.commit, newest.index + 1)));
-            begin(txn, RedactAll { room: room.clone(), task, order }, reached)
+            let mut all = repeats(later, &room, &order).into_iter().enumerate();
+            all.try_for_each(|(nth, (order, from))| {
+                begin(txn, RedactAll { room: room.clone(), task: task(nth), order }, Some(from))
+            })
         })
     })
+}
+
+/// Orders whose dates and start admit only events that the later rows have redacted. A limit would
+/// not do, since it reaches further back once someone else has taken an event.
+fn repeats(later: &Later, room: &RoomId, order: &Order) -> Vec<(Order, Reached)> {
+    let (restored, end) = (later.restored(), Place { commit: THIS_COMMIT, index: i64::MAX });
+    let (mut taken, mut spared, mut missed) = (Vec::new(), BTreeSet::new(), 0);
+    let all = halyard_history::events_before(&restored, room, end);
+    for (place, event) in all.filter(|(place, it)| later.has(place.commit) && is_due(order, it)) {
+        match halyard_history::event_if_held(later, room, &event.id) {
+            Some(it) if it.unsigned.redacted_because.is_some() => {
+                taken.push((event.origin_server_ts, (place.commit, place.index + 1)));
+            }
+            held => {
+                missed += u64::from(held.is_none());
+                spared.insert(event.origin_server_ts);
+            }
+        }
+    }
+    missed += taken.extract_if(.., |(date, _)| spared.contains(date)).count() as u64;
+    later.count(UNREDACTED, missed);
+    taken.sort_unstable();
+    let runs = taken.chunk_by(|a, b| spared.range(a.0..=b.0).next().is_none());
+    Vec::from_iter(runs.map(|run| {
+        let (limit, dated) = (run.len() as u64, run[0].0..=run[run.len() - 1].0);
+        let from = run.iter().map(|it| it.1).fold(run[0].1, Ord::max);
+        (Order { limit, dated, ..order.clone() }, from)
+    }))
 }
 
 /// How the names of the orders begin that a restore has given again.
@@ -164,8 +181,13 @@ fn step(server: &Server, txn: &mut Txn, job: GoOnRedacting) -> Result<()> {
 
     let left = order.limit.saturating_sub(outcome.redacted + outcome.failed);
     let (mut due, most) = (Vec::new(), left.min(REDACTIONS_A_STEP) as usize);
+    // Only the timeline was compared with the later rows.
+    let is_repeat = job.task.starts_with(&repeats_in(&job.room));
+    let may_take = |it: &Event| !is_repeat || halyard_history::is_listed(txn, &job.room, &it.id);
     let reached = held::walk(server, txn, &job.room, before, READ_BYTES_A_STEP, |event| {
-        due.extend((most > 0 && is_due(&order, &event)).then(|| event.id.clone()));
+        due.extend(
+            (most > 0 && is_due(&order, &event) && may_take(&event)).then(|| event.id.clone()),
+        );
         if due.len() < most { ControlFlow::Continue(()) } else { ControlFlow::Break(()) }
     })?;
     // We hold all that our own users have sent.

@@ -5,7 +5,7 @@ use std::{fs, path::Path};
 use anyhow::{Context, Result};
 use halyard_archive::{Amender, Sequel};
 use halyard_model::PartitionId;
-use halyard_partition::amending::{CONFLICTS, Later, Tally};
+use halyard_partition::amending::{CONFLICTS, Later, Tally, UNREDACTED};
 use halyard_replica::Disk;
 use itertools::Itertools;
 
@@ -36,6 +36,12 @@ pub async fn amend(config: &Config, disk: &Disk, held: &[PartitionId], by: &Sequ
             "{count} later changes, as of passwords, are not kept, since they were made on a history \
              that had lost part of this one. Repeat any that mattered."
         );
+    }
+    if let Some(count) = tally.borrow_mut().remove(UNREDACTED) {
+        println!("Give any `redact --as` again whose moderator got their power after this moment.");
+        if count > 0 {
+            println!("{count} events that a later `redact` may have taken stay whole. Repeat it.");
+        }
     }
     let kept = tally.take().iter().map(|(kind, count)| format!("{kind} ({count})")).join(", ");
     if !kept.is_empty() {
