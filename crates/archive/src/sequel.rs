@@ -26,6 +26,8 @@ pub struct Sequel {
     start: Option<Frontier>,
     /// Its last cut, and its last whole one for the partitions that the former lacks.
     ends: Vec<Cut>,
+    /// Which failures to read the witness a restore goes on after.
+    is_gap: fn(&anyhow::Error) -> bool,
 }
 
 struct Progress {
@@ -67,8 +69,13 @@ impl Sequel {
         let all = all.into_iter().skip_while(|(first, _)| !is_own(first) && !follows(first));
         Ok(all.last().map(|(first, ends)| {
             let start = (!is_own(&first)).then_some(first.frontier);
-            Self { objects, restored: restored.clone(), start, ends }
+            Self { objects, restored: restored.clone(), start, ends, is_gap: is_lost }
         }))
+    }
+
+    /// For a single backup, which is also for when the archive fails.
+    pub fn optional(self) -> Self {
+        Self { is_gap: |_| true, ..self }
     }
 
     /// Returns what it had to do without, since an earlier moment is also the way around damage.
@@ -82,10 +89,7 @@ impl Sequel {
         let mut gap = anyhow!("the archive has no later moment of every partition");
         for end in &self.ends {
             let witness = Moment::of(self.objects.clone(), end.clone());
-            match self.amend_by(&witness, amender, &mut progress).await {
-                Err(error) if is_lost(&error) => gap = error,
-                outcome => outcome?,
-            }
+            gap = self.amend_by(&witness, amender, &mut progress).await?.unwrap_or(gap);
         }
         let mut gaps = Vec::from_iter((!progress.left.is_empty()).then_some(gap));
         if progress.is_lossy {
@@ -97,12 +101,13 @@ impl Sequel {
         Ok(gaps)
     }
 
+    /// Returns why it could not read some of the witness.
     async fn amend_by(
         &self,
         witness: &Moment,
         amender: &Amender<'_>,
         Progress { seeds, left, is_lossy }: &mut Progress,
-    ) -> Result<()> {
+    ) -> Result<Option<anyhow::Error>> {
         let (old, new) = (&self.restored.map, &witness.frontier.map);
         let is_news = |(id, held): &(PartitionId, PartitionId)| {
             let is_own = self.start.is_none();
@@ -112,14 +117,17 @@ impl Sequel {
         let pairs = new.partition_ids().cartesian_product(left.clone()).filter(is_news);
         let (usable, lacking): (Vec<_>, Vec<_>) = pairs.partition(|(id, _)| witness.has(*id));
         let mut unheard = Vec::from_iter(lacking.into_iter().map(|(_, held)| held));
-        let (usable, mut outcome) = (usable.into_iter().into_group_map(), Ok(()));
-        let slices = witness.slices(&usable.keys().copied().collect_vec()).await?;
+        let (usable, mut gap) = (usable.into_iter().into_group_map(), None);
+        let slices = match witness.slices(&usable.keys().copied().collect_vec()).await {
+            Err(error) if (self.is_gap)(&error) => return Ok(Some(error)),
+            found => found?,
+        };
         for (id, held) in usable.into_iter().sorted() {
             let scratch = (amender.scratch)()?;
             match witness.restore_one(&scratch, id, &slices).await {
-                Err(error) if is_lost(&error) => {
+                Err(error) if (self.is_gap)(&error) => {
                     unheard.extend(held);
-                    outcome = Err(error);
+                    gap = Some(error);
                     continue;
                 }
                 fetched => fetched?,
@@ -137,7 +145,7 @@ impl Sequel {
             }
         }
         left.retain(|held| unheard.contains(held));
-        outcome
+        Ok(gap)
     }
 
     /// The last commit of `held` that the last stretch may have begun with.

@@ -5,9 +5,12 @@
 3. The backup is restored, and then the moment. Both are whole, so both must succeed.
 
 With --control the slices keep their length, and are filled with zeros.
+With --unreadable they cannot be opened, which must not stop the backup's restore.
 """
+# Also: --unreadable
 
 import asyncio
+import sys
 
 from keeping_kit import stamp, with_archive
 from ops import CONTROL, run, say, sites
@@ -29,8 +32,13 @@ async def main() -> list[str]:
         assert later
         for file in later:
             file.write_bytes(bytes(file.stat().st_size * CONTROL))
-        faults = []
-        for name, source in {"backup": [str(backup)], "earlier moment": ["--archive", "--at", moment]}.items():
+        faults, sources = [], {"backup": [str(backup)], "earlier moment": ["--archive", "--at", moment]}
+        if "--unreadable" in sys.argv and not CONTROL:
+            del sources["earlier moment"]
+            for file in later:
+                file.unlink()
+                file.symlink_to(file)
+        for name, source in sources.items():
             await site.must("verify", *source)
             site.wipe("node-1")
             code, output = await site.admin("restore", *source, on="node-1")

@@ -135,7 +135,7 @@ impl Source {
             ensure!(self.format() >= OLDEST_AMENDED, "the backup is from before release 0.4.0");
             let objects = archive.open()?.with_secret(&config.cluster_key()?.founding);
             let found = Sequel::find(objects, contents.frontier.clone(), contents.history).await?;
-            found.context("the archive knows nothing of them")
+            found.map(Sequel::optional).context("the archive knows nothing of them")
         };
         // A single backup is also for when the archive is lost.
         let warn = |why: &anyhow::Error| {
