@@ -63,7 +63,7 @@ pub fn pending(survey: &Survey) -> Option<String> {
 }
 
 #[cfg(next_release)]
-pub async fn census(Remote { config, network }: &Remote) -> Result<()> {
+pub async fn census(Remote { config, network, .. }: &Remote) -> Result<()> {
     let cluster = halyard_cluster::Cluster::visit(network.clone(), config.log_addresses()).await?;
     let (frontier, query) = (cluster.frontier().await?, halyard_protocol::next_release::TakeCensus);
     println!("{}", serde_json::to_string(&cluster.read_all(&frontier, query).await?.concat())?);
