@@ -180,6 +180,7 @@ impl Rosters {
         if seed.as_of != self.stands_at() {
             return Ok(());
         }
+        tracing::info!(partition = %seed.partition, "the log has taken in a partition's roster");
         let earlier = Earlier::Exact(Arc::unwrap_or_clone(seed.roster));
         self.by_partition[usize::from(seed.partition.0)].set(seed.partition, earlier, batch)
     }
@@ -286,7 +287,5 @@ async fn seed(
     let read = cluster.read_partition(&log, partition, ReadRoster { partition, epoch: log.epoch });
     let roster = read.await.map_err(Declined::Failed)?;
     let seed = Seed { as_of: (log.epoch, log.partitions.len()), partition, roster };
-    leader.propose(leadership, Entry::Seed(seed)).await?;
-    tracing::info!(%partition, "the log has taken in a partition's roster");
-    Ok(())
+    leader.propose(leadership, Entry::Seed(seed)).await.map(drop)
 }

@@ -208,6 +208,13 @@ async fn nor_does_one_of_which_no_copy_is_up_even_in_a_new_epoch_or_after_a_spli
     let replicas = &site.settle().await?["groups"][1]["replicas"];
     let lost = Vec::from_iter(all.iter().copied().filter(|it| !replicas[it].is_null()));
     let mut users = TwoUsers::new(&site, &lost).await?;
+    // A partition without a commit needs no seed, and none is logged.
+    let map = ClusterMap { partitions: vec![Default::default(); 4], ..Default::default() };
+    let names = (0..200).map(|number| format!("other{number}"));
+    let names = names.map(|name| (map.partition_of(&format!("@{name}:{SERVER}")), name));
+    for name in BTreeMap::from_iter(names).values() {
+        site.homeserver.register(name).await?;
+    }
     for is_renewed in [false, true] {
         if is_renewed {
             site.kill(&LOGS).await?;

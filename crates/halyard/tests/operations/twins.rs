@@ -55,6 +55,9 @@ async fn a_copy_and_a_restore_elsewhere_stay_rehearsals_while_the_server_is_down
 async fn with_copy(nodes: &[&str]) -> Result<(Site, Site)> {
     let mut site = Site::of(nodes).await?;
     site.homeserver.register("ann").await?;
+    for node in nodes.iter().filter(|node| node.starts_with("node")) {
+        eventually("its standing", async || Ok(site.data(node).join("standing").exists())).await?;
+    }
     for node in nodes {
         site.stop(node).await?;
     }
