@@ -233,12 +233,15 @@ def test_what_cannot_come_is_named(home: Synapse, tmp_path: Path) -> None:
     file = f"{home.url}/_matrix/client/v1/media/download/{home.name}/{quarantined}"
     assert POOL.request("GET", f"{file}?access_token={ann.token}").status == 404
 
-    def as_admin(method: str, path: str) -> dict:
+    token = log_in_again(ann)["access_token"]
+
+    def as_admin(method: str, path: str, token: str = token) -> dict:
         return POOL.request(
-            method, f"{home.url}/_synapse/admin/v1/{path}?access_token={ann.token}"
+            method, f"{home.url}/_synapse/admin/v1/{path}?access_token={token}"
         ).json()
 
     assert "blocked" in attempt(bob, "POST", f"/join/{room}", {})["error"]
+    assert "A bridge may have" in as_admin("GET", f"users/{bob.id}/admin", ann.token)["error"]
     assert as_admin("GET", f"users/{bob.id}/admin") == {"admin": False}
     [file] = as_admin("GET", f"users/{ann.id}/media")["media"]
     assert (file["media_id"], file["safe_from_quarantine"]) == (protected, True)
