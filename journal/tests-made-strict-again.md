@@ -65,3 +65,6 @@ A model's second reading of the later changes found these looser, and they stand
 | The fault check's `follows_late_parent` | Any number of `limited` timelines without messages after a late parent, where one is due |
 | `random_repairs.py` | A status that says forcing would be refused, although it then succeeds |
 | `test_a_refresh_leaves_messages_as_cheap_as_they_were` | A fence from a session's third refresh on |
+
+`a_leader_that_was_only_asleep_during_a_forced_recovery_gives_up_its_disk` now lets its node stop a second time, as it did once in CI. By the code, that happens when the node wakes
+before it can see that the others keep a majority. This change has had no second reading.

@@ -55,7 +55,14 @@ fn a_leader_that_was_only_asleep_during_a_forced_recovery_gives_up_its_disk() {
     let cause = eventually("node 0 stops", || cluster.node(0).host.disk().failed().now_or_never());
     assert!(cause.contains("without this node"), "{cause}");
     cluster.restart(0);
+    // If it had yet to hear that the others can do without it, it stopped only to end its reads.
+    let mut may_stop_again = true;
     eventually("node 0 has the group's rows", || {
+        if let Some(cause) = cluster.node(0).host.disk().failed().now_or_never() {
+            assert!(std::mem::take(&mut may_stop_again), "it stops a third time: {cause}");
+            assert!(cause.contains("without this node"), "{cause}");
+            cluster.restart(0);
+        }
         let [ours, theirs] = [0, 1].map(|node| digest(&cluster.node(node).group.view()));
         (ours == theirs).then_some(())
     });
