@@ -12,5 +12,22 @@ A sixth of Tern ran for three minutes at the peak, on 20 cores of a 32-core mach
 | p99, in ms | 60, 54, 57 | 72, 59, 53 |
 | Busy cores | 4.35, 4.08, 4.14 | 4.25, 4.15, 4.16 |
 
-Every run kept every promise. The medians of the fixes lie within 0.4.0's range, and one p99 above it. The fixes that came after that commit were not timed, nor were
-delayed events, a bridge with aliases or a move from Synapse by themselves.
+Every run kept every promise. The medians of the fixes lie within 0.4.0's range, and one p99 above it. Delayed events, a bridge with aliases and a move from Synapse were
+not timed by themselves.
+
+## With quotas and containment
+
+The same was done for `ccf756b1`. The host was busy during the first three runs, whose processors waited 377 to 2,562 s in all, against 3 to 5 s in the others.
+
+| Run, in order | Deliveries a second | p50, in ms | p99, in ms | Busy cores |
+|---|---|---|---|---|
+| 0.4.0, busy host | 57,422 | 110 | 1,614 | 6.36 |
+| Fixes, busy host | 57,569 | 33 | 186 | 5.61 |
+| 0.4.0, busy host | 57,562 | 25 | 87 | 4.83 |
+| Fixes | 57,563 | 22 | 95 | 4.30 |
+| 0.4.0 | 57,553 | 23 | 56 | 4.43 |
+| Fixes | 57,566 | 22 | 96 | 4.34 |
+
+Every run kept every promise. On the quiet host the p99 was 40 ms higher, in two runs against one. That is not traced, and needs more runs.
+
+An earlier attempt, on `0e673c7e`, ended in its set-up all three times. That commit could panic when it charged a slow command, which is the inferred cause.
