@@ -32,7 +32,7 @@ impl TableNo {
             Events | GraphNodes => Holds::Event,
             PeopleByPhrase | PhrasesOfPeople | HeldInvites => Holds::Derived,
             OutgoingQueue | MissedPayloads => Holds::Owed,
-            ErrandItems | DelayedContents => Holds::Arriving,
+            ErrandItems | SpooledItems | DelayedContents => Holds::Arriving,
             Undo | DeferredPieces | CommitOutlines | CommandReplies | Jobs => Holds::Passing,
             ListedRooms | RoomsOnNetworks | Aliases | AliasesByRoom | BridgedAliases |
             BridgedAliasesTold => Holds::RoomName,
@@ -67,6 +67,7 @@ impl TableNo {
             RecentReports | ServerPolicy | BridgeRegistry | BridgeRegistryCopy |
             BridgeRegistryEdition | BridgeFollowers | BridgeQueue | BridgeQueueStarts |
             BridgeTransactions | BridgeTransactionsAtHome | OutgoingCursors | OutgoingScanned |
+            Spools | SpoolLoads | SpoolTotals | AbsenceNumbers | Absences |
             ServerKeys | KeyDocuments | JoinLeases | Rekeyed |
             SignedUsers | DeliveryOrder | CommitTimes | Test1 | Test2 | Test3 | Test4 | Test5 |
             Test6 | Test7 | Test8 => Holds::NoText,

@@ -50,6 +50,10 @@ const LISTED: &[(Whose, &[TableNo])] = {
                 ServerKeys,
                 MissedPayloads,
                 KeyDocuments,
+                SpooledItems,
+                Spools,
+                SpoolLoads,
+                SpoolTotals,
             ],
         ),
         (
@@ -87,6 +91,7 @@ const LISTED: &[(Whose, &[TableNo])] = {
                 TimeNotes,
                 EarliestStarts,
                 HasStandings,
+                AbsenceNumbers,
                 Retold,
                 BridgeRegistryCopy,
                 BridgeRegistryEdition,

@@ -56,6 +56,8 @@ pub enum TableNo {
     Receipts = 33,
     ReceiptsByCommit = 34,
     Arrivals = 35,
+    AbsenceNumbers = 1084,
+    Absences = 1085,
     HasStandings = 36,
     ThreadReplies = 37,
     StickyEvents = 745,
@@ -230,6 +232,10 @@ pub enum TableNo {
     ServerKeys = 179,
     MissedPayloads = 186,
     KeyDocuments = 320,
+    SpooledItems = 1080,
+    Spools = 1081,
+    SpoolLoads = 1082,
+    SpoolTotals = 1083,
 
     // No longer used
     JoinLeases = 180,
