@@ -43,6 +43,7 @@ class Story:
         self.people: Any = []
         self.ages: dict[str, int] = {}
         self.dead: str | None = None
+        self.advice = ""
 
     async def begin(self) -> None:
         self.site.partitions = self.random.choice([1, 2, 2, 3])
@@ -145,6 +146,7 @@ class Story:
                     return False
             elif time.monotonic() > calm + HESITATION_S:
                 print(said)
+                self.advice = said
                 return True
         raise BrokenError("the cluster does not come to order, and the status has no advice")
 
@@ -162,6 +164,8 @@ class Story:
                 return True
         code, said = await self.site.admin(*FORCE)
         print("forcing:", said)
+        if code == 0 and "would be refused" in self.advice:
+            raise BrokenError("the status said that forcing would be refused, and it was not")
         if code == 0 or "nothing to force" in said:
             # Nodes that were left behind take turns to set their databases aside.
             for _ in range(PATIENCE_S // HESITATION_S // 3):
