@@ -91,3 +91,12 @@ with a read of its rows and a line in the log. A snapshot now starts with an emp
 
 We meant to have the test decompress every file. LZ4 writes out the first copy of a random text in each block, so a plain
 search finds it. The test shows that by finding every text before the week, and every kept one after it.
+
+## Copies that outlive the seven days
+
+| Copy | Why erasure cannot take it |
+|---|---|
+| `set-aside-N/`, `outvoted/` | Either may hold the only copy of acknowledged rows, as they did for splits that 0.4.0 had forced. A damaged database cannot be rewritten, and another history has no place for our redaction. So only deleting all of it would do, and only the operator knows whether that is safe |
+| A replica that waits for its group | It cannot know of the redaction, or whether its group will keep it |
+| The archive | To restore a moment it must hold that moment's rows. A restore [redacts again](amending-a-restore.md) what was taken down later |
+| A replica without room for its rewrite | The engine only appends. An alert says so |

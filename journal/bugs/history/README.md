@@ -62,3 +62,5 @@
 | [`redact` left a user's name in their invites](redact-left-a-name-in-invites.md) | Model-run test of clients | Fixed |
 | [`redact` passed over history that was not fetched](redact-passed-over-unfetched-history.md) | Model-run test of the admin API | Fixed |
 | [Retention waits for the finalize](retention-waits-for-the-finalize.md) | Model-run test of the fixes to clocks | Open |
+| [A purged room kept its topic and its members' names](a-purged-room-kept-its-state.md) | Model-run reading of the docs | Fixed |
+| [A message that waited for its key, and was then rejected, escaped every purge](a-waiting-message-escaped-every-purge.md) | Model-run reading of purging | Fixed |

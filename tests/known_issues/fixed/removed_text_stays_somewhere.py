@@ -76,8 +76,8 @@ class Room:
         delayed = f"{eve.url}/_matrix/client/v1/delayed_events/{name}"
         await request(eve.session, "POST", f"{delayed}/send", eve.token, {})
         self.events.append((await request(eve.session, "GET", delayed, eve.token)).body["finalised"]["event_id"])
-        # A purge keeps state.
-        if self.way_out not in PURGES:
+        # A room that goes on keeps its state.
+        if self.way_out not in ("purge-history", "policy"):
             await self.put(eve, "state/m.room.topic/", {"topic": self.mark("a topic")})
             for way_in in ("a former name", "a name"):
                 await self.put(eve, f"state/m.room.member/{eve.user}", {"membership": "join", "displayname": self.mark(way_in)})

@@ -141,5 +141,5 @@ pub async fn run(remote: &Remote, command: Command) -> Result<()> {
 }
 
 fn report(Progress { messages, bytes, .. }: Progress) {
-    println!("Purged {messages} messages, with {bytes} bytes of content.");
+    println!("Purged {messages} messages, with {bytes} bytes of content. Uploaded files stay.");
 }

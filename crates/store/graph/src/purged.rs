@@ -2,13 +2,15 @@
 //!
 //! Its place and state let a late branch merge. And since we still hold it, no other server is
 //! asked for it, and a copy that comes anyway changes nothing.
+//!
+//! State loses its text only when all of its room goes. It is then *blank* until a join brings it again.
 
 use std::sync::Arc;
 
-use halyard_model::Membership;
+use halyard_model::{Membership, SignedEvent};
 use ruma::{OwnedUserId, UserId, room_version_rules::RoomVersionRules};
 
-use crate::{Graph, Node, status::Verdict};
+use crate::{EventNo, Graph, Node, graph::CREATE, redaction::RULES, status::Verdict};
 
 impl Node {
     /// It counts as its own redaction, so that nothing gives it its content back.
@@ -30,6 +32,23 @@ impl Node {
             && self.verdict != Verdict::Cleared
     }
 
+    pub(crate) fn is_blank(&self) -> bool {
+        self.redacted_by == Some(self.no) && self.is_state()
+    }
+
+    /// Whether it is state that has text to lose, and guards the room no less without it.
+    pub fn may_be_blanked(&self, rules: &RoomVersionRules) -> bool {
+        self.is_state()
+            && self.redacted_by.is_none()
+            && self.slot != Some(CREATE)
+            && !RULES.contains(&self.pdu.fields.kind.as_str())
+            && self.pdu.remains(rules).fields.content.get() != self.pdu.fields.content.get()
+    }
+
+    pub fn is_from_outside(&self) -> bool {
+        self.verdict == Verdict::OutOfBand
+    }
+
     pub fn is_from(&self, user: &UserId) -> bool {
         self.pdu.fields.sender == user
     }
@@ -41,6 +60,20 @@ impl Node {
 }
 
 impl Graph<'_> {
+    pub fn blank_if(&mut self, event: EventNo, is_due: impl Fn(&Node) -> bool) {
+        let event = self.node(event);
+        if event.may_be_blanked(&self.rules) && is_due(&event) {
+            self.erase(&event, &event);
+        }
+    }
+
+    /// For a copy that a server without our history would take.
+    pub(crate) fn fill_blank(&mut self, copy: &SignedEvent) {
+        if let Some(held) = self.find(&copy.id).filter(|held| held.is_blank()) {
+            self.make_whole(&held, copy);
+        }
+    }
+
     /// Up to `limit` of our users who can leave the room, in an order in which all of them can: an
     /// invite or a knock is ended here only while someone is joined.
     pub fn next_to_leave(&self, limit: usize) -> Vec<OwnedUserId> {

@@ -32,7 +32,7 @@ use crate::{
 /// How many redactions may wait for one absent event.
 const MAX_WAITING: usize = 16;
 /// State that guards less once it is redacted.
-const RULES: [&str; 4] =
+pub(crate) const RULES: [&str; 4] =
     ["m.room.power_levels", "m.room.server_acl", "m.room.encryption", "m.room.third_party_invite"];
 
 impl Graph<'_> {
@@ -180,7 +180,7 @@ impl Graph<'_> {
     }
 
     pub(crate) fn erase(&mut self, target: &Node, redaction: &Node) {
-        if target.redacted_by.is_none() {
+        if target.redacted_by.is_none() || target.is_blank() && redaction.no != target.no {
             self.redacted.push(target.no);
             // A redaction is quoted, with its reason, in the event that it redacted.
             let quoting = target.pdu.redacts(&self.rules).and_then(|id| self.find(&id));

@@ -6,7 +6,8 @@
 //! 1. if the room is being [shut](crate::shutting), has some of our users leave, and does no more until all have;
 //! 2. [purges](halyard_history::PurgeStep) the oldest events of the timeline, and cuts down their
 //!    [nodes](Node::purged) and the copies that other servers are still owed;
-//! 3. does the same to old messages that were never listed, such as rejected ones.
+//! 3. does the same to old messages that were never listed, such as rejected ones;
+//! 4. if all of the room is to go, takes the text out of its state.
 //!
 //! A policy needs no job: its rounds ask for each step, which judges anew what has expired.
 
@@ -17,7 +18,7 @@ use std::{sync::Arc, time::Duration};
 
 use halyard_graph::{Change, EventNo, Head, Node, Server, Writes};
 use halyard_history::{Place, PurgeStep};
-use halyard_model::{Added, CommitNo, Result, now_ms};
+use halyard_model::{Added, Commit, CommitNo, Result, now_ms};
 use halyard_partition::{Builder, Job, Rows, Table, TableNo, Txn, View};
 use halyard_protocol::erased_users::erased_copy;
 use halyard_protocol::purging::{
@@ -55,6 +56,16 @@ struct Purge {
     swept: EventNo,
     /// When all of the room was to go, unless one of our users has entered it since.
     emptied_ms: Added<u64, 6>,
+    /// Since then, state has lost its text up to this node.
+    blanked: Added<EventNo, 6>,
+}
+
+impl Purge {
+    /// What comes now keeps no content if it is dated up to this.
+    fn empties_upto_ms(&self, txn: &Txn, room: &RoomId) -> Option<u64> {
+        let emptied_ms = *self.emptied_ms.get()?;
+        Some(if is_blocked(txn, room) { u64::MAX } else { emptied_ms })
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -151,11 +162,15 @@ pub fn takes_all_upto(rows: &Rows, room: &RoomId, commit: CommitNo) -> bool {
 
 /// Leaves even the first step to the job.
 pub fn shut_soon(txn: &mut Txn, room: &RoomId, before_ms: u64) -> Result<()> {
-    let mut purge = raised(txn, PURGES.get(txn, room).unwrap_or_default(), before_ms, true);
+    let purge = raised(txn, PURGES.get(txn, room).unwrap_or_default(), before_ms, true);
+    go_on_soon(txn, room, purge);
+    Ok(())
+}
+
+fn go_on_soon(txn: &mut Txn, room: &RoomId, mut purge: Purge) {
     purge.progress.is_under_way = true;
     PURGES.put(txn, room, &purge);
     txn.enqueue(&GoOnPurging(room.into()));
-    Ok(())
 }
 
 fn raised(rows: &Rows, was: Purge, before_ms: u64, evicts: bool) -> Purge {
@@ -184,8 +199,9 @@ pub fn step(
     drop(turn);
 
     let is_old = age::is_before(txn, purge.before_ms, now_ms());
-    purge.progress.is_under_way =
-        has_evicted || (purge.before_ms > 0 && delete_oldest(txn, room, &head, &mut purge, is_old));
+    purge.progress.is_under_way = has_evicted
+        || (purge.before_ms > 0 && delete_oldest(txn, room, &head, &mut purge, is_old))
+        || blank_state(server, txn, room, &head, &mut purge)?;
     if purge.progress.is_under_way {
         txn.enqueue(&GoOnPurging(room.into()));
     } else {
@@ -241,12 +257,42 @@ fn sweep_unlisted(
         {
             return false;
         }
-        if node.may_be_purged() && !halyard_history::is_stored(txn, room, node.id()) {
+        if is_unlisted(txn, room, &node) {
             cut_down(txn, room, head, &node);
         }
         purge.swept = no;
     }
     purge.swept < head.last_event()
+}
+
+/// Returns whether more may be left to do.
+fn blank_state(
+    server: &Server,
+    txn: &mut Txn,
+    room: &RoomId,
+    head: &Head,
+    purge: &mut Purge,
+) -> Result<bool> {
+    let done = purge.blanked.get().copied().unwrap_or_default();
+    let is_left = done < head.last_event() && !head.has_local_members();
+    let Some(upto_ms) = purge.empties_upto_ms(txn, room).filter(|_| is_left) else {
+        return Ok(false);
+    };
+    // A commit has one body.
+    if matches!(txn.body(), Commit::Silent) {
+        let last = head.last_event().min(done + NODES_A_STEP as EventNo);
+        let is_due = |node: &Node| purge.before_ms == u64::MAX || is_late(node, upto_ms);
+        Turn::new(server, txn, room).run(|graph| {
+            (done + 1..=last).for_each(|event| graph.blank_if(event, is_due));
+            Ok(())
+        })?;
+        purge.blanked = Added::if_allowed(txn.format(), last);
+    }
+    Ok(true)
+}
+
+fn is_late(node: &Node, upto_ms: u64) -> bool {
+    node.written_ms() <= upto_ms && !node.is_from_outside()
 }
 
 fn node_of(rows: &Rows, room: &RoomId, id: &EventId) -> Option<Arc<Node>> {
@@ -263,15 +309,19 @@ pub fn empty_if_purged(
     writes: &Writes,
     change: &mut Change,
 ) -> Vec<OwnedEventId> {
-    let purge = PURGES.get(txn, room).unwrap_or_default();
-    let Some(&emptied_ms) = purge.emptied_ms.get() else {
+    let mut purge = PURGES.get(txn, room).unwrap_or_default();
+    let Some(upto_ms) = purge.empties_upto_ms(txn, room) else {
         return Vec::new();
     };
     if writes.head.has_local_members() {
-        PURGES.put(txn, room, &Purge { emptied_ms: Added::default(), ..purge });
+        (purge.emptied_ms, purge.blanked) = Default::default();
+        PURGES.put(txn, room, &purge);
         return Vec::new();
     }
-    let upto_ms = if is_blocked(txn, room) { u64::MAX } else { emptied_ms };
+    let rules = writes.head.version.rules().expect("a room has a known version");
+    if writes.nodes.iter().any(|it| is_late(it, upto_ms) && it.may_be_blanked(&rules)) {
+        go_on_soon(txn, room, purge);
+    }
     for event in change.timeline.iter_mut().map(|it| &mut it.event) {
         if event.state_key.is_none() && event.origin_server_ts <= upto_ms {
             *event = erased_copy(event);
@@ -288,11 +338,27 @@ pub fn empty_if_purged(
     late
 }
 
-/// For late events that history has `dropped`, since they belong to what is purged.
-pub fn cut_down_late(txn: &mut Txn, room: &RoomId, writes: &mut Writes, dropped: &[OwnedEventId]) {
-    for node in writes.nodes.iter_mut().filter(|it| !it.is_state() && dropped.contains(it.id())) {
-        *node = cut_down(txn, room, &writes.head, node);
+/// For late events that history has `dropped`, since they belong to what is purged. And for those up to
+/// `known` that a purge passed over while they waited, and that are now judged and not listed.
+pub fn cut_down_late(
+    txn: &mut Txn,
+    room: &RoomId,
+    writes: &mut Writes,
+    dropped: &[OwnedEventId],
+    known: EventNo,
+) {
+    for node in writes.nodes.iter_mut().filter(|it| !it.is_state()) {
+        let was_passed_over = node.no <= known
+            && is_unlisted(txn, room, node)
+            && PURGES.get(txn, room).is_some_and(|purge| node.no <= purge.swept);
+        if was_passed_over || dropped.contains(node.id()) {
+            *node = cut_down(txn, room, &writes.head, node);
+        }
     }
+}
+
+fn is_unlisted(rows: &Rows, room: &RoomId, node: &Node) -> bool {
+    node.may_be_purged() && !halyard_history::is_stored(rows, room, node.id())
 }
 
 fn cut_down(txn: &mut Txn, room: &RoomId, head: &Head, node: &Node) -> Arc<Node> {

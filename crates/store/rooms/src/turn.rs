@@ -151,7 +151,7 @@ impl<'a> Turn<'a> {
                 lapses::follow(self.txn, self.room, &mut cache.has_lapsed, &writes.head, &change);
             }
             dropped.extend(self.publish(change, is_federated, &mut cache.history));
-            purging::cut_down_late(self.txn, self.room, &mut writes, &dropped);
+            purging::cut_down_late(self.txn, self.room, &mut writes, &dropped, known);
             let rows = RoomRows { rows: self.txn, room: self.room };
             debug_assert!(nodes::read_back(&rows, &writes.nodes));
             for invite in crossed {

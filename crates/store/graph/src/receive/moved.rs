@@ -46,6 +46,9 @@ impl Graph<'_> {
         let missing_depth = LazyCell::new(|| storage.missing_depth(None));
         for moved in events {
             let is_new = self.number(&moved.event.id).is_none();
+            if !is_new {
+                self.fill_blank(&moved.event);
+            }
             let held = if is_new { None } else { self.find(&moved.event.id) };
             // The old server has purged it, and then fetched a copy without content.
             if held.as_ref().is_some_and(|it| it.states.is_some() && !it.is_state()) {

@@ -7,6 +7,7 @@
 use std::sync::Arc;
 
 use halyard_model::SignedEvent;
+use halyard_protocol::rooms::Source;
 use ruma::{EventId, OwnedEventId, events::TimelineEventType};
 
 use super::Intake;
@@ -14,14 +15,13 @@ use crate::{EventNo, Graph, Node, pdu::Pdu, serve::authorises};
 
 impl Graph<'_> {
     pub(super) fn restore_original(&mut self, copy: &SignedEvent, intake: &mut Intake) {
+        if matches!(intake.source, Source::RemoteJoin(_)) {
+            self.fill_blank(copy);
+        }
         let Some(held) = self.find(&copy.id).filter(|held| self.lacks_content(held, copy)) else {
             return;
         };
-        let whole = Pdu::check(copy, self.room, &self.rules).ok().filter(Pdu::is_whole);
-        let whole = whole.filter(|it| held.pdu.is_same_event(it, &self.rules));
-        let Some(whole) = whole else { return };
-        let event = self.store(Node { pdu: Arc::new(whole), ..Node::clone(&held) });
-        self.redacted.push(event.no);
+        let Some(event) = self.make_whole(&held, copy) else { return };
         // Before version 11, what is left of a redaction names no target, so it was withheld.
         if event.is_established()
             && event.pdu.redacts(&self.rules) != held.pdu.redacts(&self.rules)
@@ -29,6 +29,14 @@ impl Graph<'_> {
         {
             intake.released.push(event);
         }
+    }
+
+    /// `None` unless `copy` is the same event, with all of its content.
+    pub(crate) fn make_whole(&mut self, held: &Node, copy: &SignedEvent) -> Option<Arc<Node>> {
+        let whole = Pdu::check(copy, self.room, &self.rules).ok().filter(Pdu::is_whole);
+        let pdu = Arc::new(whole.filter(|it| held.pdu.is_same_event(it, &self.rules))?);
+        self.redacted.push(held.no);
+        Some(self.store(Node { pdu, redacted_by: None, ..held.clone() }))
     }
 
     fn lacks_content(&self, held: &Node, copy: &SignedEvent) -> bool {

@@ -28,7 +28,7 @@ impl Surroundings for Around<'_> {
 }
 
 impl Scene {
-    fn nodes_that_hold(&mut self, text: &str) -> Vec<Node> {
+    pub fn nodes_that_hold(&mut self, text: &str) -> Vec<Node> {
         let room = self.history.room.clone();
         let read = self.partition.transact(room.as_str(), |txn| {
             Ok(Vec::from_iter(NODES.scan(txn, (&room,)).map(|row| {

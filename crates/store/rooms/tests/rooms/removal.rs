@@ -14,6 +14,18 @@ impl Scene {
         self.partition.shed();
         self.partition.contains(text)
     }
+
+    /// Undo rows, which go with the daily sweep, do not count.
+    fn has_an_event_with(&mut self, text: &str) -> bool {
+        let (room, nodes) = (self.history.room.clone(), self.nodes_that_hold(""));
+        let view = self.partition.view_at(self.partition.position());
+        let ids = nodes.iter().map(|node| node.id());
+        let mut stored = ids.filter(|id| halyard_history::is_stored(&view, &room, id));
+        format!("{nodes:?}").contains(text)
+            || stored.any(|id| {
+                format!("{:?}", halyard_history::stored_event(&view, &room, id)).contains(text)
+            })
+    }
 }
 
 fn edit(sender: &str, original: &OwnedEventId, text: &str) -> Draft {
@@ -101,6 +113,63 @@ fn a_message_dated_after_its_rooms_purge_is_kept_unless_the_room_is_blocked() {
         scene.push(&[&later]);
         assert_eq!(scene.holds("secret"), !is_blocked);
     }
+}
+
+#[test]
+fn a_purged_rooms_state_has_no_text_until_a_join_brings_what_is_current() {
+    for version in [V1, V10, V12] {
+        let (mut scene, join) = Scene::joined(version);
+        scene.partition.finalize();
+        scene.commit();
+        let topic = |text| setting(ADMIN, "topic", json!({ "topic": text }));
+        let old = Vec::from_iter((0..300).map(|_| scene.history.append(topic("former secret"))));
+        scene.push(&Vec::from_iter(&old));
+        let current = scene.remote(topic("current secret"));
+        let name = json!({"membership": "join", "displayname": "redacted secret"});
+        let named = scene.remote(draft(BOB, "m.room.member", Some(BOB), name));
+        let late = scene.history.add(&[&join], setting(ADMIN, "name", json!({"name": "secret"})));
+        let room = scene.history.room.clone();
+        let shut = ShutRoom { room: room.clone(), block: None, purges: true, notice: None };
+        scene.partition.write(shut.clone()).unwrap();
+        while scene.go_on() {}
+        assert!(!scene.has_an_event_with("secret"));
+
+        scene.receive(scene.history.copies(&[&current]));
+        scene.push(&[&late]);
+        while scene.go_on() {}
+        assert!(!scene.has_an_event_with("secret"));
+
+        let taken_back = scene.history.add(&[&named], redaction(ADMIN, &named));
+        scene.push(&[&taken_back]);
+        let join = scene.history.add(&[&taken_back], member(BEN, BEN, "join"));
+        scene.receive(scene.history.join(&join));
+        let view = scene.partition.view_at(scene.partition.position());
+        let shown = halyard_history::stored_event(&view, &room, &current);
+        assert!(
+            shown.content.as_str().contains("secret") && shown.unsigned.redacted_because.is_none()
+        );
+        assert!(
+            !scene.has_an_event_with("former secret")
+                && !scene.has_an_event_with("redacted secret")
+        );
+
+        scene.partition.write(shut).unwrap();
+        while scene.go_on() {}
+        assert!(!scene.has_an_event_with("secret"));
+    }
+}
+
+#[test]
+fn a_message_that_waited_through_a_purge_keeps_no_content_if_it_is_rejected() {
+    let (mut scene, _) = Scene::joined(V12);
+    let stranger = scene.history.append(message("@cara:c.test", "secret"));
+    let next = scene.history.append(message(BOB, "hello"));
+    scene.pass_over(&stranger, &[], &next);
+    scene.purge_before(between());
+    assert_eq!(scene.nodes_that_hold("secret").len(), 1);
+    scene.push(&[&stranger]);
+    scene.finish_review();
+    assert_eq!(scene.nodes_that_hold("secret").len(), 0);
 }
 
 #[test]
