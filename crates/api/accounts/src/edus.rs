@@ -1,23 +1,33 @@
 //! Takes in what another server says about its users' devices.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::{try_join, try_join_all};
+use halyard_cluster::{Cluster, unless};
 use halyard_http::Services;
 use halyard_model::{Error, Format, Result};
-use halyard_protocol::accounts::{NoteRemoteKeys, NoteRemoteKeysAt};
+use halyard_protocol::{
+    accounts::{NoteRemoteKeys, NoteRemoteKeysAt, QueueRemoteKeys},
+    spool::Progress,
+};
 use ruma::{OwnedUserId, ServerName, api::federation::transactions::edu::Edu};
+use tokio::time::Instant;
 
 use crate::to_device;
 
 const STAND_INS: usize = 32;
+/// How long a change of keys waits for its user's rooms while any partition is down.
+const BRIEF_WAIT: Duration = Duration::from_millis(500);
 
 /// Handles a transaction's to-device, device-list and signing-key EDUs, with one command for each
 /// user whom they concern. Those that are malformed or speak for another server's user are dropped.
 ///
-/// It returns only once the effect is committed. After an error the transaction must fail, for
-/// `origin` to retry.
-pub async fn receive_edus(services: &Services, origin: &ServerName, edus: Vec<Edu>) -> Result<()> {
+/// After an error the transaction must fail, for `origin` to retry.
+pub async fn receive_edus(
+    services: &Services,
+    origin: &ServerName,
+    edus: Vec<Edu>,
+) -> Result<Progress> {
     let (mut batches, mut rekeyed) = (Vec::new(), BTreeSet::new());
     for edu in edus {
         // We keep no copy of remote keys, so an update's content and its order don't matter.
@@ -37,19 +47,33 @@ pub async fn receive_edus(services: &Services, origin: &ServerName, edus: Vec<Ed
     });
     rekeyed.retain(|user| user.server_name() == origin);
     let notes = try_join_all(rekeyed.into_iter().map(|user| note_keys(services, user)));
-    try_join(to_device::deliver(services, batches), notes).await.map(drop)
+    let ((), notes) = try_join(to_device::deliver(services, batches), notes).await?;
+    Ok(notes.into_iter().min().unwrap_or(Progress::Applied))
 }
 
-async fn note_keys(Services { cluster, .. }: &Services, user: OwnedUserId) -> Result<()> {
-    let own = cluster.write(NoteRemoteKeys { user: user.clone() });
+async fn note_keys(Services { cluster, .. }: &Services, user: OwnedUserId) -> Result<Progress> {
     if cluster.format() < Format(6) {
-        return own.await;
+        return cluster.write(NoteRemoteKeys { user }).await.and(Ok(Progress::Applied));
     }
+    let began = Instant::now();
+    let is_stuck = || began.elapsed() >= BRIEF_WAIT && cluster.is_any_down();
+    if let Some(outcome) = unless(is_stuck, announce_keys(cluster, user.clone())).await {
+        return outcome.and(Ok(Progress::Applied));
+    }
+    let queue = QueueRemoteKeys { owner: stand_in(cluster, &user)?, user };
+    cluster.write(queue).await.and(Ok(Progress::Stored))
+}
+
+async fn announce_keys(cluster: &Cluster, user: OwnedUserId) -> Result<()> {
+    let own = cluster.write(NoteRemoteKeys { user: user.clone() });
     if let Some(outcome) = cluster.unless_down(cluster.partition_of(user.as_str()), own).await {
         return outcome;
     }
+    cluster.write(NoteRemoteKeysAt { owner: stand_in(cluster, &user)?, user }).await
+}
+
+fn stand_in(cluster: &Cluster, user: &OwnedUserId) -> Result<String> {
     let mut owners = (0..STAND_INS).map(|nth| format!("{user}/{nth}"));
     let owner = owners.find(|owner| !cluster.is_down(cluster.partition_of(owner)));
-    let owner = owner.ok_or_else(|| Error::unavailable("the partitions are down"))?;
-    cluster.write(NoteRemoteKeysAt { owner, user }).await
+    owner.ok_or_else(|| Error::unavailable("the partitions are down"))
 }

@@ -20,7 +20,7 @@ use crate::{refusals::unless_refused, room::state_at};
 /// The EDU does not say for how long, and its sender repeats it.
 const TYPING_MS: u32 = 60_000;
 const TYPING_OFFERS: usize = 8;
-const MAX_RECEIPTS: usize = 5000;
+pub const MAX_RECEIPTS: usize = 5000;
 /// In one room. More would stand in front of its messages.
 const RECEIPTS_AT_ONCE: usize = 128;
 
@@ -68,7 +68,7 @@ pub fn sort(origin: &ServerName, edus: Vec<Raw<Edu>>) -> (ForRooms, Vec<Edu>) {
 }
 
 /// Any other kind would be parsed into a tree, which can take ninety times its text.
-fn is_heeded(edu: &Raw<Edu>) -> bool {
+pub fn is_heeded(edu: &Raw<Edu>) -> bool {
     let kind = edu.get_field::<String>("edu_type").ok().flatten().unwrap_or_default();
     let for_accounts = ["m.direct_to_device", "m.device_list_update", "m.signing_key_update"];
     ["m.typing", "m.receipt"].iter().chain(&for_accounts).any(|heeded| *heeded == kind)

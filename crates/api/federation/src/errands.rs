@@ -36,6 +36,7 @@ const ATTEMPTS: Bounds = Bounds { all: 32, each: 2, spare: 0 };
 /// Runs until the cluster's network closes.
 pub fn run_errands(ctx: Ctx) {
     handshake::answer_other_workers(&ctx);
+    crate::spool::start(&ctx);
     let (cluster, feed) = (ctx.cluster.clone(), ctx.feed.clone());
     run_tasks(cluster, feed, Arc::new(Errands { ctx, attempts: Mutex::default() }));
 }

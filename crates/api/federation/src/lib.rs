@@ -26,6 +26,7 @@ mod pending;
 mod preview;
 mod refusals;
 mod room;
+mod spool;
 mod standing;
 mod transaction;
 mod unchecked;

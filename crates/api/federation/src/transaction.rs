@@ -1,17 +1,20 @@
 //! Takes in a transaction: each room's events as one commit, and all rooms at once.
 //!
 //! The answer is 200 only when every event in it is committed, refused for good or in an [inbox](crate::inbox).
-//! Otherwise it is a 5xx, and the sender repeats the transaction, which has no second effect.
+//! It is 202 if some of it waits in the [spool]. Otherwise it is a 5xx, and the sender repeats the
+//! transaction, which has no second effect.
 
 use std::collections::HashMap;
 
 use futures::future::join_all;
-use halyard_http::{ApiResult, Ctx, Signed};
+use halyard_http::{ApiResult, Ctx, Signed, WithStatus};
 use halyard_model::{Error, Result};
-use halyard_protocol::rooms::AdmitServer;
+use halyard_protocol::{rooms::AdmitServer, spool::Progress};
+use http::StatusCode;
 use ruma::{
     OwnedRoomId, OwnedServerName,
-    api::federation::transactions::send_transaction_message::v1 as send,
+    api::federation::transactions::{edu::Edu, send_transaction_message::v1 as send},
+    serde::Raw,
 };
 use serde::{Deserialize, de::IgnoredAny};
 use serde_json::value::RawValue;
@@ -20,29 +23,51 @@ use crate::{
     edus::{self, ForRooms, RoomEdus},
     inbox::judge_or_park,
     judge::{Verdicts, has_taken_events, version_of},
+    spool,
 };
 
 const MAX_PDUS: usize = 50;
 const MAX_EDUS: usize = 100;
 
-pub async fn receive(ctx: Ctx, request: Signed<send::Request>) -> ApiResult<send::Response> {
+pub async fn receive(
+    ctx: Ctx,
+    request: Signed<send::Request>,
+) -> ApiResult<WithStatus<send::Response>> {
     let Signed { origin, body } = request;
     if body.pdus.len() > MAX_PDUS || body.edus.len() > MAX_EDUS {
         let message = format!("A transaction may hold {MAX_PDUS} PDUs and {MAX_EDUS} EDUs");
         return Err(Error::invalid_param(message).into());
     }
     metrics::counter!("halyard_federation_pdus_received_total").increment(body.pdus.len() as u64);
-    let (for_rooms, for_accounts) = edus::sort(&origin, body.edus);
+    let taken = spool::take_or_keep(&ctx, &origin, Load { pdus: body.pdus, edus: body.edus }).await;
+    let (verdicts, progress) = taken.map_err(Error::in_doubt)?;
+    let status = match progress {
+        Progress::Stored => StatusCode::ACCEPTED,
+        Progress::Applied => StatusCode::OK,
+    };
+    Ok(WithStatus(status, send::Response::new(verdicts)))
+}
+
+/// A transaction's contents, or a part of them.
+#[derive(Clone, Default)]
+pub struct Load {
+    pub pdus: Vec<Box<RawValue>>,
+    pub edus: Vec<Raw<Edu>>,
+}
+
+/// Needs the partition of each room and user that it is for.
+pub async fn take(ctx: &Ctx, origin: &OwnedServerName, body: Load) -> Result<(Verdicts, Progress)> {
+    let (for_rooms, for_accounts) = edus::sort(origin, body.edus);
     let rooms = async {
         let rooms = by_room(body.pdus, for_rooms).into_iter();
-        let rooms = rooms.map(|(room, part)| into_room(&ctx, &origin, room, part));
+        let rooms = rooms.map(|(room, part)| into_room(ctx, origin, room, part));
         // One room's failure does not cut the others short.
         join_all(rooms).await.into_iter().collect::<Result<Vec<_>>>()
     };
     let (verdicts, accounts) =
-        futures::join!(rooms, halyard_account_api::receive_edus(&ctx, &origin, for_accounts));
-    let verdicts = accounts.and(verdicts).map_err(Error::in_doubt)?;
-    Ok(send::Response::new(verdicts.into_iter().flatten().collect()))
+        futures::join!(rooms, halyard_account_api::receive_edus(ctx, origin, for_accounts));
+    let progress = accounts?;
+    Ok((verdicts?.into_iter().flatten().collect(), progress))
 }
 
 /// What a transaction holds for one room.

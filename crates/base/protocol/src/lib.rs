@@ -35,6 +35,7 @@ mod request;
 pub mod rooms;
 pub mod server_policy;
 pub mod sign_on;
+pub mod spool;
 mod stamp;
 pub mod tasks;
 pub mod unanswered;

@@ -53,7 +53,7 @@ async fn new_keys_are_taken_while_a_partition_without_their_user_is_down() -> Re
 }
 
 #[tokio::test]
-async fn new_keys_get_503_in_an_outage_and_are_announced_once_accepted() -> Result<()> {
+async fn new_keys_get_202_in_an_outage_and_are_announced_once_accepted() -> Result<()> {
     let stage = Stage::start(Topology::Cluster { log: 1, store: 6, relay: 0, sync: 1 }).await?;
     let encryption = json!({ "algorithm": "m.megolm.v1.aes-sha2" });
     stage.alice.set_state(&stage.room, "m.room.encryption", "", encryption).await?;
@@ -74,9 +74,9 @@ async fn new_keys_get_503_in_an_outage_and_are_announced_once_accepted() -> Resu
     let once = client.put(url).header("authorization", signed).body(body.to_string());
 
     signal_all(Signal::SIGSTOP)?;
-    let refused = timeout(PATIENCE, once.send()).await;
+    let stored = timeout(PATIENCE, once.send()).await;
     signal_all(Signal::SIGCONT)?;
-    assert_eq!(refused??.status(), 503);
+    assert_eq!(stored??.status(), 202);
 
     stage.far.request(Method::PUT, "/v1/send/keys", Some(&body)).await?.ok()?;
     assert_eq!(syncer.sync().await?["device_lists"]["changed"], json!([FAY]));

@@ -315,8 +315,16 @@ impl RemoteServer {
         let now = MilliSecondsSinceUnixEpoch::now();
         let body =
             json!({"origin": self.name(), "origin_server_ts": now, "pdus": pdus, "edus": edus});
-        self.demand(Method::PUT, &format!("/v1/send/{:x}", rand::random::<u64>()), Some(&body))
-            .await
+        let path = format!("/v1/send/{:x}", rand::random::<u64>());
+        loop {
+            match self.demand(Method::PUT, &path, Some(&body)).await {
+                // By the spec, only 200 acknowledges a transaction.
+                Err(error) if crate::homeserver::Refusal::status_of(&error) == Some(202) => {
+                    tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+                }
+                outcome => return outcome,
+            }
+        }
     }
 
     /// Makes every remote server deny having this event, or admit to it again.

@@ -3,7 +3,7 @@
 use halyard_model::{AccountChange, Error, Json, KeyCounts, Result};
 use halyard_partition::{Builder, Rows, Txn};
 use halyard_protocol::{
-    accounts::{NoteRemoteKeys, NoteRemoteKeysAt, ReadKeys, UploadKeys, UserKeys},
+    accounts::{NoteRemoteKeys, NoteRemoteKeysAt, QueueRemoteKeys, ReadKeys, UploadKeys, UserKeys},
     outgoing::{fetch_keys_again, previous_updates},
 };
 use ruma::{
@@ -24,6 +24,10 @@ pub fn register(builder: &mut Builder) {
         .command(upload)
         .command(|txn, NoteRemoteKeys { user }| announce_remote(txn, user))
         .command(|txn, NoteRemoteKeysAt { user, .. }| announce_remote(txn, user))
+        .command(|txn, QueueRemoteKeys { user, .. }| {
+            txn.enqueue(&AnnounceKeys { user, edus: Vec::new() });
+            Ok(())
+        })
         .quick_query(|view, ReadKeys { users, with_names }| {
             Ok(users
                 .iter()

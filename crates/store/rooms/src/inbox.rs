@@ -14,6 +14,8 @@ mod migration;
 mod put_off;
 pub mod receipts;
 
+mod spool;
+
 use std::sync::Arc;
 
 use halyard_graph::Server;
@@ -35,6 +37,7 @@ const MAX_DROPPED_AT_ONCE: usize = 5_000;
 const STALE_AFTER_MS: u64 = 7 * 24 * 3600 * 1000;
 
 pub fn register(builder: &mut Builder, server: &Arc<Server>) {
+    spool::register(builder);
     invites::register(builder, server);
     errands::unheard::register(builder, server);
     migration::register(builder);

@@ -154,4 +154,12 @@ pub struct NoteRemoteKeysAt {
 request!(Command NoteRemoteKeysAt by owner -> () {
     const AWAITS_JOBS: bool = true;
 });
-crate::ordered!(Adds: NoteRemoteKeysAt);
+
+/// The same again, but the reply does not wait for the rooms.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct QueueRemoteKeys {
+    pub owner: String,
+    pub user: OwnedUserId,
+}
+request!(Command QueueRemoteKeys by owner -> ());
+crate::ordered!(Adds: NoteRemoteKeysAt, QueueRemoteKeys);
