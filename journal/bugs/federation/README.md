@@ -101,7 +101,7 @@
 | [Two wildcards in a row never matched, and a display name was taken as a pattern](wildcards-and-names.md) | Model-run test of reported bugs | Fixed |
 | [One malformed key request stopped all sending to a Synapse](one-payload-stopped-all-sending.md) | Model-run test of federation with a real Synapse | Fixed |
 | [A join that was dated back let a server read a closed room](a-backdated-joiner-reads-new-messages.md) | Model-run test of federation | Fixed, with a rest |
-| [One message for a dead partition stops all that its server sends](a-dead-partition-stops-a-server.md) | Model-run tests of peers and of overload | Open |
+| [One message for a dead partition stopped all that its server sent](a-dead-partition-stops-a-server.md) | Model-run tests of peers and of overload | Fixed |
 | [One deeply nested event failed its whole transaction](a-deep-event-fails-its-transaction.md) | Model-run test of federation, as a lead | Fixed |
 | [A denial rested on clocks](a-denial-rested-on-clocks.md) | Model-run reading of the journal | Fixed, with a rest |
 | [A Synapse user's new device was never announced after a merge undid their kick](a-device-is-missed-after-an-undone-kick.md) | Model-run test of several servers | Fixed |

@@ -1,27 +1,29 @@
-# One message for a dead partition stops all that its server sends
+# One message for a dead partition stopped all that its server sent
 
-Found by the model-run tests of peers and of overload. Only a part is fixed.
+Found by the model-run tests of peers and of overload.
 
 ## How it showed
 A remote user wrote once in a room whose partition had no majority. Her later messages for a healthy room and a healthy device did not come.
-A change of keys did the same if her own id hashed to that partition.
+A change of keys did the same, if her own id or one of her rooms was on that partition.
 
 ## Cause
-One part's failure gives the whole transaction 503, and a server sends nothing else until that is taken. A room's inbox is on the room's own partition.
+One part's failure gave the whole transaction 503, and a server sends nothing else until that is taken. A room's inbox is on the room's own partition.
 
 ## Fix
-A change of keys needs only some partition for its job. From format 6 it takes another while its user's is down. It still waits for that user's rooms.
+From format 6, what is meant for a dead partition is stored on another, in the *spool*, and the transaction gets 202. So it does if a change of keys is left to its job.
 
-## What was tried, and undone
-Commits 5e41adba and 4ba141f6 stored what was meant for a dead partition on another, in a *spool*, and answered 200. The script held, and 99 transactions
-arrived in order through a crash of all workers. But:
+| Answer | Verdict |
+|---|---|
+| 200 | Built, and undone in 888e235b. A sync that began after it lacked the event, which breaks Fresh |
+| 200, while the syncs of those concerned wait | One receipt would stop every member's sync, in their healthy rooms too |
+| 200, with an error for each event | Receipts, to-device messages and keys have no place for an error. Synapse only logs one, and does not send the event again |
+| **202** | Chosen. By the spec only 200 acknowledges, so that keeps its meaning. Synapse and Halyard, also 0.4.0, go on after any 2xx |
 
-- The fault check's `in_drill_3` reported Fresh, Ordered, Monotonic and Private broken, after transactions that got 200 while their room was down. A sync that began after such a 200 lacked the event.
-  We read that from its report, and did not bisect. Any spool has this gap, since workers answer syncs without the dead partition.
-- A spool whose own partition had no copy up stopped its server, or else later to-device messages would pass it.
-- What a server had in the spool was dropped if it was denied meanwhile.
+The spec does not list 202. A sender that insists on 200 repeats its transaction and is held up as before. The simulator's servers do so, and the fault check judges their 200 as it did.
+We read no other software's sender.
 
-For a transaction that mixes rooms, Contained and Fresh therefore conflict, unless the syncs of those whom a spool concerns wait for it. That was not built.
+It costs a fence for each transaction with to-device messages. If a spool's own partition loses every copy too, a worker that has started since does not know of it,
+so later to-device messages can pass those in it, as they can any that were not acknowledged. What a denied server left there is dropped.
 
 ## Test
-`tests/known_issues/fixed/remote_key_change_stops_its_server.py` holds. `tests/known_issues/containment/dead_partition_stops_a_peers_other_rooms.py` shows what is open.
+`dead_partition_stops_a_peers_other_rooms.py`, `remote_key_change_stops_its_server.py` and `spool_keeps_all_in_order.py` in `tests/known_issues/fixed`.
