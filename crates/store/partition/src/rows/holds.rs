@@ -60,6 +60,7 @@ impl TableNo {
             DataContents | DataByCommit | Filters | DataKib | Backups | BackupKeys |
             RegistrationTokens | Admitted | Sharers | CheckingCopies | Pushers | PushKeys |
             CursorEpochs | Retold | Copies | ErasedAccounts | WrittenBytes | FollowedUpgrades |
+            FetchedBytes |
             AccountWatches | DelayedEvents | PendingDelays | SpentDelays | DelayPrivileges |
             InvitesAside | DoubtedDelays | Unanswered | FailingPushers | Refreshes | SpentTickets |
             ExternalIds | AccountsMadeFor | Decisions | Backings | Suspended | Admins |

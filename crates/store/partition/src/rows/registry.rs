@@ -185,6 +185,7 @@ pub enum TableNo {
     Copies = 175,
     ErasedAccounts = 426,
     WrittenBytes = 659,
+    FetchedBytes = 1020,
     FollowedUpgrades = 427,
     AccountWatches = 385,
     DelayedEvents = 705,
