@@ -11,7 +11,11 @@
 //!
 //! A *span* holds what was begun in one hour. It keeps lists short, and is the unit that expires.
 
-use std::{collections::BTreeMap, fmt, ops::Range};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    fmt,
+    ops::Range,
+};
 
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
@@ -22,6 +26,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     Objects,
+    cipher::KeyId,
     objects::{Reserve, sealed, unless_damaged},
     standing::Seat,
     tracks::{Base, Extent, Track},
@@ -95,6 +100,8 @@ pub struct Cut {
     pub history: Option<Era>,
     /// That of its writer.
     pub seat: Option<Seat>,
+    /// Those that have encrypted since the tracks began.
+    pub keys: Option<BTreeSet<KeyId>>,
 }
 
 pub fn span_folder(span: u32) -> String {

@@ -47,6 +47,7 @@ mod verdict;
 
 pub use self::{
     choice::time_text,
+    cipher::Cipher,
     condition::{Condition, ReadArchiveId, ReadCondition, report, tell_id},
     cuts::Owner,
     objects::Objects,

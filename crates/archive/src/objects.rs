@@ -60,7 +60,7 @@ pub struct Objects {
     home: Home,
     /// That of a bucket, if it is not Amazon's.
     endpoint: Option<String>,
-    cipher: Option<Arc<Cipher>>,
+    pub(crate) cipher: Cipher,
     threads: Arc<Semaphore>,
     /// Nothing shows how far a write has come, so it gets four times the last large one's pace.
     write_s_per_mib: Arc<AtomicU64>,
@@ -153,16 +153,16 @@ impl Objects {
         };
         let threads = Arc::new(Semaphore::new(FOLDER_THREADS));
         let write_s_per_mib = Arc::new(FIRST_S_PER_MIB.into());
-        Ok(Self { home, endpoint, cipher: None, threads, write_s_per_mib })
+        Ok(Self { home, endpoint, cipher: Cipher::default(), threads, write_s_per_mib })
     }
 
-    pub fn with_secret(self, founding_secret: &[u8; 32]) -> Self {
-        Self { cipher: Some(Cipher::new(founding_secret).into()), ..self }
+    pub fn with_cipher(self, cipher: Cipher) -> Self {
+        Self { cipher, ..self }
     }
 
     /// As [`sealed`], for the object of this name or a slice of it.
     pub(crate) async fn encrypted(&self, name: &str, pieces: Vec<Bytes>) -> Result<Vec<Bytes>> {
-        let (cipher, name) = (self.cipher.clone().context("there is no secret")?, name.to_owned());
+        let (cipher, name) = (self.cipher.clone(), name.to_owned());
         let encrypt = move || Ok(with_checksum(vec![cipher.encrypt(&name, &pieces)?], |it| !it));
         spawn_blocking(encrypt).await?
     }
@@ -174,10 +174,14 @@ impl Objects {
             return Ok(bytes);
         }
         ensure!(*noted == (!hash).to_le_bytes(), Damaged(format!("{name} in {self}")));
-        let (cipher, owned) = (self.cipher.clone().context(Encrypted)?, name.to_owned());
-        let plain = spawn_blocking(move || cipher.decrypt(&owned, bytes.into())).await?;
+        ensure!(self.cipher.has_keys(), Encrypted);
+        let (cipher, owned) = (self.cipher.clone(), name.to_owned());
+        let plain = spawn_blocking(move || cipher.decrypt(&owned, &bytes)).await?;
         plain.with_context(|| {
-            format!("{name} in {self} was written with another cluster.key, or has been altered")
+            format!(
+                "{name} in {self} was written with another cluster.key, or has been altered. The \
+                 file must have the secret of that time, if only as `retired`"
+            )
         })
     }
 

@@ -16,7 +16,7 @@ use tokio::task::spawn_blocking;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
-    Objects, Owner, Sequel,
+    Cipher, Objects, Owner, Sequel,
     choice::{self, time_text},
     cuts::{Cut, PART_BYTES, Round, Slice},
     objects::{Missing, unless_damaged, unless_encrypted, unless_lost},
@@ -127,8 +127,8 @@ impl Moment {
         Sequel::find(self.objects.clone(), self.cut.frontier.clone(), self.cut.history).await
     }
 
-    pub fn with_secret(self, founding_secret: &[u8; 32]) -> Self {
-        Self { objects: self.objects.with_secret(founding_secret), ..self }
+    pub fn with_cipher(self, cipher: Cipher) -> Self {
+        Self { objects: self.objects.with_cipher(cipher), ..self }
     }
 
     pub fn time_ms(&self) -> u64 {

@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use halyard_cluster::{Cluster, outlet::Acting};
-use halyard_model::ReignKind;
+use halyard_model::{Format, ReignKind};
 use halyard_replica::Generation;
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -139,6 +139,16 @@ impl Leader<'_> {
         let generations = terms.map(Generation::of).chain(tip.as_ref().map(|tip| tip.generation));
         let generation = generations.max().unwrap_or_default();
         tip.take_if(|_| is_copy);
+        let cipher = &self.objects.cipher;
+        if tip.take_if(|it| !it.keys.iter().all(|keys| cipher.has_all(keys))).is_some() {
+            tracing::warn!(
+                "cluster.key has lost a secret that earlier moments need: starting afresh"
+            );
+            self.note(|it| it.whole_at_ms = None);
+        }
+        let mut keys = tip.as_ref().and_then(|tip| tip.keys.clone()).unwrap_or_default();
+        // Until then nothing is encrypted, and an old secret is not kept.
+        keys.extend(cipher.key_id().filter(|_| frontier.map.format() >= Format(6)));
         let mut draft = Draft {
             objects: self.objects.clone(),
             archive: archive.id,
@@ -169,6 +179,7 @@ impl Leader<'_> {
             owner: Some(self.owner.clone()),
             history: Some(history_of(&frontier)),
             seat: self.warden.site.seat.clone(),
+            keys: Some(keys),
             frontier: Arc::unwrap_or_clone(frontier),
             generation,
             tracks,

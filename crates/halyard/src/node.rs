@@ -72,6 +72,7 @@ pub async fn run(config: Config) -> Result<()> {
 pub struct Node {
     config: Config,
     founding_secret: [u8; 32],
+    cipher: halyard_archive::Cipher,
     pub identity: Identity,
     network: Network,
     storage: Option<(Disk, Host)>,
@@ -110,11 +111,13 @@ impl Node {
         let monitor =
             Monitor::start(&key.founding, network.clone(), config.log_addresses(), host.clone());
         monitor.set_secrets(&key.admitting);
+        let cipher = key.cipher();
         network.spawn(secret_file::follow(
             config.clone(),
             key.clone(),
             network.clone(),
             monitor.clone(),
+            cipher.clone(),
         ));
         let (cluster, feed, services) = Default::default();
         let vitals = Vitals { name: config.node.name.clone(), host, cluster, feed, services };
@@ -129,6 +132,7 @@ impl Node {
         Ok(Self {
             config,
             founding_secret: key.founding,
+            cipher,
             identity,
             network,
             storage,
@@ -154,7 +158,7 @@ impl Node {
         }
         let archive = config.archive.as_ref().filter(|_| node.keeps_data());
         let archive = archive
-            .map(|it| anyhow::Ok((it.open()?.with_secret(&self.founding_secret), it.keep_days)))
+            .map(|it| anyhow::Ok((it.open()?.with_cipher(self.cipher.clone()), it.keep_days)))
             .transpose()?;
         if let Some((host, (objects, _))) = host(Role::Store).zip(archive.clone()) {
             halyard_archive::serve(network, host, objects);

@@ -3,6 +3,7 @@
 use std::{convert::identity, time::Duration};
 
 use anyhow::{Result, ensure};
+use halyard_archive::Cipher;
 use halyard_cluster::next_tick;
 use halyard_status::Monitor;
 use halyard_wire::Network;
@@ -13,7 +14,13 @@ use crate::config::{Config, cluster_key::ClusterKey};
 const READ_EVERY: Duration = Duration::from_secs(1);
 
 /// A file that cannot be used changes nothing.
-pub async fn follow(config: Config, mut held: ClusterKey, network: Network, monitor: Monitor) {
+pub async fn follow(
+    config: Config,
+    mut held: ClusterKey,
+    network: Network,
+    monitor: Monitor,
+    cipher: Cipher,
+) {
     let mut complaint = None;
     loop {
         metrics::gauge!("halyard_cluster_secrets").set(held.admitting.len() as f64);
@@ -21,6 +28,7 @@ pub async fn follow(config: Config, mut held: ClusterKey, network: Network, moni
         match read(&config, &held).await {
             Ok(key) => {
                 if key != held {
+                    cipher.set_secrets(&key.for_archive());
                     network.terms().set_secrets(&config.wire_secrets(&key));
                     monitor.set_secrets(&key.admitting);
                     tracing::info!(secrets = key.admitting.len(), "the cluster's secret changed");

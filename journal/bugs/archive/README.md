@@ -29,3 +29,4 @@
 | [Moving nodes in turn stopped the server](moving-in-turn-stops-the-server.md) | Model-run test of the operator's tools | Fixed |
 | [Snapshots, and a copy that had partly started, could reach the real cluster](snapshots-join-the-real-cluster.md) | Model-run test of rehearsals | Fixed, with a rest |
 | [The archive held messages and password hashes unencrypted](the-archive-was-readable.md) | Model-run reading of the manual | Fixed, with a rest |
+| [A replaced secret went on opening the archive](a-replaced-secret-opens-the-archive.md) | Model's reading of the code | Fixed |

@@ -21,7 +21,7 @@ Cuts, the claim and the label stay as they were, so that release 0.4.0 refuses t
 | The signing key, or the newest secret | Both are replaced, also by hand, and the old one is thrown away. Every earlier moment would go with it |
 | The founding secret | Chosen. A restore has always refused to run without it, and `cluster.key` keeps it for good |
 
-The price is that a leaked `cluster.key` opens the archive even after a change of secret, to someone who can also read the bucket. Until `finalize` nothing
+That left [a leaked secret able to open it](a-replaced-secret-opens-the-archive.md). Until `finalize` nothing
 is encrypted, since 0.4.0 must be able to restore. The time that encrypting takes was not measured. It runs off the threads that deliver messages.
 
 ## Test

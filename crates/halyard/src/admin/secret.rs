@@ -6,7 +6,7 @@
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use halyard_account_api::import::{Importer, sessions_of};
-use halyard_model::Life;
+use halyard_model::{Format, Life};
 use halyard_protocol::sign_on::{Revoke, SessionOf};
 use itertools::Itertools;
 
@@ -46,10 +46,15 @@ pub async fn run(remote: &Remote, command: Command) -> Result<()> {
                 "{} holds only one secret. Begin with `halyard admin secret add`",
                 path.display()
             );
-            require_newest_everywhere(remote, &remote.survey().await?)?;
+            let survey = remote.survey().await?;
+            require_newest_everywhere(remote, &survey)?;
             let ending = log_out_imported(remote, &key, |salt| salt == Life::default());
             ending.await.context("cannot look for tokens that the old secret would give")?;
-            key.admitting.truncate(1);
+            let old = key.admitting.split_off(1).into_iter().filter(|it| *it != key.founding);
+            // Until then nothing is encrypted, and release 0.4.0 would refuse the line.
+            if survey.map.format() >= Format(6) {
+                key.retired.splice(..0, old);
+            }
             "A node refuses the old secret and password from the moment that it has read the file."
         }
         Command::LogOutImported => {
@@ -63,7 +68,10 @@ pub async fn run(remote: &Remote, command: Command) -> Result<()> {
         }
     };
     secrets::replace(path, &key.to_file())?;
-    println!("Copy {} to every machine. No node needs a restart.\n{next}", path.display());
+    println!(
+        "Copy {} to every machine, and over your safe copy. No node needs a restart.\n{next}",
+        path.display()
+    );
     Ok(())
 }
 
@@ -73,7 +81,7 @@ async fn log_out_imported(
     key: &ClusterKey,
     is_known: fn(Life) -> bool,
 ) -> Result<()> {
-    let old = key.admitting[1..].iter().chain([&key.founding]).unique();
+    let old = key.all().skip(1);
     let old = Vec::from_iter(old.map(|it| Importer::new(remote.config.server_name.clone(), it)));
     let cluster = &remote.visit().await?;
     each_page(cluster, async |page| {

@@ -5,6 +5,7 @@
 //! ```text
 //! secret BASE64          the newest
 //! secret BASE64          the one before, until every node has the newest
+//! retired BASE64         each one that was dropped, since it opens its part of the archive
 //! founded-with BASE64    the first line that the file ever had
 //! ```
 //!
@@ -14,18 +15,22 @@
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
+use halyard_archive::Cipher;
+use itertools::Itertools;
 
 use super::{read_text, secrets};
 
 type Secret = [u8; 32];
 
 const SECRET: &str = "secret";
+const RETIRED: &str = "retired";
 const FOUNDED_WITH: &str = "founded-with";
 
 #[derive(Clone, PartialEq, Eq)]
 pub struct ClusterKey {
     /// The newest first. There is at least one.
     pub admitting: Vec<Secret>,
+    pub retired: Vec<Secret>,
     pub founding: Secret,
 }
 
@@ -36,13 +41,13 @@ impl ClusterKey {
             true => Self::parse(&text).with_context(|| format!("in {}", path.display())),
             false => {
                 let founding = secrets::parse(&text, path)?;
-                Ok(Self { admitting: vec![founding], founding })
+                Ok(Self { admitting: vec![founding], retired: Vec::new(), founding })
             }
         }
     }
 
     fn parse(text: &str) -> Result<Self> {
-        let (mut admitting, mut founding) = (Vec::new(), None);
+        let (mut admitting, mut retired, mut founding) = (Vec::new(), Vec::new(), None);
         for (number, line) in (1..).zip(text.lines()) {
             let decode = |word| {
                 let context = || format!("line {number} needs 32 bytes in base64");
@@ -53,8 +58,11 @@ impl ClusterKey {
                 [] => {}
                 _ if founding.is_some() => bail!("`{FOUNDED_WITH}` must be the last line"),
                 [SECRET, word] => admitting.push(decode(word)?),
+                [RETIRED, word] => retired.push(decode(word)?),
                 [FOUNDED_WITH, word] => founding = Some(decode(word)?),
-                _ => bail!("line {number} must be `{SECRET} BASE64` or `{FOUNDED_WITH} BASE64`"),
+                _ => bail!(
+                    "line {number} must be `{SECRET}`, `{RETIRED}` or `{FOUNDED_WITH}`, and then BASE64"
+                ),
             }
         }
         match founding {
@@ -62,7 +70,7 @@ impl ClusterKey {
                 bail!("the last line must be `{FOUNDED_WITH}`, with the cluster's first secret")
             }
             Some(_) if admitting.is_empty() => bail!("no line starts with `{SECRET}`"),
-            Some(founding) => Ok(Self { admitting, founding }),
+            Some(founding) => Ok(Self { admitting, retired, founding }),
         }
     }
 
@@ -70,9 +78,25 @@ impl ClusterKey {
         &self.admitting[0]
     }
 
+    /// Every secret, the newest first.
+    pub fn all(&self) -> impl Iterator<Item = &Secret> {
+        self.admitting.iter().chain(&self.retired).chain([&self.founding]).unique()
+    }
+
+    /// The one that encrypts comes first. During a change that is the old one, since a copy of the
+    /// file may yet lack the new.
+    pub fn for_archive(&self) -> Vec<Secret> {
+        self.admitting.last().into_iter().chain(self.all()).unique().copied().collect()
+    }
+
+    pub fn cipher(&self) -> Cipher {
+        Cipher::new(&self.for_archive())
+    }
+
     pub fn to_file(&self) -> String {
         let admitting = self.admitting.iter().map(|secret| (SECRET, secret));
-        let lines = admitting.chain([(FOUNDED_WITH, &self.founding)]);
+        let retired = self.retired.iter().map(|secret| (RETIRED, secret));
+        let lines = admitting.chain(retired).chain([(FOUNDED_WITH, &self.founding)]);
         String::from_iter(lines.map(|(word, it)| format!("{word} {}\n", secrets::encode(it))))
     }
 }
@@ -83,7 +107,11 @@ mod tests {
 
     #[test]
     fn a_file_is_read_whole_or_not_at_all() {
-        let key = ClusterKey { admitting: vec![[2; 32], [1; 32]], founding: [1; 32] };
+        let key = ClusterKey {
+            admitting: vec![[2; 32], [3; 32]],
+            retired: vec![[4; 32]],
+            founding: [1; 32],
+        };
         let text = key.to_file();
         let typed = format!("# changed in May\n\n{}", text.replace('\n', " # note\r\n"));
         assert!([&text, &typed].iter().all(|text| ClusterKey::parse(text).unwrap() == key));

@@ -101,7 +101,7 @@ impl Source {
 
     fn with_secret_of(self, config: &Config) -> Result<Self> {
         Ok(match self {
-            Self::Archive(it) => Self::Archive(it.with_secret(&config.cluster_key()?.founding)),
+            Self::Archive(it) => Self::Archive(it.with_cipher(config.cluster_key()?.cipher())),
             backup @ Self::Backup(_) => backup,
         })
     }
@@ -133,7 +133,7 @@ impl Source {
         let find = async {
             let archive = config.archive.as_ref().context("there is no archive")?;
             ensure!(self.format() >= OLDEST_AMENDED, "the backup is from before release 0.4.0");
-            let objects = archive.open()?.with_secret(&config.cluster_key()?.founding);
+            let objects = archive.open()?.with_cipher(config.cluster_key()?.cipher());
             let found = Sequel::find(objects, contents.frontier.clone(), contents.history).await?;
             found.map(Sequel::optional).context("the archive knows nothing of them")
         };
