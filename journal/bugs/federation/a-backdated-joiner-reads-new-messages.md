@@ -21,17 +21,19 @@ event of one of our users forbids that way in, she kicks him in the same commit.
 Her clients never hold him as joined, and the kick's reason says that it was automatic.
 
 The first form was too wide, as the model-run test of the fix and seed 87 of honest use showed. It kicked an invitee from a public room, and a user whom the closer had since invited, and it cleared
-her unread counts. It also missed the guest of a backdated joiner. Now the room must need an invite, he must hold none that we took, his inviter's way in is judged too, and our timelines do not list the kick.
-A restricted room is left alone, since we cannot see whom it would admit.
+her unread counts. It also missed the guest of a backdated joiner. Now the room must not be public, he must hold no invite that we took, his inviter's way in is judged too, and our timelines do not list the kick.
+
+The second form was too narrow. It left him in a restricted room, and wherever the closer was not ours or had no power to kick. Now whose event it was does not matter:
+if its sender cannot kick him from here, our most powerful member does. Someone whom a restricted room would admit can join again at once.
 
 The cost: in such a room an honest user is kicked too, if his join crossed the closing and he changed his name before the merge, or his invite crossed his inviter's demotion or
-removal. Current state would not admit him either way.
+removal. Current state would not have taken that join either way. And a moderator's name can stand under a kick that she did not ask for.
 
 ## What no server can avoid
 
-A kick needs a joined user with the power for it. If the room's closer has left, or may not kick him, no event of hers would pass on any server, and he stays.
-That is the case of `host_of_rejoin_adds_a_member.py`, and of `member_cites_old_branch.py --admit`. If she is another server's user, only that server can sign
-for her. We could act in the name of some other moderator of ours, but chose not to: that user has asked for nothing, and may know that Mal is welcome.
+A kick needs a joined user with the power for it. If we have none, no event of ours would pass on any server, and he stays until another Halyard or a moderator kicks him.
+That is the case of `host_of_rejoin_adds_a_member.py`, and of `member_cites_old_branch.py --admit`. To send him nothing would not help: every other server has him as a member, and gives
+him our messages as the parents of its own.
 [The seal](../history/backdated-join-reads-history.md) still keeps earlier messages from him. Those whom 0.4.0 let in are members like any other, and are not kicked.
 
 ## Test

@@ -17,12 +17,12 @@ state without it, for good.
 Such an event now waits as a hidden node, as in later versions, and two rules take the place of the hash:
 
 - A checked event takes the id from a different one that is unchecked. That also ends the power of a join's host to keep a true event out.
-- It is kept only if we have never had a key of the server that its id names. The true event could then not be checked either, so a forgery costs nothing that we
-  would have had.
+- Events that rest on a forgery are tied to its number, and lost with it. So before an event waits, the server that its id names and up to three others of the room are asked for that id, and
+  one that can be checked is taken instead. Nobody is asked if we have never had a key of that server, since the true event could not be checked either.
 
-So a server that we know, and whose *new* key comes late, still has its events dropped behind others. To keep those too would let any member void
-the events that rest on an id which he forges, since they are tied to the forgery's number. Rooms that 0.4.0 has already forked this way are not mended.
+At first such an event was kept only in that last case, so a known server whose *new* key came late still lost its member. The cost is up to four requests for each event that waits.
+A forgery can still take an id while none of those servers gives the true event, and what comes to rest on it by then stays hidden. Rooms that 0.4.0 has already forked this way are not mended.
 
 ## Test
 
-The two `old_room_*.py` in `tests/known_issues/fixed/`, and `a_forgery_that_waits_under_the_id_of_a_ban_does_not_keep_that_out`.
+The three `old_room_*.py` in `tests/known_issues/fixed/`, `a_forgery_under_an_unknown_key_gives_way_to_its_named_servers_event`, and `a_forgery_that_waits_under_the_id_of_a_ban_does_not_keep_that_out`.

@@ -3,8 +3,10 @@
 Ann closes her room. Bob's message cites a join and a change of name that Mal, of a third server, dates back. Ann then speaks.
 The fault is that Mal is a member, or that his server is sent her message or can fetch it. With `--control` Bob cites only the tip.
 With `--rejoin` Ann leaves, and Bob's server brings Mal in with the state of her next join.
+With `--restricted` it is Bob who closes the room, to all but the members of a space.
 """
 # Also: --rejoin
+# Also: --restricted
 
 import sys
 from contextlib import suppress
@@ -20,7 +22,12 @@ async def case(session) -> str | None:
         mal, old, it.third.graph = f"@mal:{it.third.name}", it.tip, it.peer.graph
         for name in ("M", "Mal"):
             old = it.third.build([old], mal, member(mal), {"membership": "join", "displayname": name})
-        closed = await it.adopt(await set_state(it.ann, it.room, "m.room.join_rules", {"join_rule": "invite"}))
+        if "--restricted" in sys.argv:
+            levels = await it.adopt(await set_state(it.ann, it.room, "m.room.power_levels", {"users": {it.ann.user: 100, it.bob: 50}}))
+            rule = {"join_rule": "restricted", "allow": [{"type": "m.room_membership", "room_id": f"!space:{it.peer.name}"}]}
+            await it.deliver(closed := it.peer.build([levels], it.bob, ("m.room.join_rules", ""), rule))
+        else:
+            closed = await it.adopt(await set_state(it.ann, it.room, "m.room.join_rules", {"join_rule": "invite"}))
         if "--rejoin" in sys.argv:
             await it.adopt(await set_state(it.ann, it.room, "m.room.power_levels", {"users": {it.ann.user: 100}}))
             await it.ann.must("POST", f"/rooms/{it.room}/leave", {})

@@ -7,11 +7,9 @@
 //! reach fails the whole fetch, so that the caller can try again with nothing lost.
 
 pub mod stripped_state;
+mod true_copies;
 
-use std::{
-    collections::{HashMap, HashSet},
-    time::Duration,
-};
+use std::{collections::HashSet, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use halyard_http::Services;
@@ -250,19 +248,7 @@ impl Fetch<'_> {
             restore_originals(self.services, &self.room, &self.rules, &self.server, &mut passed)
                 .await?;
         }
-        let mut strangers = HashMap::new();
-        for event in unchecked {
-            // A forgery can take an id that is no hash, and what rests on it meanwhile is lost. So it is
-            // kept only if the true event could not be checked either.
-            let Some(named) = event.signed.id.server_name() else {
-                passed.push(event);
-                continue;
-            };
-            if !strangers.contains_key(named) {
-                strangers.insert(named.to_owned(), !self.services.peers.knows(named).await?);
-            }
-            passed.extend(strangers[named].then_some(event));
-        }
+        passed.extend(true_copies::prefer(self, unchecked).await?);
         Ok(passed)
     }
 

@@ -123,7 +123,10 @@ impl Graph<'_> {
         user: &UserId,
         action: RoomPowerLevelsIntField,
     ) -> bool {
-        Room::new(&self.rules.authorization, &self.lookup(state))
-            .is_ok_and(|room| room.may(user.as_str(), action))
+        self.with_powers(state, |room| room.may(user.as_str(), action)) == Some(true)
+    }
+
+    pub(crate) fn with_powers<R>(&self, state: State, read: impl FnOnce(&Room) -> R) -> Option<R> {
+        Room::new(&self.rules.authorization, &self.lookup(state)).ok().map(|room| read(&room))
     }
 }

@@ -1,4 +1,4 @@
-//! Kicks whoever gets past a door that one of our users has shut.
+//! Kicks whoever gets past a door that has been shut.
 //!
 //! ```text
 //! public <- Ann closes the room <------- Bob speaks
@@ -6,17 +6,18 @@
 //! ```
 //!
 //! Resolution drops Mal's join, but keeps the rename, whose own auth events vouch for it. Every server
-//! must follow that, and any member can date such a branch back. So the server of the user whose change
-//! was got round kicks him in her name, in the same commit. A kick is an event, so all servers agree on it.
+//! must follow that, and any member can date such a branch back. So we kick him in the same commit: in the name of
+//! the user whose change was got round, or else of our most powerful member. A kick is an event, so all servers agree on it.
 
-use std::{iter::successors, sync::Arc};
+use std::{cell::OnceCell, iter::successors, sync::Arc};
 
 use halyard_model::{Error, Json, MEMBER, Membership, Result};
 use halyard_protocol::rooms::Draft;
-use ruma_state_res::Event;
+use ruma::{OwnedUserId, UserId};
+use ruma_state_res::{Event, events::RoomPowerLevelsIntField};
 use serde_json::json;
 
-use crate::{Graph, Node, graph::JOIN_RULES, storage::State};
+use crate::{Graph, Node, graph::JOIN_RULES, rules::Room, storage::State};
 
 const REASON: &str = "Removed automatically: joined under rules that no longer applied";
 
@@ -24,17 +25,23 @@ impl Graph<'_> {
     /// To be called once the turn has its seal.
     pub(crate) fn kick_intruders(&mut self, now_ms: u64) -> Result<()> {
         let known = self.current_at_start;
-        if known == State::EMPTY || known == self.head.current || !self.needs_invites() {
+        if known == State::EMPTY || known == self.head.current || self.is_public() {
             return Ok(());
         }
+        let strongest = OnceCell::new();
         for slot in self.forest.diff(self.current_at_start, self.head.current) {
             let entry = self.node_if(slot.new).filter(|it| it.is_join() || is_invite(it));
             let Some(entry) = entry else { continue };
             let Some(user) = entry.pdu.member().filter(|it| !self.is_local(it)) else { continue };
             let door = self.door_behind(&entry).filter(|_| !self.is_welcome(&entry));
             let Some(door) = door else { continue };
+            let sender = match self.may_kick(door.sender(), user) {
+                true => Some(door.sender()),
+                false => strongest.get_or_init(|| self.strongest_local_member()).as_deref(),
+            };
+            let Some(sender) = sender.filter(|it| self.may_kick(it, user)) else { continue };
             let kick = Draft {
-                sender: door.sender().into(),
+                sender: sender.into(),
                 kind: MEMBER.into(),
                 state_key: Some(user.to_string()),
                 content: Json::of(&json!({ "membership": "leave", "reason": REASON })),
@@ -51,11 +58,28 @@ impl Graph<'_> {
         Ok(())
     }
 
-    /// A restricted room may admit anyone, for all that we can see.
-    fn needs_invites(&self) -> bool {
+    fn may_kick(&self, sender: &UserId, target: &UserId) -> bool {
+        let (sender, is_local) = (sender.as_str(), self.is_local(sender));
+        let has_power = |room: &Room| {
+            room.may(sender, RoomPowerLevelsIntField::Kick)
+                && room.power(sender) > room.power(target.as_str())
+        };
+        is_local
+            && self.membership(sender) == Some(Membership::Join)
+            && self.with_powers(self.head.current, has_power) == Some(true)
+    }
+
+    fn strongest_local_member(&self) -> Option<OwnedUserId> {
+        let members = self.members_of(&self.server.identity.server_name, usize::MAX).into_iter();
+        self.with_powers(self.head.current, |room| {
+            members.max_by_key(|it| room.power(it.as_str()))
+        })?
+    }
+
+    fn is_public(&self) -> bool {
         let rules = self.at_slot(self.head.current, JOIN_RULES);
         let rule: Option<String> = rules.and_then(|it| it.pdu.content_field("join_rule"));
-        matches!(rule.as_deref(), Some("invite" | "knock" | "private"))
+        rule.as_deref() == Some("public")
     }
 
     /// Whether a member event's user was joined or invited before this turn, or some tip holds an invite of
@@ -91,7 +115,7 @@ impl Graph<'_> {
         (line().take_while(|it| it.is_join()).last(), earlier.filter(|it| is_invite(it)))
     }
 
-    /// A current event of ours that forbids a way in, and does not follow it.
+    /// A current event that forbids a way in, and does not follow it.
     fn door_passed_by(&self, way_in: &Node) -> Option<Arc<Node>> {
         let auth = self.auth_of(way_in);
         let follows = |state| {
@@ -100,8 +124,7 @@ impl Graph<'_> {
         };
         auth.iter().filter_map(|cited| self.at_slot(self.head.current, cited.slot?)).find(|door| {
             let with_it = || [std::slice::from_ref(door), &auth].concat();
-            self.is_local(door.sender())
-                && door.states.is_some_and(|it| !follows(it.before))
+            door.states.is_some_and(|it| !follows(it.before))
                 && self.check_with(way_in, State::EMPTY, &with_it()).is_err()
         })
     }

@@ -1,4 +1,4 @@
-//! Ways in that are dated back to before one of our users shut them.
+//! Ways in that are dated back to before they were shut.
 
 use halyard_model::Membership;
 
@@ -60,7 +60,7 @@ fn a_way_in_that_we_took_before_the_room_closed_costs_no_kick() {
 }
 
 #[test]
-fn a_backdated_joiner_stays_if_the_rooms_closer_may_not_kick() {
+fn a_backdated_joiner_stays_if_no_user_of_ours_may_kick() {
     let outcome = merged(50, closing(), member(CARA, CARA, "join"), false);
     assert_eq!(outcome, (Some(Membership::Join), [false, true]));
 }
@@ -80,8 +80,12 @@ fn an_invite_that_an_intruder_makes_in_the_commit_that_lets_her_in_ends_too() {
 }
 
 #[test]
-fn a_backdated_joiner_stays_in_a_restricted_room() {
-    let door = setting(ANN, "join_rules", json!({ "join_rule": "restricted", "allow": [] }));
-    let outcome = merged(60, door, member(CARA, CARA, "join"), false);
-    assert_eq!(outcome, (Some(Membership::Join), [false, true]));
+fn a_backdated_joiner_is_kicked_whoever_closed_the_room_and_by_whichever_rule() {
+    for closer in [ANN, ADMIN] {
+        for rule in ["invite", "knock", "restricted", "knock_restricted"] {
+            let door = setting(closer, "join_rules", json!({ "join_rule": rule, "allow": [] }));
+            let outcome = merged(60, door, member(CARA, CARA, "join"), false);
+            assert_eq!(outcome, (Some(Membership::Leave), [false; 2]), "{closer}, {rule}");
+        }
+    }
 }
