@@ -12,6 +12,7 @@ use halyard_identity::Identity;
 use halyard_log::{Origin, copies::Folder, doubts};
 use halyard_model::{ClusterMap, Placement, Role};
 use halyard_peers::{PeerSettings, Peers};
+use halyard_protocol::accounts::{GetSpace, Space};
 use halyard_replica::{Disk, DiskConfig, GroupId, Host, Member};
 use halyard_rooms::Server;
 use halyard_status::Monitor;
@@ -210,9 +211,9 @@ impl Node {
             halyard_outgoing::register(&mut store);
             halyard_rooms::register(&mut store, server);
             let disk = host.disk().clone();
-            halyard_accounts::register_quota(&mut store, move || {
-                (disk.spare_bytes(), disk.taken_bytes())
-            });
+            let space = move || Space { spare: disk.spare_bytes(), taken: disk.taken_bytes() };
+            halyard_accounts::register_quota(&mut store, space.clone());
+            cluster.network().on(move |GetSpace| std::future::ready(space()));
             store.start(host, &cluster);
         }
         if node.has(Role::Relay) || node.has(Role::Sync) {

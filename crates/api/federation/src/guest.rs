@@ -6,8 +6,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use halyard_cluster::{current_stamp, stamped};
-use halyard_http::{Ctx, Services};
+use halyard_cluster::{current_stamp, paid_by, stamped};
+use halyard_http::{Ctx, Quotas, Services};
 use halyard_identity::{ROOM_VERSIONS, rules_of};
 use halyard_model::{Error, Json, MEMBER, Membership, Result, SignedEvent};
 use halyard_peers::{Limits, bad_answer, now_ms};
@@ -54,7 +54,7 @@ static REFUSED: LazyLock<Cache<(OwnedServerName, OwnedEventId), ()>> =
 
 /// Joins, and takes the room's whole state in one commit. `draft` is the user's member event.
 pub async fn join(ctx: &Ctx, room: &RoomId, draft: Draft, via: Vec<OwnedServerName>) -> Result<()> {
-    let (ctx, room) = (ctx.clone(), room.to_owned());
+    let (ctx, room, payer) = (ctx.clone(), room.to_owned(), ctx.quotas.admit_join(&draft.sender)?);
     // Once the other server has our join, we must finish even if the client hangs up.
     let joining = stamped(current_stamp(), async move {
         let guest = Guest { services: &ctx, room: &room, draft: &draft };
@@ -63,8 +63,7 @@ pub async fn join(ctx: &Ctx, room: &RoomId, draft: Draft, via: Vec<OwnedServerNa
         let joined = first_success(servers, |server| guest.join(&handshake, server)).await;
         handshake.end(joined).await
     });
-    // It has no payer, or a room's size could spend its joiner's quota.
-    tokio::spawn(joining).await.map_err(Error::unavailable)?
+    tokio::spawn(paid_by(Some(payer), joining)).await.map_err(Error::unavailable)?
 }
 
 pub async fn knock(
@@ -374,7 +373,8 @@ impl<'a> Guest<'a> {
         }
         let in_state: HashSet<_> = answer.state.iter().map(|event| event.get()).collect();
         let chain = answer.auth_chain.into_iter().filter(|event| !in_state.contains(event.get()));
-        let chain = chain.collect();
+        let chain = Vec::from_iter(chain);
+        let bytes = answer.state.iter().chain(&chain).map(|event| event.get().len()).sum();
         let (state, chain) = futures::join!(
             peers.check_events(room, &rules, answer.state),
             peers.check_events(room, &rules, chain),
@@ -388,7 +388,9 @@ impl<'a> Guest<'a> {
         if command.receive.events.is_empty() {
             return Err(bad_answer(format!("{server} gave no state that authorises our join")));
         }
-        handshake.commit(command).await?;
+        let (cluster, user) = (&self.services.cluster, &self.draft.sender);
+        let payer = Quotas::admit_state(cluster, user, room, bytes).await?;
+        paid_by(payer, handshake.commit(command)).await?;
         let committed = started.elapsed();
         tracing::info!(%room, %server, events, dropped, ?fetched, ?checked, ?committed, "took a room's state");
         Ok(())

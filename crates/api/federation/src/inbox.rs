@@ -6,9 +6,13 @@
 
 mod patience;
 
+use halyard_cluster::paid_by;
 use halyard_http::Ctx;
 use halyard_model::{Error, Hint, Json, Result};
-use halyard_protocol::inbox::{Awaits, Park, ReadTray, Tray, Unpark};
+use halyard_protocol::{
+    Payer,
+    inbox::{Awaits, Park, ReadTray, Tray, Unpark},
+};
 use patience::Patience;
 use ruma::{OwnedServerName, RoomId};
 use serde_json::value::RawValue;
@@ -82,7 +86,8 @@ pub async fn judge_again(ctx: &Ctx, tray: Tray, count: u64) -> Result<()> {
         let page = ctx.read(ReadTray { tray: tray.clone(), from }).await?;
         let Some((last, _)) = page.last() else { break };
         (from, judged) = (last + 1, judged + page.len() as u64);
-        if let Err(error) = judge_page(ctx, &tray, page).await {
+        let judging = paid_by(Some(Payer::server(&tray.origin)), judge_page(ctx, &tray, page));
+        if let Err(error) = judging.await {
             tracing::debug!(?tray, %error, "events go on waiting");
         }
     }

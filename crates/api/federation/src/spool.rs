@@ -24,7 +24,7 @@ use halyard_protocol::{
     tasks::Slot,
 };
 use halyard_runner::{Bounds, Places, Tasks, back_off, run_tasks};
-use ruma::{OwnedServerName, UserId};
+use ruma::OwnedServerName;
 use tokio::{
     sync::Notify,
     time::{Instant, sleep, timeout},
@@ -139,7 +139,7 @@ impl Tasks for Spools {
                     .await,
             );
             let place = self.pages.take(spool.origin.clone()).await;
-            let payer = UserId::parse(format!("@*:{}", spool.origin)).ok();
+            let payer = Some(halyard_protocol::Payer::server(&spool.origin));
             let page = Box::pin(paid_by(payer, take_page(&self.ctx, spool)));
             match cluster.unless_down(cluster.partition_of(&spool.addressee), page).await {
                 Some(Ok(false)) => return,

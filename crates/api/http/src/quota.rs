@@ -2,18 +2,14 @@
 
 use std::{collections::HashSet, sync::Arc, time::Duration};
 
-use halyard_cluster::{Cluster, name_payer, paid_by};
-use halyard_model::{Error, Result};
-use halyard_protocol::{
-    Command, Sender,
-    accounts::{CountWrites, OverQuota},
-};
+use halyard_cluster::{Cluster, name_payer, paid_by, payer};
+use halyard_model::{Error, PartitionId, Result};
+use halyard_protocol::{Command, Payer, Sender, Usage, accounts::OverQuota};
 use http::Method;
 use parking_lot::RwLock;
 use ruma::{
-    OwnedUserId, ServerName, UserId,
+    RoomId, ServerName, UserId,
     api::{IncomingRequest, path_builder::PathBuilder},
-    owned_user_id,
 };
 use tokio::time::sleep;
 
@@ -25,6 +21,10 @@ const ASK_AGAIN_AFTER: Duration = Duration::from_secs(5);
 const SERVERS_RETRY_MS: u64 = 60_000;
 /// Enough for a device's usual upload of keys.
 const LARGEST_NEED_BYTES: usize = 64 << 10;
+/// So much from another server is stored only once there is seen to be room for it.
+const LARGE_BYTES: usize = 256 << 10;
+/// A state event is stored twice.
+const ROWS_PER_FETCHED: usize = 2;
 
 /// What an admin does there, such as a purge, is the server's work.
 const ADMIN_API: &str = "/_synapse/admin/";
@@ -54,7 +54,7 @@ const NEEDED: [&str; 10] = [
     "/redact/",
 ];
 
-type Refused = Arc<RwLock<HashSet<OwnedUserId>>>;
+type Refused = Arc<RwLock<HashSet<Payer>>>;
 
 pub struct Quotas {
     refused: Refused,
@@ -72,9 +72,9 @@ impl Quotas {
     /// From now on this worker can be told whom to refuse.
     pub fn listen(&self, cluster: &Cluster) {
         let (asking, shared) = (cluster.clone(), self.refused.clone());
-        cluster.network().on(move |OverQuota(payer)| {
+        cluster.network().on(move |OverQuota(payer, partition)| {
             if shared.write().insert(payer.clone()) {
-                asking.network().spawn(refuse(asking.clone(), shared.clone(), payer));
+                asking.network().spawn(refuse(asking.clone(), shared.clone(), payer, partition));
             }
             async {}
         });
@@ -94,14 +94,15 @@ impl Quotas {
         };
         let (is_free, bytes) =
             (|| R::METHOD == Method::DELETE || has_part(&FREE), incoming.request.body().len());
-        if self.refused.read().contains(user) && !is_free() {
+        let payer = Payer::account(user, Usage::Writes);
+        if self.refuses(&payer) && !is_free() {
             let is_needed = has_part(&NEEDED) || sends_redaction::<R>(&incoming.path_args);
             if !is_needed || bytes > LARGEST_NEED_BYTES {
                 return Err(over_quota());
             }
             self.needs.check_many(user.as_str(), (bytes + ROWS_BYTES) as u32 >> 10)?;
         }
-        Self::bill(cluster, user.to_owned(), || if is_free() { 0 } else { bytes + ROWS_BYTES });
+        Self::bill(cluster, payer, || if is_free() { 0 } else { bytes + ROWS_BYTES });
         Ok(())
     }
 
@@ -112,10 +113,58 @@ impl Quotas {
         user: &UserId,
         command: C,
     ) -> Result<C::Reply> {
-        if self.refused.read().contains(user) {
+        let payer = Payer::account(user, Usage::Writes);
+        if self.refuses(&payer) {
             return Err(over_quota());
         }
-        paid_by(Some(user.into()), cluster.write(command)).await
+        paid_by(Some(payer), cluster.write(command)).await
+    }
+
+    fn refuses(&self, payer: &Payer) -> bool {
+        let refused = self.refused.read();
+        refused.contains(payer) || payer.is_for_others() && refused.contains(Payer::all_others())
+    }
+
+    /// Who pays for a join through another server, if the user may make one.
+    pub fn admit_join(&self, user: &UserId) -> Result<Payer> {
+        let payer = Payer::account(user, Usage::Fetches);
+        if self.refuses(&payer) { Err(no_room_to_join()) } else { Ok(payer) }
+    }
+
+    /// Who pays for the commit of a room's state, of which another server has sent `bytes`. A large
+    /// one is paid for here, so that joins at the same moment see each other.
+    pub async fn admit_state(
+        cluster: &Cluster,
+        user: &UserId,
+        room: &RoomId,
+        bytes: usize,
+    ) -> Result<Option<Payer>> {
+        if bytes < LARGE_BYTES || cluster.format() < Sender::PAYS {
+            return Ok(Some(Payer::account(user, Usage::Fetches)));
+        }
+        let (payer, rows) = (Payer::account(user, Usage::LargeJoins), bytes * ROWS_PER_FETCHED);
+        let partition = cluster.map().partition_of(room.as_str());
+        let fits = cluster.count(&payer, partition, rows as i64).await?;
+        if fits { Ok(None) } else { Err(no_room_to_join()) }
+    }
+
+    /// Stores events, of about `bytes`, that were fetched from `server`. It pays unless someone else does.
+    pub async fn write_fetched<C: Command>(
+        &self,
+        cluster: &Cluster,
+        server: &ServerName,
+        bytes: usize,
+        command: C,
+    ) -> Result<C::Reply> {
+        let payer = payer().unwrap_or_else(|| Payer::server(server));
+        let partition = cluster.map().partition_of(command.owner());
+        let space = if bytes < LARGE_BYTES { None } else { cluster.space(partition).await };
+        // For a while the group's log holds each row too.
+        let needed = (2 * ROWS_PER_FETCHED * bytes) as u64;
+        if self.refuses(&payer) || space.is_some_and(|space| space.open_to_others() < needed) {
+            return Err(Error::unavailable("there is no room for what was fetched"));
+        }
+        paid_by(Some(payer), cluster.write(command)).await
     }
 
     /// A server is only put off, so it sends the same again and no event is missed. All that it
@@ -129,9 +178,8 @@ impl Quotas {
         if incoming.request.method() != Method::PUT {
             return Ok(());
         }
-        let payer = UserId::parse(format!("@*:{server}"));
-        let payer = payer.unwrap_or_else(|_| owned_user_id!("@*:too-long.invalid"));
-        if self.refused.read().contains(&payer) {
+        let payer = Payer::server(server);
+        if self.refuses(&payer) {
             return Err(Error::Overloaded { retry_after_ms: SERVERS_RETRY_MS });
         }
         Self::bill(cluster, payer, || incoming.request.body().len());
@@ -139,10 +187,10 @@ impl Quotas {
     }
 
     /// Until stores can be told of payers, a request costs its `estimate`.
-    fn bill(cluster: &Cluster, payer: OwnedUserId, estimate: impl FnOnce() -> usize) {
+    fn bill(cluster: &Cluster, payer: Payer, estimate: impl FnOnce() -> usize) {
         match cluster.format() >= Sender::PAYS {
             true => name_payer(payer),
-            false => cluster.charge(&payer, estimate()),
+            false => cluster.charge(&payer, payer.as_ref(), estimate() as i64),
         }
     }
 }
@@ -151,10 +199,15 @@ fn over_quota() -> Error {
     Error::forbidden("This account has lately written its share of the server's free space")
 }
 
-/// Keeps the payer among the `refused` for as long as their store says so.
-async fn refuse(cluster: Cluster, refused: Refused, payer: OwnedUserId) {
-    tracing::warn!(user = %payer, "an account is over its quota, and cannot write");
-    while cluster.write(CountWrites { user: payer.clone(), bytes: 0 }).await != Ok(true) {
+fn no_room_to_join() -> Error {
+    Error::forbidden("This account's share of the server's free space does not hold that room")
+}
+
+/// Keeps the payer among the `refused` for as long as the disks of `partition` call for that.
+async fn refuse(cluster: Cluster, refused: Refused, payer: Payer, partition: PartitionId) {
+    let Payer { user, usage } = &payer;
+    tracing::warn!(%user, ?usage, "an account is over its quota, and cannot write");
+    while cluster.count(&payer, partition, 0).await != Ok(true) {
         sleep(ASK_AGAIN_AFTER).await;
     }
     refused.write().remove(&payer);

@@ -14,6 +14,7 @@ use halyard_answer::PageToken;
 use halyard_federation::{Round, fetch_event};
 use halyard_model::{Cursor, Error, Result};
 use halyard_protocol::{
+    Payer, Usage,
     gaps::{Hole, ReadHoles},
     history::Entry,
     unchecked::{ContinueReview, IsUnderReview},
@@ -39,12 +40,16 @@ impl Reader {
         let held = self.event(event).await;
         if held.as_ref().is_err_and(Error::is_refusal)
             && self.is_joined()
-            && fetch_event(&self.ctx, &self.room, event).await.is_ok()
+            && self.paying(fetch_event(&self.ctx, &self.room, event)).await.is_ok()
         {
             self.refresh().await?;
             return self.event(event).await;
         }
         held
+    }
+
+    fn paying<F: Future>(&self, fetching: F) -> impl Future<Output = F::Output> {
+        halyard_cluster::paid_by(Some(Payer::account(&self.user, Usage::Fetches)), fetching)
     }
 }
 
@@ -86,7 +91,7 @@ impl Walk<'_> {
                 self.pause = Some(self.last_point_before(nearest));
                 return self.run(reader).await;
             }
-            round.fetch(&reader.ctx, holes).await;
+            reader.paying(round.fetch(&reader.ctx, holes)).await;
             // Another request may have filled a hole meanwhile, even if this one did not.
             reader.refresh().await?;
         }

@@ -77,7 +77,7 @@ ordered! { ByState:
 
 ordered! { Adds:
     accounts::ClaimKeys, accounts::CountUpload, accounts::CountWrites, accounts::CreateAccount,
-    accounts::DeliverToDevice, accounts::NoteCopy, accounts::NoteRemoteKeys,
+    accounts::CountBytes, accounts::DeliverToDevice, accounts::NoteCopy, accounts::NoteRemoteKeys,
     accounts::RefundRegistrationToken, accounts::RefundUpload, accounts::SpendRegistrationToken,
     accounts::StoreFilter, accounts::UploadSignatures, delayed::ScheduleDelayed,
     erased_users::EraseUser, errands::AddErrand, files::NoteUpload, history::AdmitReader,

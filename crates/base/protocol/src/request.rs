@@ -1,9 +1,11 @@
 //! Commands, queries, and the envelopes in which they reach a partition.
 
+use std::sync::LazyLock;
+
 use halyard_budget::{Claim, Party, Share};
 use halyard_model::{Commit, CommitNo, Error, Format, Horizon, PartitionId, Position};
 use halyard_wire::{Lane, Message};
-use ruma::OwnedUserId;
+use ruma::{OwnedUserId, ServerName, UserId, owned_user_id, user_id};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 
 use crate::{HasOrder, Stamp, licences::Voucher};
@@ -139,8 +141,57 @@ pub struct Write<C> {
     pub command: C,
 }
 
-/// An account, or the user `*` of another server.
-pub type Payer = OwnedUserId;
+/// Whose quota it is, and which of theirs.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Payer {
+    /// An account, or the user `*` of another server.
+    pub user: OwnedUserId,
+    pub usage: Usage,
+}
+
+/// Others choose the size of what is fetched for an account, so that cannot spend its other quotas.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub enum Usage {
+    Writes,
+    /// History, and the state of small rooms.
+    Fetches,
+    LargeJoins,
+}
+
+impl Payer {
+    pub fn account(user: &UserId, usage: Usage) -> Self {
+        Self { user: user.into(), usage }
+    }
+
+    pub fn server(name: &ServerName) -> Self {
+        let user = UserId::parse(format!("@*:{name}"));
+        let user = user.unwrap_or_else(|_| owned_user_id!("@*:too-long.invalid"));
+        Self { user, usage: Usage::Writes }
+    }
+
+    /// Stands for all that comes from other servers, which must leave the
+    /// [reserve](crate::accounts::Space::open_to_others) alone.
+    pub fn all_others() -> &'static Self {
+        static ALL: LazyLock<Payer> =
+            LazyLock::new(|| Payer::account(user_id!("@*:all-servers.invalid"), Usage::Fetches));
+        &ALL
+    }
+
+    pub fn is_server(&self) -> bool {
+        self.user.localpart() == "*"
+    }
+
+    /// Whether the bytes come from another server.
+    pub fn is_for_others(&self) -> bool {
+        self.usage != Usage::Writes || self.is_server()
+    }
+}
+
+impl AsRef<str> for Payer {
+    fn as_ref(&self) -> &str {
+        self.user.as_str()
+    }
+}
 
 /// Whose request a command serves. The first two have the bytes of an `Option<Voucher>`.
 #[derive(Clone, Serialize, Deserialize)]

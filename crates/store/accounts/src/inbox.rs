@@ -113,6 +113,21 @@ pub fn clear(txn: &mut Txn, user: &UserId, device: &DeviceId) {
     }
 }
 
+fn delete(txn: &mut Txn, user: &UserId, device: &DeviceId, number: u64) {
+    #[derive(Deserialize)]
+    struct Message {
+        sender: OwnedUserId,
+    }
+
+    if let Some(event) = INBOXES.get(txn, (user, device, number))
+        && let Ok(Message { sender }) = event.parse()
+        && sender.server_name() != user.server_name()
+    {
+        txn.refund(sender.server_name(), event.as_str().len());
+    }
+    INBOXES.without_undo().delete(txn, (user, device, number));
+}
+
 fn discard(txn: &mut Txn, command: DiscardToDevice) -> Result<Option<u64>> {
     let DiscardToDevice { user, device, after } = command;
     let upto = ACKNOWLEDGED.get(txn, (&user, &device)).unwrap_or(0);
@@ -120,7 +135,7 @@ fn discard(txn: &mut Txn, command: DiscardToDevice) -> Result<Option<u64>> {
     let hidden = rest.map(|row| row.key.2).take_while(|number| *number <= upto);
     let numbers = Vec::from_iter(hidden.take(DISCARDED_A_COMMIT));
     for number in &numbers {
-        INBOXES.without_undo().delete(txn, (&user, &device, number));
+        delete(txn, &user, &device, *number);
     }
     if numbers.is_empty() && !DEVICES.contains(txn, (&user, &device)) {
         ACKNOWLEDGED.delete(txn, (&user, &device));
@@ -200,7 +215,7 @@ fn acknowledge(txn: &mut Txn, command: AcknowledgeToDevice) -> Result<()> {
         stored(txn, &user, &device, after, upto).map(|message| message.number).collect()
     };
     for number in &numbers {
-        INBOXES.without_undo().delete(txn, (&user, &device, number));
+        delete(txn, &user, &device, *number);
     }
     // Not `upto` itself, or a cursor from the future would hide messages yet to come.
     if let Some(last) = numbers.last() {

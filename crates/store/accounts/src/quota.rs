@@ -1,16 +1,21 @@
 //! How much an account or another server may write: a share of the space that is left.
 //!
 //! The quota shrinks as the disk fills, so no few accounts can fill it, whatever its size and however
-//! many bytes their writes turn into. Stores hold about the same, so the account's own stands for all.
-//! Nothing is refunded. Instead a write counts for half as much after each [`HALF_LIFE_MS`].
+//! many bytes their writes turn into. A write counts for half as much after each [`HALF_LIFE_MS`]. Only
+//! a server is refunded, since most of what it sends is soon replaced or deleted.
 
 use halyard_model::now_ms;
-use halyard_partition::{Builder, Table, TableNo};
-use halyard_protocol::accounts::CountWrites;
+use halyard_partition::{Builder, Table, TableNo, Txn};
+use halyard_protocol::{
+    Payer, Sender, Usage,
+    accounts::{CountBytes, CountWrites, Space},
+};
 use ruma::OwnedUserId;
 use serde::{Deserialize, Serialize};
 
 const WRITTEN: Table<OwnedUserId, Written> = Table::new(TableNo::WrittenBytes);
+/// By account and [`Usage`].
+const FETCHED: Table<(OwnedUserId, u8), Written> = Table::new(TableNo::FetchedBytes);
 
 const HALF_LIFE_MS: f64 = 30.0 * 86_400_000.0;
 const SHARE_OF_SPARE: f64 = 1.0 / 8.0;
@@ -26,9 +31,9 @@ struct Written {
 }
 
 impl Written {
-    fn with(self, bytes: u32, now_ms: u64) -> Self {
+    fn with(self, bytes: i64, now_ms: u64) -> Self {
         let half_lives = now_ms.saturating_sub(self.as_of_ms) as f64 / HALF_LIFE_MS;
-        Self { bytes: self.bytes / half_lives.exp2() + f64::from(bytes), as_of_ms: now_ms }
+        Self { bytes: (self.bytes / half_lives.exp2() + bytes as f64).max(0.0), as_of_ms: now_ms }
     }
 
     fn fits(self, spare_bytes: u64) -> bool {
@@ -36,20 +41,45 @@ impl Written {
     }
 }
 
-/// `space` says how much this store can still take, and how much of its disk is taken.
-pub fn register(builder: &mut Builder, space: impl Fn() -> (u64, u64) + Send + Sync + 'static) {
+/// `own_space` is that of this store's disk.
+pub fn register(
+    builder: &mut Builder,
+    own_space: impl Fn() -> Space + Clone + Send + Sync + 'static,
+) {
+    let space = own_space.clone();
     builder.command(move |txn, CountWrites { user, bytes }| {
-        let written = WRITTEN.get(txn, &user).unwrap_or_default().with(bytes, now_ms());
-        if bytes > 0 {
-            WRITTEN.put(txn, &user, &written);
-        }
-        let (spare, taken) = space();
-        Ok(match user.localpart() {
-            // Much of what a server writes is soon deleted, so that alone does not show it to fill the disk.
-            "*" => taken <= spare || written.fits(spare.saturating_mul(SHARES_OF_A_SERVER)),
-            _ => written.fits(spare),
-        })
+        Ok(count(txn, &Payer { user, usage: Usage::Writes }, bytes.into(), space()))
     });
+    builder.command(move |txn, CountBytes { payer, bytes, space }| {
+        Ok(count(txn, &payer, bytes, space.unwrap_or_else(&own_space)))
+    });
+}
+
+fn count(txn: &mut Txn, payer: &Payer, bytes: i64, space: Space) -> bool {
+    let key = (&payer.user, payer.usage as u8);
+    let earlier = match payer.usage {
+        Usage::Writes => WRITTEN.get(txn, &payer.user),
+        _ => FETCHED.get(txn, key),
+    };
+    let written = earlier.unwrap_or_default().with(bytes, now_ms());
+    let Space { spare, taken } = space;
+    let fits = match payer.usage {
+        // For a while the group's log holds each byte too.
+        Usage::LargeJoins => 2.0 * written.bytes <= space.open_to_others() as f64,
+        // The count knows nothing of compression or purges, so alone it does not show that the disk fills.
+        _ if payer.is_server() => {
+            taken <= spare || written.fits(spare.saturating_mul(SHARES_OF_A_SERVER))
+        }
+        _ => written.fits(spare),
+    };
+    match payer.usage {
+        _ if bytes == 0 => {}
+        Usage::Writes => WRITTEN.put(txn, &payer.user, &written),
+        Usage::LargeJoins if !fits => {}
+        _ if txn.format() < Sender::PAYS => {}
+        _ => FETCHED.put(txn, key, &written),
+    }
+    fits
 }
 
 #[cfg(test)]

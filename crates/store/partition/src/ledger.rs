@@ -148,7 +148,7 @@ pub(crate) struct QueuedJob {
     pub name: String,
     pub job: Bytes,
     /// That of the command which left it.
-    pub payer: Added<Option<ruma::OwnedUserId>, 6>,
+    pub payer: Added<Option<halyard_protocol::Payer>, 6>,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -9,8 +9,8 @@ use std::{any::Any, ops::Deref, sync::Arc};
 use bytes::{Bytes, BytesMut};
 use halyard_cluster::Cluster;
 use halyard_model::{AccountChange, AccountCommit, Added, Commit, Error, Hint, Result, RoomCommit};
-use halyard_protocol::Sender;
-use ruma::{OwnedUserId, UserId};
+use halyard_protocol::{Payer, Sender};
+use ruma::{ServerName, UserId};
 
 use crate::{
     Job, Rows, THIS_COMMIT,
@@ -34,7 +34,8 @@ pub struct Txn {
     pub(crate) stamping: Option<Stamping>,
     pub(crate) keeps_undo: bool,
     pub(crate) undo_bytes: usize,
-    charged_to: Option<OwnedUserId>,
+    charged_to: Option<Payer>,
+    refunds: Vec<(Payer, usize)>,
     pace: Pace,
     memo: Memo,
     body: Commit,
@@ -104,6 +105,7 @@ impl Txn {
             keeps_undo: false,
             undo_bytes: 0,
             charged_to: None,
+            refunds: Vec::new(),
             pace,
             memo,
             body: Commit::Silent,
@@ -152,15 +154,36 @@ impl Txn {
         sender: &Sender,
         decide: impl FnOnce(&mut Self) -> Result<R>,
     ) -> Result<R> {
-        let Sender::Paying(payer, _) = sender else { return decide(self) };
-        self.charged_to = Some(payer.clone());
+        if let Sender::Paying(payer, _) = sender {
+            self.charged_to = Some(payer.clone());
+        }
         let reply = decide(self)?;
-        if self.wrote() {
+        if let Some(payer) = self.charged_to.as_ref().filter(|_| self.wrote()) {
             let put = self.rows.own.values().filter(|it| it.value.is_some()).map(Change::size);
-            cluster
-                .charge(payer, COMMIT_BYTES + put.sum::<usize>().saturating_sub(self.undo_bytes));
+            let put = COMMIT_BYTES + put.sum::<usize>().saturating_sub(self.undo_bytes);
+            let freed = if payer.is_server() { self.freed_bytes() } else { 0 };
+            cluster.charge(payer, &self.owner, put as i64 - freed as i64);
+        }
+        for (payer, bytes) in &self.refunds {
+            cluster.charge(payer, &self.owner, -(*bytes as i64));
         }
         Ok(reply)
+    }
+
+    /// Of the rows that it replaces or deletes. Events free next to nothing, so their rows are not looked up.
+    fn freed_bytes(&self) -> usize {
+        if matches!(&self.body, Commit::Room(room) if !room.timeline.is_empty()) {
+            return 0;
+        }
+        let freed = |it: &Change| Some(it.size_with(&self.rows.before_own(&it.key)?.1));
+        self.rows.own.values().filter_map(freed).sum()
+    }
+
+    /// Takes bytes that another server has paid for, and that this command deletes, off its count.
+    pub fn refund(&mut self, server: &ServerName, bytes: usize) {
+        if self.format() >= Sender::PAYS {
+            self.refunds.push((Payer::server(server), bytes));
+        }
     }
 
     /// One that it writes, and that [`owner_of`] gives to another.

@@ -178,8 +178,7 @@ pub struct RefundUpload {
 }
 request!(Command RefundUpload by user -> ());
 
-/// Adds to what the account has lately written, and says whether that is within its quota.
-/// Another server is counted as its user `*`.
+/// What [`CountBytes`] is before format 6.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CountWrites {
     pub user: OwnedUserId,
@@ -187,9 +186,43 @@ pub struct CountWrites {
 }
 request!(Command CountWrites by user -> bool);
 
-/// Tells a worker whom [`CountWrites`] has refused.
+/// Adds to what the payer has lately stored, and says whether that is within its quota. A large join
+/// asks beforehand, and is added only if it fits.
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct OverQuota(pub OwnedUserId);
+pub struct CountBytes {
+    pub payer: crate::Payer,
+    /// Negative for what has been deleted.
+    pub bytes: i64,
+    /// Of the disks that take the bytes. If it is unknown, that of the store which counts will do.
+    pub space: Option<Space>,
+}
+request!(Command CountBytes by payer -> bool);
+
+/// Of a store's disk, in bytes.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Space {
+    pub spare: u64,
+    pub taken: u64,
+}
+
+impl Space {
+    /// What is spare, less a reserve for our own users' writes.
+    pub fn open_to_others(self) -> u64 {
+        self.spare.saturating_sub(((self.spare + self.taken) / 12).min(256 << 20))
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GetSpace;
+
+impl halyard_wire::Message for GetSpace {
+    const NAME: &'static str = "store.GetSpace";
+    type Reply = Space;
+}
+
+/// Tells a worker whom [`CountBytes`] has refused, and by the disks of which partition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct OverQuota(pub crate::Payer, pub halyard_model::PartitionId);
 
 impl halyard_wire::Message for OverQuota {
     const NAME: &'static str = "worker.OverQuota";

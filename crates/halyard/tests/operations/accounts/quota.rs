@@ -47,35 +47,56 @@ async fn an_account_pays_for_its_jobs_and_is_refused_by_every_worker() -> Result
     site.homeserver.register("bob").await?.create_room(json!({})).await.map(drop)
 }
 
+/// Ann gets 20 devices, so that each of [`mail_ann`] stores 1 MB.
+async fn import_ann(site: &Site) -> Result<()> {
+    let devices = Vec::from_iter((0..20).map(|nth| format!("D{nth}")));
+    let entry = json!({ "user": "ann", "devices": devices });
+    site.admin_with_input("accounts import -", &entry.to_string()).await.map(drop)
+}
+
+async fn mail_ann(site: &Site, remotes: &Remotes, from: usize, nth: usize) -> Result<u16> {
+    let from = &remotes.servers()[from];
+    let noise = String::from_iter((0..50_000).map(|_| rand::random_range('a'..='z')));
+    let messages = json!({ "@ann:halyard.test": { "*": { "a": noise } } });
+    let content = json!({ "sender": from.user("eve"), "type": "a", "message_id": nth.to_string(), "messages": messages });
+    let edus = [json!({ "edu_type": "m.direct_to_device", "content": content })];
+    let body = json!({ "origin": from.name(), "origin_server_ts": 1, "pdus": [], "edus": edus });
+    let path = format!("/_matrix/federation/v1/send/{nth}");
+    let request = reqwest::Client::new().put(format!("{}{path}", site.homeserver.urls()[0]));
+    let signature = from.authorization(&Method::PUT, &path, Some(&body))?;
+    let reply = request.header("authorization", signature).body(body.to_string()).send().await?;
+    Ok(reply.status().as_u16())
+}
+
 #[tokio::test]
 async fn a_server_that_floods_is_put_off_while_there_is_room_for_others() -> Result<()> {
     let remotes = Remotes::start(&["flood.test", "far.test"]).await?;
     let site = small_site(&remotes).await?;
-    let devices = Vec::from_iter((0..20).map(|nth| format!("D{nth}")));
-    let entry = json!({ "user": "ann", "devices": devices });
-    site.admin_with_input("accounts import -", &entry.to_string()).await?;
-    let send = async |from: usize, nth: usize| {
-        let from = &remotes.servers()[from];
-        let noise = String::from_iter((0..50_000).map(|_| rand::random_range('a'..='z')));
-        let messages = json!({ "@ann:halyard.test": { "*": { "a": noise } } });
-        let content = json!({ "sender": from.user("eve"), "type": "a", "message_id": nth.to_string(), "messages": messages });
-        let edus = [json!({ "edu_type": "m.direct_to_device", "content": content })];
-        let body =
-            json!({ "origin": from.name(), "origin_server_ts": 1, "pdus": [], "edus": edus });
-        let path = format!("/_matrix/federation/v1/send/{nth}");
-        let request = reqwest::Client::new().put(format!("{}{path}", site.homeserver.urls()[0]));
-        let signature = from.authorization(&Method::PUT, &path, Some(&body))?;
-        let reply =
-            request.header("authorization", signature).body(body.to_string()).send().await?;
-        anyhow::Ok(reply.status().as_u16())
-    };
+    import_ann(&site).await?;
     for nth in 0.. {
         assert!(nth < 256, "it has sent as much as the disk holds");
-        match send(0, nth).await? {
+        match mail_ann(&site, &remotes, 0, nth).await? {
             429 => break,
             status => assert_eq!(status, 200),
         }
     }
-    assert_eq!(send(1, 0).await?, 200);
+    assert_eq!(mail_ann(&site, &remotes, 1, 0).await?, 200);
+    site.homeserver.register("bob").await?.create_room(json!({})).await.map(drop)
+}
+
+#[tokio::test]
+async fn many_server_names_within_their_quotas_leave_room_for_our_users() -> Result<()> {
+    let names = Vec::from_iter((0..32).map(|nth| format!("flood{nth}.test")));
+    let remotes = Remotes::start(&Vec::from_iter(names.iter().map(String::as_str))).await?;
+    let site = small_site(&remotes).await?;
+    import_ann(&site).await?;
+    for nth in 0.. {
+        assert!(nth < 400, "they have sent more than the disk holds");
+        match mail_ann(&site, &remotes, nth % names.len(), nth).await? {
+            429 => break,
+            status => assert_eq!(status, 200),
+        }
+    }
+    assert!(site.metrics("node-1").await?.contains("\nhalyard_disk_full 0\n"));
     site.homeserver.register("bob").await?.create_room(json!({})).await.map(drop)
 }

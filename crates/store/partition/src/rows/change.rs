@@ -48,6 +48,11 @@ impl Change {
         HEADER_BYTES + self.key.len() + self.row_bytes()
     }
 
+    /// The size that it would have with this value.
+    pub fn size_with(&self, value: &[u8]) -> usize {
+        HEADER_BYTES + self.key.len() + STAMP_BYTES + value.len()
+    }
+
     fn row_bytes(&self) -> usize {
         self.value.as_ref().map_or(0, |value| STAMP_BYTES + value.len())
     }

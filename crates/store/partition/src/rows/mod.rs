@@ -176,6 +176,11 @@ impl Rows {
         if let Some(change) = self.own.get(key) {
             return unnumbered(change);
         }
+        self.before_own(key)
+    }
+
+    /// The row as it was before this command.
+    pub(crate) fn before_own(&self, key: &[u8]) -> Option<Stamped> {
         self.pending.get(key).map_or_else(|| self.resolve(self.applied.get(key)?), surviving)
     }
 
