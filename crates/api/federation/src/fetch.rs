@@ -109,7 +109,9 @@ impl Fetch<'_> {
                 return Box::pin(self.in_turn(older, branch)).await;
             }
             let command = branch.command(&self.room, source.clone());
-            let (parents, outliers, tips) = match self.services.cluster.write(command).await {
+            let Services { cluster, quotas, .. } = self.services;
+            let received = quotas.write_fetched(cluster, &self.server, branch.bytes, command);
+            let (parents, outliers, tips) = match received.await {
                 Ok(Received::Done { rejected }) => return Ok(rejected),
                 Ok(Received::Missing { parents, outliers, tips, entry }) => {
                     branch.entry = entry.filter(|_| self.is_news);
