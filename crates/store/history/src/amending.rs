@@ -42,7 +42,8 @@ pub fn register(builder: &mut Builder) {
         let (state_key, content) =
             (Some(sender.to_string()), Json::of(&json!({"membership": "leave"})));
         let leave = SendEvent::new(room, Draft { sender, kind: MEMBER.into(), state_key, content });
-        cluster.write(SendEvent { target_is: vec![Membership::Join], ..leave }).await.map(drop)
+        let target_is = vec![Membership::Join, Membership::Invite];
+        cluster.write(SendEvent { target_is, ..leave }).await.map(drop)
     });
 }
 

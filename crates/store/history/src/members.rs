@@ -60,13 +60,14 @@ pub fn later_turns(
     us: &ServerName,
 ) -> impl Iterator<Item = (OwnedUserId, OwnedRoomId, bool)> {
     let restored = later.restored();
-    let is_joined =
-        |it: Standing| it.changes.last().is_some_and(|it| it.1 == Some(Membership::Join));
+    let last = |it: Standing| it.changes.last().and_then(|it| it.1);
     let ours = STANDINGS.users_first(later).filter(move |user| user.server_name() == us);
     ours.flat_map(|user| STANDINGS.scan(later, (user,))).filter_map(move |row| {
-        let was = STANDINGS.get(&restored, &row.key).is_some_and(is_joined);
-        let is = is_joined(later.change(&restored, |rows| STANDINGS.stamped(rows, &row.key))??);
-        (was != is).then_some((row.key.0, row.key.1, is))
+        let was = STANDINGS.get(&restored, &row.key).and_then(last);
+        let is = last(later.change(&restored, |rows| STANDINGS.stamped(rows, &row.key))??);
+        let [was_joined, is_joined] = [was, is].map(|it| it == Some(Membership::Join));
+        let has_turned = was_joined != is_joined || (is_present(was) && !is_present(is));
+        has_turned.then_some((row.key.0, row.key.1, is_joined))
     })
 }
 
