@@ -47,5 +47,7 @@ pub use seal::Seal;
 pub use services::{Ctx, Services, Settings, not_in};
 pub use shortcuts::{Call, Plain, Shortcuts};
 pub use signed::Signed;
-pub use streamed::{JsonStream, MaybeStreamed, fill_in, whole_or_deferred};
+pub use streamed::{
+    JsonStream, Listed, MaybeStreamed, fill_in, state_pages, unless_large, whole_or_deferred,
+};
 pub use tally::{Tally, count_routed};

@@ -8,12 +8,16 @@ use axum::{
     response::{IntoResponse, Response},
 };
 use bytes::Bytes;
-use futures::{Stream, TryFutureExt, stream::try_unfold};
+use futures::{
+    Stream, TryFutureExt, TryStreamExt,
+    stream::{BoxStream, try_unfold},
+};
 use halyard_budget as budget;
-use halyard_model::{Error, Result};
+use halyard_model::{Era, Error, Result};
 use halyard_protocol::{
     Owned, Query,
-    deferred::{Placeholder, ReadContents},
+    deferred::{Placeholder, ReadContents, ReadStatePage, StateCursor, StateRange},
+    history::State,
 };
 use http::header::CONTENT_TYPE;
 use memchr::memmem::Finder;
@@ -45,21 +49,58 @@ impl<R: Reply> Reply for MaybeStreamed<R> {
     }
 }
 
+/// A reply that lists state, or the pieces of its text if that is [read in pages](state_pages).
+pub enum Listed<R> {
+    Whole(MaybeStreamed<R>),
+    Paged(BoxStream<'static, Result<String>>),
+}
+
+impl<R: Reply> Reply for Listed<R> {
+    fn into_reply(self) -> ApiResult<Response> {
+        match self {
+            Self::Whole(reply) => reply.into_reply(),
+            Self::Paged(pieces) => JsonStream(pieces.map_ok(Bytes::from)).into_reply(),
+        }
+    }
+}
+
 /// Runs `read`, and again with contents [deferred](halyard_protocol::deferred) if it is too much.
 /// Then it also returns their tag.
 pub async fn whole_or_deferred<T, Reading: Future<Output = Result<T>>>(
     read: impl Fn() -> Reading,
 ) -> Result<(T, Option<u64>)> {
+    if let Some(whole) = unless_large(read()).await? {
+        return Ok((whole, None));
+    }
+    let tag = rand::random();
+    Ok((Box::pin(budget::deferring(tag, read())).await?, Some(tag)))
+}
+
+/// `None` if the answer should be streamed.
+pub async fn unless_large<T>(read: impl Future<Output = Result<T>>) -> Result<Option<T>> {
     budget::may_stream(true);
-    let whole = read().await;
+    let whole = read.await;
     budget::may_stream(false);
     match whole {
-        Err(error) if error == budget::must_stream() => {
-            let tag = rand::random();
-            Ok((Box::pin(budget::deferring(tag, read())).await?, Some(tag)))
-        }
-        whole => Ok((whole?, None)),
+        Err(error) if error == budget::must_stream() => Ok(None),
+        whole => whole.map(Some),
     }
+}
+
+/// It fails once the range's position, which is of `era`, has been lost.
+pub fn state_pages(
+    ctx: Ctx,
+    era: Era,
+    range: StateRange,
+) -> impl Stream<Item = Result<State>> + Send {
+    try_unfold((ctx, range, Some(StateCursor::START)), move |(ctx, range, from)| async move {
+        let Some(from) = from else { return Ok(None) };
+        let (page, next) = ctx.read_page(ReadStatePage { range: range.clone(), from }).await?;
+        if !ctx.feed.current().vouches_for(era, range.at) {
+            return Err(Error::unavailable("history was lost during this request"));
+        }
+        Ok(Some((page, (ctx, range, next))))
+    })
 }
 
 impl Services {

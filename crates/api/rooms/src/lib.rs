@@ -11,6 +11,7 @@ mod gaps;
 mod hierarchy;
 mod import;
 mod join;
+mod long_lists;
 mod membership;
 mod new_room;
 mod notice;

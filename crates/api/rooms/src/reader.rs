@@ -3,17 +3,18 @@
 
 use std::sync::Arc;
 
+use futures::{Stream, TryStreamExt};
 use halyard_answer::{
     PageToken, Viewer, render_event, synapse_depth, synapse_ordering, synapse_writers,
 };
-use halyard_http::{Ctx, not_in};
+use halyard_http::{Ctx, not_in, state_pages};
 use halyard_model::{
     Added, Cursor, Error, Event, Frontier, HISTORY_VISIBILITY, Life, Membership, Position, Result,
     StateKey, Visibility,
 };
 use halyard_protocol::{
     At, Owned, Query,
-    deferred::Deferring,
+    deferred::{Deferring, StateRange},
     history::{Entry, MemberRoom, ReadEvent, ReadState, RoomOf, State},
     moving::{Bearing, FindMoved},
 };
@@ -94,22 +95,55 @@ impl Reader {
 
     /// Like [`Self::state`], and also the selected keys that resolution has deleted.
     pub async fn state_and_deleted(&self, at: Option<Position>, select: Select) -> Result<State> {
+        let (at, removed_at) = self.state_shown(at).await?;
+        let mut state = self.read_state(at, &select).await?;
+        self.show_removal(&mut state, removed_at).await?;
+        Ok(state)
+    }
+
+    /// The same a page at a time, of all keys or only of members. `render` is given each page.
+    pub async fn state_in_pages<T, Render: Fn(&Self, State) -> T + Send + Sync>(
+        self,
+        at: Option<Position>,
+        non_members: bool,
+        render: Render,
+    ) -> Result<impl Stream<Item = Result<T>> + Send + use<T, Render>> {
+        let (at, removed_at) = self.state_shown(at).await?;
+        let room = self.room.clone();
+        let range =
+            StateRange { room, at, non_members, members: true, deleted: true, changed_after: None };
+        let pages = state_pages(self.ctx.clone(), self.frontier.era(), range);
+        let shared = Arc::new((self, render));
+        Ok(pages.and_then(move |page| {
+            let shared = shared.clone();
+            async move {
+                let (reader, render) = &*shared;
+                let mut page = reader.as_shown(at, page);
+                reader.show_removal(&mut page, removed_at).await?;
+                Ok(render(reader, page))
+            }
+        }))
+    }
+
+    /// The position whose state the user gets for `at`, and the next one if that removed them.
+    async fn state_shown(&self, at: Option<Position>) -> Result<(Position, Option<Position>)> {
         let reach = self.reach().await?;
         let (viewer, mut at) = (self.viewer(), at.map_or(reach, |at| at.min(reach)));
         let ends_stay = |at| viewer.upto(at).last_stay_end() == Some(at);
         if viewer.membership_at(at) != Some(Membership::Join) {
             let seen = viewer.sees_state_from(at, self.visibility_at(at).await?);
             if seen == Some(at) {
-                return self.read_state(at, &select).await;
+                return Ok((at, None));
             }
             at = if ends_stay(at) { at } else { seen.unwrap_or(reach) };
         }
-        if !ends_stay(at) {
-            return self.read_state(at, &select).await;
-        }
-        // The commit that removed the user may be a merge. Of it, they see only their own removal.
+        Ok(if ends_stay(at) { (at.previous(), Some(at)) } else { (at, None) })
+    }
+
+    /// The commit that removed the user may be a merge. Of it, they see only their own removal.
+    async fn show_removal(&self, state: &mut State, removed_at: Option<Position>) -> Result<()> {
+        let Some(at) = removed_at else { return Ok(()) };
         let own = StateKey::member(&self.user);
-        let mut state = self.read_state(at.previous(), &select).await?;
         let is_own = |event: &Arc<Event>| event.slot().as_ref() == Some(&own);
         if let Some(found) = state.events.iter().position(is_own) {
             state.events.swap_remove(found);
@@ -117,7 +151,7 @@ impl Reader {
             state.events.extend(removal.events);
             state.deleted.extend(removal.deleted);
         }
-        Ok(state)
+        Ok(())
     }
 
     /// An event that the user may not see is not found, so that its existence stays private.
@@ -190,14 +224,18 @@ impl Reader {
         };
         let room = self.room.clone();
         let query = ReadState { room, at, non_members, members, keys, deleted: true };
-        let mut state = match halyard_budget::deferring_tag() {
+        let state = match halyard_budget::deferring_tag() {
             Some(tag) => Box::pin(self.read(Deferring { tag, query })).await?,
             None => self.read(query).await?,
         };
+        Ok(self.as_shown(at, state))
+    }
+
+    fn as_shown(&self, at: Position, mut state: State) -> State {
         // A room that is world-readable now may not have been when its state was set.
         if !self.is_joined() && self.viewer().last_stay_end().is_none_or(|end| end < at) {
             state.events = state.events.into_iter().map(Event::without_prev_content).collect();
         }
-        Ok(state)
+        state
     }
 }

@@ -1,11 +1,11 @@
 //! Reading a room's state and members, and a user's list of rooms.
 
 use halyard_answer::Shown;
-use halyard_http::{
-    ApiResult, Client, Ctx, MaybeStreamed, Routes, check_choice, not_in, whole_or_deferred,
-};
+use halyard_http::{ApiResult, Client, Ctx, Listed, Routes, check_choice, not_in};
 use halyard_model::{Error, Event, Membership, StateKey};
+use halyard_protocol::history::State;
 use ruma::{
+    OwnedUserId,
     api::client::{
         membership::{
             get_member_events::v3 as members, joined_members::v3 as joined, joined_rooms,
@@ -18,9 +18,12 @@ use ruma::{
     events::room::member::MembershipState,
     serde::Raw,
 };
-use serde_json::Value;
+use serde_json::{Value, json};
 
-use crate::reader::{Reader, Select};
+use crate::{
+    long_lists::Listing,
+    reader::{Reader, Select},
+};
 
 pub fn routes() -> Routes {
     let routes = Routes::new()
@@ -41,15 +44,19 @@ pub fn paths_without_state_key() -> impl Iterator<Item = String> {
     })
 }
 
-async fn all_state(
-    ctx: Ctx,
-    request: Client<all::Request>,
-) -> ApiResult<MaybeStreamed<all::Response>> {
+async fn all_state(ctx: Ctx, request: Client<all::Request>) -> ApiResult<Listed<all::Response>> {
     let Client { user, body, .. } = request;
     let reader = Reader::open(ctx, body.room_id, user).await?;
-    let (events, tag) = whole_or_deferred(|| reader.state(None, Select::All)).await?;
-    let response = all::Response::new(events.iter().map(|event| reader.render(event)).collect());
-    Ok(MaybeStreamed(reader.ctx, tag, response))
+    let listing = Listing {
+        non_members: true,
+        may_defer: true,
+        whole: all::Response::new,
+        frame: ["[", "]"],
+        write: |event| event.json().to_string(),
+    };
+    let items =
+        |reader: &Reader, state: State| state.events.iter().map(|it| reader.render(it)).collect();
+    Ok(listing.answer(reader, None, items).await?)
 }
 
 async fn one_state(ctx: Ctx, request: Client<one::Request>) -> ApiResult<one::Response> {
@@ -68,7 +75,7 @@ async fn one_state(ctx: Ctx, request: Client<one::Request>) -> ApiResult<one::Re
 async fn members(
     ctx: Ctx,
     request: Client<members::Request>,
-) -> ApiResult<MaybeStreamed<members::Response>> {
+) -> ApiResult<Listed<members::Response>> {
     let Client { user, body, .. } = request;
     let memberships = ["join", "invite", "knock", "leave", "ban"];
     check_choice("membership", body.membership.as_ref(), &memberships)?;
@@ -79,22 +86,33 @@ async fn members(
     let [is, is_not] = [body.membership, body.not_membership]
         .map(|name| name.filter(|name| !name.as_str().is_empty()).map(parse));
     // Given both, the spec wants the members who meet either.
-    let wanted = |event: &Event| {
+    let wanted = move |event: &Event| {
         (is.is_none() && is_not.is_none())
             || is.is_some_and(|is| event.membership == is)
             || is_not.is_some_and(|is_not| event.membership != is_not)
     };
-    let (state, tag) = whole_or_deferred(|| reader.state_and_deleted(at, Select::Members)).await?;
-    let events = state.events.iter().filter(|event| wanted(event)).map(|it| reader.render(it));
-    // Clients keep a member whom the list merely omits.
-    let tombstones = (state.deleted.iter().map(|(key, last)| Shown::tombstone(key, last)))
-        .filter(|tombstone| wanted(&tombstone.event))
-        .map(|tombstone| Raw::from_json(tombstone.render_in(&reader.room)));
-    let response = members::Response::new(events.chain(tombstones).collect());
-    Ok(MaybeStreamed(reader.ctx, tag, response))
+    let items = move |reader: &Reader, state: State| {
+        let events = state.events.iter().filter(|event| wanted(event)).map(|it| reader.render(it));
+        // Clients keep a member whom the list merely omits.
+        let tombstones = (state.deleted.iter().map(|(key, last)| Shown::tombstone(key, last)))
+            .filter(|tombstone| wanted(&tombstone.event))
+            .map(|tombstone| Raw::from_json(tombstone.render_in(&reader.room)));
+        events.chain(tombstones).collect()
+    };
+    let listing = Listing {
+        non_members: false,
+        may_defer: true,
+        whole: members::Response::new,
+        frame: [r#"{"chunk":["#, "]}"],
+        write: |event| event.json().to_string(),
+    };
+    Ok(listing.answer(reader, at, items).await?)
 }
 
-async fn joined_members(ctx: Ctx, request: Client<joined::Request>) -> ApiResult<joined::Response> {
+async fn joined_members(
+    ctx: Ctx,
+    request: Client<joined::Request>,
+) -> ApiResult<Listed<joined::Response>> {
     let Client { user, bridge, body, .. } = request;
     let member = ctx.bridges.member_for(user, bridge.as_deref(), &body.room_id).await?;
     let member = member.ok_or_else(|| not_in(&body.room_id))?;
@@ -102,8 +120,18 @@ async fn joined_members(ctx: Ctx, request: Client<joined::Request>) -> ApiResult
     if !reader.is_joined() {
         return Err(not_in(&reader.room).into());
     }
-    let events = reader.state(None, Select::Members).await?;
-    let joined = events.iter().filter(|event| event.membership == Some(Membership::Join));
+    let listing = Listing {
+        non_members: false,
+        may_defer: false,
+        whole: |profiles| joined::Response::new(profiles.into_iter().collect()),
+        frame: [r#"{"joined":{"#, "}}"],
+        write: |(user, profile)| format!("{}:{}", json!(user), json!(profile)),
+    };
+    Ok(listing.answer(reader, None, |_, state| profiles(&state)).await?)
+}
+
+fn profiles(state: &State) -> Vec<(OwnedUserId, joined::RoomMember)> {
+    let joined = state.events.iter().filter(|event| event.membership == Some(Membership::Join));
     let profiles = joined.filter_map(|event| {
         let content: Value = event.content.parse().unwrap_or_default();
         let mut member = joined::RoomMember::new();
@@ -111,7 +139,7 @@ async fn joined_members(ctx: Ctx, request: Client<joined::Request>) -> ApiResult
         member.avatar_url = content["avatar_url"].as_str().map(Into::into);
         Some((event.state_key.as_deref()?.try_into().ok()?, member))
     });
-    Ok(joined::Response::new(profiles.collect()))
+    profiles.collect()
 }
 
 async fn joined_rooms(

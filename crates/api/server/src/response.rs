@@ -21,7 +21,7 @@ pub struct Response {
 }
 
 pub fn plain(json: Bytes) -> Body {
-    Body { pieces: [json].into_iter().collect(), gzip: false }
+    Body { pieces: [json].into_iter().collect(), gzip: false, gaps: None }
 }
 
 impl Response {

@@ -1,12 +1,13 @@
-//! A sync that is too large to be built whole, and whose contents are [filled in](fill_in) as it is sent.
+//! A sync that is too large to be built whole, and whose contents and state are [filled in](fill_in) as it is sent.
 
-use std::{future::ready, io, pin::pin};
+use std::{future::ready, io, pin::pin, sync::Arc};
 
 use bytes::Bytes;
-use futures::{Stream, TryStreamExt};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use halyard_budget as budget;
-use halyard_http::{Ctx, fill_in};
+use halyard_http::{Ctx, fill_in, state_pages};
 use halyard_model::Result;
+use halyard_worker::{Gaps, PageReader, UnreadState};
 
 use crate::{connection::Server, response::JSON_HEADERS, socket::Socket, sync::Asked};
 
@@ -14,7 +15,34 @@ pub async fn answer(ctx: &Ctx, asked: &Asked) -> Result<impl Stream<Item = Resul
     let (tag, mut plain) = (rand::random(), asked.clone());
     plain.params.gzip = false;
     let body = budget::deferring(tag, plain.answer(ctx, pin!(ready(())))).await?;
-    Ok(fill_in(ctx.clone(), tag, body.pieces))
+    let (ctx, mut pieces, mut taken) = (ctx.clone(), body.pieces.into_iter(), 0);
+    let mut parts = Vec::new();
+    if let Some(Gaps { unread, reader }) = body.gaps.map(|gaps| *gaps) {
+        let reader = Arc::new(reader);
+        for (place, unread) in unread {
+            let before = pieces.by_ref().take(place - std::mem::replace(&mut taken, place));
+            parts.push((Vec::from_iter(before), Some((reader.clone(), unread))));
+        }
+    }
+    parts.push((pieces.collect(), None));
+    Ok(stream::iter(parts)
+        .flat_map(move |(pieces, gap)| {
+            let pages = gap.map(|(reader, unread)| fill_gap(ctx.clone(), reader, unread));
+            fill_in(ctx.clone(), tag, pieces).chain(stream::iter(pages).flatten())
+        })
+        .boxed())
+}
+
+fn fill_gap(
+    ctx: Ctx,
+    reader: Arc<PageReader>,
+    unread: UnreadState,
+) -> impl Stream<Item = Result<Bytes>> {
+    let pages = state_pages(ctx, reader.era, unread.range.clone()).boxed();
+    stream::try_unfold((pages, reader, unread), |(mut pages, reader, mut unread)| async move {
+        let Some(page) = pages.try_next().await? else { return Ok(None) };
+        Ok(Some((reader.render(&mut unread, page).await, (pages, reader, unread))))
+    })
 }
 
 /// The connection must end afterwards, even on failure, when the last chunk is missing.

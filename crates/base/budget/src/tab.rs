@@ -288,6 +288,7 @@ pub fn may_stream(may: bool) {
 pub fn largest_answer() -> usize {
     let bytes = if could_stream() { LARGEST_UNSTREAMED_BYTES } else { LARGEST_ANSWER_BYTES };
     fail::fail_point!("answers.smaller", |_| bytes / 512);
+    fail::fail_point!("answers.streamed", could_stream(), |_| 0);
     bytes
 }
 

@@ -3,15 +3,18 @@
 //! Such an answer is worked out as any other, at one position, but from events whose long contents are
 //! *deferred*: each is a small placeholder. The contents are then fetched a page at a time, as the client takes
 //! the answer. A placeholder bears the answer's own random tag, which no client sees, so no user's text can pass for one.
+//!
+//! A room may have any number of keys. So from format 6 on, the answer is worked out from the few that bear on it,
+//! and the others are [read in pages](ReadStatePage) too.
 
-use halyard_model::Json;
-use ruma::{OwnedEventId, OwnedRoomId};
+use halyard_model::{CommitNo, Format, Json, Position, StateKey};
+use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::{
     Owned, Query,
-    history::{ReadChanges, ReadState, ReadSticky, ReadTimeline},
+    history::{ReadChanges, ReadState, ReadSticky, ReadTimeline, State},
     request,
 };
 
@@ -90,6 +93,72 @@ pub struct ReadContents {
     pub wanted: Vec<Content>,
 }
 request!(Query ReadContents by room -> Vec<Json>);
+
+/// Every store then serves the three queries that take a [`StateRange`].
+pub const PAGED_FROM: Format = Format(6);
+
+/// Some keys of a room's state, each with its value at `at`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct StateRange {
+    pub room: OwnedRoomId,
+    pub at: Position,
+    /// These three are as in [`ReadState`].
+    pub non_members: bool,
+    pub members: bool,
+    pub deleted: bool,
+    /// Also every key with a delta after this, even if that deleted it.
+    pub changed_after: Option<Position>,
+}
+
+impl StateRange {
+    pub fn changed(room: OwnedRoomId, changed_after: Option<Position>, at: Position) -> Self {
+        Self { room, at, non_members: false, members: false, deleted: false, changed_after }
+    }
+}
+
+impl AsRef<str> for StateRange {
+    fn as_ref(&self) -> &str {
+        self.room.as_str()
+    }
+}
+
+/// Where the next page begins.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub enum StateCursor {
+    AfterKey(Option<StateKey>),
+    /// Among the deltas, which alone tell of a key whose event was rewritten, as by a redaction.
+    AfterDeltas(CommitNo, u32),
+}
+
+impl StateCursor {
+    pub const START: Self = Self::AfterKey(None);
+}
+
+/// A page may be empty, although more follow.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadStatePage {
+    pub range: StateRange,
+    pub from: StateCursor,
+}
+request!(Query ReadStatePage by range -> (State, Option<StateCursor>));
+
+/// Those of `keys` that are in the range, but for any that is so only by a rewrite. Says whether it may have any key at all.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadStateAmong {
+    pub range: StateRange,
+    pub keys: Vec<StateKey>,
+    pub tag: Option<u64>,
+}
+request!(Query ReadStateAmong by range -> (State, bool));
+
+/// A page of those who were joined or invited at some time in the range, and whose member event or keys changed
+/// in it. Each comes with whether they still are.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadMoves {
+    pub range: StateRange,
+    pub after: Option<StateKey>,
+}
+request!(Query ReadMoves by range -> (Vec<(OwnedUserId, bool)>, Option<StateKey>));
 
 /// With one more item of 64 KiB, a page needs no raised [allowance](crate::Allowance).
 const PAGE_BYTES: usize = 180 << 10;

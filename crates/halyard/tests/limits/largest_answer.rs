@@ -1,33 +1,86 @@
-//! What streaming does not help, on a server whose largest answer is 1 MiB in place of 512.
+//! State of more keys than any answer can hold, on a server whose largest answer is 1 MiB in place of 512.
 
-use anyhow::Result;
-use halyard_sim::{Method, escape};
-use serde_json::json;
+use std::collections::BTreeSet;
 
-use crate::{outcome, serve_under};
+use anyhow::{Context, Result};
+use halyard_sim::{Draft, escape};
+use serde_json::{Value, json};
+
+use crate::serve_under;
+
+const SMALLER: [&str; 2] = ["env", "FAILPOINTS=answers.smaller=return"];
+const MEMBER: &str = "m.room.member";
+
+/// No key may come twice.
+fn count(events: &Value, kind: &str) -> Result<usize> {
+    let events = events.as_array().context("no events")?.iter().filter(|it| it["type"] == kind);
+    let keys = BTreeSet::from_iter(events.clone().map(|event| event["state_key"].as_str()));
+    assert_eq!(keys.len(), events.count());
+    Ok(keys.len())
+}
 
 #[tokio::test]
-async fn only_contents_are_streamed_so_an_answer_of_too_many_events_gets_413() -> Result<()> {
-    let (server, _remotes) = serve_under(&["env", "FAILPOINTS=answers.smaller=return"]).await?;
+async fn a_first_sync_has_all_the_state_of_rooms_that_together_have_too_much() -> Result<()> {
+    let (server, _remotes) = serve_under(&SMALLER).await?;
     let ann = server.homeserver.register("ann").await?;
-    let get = async |path: &str| anyhow::Ok(outcome(&ann.request(Method::GET, path, None).await?));
-    let room_of = async |events: usize, bytes: usize| {
+    let mut rooms = Vec::new();
+    for (events, bytes) in [(30, 60_000)].into_iter().chain([(1000, 100); 5]) {
         let content = json!({"a": "x".repeat(bytes)});
         let event =
             |nth: usize| json!({"type": "a", "state_key": nth.to_string(), "content": content});
-        ann.create_room(json!({"initial_state": Vec::from_iter((0..events).map(event))})).await
-    };
-
-    room_of(30, 60_000).await?;
-    assert_eq!(get("/sync").await?, "200");
-    let fields = escape(r#"{"event_fields":["content"]}"#);
-    assert_eq!(get(&format!("/sync?filter={fields}")).await?, "413 M_TOO_LARGE");
-
-    for _ in 0..5 {
-        room_of(1000, 100).await?;
+        let state = Vec::from_iter((0..events).map(event));
+        rooms.push((ann.create_room(json!({"initial_state": state})).await?, events));
     }
-    assert_eq!(get("/sync").await?, "413 M_TOO_LARGE");
-    let fewer = escape(r#"{"room":{"rooms":[]}}"#);
-    assert_eq!(get(&format!("/sync?filter={fewer}")).await?, "200");
+    ann.say(&rooms[0].0, "A short one").await?;
+    let fields = r#"{"event_fields":["type","state_key"],"room":{"timeline":{"limit":1}}}"#;
+    let whole = ann.get("/sync?use_state_after=true").await?;
+    let picked = ann.get(&format!("/sync?filter={}", escape(fields))).await?;
+    for (room, events) in &rooms {
+        assert_eq!(count(&whole["rooms"]["join"][room]["state_after"]["events"], "a")?, *events);
+        let picked = &picked["rooms"]["join"][room];
+        let (state, timeline) = (&picked["state"]["events"], &picked["timeline"]["events"]);
+        assert_eq!(count(state, "a")? + count(timeline, "a")?, *events);
+        assert!(!state.to_string().contains("content"));
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn every_list_has_all_the_members_of_one_room_that_has_too_many() -> Result<()> {
+    const JOINS: usize = 3000;
+    let (server, remotes) = serve_under(&SMALLER).await?;
+    let ann = server.homeserver.register("ann").await?;
+    let encryption = json!({"type": "m.room.encryption", "content": {"algorithm": "x"}});
+    let room =
+        ann.create_room(json!({"preset": "public_chat", "initial_state": [encryption]})).await?;
+    let far = remotes.get("far.test")?;
+    far.join(&room, "@host:far.test").await?;
+    let mut last = ann.say(&room, "Come in").await?;
+    let before = ann.get("/sync").await?;
+    for nth in 0..JOINS {
+        let mut join = Draft::join(&format!("@guest{nth}:far.test"));
+        join.content["displayname"] = "x".repeat(200).into();
+        last = match nth % 50 {
+            0 => far.send(&room, join.after([last])).await?,
+            _ => far.build(&room, join.after([last])).await?,
+        };
+    }
+    far.send(&room, Draft::join("@host:far.test").after([last])).await?;
+
+    let since = before["next_batch"].as_str().context("no token")?;
+    let later = ann.get(&format!("/sync?use_state_after=true&since={since}")).await?;
+    assert_eq!(count(&later["rooms"]["join"][&room]["state_after"]["events"], MEMBER)?, JOINS + 1);
+    assert_eq!(later["device_lists"]["changed"].as_array().map(Vec::len), Some(JOINS + 1));
+
+    let list = json!({"ranges": [[0, 0]], "timeline_limit": 1, "required_state": [[MEMBER, "*"]]});
+    let slid = ann.post(halyard_sim::sliding::PATH, json!({"lists": {"l": list}})).await?;
+    let state = &slid["rooms"][&room]["required_state"];
+    assert_eq!((count(state, MEMBER)?, count(state, "m.room.power_levels")?), (JOINS + 2, 0));
+
+    let read = async |list| ann.get(&format!("/rooms/{}/{list}", escape(&room))).await;
+    assert_eq!(count(&read("state").await?, MEMBER)?, JOINS + 2);
+    assert_eq!(count(&read("members").await?["chunk"], MEMBER)?, JOINS + 2);
+    let joined = read("joined_members").await?;
+    assert_eq!(joined["joined"].as_object().map(|all| all.len()), Some(JOINS + 2));
     Ok(())
 }

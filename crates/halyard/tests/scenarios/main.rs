@@ -11,6 +11,7 @@ mod deltas;
 mod device_lists;
 mod erasure;
 mod own_membership;
+mod paged;
 mod privacy;
 mod side_branches;
 mod sliding;

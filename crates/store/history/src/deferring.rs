@@ -35,6 +35,9 @@ pub fn register(builder: &mut Builder) {
             Ok(page)
         })
         .query(|view, Deferring::<ReadSticky> { tag, query }| sticky::read(view, query, Some(tag)))
+        .query(state::pages::read_page)
+        .query(state::pages::read_among)
+        .query(state::pages::read_moves)
         .query(read_contents);
 }
 

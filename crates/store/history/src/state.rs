@@ -1,5 +1,7 @@
 //! A room's current state at any position, and the deltas between two.
 
+pub mod pages;
+
 use std::{collections::HashMap, ops::Bound, sync::Arc};
 
 use halyard_model::{CommitNo, Delta, Event, MEMBER, Membership, Replaced, Result, StateKey};

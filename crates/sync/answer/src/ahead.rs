@@ -41,6 +41,7 @@ async fn read_rest(question: &Question<'_>, room: &impl RoomSource) {
     let state = async {
         let is_lazy = filter.is_lazy() && question.since != Since::LostEpoch;
         match continues {
+            _ if room.is_paged() => {}
             Some(since) => _ = room.steps(since, upto).await,
             None if question.synapse_ordering.is_some() => {}
             None => _ = room.state(upto, filter.selection(!is_lazy)).await,

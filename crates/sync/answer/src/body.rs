@@ -12,8 +12,9 @@ use std::{
 use bytes::Bytes;
 use crc32fast::Hasher;
 use flate2::{Compression, write::DeflateEncoder};
+use halyard_model::Era;
 
-use crate::{Few, json::JsonText};
+use crate::{Few, Gaps, PageReader, Question, UnreadState, json::JsonText};
 
 const GZIP_HEADER: [u8; 10] = [0x1f, 0x8b, 8, 0, 0, 0, 0, 0, 0, 0xff];
 const LAST_EMPTY_BLOCK: [u8; 2] = [3, 0];
@@ -29,6 +30,8 @@ pub struct Body {
     pub pieces: Few<Bytes>,
     /// The pieces make a gzip stream, and otherwise plain JSON.
     pub gzip: bool,
+    /// Only a streamed response has any.
+    pub gaps: Option<Box<Gaps>>,
 }
 
 #[derive(Debug)]
@@ -69,6 +72,9 @@ pub(crate) struct Writer {
     /// Each piece of the response's own text, with any shared block that follows it.
     spliced: Vec<(Vec<u8>, Option<Arc<Block>>)>,
     text: Vec<u8>,
+    gaps: Vec<(usize, UnreadState)>,
+    /// How much of `spliced` precedes the last gap.
+    counted: usize,
 }
 
 impl JsonText for Writer {
@@ -79,7 +85,8 @@ impl JsonText for Writer {
 
 impl Writer {
     pub fn with_capacity(bytes: usize) -> Self {
-        Self { spliced: Vec::new(), text: Vec::with_capacity(bytes.min(PIECE_CAPACITY)) }
+        let text = Vec::with_capacity(bytes.min(PIECE_CAPACITY));
+        Self { spliced: Vec::new(), text, gaps: Vec::new(), counted: 0 }
     }
 
     pub fn splice(&mut self, block: &Arc<Block>) {
@@ -95,7 +102,26 @@ impl Writer {
         }
     }
 
-    pub fn finish(self, accepts_gzip: bool) -> Body {
+    /// At the end of the array that was just written.
+    pub fn leave_gap(&mut self, mut unread: UnreadState) {
+        let end = self.text.split_off(self.text.len() - 1);
+        unread.is_first = self.is_at_start();
+        self.spliced.push((std::mem::replace(&mut self.text, end), None));
+        let new = &self.spliced[std::mem::replace(&mut self.counted, self.spliced.len())..];
+        let pieces = new.iter().map(|it| usize::from(!it.0.is_empty()) + it.1.iter().len());
+        let earlier = self.gaps.last().map_or(0, |last| last.0);
+        self.gaps.push((earlier + pieces.sum::<usize>(), unread));
+    }
+
+    pub fn finish_for(mut self, question: &Question, era: Era, accepts_gzip: bool) -> Body {
+        if self.gaps.is_empty() {
+            return self.finish(accepts_gzip);
+        }
+        let (unread, reader) = (std::mem::take(&mut self.gaps), PageReader::new(question, era));
+        Body { gaps: Some(Box::new(Gaps { unread, reader })), ..self.finish(false) }
+    }
+
+    fn finish(self, accepts_gzip: bool) -> Body {
         let length_of = |(own, block): &(Vec<u8>, Option<Arc<Block>>)| {
             own.len() + block.as_ref().map_or(0, |block| block.text.len())
         };
@@ -104,7 +130,7 @@ impl Writer {
         let mut pieces = Few::with_capacity(self.spliced.len() + 1);
         if !gzip && self.spliced.is_empty() {
             pieces.push(self.text.into());
-            return Body { pieces, gzip };
+            return Body { pieces, gzip, gaps: None };
         }
         let mut crc = Hasher::new();
         if gzip {
@@ -132,6 +158,6 @@ impl Writer {
             let (crc, length) = (crc.finalize().to_le_bytes(), (length as u32).to_le_bytes());
             pieces.push([&LAST_EMPTY_BLOCK[..], &crc, &length].concat().into());
         }
-        Body { pieces, gzip }
+        Body { pieces, gzip, gaps: None }
     }
 }

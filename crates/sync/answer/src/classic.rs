@@ -10,7 +10,7 @@ use serde::Serialize;
 use serde_json::{Value, value::RawValue};
 
 use crate::{
-    Body, Contents, DeviceLists, Few, Joined, Merged, PageToken, Placed, Preview, Question,
+    Body, Contents, DeviceLists, Few, Filter, Joined, Merged, PageToken, Placed, Preview, Question,
     RoomUpdate, Section, Several, Shown, Since, SyncToken, Talk, Tokens, Update,
     body::Writer,
     event::{own_transaction, write_stripped},
@@ -69,7 +69,7 @@ impl Response<'_> {
             device_lists(out, &update.device_lists);
             key_counts(out, self.key_counts);
         });
-        out.finish(accepts_gzip)
+        out.finish_for(self.question, self.next_batch.era, accepts_gzip)
     }
 
     fn rooms(&self, out: &mut Writer, rooms: &mut [RoomUpdate]) {
@@ -105,8 +105,15 @@ impl Response<'_> {
     /// A client without `state_after` applies `state` and then the timeline's state events, so
     /// those that would leave it with a wrong value are kept out of its timeline.
     fn contents(&self, out: &mut Writer, room: &RoomId, contents: &mut Contents) {
-        let Contents { timeline, state, superseded, state_at_start, account_data: data, sticky } =
-            contents;
+        let Contents {
+            timeline,
+            state,
+            unread,
+            superseded,
+            state_at_start,
+            account_data: data,
+            sticky,
+        } = contents;
         let trusts_timeline = self.dialect.trusts_timeline();
         let shown = (timeline.events.iter().zip(superseded.iter()))
             .filter(|(_, superseded)| !(trusts_timeline && **superseded))
@@ -124,7 +131,10 @@ impl Response<'_> {
             }
             state.extend(state_at_start.iter().cloned());
         }
-        self.under_each_name(out, |out| self.state(out, room, state));
+        self.under_each_name(out, |out| {
+            self.state(out, room, state);
+            unread.iter().for_each(|unread| out.leave_gap((**unread).clone()));
+        });
         account_data(out, data);
         for name in Sticky::NAMES.into_iter().filter(|_| !sticky.is_empty()) {
             sticky::write(out.field(name), self.question, room, sticky);
@@ -186,7 +196,7 @@ impl Response<'_> {
         let shared =
             |out: &mut Vec<u8>, shown: &Arc<Shown>, style| match style == filter.styles().whole {
                 true => Shown::write(shown, out, filter.wants_room_ids().then_some(room), None),
-                false => self.as_filtered(out, room, shown, None),
+                false => write_filtered(out, filter, room, shown, None),
             };
         let alone = |out: &mut Writer, shown: &Arc<Shown>| self.event(out, room, shown);
         state.write_in(out, filter.styles(), shared, alone);
@@ -197,26 +207,26 @@ impl Response<'_> {
         match (own_transaction(&shown.event, user, device), filter.keeps_events_whole()) {
             (None, true) => shown.share(out),
             (Some(transaction), true) => shown.write_for_sender(out.text(), transaction),
-            (transaction, false) => self.as_filtered(out.text(), room, shown, transaction),
+            (transaction, false) => write_filtered(out.text(), filter, room, shown, transaction),
         }
     }
+}
 
-    fn as_filtered(
-        &self,
-        out: &mut Vec<u8>,
-        room: &RoomId,
-        shown: &Shown,
-        transaction: Option<&Transaction>,
-    ) {
-        let (filter, start) = (self.question.filter, out.len());
-        shown.write(out, filter.wants_room_ids().then_some(room), transaction);
-        // One that is nested too deeply stays whole. The spec allows more fields than asked for.
-        if !filter.keeps_events_whole()
-            && let Ok(event) = serde_json::from_slice::<Value>(&out[start..])
-        {
-            out.truncate(start);
-            out.value(&filter.project(event));
-        }
+pub(crate) fn write_filtered(
+    out: &mut Vec<u8>,
+    filter: &Filter,
+    room: &RoomId,
+    shown: &Shown,
+    transaction: Option<&Transaction>,
+) {
+    let start = out.len();
+    shown.write(out, filter.wants_room_ids().then_some(room), transaction);
+    // One that is nested too deeply stays whole. The spec allows more fields than asked for.
+    if !filter.keeps_events_whole()
+        && let Ok(event) = serde_json::from_slice::<Value>(&out[start..])
+    {
+        out.truncate(start);
+        out.value(&filter.project(event));
     }
 }
 

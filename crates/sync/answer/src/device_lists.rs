@@ -3,10 +3,17 @@
 //! This follows deltas and key changes in encrypted rooms. It never looks at timeline events or at
 //! the filter, so a member who comes or goes by resolution alone counts like any other.
 
+use std::sync::Arc;
+
 use halyard_model::{Membership, Position, Result};
 use ruma::{OwnedUserId, UserId};
 
-use crate::{Few, Merged, RoomSource, Since, Viewer, source::read_each, step::ENCRYPTION};
+use crate::{
+    Few, Merged, RoomSource, Since, Step, Viewer,
+    paged::{owned, state_range},
+    source::read_each,
+    step::ENCRYPTION,
+};
 
 /// No user is in both lists.
 #[derive(Debug, Default)]
@@ -86,7 +93,11 @@ impl DeviceLists {
         if !room.totals(upto).await?.encrypted {
             return Ok(lists);
         }
-        let steps = if was_joined { room.steps(after, upto).await? } else { Few::new() };
+        let steps = match was_joined {
+            true if room.is_paged() => Box::pin(as_one_step(room, after, upto)).await?,
+            true => room.steps(after, upto).await?,
+            false => Few::new(),
+        };
         let mut states = steps.iter().filter_map(|step| step.state.as_ref());
         let encryption_changed = states.any(|state| state.get(ENCRYPTION).is_some());
         // Each user stays only in the list of what they did last.
@@ -105,6 +116,18 @@ impl DeviceLists {
         }
         Ok(lists)
     }
+}
+
+/// With only what bears on keys.
+async fn as_one_step(
+    room: &impl RoomSource,
+    after: Position,
+    upto: Position,
+) -> Result<Few<Arc<Step>>> {
+    let range = state_range(room, Some(after), upto, None);
+    let (state, _) = room.among(range, owned([ENCRYPTION])).await?;
+    let step = Step::of_moves(upto, Some(state), &room.moves(after, upto).await?);
+    Ok([Arc::new(step)].into_iter().collect())
 }
 
 /// Those of `users`, with whom `room` is not shared from `at` on, who share no other.

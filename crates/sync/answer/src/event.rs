@@ -6,6 +6,7 @@ use base64::{Engine, engine::general_purpose::URL_SAFE_NO_PAD};
 use halyard_model::{
     Event, Extra, Json, Membership, Replaced, StateKey, Sticky, Transaction, Unsigned, now_ms,
 };
+use halyard_protocol::history::State;
 use ruma::{DeviceId, RoomId, UserId};
 use serde_json::value::RawValue;
 
@@ -72,6 +73,12 @@ impl Shown {
             unsigned: Unsigned::default(),
         };
         Arc::new(Self { deleted: true, ..Self::of(Arc::new(event)) })
+    }
+
+    /// Its tombstones, and then its events.
+    pub fn all_of(state: State) -> Vec<Arc<Self>> {
+        let deleted = state.deleted.iter().map(|(key, last)| Self::tombstone(key, last));
+        deleted.chain(state.events.into_iter().map(Self::new)).collect()
     }
 
     pub fn is_tombstone(&self) -> bool {

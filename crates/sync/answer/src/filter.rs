@@ -18,7 +18,7 @@ const DEFAULT_TIMELINE_LIMIT: usize = 10;
 pub(crate) const MAX_TIMELINE_LIMIT: usize = 1000;
 
 /// A whole sync filter.
-#[derive(Debug, Default)]
+#[derive(Clone, Debug, Default)]
 pub struct Filter {
     rooms: Lists<OwnedRoomId>,
     pub(crate) timeline: EventFilter,

@@ -13,9 +13,15 @@ use halyard_protocol::At;
 use ruma::RoomId;
 
 use crate::{
-    Few, Filter, Joined, Merged, Question, RoomSource, Selection, SettingsChange, Shown, Since,
-    Step, Summary, Timeline, ahead::reading_ahead, bundles, list::Item, moved::state_after_move,
-    start::state_at_start, sticky,
+    Few, Filter, Joined, Merged, OUTLINE, Question, RoomSource, Selection, SettingsChange, Shown,
+    Since, Step, Summary, Timeline, UnreadState,
+    ahead::reading_ahead,
+    bundles,
+    list::Item,
+    moved::state_after_move,
+    paged::{owned, state_range},
+    start::state_at_start,
+    sticky,
 };
 
 #[derive(Debug)]
@@ -47,6 +53,8 @@ pub struct Contents {
     pub sticky: Vec<Arc<Event>>,
     /// Values at the end of the timeline.
     pub state: Merged<Arc<Shown>>,
+    /// The rest of those, in an answer that is paged.
+    pub unread: Option<Box<UnreadState>>,
     /// For each timeline event: it is a state event, and the current value of its key is neither
     /// it nor a later one of them. Applying it would corrupt a client's state.
     pub superseded: Few<bool>,
@@ -131,7 +139,7 @@ async fn joined(
     let mut stay = Stay::read(question, room, question.upto, question.upto).await?;
     stay.sticky = sticky::read(question, room, &stay.timeline, change).await?;
     let (is_whole, continues) = (stay.is_whole, stay.continues);
-    let summary = match stay.state.is_empty() {
+    let summary = match stay.state.is_empty() && stay.unread.is_none() {
         true => None,
         false => {
             Some(Box::pin(Summary::read(question, room, is_whole.then_some(&stay.state))).await?)
@@ -191,6 +199,7 @@ async fn left(
                 timeline,
                 sticky: Vec::new(),
                 state: Merged::default(),
+                unread: None,
                 at: None,
                 continues: None,
                 is_whole: false,
@@ -229,6 +238,7 @@ struct Stay {
     timeline: Timeline,
     sticky: Vec<Arc<Event>>,
     state: Merged<Arc<Shown>>,
+    unread: Option<Box<UnreadState>>,
     /// The position that `state` brings the client to, if the user was joined at all.
     at: Option<Position>,
     /// The token's position, if the user was joined then.
@@ -264,13 +274,14 @@ impl Stay {
             Box::pin(bundles::attach(question, room, &mut timeline)).await?;
         }
 
-        if let Some(ordering) = question.synapse_ordering
+        if let Some(ordering) = question.synapse_ordering.filter(|_| !room.is_paged())
             && let Some(state) = Box::pin(state_after_move(question, room, ordering, at)).await?
         {
             return Ok(Self {
                 timeline,
                 sticky: Vec::new(),
                 state,
+                unread: None,
                 at: Some(at),
                 continues,
                 is_whole: true,
@@ -279,16 +290,27 @@ impl Stay {
         // Clients merge full state into what they hold, so one that holds anything from an
         // earlier stay also needs every deletion and every changed member since that began.
         let may_hold_stale = viewer.first_join().filter(|_| returns || is_reset);
-        let mut state = Merged::default();
-        if let Some(after) = continues.or(may_hold_stale) {
-            state = Step::fold(&room.steps(after, at).await?);
-        }
+        let after = continues.or(may_hold_stale);
         let is_whole = continues.is_none() || question.full_state;
-        if is_whole {
-            let is_lazy = question.filter.is_lazy() && !is_reset;
-            state.overlay(room.state(at, question.filter.selection(!is_lazy)).await?);
+        let whole =
+            is_whole.then(|| question.filter.selection(!question.filter.is_lazy() || is_reset));
+        let (mut state, mut unread) = (Merged::default(), None);
+        if room.is_paged() {
+            let mut keys = owned(OUTLINE.map(|kind| (kind, "")));
+            keys.extend(timeline.events.iter().filter_map(|placed| placed.shown.event.slot()));
+            let (read, has_any) =
+                Box::pin(room.among(state_range(room, after, at, whole), keys)).await?;
+            state.overlay(read);
+            unread = has_any.then(|| UnreadState::new(state_range(room, after, at, whole)));
+        } else {
+            if let Some(after) = after {
+                state = Step::fold(&room.steps(after, at).await?);
+            }
+            if let Some(whole) = whole {
+                state.overlay(room.state(at, whole).await?);
+            }
         }
-        Ok(Self { timeline, sticky: Vec::new(), state, at: Some(at), continues, is_whole })
+        Ok(Self { timeline, sticky: Vec::new(), state, unread, at: Some(at), continues, is_whole })
     }
 
     async fn into_contents(
@@ -303,6 +325,7 @@ impl Stay {
             let members = room.members(at, &self.members_needed(question)).await?;
             self.add_members(members);
         }
+        self.unread.iter_mut().for_each(|unread| unread.settle(&self.state));
         let superseded = self.superseded();
         let mut state_at_start = self.state_at_start(question, room, &superseded).await?;
         let Filter { state: state_filter, room_data, .. } = question.filter;
@@ -314,8 +337,8 @@ impl Stay {
         }
         account_data.retain(|_| room_data.allows_room(room.id()));
         let account_data = room_data.sift(account_data).await;
-        let Self { timeline, sticky, state, .. } = self;
-        Ok(Contents { timeline, sticky, state, superseded, state_at_start, account_data })
+        let Self { timeline, sticky, state, unread, .. } = self;
+        Ok(Contents { timeline, sticky, state, unread, superseded, state_at_start, account_data })
     }
 
     async fn state_at_start(
@@ -380,6 +403,7 @@ impl Contents {
             && !self.timeline.limited
             && self.sticky.is_empty()
             && self.state.is_empty()
+            && self.unread.is_none()
             && self.account_data.is_empty()
     }
 }

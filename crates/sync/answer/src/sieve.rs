@@ -21,7 +21,7 @@ const WILDCARDS_BETWEEN_PAUSES: usize = 256;
 const FEW_WILDCARDS: usize = 8;
 
 /// An allow list, unless everything is allowed, and a deny list that wins. Both are sorted.
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub(crate) struct Lists<T> {
     only: Option<Vec<T>>,
     never: Vec<T>,
@@ -54,7 +54,7 @@ fn has(sorted: &[impl AsRef<str>], name: &str) -> bool {
     sorted.binary_search_by(|listed| listed.as_ref().cmp(name)).is_ok()
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct EventFilter {
     rooms: Lists<OwnedRoomId>,
     senders: Lists<OwnedUserId>,

@@ -9,10 +9,11 @@ use std::{sync::Arc, task::Poll};
 use futures::{StreamExt, poll, stream::FuturesOrdered};
 use halyard_model::{
     AccountData, CountingRules, Cursor, Event, Membership, Position, Receipt, Result, RoomTotals,
-    Unread,
+    StateKey, Unread,
 };
 use halyard_protocol::{
     At,
+    deferred::StateRange,
     moving::MemberChanges,
     relations::{Bundle, ReadBundles},
 };
@@ -126,6 +127,23 @@ pub trait RoomSource: Sync {
         at: Position,
         selection: Selection,
     ) -> impl Future<Output = Result<Arc<StateList>>> + Send;
+
+    /// The answer's state is [read in pages](crate::UnreadState). It then asks for no steps and no whole state.
+    fn is_paged(&self) -> bool;
+
+    /// As [`ReadStateAmong`](halyard_protocol::deferred::ReadStateAmong).
+    fn among(
+        &self,
+        range: StateRange,
+        keys: Vec<StateKey>,
+    ) -> impl Future<Output = Result<(Arc<StateList>, bool)>> + Send;
+
+    /// All pages of [`ReadMoves`](halyard_protocol::deferred::ReadMoves).
+    fn moves(
+        &self,
+        after: Position,
+        upto: Position,
+    ) -> impl Future<Output = Result<Vec<(OwnedUserId, bool)>>> + Send;
 
     /// The member event of each of `users` who has one, or the tombstone of one that was deleted.
     fn members(

@@ -9,7 +9,9 @@ use std::{collections::BTreeMap, sync::Arc};
 use halyard_model::{Cursor, HISTORY_VISIBILITY, MEMBER, Membership, Position, Result, Visibility};
 
 use crate::{
-    Few, Merged, Placed, Question, RoomSource, Selection, Shown, Stretch, source::read_each,
+    Few, Merged, Placed, Question, RoomSource, Shown, Stretch,
+    paged::{owned, state_about, steps_about},
+    source::read_each,
 };
 
 /// How far back a commit is searched if the timeline starts inside it. It covers two transactions.
@@ -54,7 +56,8 @@ pub(crate) async fn state_at_start(
     }
     for (mut keys, at) in [(open, before), (hidden, shown_at.unwrap_or(before))] {
         if let Some(held) = held.filter(|held| *held < at && !keys.is_empty()) {
-            for changed in room.steps(held, at).await?.iter().filter_map(|it| it.state.as_ref()) {
+            let steps = steps_about(room, held, at, || owned(keys.iter().copied())).await?;
+            for changed in steps.iter().filter_map(|it| it.state.as_ref()) {
                 state.extend(keys.iter().filter_map(|key| changed.get(*key)).cloned());
             }
         }
@@ -105,7 +108,7 @@ async fn state_shown(
     if viewer.membership_at(at) == Some(Membership::Join) {
         return Ok(Some(at));
     }
-    let state = room.state(at, Selection::AllButMembers).await?;
+    let state = state_about(room, at, &[(HISTORY_VISIBILITY, "")]).await?;
     let setting = state.get((HISTORY_VISIBILITY, "")).map(|shown| &*shown.event);
     Ok(viewer.sees_state_from(at, Visibility::set_by(setting)))
 }
@@ -120,7 +123,7 @@ async fn values(
     let mut values = room.members(at, &users).await?;
     values.retain(|member| !member.is_tombstone());
     if !others.is_empty() {
-        let all = room.state(at, Selection::AllButMembers).await?;
+        let all = state_about(room, at, &others).await?;
         values.extend(others.iter().filter_map(|key| all.get(*key)).cloned());
     }
     Ok(values)

@@ -54,6 +54,16 @@ impl Step {
         Self { position, state, rekeyed: those(true), departed: those(false) }
     }
 
+    /// `moves` say who is still there.
+    pub(crate) fn of_moves(
+        position: Position,
+        state: Option<Arc<StateList>>,
+        moves: &[(OwnedUserId, bool)],
+    ) -> Self {
+        let those = |stay| list_of(moves.iter().filter(|it| it.1 == stay).map(|it| it.0.clone()));
+        Self { position, state, rekeyed: those(true), departed: those(false) }
+    }
+
     /// The last value of each key that `steps` change.
     pub(crate) fn fold(steps: &[Arc<Self>]) -> Merged<Arc<Shown>> {
         Merged::fold(steps.iter().filter_map(|step| step.state.clone()))

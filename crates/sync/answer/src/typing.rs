@@ -7,10 +7,10 @@
 
 use std::sync::Arc;
 
-use halyard_model::{Hint, MEMBER, Membership, Position, Result};
+use halyard_model::{Hint, MEMBER, Membership, Position, Result, StateKey};
 use ruma::{OwnedUserId, RoomId, UserId};
 
-use crate::{Question, RoomSource, Several, Step};
+use crate::{Question, RoomSource, Several, Step, paged::steps_about};
 
 /// What a token says of the typing that its device shows.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -95,7 +95,9 @@ pub(crate) async fn typists(
     let shows_any = question.typing_rooms.has(room.id());
     let mut typists = Vec::new();
     if let Some(typing) = room.typing().filter(|typing| typing.value.clone().next().is_some()) {
-        let steps = room.steps(since.unwrap_or(question.upto), question.upto).await?;
+        let users = typing.value.clone();
+        let keys = move || users.map(StateKey::member).collect();
+        let steps = steps_about(room, since.unwrap_or(question.upto), question.upto, keys).await?;
         let absent = room.absent_typists().await?;
         let mut has_moved = false;
         for user in typing.value.filter(|user| is_shown(user)) {

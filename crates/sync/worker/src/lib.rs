@@ -27,7 +27,7 @@ pub use answer::poll::SyncParams;
 pub use backend::{Backend, BorrowRoster, Live, Wants};
 pub use cache::{account::IfLocked, prefetch::prefetch};
 pub use halyard_answer::{
-    Body, Dialect,
+    Body, Dialect, Gaps, PageReader, UnreadState,
     sliding::{Dialect as SlidingDialect, Request as SlidingRequest},
 };
 pub use shared::Config;

@@ -51,6 +51,23 @@ impl<K: Key, V: Serialize + DeserializeOwned> Versioned<K, V> {
         })
     }
 
+    /// Also gives the keys that had no value yet, so that a caller can bound its work.
+    pub fn scan_after_at<P: AsKey>(
+        &self,
+        rows: &Rows,
+        prefix: P,
+        last: Option<K>,
+        at: CommitNo,
+    ) -> impl Iterator<Item = (K, Option<(CommitNo, V)>)>
+    where
+        K: StartsWith<P::Key>,
+    {
+        self.newest.scan_after(rows, prefix, last).map(move |Row { key, value, commit }| {
+            let then = self.wind_back(rows, &key, (commit, value), at);
+            (key, then)
+        })
+    }
+
     fn wind_back(
         &self,
         rows: &Rows,

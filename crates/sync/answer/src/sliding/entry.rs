@@ -7,7 +7,7 @@ use halyard_protocol::At;
 
 use super::{Claims, Dialect, ListSet, Wants, is_listed, wants::RoomExtensions};
 use crate::{
-    Contents, Few, Filter, Merged, Placed, Question, RoomSource, RoomUpdate, Section,
+    Contents, Few, Filter, Merged, Placed, Question, RoomSource, RoomUpdate, Section, Selection,
     SettingsChange, Shown, Since, Step, TypingRooms,
     list::{Item, Style},
     room::room_update,
@@ -24,6 +24,8 @@ const BUMPING: [&str; 7] = [
     "m.poll.start",
     "m.beacon_info",
 ];
+const NAME: (&str, &str) = ("m.room.name", "");
+const AVATAR: (&str, &str) = ("m.room.avatar", "");
 const EVENTS_PER_BUMP_READ: usize = 16;
 const MOST_BUMP_READS: usize = 8;
 
@@ -185,6 +187,12 @@ impl Occasion<'_> {
                 }
                 entry.bump = bump(question, room, contents).await?;
                 self.keep_wanted(claims, contents, &mut entry, false);
+                if contents.unread.is_some() && !entry.is_whole {
+                    // Only a page would tell that one of them was redacted.
+                    let outline = Box::pin(room.state(last.upto, Selection::Outline)).await?;
+                    entry.name = outline.get(NAME).cloned().or(entry.name);
+                    entry.avatar = outline.get(AVATAR).cloned().or(entry.avatar);
+                }
             }
             Section::Leave(contents) => {
                 entry.bump = Some(own.position);
@@ -208,6 +216,10 @@ impl Occasion<'_> {
         let held = claims.held();
         let returns = held.is_some_and(was_out) || last.since.position().is_some_and(was_out);
         let stale = if returns || !contents.timeline.limited { viewer.first_join() } else { held };
+        if let Some(unread) = &mut contents.unread {
+            unread.range.changed_after = unread.range.changed_after.into_iter().chain(stale).min();
+            return Ok(());
+        }
         let mut state = Merged::default();
         if let Some(after) = stale {
             state = Step::fold(&room.steps(after, last.upto).await?);
@@ -220,8 +232,11 @@ impl Occasion<'_> {
     /// Clients take a room for joined unless its entry has their own member event.
     fn keep_wanted(&self, claims: &Claims, contents: &mut Contents, entry: &mut Entry, left: bool) {
         let (user, state) = (self.question.user, &mut contents.state);
-        entry.name = state.get(("m.room.name", "")).cloned();
-        entry.avatar = state.get(("m.room.avatar", "")).cloned();
+        entry.name = state.get(NAME).cloned();
+        entry.avatar = state.get(AVATAR).cloned();
+        if let Some(unread) = &mut contents.unread {
+            unread.wants = Some(claims.wants().cloned().collect());
+        }
         let own = claims.wants().flat_map(Wants::own_types).chain(left.then_some(MEMBER));
         let own: Few<_> =
             own.filter_map(|kind| state.get((kind, user.as_str()))).cloned().collect();

@@ -18,6 +18,7 @@ pub use connection::{Connection, ListState, Window, unknown_pos};
 pub use entry::{Entry, Occasion};
 pub use labels::{Children, Labels};
 pub use list_filter::{ListFilter, is_listed};
+pub(crate) use render::stub;
 pub use render::{Answer, Placing};
 pub use request::{ListRequest, Request, Subscription};
 pub use wants::Wants;

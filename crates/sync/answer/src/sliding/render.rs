@@ -79,7 +79,7 @@ impl Answer<'_> {
             });
             out.field("extensions").object(|out| self.extensions(out, talk));
         });
-        out.finish(accepts_gzip)
+        out.finish_for(self.question, self.token.era, accepts_gzip)
     }
 
     fn is_stable(&self) -> bool {
@@ -179,7 +179,7 @@ impl Answer<'_> {
     fn contents(
         &self,
         out: &mut Writer,
-        Contents { timeline, state, .. }: &Contents,
+        Contents { timeline, state, unread, .. }: &Contents,
         entry: &Entry,
     ) {
         state.write_in(
@@ -194,6 +194,11 @@ impl Answer<'_> {
                 false => self.event(out, shown),
             },
         );
+        if let Some(mut unread) = unread.clone() {
+            unread.settle(state);
+            unread.has_stubs = self.is_stable();
+            out.leave_gap(*unread);
+        }
         let events = timeline.events.iter().map(|placed| &**placed);
         self.timeline(out, events, timeline.limited, timeline.end);
         if self.is_stable()
@@ -286,7 +291,7 @@ impl Answer<'_> {
 }
 
 /// Says that a key was deleted.
-fn stub(out: &mut Vec<u8>, tombstone: &Arc<Shown>) {
+pub(crate) fn stub(out: &mut Vec<u8>, tombstone: &Arc<Shown>) {
     let (kind, key) = tombstone.key();
     out.object(|out| {
         out.field("type").value(kind);

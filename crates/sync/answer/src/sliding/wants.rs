@@ -1,5 +1,7 @@
 //! What a list or a subscription asks to be sent of each of its rooms.
 
+use std::sync::Arc;
+
 use halyard_model::MEMBER;
 use ruma::UserId;
 use serde::Serialize;
@@ -16,10 +18,10 @@ pub struct RoomExtensions {
     pub sticky: bool,
 }
 
-#[derive(Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Wants {
     pub(super) timeline_limit: usize,
-    pub(super) state: WantedState,
+    pub(super) state: Arc<WantedState>,
     pub extensions: RoomExtensions,
     style: Style,
 }
@@ -49,16 +51,20 @@ impl Wants {
         state: WantedState,
         extensions: RoomExtensions,
     ) -> Self {
-        Self { timeline_limit, style: Style::of(&state), state, extensions }
+        Self { timeline_limit, style: Style::of(&state), state: Arc::new(state), extensions }
     }
 
     /// A lazy client is sent every member who changes, so that it never holds a stale one.
     /// The keys of [`Self::own_types`] come besides.
     pub(super) fn allows(&self, (kind, key): (&str, &str), user: &UserId) -> bool {
-        let WantedState { include, exclude, lazy_members, .. } = &self.state;
+        let WantedState { include, exclude, lazy_members, .. } = &*self.state;
         (kind == MEMBER && *lazy_members)
             || (include.matches(kind, key) && !exclude.matches(kind, key))
             || (key == user.as_str() && self.wants_every_own_key())
+    }
+
+    pub(crate) fn allows_with_own(&self, key: (&str, &str), user: &UserId) -> bool {
+        self.allows(key, user) || (key.1 == user.as_str() && self.own_types().any(|it| it == key.0))
     }
 
     /// The same for all of whom [`Self::allows`] says the same.
@@ -91,7 +97,7 @@ impl Wants {
 
     /// Roughly the memory that it takes.
     pub(super) fn weight(&self) -> usize {
-        let WantedState { include, exclude, own, .. } = &self.state;
+        let WantedState { include, exclude, own, .. } = &*self.state;
         let patterns = [include, exclude, own].into_iter().flat_map(Patterns::iter);
         let bytes = |part: Option<&str>| part.map_or(0, str::len);
         size_of::<Self>() + patterns.map(|(kind, key)| 64 + bytes(kind) + bytes(key)).sum::<usize>()

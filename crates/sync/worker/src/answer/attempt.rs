@@ -11,6 +11,7 @@ use halyard_model::{AccountData, Error, Frontier, KeyCounts, Position, Result, T
 use halyard_protocol::{
     At,
     accounts::{AcknowledgeToDevice, ReadToDevice},
+    deferred::PAGED_FROM,
 };
 use ruma::{DeviceId, OwnedDeviceId};
 
@@ -147,7 +148,8 @@ impl<B: Backend> Poll<'_, B> {
             Some(filter) => filter,
             None => Box::pin(self.look_up_filter(user, &frontier)).await?,
         };
-        budget::may_stream(filter.filter.keeps_events_whole());
+        let may_defer = filter.filter.keeps_events_whole();
+        budget::may_stream(may_defer || frontier.map.format() >= PAGED_FROM);
         if let Some(sliding) = &self.sliding {
             return Box::pin(self.slide(sliding, user, &frontier, own, messages)).await;
         }
@@ -167,7 +169,8 @@ impl<B: Backend> Poll<'_, B> {
             (changed, typing, rooms.followed_upto)
         });
         let (rooms, typing, followed_upto) = rooms.await?;
-        let views = View::open_all(shared, user, &frontier, rooms).await;
+        let mut views = View::open_all(shared, user, &frontier, rooms).await;
+        views.iter_mut().for_each(|view| view.may_defer = may_defer);
 
         let to_device = own.cursor_after(&messages);
         let news = AccountNews {

@@ -15,7 +15,7 @@ use halyard_model::{
 };
 use halyard_protocol::{
     At, Owned, Query,
-    deferred::{Deferrable, Deferring},
+    deferred::{Deferrable, Deferring, PAGED_FROM, ReadMoves, ReadStateAmong, StateRange},
     history::{
         CountUnread, HEROES_KEPT, ReadActivity, ReadChanges, ReadEvent, ReadHeroes, ReadPresent,
         ReadReceipts, ReadState, ReadSticky, ReadTimeline, RoomOf,
@@ -58,6 +58,8 @@ pub struct View<'a, B> {
     standing: Arc<Standing>,
     /// `None` for a room that none of this worker's users is in, or was a moment ago.
     followed: Option<Glance>,
+    /// Not if the answer takes contents apart.
+    pub may_defer: bool,
 }
 
 impl<'a, B: Backend> View<'a, B> {
@@ -84,7 +86,7 @@ impl<'a, B: Backend> View<'a, B> {
                 Some(room) => Some(room.glance(user, frontier.position).await),
                 None => None,
             };
-            views.push(Self { shared, user, frontier, standing, followed });
+            views.push(Self { shared, user, frontier, standing, followed, may_defer: true });
         }
         views
     }
@@ -141,7 +143,7 @@ impl<'a, B: Backend> View<'a, B> {
     }
 
     async fn read_events<Q: Deferrable>(&self, query: Q) -> Result<Q::Reply> {
-        match deferring_tag() {
+        match deferring_tag().filter(|_| self.may_defer) {
             Some(tag) => Box::pin(self.read(Deferring { tag, query })).await,
             None => self.read(query).await,
         }
@@ -157,7 +159,11 @@ impl<'a, B: Backend> View<'a, B> {
 
     /// The start of the range to read for this one, if the reply will be remembered.
     fn widened(&self, after: Position, upto: Position) -> Position {
-        if self.followed.is_some() { widen(after, upto) } else { after }
+        if self.followed.is_some() && deferring_tag().is_none() {
+            widen(after, upto)
+        } else {
+            after
+        }
     }
 
     async fn past(&self, after: Position, upto: Position) -> Result<Arc<Past>> {
@@ -215,9 +221,7 @@ impl<'a, B: Backend> View<'a, B> {
     }
 
     async fn read_state(&self, query: ReadState) -> Result<(Arc<StateList>, usize)> {
-        let state = self.read_events(query).await?;
-        let deleted = state.deleted.iter().map(|(key, last)| Shown::tombstone(key, last));
-        let events: Vec<_> = deleted.chain(state.events.into_iter().map(Shown::new)).collect();
+        let events = Shown::all_of(self.read_events(query).await?);
         let weight = events.iter().map(|shown| shown.weight()).sum();
         Ok((off_thread_if_long(events.len(), || List::new(events)).await, weight))
     }
@@ -471,6 +475,33 @@ impl<B: Backend> RoomSource for View<'_, B> {
         self.remembered(Fact::State(at, selection), read).await
     }
 
+    fn is_paged(&self) -> bool {
+        deferring_tag().is_some() && self.frontier.map.format() >= PAGED_FROM
+    }
+
+    async fn among(
+        &self,
+        range: StateRange,
+        keys: Vec<StateKey>,
+    ) -> Result<(Arc<StateList>, bool)> {
+        let tag = deferring_tag().filter(|_| self.may_defer);
+        let (state, has_any) = self.read(ReadStateAmong { range, keys, tag }).await?;
+        Ok((List::new(Shown::all_of(state)), has_any))
+    }
+
+    async fn moves(&self, after: Position, upto: Position) -> Result<Vec<(OwnedUserId, bool)>> {
+        let range = StateRange::changed(self.room(), Some(after), upto);
+        let (mut moves, mut after) = (Vec::new(), None);
+        loop {
+            let (page, next) = self.read(ReadMoves { range: range.clone(), after }).await?;
+            moves.extend(page);
+            if next.is_none() {
+                return Ok(moves);
+            }
+            after = next;
+        }
+    }
+
     async fn members(&self, at: Position, users: &[&str]) -> Result<Few<Arc<Shown>>> {
         let (mut members, mut unknown, mut filed_at) = (Few::new(), Vec::new(), at);
         for &user in users {
@@ -514,7 +545,13 @@ impl<B: Backend> RoomSource for View<'_, B> {
     async fn present(&self, at: Position) -> Result<Arc<UserList>> {
         let at = self.versions(at).state;
         let read = || async move {
-            let users = self.read(ReadPresent { room: self.room(), at }).await?;
+            let users = match self.is_paged() {
+                true => {
+                    let moves = self.moves(Position(0), at).await?.into_iter();
+                    moves.filter_map(|(user, stays)| stays.then_some(user)).collect()
+                }
+                false => self.read(ReadPresent { room: self.room(), at }).await?,
+            };
             let count = users.len();
             Ok((off_thread_if_long(count, || List::new(users)).await, count * SMALL_ITEM))
         };

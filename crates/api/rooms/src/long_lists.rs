@@ -1,0 +1,52 @@
+//! Answers that list a room's state, however many keys it has.
+
+use futures::{StreamExt, TryStreamExt, stream};
+use halyard_http::{Listed, MaybeStreamed, unless_large, whole_or_deferred};
+use halyard_model::{Position, Result};
+use halyard_protocol::{deferred::PAGED_FROM, history::State};
+
+use crate::reader::{Reader, Select};
+
+/// How an answer `R` is made of items `T`.
+pub struct Listing<T, R> {
+    pub non_members: bool,
+    /// Its items have whole contents, so those can be deferred.
+    pub may_defer: bool,
+    pub whole: fn(Vec<T>) -> R,
+    /// What stands before and after the items of one that is paged.
+    pub frame: [&'static str; 2],
+    pub write: fn(&T) -> String,
+}
+
+impl<T: Send + 'static, R> Listing<T, R> {
+    pub async fn answer(
+        self,
+        reader: Reader,
+        at: Option<Position>,
+        items: impl Fn(&Reader, State) -> Vec<T> + Send + Sync + 'static,
+    ) -> Result<Listed<R>> {
+        let Self { non_members, may_defer, whole, frame, write } = self;
+        let read = || {
+            reader.state_and_deleted(at, if non_members { Select::All } else { Select::Members })
+        };
+        let read = match reader.ctx.cluster.format() >= PAGED_FROM {
+            true => unless_large(read()).await?.map(|state| (state, None)),
+            false if may_defer => Some(whole_or_deferred(read).await?),
+            false => Some((read().await?, None)),
+        };
+        if let Some((state, tag)) = read {
+            let response = whole(items(&reader, state));
+            return Ok(Listed::Whole(MaybeStreamed(reader.ctx, tag, response)));
+        }
+        let (pages, mut comma) = (reader.state_in_pages(at, non_members, items).await?, "");
+        let pages = pages.map_ok(move |page| {
+            let mut text = String::new();
+            for item in &page {
+                text.extend([std::mem::replace(&mut comma, ","), &write(item)]);
+            }
+            text
+        });
+        let [before, after] = frame.map(|text| stream::iter([Ok(text.to_owned())]));
+        Ok(Listed::Paged(before.chain(pages).chain(after).boxed()))
+    }
+}
