@@ -49,3 +49,4 @@
 | [`initial` wiped a banned room's state](initial-wiped-a-banned-rooms-state.md) | Model-run test of clients | Fixed |
 | [One member's references refused every sync of another](references-refused-every-sync.md) | Model-run stress test | Fixed |
 | [Renewed typing never came](renewed-typing-never-came.md) | Model-run test of Fresh | Fixed, with a rest |
+| [Too many keys of state refused every sync](too-many-keys-refused-every-sync.md) | Reading | Fixed |
