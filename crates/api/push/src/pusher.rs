@@ -57,7 +57,12 @@ struct Task<'a> {
     since: Position,
     /// Of every position here. The task starts again in the next.
     epoch: Epoch,
+    /// All up to here has been pushed.
     cursor: Position,
+    /// What is left up to here is in `open` or `waiting`.
+    taken: Position,
+    open: Vec<Backlog>,
+    waiting: DueRooms,
     /// Those that the user is in or invited to, or was after the cursor.
     rooms: Vec<Arc<Watched>>,
     /// The user's member events have not changed since.
@@ -80,13 +85,15 @@ struct Watched {
     memberships: Vec<At<Option<Membership>>>,
 }
 
-/// What a round has yet to push of one room.
+/// What is left of one span of a room.
 struct Backlog {
     room: Arc<Watched>,
     waiting: VecDeque<Notification>,
     /// Where the next page begins, if there is one.
     after: Option<Cursor>,
-    upto: Position,
+    span: Span,
+    /// It is from an earlier round, so what is due no longer has all that came since it was read.
+    is_carried: bool,
 }
 
 /// Of one attempt to push.
@@ -131,6 +138,9 @@ impl<'a> Task<'a> {
             since: stored.since,
             epoch: log.epoch,
             cursor,
+            taken: cursor,
+            open: Vec::new(),
+            waiting: DueRooms::default(),
             rooms: Vec::new(),
             memberships_since: noted,
             account_since: noted,
@@ -143,7 +153,9 @@ impl<'a> Task<'a> {
         let mut due = DueRooms::default();
         task.load_rooms(&log, &log.map.partition_ids().collect(), &mut due).await?;
         while task.round(&mut due).await? {
-            task.rest().await;
+            if task.cursor == task.taken {
+                task.rest().await;
+            }
         }
         Ok(true)
     }
@@ -214,57 +226,99 @@ impl<'a> Task<'a> {
         if due.pusher && self.current().await?.is_none() {
             return Ok(false);
         }
-        let due_rooms =
-            self.rooms.iter().filter_map(|it| Some((*rooms.0.get(&it.hint)?, it.clone())));
-        let due_rooms = Vec::from_iter(due_rooms);
-        due_rooms.iter().for_each(|(_, it)| may_fall |= self.shares.note_change(&it.room));
+        let due_rooms = self.rooms.iter().filter(|it| rooms.0.contains_key(&it.hint));
+        due_rooms.for_each(|it| may_fall |= self.shares.note_change(&it.room));
         if may_fall && self.told.unread > 0 {
             bring_forward(&mut self.recount_by, RECOUNT_WITHIN);
         }
-        if frontier.position <= self.cursor {
-            return self.lower_badge(&frontier).await;
+        if self.taken < frontier.position {
+            for (room, Span { after, upto }) in rooms.0.drain() {
+                self.waiting.add(
+                    room,
+                    Span { after: after.max(self.taken), upto: upto.min(frontier.position) },
+                );
+            }
+            self.taken = frontier.position;
         }
-        if !self.push_rooms(&frontier, due_rooms).await? {
-            return Ok(false);
-        }
-        rooms.0.clear();
-        self.cursor = frontier.position;
-        self.lower_badge(&frontier).await
+        Ok(self.push_rooms(&frontier).await? && self.lower_badge(&frontier).await?)
     }
 
+    /// Takes turns until nothing is left, or another room is due and could join them.
     /// Returns false once the pusher is gone.
-    async fn push_rooms(
-        &mut self,
-        frontier: &Frontier,
-        due: Vec<(Span, Arc<Watched>)>,
-    ) -> Result<bool> {
-        let (mut due, mut open) = (due.into_iter(), Vec::new());
+    async fn push_rooms(&mut self, frontier: &Frontier) -> Result<bool> {
+        for backlog in &mut self.open {
+            let now = self.rooms.iter().find(|it| it.room == backlog.room.room);
+            (backlog.room, backlog.is_carried) = (now.unwrap_or(&backlog.room).clone(), true);
+        }
         loop {
-            open.extend(due.by_ref().take(ROOMS_AT_ONCE - open.len()).map(|(span, room)| {
-                Backlog {
-                    room,
-                    waiting: VecDeque::new(),
-                    after: Some(Cursor::end_of(span.after.max(self.cursor))),
-                    upto: span.upto.min(frontier.position),
-                }
-            }));
-            if open.is_empty() {
+            self.open_waiting();
+            if self.open.is_empty() {
+                self.cursor = self.taken;
                 return Ok(true);
             }
-            let limit = EVENTS_A_PAGE.min(EVENTS_HELD / open.len() as u32);
+            let mut open = std::mem::take(&mut self.open);
+            let limit = (EVENTS_HELD / open.len() as u32).clamp(1, EVENTS_A_PAGE);
             let reads = open.iter_mut().map(|it| self.refill(frontier, it, limit));
             if try_join_all(reads).await?.contains(&true) {
                 bring_forward(&mut self.save_by, SAVE_SILENT_WITHIN);
             }
-            let turn = Vec::from_iter(open.iter_mut().filter_map(|it| it.waiting.pop_front()));
+            self.open = open;
+            let turn = Vec::from_iter(self.open.iter_mut().filter_map(|it| it.waiting.pop_front()));
             if !turn.is_empty() {
                 let badge = self.badge(frontier).await?;
                 if !self.push(turn, badge).await? {
                     return Ok(false);
                 }
             }
-            open.retain(|it| !it.waiting.is_empty() || it.after.is_some());
+            self.open.retain(|it| !it.waiting.is_empty() || it.after.is_some());
+            let left = self.open.iter().map(|it| &it.span).chain(self.waiting.0.values());
+            let Some(oldest) = left.map(|span| span.after).min() else { continue };
+            let is_another_due = |due: &Due| {
+                !due.memberships.is_empty() || due.rooms.0.keys().any(|room| !self.is_open(*room))
+            };
+            let has_place = self.open.len() < ROOMS_AT_ONCE
+                && self.waiting.0.keys().all(|it| self.is_open(*it));
+            if has_place
+                && oldest < self.taken
+                && self.shared.registry.lock().may_be_due(self.watcher, frontier, is_another_due)
+            {
+                self.cursor = oldest;
+                if self.save_by.is_some_and(|deadline| deadline <= Instant::now()) {
+                    self.save().await;
+                }
+                return Ok(true);
+            }
         }
+    }
+
+    fn is_open(&self, room: Hint) -> bool {
+        self.open.iter().any(|it| it.room.hint == room)
+    }
+
+    /// Rooms that have one hint share a span, and so are opened together.
+    fn open_waiting(&mut self) {
+        if self.open.len() >= ROOMS_AT_ONCE || self.waiting.0.keys().all(|it| self.is_open(*it)) {
+            return;
+        }
+        let (mut opened, mut watched) = (DueRooms::default(), DueRooms::default());
+        for room in &self.rooms {
+            let Some(&span) = self.waiting.0.get(&room.hint) else { continue };
+            let has_place = self.open.len() < ROOMS_AT_ONCE && !self.is_open(room.hint);
+            if has_place || opened.0.contains_key(&room.hint) {
+                opened.add(room.hint, span);
+                let (room, after) = (room.clone(), Some(Cursor::end_of(span.after)));
+                self.open.push(Backlog {
+                    room,
+                    waiting: VecDeque::new(),
+                    after,
+                    span,
+                    is_carried: false,
+                });
+            } else {
+                watched.add(room.hint, span);
+            }
+        }
+        self.waiting = watched;
     }
 
     async fn badge(&mut self, frontier: &Frontier) -> Result<Option<Badge>> {
@@ -300,12 +354,16 @@ impl<'a> Task<'a> {
             {
                 return;
             }
-            let Self { since, cursor, epoch, .. } = *self;
-            let advance = AdvancePusher { id: self.id.clone(), since, cursor, epoch };
-            let failed = self.shared.ctx.cluster.write(advance).await.is_err();
-            self.save_by = failed.then(|| Instant::now() + SAVE_PUSHED_WITHIN);
+            self.save().await;
         }
         self.watcher.wake.notified().await;
+    }
+
+    async fn save(&mut self) {
+        let Self { since, cursor, epoch, .. } = *self;
+        let advance = AdvancePusher { id: self.id.clone(), since, cursor, epoch };
+        let failed = self.shared.ctx.cluster.write(advance).await.is_err();
+        self.save_by = failed.then(|| Instant::now() + SAVE_PUSHED_WITHIN);
     }
 
     async fn rules(&self, frontier: &Frontier) -> Result<Arc<Rules>> {
@@ -331,9 +389,9 @@ impl<'a> Task<'a> {
     /// Reads and judges the room's next page, unless some of the last still wait. Returns whether an
     /// event was judged.
     async fn refill(&self, frontier: &Frontier, backlog: &mut Backlog, limit: u32) -> Result<bool> {
-        let Backlog { room, waiting, after: next, upto } = backlog;
+        let Backlog { room, waiting, after: next, span, .. } = backlog;
         let Some(after) = next.take_if(|_| waiting.is_empty()) else { return Ok(false) };
-        let (Watched { room, memberships, .. }, upto) = (&**room, *upto);
+        let (Watched { room, memberships, .. }, upto) = (&**room, span.upto);
         let (shared, user) = (self.shared, &self.id.user);
         let recall = &shared.recall;
         let place = shared.place_to_read(room.as_str()).await;
@@ -373,10 +431,11 @@ impl<'a> Task<'a> {
             let news = page.entries.iter().zip(around).filter(is_news);
             events.extend(news.map(|(entry, around)| (entry.event.event.clone(), around.clone())));
         }
-        let invite = viewer
-            .memberships
-            .last()
-            .filter(|last| last.value == Some(Membership::Invite) && last.position > self.cursor);
+        let invite = viewer.memberships.last().filter(|last| {
+            last.value == Some(Membership::Invite)
+                && span.after < last.position
+                && last.position <= upto
+        });
         if let Some(invite) = invite.filter(|_| next.is_none()) {
             for event in own_member().await?.iter() {
                 let (at, sender) = (invite.position, event.sender.clone());
@@ -540,8 +599,11 @@ impl<'a> Task<'a> {
         let fence = self.shared.ctx.feed.fresh().await?;
         // The same batch of records has woken the registry.
         tokio::task::yield_now().await;
+        let is_its =
+            |backlog: &&Backlog| about.as_ref().is_some_and(|it| it.room == backlog.room.room);
+        let is_carried = self.open.iter().filter(is_its).any(|it| it.is_carried);
         let is_due = |what: &dyn Fn(&Due) -> bool| {
-            self.shared.registry.lock().may_be_due(self.watcher, &fence, what)
+            is_carried || self.shared.registry.lock().may_be_due(self.watcher, &fence, what)
         };
         let is_account_due = is_due(&|due| due.account);
         let in_due_room = about

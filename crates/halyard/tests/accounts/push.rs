@@ -255,6 +255,36 @@ async fn a_backlog_is_pushed_sixteen_rooms_at_a_time() -> Result<()> {
 }
 
 #[tokio::test]
+async fn another_room_passes_a_backlog_which_still_heeds_a_redaction() -> Result<()> {
+    let (mut gateway, stage) = Gateway::with_stage(Topology::Serve).await?;
+    let (busy, quiet) = (stage.room().await?, stage.room().await?);
+    stage.bob.post("/pushers/set", slow_pusher("phone")).await?;
+    stage.ann.say(&busy, "holds up the rest").await?;
+    let first = gateway.next_call().await?;
+    let mut backlog = Vec::new();
+    for nth in 0..10 {
+        backlog.push(stage.ann.say(&busy, &nth.to_string()).await?);
+    }
+    drop(first);
+    gateway.next().await?;
+    let second = gateway.next_call().await?;
+    let path = format!("/rooms/{}/redact/{}/1", escape(&busy), escape(&backlog.remove(7)));
+    stage.ann.put(&path, json!({})).await?;
+    let passing = stage.ann.say(&quiet, "passes").await?;
+    drop(second);
+    gateway.waiting = mpsc::unbounded_channel().1;
+    let mut pushed = Vec::new();
+    while pushed.len() < 10 {
+        pushed.push(gateway.next().await?["event_id"].as_str().unwrap().to_owned());
+    }
+    let place = pushed.iter().position(|it| *it == passing);
+    assert!(place.is_some_and(|it| it < 5), "it came at {place:?}");
+    pushed.retain(|it| *it != passing);
+    assert_eq!(pushed, backlog);
+    Ok(())
+}
+
+#[tokio::test]
 async fn one_rooms_backlog_is_pushed_one_event_at_a_time() -> Result<()> {
     send_backlog(1, 3, &[1, 1, 1]).await
 }
