@@ -67,6 +67,7 @@ const BARRED: &str = "org.halyard.upgrading";
 const DRAFTS_A_COMMIT: usize = 200;
 /// How often an upgrade catches up with a room that goes on changing.
 const MOST_ROUNDS: usize = 16;
+const MOST_SUCCESSORS: usize = 64;
 
 pub async fn upgrade(ctx: Ctx, request: Client<Request>) -> ApiResult<Response> {
     let Client { user, body, .. } = request;
@@ -363,7 +364,15 @@ impl Snapshot {
 
 /// Of a key of any room's current state.
 pub async fn read_content(services: &Services, room: &RoomId, kind: &str) -> Result<Value> {
-    let frontier = services.feed.current();
+    Ok(content(&read_key(services, &services.feed.current(), room, kind).await?, kind))
+}
+
+async fn read_key(
+    services: &Services,
+    frontier: &Frontier,
+    room: &RoomId,
+    kind: &str,
+) -> Result<Vec<Arc<Event>>> {
     let query = ReadState {
         room: room.into(),
         at: frontier.position,
@@ -372,7 +381,7 @@ pub async fn read_content(services: &Services, room: &RoomId, kind: &str) -> Res
         keys: vec![StateKey::new(kind, "")],
         deleted: false,
     };
-    Ok(content(&services.cluster.read(&frontier, query).await?.events, kind))
+    Ok(services.cluster.read(frontier, query).await?.events)
 }
 
 /// The room that an upgrade has put in place of `old`. A second would split the members.
@@ -422,7 +431,8 @@ async fn move_reachable_addresses(
     let (cluster, frontier) = (&services.cluster, &services.feed.current());
     let move_aliases = |id| async move {
         for alias in cluster.read_partition(frontier, id, ListAliases { room: old.into() }).await? {
-            let (room, creator, replaces) = (new.into(), user.into(), Some(old.into()));
+            let (room, creator) = newest_successor(services, new, user).await?;
+            let replaces = Some(old.into());
             match cluster.write(CreateAlias { alias, room, creator, replaces }).await {
                 // Another request has moved it.
                 Err(Error::Refused { status: 409, .. }) => {}
@@ -436,6 +446,33 @@ async fn move_reachable_addresses(
     let are_all_up = outcomes.iter().all(Option::is_some);
     outcomes.into_iter().flatten().collect::<Result<()>>()?;
     move_listings(services, old, new).await.and(Ok(are_all_up))
+}
+
+/// Where later upgrades have moved the aliases of `room`, and in whose name. One that is still on its
+/// way to `room` would be left there.
+async fn newest_successor(
+    services: &Services,
+    room: &RoomId,
+    user: &UserId,
+) -> Result<(OwnedRoomId, ruma::OwnedUserId)> {
+    let mut newest = (room.to_owned(), user.to_owned());
+    for _ in 0..MOST_SUCCESSORS {
+        let frontier = services.feed.fresh().await?;
+        let state = read_key(services, &frontier, &newest.0, TOMBSTONE).await?;
+        let named = serde_json::from_value::<OwnedRoomId>(
+            content(&state, TOMBSTONE)["replacement_room"].take(),
+        );
+        let Some((next, tombstone)) = named.ok().zip(find(&state, TOMBSTONE)) else { break };
+        let is_upgrade = services.is_local(&tombstone.sender)
+            && read_content(services, &next, CREATE).await?["predecessor"]["room_id"]
+                == newest.0.as_str()
+            && stamped(None, moderates(services, &tombstone.sender, &next)).await?;
+        if !is_upgrade {
+            break;
+        }
+        newest = (next, tombstone.sender.clone());
+    }
+    Ok(newest)
 }
 
 fn find<'a>(state: &'a [Arc<Event>], kind: &str) -> Option<&'a Arc<Event>> {
