@@ -195,13 +195,13 @@ impl Machine for LogMachine {
             (Entry::Append(_) | Entry::Reorder(_), _) if is_sealed => return Ok(Err(Sealed)),
             (Entry::Append(records) | Entry::Reorder(records), Some(frontier)) => {
                 let before = (frontier.map.version, frontier.era());
-                let earlier = frontier.partitions.len();
+                let (earlier, format) = (frontier.partitions.len(), frontier.map.format());
                 let (run, appended) = order(frontier, records);
                 let named =
                     appended.keys().copied().chain(frontier.map.partition_ids().skip(earlier));
                 let with_map_and_reigns = (frontier.map.version, frontier.era()) != before;
                 save(batch, rows(frontier, named, with_map_and_reigns)?);
-                self.rosters.lock().take_in(&run, batch)?;
+                self.rosters.lock().take_in(&run, format, batch)?;
                 self.unpublished.push(run);
                 return Ok(Ok(appended));
             }

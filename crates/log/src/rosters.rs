@@ -16,7 +16,7 @@ use std::{io, sync::Arc, time::Duration};
 use futures::{StreamExt, stream};
 use halyard_cluster::{Cluster, calls::GetRoster};
 use halyard_model::{
-    CommitHash, CommitNo, Epoch, Era, Frontier, Hint, PartitionId, Record, Roster,
+    CommitHash, CommitNo, Epoch, Era, Format, Frontier, Hint, PartitionId, Record, Roster,
 };
 use halyard_protocol::{Declined, history::ReadRoster};
 use halyard_replica::{Batch, View};
@@ -155,14 +155,19 @@ impl Rosters {
         Ok(())
     }
 
-    pub fn take_in(&mut self, ordered: &[Record], batch: &mut Batch) -> io::Result<()> {
+    pub fn take_in(
+        &mut self,
+        ordered: &[Record],
+        format: Format,
+        batch: &mut Batch,
+    ) -> io::Result<()> {
         for record in ordered {
             let Record::Commit(record) = record else { continue };
             let (id, nth) = (record.partition, usize::from(record.partition.0));
             // An earlier release's records have no hash, and may name too few. A log that has just
             // been upgraded can replay them from the very first.
             if record.commit == CommitNo(1) && record.hash != CommitHash::NONE {
-                self.begin(id, Earlier::Exact(Roster::default()), batch)?;
+                self.begin(id, Earlier::Exact(Roster::new(format)), batch)?;
             }
             if record.room.is_some() {
                 self.by_partition[nth].add(id, &record.users, batch)?;
@@ -198,9 +203,11 @@ impl Rosters {
         kept.set(id, earlier, batch)
     }
 
-    fn needs_seed(&self, id: PartitionId) -> bool {
+    fn needs_seed(&self, id: PartitionId, format: Format) -> bool {
         let kept = self.by_partition.get(usize::from(id.0));
-        kept.is_some_and(|kept| !matches!(kept.earlier, Earlier::Exact(_)))
+        kept.is_some_and(
+            |kept| !matches!(&kept.earlier, Earlier::Exact(it) if !it.is_older_than(format)),
+        )
     }
 
     fn is_unknown(&self, id: PartitionId) -> bool {
@@ -230,7 +237,7 @@ pub async fn answer(
     }
     let ordered = log.partitions.get(usize::from(wanted.partition.0));
     let is_unused = log.epoch == wanted.epoch && ordered.is_some_and(|it| it.commit == CommitNo(0));
-    Ok(is_unused.then(Arc::default).or_else(|| rosters.lend(wanted)))
+    Ok(is_unused.then(|| Arc::new(Roster::new(log.map.format()))).or_else(|| rosters.lend(wanted)))
 }
 
 pub async fn keep_seeded(leader: Arc<Leader>, cluster: Cluster) {
@@ -257,7 +264,8 @@ async fn seed_all(leader: &Arc<Leader>, cluster: &Cluster) {
         sleep(BETWEEN_SEEDS).await;
         let log = leader.frontier();
         let lacks = |id: &PartitionId| {
-            leader.rosters.lock().needs_seed(*id) && log.horizon(*id).ordered.commit > CommitNo(0)
+            leader.rosters.lock().needs_seed(*id, log.map.format())
+                && log.horizon(*id).ordered.commit > CommitNo(0)
         };
         let is_unknown = |id: &PartitionId| leader.rosters.lock().is_unknown(*id);
         let (mut due, too_wide): (Vec<_>, Vec<_>) =

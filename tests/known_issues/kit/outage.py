@@ -86,6 +86,16 @@ class Stage:
             store.process or store.start()
         await self.cluster.in_order()
 
+    async def crash_workers(self) -> None:
+        """Together, so that none can lend another what it knew. Returns once they are healthy."""
+        workers = self.cluster.with_role("sync")
+        for worker in workers:
+            worker.kill()
+        for worker in workers:
+            worker.start()
+        await self.cluster.listening(60)
+        await self.restart_workers()
+
     async def restart_workers(self) -> None:
         """In turn, with SIGTERM."""
         for worker in self.cluster.with_role("sync"):

@@ -120,9 +120,7 @@ impl Media {
         // What follows waits on other machines, and has permits of its own.
         leave_gate();
         let id = MediaId::parse(id)?;
-        let (log, key) = (ctx.feed.fresh().await?, FileKey::new(server, &id.to_string()));
-        let marks = ctx.cluster.read_each(&log, vec![key], ReadMarks).await?;
-        if marks.iter().flatten().any(Mark::hides) {
+        if is_taken_down(ctx, FileKey::new(server, &id.to_string())).await? {
             return Err(no_such_file().into());
         }
         let file = match server == ctx.server_name {
@@ -148,4 +146,20 @@ impl Media {
 
 pub fn no_such_file() -> Error {
     Error::not_found("There is no such file")
+}
+
+async fn is_taken_down(ctx: &Ctx, key: FileKey) -> ApiResult<bool> {
+    let (cluster, log) = (&ctx.cluster, ctx.feed.fresh().await?);
+    let mut read = std::pin::pin!(cluster.read_each(&log, vec![key.clone()], ReadMarks));
+    let marks = match cluster.unless_down(cluster.partition_of(key.as_ref()), &mut read).await {
+        Some(marks) => marks?,
+        None => {
+            ctx.worker.pass_fence().await?;
+            if !ctx.worker.may_hold_takedown(key.as_ref(), key.takedown()) {
+                return Ok(false);
+            }
+            read.await?
+        }
+    };
+    Ok(marks.iter().flatten().any(Mark::hides))
 }

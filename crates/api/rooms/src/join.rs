@@ -1,8 +1,13 @@
 //! A user's own membership: here if we are in the room, and through another server if not.
 
+use std::time::Duration;
+
 use halyard_http::{ApiResult, Client, Ctx, Routes};
 use halyard_model::{Error, Membership, Result};
-use halyard_protocol::{history::Forget, rooms::SendEvent};
+use halyard_protocol::{
+    history::{Forget, RoomOf},
+    rooms::SendEvent,
+};
 use ruma::{
     OwnedRoomId, OwnedRoomOrAliasId, OwnedServerName, RoomId,
     api::client::{
@@ -15,6 +20,9 @@ use ruma::{
 };
 
 use crate::membership::{MemberChange, no_third_parties, plain_send};
+
+/// A forgotten room's partition is no longer needed, if that can be noted in this time.
+const ABSENCE_WAIT: Duration = Duration::from_millis(700);
 
 pub fn routes() -> Routes {
     Routes::new().ruma(join_by_id).ruma(join_by_name).ruma(knock).ruma(leave).ruma(forget)
@@ -51,7 +59,10 @@ async fn leave(ctx: Ctx, request: Client<leave::Request>) -> ApiResult<leave::Re
 }
 
 async fn forget(ctx: Ctx, request: Client<forget::Request>) -> ApiResult<forget::Response> {
-    ctx.cluster.write(Forget { room: request.body.room_id, user: request.user }).await?;
+    let (room, user) = (request.body.room_id, request.user);
+    ctx.cluster.write(Forget { room: room.clone(), user: user.clone() }).await?;
+    let noting = Box::pin(ctx.cluster.note_absence(RoomOf { room, user }));
+    drop(tokio::time::timeout(ABSENCE_WAIT, noting).await);
     Ok(forget::Response::new())
 }
 

@@ -3,6 +3,7 @@
 //! [`Cluster`] makes requests and [`Feed`] follows the log. Both hide failover: they find the
 //! node that can answer, and give up with `Unavailable` only after several seconds.
 
+mod absences;
 pub mod admin;
 mod batcher;
 mod bodies;

@@ -1,10 +1,13 @@
 //! Which users may have a room on a partition, and which of its rooms may have other
 //! servers, in about two bytes each.
+//!
+//! It also shows what a partition that is down cannot hold: the end of a user's absence, a file's
+//! takedown, or an edition of the lists of servers.
 
 use roaring::RoaringBitmap;
 use serde::{Deserialize, Serialize};
 
-use crate::Hint;
+use crate::{Format, Hint};
 
 /// With 24 bits of each hint left, a roster never exceeds 2 MiB. A user is taken for a member of
 /// one needless partition for every 16 million entries in all rosters together.
@@ -14,7 +17,24 @@ const BITS_DROPPED: u32 = 8;
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Roster(RoaringBitmap);
 
+/// An entry that no hint has.
+const SHOWS_TAKEDOWNS: u32 = u32::MAX;
+
 impl Roster {
+    /// For one that will be given all that its partition holds, and all that later records name.
+    pub fn new(format: Format) -> Self {
+        Self(RoaringBitmap::from_iter((format >= Format(6)).then_some(SHOWS_TAKEDOWNS)))
+    }
+
+    /// One of an earlier format says nothing of them.
+    pub fn shows_takedowns(&self) -> bool {
+        self.0.contains(SHOWS_TAKEDOWNS)
+    }
+
+    pub fn is_older_than(&self, format: Format) -> bool {
+        format >= Format(6) && !self.shows_takedowns()
+    }
+
     pub fn may_hold(&self, user: Hint) -> bool {
         self.0.contains(user.0 >> BITS_DROPPED)
     }

@@ -1,5 +1,6 @@
 //! What the cluster knows of files: who uploaded each, and which are taken down.
 
+use halyard_model::Hint;
 use ruma::{OwnedUserId, ServerName};
 use serde::{Deserialize, Serialize};
 
@@ -41,6 +42,11 @@ pub struct FileKey(String);
 impl FileKey {
     pub fn new(server: &ServerName, id: &str) -> Self {
         Self(format!("mxc://{}/{id:.TELLING_CHARACTERS$}", plain_host(server)))
+    }
+
+    /// It is on its partition's roster while the file is taken down.
+    pub fn takedown(&self) -> Hint {
+        Hint::of(&self.0)
     }
 }
 

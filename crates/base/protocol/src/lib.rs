@@ -3,6 +3,7 @@
 //! A [`Command`] is decided by its partition's leader. A [`Query`] is answered by any replica, as
 //! of a position. Nothing here names the event graph's logic, so the sync side can depend on it.
 
+pub mod absences;
 pub mod accounts;
 pub mod backing;
 pub mod bridges;

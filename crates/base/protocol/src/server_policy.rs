@@ -2,8 +2,8 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use halyard_model::{Error, Result};
-use ruma::ServerName;
+use halyard_model::{Era, Error, Frontier, Hint, Position, Result};
+use ruma::{OwnedUserId, ServerName};
 use serde::{Deserialize, Serialize};
 use wildmatch::WildMatch;
 
@@ -79,6 +79,48 @@ request!(Command ChangePolicy -> ());
 pub struct ReadPolicy;
 request!(Query ReadPolicy -> Arc<ServerPolicy>);
 
+/// The commit that makes an edition puts this on its partition's roster. Edition 0 has empty lists.
+pub fn sign_of_edition(edition: u64) -> Hint {
+    Hint::of(&format!("edition {edition} of {SERVER_POLICY}"))
+}
+
+/// For workers that start while the policy's partition is down. It is the policy for as long as that
+/// partition's roster lacks the next edition.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PolicyCopy {
+    pub edition: u64,
+    pub policy: Arc<ServerPolicy>,
+    pub read_at: (Era, Position),
+}
+
+impl PolicyCopy {
+    /// After a loss, other lists may come to have its edition.
+    pub fn is_of(&self, log: &Frontier) -> bool {
+        let (era, position) = self.read_at;
+        position <= log.position && log.admits(era, position) && !log.may_have_lost_after(position)
+    }
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadEdition;
+request!(Query ReadEdition -> (u64, Arc<ServerPolicy>));
+
+/// With one of the [spool's keepers](crate::spool::keepers). It must still hold the copy that was read at `replaces`.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct KeepPolicyCopy {
+    pub keeper: OwnedUserId,
+    pub copy: PolicyCopy,
+    pub replaces: Option<(Era, Position)>,
+}
+request!(Command KeepPolicyCopy in Bulk by keeper -> ());
+crate::ordered!(ByState: KeepPolicyCopy);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadPolicyCopy {
+    pub keeper: OwnedUserId,
+}
+request!(Query ReadPolicyCopy by keeper -> Option<PolicyCopy>);
+
 /// Asks a worker for its copy. `None` unless that holds for all that was ordered before the call.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct BorrowPolicy;
@@ -89,6 +131,12 @@ impl halyard_wire::Message for BorrowPolicy {
 }
 
 impl Owned for ChangePolicy {
+    fn owner(&self) -> &str {
+        SERVER_POLICY
+    }
+}
+
+impl Owned for ReadEdition {
     fn owner(&self) -> &str {
         SERVER_POLICY
     }

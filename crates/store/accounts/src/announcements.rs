@@ -227,7 +227,8 @@ async fn announce_likeness(finder: Whereabouts, user: OwnedUserId) -> Result<()>
         rooms.retain(|room| profile_sync::concerns(&likeness, room.membership()));
         write_each(rooms.into_iter().map(show).collect())
     };
-    finder.try_everywhere(&frontier, &user, into_rooms).await
+    let with_left_rooms = profile_sync::concerns(&likeness, Some(Membership::Leave));
+    finder.try_everywhere(&frontier, &user, with_left_rooms, into_rooms).await
 }
 
 pub async fn write_each(writes: Vec<impl Future<Output = Result<()>>>) -> Result<()> {

@@ -2,7 +2,7 @@
 
 use std::io;
 
-use halyard_model::{Error, Result};
+use halyard_model::{Error, Hint, Result};
 use halyard_partition::{Builder, Rows, Table, TableNo, Txn, amending::Later};
 use halyard_protocol::{
     accounts::{CountUpload, HasUploads, RefundUpload},
@@ -19,6 +19,10 @@ const MARKS: Table<String, Mark> = Table::new(TableNo::FileMarks).undoable();
 const LISTED_AT_ONCE: usize = 1000;
 
 pub fn register(builder: &mut Builder) {
+    builder.roster_sources.write().push(|rows, roster| {
+        let hiding = MARKS.scan(rows, ()).filter(|row| row.value.hides());
+        roster.extend(hiding.map(|row| Hint::of(&row.key)));
+    });
     builder
         .command(count_upload)
         .command(|txn, RefundUpload { user, id, bytes }| {
@@ -74,6 +78,9 @@ fn mark(txn: &mut Txn, MarkFile { file, marking }: MarkFile) -> Result<Option<Ma
     match (&had, marking) {
         (None, Marking::Set(mark)) | (_, Marking::Set(mark @ Mark::Deleted)) => {
             MARKS.put(txn, file.as_ref(), &mark);
+            if mark.hides() {
+                txn.name_in_roster(file.takedown());
+            }
         }
         (Some(Mark::Quarantined(_)), Marking::Unquarantine)
         | (Some(Mark::Protected), Marking::Unprotect) => MARKS.delete(txn, file.as_ref()),

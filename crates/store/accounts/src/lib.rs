@@ -8,6 +8,7 @@
 //!
 //! Every query is answered as of its horizon.
 
+mod absences;
 mod account_data;
 mod accounts;
 mod aliases;
@@ -62,6 +63,7 @@ pub use room_settings::FollowUpgrade;
 use ruma::ServerName;
 
 pub fn register(builder: &mut Builder, server_name: &ServerName) {
+    absences::register(builder);
     account_data::register(builder);
     accounts::register(builder);
     aliases::register(builder);

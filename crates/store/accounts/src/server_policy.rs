@@ -2,11 +2,16 @@
 
 use std::{io, sync::Arc};
 
-use halyard_model::{AccountChange, Error, Result};
-use halyard_partition::{Builder, Table, TableNo, Txn, amending::Later};
-use halyard_protocol::server_policy::{ChangePolicy, ReadPolicy, SERVER_POLICY, ServerPolicy};
+use halyard_model::{Error, Format, Hint, Result};
+use halyard_partition::{Builder, Rows, Table, TableNo, Txn, amending::Later};
+use halyard_protocol::server_policy::{
+    ChangePolicy, KeepPolicyCopy, PolicyCopy, ReadEdition, ReadPolicy, ReadPolicyCopy,
+    SERVER_POLICY, ServerPolicy, sign_of_edition,
+};
 
 const POLICY: Table<String, ServerPolicy> = Table::new(TableNo::ServerPolicy).undoable();
+const EDITION: Table<String, u64> = Table::new(TableNo::PolicyEdition).undoable();
+const COPIES: Table<String, PolicyCopy> = Table::new(TableNo::PolicyCopies);
 
 /// Each request of another server is compared with all of them.
 const MOST_PATTERNS: usize = 2000;
@@ -15,6 +20,33 @@ pub fn register(builder: &mut Builder) {
     builder.slow_command(change).query(|view, ReadPolicy| {
         Ok(Arc::new(POLICY.get(view, SERVER_POLICY).unwrap_or_default()))
     });
+    builder
+        .roster_sources
+        .write()
+        .push(|rows, roster| roster.extend((1..=edition(rows)).map(sign_of_edition)));
+    builder
+        .query(|view, ReadEdition| {
+            require_format(view)?;
+            Ok((edition(view), Arc::new(POLICY.get(view, SERVER_POLICY).unwrap_or_default())))
+        })
+        .slow_command(|txn, KeepPolicyCopy { keeper, copy, replaces }| {
+            require_format(txn)?;
+            if COPIES.get(txn, keeper.as_str()).map(|held| held.read_at) == replaces {
+                COPIES.put(txn, keeper.as_str(), &copy);
+            }
+            Ok(())
+        })
+        .query(|view, ReadPolicyCopy { keeper }| Ok(COPIES.get(view, keeper.as_str())));
+}
+
+fn require_format(rows: &Rows) -> Result<()> {
+    let is_ready = rows.format() >= Format(6);
+    is_ready.then_some(()).ok_or_else(|| Error::unavailable("the upgrade is being finalized"))
+}
+
+/// All changes before format 6 count as one.
+fn edition(rows: &Rows) -> u64 {
+    EDITION.get(rows, SERVER_POLICY).unwrap_or_else(|| POLICY.contains(rows, SERVER_POLICY).into())
 }
 
 fn change(txn: &mut Txn, change: ChangePolicy) -> Result<()> {
@@ -35,9 +67,13 @@ fn change(txn: &mut Txn, change: ChangePolicy) -> Result<()> {
     if policy.allowed.len() + policy.denied.len() > MOST_PATTERNS {
         return Err(Error::too_large(format!("The lists may hold {MOST_PATTERNS} names in all")));
     }
+    let next = edition(txn) + 1;
     POLICY.put(txn, SERVER_POLICY, &policy);
-    let owner = SERVER_POLICY.try_into().expect("it is spelt as an account");
-    txn.publish_account(owner, AccountChange::SessionEnded("".into()));
+    if txn.format() >= Format(6) {
+        EDITION.put(txn, SERVER_POLICY, &next);
+    }
+    txn.name_in_roster(sign_of_edition(edition(txn)));
+    txn.name_in_record(Hint::of(SERVER_POLICY));
     Ok(())
 }
 

@@ -104,7 +104,7 @@ async fn announce(
         joined.retain(|own| rooms.iter().any(|only| is_about(only, &own.room)));
         write_each(joined.into_iter().map(|own| carry(own.room)).collect())
     };
-    finder.try_everywhere(&frontier, &user, into_rooms).await
+    finder.try_everywhere(&frontier, &user, false, into_rooms).await
 }
 
 /// `watches` were read as of `read_at`.

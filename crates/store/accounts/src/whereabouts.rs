@@ -26,7 +26,8 @@ pub fn with_any(memberships: &[Membership], mut rooms: Vec<MemberRoom>) -> Vec<M
 }
 
 impl Whereabouts {
-    /// The rooms in which `user` has one of `memberships`, as of `frontier`. It needs all their partitions.
+    /// The rooms in which `user` has one of `memberships`, which must be no way of having left,
+    /// as of `frontier`. It needs all their partitions.
     pub async fn rooms_of(
         &self,
         frontier: &Frontier,
@@ -54,11 +55,16 @@ impl Whereabouts {
         &self,
         frontier: &Frontier,
         user: &UserId,
+        with_left_rooms: bool,
         work: impl Fn(Vec<MemberRoom>) -> F,
     ) -> Result<()> {
-        let partitions = self.partitions_of(frontier, user).await.into_iter();
+        let partitions = match with_left_rooms {
+            true => self.cluster.partitions_of_member(frontier, user.as_str()).await,
+            false => self.partitions_of(frontier, user).await,
+        };
         let work = &work;
         let parts = partitions
+            .into_iter()
             .map(|id| async move { work(self.rooms_on(frontier, id, user).await?).await });
         join_all(parts).await.into_iter().collect()
     }
@@ -92,6 +98,9 @@ impl Whereabouts {
     }
 
     async fn partitions_of(&self, frontier: &Frontier, user: &UserId) -> Vec<PartitionId> {
-        self.cluster.partitions_of_member(frontier, user.as_str()).await
+        match user.server_name() == self.us {
+            true => self.cluster.partitions_of_present(frontier, user.as_str()).await,
+            false => self.cluster.partitions_of_member(frontier, user.as_str()).await,
+        }
     }
 }

@@ -11,7 +11,7 @@ use halyard_protocol::history::{AdmitReader, Forget, NoteKeyChange};
 use ruma::{OwnedEventId, RoomId, ServerName, UserId};
 
 use crate::{
-    HistoryMemo,
+    HistoryMemo, absences,
     counter::Counter,
     events::{self, Place, Stored},
     gaps,
@@ -130,7 +130,8 @@ pub fn commit(
             newcomers.push(Hint::of(room.as_str()));
         }
         let users = moves.iter().map(|change| Hint::of(change.user.as_str()));
-        publish(txn, before, body, users.chain(newcomers).collect());
+        let ends = absences::follow(txn, room, &moves);
+        publish(txn, before, body, users.chain(newcomers).chain(ends).collect());
     }
     dropped
 }

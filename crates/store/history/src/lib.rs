@@ -4,6 +4,7 @@
 //! position, at a cost that follows their answer. Nothing here knows of parents, tips or
 //! resolution.
 
+mod absences;
 mod alerts;
 mod amending;
 mod annotations;
@@ -69,9 +70,11 @@ pub use watches::set as set_watches;
 pub fn register(builder: &mut Builder, server_name: &ServerName) {
     let (server_name, ours) = (server_name.to_owned(), server_name.to_owned());
     let rosters = roster::Rosters::default();
+    let sources = builder.roster_sources.clone();
     let (describing, listing, rekeying) = (ours.clone(), ours.clone(), ours.clone());
     let catching_up = ours.clone();
     migrations::register(builder);
+    absences::register(builder);
     amending::register(builder);
     annotations::register(builder);
     deferring::register(builder);
@@ -91,7 +94,15 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
         .migration(previews::migration())
         .command(commit::forget)
         .command(commit::admit_reader)
-        .query(move |view, query| Ok(rosters.read(view, &ours, query)))
+        .query(move |view, query| {
+            Ok(rosters.read(view, query, || {
+                let mut roster = members::roster(view, &ours);
+                roster.extend(absences::ends(view));
+                sources.read().iter().for_each(|add| add(view, &mut roster));
+                roster.merge(&halyard_model::Roster::new(view.format()));
+                roster
+            }))
+        })
         .slow_command(erased_users::erase)
         .quick_query(erased_users::read)
         .command(finding::set_listed)

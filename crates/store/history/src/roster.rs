@@ -9,9 +9,6 @@ use halyard_model::{CommitNo, Epoch, PartitionId, Roster};
 use halyard_partition::View;
 use halyard_protocol::history::ReadRoster;
 use parking_lot::Mutex;
-use ruma::ServerName;
-
-use crate::members;
 
 /// Beyond this many commits, a new scan is usually the cheaper.
 const COMMITS_REPLAYED_MAX: u64 = 16_384;
@@ -27,12 +24,18 @@ struct Kept {
 }
 
 impl Rosters {
-    pub fn read(&self, view: &View, ours: &ServerName, query: ReadRoster) -> Arc<Roster> {
+    pub fn read(
+        &self,
+        view: &View,
+        query: ReadRoster,
+        scan: impl FnOnce() -> Roster,
+    ) -> Arc<Roster> {
         let ReadRoster { partition, epoch } = query;
         let slot = self.0.lock().entry(partition).or_default().clone();
         let mut slot = slot.lock();
         let is_recent = |kept: &Kept| {
             kept.epoch == epoch
+                && !kept.roster.is_older_than(view.format())
                 && kept.halvings == view.halvings()
                 && view.upto().0 <= kept.upto.0 + COMMITS_REPLAYED_MAX
         };
@@ -41,7 +44,7 @@ impl Rosters {
             epoch,
             halvings: view.halvings(),
             upto: view.upto(),
-            roster: Arc::new(members::roster(view, ours)),
+            roster: Arc::new(scan()),
         });
         let roster = kept.roster.clone();
         // A scan that ran out of time is not whole.

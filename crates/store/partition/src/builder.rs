@@ -9,7 +9,7 @@ use std::{
 
 use futures::{FutureExt, future::BoxFuture};
 use halyard_cluster::{Cluster, stamped};
-use halyard_model::{AccountCommit, Commit, CommitNo, Error, Result, RoomCommit};
+use halyard_model::{AccountCommit, Commit, CommitNo, Error, Result, RoomCommit, Roster};
 use halyard_protocol::{Command, Import, Portable, Query, Stamp};
 
 use crate::{
@@ -51,6 +51,7 @@ pub(crate) type DecideImport<C> = Arc<dyn Fn(&mut Txn, C) -> Result<()> + Send +
 pub(crate) type Answer<Q> = Arc<dyn Fn(&View, Q) -> Result<<Q as Query>::Reply> + Send + Sync>;
 type RunJob = Box<dyn Fn(Cluster, Stamp, &[u8]) -> BoxFuture<'static, Result<()>> + Send + Sync>;
 type Consume = Box<dyn Fn(&mut Txn) -> Result<()> + Send + Sync>;
+type RosterSource = fn(&Rows, &mut Roster);
 type FillRoom = fn(&Rows, CommitNo, &mut RoomCommit);
 type FillAccount = fn(&Rows, &mut AccountCommit);
 
@@ -62,6 +63,8 @@ pub struct Builder {
     pub(crate) jobs_that_run_ahead: Vec<&'static str>,
     pub(crate) jobs_of_partitions: Vec<&'static str>,
     pub(crate) owners_in_values: Vec<OwnerInValue>,
+    /// Each adds what its commands have [named](Txn::name_in_roster) to a roster that is made from the rows.
+    pub roster_sources: Arc<parking_lot::RwLock<Vec<RosterSource>>>,
     consume: Arc<OnceLock<Consume>>,
     fill_room: Option<FillRoom>,
     fill_account: Option<FillAccount>,

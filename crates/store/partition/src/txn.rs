@@ -263,6 +263,13 @@ impl Txn {
         self.notice.users.push(hint);
     }
 
+    /// Puts `hint` on the partition's roster, in a commit that has no body. A [scan](crate::Builder::roster_sources)
+    /// must find it from then on.
+    pub fn name_in_roster(&mut self, hint: Hint) {
+        self.notice.room.get_or_insert(hint);
+        self.name_in_record(hint);
+    }
+
     /// Says in the log that this commit queued something for other homeservers.
     pub fn mark_outgoing(&mut self) {
         self.notice.outgoing = true;

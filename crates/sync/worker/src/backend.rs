@@ -46,6 +46,11 @@ pub trait Backend: Send + Sync + 'static {
     /// Whether the log has restarted whole, and no frontier is [fresh](Self::fresh) yet.
     fn is_provisional(&self) -> bool;
 
+    /// A [guess](Cluster::is_down).
+    fn is_down(&self, _: PartitionId) -> bool {
+        false
+    }
+
     fn until_stalled_is(&self, wanted: bool) -> impl Future<Output = ()> + Send;
 
     fn read<Q: Query>(
@@ -118,6 +123,10 @@ pub struct Live {
 }
 
 impl Backend for Live {
+    fn is_down(&self, partition: PartitionId) -> bool {
+        self.cluster.is_down(partition)
+    }
+
     async fn fresh(&self) -> Result<Arc<Frontier>> {
         self.feed.fresh().await
     }

@@ -60,6 +60,17 @@ impl<B: Backend> Worker<B> {
         directory.rosters.may_be_federated(&directory.routed.map, room)
     }
 
+    /// False only if `owner`'s partition has never put `takedown` on its roster, as far as this worker
+    /// has read the log.
+    pub fn may_hold_takedown(&self, owner: &str, takedown: Hint) -> bool {
+        let directory = self.0.directory.read();
+        let partition = directory.routed.map.partition_of(owner);
+        let roster = &directory.rosters.by_partition[usize::from(partition.0)];
+        !directory.routed.is_sure_of(partition)
+            || !roster.shows_takedowns()
+            || roster.may_hold(takedown)
+    }
+
     pub async fn has_event(&self, room: &RoomId, event: &EventId) -> Result<bool> {
         let frontier = self.0.published.now().clone();
         let is_recent = self.followed(room).is_some_and(|room| {

@@ -7,6 +7,7 @@ use halyard_answer::{Body, DeviceLists, Since, Tokens};
 use halyard_cluster::{Cluster, Feed, Update};
 use halyard_model::{AccessToken, Frontier, PartitionId, Result, Roster, Session};
 use halyard_protocol::{
+    absences::IsAbsent,
     history::{CountedRooms, LocateMember, MemberRoom},
     writers::Pass,
 };
@@ -59,6 +60,16 @@ impl Worker {
             async move {
                 shared.pass_fence().await?;
                 Ok(shared.partitions_of(&user).await?.1.into_vec())
+            }
+        });
+        let serving = worker.0.clone();
+        network.on(move |IsAbsent { user, partition, partition_count }| {
+            let shared = serving.clone();
+            async move {
+                shared.pass_fence().await?;
+                let log = shared.directory.read().routed.clone();
+                Ok(log.map.partition_count() == partition_count
+                    && shared.rooms_left(&log, &user, partition).await?.is_some())
             }
         });
         worker

@@ -2,12 +2,13 @@
 //! owners take turns, so that a busy or slow one delays only itself.
 
 use std::{
-    collections::{HashMap, VecDeque, hash_map::Entry},
+    collections::{HashMap, HashSet, VecDeque, hash_map::Entry},
     sync::Arc,
 };
 
 use bytes::Bytes;
 use halyard_model::Result;
+use halyard_protocol::{Command, absences::AwaitTurns};
 use tokio::sync::oneshot;
 
 use super::serve::overloaded;
@@ -42,10 +43,21 @@ pub struct Turns {
     waiting: HashMap<Arc<str>, VecDeque<Task>>,
     /// Owners with a task waiting and no turn under way.
     ready: VecDeque<Arc<str>>,
+    /// Each [`AwaitTurns`], with the owners whose turns it still waits for.
+    following: Vec<(Task, HashSet<Arc<str>>)>,
 }
 
 impl Turns {
     pub fn push(&mut self, task: Task) {
+        let mut under_way = HashSet::new();
+        if task.name == AwaitTurns::NAME {
+            under_way.extend(self.waiting.keys().cloned());
+            self.ready.iter().for_each(|owner| _ = under_way.remove(owner));
+        }
+        if under_way.is_empty() { self.queue(task) } else { self.following.push((task, under_way)) }
+    }
+
+    fn queue(&mut self, task: Task) {
         match self.waiting.entry(task.owner.clone()) {
             Entry::Vacant(vacant) => {
                 self.ready.push_back(task.owner.clone());
@@ -73,5 +85,36 @@ impl Turns {
         } else {
             self.ready.push_back(owner.clone());
         }
+        let due = self.following.extract_if(.., |(_, left)| left.remove(owner) && left.is_empty());
+        Vec::from_iter(due).into_iter().for_each(|(task, _)| self.queue(task));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_wait_for_turns_follows_those_under_way_and_holds_up_no_later_one() {
+        let task = |name, owner: &str| Task {
+            name,
+            owner: owner.into(),
+            request: 0,
+            tells_repeats: true,
+            settles: false,
+            decide: Box::new(|_| Ok(Bytes::new())),
+            caller: oneshot::channel().0,
+        };
+        let mut turns = Turns::default();
+        turns.push(task("slow", "!a"));
+        let slow = turns.begin().unwrap();
+        turns.push(task(AwaitTurns::NAME, "the partition"));
+        turns.push(task("beside", "!b"));
+        turns.push(task("next", "!a"));
+        let begun =
+            |turns: &mut Turns| Vec::from_iter(std::iter::from_fn(|| Some(turns.begin()?.name)));
+        assert_eq!(begun(&mut turns), ["beside"]);
+        turns.end(&slow.owner);
+        assert_eq!(begun(&mut turns), ["next", AwaitTurns::NAME]);
     }
 }

@@ -68,7 +68,8 @@ impl TableNo {
             RecentReports | ServerPolicy | BridgeRegistry | BridgeRegistryCopy |
             BridgeRegistryEdition | BridgeFollowers | BridgeQueue | BridgeQueueStarts |
             BridgeTransactions | BridgeTransactionsAtHome | OutgoingCursors | OutgoingScanned |
-            Spools | SpoolLoads | SpoolTotals | AbsenceNumbers | Absences |
+            PolicyEdition | PolicyCopies |
+            Spools | SpoolLoads | SpoolTotals | AbsenceNumbers | Absences | EndedAbsences |
             ServerKeys | KeyDocuments | JoinLeases | Rekeyed |
             SignedUsers | DeliveryOrder | CommitTimes | Test1 | Test2 | Test3 | Test4 | Test5 |
             Test6 | Test7 | Test8 => Holds::NoText,

@@ -36,7 +36,10 @@ impl Rosters {
         let mut missing: Vec<_> = ids().filter(may_have_commits).collect();
         // Workers that start together must not all ask the same stores first.
         missing.shuffle(&mut rand::rng());
-        let by_partition = ids().map(|_| Roster::default()).collect();
+        let begin = |id| {
+            if may_have_commits(&id) { Roster::default() } else { Roster::new(since.map.format()) }
+        };
+        let by_partition = ids().map(begin).collect();
         Self { by_partition, missing, since, inherited: BTreeMap::new(), halved: BTreeMap::new() }
     }
 

@@ -1,5 +1,6 @@
 //! Fills the cache from the stores.
 
+mod absences;
 mod batches;
 mod company;
 mod counts;

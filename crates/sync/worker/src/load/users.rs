@@ -117,7 +117,7 @@ async fn account<B>(shared: Arc<Shared<B>>, user: Arc<User>) {
     }
 }
 
-async fn rooms<B>(shared: Arc<Shared<B>>, user: Arc<User>, since: Position) {
+async fn rooms<B: Backend>(shared: Arc<Shared<B>>, user: Arc<User>, since: Position) {
     metrics::counter!("halyard_sync_loads_total", "part" => "rooms").increment(1);
     let loading = Some(Arc::downgrade(&user));
     match rooms_of(&shared, &user.id, loading, CountedRooms::Lively(since), |_| true).await {
@@ -133,7 +133,7 @@ async fn rooms<B>(shared: Arc<Shared<B>>, user: Arc<User>, since: Position) {
 
 /// The user's memberships as of one position. Each room comes with the position, which may be
 /// later, as of which the rest of it was read.
-pub async fn rooms_of<B>(
+pub async fn rooms_of<B: Backend>(
     shared: &Shared<B>,
     user: &UserId,
     loading: Option<Weak<User>>,
@@ -142,8 +142,13 @@ pub async fn rooms_of<B>(
 ) -> Result<At<Vec<At<MemberRoom>>>> {
     loop {
         let (frontier, partitions) = shared.partitions_of(user).await?;
-        let ask = |id: PartitionId| {
-            shared.misses(id).rooms.ask((user.to_owned(), counted), loading.clone())
+        let (log, loading) = (&*frontier, &loading);
+        let ask = |id: PartitionId| async move {
+            tokio::select! {
+                biased;
+                read = shared.misses(id).rooms.ask((user.to_owned(), counted), loading.clone()) => read,
+                left = shared.do_without(log, user, id) => Ok(left),
+            }
         };
         let replies = try_join_all(partitions.into_iter().filter(&mut is_wanted).map(ask)).await?;
         // A partition that was split meanwhile has answered for only some of its rooms.
