@@ -25,7 +25,7 @@ use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    Objects,
+    Kept, Objects,
     cipher::KeyId,
     objects::{Reserve, sealed, unless_damaged},
     standing::Seat,
@@ -102,6 +102,7 @@ pub struct Cut {
     pub seat: Option<Seat>,
     /// Those that have encrypted since the tracks began.
     pub keys: Option<BTreeSet<KeyId>>,
+    pub kept: Option<Kept>,
 }
 
 pub fn span_folder(span: u32) -> String {

@@ -54,7 +54,7 @@ pub use self::{
     opening::history_of,
     restore::Moment,
     rounds::lead,
-    sequel::{Amender, Sequel},
+    sequel::{Amender, Kept, Sequel},
     source::serve,
 };
 

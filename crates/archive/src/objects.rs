@@ -99,6 +99,19 @@ impl fmt::Display for Missing {
     }
 }
 
+#[derive(Debug)]
+struct Silent(String);
+
+impl fmt::Display for Silent {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} does not answer", self.0)
+    }
+}
+
+pub(crate) fn is_silence(error: &anyhow::Error) -> bool {
+    error.is::<Silent>()
+}
+
 /// No further attempt would read it.
 pub(crate) fn is_lost(error: &anyhow::Error) -> bool {
     error.is::<Damaged>() || error.is::<Missing>()
@@ -230,7 +243,7 @@ impl Objects {
                 }
             }
         }
-        bail!("{self} does not answer")
+        bail!(Silent(self.to_string()))
     }
 
     pub(crate) async fn require_room(&self, Reserve(mib): Reserve) -> Result<()> {

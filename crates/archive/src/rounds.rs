@@ -149,6 +149,7 @@ impl Leader<'_> {
         let mut keys = tip.as_ref().and_then(|tip| tip.keys.clone()).unwrap_or_default();
         // Until then nothing is encrypted, and an old secret is not kept.
         keys.extend(cipher.key_id().filter(|_| frontier.map.format() >= Format(6)));
+        let kept = self.warden.record().await?.kept;
         let mut draft = Draft {
             objects: self.objects.clone(),
             archive: archive.id,
@@ -180,6 +181,7 @@ impl Leader<'_> {
             history: Some(history_of(&frontier)),
             seat: self.warden.site.seat.clone(),
             keys: Some(keys),
+            kept,
             frontier: Arc::unwrap_or_clone(frontier),
             generation,
             tracks,

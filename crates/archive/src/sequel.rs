@@ -2,32 +2,48 @@
 //!
 //! A *stretch* is a run of cuts between which no history was given up. The end of the last is the *witness*:
 //! a restore reads its partitions one at a time, and is [amended](halyard_partition::amending) by them.
-//! No other stretch has a say, since an operator may have given it up on purpose.
+//! An earlier stretch may have been given up on purpose. So it has a say only if the restore that ended
+//! it [kept](Kept) its changes, and went back further than this one does. It then speaks first.
 
 use std::{collections::BTreeMap, io};
 
 use anyhow::{Context, Result, anyhow};
-use halyard_model::{CommitNo, Era, Frontier, PartitionId};
+use halyard_model::{CommitNo, Era, Frontier, PartitionId, Position};
 use halyard_partition::amending::{Later, Tally};
 use halyard_replica::{Disk, Seed, View};
 use itertools::Itertools;
+use serde::{Deserialize, Serialize};
 
 use crate::{
     Moment, Objects,
     cuts::{Cut, CutName},
-    objects::{is_lost, unless_lost},
+    objects::{is_lost, is_silence, unless_lost},
     source::group,
 };
 
 pub struct Sequel {
     objects: Objects,
     restored: Frontier,
-    /// That of the last stretch's first cut, unless the moment is in that stretch.
+    /// Those that have a say, oldest first. There is at least one.
+    stretches: Vec<Stretch>,
+    /// The archive's last cut, if it cannot be read.
+    damaged: Option<CutName>,
+    /// Which failures to read the witness a restore goes on after.
+    is_gap: fn(&anyhow::Error) -> bool,
+}
+
+struct Stretch {
+    /// That of its first cut, unless the moment is in it.
     start: Option<Frontier>,
     /// Its last cut, and its last whole one for the partitions that the former lacks.
     ends: Vec<Cut>,
-    /// Which failures to read the witness a restore goes on after.
-    is_gap: fn(&anyhow::Error) -> bool,
+}
+
+/// A history began with a restore to `position`, which was amended by `witness`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Kept {
+    position: Position,
+    witness: CutName,
 }
 
 struct Progress {
@@ -37,6 +53,8 @@ struct Progress {
     left: Vec<PartitionId>,
     /// Whether the witness has lost some of the moment.
     is_lossy: bool,
+    /// Whether an earlier stretch has spoken.
+    is_heir: bool,
 }
 
 /// One node's restore.
@@ -60,17 +78,36 @@ impl Sequel {
         for span in objects.spans().await? {
             names.extend(objects.cuts_in(span).await?);
         }
-        let mut all = Vec::new();
+        let (mut all, newest) = (Vec::new(), names.last().copied());
         while let Some(stretch) = take_stretch(&objects, &mut names).await? {
             all.push(stretch);
         }
         let is_own = |first: &Cut| first.is_of(restored.epoch, history);
         let follows = |it: &Cut| it.replaced.contains(&restored.epoch);
         let all = all.into_iter().skip_while(|(first, _)| !is_own(first) && !follows(first));
-        Ok(all.last().map(|(first, ends)| {
-            let start = (!is_own(&first)).then_some(first.frontier);
-            Self { objects, restored: restored.clone(), start, ends, is_gap: is_lost }
-        }))
+        let all = Vec::from_iter(all.map(|(first, ends)| Stretch {
+            start: (!is_own(&first)).then_some(first.frontier),
+            ends,
+        }));
+        let mut all = all.into_iter().rev();
+        let Some(last) = all.next() else { return Ok(None) };
+        let damaged = newest.filter(|name| *name != last.ends[0].name);
+        let mut stretches = vec![last];
+        while let Stretch { start: Some(_), ends } = &stretches[0]
+            && let Some(kept) = ends[0].kept.filter(|it| it.position < restored.position)
+            && let Some(witness) = unless_lost(objects.cut(kept.witness).await)?
+            && let Some(earlier) =
+                all.find(|it| it.ends[0].is_of(witness.frontier.epoch, witness.history))
+        {
+            stretches.insert(0, earlier);
+        }
+        Ok(Some(Self { objects, restored, stretches, damaged, is_gap: is_lost }))
+    }
+
+    /// For the cuts of the restored cluster.
+    pub fn kept(&self) -> Kept {
+        let last = self.stretches.last().expect("there is one");
+        Kept { position: self.restored.position, witness: last.ends[0].name }
     }
 
     /// For a single backup, which is also for when the archive fails.
@@ -80,18 +117,29 @@ impl Sequel {
 
     /// Returns what it had to do without, since an earlier moment is also the way around damage.
     pub async fn amend(&self, amender: &Amender<'_>) -> Result<Vec<anyhow::Error>> {
-        let (mut seeds, left) = (BTreeMap::new(), amender.held.to_vec());
+        let mut seeds = BTreeMap::new();
         for held in amender.held {
             let seed = amender.disk.seed(group(*held))?.context("the restored rows are gone")?;
             seeds.insert(*held, (seed.view(), seed));
         }
-        let mut progress = Progress { seeds, left, is_lossy: false };
-        let mut gap = anyhow!("the archive has no later moment of every partition");
-        for end in &self.ends {
-            let witness = Moment::of(self.objects.clone(), end.clone());
-            gap = self.amend_by(&witness, amender, &mut progress).await?.unwrap_or(gap);
+        let mut progress = Progress { seeds, left: Vec::new(), is_lossy: false, is_heir: false };
+        let damage = self.damaged.map(|name| anyhow!("{name} in {} is damaged", self.objects));
+        let mut gaps = Vec::from_iter(damage);
+        for Stretch { start, ends } in &self.stretches {
+            progress.left = amender.held.to_vec();
+            let mut gap = anyhow!("the archive has no later moment of every partition");
+            for end in ends {
+                let witness = Moment::of(self.objects.clone(), end.clone());
+                let unread = self.amend_by(start.as_ref(), &witness, amender, &mut progress);
+                match unread.await? {
+                    // An archive that hangs would be waited for anew for each object.
+                    Some(failure) if is_silence(&failure) => return Ok(vec![failure]),
+                    lost => gap = lost.unwrap_or(gap),
+                }
+            }
+            gaps.extend((!progress.left.is_empty()).then_some(gap));
+            progress.is_heir = true;
         }
-        let mut gaps = Vec::from_iter((!progress.left.is_empty()).then_some(gap));
         if progress.is_lossy {
             gaps.push(anyhow!(
                 "the cluster has since gone back to before this moment, and what it gave up then \
@@ -104,13 +152,14 @@ impl Sequel {
     /// Returns why it could not read some of the witness.
     async fn amend_by(
         &self,
+        start: Option<&Frontier>,
         witness: &Moment,
         amender: &Amender<'_>,
-        Progress { seeds, left, is_lossy }: &mut Progress,
+        Progress { seeds, left, is_lossy, is_heir }: &mut Progress,
     ) -> Result<Option<anyhow::Error>> {
         let (old, new) = (&self.restored.map, &witness.frontier.map);
         let is_news = |(id, held): &(PartitionId, PartitionId)| {
-            let is_own = self.start.is_none();
+            let is_own = start.is_none();
             old.shares_owners(*held, new, *id)
                 && (!is_own || commit_of(&witness.frontier, *id) > commit_of(&self.restored, *held))
         };
@@ -125,6 +174,9 @@ impl Sequel {
         for (id, held) in usable.into_iter().sorted() {
             let scratch = (amender.scratch)()?;
             match witness.restore_one(&scratch, id, &slices).await {
+                Err(error) if (self.is_gap)(&error) && is_silence(&error) => {
+                    return Ok(Some(error));
+                }
                 Err(error) if (self.is_gap)(&error) => {
                     unheard.extend(held);
                     gap = Some(error);
@@ -137,10 +189,11 @@ impl Sequel {
                 let is_of_both =
                     |it: &str| (old.partition_of(it), new.partition_of(it)) == (held, id);
                 let ((original, seed), parted) =
-                    (&seeds[&held], self.parted(held, &witness.frontier, id));
+                    (&seeds[&held], self.parted(start, held, &witness.frontier, id));
                 let (own, tally) = ((seed, original.clone()), amender.tally);
                 let later = Later::new(rows.view(), own, old.format(), parted, &is_of_both, tally);
-                *is_lossy |= !later.has(commit_of(&self.restored, held));
+                let later = if *is_heir { later.of_heir() } else { later };
+                *is_lossy |= !*is_heir && !later.has(commit_of(&self.restored, held));
                 (amender.amend)(&later).and_then(|()| seed.flush())?;
             }
         }
@@ -148,9 +201,15 @@ impl Sequel {
         Ok(gap)
     }
 
-    /// The last commit of `held` that the last stretch may have begun with.
-    fn parted(&self, held: PartitionId, end: &Frontier, id: PartitionId) -> CommitNo {
-        let commits = self.start.iter().flat_map(|start| {
+    /// The last commit of `held` that a stretch may have begun with.
+    fn parted(
+        &self,
+        start: Option<&Frontier>,
+        held: PartitionId,
+        end: &Frontier,
+        id: PartitionId,
+    ) -> CommitNo {
+        let commits = start.iter().flat_map(|start| {
             let links = start.map.partition_ids().filter(move |it| {
                 start.map.shares_owners(*it, &self.restored.map, held)
                     && start.map.shares_owners(*it, &end.map, id)

@@ -136,7 +136,9 @@ pub struct Warden {
     pub(crate) site: Site,
     /// The log's addresses when this folder last ran.
     last_log: Vec<String>,
-    is_copy: bool,
+    /// Whether it ran on this machine and under this path, where no original can be left.
+    pub is_in_place: bool,
+    pub is_copy: bool,
     has_archive: bool,
     has_recalled: CancellationToken,
     state: Mutex<State>,
@@ -187,6 +189,7 @@ impl Warden {
             by_archive: Acting::Undecided,
         });
         let last_log = saved.iter().flat_map(|saved| saved.site.log.clone()).collect();
+        let is_in_place = saved.as_ref().is_some_and(|saved| saved.site.seat == site.seat);
         let (cluster, data_dir, saved) = (OnceLock::new(), data_dir.into(), Arc::new(saved.into()));
         let warden = Arc::new(Self {
             host,
@@ -195,6 +198,7 @@ impl Warden {
             data_dir,
             site,
             last_log,
+            is_in_place,
             is_copy,
             has_archive,
             has_recalled: CancellationToken::new(),
@@ -239,11 +243,11 @@ impl Warden {
         }
     }
 
-    /// The addresses at which the original ran, if this folder is a copy and its `plan` has none of them.
+    /// The addresses at which this folder's cluster ran, if its `plan` has none of them.
     pub fn original(&self, map: &ClusterMap, plan: &[String]) -> BTreeSet<String> {
         let listed = map.nodes.values().map(|node| &node.address);
         let all = BTreeSet::from_iter(listed.chain(&self.last_log).cloned());
-        let is_apart = self.is_copy && !plan.iter().any(|it| all.contains(it));
+        let is_apart = !plan.iter().any(|it| all.contains(it));
         if is_apart { all } else { BTreeSet::new() }
     }
 

@@ -3,9 +3,9 @@
 //! A snapshot passes for a disk that has moved. What gives it away is that the node which it was taken
 //! from still runs, so a log node at a new address looks at the old ones first.
 
-use std::{pin::pin, sync::LazyLock, time::Duration};
+use std::{collections::BTreeSet, pin::pin, sync::LazyLock, time::Duration};
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
 use halyard_archive::standing::{Warden, ask_for_shunned, last_log_addresses};
 use halyard_cluster::Cluster;
@@ -44,18 +44,17 @@ pub async fn recall(config: &Config, network: &Network, warden: &Warden) -> Resu
     let map = network.call(network.address(), Peek).await?.frontier.map.clone();
     let planned = config.bootstrap().nodes;
     let plan = Vec::from_iter(planned.values().map(|it| it.address.clone()));
-    let mut original = warden.original(&map, &plan);
+    let left = warden.original(&map, &plan);
     let old = map.nodes.get(&config.node.name).map(|it| it.address.clone());
     let twin = mark_if_twin(config, old.filter(|old| old != network.address())).await?;
-    if let Some(address) = twin.filter(|_| original.is_empty()) {
+    if let Some(address) = twin.filter(|_| left.is_empty() || !warden.is_copy) {
         bail!(
             "this data folder is a copy, and its original still runs at {address}. To move the node, \
              stop that one. To rehearse, start again from a plan that has only new addresses"
         );
     }
-    if !original.is_empty() && is_moving_in_turn(config, &map).await? {
-        original.clear();
-    }
+    let is_moving = !left.is_empty() && is_moving_in_turn(config, &map, warden).await?;
+    let original = if warden.is_copy && !is_moving { left } else { BTreeSet::new() };
     if map.nodes.values().chain(planned.values()).any(|it| !it.roles.contains(&Role::Log)) {
         let has_log = async |network: &Network, at: &str| network.call(at, Peek).await.is_ok();
         if let Some(address) = find(config, original.clone(), has_log).await? {
@@ -103,8 +102,9 @@ pub async fn join(
 }
 
 /// A plan may give every node a new address, though they move one at a time. The log then runs without
-/// this node, and any node at a new address is part of it.
-async fn is_moving_in_turn(config: &Config, map: &ClusterMap) -> Result<bool> {
+/// this node, and any node at a new address is part of it. The first to move looks just like the first
+/// of a rehearsal, so that fails.
+async fn is_moving_in_turn(config: &Config, map: &ClusterMap, warden: &Warden) -> Result<bool> {
     if Origin::of(&config.node.data_dir).is_marked_as_copy() {
         return Ok(false);
     }
@@ -122,7 +122,15 @@ async fn is_moving_in_turn(config: &Config, map: &ClusterMap) -> Result<bool> {
     let moved = join_all(others.map(|(_, address)| has_moved(address.to_string()))).await;
     network.close();
     let running = stayed.iter().chain(moved.iter().flatten()).filter(|runs| **runs).count();
-    Ok(stayed.contains(&true) && !moved.contains(&Some(false)) && 2 * running > stayed.len())
+    let may_be =
+        stayed.contains(&true) && !moved.contains(&Some(false)) && 2 * running > stayed.len();
+    ensure!(
+        !may_be || warden.is_in_place || moved.contains(&Some(true)),
+        "this data folder's cluster still runs, and this plan has none of its addresses. To move the \
+         node, start it from a plan in which the others are where they run now. To rehearse, run \
+         `halyard admin rolled-back` on this folder first"
+    );
+    Ok(may_be)
 }
 
 /// Gives the address at which another process runs under this node's name.

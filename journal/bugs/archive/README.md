@@ -30,3 +30,12 @@
 | [Snapshots, and a copy that had partly started, could reach the real cluster](snapshots-join-the-real-cluster.md) | Model-run test of rehearsals | Fixed, with a rest |
 | [The archive held messages and password hashes unencrypted](the-archive-was-readable.md) | Model-run reading of the manual | Fixed, with a rest |
 | [A replaced secret went on opening the archive](a-replaced-secret-opens-the-archive.md) | Model's reading of the code | Fixed |
+| [A restore undid the redactions of a later moderator](a-restore-unredacts-for-a-later-moderator.md) | Model-run test of restores | Fixed |
+| [After a restore, a room's shutdown overtook a `redact`](a-shutdown-overtakes-a-repeated-redact.md) | Model-run test of restores | Fixed |
+| [A restore cut a running `redact` short](a-restore-cuts-a-redact-short.md) | Model-run test of restores | Fixed |
+| [A restore reopened a banned user's invite](a-restore-reopens-an-invite.md) | Model-run test of restores | Fixed |
+| [A damaged last cut hid a logout from a restore](a-damaged-cut-hides-a-logout.md) | Model-run test of restores | Fixed |
+| [After a restore during a move, no pass removed a device](a-restore-in-a-move-keeps-a-device.md) | Model-run test of restores | Fixed |
+| [A bucket that hung stalled the restore of a single backup](a-hanging-bucket-stalls-a-restore.md) | Model-run test of restores | Fixed |
+| [A second, nearer restore undid a change of password](a-nearer-restore-undoes-a-password.md) | Model-run test of restores | Fixed |
+| [A copy of a stopped node joined the server](a-stopped-nodes-copy-joins.md) | Model-run test of rehearsals | Fixed |

@@ -13,8 +13,8 @@ A copied folder whose plan had none of the map's addresses was always taken for 
 ## Fix
 
 It is taken for a move if its own original is down, most of the log runs without it, and no node of its plan is starting or is a rehearsal's. A folder that
-`rolled-back` has marked never is. The price is that a rehearsal's first node joins the server if it starts alone while just its original is down. Nothing tells those two apart.
+`rolled-back` has marked never is. That let [a rehearsal's first node join the server](a-stopped-nodes-copy-joins.md).
 
 ## Test
 
-`tests/known_issues/fixed/moving_nodes_in_turn_stops_the_server.py`. `tests/known_issues/operator/copy_of_a_stopped_node_joins_the_server.py` shows the price.
+`tests/known_issues/fixed/moving_nodes_in_turn_stops_the_server.py`.

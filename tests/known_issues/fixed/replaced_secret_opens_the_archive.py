@@ -9,22 +9,8 @@ With --control the secret stays, so every file opens everything.
 
 import re
 
-from keeping_kit import restore_archive, stamp, with_archive
+from keeping_kit import archived, restore_archive, with_archive
 from ops import CONTROL, Site, bodies, run, say, sites
-from promises.client import eventually
-
-
-async def latest(site: Site) -> str:
-    found = re.search(r"as of (\S+),", (await site.admin("verify", "--archive"))[1])
-    return found[1] if found else ""
-
-
-async def moment_after(site: Site, earlier: str) -> str:
-    async def has_come() -> bool:
-        return await latest(site) > earlier
-
-    assert await eventually(has_come, 40, 0.5), await site.admin("verify", "--archive")
-    return await latest(site)
 
 
 async def main() -> list[str]:
@@ -41,7 +27,7 @@ async def main() -> list[str]:
                 await site.in_order()
             await say(ann, room, str(turn))
             keys.append(file.read_text())
-            moments.append(await moment_after(site, stamp()))
+            moments.append(await archived(site))
         for had, key in enumerate(keys):
             file.write_text(key)
             for turn, moment in enumerate(moments):

@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import re
 import subprocess
 import time
 from collections.abc import Iterator
@@ -11,6 +12,7 @@ from pathlib import Path
 from unittest import mock
 
 from ops import Site
+from promises.client import eventually
 
 DAY = 86400
 
@@ -41,6 +43,18 @@ def with_archive(site: Site, keep_days: int = 7, folder: Path | None = None) -> 
 
 def stamp(seconds: float | None = None) -> str:
     return datetime.fromtimestamp(seconds or time.time(), UTC).isoformat(timespec="milliseconds").replace("+00:00", "Z")
+
+
+async def archived(site: Site) -> str:
+    """Waits until the archive's latest moment has all that was written, and gives its time."""
+    position = int(re.findall(r"position (\d+)", await site.in_order())[0])
+
+    async def latest() -> list[str]:
+        found = re.findall(r"position (\d+), as of (\S+),", (await site.admin("verify", "--archive"))[1])
+        return [moment for reached, moment in found if int(reached) >= position]
+
+    assert await eventually(latest, 40, 0.5)
+    return (await latest())[0]
 
 
 async def restore_archive(site: Site, *arguments: str) -> tuple[int, str]:

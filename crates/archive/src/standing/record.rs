@@ -11,6 +11,7 @@ use halyard_replica::Generation;
 use serde::{Deserialize, Serialize};
 
 use super::Site;
+use crate::Kept;
 
 const FILE: &str = "standing";
 
@@ -24,6 +25,8 @@ pub struct Record {
     pub mandate: Mandate,
     /// Those that the cluster has written to, by their folder or bucket.
     pub archives: BTreeMap<String, Known>,
+    /// Of the last restore.
+    pub kept: Option<Kept>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -103,10 +106,11 @@ pub fn note_restore(
     site: Site,
     standing: Standing,
     replaced: Generation,
+    kept: Option<Kept>,
 ) -> io::Result<()> {
     // If the nodes were told different things, it is a rehearsal.
     let serial = replaced.next().first_term() + u64::from(standing == Standing::Rehearsal);
     let mandate = if standing == Standing::Server { Mandate::New } else { Mandate::Inherited };
-    let record = Record { serial, standing, mandate, ..Record::default() };
+    let record = Record { serial, standing, mandate, kept, ..Record::default() };
     Saved { site, record, shunned: BTreeSet::new() }.write(data_dir)
 }

@@ -4,9 +4,9 @@
 use std::io;
 
 use halyard_model::{Result, Session};
-use halyard_partition::{Txn, amending::Later};
+use halyard_partition::{Rows, Txn, amending::Later};
 use halyard_protocol::accounts::{DeactivateAsOperator, Devices};
-use ruma::UserId;
+use ruma::{OwnedDeviceId, UserId};
 
 use crate::{
     accounts::deactivate_as_operator,
@@ -46,6 +46,10 @@ pub fn amend(later: &Later) -> io::Result<()> {
     for link in LINKS.scan(&restored, ()).chain(LINKS.scan(later, ())) {
         later.amend("links to providers", &link.key, |txn| {
             later.follow(txn, &LINKS, &link.key);
+            let is_linked = |rows: &Rows| LINKS.contains(rows, &link.key);
+            if later.is_heir() && !is_linked(later) && is_linked(txn) {
+                LINKS.delete(txn, &link.key);
+            }
             Ok(())
         })?;
     }
@@ -89,12 +93,29 @@ fn follow_password(later: &Later, txn: &mut Txn, user: &UserId) -> Result<()> {
     {
         account.credentials.password_hash = new.credentials.password_hash;
         ACCOUNTS.put(txn, user, &account);
+        end_unknown_devices(later, txn, user)?;
     }
     Ok(())
 }
 
+/// An heir lacks most devices from between the two moments, so it could not log them out.
+fn end_unknown_devices(later: &Later, txn: &mut Txn, user: &UserId) -> Result<()> {
+    let all = SESSIONS.scan(txn, (user,)).map(|row| row.key);
+    let unknown = all.filter(|key| later.is_heir() && SESSIONS.get(later, key).is_none());
+    let ended = unknown.map(|key| key.1).collect();
+    end_devices(txn, user, ended)
+}
+
+fn end_devices(txn: &mut Txn, user: &UserId, ended: Vec<OwnedDeviceId>) -> Result<()> {
+    if ended.is_empty() { Ok(()) } else { devices::delete(txn, user, Devices::These(ended)) }
+}
+
 /// A device that has only got another token stays, with that one.
 fn follow_sessions(later: &Later, txn: &mut Txn, user: &UserId) -> Result<()> {
+    // It was given such an account with all its devices.
+    if CREATED_TS.stamped(txn, user).is_some_and(|(made, _)| !later.has(made)) {
+        end_unknown_devices(later, txn, user)?;
+    }
     let (may_copy, mut ended) = (txn.format() >= later.format(), Vec::new());
     for row in Vec::from_iter(SESSIONS.scan(txn, (user,))) {
         let (key, old) = (&row.key, row.value);
@@ -112,7 +133,9 @@ fn follow_sessions(later: &Later, txn: &mut Txn, user: &UserId) -> Result<()> {
         if !SESSIONS.get(txn, key).is_some_and(|now| now == old || Session::is_open(&now)) {
             pushers::clear(txn, user, &key.1);
         }
-        if may_copy {
+        if later.is_heir() && SESSIONS.get(later, key).is_none() {
+            continue;
+        } else if may_copy {
             later.follow(txn, &REFRESHES, key);
         } else if let Some(Some(Refreshes::LastUsed(used) | Refreshes::Renewed(used, ..))) =
             later.change(txn, |rows| REFRESHES.stamped(rows, key))
@@ -124,7 +147,7 @@ fn follow_sessions(later: &Later, txn: &mut Txn, user: &UserId) -> Result<()> {
         later.follow(txn, &BACKINGS, user);
     }
     later.follow_all(txn, &SPENT_TICKETS, (user,));
-    if ended.is_empty() { Ok(()) } else { devices::delete(txn, user, Devices::These(ended)) }
+    end_devices(txn, user, ended)
 }
 
 fn restrict(later: &Later, txn: &mut Txn, user: &UserId) -> Result<()> {

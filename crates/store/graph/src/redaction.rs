@@ -15,10 +15,12 @@
 
 use std::sync::Arc;
 
+use halyard_identity::Object;
 use halyard_model::{Error, Result};
-use ruma::EventId;
+use ruma::{EventId, UserId};
 use ruma_state_res::{Event, events::RoomPowerLevelsIntField::Redact};
 use rustc_hash::FxHashSet;
+use serde_json::json;
 
 use crate::{
     EventNo, Graph, Node,
@@ -54,6 +56,31 @@ impl Graph<'_> {
         } else {
             Err(Error::forbidden("you lack the power to redact other users' events"))
         }
+    }
+
+    /// Erases an event whose redaction a restore has lost, when nobody may send another. Other servers
+    /// have the first. So this one cites nothing, counts as rejected, and goes nowhere.
+    pub fn erase_again(&mut self, id: &EventId, sender: &UserId, now_ms: u64) -> Result<()> {
+        let target = self.find(id).ok_or_else(|| Error::not_found("the room has no such event"))?;
+        let fields = json!({
+            "auth_events": [],
+            "content": {"redacts": id},
+            "depth": 1,
+            "origin_server_ts": now_ms,
+            "prev_events": [],
+            "redacts": id,
+            "room_id": self.room,
+            "sender": sender,
+            "type": "m.room.redaction",
+        });
+        let event =
+            self.server.identity.hash_event(Object::parse(&fields.to_string())?, &self.rules)?;
+        let mut node = Self::unstored(Arc::new(Pdu::parse(event).map_err(Error::bad_json)?), &[]);
+        node.verdict = Verdict::Rejected("it stands for a redaction that was lost".into());
+        self.assign_number(&mut node);
+        let node = self.store(node);
+        self.erase(&target, &node);
+        Ok(())
     }
 
     /// Acts on an accepted event if it is a redaction. Returns whether clients may see the event.

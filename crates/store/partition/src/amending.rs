@@ -45,6 +45,7 @@ pub struct Later<'a> {
     original: Rows,
     /// The last commit that both have.
     parted: CommitNo,
+    is_heir: bool,
     is_of_both: &'a dyn Fn(&str) -> bool,
     tally: &'a Tally,
 }
@@ -77,7 +78,26 @@ impl<'a> Later<'a> {
                 false => high = middle - 1,
             }
         }
-        Self { rows, seed, format, original, parted: CommitNo(low), is_of_both, tally }
+        Self {
+            rows,
+            seed,
+            format,
+            original,
+            parted: CommitNo(low),
+            is_heir: false,
+            is_of_both,
+            tally,
+        }
+    }
+
+    /// An *heir* began with the same amendments that the restored rows have just had. So what it has
+    /// written since is newer than both, and a row that they added and it lacks was deleted.
+    pub fn of_heir(self) -> Self {
+        Self { is_heir: true, ..self }
+    }
+
+    pub fn is_heir(&self) -> bool {
+        self.is_heir
     }
 
     /// Whether the later history has that restored commit too.
@@ -127,6 +147,14 @@ impl<'a> Later<'a> {
     ) -> Option<Option<V>> {
         let (old, new) = (read(&self.original), read(self));
         let bytes = |row: &Option<(_, V)>| row.as_ref().map(|it| encode(&it.1));
+        if self.is_heir {
+            let is_its_own = match &new {
+                Some((written, _)) => self.is_new(*written),
+                None => old.is_none_or(|it| self.has(it.0)),
+            };
+            let differs = bytes(&new) != bytes(&read(restored));
+            return (is_its_own && differs).then(|| new.map(|it| it.1));
+        }
         let is_changed =
             new.as_ref().is_none_or(|it| self.is_new(it.0)) && bytes(&new) != bytes(&old);
         if !is_changed || bytes(&read(restored)) != bytes(&old) {

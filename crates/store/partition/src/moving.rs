@@ -63,10 +63,12 @@ impl Txn {
     }
 
     /// For an owner that a restore takes from `later` rows. If a pass brought it, the next may again.
+    /// Its notes keep their names and become 0, so that pass sends all anew or takes it back.
     pub fn let_move_go_on(&mut self, later: &Rows) {
         let owner = self.owner.clone();
         if TAKEN.contains(later, (&*owner,)) {
             TAKEN.put(self, (&*owner,), &(0, 0));
+            NOTES.scan(later, (&*owner,)).for_each(|row| NOTES.put(self, row.key, &0));
         }
     }
 

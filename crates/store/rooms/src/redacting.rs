@@ -88,8 +88,10 @@ pub fn amend(later: &Later) -> io::Result<()> {
         let ((first_name, room), Task { order, outcome, .. }) = (row.key, row.value);
         let task = |nth: usize| format!("{}{first_name} {nth}", repeats_in(&room));
         later.amend("orders to redact", room.clone(), |txn| {
-            let is_known = |name: &String| TASKS.contains(txn, (name, &room));
-            if outcome.redacted == 0 || is_known(&first_name) || is_known(&task(0)) {
+            // One that is under way is given again too, since its senders may be about to leave.
+            let is_over =
+                TASKS.get(txn, (&first_name, &room)).is_some_and(|it| !it.outcome.is_under_way);
+            if outcome.redacted == 0 || is_over || TASKS.contains(txn, (&task(0), &room)) {
                 return Ok(());
             }
             let mut all = repeats(later, &room, &order).into_iter().enumerate();
@@ -133,16 +135,18 @@ fn repeats_in(room: &RoomId) -> String {
     format!("again in {room}: ")
 }
 
+pub fn being_repeated(rows: &Rows, room: &RoomId) -> impl Iterator<Item = Order> {
+    let start = repeats_in(room);
+    let repeats = TASKS.range(rows, (start.clone(),)..(format!("{start}{}", char::MAX),));
+    repeats.filter(|row| row.value.outcome.is_under_way).map(|row| row.value.order)
+}
+
 /// A restore repeats departures too, and whoever has left can redact nothing.
 pub fn let_leave(rows: &Rows, room: &RoomId, draft: &Draft) -> Result<()> {
     if draft.kind != MEMBER {
         return Ok(());
     }
-    let start = repeats_in(room);
-    let mut repeats = TASKS.range(rows, (start.clone(),)..(format!("{start}{}", char::MAX),));
-    match repeats
-        .any(|it| it.value.outcome.is_under_way && it.value.order.senders.contains(&draft.sender))
-    {
+    match being_repeated(rows, room).any(|order| order.senders.contains(&draft.sender)) {
         true => Err(Error::unavailable("the user's redactions are being sent")),
         false => Ok(()),
     }
@@ -207,6 +211,10 @@ fn step(server: &Server, txn: &mut Txn, job: GoOnRedacting) -> Result<()> {
                 match allowed_redaction(graph, &order, &event) {
                     Ok(draft) => {
                         graph.send(&draft, &[], None, now_ms())?;
+                        outcome.redacted += 1;
+                    }
+                    Err(_) if let Some(sender) = order.senders.last().filter(|_| is_repeat) => {
+                        graph.erase_again(&event, sender, now_ms())?;
                         outcome.redacted += 1;
                     }
                     Err(error) => {

@@ -160,8 +160,11 @@ pub fn check_entries(
     Ok(())
 }
 
-/// Returns whether anyone left.
+/// Returns whether anyone left, or has yet to send the redactions that a restore repeats.
 pub fn evict(turn: &mut Turn, room: &RoomId) -> Result<bool> {
+    if crate::redacting::being_repeated(turn.txn, room).next().is_some() {
+        return Ok(true);
+    }
     let content = Json::of(&json!({"membership": "leave"}));
     let left = turn.run(|graph| {
         let mut left = Vec::new();

@@ -10,7 +10,7 @@ use crate::{
 };
 
 /// Stands for a digest until the last part of its name has been taken, so that a later pass sends
-/// all again or removes it.
+/// all again or removes it. A restore leaves it in each note of an account that it brings back in part.
 const INCOMPLETE: i64 = 0;
 
 pub struct Unsent {

@@ -37,11 +37,8 @@ pub async fn amend(config: &Config, disk: &Disk, held: &[PartitionId], by: &Sequ
              that had lost part of this one. Repeat any that mattered."
         );
     }
-    if let Some(count) = tally.borrow_mut().remove(UNREDACTED) {
-        println!("Give any `redact --as` again whose moderator got their power after this moment.");
-        if count > 0 {
-            println!("{count} events that a later `redact` may have taken stay whole. Repeat it.");
-        }
+    if let Some(count @ 1..) = tally.borrow_mut().remove(UNREDACTED) {
+        println!("{count} events that a later `redact` may have taken stay whole. Repeat it.");
     }
     let kept = tally.take().iter().map(|(kind, count)| format!("{kind} ({count})")).join(", ");
     if !kept.is_empty() {

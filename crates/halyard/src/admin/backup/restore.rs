@@ -204,7 +204,8 @@ pub async fn restore(configs: &[Config], source: Source, purpose: &Purpose) -> R
             disk.raise_format(map.format())?;
             disk.supersede(generation)?;
             if config.node.has(halyard_model::Role::Log) {
-                note_restore(&config.node.data_dir, config.site(), standing, generation)?;
+                let kept = sequel.as_ref().map(Sequel::kept);
+                note_restore(&config.node.data_dir, config.site(), standing, generation, kept)?;
             }
             if config.node.has(halyard_model::Role::Store) {
                 stores::note(&config.node.data_dir, standing == Standing::Rehearsal)?;
