@@ -24,6 +24,7 @@ pub struct Opened {
     /// The last that can be read.
     pub tip: Option<Cut>,
     /// A copy that was made while the archive grew may lack any object, so no new cut builds on it.
+    /// An archive counts as one if it needs a secret that `cluster.key` has lost.
     pub is_copy: bool,
     pub read_again_at: Option<Instant>,
 }
@@ -39,7 +40,9 @@ impl Leader<'_> {
         let found = label.as_ref().zip(print).map(|(label, print)| Known { id: label.id, print });
         let is_due =
             last.as_ref().and_then(|it| it.read_again_at).is_some_and(|at| at <= Instant::now());
+        let opens = |cut: &Cut| cut.keys.iter().all(|keys| objects.cipher.has_all(keys));
         if let Some(last) = last.filter(|last| Some(last.archive) == found && !is_due)
+            && last.tip.iter().all(opens)
             && record.mandate != Mandate::New
             && self.claimant.holds_at(log)
         {
@@ -68,6 +71,7 @@ impl Leader<'_> {
         let twins = || record.archives.values().filter(|known| known.id == archive.id);
         let is_copy = match &tip {
             None => false,
+            Some(tip) if !opens(tip) => true,
             // After an upgrade or a restore, nothing says whether it is the original.
             Some(tip) if found.is_some() && twins().count() == 0 => {
                 !Moment::of(objects.clone(), tip.clone()).is_complete().await?
@@ -75,7 +79,7 @@ impl Leader<'_> {
             Some(_) => twins().all(|known| *known != archive),
         };
         // One of another history would bring back what was given up.
-        let whole = objects.newest_readable(|it| it.is_whole).await?;
+        let whole = objects.newest_readable(|it| it.is_whole).await?.filter(opens);
         let whole = whole.filter(|whole| whole.is_of(log.epoch, Some(history_of(log))) && !is_copy);
         self.note(|it| {
             it.whole_at_ms = whole.map(|cut| it.whole_at_ms.unwrap_or(cut.name.time_ms))

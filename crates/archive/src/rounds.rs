@@ -139,16 +139,9 @@ impl Leader<'_> {
         let generations = terms.map(Generation::of).chain(tip.as_ref().map(|tip| tip.generation));
         let generation = generations.max().unwrap_or_default();
         tip.take_if(|_| is_copy);
-        let cipher = &self.objects.cipher;
-        if tip.take_if(|it| !it.keys.iter().all(|keys| cipher.has_all(keys))).is_some() {
-            tracing::warn!(
-                "cluster.key has lost a secret that earlier moments need: starting afresh"
-            );
-            self.note(|it| it.whole_at_ms = None);
-        }
         let mut keys = tip.as_ref().and_then(|tip| tip.keys.clone()).unwrap_or_default();
         // Until then nothing is encrypted, and an old secret is not kept.
-        keys.extend(cipher.key_id().filter(|_| frontier.map.format() >= Format(6)));
+        keys.extend(self.objects.cipher.key_id().filter(|_| frontier.map.format() >= Format(6)));
         let kept = self.warden.record().await?.kept;
         let mut draft = Draft {
             objects: self.objects.clone(),
