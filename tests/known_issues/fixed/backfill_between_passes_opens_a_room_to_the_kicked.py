@@ -5,10 +5,13 @@
 3. Ann scrolls back, so Synapse fetches the purged history from Zed's server. The last pass follows.
 4. Cat could not read "secret" on Synapse, and must not on Halyard.
 
-With --control Ann scrolls back before the first pass.
+With --control Ann scrolls back before the first pass. With --forgotten Cat forgets the room, so that it does not wait for the last pass.
 """
 
+# Also: --forgotten
+
 import asyncio
+import sys
 
 from fed import CONTROL, act, has, history, join, main, must_arrive, say
 from federated_move import moving
@@ -32,6 +35,8 @@ async def case() -> str | None:
         await join(cat, room, move.name)
         await say(cat, room, "rude")
         await act(ann, room, "kick", cat)
+        if "--forgotten" in sys.argv:
+            await act(cat, room, "forget")
         await say(ann, room, "old")
         kept = await say(ann, room, "kept")
         await must_arrive(zed, room, secret := await say(ann, room, "secret"))
