@@ -47,6 +47,15 @@ const ROOMS: &str = "SELECT r.room_id, r.room_version, r.is_public,
     FROM rooms r WHERE r.room_id > $1 ORDER BY r.room_id LIMIT 1000";
 const FORMER_OUTLIERS: &str = "SELECT e.room_id, x.event_stream_ordering, e.topological_ordering, e.stream_ordering
     FROM ex_outlier_stream x JOIN events e USING (event_id) WHERE x.event_stream_ordering BETWEEN $1 AND $2";
+/// The rooms in which a whole stay of one of our users is purged, and another server could give it back.
+const WITH_PURGED_STAYS: &str = "SELECT DISTINCT l.room_id FROM room_memberships l
+    JOIN events e ON e.event_id = l.event_id AND e.outlier
+    JOIN users u ON u.name = l.user_id AND u.deactivated = 0
+    WHERE l.membership IN ('leave', 'ban') AND l.forgotten = 0
+    AND EXISTS (SELECT 1 FROM room_memberships j JOIN events f ON f.event_id = j.event_id AND f.outlier
+        WHERE j.user_id = l.user_id AND j.room_id = l.room_id AND j.membership = 'join')
+    AND EXISTS (SELECT 1 FROM current_state_events c WHERE c.room_id = l.room_id AND c.membership = 'join'
+        AND NOT EXISTS (SELECT 1 FROM users WHERE name = c.state_key))";
 const RECEIPTS: &str =
     "SELECT stream_id, user_id, receipt_type = 'm.read.private', thread_id, event_id, data
     FROM receipts_linearized WHERE room_id = $1 AND stream_id > $2 AND stream_id <= $3
@@ -132,6 +141,10 @@ async fn list(pass: &Pass, gone: &mut HashSet<String>) -> Result<Vec<Room>> {
     let mut placed =
         placed.into_iter().map(|(room, at, depth, no)| (room, (at, (depth, no)))).into_group_map();
 
+    let with_purged_stays: Vec<(OwnedRoomId,)> =
+        if pass.is_last { Vec::new() } else { database.rows(WITH_PURGED_STAYS, &[]).await? };
+    let with_purged_stays = HashSet::<_>::from_iter(with_purged_stays.into_iter().map(|(id,)| id));
+
     let (mut rooms, mut after) = (Vec::new(), String::new());
     loop {
         let page = [Parameter::Text(after), stream[0].clone(), stream[1].clone(), receipts.clone()];
@@ -151,6 +164,10 @@ async fn list(pass: &Pass, gone: &mut HashSet<String>) -> Result<Vec<Room>> {
             gone.remove(id.as_str());
             // Its events' states will yet change, so it waits for a later pass.
             if is_partial && !pass.is_last {
+                continue;
+            }
+            // Stays are recorded in the order of commits, so none can be added before what is copied.
+            if notes.is_empty() && with_purged_stays.contains(&id) {
                 continue;
             }
             let Some((version, rules)) = report.sound(&id, readable(version, is_partial)) else {
