@@ -1,7 +1,8 @@
 //! A room's inbox: what another server got 200 for, and the room cannot take yet.
 //!
 //! Everything in it is stored with what it awaits, and the commit that supplies that wakes it. Each
-//! server has a quota in each room. Nothing leaves by age while we are in the room, or may be about to be.
+//! server has a quota in each room. While we are in the room, or may be about to be, only the trays of a
+//! crowd of strangers leave by age.
 
 use std::time::Duration;
 

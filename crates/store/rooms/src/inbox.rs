@@ -16,16 +16,17 @@ pub mod receipts;
 
 mod spool;
 
-use std::sync::Arc;
+use std::{collections::HashSet, sync::Arc};
 
 use halyard_graph::Server;
+use halyard_identity::{Object, cited_ids, named};
 use halyard_model::{Error, Hint, Json, Result, now_ms};
 use halyard_partition::{Builder, Rows, Txn};
 use halyard_protocol::{
     errands::{Errand, Load, Task},
     inbox::{Awaits, DropStale, Park, ReadTray, Tray, Unpark},
 };
-use ruma::{OwnedServerName, RoomId};
+use ruma::{OwnedEventId, OwnedServerName, RoomId, RoomVersionId};
 
 use crate::{errands, handshakes, tables::HEADS};
 
@@ -34,6 +35,8 @@ const EVENTS_A_PAGE: usize = 50;
 /// A server in the room could as well fill the disk with valid events.
 const QUOTAS_OF_A_MEMBER: u64 = 100;
 const MAX_DROPPED_AT_ONCE: usize = 5_000;
+/// Names cost nothing, so only so many servers without a member keep a tray of each kind for good.
+const STRANGERS_KEPT: usize = 32;
 const STALE_AFTER_MS: u64 = 7 * 24 * 3600 * 1000;
 
 pub fn register(builder: &mut Builder, server: &Arc<Server>) {
@@ -73,7 +76,18 @@ pub fn is_stale(rows: &Rows, errand: &Errand) -> bool {
     let is_old = |load: Load| now_ms().saturating_sub(load.last_added_ms) > STALE_AFTER_MS;
     errand.task.is_of_inbox()
         && errands::load(rows, errand).is_some_and(is_old)
-        && !is_for_us(rows, &errand.room)
+        && (!is_for_us(rows, &errand.room) || is_among_many_strangers(rows, errand))
+}
+
+fn is_among_many_strangers(rows: &Rows, tray: &Errand) -> bool {
+    let is_a_strangers = |tray: &Errand| {
+        let origin = OwnedServerName::try_from(&*tray.subject);
+        origin.is_ok_and(|it| halyard_history::joined_from(rows, &tray.room, &it) == 0)
+    };
+    let strangers = || errands::of_room(rows, &tray.room, tray.task).filter(is_a_strangers);
+    is_resident(rows, &tray.room)
+        && is_a_strangers(tray)
+        && strangers().nth(STRANGERS_KEPT).is_some()
 }
 
 fn drop_stale(txn: &mut Txn, DropStale { errand }: DropStale) -> Result<()> {
@@ -129,7 +143,8 @@ fn may_wait_for_good(rows: &Rows, tray: &Tray) -> bool {
 }
 
 /// Drops the newer half of what a tray held `earlier`. A server's events build on its earlier ones, so
-/// the walk back from those that have just come finds them again.
+/// the walk back from those that have just come finds them again. It would not find a tip, so those stay
+/// unless they are most of that half.
 fn drop_middle(txn: &mut Txn, errand: &Errand, earlier: Load) {
     let (mut items, mut bytes) = (0, 0);
     let held = errands::placed(txn, errand, 0).take(earlier.items as usize);
@@ -137,9 +152,30 @@ fn drop_middle(txn: &mut Txn, errand: &Errand, earlier: Load) {
         (items, bytes) = (items + 1, bytes + event.as_str().len() as u64);
         items <= earlier.items / 2 && bytes <= earlier.bytes / 2
     });
-    let newer = newer.map(|(place, event)| (place, Hint::of(event.as_str())));
-    let newer = newer.take(MAX_DROPPED_AT_ONCE).collect();
-    errands::remove(txn, errand, newer);
+    let mut newer = Vec::from_iter(newer.take(MAX_DROPPED_AT_ONCE));
+    let parents = errands::placed(txn, errand, 0).filter_map(|(_, it)| it.parse::<Parents>().ok());
+    let cited = HashSet::from_iter(parents.flat_map(|it| it.prev_events));
+    let tips = Vec::from_iter(newer.extract_if(.., |(_, event)| !is_among(event, &cited)));
+    let size = |events: &[(u64, Json)]| events.iter().map(|it| it.1.as_str().len()).sum::<usize>();
+    if tips.len() > newer.len() || size(&tips) > size(&newer) {
+        newer.extend(tips);
+    }
+    let newer = newer.into_iter().map(|(place, event)| (place, Hint::of(event.as_str())));
+    errands::remove(txn, errand, newer.collect());
+}
+
+#[derive(serde::Deserialize)]
+struct Parents {
+    #[serde(deserialize_with = "cited_ids")]
+    prev_events: Vec<OwnedEventId>,
+}
+
+/// The room's version may not be known yet, so each way of naming a message is tried.
+fn is_among(event: &Json, ids: &HashSet<OwnedEventId>) -> bool {
+    use RoomVersionId::{V1, V3, V10, V11};
+    let Ok(event) = Object::parse(event.as_str()) else { return false };
+    let named = [V11, V10, V3, V1].into_iter().filter_map(|it| named(&event, &it.rules()?).ok());
+    named.map(|it| it.id).any(|id| ids.contains(&id))
 }
 
 /// The events that these servers sent and that await an answer, up to one quota in all.

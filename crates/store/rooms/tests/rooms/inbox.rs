@@ -158,6 +158,22 @@ fn a_tray_is_dropped_after_a_week_only_in_a_room_that_we_are_neither_in_nor_ente
 }
 
 #[test]
+fn a_crowd_of_strangers_keeps_few_trays_for_good() {
+    let (mut scene, _) = Scene::joined(V11);
+    scene.remote(member("@zed:member.test", "@zed:member.test", "join"));
+    let names =
+        ["member.test".to_owned()].into_iter().chain((0..100).map(|it| format!("{it}.test")));
+    let trays = Vec::from_iter(names.map(|name| scene.tray(&name, Awaits::History)));
+    for (nth, tray) in trays.iter().enumerate() {
+        scene.put(tray, &events(1)).unwrap();
+        scene.age_by_days(tray, if nth == 1 { 6 } else { 8 });
+    }
+    let dropped = Vec::from_iter(trays.iter().map(|tray| scene.drops(tray) == [true; 2]));
+    assert_eq!(dropped[..3], [false, false, true]);
+    assert_eq!(dropped.iter().filter(|it| !**it).count(), 1 + 32);
+}
+
+#[test]
 fn a_handshake_that_was_taken_over_commits_nothing_and_another_finishes_it() {
     let mut scene = Scene::outside(V11);
     let [first, second] = [1, 2].map(|number| scene.id(ANN, number));
