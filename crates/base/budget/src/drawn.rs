@@ -1,13 +1,14 @@
 //! What one request holds of the budget for answers. No party can hold all of that.
 //!
 //! Its first bytes come from a budget of their own, so that huge answers hold up only each other.
+//! Three quarters of that are kept for one request of each party.
 
 use std::sync::Arc;
 
 use halyard_model::Result;
 use tokio::{
-    sync::{OwnedSemaphorePermit, Semaphore},
-    time::timeout,
+    sync::{OwnedSemaphorePermit, Semaphore, SemaphorePermit},
+    time::{sleep, timeout},
 };
 
 use crate::{Budget, Party, Share, overloaded, party::Present, tab::PATIENCE};
@@ -18,11 +19,15 @@ const HUGE_BYTES: usize = 32 << 20;
 
 static FIRST: Budget = Budget::new(256 << 20, PATIENCE);
 static FURTHER: Budget = Budget::new(512 << 20, PATIENCE);
+/// The bytes of [`FIRST`] that are open to requests beside their party's foremost.
+static BESIDE: Semaphore = Semaphore::const_new(64 << 20);
 
 pub struct Drawn {
     first: Share<'static>,
     further: Share<'static>,
     large: Option<OwnedSemaphorePermit>,
+    foremost: Option<OwnedSemaphorePermit>,
+    beside: SemaphorePermit<'static>,
     huge: Option<OwnedSemaphorePermit>,
     party: Option<Present>,
 }
@@ -33,6 +38,8 @@ impl Drawn {
             first: FIRST.share(),
             further: FURTHER.share(),
             large: None,
+            foremost: None,
+            beside: BESIDE.try_acquire_many(0).expect("it is never closed"),
             huge: None,
             party: None,
         }
@@ -43,6 +50,15 @@ impl Drawn {
         if let Some(party) = party.filter(|_| !self.further.is_overdrawn()) {
             let allotment = self.party.get_or_insert_with(|| Present::new(party)).allotment();
             take(&mut self.large, &allotment.large_answers).await?;
+            let lacking = bytes.min(FIRST_BYTES).saturating_sub(self.beside.num_permits());
+            if lacking > 0 && self.foremost.is_none() && !self.first.is_overdrawn() {
+                tokio::select! {
+                    biased;
+                    Ok(turn) = allotment.foremost_answer.clone().acquire_owned() => self.foremost = Some(turn),
+                    Ok(more) = BESIDE.acquire_many(lacking as u32) => self.beside.merge(more),
+                    () = sleep(PATIENCE) => return Err(overloaded()),
+                }
+            }
             if bytes > HUGE_BYTES {
                 take(&mut self.huge, &allotment.huge_answer).await?;
             }
@@ -55,8 +71,9 @@ impl Drawn {
         self.first.lower_to(bytes.min(FIRST_BYTES));
         self.further.lower_to(bytes.saturating_sub(FIRST_BYTES));
         self.huge.take_if(|_| bytes <= HUGE_BYTES);
+        drop(self.beside.split(self.beside.num_permits().saturating_sub(bytes)));
         if bytes == 0 {
-            (self.large, self.party) = (None, None);
+            (self.large, self.foremost, self.party) = (None, None, None);
         }
     }
 }
@@ -75,6 +92,8 @@ mod tests {
 
     use super::*;
 
+    static PARTIES: [&str; 9] = ["a", "b", "c", "d", "e", "f", "g", "h", "i"];
+
     /// While these parties draw all that they can.
     async fn draw_a_page_beside(parties: &'static [&str]) -> Option<Result<()>> {
         for (name, nth) in parties.iter().cycle().zip(0..32) {
@@ -91,7 +110,7 @@ mod tests {
     }
 
     #[test]
-    fn it_takes_three_parties_to_hold_up_a_page_of_history() {
+    fn it_takes_nine_parties_to_hold_up_a_page_of_history() {
         let beside = |parties| {
             let mut runtime = tokio::runtime::Builder::new_current_thread();
             runtime
@@ -101,7 +120,7 @@ mod tests {
                 .unwrap()
                 .block_on(draw_a_page_beside(parties))
         };
-        assert_eq!(beside(&["ann", "bob"]), Some(Ok(())));
-        assert_eq!(beside(&["ann", "bob", "eve"]), None, "that gap has been closed");
+        assert_eq!(beside(&PARTIES[..8]), Some(Ok(())));
+        assert_eq!(beside(&PARTIES), None, "that gap has been closed");
     }
 }

@@ -41,6 +41,8 @@ pub struct Allotment {
     pub writes: Window,
     /// For an answer that draws on the budget at all.
     pub large_answers: Arc<Semaphore>,
+    /// For the one that need not make do with what all parties' further ones share.
+    pub foremost_answer: Arc<Semaphore>,
     /// For one that takes a good part of it.
     pub huge_answer: Arc<Semaphore>,
 }
@@ -56,6 +58,7 @@ impl Present {
                 reads: Window::new(READ_WORK),
                 writes: Window::new(1),
                 large_answers: Arc::new(Semaphore::new(LARGE_ANSWERS)),
+                foremost_answer: Arc::new(Semaphore::new(1)),
                 huge_answer: Arc::new(Semaphore::new(1)),
             })
         };
