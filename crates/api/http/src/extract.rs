@@ -304,6 +304,11 @@ impl<R: IncomingRequest + 'static> Client<R> {
             return Err(Error::suspended());
         }
         services.quotas.admit_user::<R>(&services.cluster, &user, &incoming)?;
+        let (headers, extensions) = (incoming.request.headers(), incoming.request.extensions());
+        crate::limiter::familiar::note(
+            &user,
+            client_address(&services.settings, headers, extensions),
+        );
         if matches!(incoming.access(), halyard_budget::Access::Write) {
             services.cluster.note_writer((&user, &device));
         }

@@ -1,5 +1,7 @@
 //! A rate limit for each of many keys, in bounded memory.
 
+pub(crate) mod familiar;
+
 use std::{
     convert::Infallible,
     net::{IpAddr, Ipv6Addr},
@@ -109,6 +111,15 @@ impl GuessLimiter {
         }
     }
 
+    pub(crate) fn check_familiar(&self, user: &UserId, address: IpAddr) -> Result<()> {
+        self.by_account.check(&format!("{user} at {}", client_of(address)))
+    }
+
+    /// So that refused guesses cost the log next to nothing.
+    pub(crate) fn may_read_shards(&self) -> bool {
+        self.reserve.check("shards").is_ok()
+    }
+
     /// For a request with the user's token, whose allowance no stranger can touch.
     pub fn check_logged_in(&self, user: &UserId) -> Result<()> {
         self.by_account.check(&format!("session of {user}"))
@@ -139,7 +150,7 @@ mod tests {
 
     /// A known issue.
     #[test]
-    fn guesses_from_many_addresses_delay_the_owners_login() {
+    fn guesses_from_many_addresses_delay_a_login_from_a_new_one() {
         let limiter = GuessLimiter::new(|burst, _| Limiter::new(burst, Duration::from_secs(3600)));
         let from = |host| limiter.check_login(ruma::user_id!("@ann:a"), [192, 0, 2, host].into());
         assert!((0..50).all(|host| from(host).is_ok()) && from(50).is_err());

@@ -76,6 +76,7 @@ pub async fn serve(
 ) {
     ctx.cluster.report_serving_clients();
     ctx.quotas.listen(&ctx.cluster);
+    ctx.tell_of_familiar_addresses();
     halyard_federation::run_errands(ctx.clone());
     halyard_room_api::settle_upgrades(ctx.clone());
     let slow_readers = SlowReaders::new(SLOW_READERS_BYTES);

@@ -378,6 +378,11 @@ impl Cluster {
         Ok(map)
     }
 
+    /// What [`Self::shards`] has last given.
+    pub fn last_shards(&self) -> Arc<ShardMap> {
+        self.0.shards.lock().clone()
+    }
+
     pub async fn shards_or_newer(&self, known: Arc<ShardMap>) -> Result<Arc<ShardMap>> {
         self.0.links.ask_log(GetShards(known)).await
     }

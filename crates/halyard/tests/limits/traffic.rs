@@ -62,6 +62,14 @@ async fn a_strangers_guesses_keep_nobody_out() -> Result<()> {
         let deletion = json!({ "devices": [], "auth": login(Device::PASSWORD) });
         ann.request_once(Method::POST, "/delete_devices", Some(&deletion)).await?.ok()?;
     }
+
+    let at_home = [bearer(&ann.access_token), "x-forwarded-for: 192.0.2.99".into()];
+    let whoami = "GET /_matrix/client/v3/account/whoami";
+    assert_eq!(Connection::begin(&server, whoami, &at_home).await?.outcome().await?, "200");
+    let guesses = try_join_all((110..200).map(|host| log_in("a guess", host))).await?;
+    assert!(guesses.iter().any(|outcome| outcome == LIMITED), "{guesses:?}");
+    let logins = try_join_all((0..20).map(|_| log_in(Device::PASSWORD, 99))).await?;
+    assert_eq!(logins, ["200"; 20]);
     Ok(())
 }
 

@@ -229,6 +229,22 @@ impl halyard_wire::Message for OverQuota {
     type Reply = ();
 }
 
+/// Asks a worker whether it has seen one of the user's tokens come from that address.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct IsFamiliar {
+    pub user: OwnedUserId,
+    pub address: std::net::IpAddr,
+}
+
+impl IsFamiliar {
+    pub const SINCE: halyard_model::Format = halyard_model::Format(6);
+}
+
+impl halyard_wire::Message for IsFamiliar {
+    const NAME: &'static str = "worker.IsFamiliar";
+    type Reply = bool;
+}
+
 /// Whether the account exists, and is not deactivated, locked or suspended.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct MayAct {
