@@ -9,7 +9,8 @@ use halyard_protocol::history::RoomsOf;
 use halyard_protocol::{
     accounts::{CreateAccount, DescribeAccounts, Devices, ReadCredentials, SetPassword},
     backing::{EndBacking, RemoveLink},
-    sign_on::{EndBridgedSessions, ExternalId, FindBridgedSessions},
+    bridges::ReadRegistry,
+    sign_on::{EndBridgedSessions, ExternalId, FindBridgedSessions, GotBy},
 };
 use ruma::{OwnedUserId, UserId};
 
@@ -105,15 +106,32 @@ pub async fn end_sessions_of_bridge(cluster: &Cluster, id: &str) -> Result<()> {
     if cluster.format() < EndBridgedSessions::SINCE {
         return Ok(());
     }
-    let (log, bridge) = (&*cluster.frontier().await?, Life::of_bridge(id));
+    end_sessions(cluster, &GotBy::Bridge(Life::of_bridge(id)), |_| true).await
+}
+
+/// Ends each token of these users that does not say who got it.
+pub async fn end_old_sessions(cluster: &Cluster, is_meant: impl Fn(&UserId) -> bool) -> Result<()> {
+    let registry = cluster.read(&*cluster.frontier().await?, ReadRegistry).await?;
+    let known = registry.all().map(|it| Life::of_bridge(&it.id)).chain([Life::OF_NO_BRIDGE]);
+    end_sessions(cluster, &GotBy::NoneOf(known.collect()), is_meant).await
+}
+
+/// `is_meant` is asked once about each user who has such a token.
+async fn end_sessions(
+    cluster: &Cluster,
+    bridge: &GotBy,
+    is_meant: impl Fn(&UserId) -> bool,
+) -> Result<()> {
+    let (log, is_meant) = (&*cluster.frontier().await?, &is_meant);
     let go_through = |partition| async move {
         let mut next = Some(None);
         while let Some(after) = next {
-            let find = FindBridgedSessions { bridge, after };
-            let (users, last) = cluster.read_partition(log, partition, find).await?;
+            let find = FindBridgedSessions { bridge: bridge.clone(), after };
+            let (mut users, last) = cluster.read_partition(log, partition, find).await?;
+            users.retain(|user| is_meant(user));
             for some in users.chunks(ENDED_AT_ONCE) {
-                let ends = some.iter().map(|it| EndBridgedSessions { user: it.clone(), bridge });
-                try_join_all(ends.map(|end| cluster.write(end))).await?;
+                let end = |user| cluster.write(EndBridgedSessions { user, bridge: bridge.clone() });
+                try_join_all(some.iter().cloned().map(end)).await?;
             }
             next = last.map(Some);
         }

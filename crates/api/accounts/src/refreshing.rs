@@ -8,9 +8,10 @@ use halyard_http::{
     ApiResult, Connection, Ctx, Extract, Incoming, Open, Routes, Services,
     sign_on::{Envelope, parse_token},
 };
-use halyard_model::{AccessToken, Added, Result, Session, now_ms};
+use halyard_model::{AccessToken, Added, Life, Result, Session, now_ms};
 use halyard_protocol::sign_on::{
-    Lineage, Refresh, RefreshForeign, Renew, Revoke, SessionOf, spent_refresh_token,
+    EndBridgedSessions, Lineage, Refresh, RefreshForeign, Renew, Revoke, SessionOf,
+    spent_refresh_token,
 };
 use ruma::{OwnedDeviceId, UserId, api::client::session::refresh_token};
 use serde::{Deserialize, Serialize};
@@ -49,9 +50,14 @@ impl Tokens {
     pub(crate) fn first(
         services: &Services,
         session: &mut Session,
-        token: String,
+        mut token: String,
         client: Option<ClientTag>,
     ) -> Self {
+        if services.cluster.format() >= EndBridgedSessions::SINCE
+            && AccessToken::bridge_in(&token).is_none()
+        {
+            token = crate::sessions::name_bridge(session, &token, Life::OF_NO_BRIDGE);
+        }
         let Some(client) = client else {
             return Self { access: token, refresh: None, expires_in: None };
         };

@@ -62,13 +62,20 @@ pub fn new_login(
 pub fn for_bridge(
     services: &Services,
     id: &str,
-    (mut login, mut token): (Login, String),
+    (mut login, token): (Login, String),
 ) -> (Login, String) {
-    if services.cluster.format() >= EndBridgedSessions::SINCE {
-        token = AccessToken::got_by(&token, Life::of_bridge(id));
-        login.session.token_hash = AccessToken::hash(&token);
-    }
+    let token = match services.cluster.format() >= EndBridgedSessions::SINCE {
+        true => name_bridge(&mut login.session, &token, Life::of_bridge(id)),
+        false => token,
+    };
     (login, token)
+}
+
+/// Gives a new session a token that names `bridge`.
+pub fn name_bridge(session: &mut Session, token: &str, bridge: Life) -> String {
+    let token = AccessToken::got_by(token, bridge);
+    session.token_hash = AccessToken::hash(&token);
+    token
 }
 
 pub fn login_with_secret(
@@ -186,7 +193,7 @@ pub async fn prove_by_password(
     services.login_limiter.check_address(address)?;
     let wrong = || Error::forbidden("The user name or password is wrong");
     let user = named_user(services, name).await?.ok_or_else(wrong)?;
-    services.guess_limiter.check_login(&user, address)?;
+    services.check_login(&user, address).await?;
     let checked = check_password(services, &user, password).await?.ok_or_else(wrong)?;
     // Only guesses are paced, since a whole office may log in from one address.
     services.login_limiter.refund_address(address);

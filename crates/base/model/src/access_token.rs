@@ -30,6 +30,9 @@ const GOT_BY: char = 'g';
 pub struct Life(pub u64);
 
 impl Life {
+    /// Has a token say that no bridge [got](AccessToken::got_by) it.
+    pub const OF_NO_BRIDGE: Self = Self(1);
+
     /// Keeps a bridge's transaction ids apart from those of others who act as the same user.
     pub fn of_bridge(id: &str) -> Self {
         Self(xxhash_rust::xxh3::xxh3_64(id.as_bytes()))

@@ -1,6 +1,6 @@
 //! What sign-on keeps in the stores. Nothing here is written for someone who has not logged in.
 
-use halyard_model::{Error, Format, Life};
+use halyard_model::{Error, Format, Life, Session};
 use ruma::{OwnedDeviceId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
@@ -102,11 +102,30 @@ pub enum SessionOf {
     Ticket { id: u128, expires_ts: u64 },
 }
 
-/// The users of a partition for whom [that bridge](Life::of_bridge) has got a token that works. It looks
-/// at some users after `after`, and also gives the last of those.
+/// Tokens, by [the bridge](Life::of_bridge) that they name.
+#[derive(Clone, Serialize, Deserialize)]
+pub enum GotBy {
+    Bridge(Life),
+    /// One from Synapse, or from before format 6, does not say who got it.
+    NoneOf(Vec<Life>),
+}
+
+impl GotBy {
+    pub fn covers(&self, token_hash: &[u8; 32]) -> bool {
+        let names = |bridge: &Life| Session::was_got_by(token_hash, *bridge);
+        Session::is_open(token_hash)
+            && match self {
+                Self::Bridge(bridge) => names(bridge),
+                Self::NoneOf(known) => !known.iter().any(names),
+            }
+    }
+}
+
+/// The users of a partition who have such a token that works. It looks at some users after `after`,
+/// and also gives the last of those.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct FindBridgedSessions {
-    pub bridge: Life,
+    pub bridge: GotBy,
     pub after: Option<OwnedUserId>,
 }
 request!(Query FindBridgedSessions -> (Vec<OwnedUserId>, Option<OwnedUserId>));
@@ -114,7 +133,7 @@ request!(Query FindBridgedSessions -> (Vec<OwnedUserId>, Option<OwnedUserId>));
 #[derive(Clone, Serialize, Deserialize)]
 pub struct EndBridgedSessions {
     pub user: OwnedUserId,
-    pub bridge: Life,
+    pub bridge: GotBy,
 }
 request!(Command EndBridgedSessions by user -> () {
     fn ends_sessions(&self) -> bool {

@@ -1,13 +1,14 @@
 //! The registry of bridges. The cluster stores it, so no node needs the files.
 
-use std::{path::PathBuf, sync::Arc, time::Duration};
+use std::{cell::Cell, path::PathBuf, sync::Arc, time::Duration};
 
 use anyhow::{Context, Result, bail, ensure};
-use halyard_account_api::admin::{LostNames, end_sessions_of_bridge};
+use halyard_account_api::admin::{LostNames, end_old_sessions, end_sessions_of_bridge};
 use halyard_cluster::Cluster;
 use halyard_protocol::{
     accounts::{ListDevices, ReadCredentials},
     bridges::{AddBridge, BridgeNo, ReadRegistry, Registration, RemoveBridge},
+    sign_on::EndBridgedSessions,
 };
 use tokio::time::{sleep, timeout};
 
@@ -15,6 +16,8 @@ use super::remote::Remote;
 use crate::config::read_text;
 
 const SETTLED_WITHIN: Duration = Duration::from_secs(60);
+/// A namespace may hold everyone, and an imported account may have no way to log in again.
+const MOST_LOGGED_OUT_UNASKED: usize = 100;
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -30,6 +33,8 @@ pub enum Command {
     List,
     /// End a bridge's token and logins, and drop what it has not taken. Its users and rooms stay
     Remove { id: String },
+    /// End the logins of a registration's users that date from 0.4.0 or Synapse, and so may be its bridge's
+    EndOldLogins { file: PathBuf },
 }
 
 pub async fn run(remote: &Remote, command: Command) -> Result<()> {
@@ -46,17 +51,67 @@ pub async fn run(remote: &Remote, command: Command) -> Result<()> {
                 );
             }
         }
-        Command::Remove { id } => {
+        Command::Remove { id } => remove(&remote.cluster().await?, &id).await?,
+        Command::EndOldLogins { file } => {
+            let (bridge, _) = halyard_bridges::parse_registration(
+                &read_text(&file)?,
+                &remote.config.server_name,
+            )?;
             let cluster = remote.cluster().await?;
-            let removed = cluster.write(RemoveBridge(id.clone())).await;
-            // Also if an earlier attempt has removed it.
-            let ended = end_sessions_of_bridge(&cluster, &id).await;
-            ended.context("some of the bridge's logins may still work. Run this again")?;
-            removed?;
-            println!("{id} is removed.");
+            ensure!(
+                cluster.format() >= EndBridgedSessions::SINCE,
+                "run `halyard admin finalize` first"
+            );
+            end_old_sessions(&cluster, |user| bridge.has_user(user)).await?;
+            println!("The old logins of {}'s users have ended.", bridge.id);
         }
     }
     Ok(())
+}
+
+async fn remove(cluster: &Cluster, id: &str) -> Result<()> {
+    const REMEDY: &str = "`halyard admin bridges end-old-logins` with its registration file";
+    let registry = cluster.read(&*cluster.frontier().await?, ReadRegistry).await?;
+    let removed = cluster.write(RemoveBridge(id.into())).await;
+    // Also if an earlier attempt has removed it.
+    let ended = end_sessions_of_bridge(cluster, id).await;
+    let spared = match registry.all().find(|it| it.id == id) {
+        None => Ok(0),
+        Some(_) if cluster.format() < EndBridgedSessions::SINCE => {
+            eprintln!("Its logins cannot end before the finalize. Afterwards run {REMEDY}.");
+            Ok(0)
+        }
+        Some(bridge) => end_old_logins(cluster, bridge).await,
+    };
+    let unfinished =
+        || format!("some of the bridge's logins may still work. Run this again, and {REMEDY}");
+    let spared = ended.and(spared).with_context(unfinished)?;
+    removed?;
+    println!("{id} is removed.");
+    ensure!(
+        spared == 0,
+        "{spared} accounts that it shared have logins from 0.4.0 or Synapse, which may be the bridge's \
+         and still work. To have them all log in again, run {REMEDY}"
+    );
+    Ok(())
+}
+
+/// Returns how many accounts it has spared.
+async fn end_old_logins(cluster: &Cluster, bridge: &Registration) -> halyard_model::Result<usize> {
+    let shared = Cell::new(0);
+    end_old_sessions(cluster, |user| {
+        shared.update(|it| it + usize::from(bridge.has_user(user) && !bridge.reserves_user(user)));
+        bridge.reserves_user(user)
+    })
+    .await?;
+    if (1..=MOST_LOGGED_OUT_UNASKED).contains(&shared.get()) {
+        end_old_sessions(cluster, |user| bridge.has_user(user)).await?;
+        println!(
+            "Accounts that must log in again, since their logins may have been its own: {}",
+            shared.take()
+        );
+    }
+    Ok(shared.get())
 }
 
 async fn add(remote: &Remote, files: &[PathBuf], takes_over: bool) -> Result<()> {

@@ -143,7 +143,7 @@ fn import(txn: &mut Txn, command: ImportAccount) -> Result<()> {
     }
     create(txn, CreateAccount { user: user.clone(), password_hash, login: None })?;
     devices::check_count(logins.len())?;
-    logins.into_iter().for_each(|login| devices::log_in(txn, &user, login));
+    logins.into_iter().for_each(|login| devices::import(txn, &user, login));
     match status {
         AccountStatus::Active => Ok(()),
         AccountStatus::Locked => oversight::set_locked(txn, SetLocked { user, is_locked: true }),

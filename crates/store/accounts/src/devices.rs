@@ -1,6 +1,6 @@
 //! A device exists exactly as long as it has a session. Its keys and inbox go when it does.
 
-use halyard_model::{AccountChange, Error, Life, Result, Session};
+use halyard_model::{AccountChange, Added, Error, Life, Result, Session};
 use halyard_partition::{Builder, Rows, Txn};
 use halyard_protocol::{
     accounts::{DeleteDevices, DeviceInfo, Devices, ListDevices, Login, ReadLife, RenameDevice},
@@ -94,10 +94,18 @@ pub fn check_count(devices: usize) -> Result<()> {
 
 /// The caller has checked that there is room for the device.
 pub fn log_in(txn: &mut Txn, user: &UserId, login: Login) {
+    start(txn, user, login, Added::default());
+}
+
+pub fn import(txn: &mut Txn, user: &UserId, login: Login) {
+    start(txn, user, login, Added::if_allowed(txn.format(), true));
+}
+
+fn start(txn: &mut Txn, user: &UserId, login: Login, imported: Added<bool, 6>) {
     let Login { session, display_name, ts, life } = login;
     let row = match DEVICES.get(txn, (user, &session.device)) {
-        Some(known) => DeviceRow { last_login_ts: ts, ..known },
-        None => DeviceRow { display_name, last_login_ts: ts, keys: None },
+        Some(known) => DeviceRow { last_login_ts: ts, imported, ..known },
+        None => DeviceRow { display_name, last_login_ts: ts, keys: None, imported },
     };
     DEVICES.put(txn, (user, &session.device), &row);
     SESSIONS.put(txn, (user, &session.device), session.token_hash);

@@ -6,7 +6,7 @@ use halyard_protocol::bridges::{
     BridgedSession, DeleteTakenMail, ReadSessionForBridge, StartSessionForBridge,
     UploadSigningKeysForBridge,
 };
-use halyard_protocol::sign_on::{EndBridgedSessions, FindBridgedSessions};
+use halyard_protocol::sign_on::{EndBridgedSessions, FindBridgedSessions, GotBy};
 use ruma::{
     DeviceId, OwnedDeviceId, OwnedRoomAliasId, OwnedRoomId, OwnedUserId, RoomAliasId, UserId,
 };
@@ -24,15 +24,12 @@ pub fn register(builder: &mut Builder) {
     builder.query(|view, FindBridgedSessions { bridge, after }| {
         let mut users = Vec::from_iter(users_after(view, after.as_deref()).take(USERS_A_PAGE));
         let last = users.last().cloned();
-        users.retain(|user| {
-            let devices = devices::all(view, user);
-            let mut hashes = devices.iter().filter_map(|it| SESSIONS.get(view, (user, it)));
-            hashes.any(|it| Session::was_got_by(&it, bridge))
-        });
+        users.retain(|user| !tokens_got(view, user, &bridge).is_empty());
         Ok((users, last))
     });
     builder.command(|txn, EndBridgedSessions { user, bridge }| {
-        devices::expire(txn, &user, |hash| Session::was_got_by(hash, bridge))
+        let got = tokens_got(txn, &user, &bridge);
+        devices::expire(txn, &user, |hash| got.contains(hash))
     });
     builder.quick_query(read_session).command(delete_taken).command(start_session).command(
         |txn, UploadSigningKeysForBridge { user, keys }| {
@@ -40,6 +37,14 @@ pub fn register(builder: &mut Builder) {
             cross_signing::store_keys(txn, user, keys, true).map(drop)
         },
     );
+}
+
+fn tokens_got(rows: &Rows, user: &UserId, bridge: &GotBy) -> Vec<[u8; 32]> {
+    let got = |device: OwnedDeviceId| {
+        let hash = SESSIONS.get(rows, (user, &device)).filter(|hash| bridge.covers(hash))?;
+        DEVICES.get(rows, (user, &device))?.imported.get().is_none().then_some(hash)
+    };
+    devices::all(rows, user).into_iter().filter_map(got).collect()
 }
 
 fn require_usable(rows: &Rows, user: &UserId) -> Result<()> {

@@ -78,7 +78,11 @@ fn take(txn: &mut Txn, user: &UserId, part: AccountPart) -> Result<()> {
         AccountPart::Device { device, token_hash, display_name, last_seen_ts: ts, keys } => {
             let keys =
                 keys.map(|keys| SignedKey::parse(&keys).map(|it| it.to_json())).transpose()?;
-            DEVICES.put(txn, (user, &device), &DeviceRow { display_name, last_login_ts: ts, keys });
+            DEVICES.put(
+                txn,
+                (user, &device),
+                &DeviceRow { display_name, last_login_ts: ts, keys, imported: Default::default() },
+            );
             let session = match token_hash {
                 Some(token_hash) => Session { device, token_hash },
                 None => Session::without_token(device, new_request_id()),

@@ -133,6 +133,8 @@ pub struct DeviceRow {
     pub display_name: Option<String>,
     pub last_login_ts: u64,
     pub keys: Option<Json>,
+    /// Present while its session is the one that an import made, which no bridge can have got.
+    pub imported: halyard_model::Added<bool, 6>,
 }
 
 #[derive(Serialize, Deserialize)]

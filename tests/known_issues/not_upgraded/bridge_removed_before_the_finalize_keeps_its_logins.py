@@ -1,7 +1,7 @@
 """A token that a bridge got ends with that bridge (docs/credentials.md).
 
-On the last release a bridge logs in as Ann. The upgrade is finalized, and the bridge is removed.
-With --control it logs in after the finalize. LAST_RELEASE names the last release.
+On the last release a bridge logs in as Ann. The node is upgraded, and the bridge is removed before the finalize.
+With --control it is removed after the finalize. LAST_RELEASE names the last release.
 """
 
 import os
@@ -21,9 +21,8 @@ async def main() -> list[str]:
         site.program = new
         site.start()
         await site.in_order()
-        await site.must("finalize")
         if CONTROL:
-            puppet = await logged_in_by(bridge, "ann")
+            await site.must("finalize")
         await site.must("bridges", "remove", "relay")
         return ["its token works"] * (await status_of(site, puppet.token) == 200)
 
