@@ -14,7 +14,7 @@ use halyard_model::{CommitNo, Error, PartitionId, Result};
 use halyard_peers::{Receipt, now_ms};
 use halyard_protocol::{
     errands::ReadIfRedacted,
-    outgoing::{ForgetMissed, Missed, NoteMissed, Payload, ReadMissed},
+    outgoing::{ForgetMissed, Missed, NoteMissed, Payload, ReadMissed, Slots, owner},
 };
 use halyard_runner::{RETRY_PAUSE, back_off, persist};
 use parking_lot::Mutex;
@@ -45,6 +45,8 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 const TRIES: usize = 10;
 /// How long a transaction waits to learn whether anything is set aside that should go first.
 const ASIDE_READ_WITHIN: Duration = Duration::from_secs(2);
+/// What has waited for longer leaves only after a fence.
+const NEW_FOR_MS: u64 = 1000;
 
 pub struct Destination {
     server: OwnedServerName,
@@ -192,7 +194,13 @@ impl Destination {
     ) -> Option<Outcome> {
         let (id, started) = (rand::random(), Instant::now());
         let mut place = None;
+        let mut has_waited =
+            transaction.queued_at_ms.is_some_and(|at| now_ms().abs_diff(at) > NEW_FOR_MS);
         let outcome = loop {
+            if std::mem::replace(&mut has_waited, true) {
+                persist(|| self.confirm_ownership(sender)).await;
+                self.backlog().refresh(transaction);
+            }
             let began = Instant::now();
             let blame = failing.suspicion.blame(began, held_of(transaction), aside.has_refused());
             let attempt = async {
@@ -230,7 +238,6 @@ impl Destination {
                 () = sleep(back_off(started.elapsed()) - SHORTEST_PAUSE) => {}
                 () = self.heard.notified() => {}
             }
-            self.backlog().refresh(transaction);
         };
         // Halving goes on without another wait.
         if matches!(outcome, Outcome::Done) || transaction.held <= 1 {
@@ -241,6 +248,14 @@ impl Destination {
             tracing::info!(server = %self.server, "delivering again");
         }
         Some(outcome)
+    }
+
+    /// Only the owner is told of redactions, and a node that was paused or cut off may be that no more.
+    async fn confirm_ownership(&self, sender: &Sender) -> Result<()> {
+        let log = sender.feed.fresh().await?;
+        let own =
+            owner(&log.map, Slots::of(&self.server)).filter(|it| it.0 == sender.cluster.name());
+        own.map(drop).ok_or_else(|| Error::unavailable("the shift has ended"))
     }
 
     /// Goes on with a round, to its end or to a payload that is refused. Fails if the server does.
