@@ -13,6 +13,7 @@ mod finding;
 
 use std::{
     collections::{BTreeMap, BTreeSet},
+    pin::pin,
     time::Duration,
 };
 
@@ -25,7 +26,7 @@ use futures::{
 use halyard_cluster::admin::SeedHalf;
 use halyard_log::recovery::{Renew, Reshape, Suspend, SuspendAgain};
 use halyard_model::{ClusterMap, Epoch, Format, Ordered, PartitionId, Role};
-use halyard_partition::{GiveUpChild, OpenChild, SplitAgain};
+use halyard_partition::{GiveUpChild, OpenChild, SaveUnshed, SplitAgain};
 use halyard_replica::{Generation, GroupId, Phase};
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -36,7 +37,7 @@ use super::{
     calls::{BeginGeneration, Force, Inspected, TakeStock},
     lost,
     remote::{Remote, Survey},
-    reshaping::{Fate, Plan},
+    reshaping::{Fate, Plan, Unshed},
 };
 
 const PATIENCE: Duration = Duration::from_secs(120);
@@ -69,7 +70,7 @@ pub async fn run(remote: &Remote, is_accepted: bool) -> Result<()> {
         !stuck.is_empty() || !lost.is_empty() || survey.is_sealed,
         "no group is waiting; there is nothing to force"
     );
-    ensure_feasible(Finder::new(remote, &survey, &survey.map), &left_out).await?;
+    let plan = ensure_feasible(Finder::new(remote, &survey, &survey.map), &left_out).await?;
     ensure!(
         is_accepted || lost.is_empty(),
         "history is lost: {}.\n\
@@ -93,6 +94,9 @@ pub async fn run(remote: &Remote, is_accepted: bool) -> Result<()> {
         );
     }
     ensure!(is_accepted, "a forced recovery was cut short. To finish it, add --accept-lost-writes");
+    if !survey.is_sealed {
+        save_outlived_rows(remote, &survey, &plan).await?;
+    }
 
     let may_have_lost = !lost.is_empty() || survey.is_sealed;
     let (earlier, generations) = (&survey.map, Mutex::default());
@@ -222,7 +226,7 @@ pub async fn refusal(remote: &Remote, survey: &Survey) -> Option<Error> {
 
 /// A group without a majority would keep the log sealed, and so stop all the others too. A node that
 /// one group leaves behind gives up its copies of all, so no other may depend on it.
-async fn ensure_feasible(finder: Finder<'_>, left_out: &BTreeSet<GroupId>) -> Result<()> {
+async fn ensure_feasible(finder: Finder<'_>, left_out: &BTreeSet<GroupId>) -> Result<Plan> {
     finder.majority(GroupId::LOG).await?;
     let plan = finder.plan().await?;
     ensure_unblocked(&plan, left_out)?;
@@ -244,6 +248,30 @@ async fn ensure_feasible(finder: Finder<'_>, left_out: &BTreeSet<GroupId>) -> Re
                 rivals.iter().format(", ")
             )
         })?;
+    }
+    Ok(plan)
+}
+
+/// A child sheds them as soon as its parent agrees with the log again, and no other disk has them.
+async fn save_outlived_rows(remote: &Remote, survey: &Survey, plan: &Plan) -> Result<()> {
+    for (child, copies) in plan.outlived().into_group_map() {
+        let saved = stream::iter(&copies).filter_map(async |Unshed { node, .. }| {
+            // It takes as long as the partition is large.
+            let path = remote.network.call(survey.address(node), SaveUnshed(child)).await;
+            Some((node, path.ok()?.ok()?))
+        });
+        let parent = copies[0].taker;
+        let (node, path) = pin!(saved).next().await.with_context(|| {
+            format!(
+                "only partition-{child} has the newer rows of partition-{parent}, and they cannot be \
+                 saved. Free room on one of {}, and force again",
+                copies.iter().map(|it| &it.node).unique().format(", ")
+            )
+        })?;
+        println!(
+            "partition-{parent} goes on from before partition-{child} left it. Its rows as of then \
+             are saved in {path} on {node}."
+        );
     }
     Ok(())
 }

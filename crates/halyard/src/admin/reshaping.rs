@@ -131,6 +131,17 @@ impl Plan {
         self.shape.partition_ids().zip(&self.fates)
     }
 
+    /// What children have yet to shed of parents that go on from before their splits.
+    pub fn outlived(&self) -> impl Iterator<Item = (PartitionId, &Unshed)> {
+        let kept = self.fates().filter(|(_, fate)| **fate == Fate::Kept);
+        let of = |id: PartitionId| &self.remains[usize::from(id.0)];
+        let all = kept.flat_map(move |(id, _)| of(id).unshed.iter().map(move |rows| (id, rows)));
+        all.filter(|(_, rows)| {
+            let taker = self.remains.get(usize::from(rows.taker.0)).and_then(Remains::path);
+            rows.taker == rows.split.parent && taker.is_some_and(|it| !it.contains(&rows.split))
+        })
+    }
+
     /// The oldest that must be made again.
     pub fn next_split(&self) -> Option<Split> {
         let (child, _) = self.fates().find(|(_, fate)| **fate == Fate::SplitAgain)?;

@@ -31,8 +31,8 @@ mod view;
 
 pub use builder::{Builder, Job};
 pub use engine::{
-    GiveUpChild, ListUnshed, Migrating, OpenChild, ReadMigrations, SplitAgain, Store, archiving,
-    progress, splits,
+    GiveUpChild, ListUnshed, Migrating, OpenChild, ReadMigrations, SaveUnshed, SplitAgain, Store,
+    archiving, progress, splits,
 };
 pub use migration::Migration;
 pub use order::Stamping;

@@ -96,6 +96,12 @@ impl Host {
         disk.put(&Kind::Seed.key(group), &seed.name()).await
     }
 
+    /// Saves a copy of a replica's rows for the operator.
+    pub async fn save_rows(&self, group: GroupId) -> io::Result<std::path::PathBuf> {
+        let storage = Storage::load(self.disk(), group)?.ok_or(io::ErrorKind::NotFound)?;
+        storage.save_for_operator(self.disk(), group).await
+    }
+
     /// Saves the rows of a closed replica for the operator, and deletes it to make way for a later
     /// fork. One that has only just been forked stays, as does one whose rows find no room.
     pub async fn give_up_fork(&self, child: GroupId) -> io::Result<()> {

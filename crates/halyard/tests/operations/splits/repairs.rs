@@ -146,13 +146,17 @@ async fn a_step_that_never_succeeds_leaves_the_log_unsealed_and_costs_no_rows() 
     assert_recovered(&site, &mut load, 8).await
 }
 
-/// Six stores have one replica each, so the two halves share none.
-async fn lose_every_copy_of(half: usize, also: &[&str]) -> Result<()> {
+async fn one_partition_that_never_sheds() -> Result<(Site, Load)> {
     let first = [&LOGS[..1], &STORES, &SYNCS[..1]].concat();
     let mut site = Site::planned(&first).await?;
     site.environment.insert("HALYARD__CLUSTER__PARTITIONS", "1".into());
-    let mut load = populate(&mut site, &first, &format!("{HURRY};split.unshed=return")).await?;
-    split(&site, 0).await?;
+    let load = populate(&mut site, &first, &format!("{HURRY};split.unshed=return")).await?;
+    Ok((site, load))
+}
+
+/// Six stores have one replica each, so the two halves share none.
+async fn split_apart(site: &mut Site) -> Result<()> {
+    split(site, 0).await?;
     site.replan(&SIX[3..], &[]).await?;
     site.start(&SIX[3..])?;
     eventually("the halves are apart", async || {
@@ -161,7 +165,36 @@ async fn lose_every_copy_of(half: usize, also: &[&str]) -> Result<()> {
             |store| fs::read_dir(site.data(store).join("db/rows")).map_or(0, Iterator::count);
         Ok(SIX.into_iter().all(|store| copies(store) == 1))
     })
-    .await?;
+    .await
+}
+
+#[tokio::test]
+async fn an_old_parent_lacks_rows_that_its_child_has_and_those_are_only_saved() -> Result<()> {
+    let (mut site, _) = one_partition_that_never_sheds().await?;
+    copy_disks(&mut site, &STORES).await?;
+    for number in 0..BYSTANDERS {
+        site.homeserver.register(&format!("newcomer{number}")).await?;
+    }
+    split_apart(&mut site).await?;
+    let all = holders(&site.settle().await?, 0);
+    let (first, later): (Vec<&str>, Vec<&str>) = all.iter().partition(|it| STORES.contains(it));
+    site.kill(&all).await?;
+    exchange_disks(&site, &first)?;
+    later.iter().try_for_each(|node| fs::remove_dir_all(site.data(node)))?;
+    site.start(&all)?;
+    site.until("status", "history is lost").await?;
+    let said = site.admin(FORCE).await?;
+    let saved = said.split(' ').find(|word| word.ends_with(".rows")).context("nothing is saved")?;
+    assert!(fs::metadata(saved)?.len() > 0);
+    site.settle().await?;
+    let kept = site.admin("accounts list").await?.matches("@newcomer").count();
+    assert!((1..BYSTANDERS).contains(&kept), "with {kept} kept, this is no known issue any more");
+    Ok(())
+}
+
+async fn lose_every_copy_of(half: usize, also: &[&str]) -> Result<()> {
+    let (mut site, mut load) = one_partition_that_never_sheds().await?;
+    split_apart(&mut site).await?;
     let lost = [&holders(&site.settle().await?, half), also].concat();
     site.kill(&lost).await?;
     lost.iter().try_for_each(|node| fs::remove_dir_all(site.data(node)))?;

@@ -39,7 +39,7 @@ pub(crate) use machine::rows;
 pub use machine::{progress, splits};
 pub use migrating::{Migrating, ReadMigrations};
 use parking_lot::{Mutex, RwLock};
-pub use reshaping::{GiveUpChild, ListUnshed, OpenChild, SplitAgain};
+pub use reshaping::{GiveUpChild, ListUnshed, OpenChild, SaveUnshed, SplitAgain};
 pub(crate) use serve::{serve_command, serve_imports, serve_query};
 use tokio::sync::watch;
 

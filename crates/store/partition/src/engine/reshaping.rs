@@ -30,6 +30,15 @@ impl Message for ListUnshed {
     type Reply = Result<Vec<(PartitionId, Split)>>;
 }
 
+/// Saves the node's copy of a partition, with what it has yet to shed. The reply names the file.
+#[derive(Serialize, Deserialize)]
+pub struct SaveUnshed(pub PartitionId);
+
+impl Message for SaveUnshed {
+    const NAME: &'static str = "store.SaveUnshed";
+    type Reply = Result<String>;
+}
+
 /// Sets aside the node's copy of a child that the map lacks, since its id will be used again.
 #[derive(Serialize, Deserialize)]
 pub struct GiveUpChild(pub PartitionId);
@@ -54,6 +63,10 @@ pub(super) fn serve(store: &Store) {
     on(store, |store, ListUnshed(id)| async move {
         let view = store.0.host.disk().view(GroupId(id.0.into())).map_err(Error::unavailable)?;
         Ok(view.map_or(Vec::new(), |view| rows(view, THIS_COMMIT).halves().takers().collect()))
+    });
+    on(store, |store, SaveUnshed(id)| async move {
+        let path = store.0.host.save_rows(GroupId(id.0.into())).await;
+        Ok(path.map_err(Error::unavailable)?.display().to_string())
     });
     on(store, |store, half| async move { seed(&store, half).await.map_err(Error::unavailable) });
     on(store, |store, OpenChild(child)| async move {
