@@ -234,7 +234,7 @@ impl Node {
                     halyard_http::sign_on::lasting_seal(&self.founding_secret),
                 )?;
                 let services = self.start_worker(cluster.clone(), feed, sign_on)?;
-                halyard_sign_on::keep_asking(&services, site.as_ref());
+                halyard_sign_on::keep_asking(&services, site.as_ref(), &self.serving_clients);
                 let site = site.map(|it| it.into_router(services.clone())).unwrap_or_default();
                 signing_key::keep_archived(&cluster, &services.feed, &services.peers).await;
                 // By then the archive has shown whether history is lost.

@@ -11,14 +11,14 @@ import secrets
 import signal
 import subprocess
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
 from typing import Any
 from urllib.parse import parse_qsl, urlencode, urlsplit
 
 from aiohttp import web
 from ops import CONTROL, Site, sites
-from promises.client import PASSWORD, Device
+from promises.client import PASSWORD, Device, eventually
 from promises.cluster import next_address
 
 PAGES, BACK, SECRET = "/_matrix/sign-on/", "https://app.test/back", "s" * 40
@@ -32,7 +32,39 @@ def query_of(url: str) -> dict[str, str]:
     return dict(parse_qsl(urlsplit(url).query))
 
 
-async def start_provider() -> tuple[str, web.AppRunner]:
+class RefreshTokens:
+    """Those of a provider that grants `offline_access`, and replaces each at its use."""
+
+    def __init__(self) -> None:
+        self.is_offered = True
+        self.refuses_code = False
+        self.next_scope = "openid profile offline_access"
+        self.scopes: dict[str, str] = {}
+        self.verdicts: list[bool] = []
+        self.before_next_answer: Callable[[], Awaitable[None]] | None = None
+
+    def give(self, scope: str) -> dict[str, Any]:
+        self.scopes[token := secrets.token_hex(8)] = scope
+        return {"access_token": "a", "token_type": "Bearer", "expires_in": 1, "refresh_token": token, "scope": scope}
+
+    async def renew(self, token: str) -> web.Response:
+        self.verdicts.append(token in self.scopes)
+        if token not in self.scopes:
+            return web.json_response({"error": "invalid_grant"}, status=400)
+        answer, delay, self.before_next_answer = self.give(self.scopes.pop(token)), self.before_next_answer, None
+        if delay:
+            await delay()
+        return web.json_response(answer)
+
+    async def is_next_good(self) -> bool:
+        count = len(self.verdicts)
+        async with asyncio.timeout(200):
+            while len(self.verdicts) == count:
+                await asyncio.sleep(0.1)
+        return self.verdicts[count]
+
+
+async def start_provider(offline: RefreshTokens | None = None) -> tuple[str, web.AppRunner]:
     """Its codes are the claims that it is to vouch for."""
     address = next_address()
     issuer = f"http://{address}"
@@ -48,17 +80,24 @@ async def start_provider() -> tuple[str, web.AppRunner]:
                 "subject_types_supported": ["public"],
                 "id_token_signing_alg_values_supported": ["HS256"],
             }
+            | ({"scopes_supported": ["openid", "profile", "offline_access"]} if offline and offline.is_offered else {})
         )
 
     async def keys(_: Any) -> web.Response:
         return web.json_response({"keys": []})
 
     async def token(request: web.Request) -> web.Response:
-        claims = json.loads(bytes.fromhex((await request.post())["code"]))
+        form = await request.post()
+        if offline and "refresh_token" in form:
+            return await offline.renew(form["refresh_token"])
+        if offline and offline.refuses_code:
+            return web.json_response({"error": "not_allowed"}, status=400)
+        claims = json.loads(bytes.fromhex(form["code"]))
         claims = {"iss": issuer, "aud": "halyard", "iat": int(time.time()), "exp": int(time.time()) + 600} | claims
         text = ".".join(b64(json.dumps(it).encode()) for it in ({"alg": "HS256"}, claims))
         signed = f"{text}.{b64(hmac.digest(SECRET.encode(), text.encode(), 'sha256'))}"
-        return web.json_response({"access_token": "a", "token_type": "Bearer", "id_token": signed})
+        tokens = offline.give(offline.next_scope) if offline else {"access_token": "a", "token_type": "Bearer"}
+        return web.json_response(tokens | {"id_token": signed})
 
     app = web.Application()
     app.add_routes([web.get("/.well-known/openid-configuration", discovery), web.get("/keys", keys), web.post("/token", token)])
@@ -69,17 +108,19 @@ async def start_provider() -> tuple[str, web.AppRunner]:
 
 
 @asynccontextmanager
-async def cluster() -> AsyncIterator[tuple[Site, str]]:
+async def cluster(
+    offline: RefreshTokens | None = None, nodes: str = "node-1 sync-1", settings: str = ""
+) -> AsyncIterator[tuple[Site, str]]:
     """Yields the site and the address of the worker that stays well. The other is `sync-1`."""
-    issuer, runner = await start_provider()
+    issuer, runner = await start_provider(offline)
     try:
         async with sites() as (site,):
-            site.add("node-1", "sync-1")
+            site.add(*nodes.split())
             site.plan()
             (site.folder / "secret").write_text(SECRET)
             plan = site.folder / "plan.toml"
             text = plan.read_text().replace("[clients]\n", '[clients]\npublic_url = "https://tern.test"\n')
-            text += f'[[sign_on.providers]]\nid = "oidc"\nname = "ID"\nissuer = "{issuer}"\nclient_id = "halyard"\n'
+            text += f'{settings}[[sign_on.providers]]\nid = "oidc"\nname = "ID"\nissuer = "{issuer}"\nclient_id = "halyard"\n'
             plan.write_text(text + f'client_secret_file = "{site.folder / "secret"}"\n')
             subprocess.run([site.program, "cluster", "plan", plan, "--out", site.folder / "config"], check=True, stdout=subprocess.DEVNULL)
             site.hand_out()
@@ -110,9 +151,28 @@ class Browser:
         code = json.dumps({"nonce": asked["nonce"]} | claims).encode().hex()
         await self.go(PAGES + "callback/oidc?" + urlencode({"state": asked["state"], "code": code}))
 
+    async def log_in(self) -> Device:
+        await self.press(act="allow")
+        body = {"type": "m.login.token", "token": query_of(self.location)["loginToken"]}
+        got = await Device(self.session, self.url, "", "", "").must("POST", "/login", body)
+        return Device(self.session, self.url, got["user_id"], got["device_id"], got["access_token"])
+
     @property
     def words(self) -> str:
         return " ".join(re.sub("<[^>]*>", " ", self.text.split("<main>")[-1]).split())
+
+
+async def log_in_by_provider(site: Site, url: str, name: str) -> Device:
+    browser = Browser(site, url)
+    await browser.by_provider(sub=name, preferred_username=name, name=name)
+    return await browser.log_in()
+
+
+async def is_signed_out(user: Device, within_s: float) -> bool:
+    async def is_out() -> bool:
+        return (await user.call("GET", "/account/whoami")).status == 401
+
+    return await eventually(is_out, within_s, 0.5)
 
 
 async def authorize(site: Site, url: str, name: str, device: Device) -> dict[str, Any]:

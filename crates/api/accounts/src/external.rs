@@ -20,23 +20,42 @@ use crate::{
 
 const MAX_DISPLAY_NAME_BYTES: usize = 256;
 
+/// When a provider or the directory vouched for someone.
+#[derive(Clone, Copy, PartialEq)]
+enum Vouched {
+    Now,
+    /// So whatever has ended their account's proofs has ended that word too.
+    BeforeTheirAccount,
+}
+
 /// `None` if they have no account yet.
 pub async fn recognise(services: &Services, person: &Person) -> Result<Option<Proof>> {
     match services.read(ReadLink { id: person.id.clone() }).await? {
-        Some(user) => prove(services, person, user).await.map(Some),
+        Some(user) => prove(services, person, user, Vouched::Now).await.map(Some),
         None => Ok(None),
     }
 }
 
 /// Makes their account, unless they have one. It is refused if the name is another's.
 pub async fn enrol(services: &Services, person: Person, name: &str) -> Result<Proof> {
-    if let Some(proof) = recognise(services, &person).await? {
-        return Ok(proof);
+    enrol_as(services, person, name, Vouched::Now).await
+}
+
+/// The same from a page that was given to a newcomer, which can be sent again.
+pub async fn enrol_from_page(services: &Services, person: Person, name: &str) -> Result<Proof> {
+    enrol_as(services, person, name, Vouched::BeforeTheirAccount).await
+}
+
+async fn enrol_as(services: &Services, person: Person, name: &str, when: Vouched) -> Result<Proof> {
+    if let Some(user) = services.read(ReadLink { id: person.id.clone() }).await? {
+        return prove(services, &person, user, when).await;
     }
     let user = new_user_id(name, &services.server_name)?;
     // Of an account that exists, only its store can say whether an earlier attempt made it.
-    if services.read(ReadCredentials { user: user.clone() }).await?.is_none() {
-        free_user_id(services, name).await?;
+    if let Err(refusal) = free_user_id(services, name).await
+        && services.read(ReadCredentials { user: user.clone() }).await?.is_none()
+    {
+        return Err(refusal);
     }
     let Person { id, display_name, .. } = person.clone();
     let display_name = display_name.filter(|it| (1..=MAX_DISPLAY_NAME_BYTES).contains(&it.len()));
@@ -55,7 +74,7 @@ pub async fn enrol(services: &Services, person: Person, name: &str) -> Result<Pr
         }
     };
     let user = services.cluster.write(Link { id, user, replaces: false }).await?;
-    prove(services, &person, user).await
+    prove(services, &person, user, when).await
 }
 
 /// `wish`, unless a name has been chosen before.
@@ -69,20 +88,28 @@ async fn choose(services: &Services, topic: Topic<'_>, wish: &UserId) -> Result<
     }
 }
 
-async fn prove(services: &Services, person: &Person, user: OwnedUserId) -> Result<Proof> {
+async fn prove(
+    services: &Services,
+    person: &Person,
+    user: OwnedUserId,
+    when: Vouched,
+) -> Result<Proof> {
     let credentials = services.read(ReadCredentials { user: user.clone() }).await?;
     let credentials =
         credentials.ok_or_else(|| Error::forbidden(format!("{user} has no account")))?;
     if credentials.deactivated {
         return Err(deactivated());
     }
+    let is_first = when == Vouched::BeforeTheirAccount;
     if services.cluster.format() < backing::FORMAT {
-        let checked = CheckedPassword(credentials.password_hash.unwrap_or_default());
+        let checked =
+            CheckedPassword(credentials.password_hash.filter(|_| !is_first).unwrap_or_default());
         return Ok(Proof { user, checked });
     }
     let Person { id, inquiry, .. } = person.clone();
     let backing = Backing { id: id.clone(), inquiry, due_ts: now_ms() };
-    let checked = services.cluster.write(NoteBacking { user: user.clone(), backing }).await?;
+    let checked =
+        services.cluster.write(NoteBacking { user: user.clone(), backing, is_first }).await?;
     // If it is unlinked after this, that ends the backing just noted.
     if services.read(ReadLink { id }).await?.as_ref() != Some(&user) {
         return Err(Error::forbidden(format!("You are no longer linked to {user}")));

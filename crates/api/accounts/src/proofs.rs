@@ -93,6 +93,12 @@ impl Topic<'_> {
         ReadDecision { shelf: format!("decisions/{}", topic % SHELVES), topic }
     }
 
+    pub fn ticket(self, proof: Proof) -> Ticket {
+        let is_polled = matches!(self, Self::UserCode(_));
+        let lifetime_ms = if is_polled { DEVICE_CODE_LIFETIME_MS } else { TICKET_LIFETIME_MS };
+        Ticket { expires_ts: now_ms() + lifetime_ms, ..Ticket::new(proof) }
+    }
+
     pub async fn decide(self, services: &Services, decision: Decision) -> Result<()> {
         let ReadDecision { shelf, topic } = self.place(services);
         let sealed = services.brief_seal().close(topic.to_le_bytes(), &decision);

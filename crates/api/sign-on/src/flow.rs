@@ -5,7 +5,7 @@ use std::time::Duration;
 use axum::response::{IntoResponse, Redirect, Response};
 use halyard_account_api::{
     check_registration_possible, external,
-    proofs::{Decision, Proof, Ticket, Topic},
+    proofs::{Decision, Proof, Topic},
     prove_by_password, sign_up,
 };
 use halyard_http::sign_on::Person;
@@ -91,8 +91,18 @@ impl Visit {
     /// Leaves the user's answer for their client to find.
     pub async fn decide(&self, topic: Topic<'_>, proof: &Proof, is_allowed: bool) -> Result<()> {
         self.ctx.login_limiter.check(proof.user.as_str())?;
-        let allowed = Decision::Allowed(Ticket::new(proof.clone()));
-        topic.decide(&self.ctx, if is_allowed { allowed } else { Decision::Denied }).await
+        let allowed = Decision::Allowed(topic.ticket(proof.clone()));
+        let answer = if is_allowed { allowed } else { Decision::Denied };
+        let Err(refusal) = topic.decide(&self.ctx, answer).await else { return Ok(()) };
+        // A final answer may be repeated.
+        match (topic, topic.decision(&self.ctx).await?) {
+            (Topic::UserCode(_), Some(Decision::Allowed(it)))
+                if is_allowed && it.proof.user == proof.user =>
+            {
+                Ok(())
+            }
+            _ => Err(refusal),
+        }
     }
 }
 
@@ -107,10 +117,12 @@ pub async fn step(visit: Visit) -> Result<Response> {
             proof.check(ctx).await?;
             return flow.serve(&visit, proof, &filled).await;
         }
-        (Who::Newcomer(person), ..) => (external::enrol(ctx, person.clone(), name).await, false),
+        (Who::Newcomer(person), ..) => {
+            (external::enrol_from_page(ctx, person.clone(), name).await, false)
+        }
         (Who::Traceable(person, inquiry), ..) => {
             let person = Person { inquiry: inquiry.clone(), ..person.clone() };
-            (external::enrol(ctx, person, name).await, false)
+            (external::enrol_from_page(ctx, person, name).await, false)
         }
         (_, _, Some(provider)) => return providers::send_to(&visit, provider, flow).await,
         (_, "sign-in", _) => {

@@ -16,10 +16,11 @@ use halyard_protocol::{
 use halyard_runner::{in_shifts, persist};
 use ruma::{OwnedUserId, UserId};
 use tokio::time::{Instant, sleep};
+use tokio_util::task::TaskTracker;
 
 use crate::{
     Site,
-    providers::{Provider, Renewed},
+    providers::{PATIENCE_WITH_RENEWAL, Provider, Renewed},
 };
 
 const DUTY: Duty = Duty { name: "inquiries", slots: |_| 1 };
@@ -28,19 +29,20 @@ const SHORTEST_REST: Duration = Duration::from_secs(5);
 const LONGEST_REST: Duration = Duration::from_secs(60);
 const REST_AFTER_PAGE: Duration = Duration::from_millis(50);
 const AT_ONCE: usize = 8;
-/// Longer than a provider is waited for.
-const CLAIMED_FOR_MS: u64 = 60_000;
+const CLAIMED_FOR_MS: u64 = PATIENCE_WITH_RENEWAL.as_millis() as u64 + 45_000;
 
 type Accounts = Vec<(OwnedUserId, Option<Backing>)>;
 
 /// Each has rounds of its own, so that one which hangs holds up no other.
 enum Asked {
     Directory,
-    Provider(Arc<Provider>),
+    Provider(Arc<Provider>, TaskTracker),
 }
 
-pub fn keep_asking(ctx: &Ctx, site: Option<&Site>) {
-    let providers = site.into_iter().flat_map(|it| it.providers.clone()).map(Asked::Provider);
+/// A node that stops waits for `unfinished`, and no token is spent once that is closed.
+pub fn keep_asking(ctx: &Ctx, site: Option<&Site>, unfinished: &TaskTracker) {
+    let providers = site.into_iter().flat_map(|it| it.providers.clone());
+    let providers = providers.map(|it| Asked::Provider(it, unfinished.clone()));
     for asked in providers.chain(ctx.sign_on.directory.as_ref().map(|_| Asked::Directory)) {
         let (network, ctx) = (ctx.cluster.network(), ctx.clone());
         network.spawn(
@@ -68,7 +70,9 @@ impl Asked {
             let log = ctx.feed.fresh().await?;
             let page = ctx.cluster.read_partition(&log, partition, ListBacked { after }).await?;
             outcome = outcome.and(match (self, ctx.sign_on.directory.as_deref()) {
-                (Self::Provider(provider), _) => ask_provider(ctx, provider, page.accounts).await,
+                (Self::Provider(provider, unfinished), _) => {
+                    ask_provider(ctx, provider, unfinished, page.accounts).await
+                }
                 (Self::Directory, Some(directory)) => {
                     ask_directory(ctx, directory, page.accounts).await
                 }
@@ -129,18 +133,24 @@ async fn ask_directory(
     Ok(())
 }
 
-async fn ask_provider(ctx: &Ctx, provider: &Arc<Provider>, accounts: Accounts) -> Result<()> {
+async fn ask_provider(
+    ctx: &Ctx,
+    provider: &Arc<Provider>,
+    unfinished: &TaskTracker,
+    accounts: Accounts,
+) -> Result<()> {
     let due = Vec::from_iter(accounts.into_iter().filter_map(|(user, backing)| {
         let backing = backing.filter(|it| Renewed::is_due(it.due_ts))?;
         let token = provider.token_in(ctx, &backing.inquiry)?;
-        Some(renew(ctx.clone(), provider.clone(), user, backing, token))
+        Some(renew(ctx.clone(), provider.clone(), unfinished.clone(), user, backing, token))
     }));
     if !due.is_empty() {
         provider.require_up().await?;
     }
     // Each is finished even if the duty moves, since the provider may have replaced its token.
-    let done: Vec<_> =
-        stream::iter(due).map(tokio::spawn).buffer_unordered(AT_ONCE).collect().await;
+    let begun =
+        due.into_iter().take_while(|_| !unfinished.is_closed()).map(|it| unfinished.spawn(it));
+    let done: Vec<_> = stream::iter(begun).boxed().buffer_unordered(AT_ONCE).collect().await;
     done.into_iter().try_for_each(|it| it.map_err(Error::unavailable)?)
 }
 
@@ -148,9 +158,10 @@ async fn ask_provider(ctx: &Ctx, provider: &Arc<Provider>, accounts: Accounts) -
 async fn renew(
     ctx: Ctx,
     provider: Arc<Provider>,
+    unfinished: TaskTracker,
     user: OwnedUserId,
     backing: Backing,
-    token: String,
+    token: (String, bool),
 ) -> Result<()> {
     let claimed = Backing { due_ts: now_ms() + CLAIMED_FOR_MS, ..backing.clone() };
     if swap(&ctx, &user, Some(&backing), Some(claimed.clone())).await? {
@@ -160,7 +171,10 @@ async fn renew(
             }
             Err(_) => Some(backing),
         };
-        persist(|| swap(&ctx, &user, Some(&claimed), next.clone())).await;
+        // The round does not wait for a partition that has failed meanwhile.
+        unfinished.spawn(async move {
+            persist(|| swap(&ctx, &user, Some(&claimed), next.clone())).await
+        });
     }
     Ok(())
 }

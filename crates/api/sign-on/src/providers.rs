@@ -35,6 +35,8 @@ use crate::{
 };
 
 const PATIENCE: Duration = Duration::from_secs(15);
+/// An answer that we do not wait for may hold the only token that is still good.
+pub const PATIENCE_WITH_RENEWAL: Duration = Duration::from_secs(120);
 /// Short, because it holds the provider's keys.
 const METADATA_KEPT: Duration = Duration::from_secs(30);
 /// A login at the provider that is older confirms nothing.
@@ -162,7 +164,7 @@ pub async fn callback(visit: Visit) -> Result<Response> {
         );
     }
     let code = request.code.ok_or_else(|| invalid(format!("{place} has not signed you in")))?;
-    let (person, name) = provider
+    let identified = provider
         .reporting(provider.identify(
             &visit.ctx,
             code,
@@ -172,6 +174,7 @@ pub async fn callback(visit: Visit) -> Result<Response> {
             is_offline,
         ))
         .await?;
+    let Some((person, name)) = identified else { return begin_trip(&visit, id, flow, false).await };
     let creates = creates_accounts.unwrap_or(visit.ctx.settings.open_registration);
     match external::recognise(&visit.ctx, &person).await? {
         Some(proof) => flow.go_on_as(&visit, proof).await,
@@ -201,9 +204,17 @@ impl Provider {
         })
     }
 
-    /// The operator is told the cause, and the user is not.
     async fn reporting<T>(&self, work: impl Future<Output = anyhow::Result<T>>) -> Result<T> {
-        timeout(PATIENCE, work).await.context("`issuer` does not answer").flatten().map_err(
+        self.within(PATIENCE, work).await
+    }
+
+    /// The operator is told the cause of a failure, and the user is not.
+    async fn within<T>(
+        &self,
+        patience: Duration,
+        work: impl Future<Output = anyhow::Result<T>>,
+    ) -> Result<T> {
+        timeout(patience, work).await.context("`issuer` does not answer").flatten().map_err(
             |error| {
                 let settings::Provider { id, name, .. } = &self.settings;
                 tracing::warn!("{id:?} of [[sign_on.providers]]: {error:#}");
@@ -243,15 +254,17 @@ impl Provider {
         self.settings.offline_access.unwrap_or(tries_offline.get() == Some(&true))
     }
 
-    fn inquiry(&self, services: &Services, token: &RefreshToken) -> Inquiry {
+    fn inquiry(&self, services: &Services, token: &RefreshToken, surely_lasts: bool) -> Inquiry {
         let purpose = format!("token of {}", self.settings.id);
-        Inquiry::Provider(services.sign_on.lasting_seal.close(purpose, token.secret()))
+        let token = services.sign_on.lasting_seal.close(purpose, token.secret());
+        Inquiry::Provider { token, surely_lasts }
     }
 
     /// `None` unless it is this provider's.
-    pub fn token_in(&self, services: &Services, inquiry: &Inquiry) -> Option<String> {
-        let Inquiry::Provider(token) = inquiry else { return None };
-        services.sign_on.lasting_seal.open(format!("token of {}", self.settings.id), token)
+    pub fn token_in(&self, services: &Services, inquiry: &Inquiry) -> Option<(String, bool)> {
+        let Inquiry::Provider { token, surely_lasts } = inquiry else { return None };
+        let purpose = format!("token of {}", self.settings.id);
+        Some((services.sign_on.lasting_seal.open(purpose, token)?, *surely_lasts))
     }
 
     /// So that no token is spent on a provider whose answer would be lost.
@@ -260,7 +273,11 @@ impl Provider {
     }
 
     /// `None` if it has withdrawn that refresh token.
-    pub async fn renew(&self, services: &Services, token: String) -> Result<Option<Renewed>> {
+    pub async fn renew(
+        &self,
+        services: &Services,
+        (token, surely_lasts): (String, bool),
+    ) -> Result<Option<Renewed>> {
         let asking = async {
             let (client, http) = (self.client(self.metadata(METADATA_KEPT).await?), self.http());
             let token = RefreshToken::new(token);
@@ -274,14 +291,18 @@ impl Provider {
             };
             let trust = tokens.expires_in().map_or(LONGEST_TRUST, |it| it.min(LONGEST_TRUST));
             Ok(Some(Renewed {
-                inquiry: self.inquiry(services, tokens.refresh_token().unwrap_or(&token)),
+                inquiry: self.inquiry(
+                    services,
+                    tokens.refresh_token().unwrap_or(&token),
+                    surely_lasts,
+                ),
                 due_ts: now_ms() + trust.as_millis() as u64,
             }))
         };
-        self.reporting(asking).await
+        self.within(PATIENCE_WITH_RENEWAL, asking).await
     }
 
-    /// With the user name that they go by there.
+    /// With the user name that they go by there. `None` if it refuses [`OFFLINE`], and we can do without.
     async fn identify(
         &self,
         services: &Services,
@@ -290,12 +311,19 @@ impl Provider {
         verifier: PkceCodeVerifier,
         must_be_fresh: bool,
         is_offline: bool,
-    ) -> anyhow::Result<(Person, Option<String>)> {
+    ) -> anyhow::Result<Option<(Person, Option<String>)>> {
         let metadata = self.metadata(METADATA_KEPT).await?;
         let (client, http) = (self.client(metadata.clone()), self.http());
         let exchange =
             client.exchange_code(AuthorizationCode::new(code))?.set_pkce_verifier(verifier);
         let tokens = exchange.request_async(&http).await;
+        if let Err(RequestTokenError::ServerResponse(refusal)) = &tokens
+            && matches!(refusal.error().as_ref(), "invalid_scope" | "not_allowed")
+            && is_offline
+            && self.settings.offline_access.is_none()
+        {
+            return Ok(None);
+        }
         let tokens = tokens.context("the code, `client_id` or `client_secret_file` is refused")?;
         let (id_token, signed) =
             tokens.id_token().zip(http.1.get()).context("it gave no ID token")?;
@@ -308,7 +336,12 @@ impl Provider {
         let claims = id_token.claims(&verifier.insecure_disable_signature_check(), &nonce)?;
         // Any other refresh token ends with the user's session at the provider.
         let inquiry = match tokens.refresh_token().filter(|_| is_offline) {
-            Some(token) => self.inquiry(services, token),
+            // Some grant that scope, and never name it.
+            Some(token) => {
+                let is_named =
+                    tokens.scopes().is_none_or(|all| all.iter().any(|it| **it == OFFLINE));
+                self.inquiry(services, token, is_named)
+            }
             None => {
                 let settings::Provider { id, offline_access, .. } = &self.settings;
                 ensure!(*offline_access != Some(true), "it has not granted `offline_access`");
@@ -346,7 +379,7 @@ impl Provider {
         }
         let id = ExternalId::new(&self.settings.id, claims.subject());
         let display_name = display_name.and_then(|it| Some(it.get(None)?.to_string()));
-        Ok((Person { id, display_name, inquiry }, name.map(|it| it.to_string())))
+        Ok(Some((Person { id, display_name, inquiry }, name.map(|it| it.to_string()))))
     }
 }
 

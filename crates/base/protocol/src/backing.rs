@@ -26,7 +26,22 @@ pub enum Inquiry {
     Impossible,
     Directory,
     /// By using its refresh token, which is sealed for that provider.
-    Provider(String),
+    Provider {
+        token: String,
+        /// Otherwise it may end with a browser's session there.
+        surely_lasts: bool,
+    },
+}
+
+impl Inquiry {
+    /// No login replaces a better way to ask about the same person.
+    pub fn worth(&self) -> u8 {
+        match self {
+            Self::Impossible => 0,
+            Self::Provider { surely_lasts: false, .. } => 1,
+            Self::Provider { surely_lasts: true, .. } | Self::Directory => 2,
+        }
+    }
 }
 
 /// For a login.
@@ -34,6 +49,8 @@ pub enum Inquiry {
 pub struct NoteBacking {
     pub user: OwnedUserId,
     pub backing: Backing,
+    /// It replaces no other, and the reply is as of the account's creation.
+    pub is_first: bool,
 }
 request!(Command NoteBacking by user -> CheckedPassword);
 
@@ -82,7 +99,7 @@ request!(Query ListBacked -> Backed);
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Backed {
-    /// Those with an open session, and a backing or no password.
+    /// Those with a backing, or with an open session and no password.
     pub accounts: Vec<(OwnedUserId, Option<Backing>)>,
     /// The last that was looked at, if more may follow.
     pub next: Option<OwnedUserId>,

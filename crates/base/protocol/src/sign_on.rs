@@ -52,7 +52,7 @@ pub struct Renew {
     pub refresh: Refresh,
 }
 request!(Command Renew by user -> u64);
-crate::ordered!(ByState: Renew);
+crate::ordered!(ByKey: Renew);
 
 impl Renew {
     pub const SINCE: Format = Format(6);

@@ -37,13 +37,20 @@ pub fn times_ended(rows: &Rows, user: &UserId) -> u32 {
     read(rows, user).times_ended
 }
 
-fn note(txn: &mut Txn, NoteBacking { user, backing }: NoteBacking) -> Result<CheckedPassword> {
+fn note(txn: &mut Txn, command: NoteBacking) -> Result<CheckedPassword> {
+    let NoteBacking { user, backing, is_first } = command;
     let hash = accounts::active(txn, &user)?.credentials.password_hash.unwrap_or_default();
     let BackingRow { times_ended, current } = read(txn, &user);
-    if backing.inquiry != Inquiry::Impossible || current.is_none_or(|it| it.id != backing.id) {
+    let is_as_good = current
+        .is_none_or(|it| it.id != backing.id || it.inquiry.worth() <= backing.inquiry.worth());
+    if is_as_good && !(is_first && BACKINGS.contains(txn, &user)) {
         BACKINGS.put(txn, &user, &BackingRow { times_ended, current: Some(backing) });
     }
-    Ok(CheckedPassword::backed(&hash, times_ended))
+    Ok(if is_first {
+        CheckedPassword::backed("", 0)
+    } else {
+        CheckedPassword::backed(&hash, times_ended)
+    })
 }
 
 fn swap(txn: &mut Txn, SwapBacking { user, expected, next }: SwapBacking) -> Result<bool> {
@@ -72,7 +79,9 @@ fn list(view: &View, ListBacked { after }: ListBacked) -> Result<Backed> {
         let may_be_backed = backing.as_ref().is_some_and(|it| it.inquiry != Inquiry::Directory)
             || ACCOUNTS.get(view, &user)?.credentials.password_hash.is_none();
         let is_open = |it| SESSIONS.get(view, (&user, &it)).is_some_and(|it| Session::is_open(&it));
-        (may_be_backed && devices::all(view, &user).into_iter().any(is_open))
+        // Pages, codes and delayed events rest on a backing without any session.
+        let is_relied_on = backing.is_some() && accounts::active(view, &user).is_ok();
+        (may_be_backed && (is_relied_on || devices::all(view, &user).into_iter().any(is_open)))
             .then_some((user, backing))
     });
     Ok(Backed { accounts: accounts.collect(), next })

@@ -137,6 +137,7 @@ fn renew(txn: &mut Txn, command: Renew) -> Result<u64> {
         _ => ts + lifetime_ms,
     };
     refresh(txn, given)?;
+    txn.in_order(&["refresh", device.as_str()])?;
     REFRESHES.put(txn, (&user, &device), &Refreshes::Renewed(lineage, expires_ts));
     let ends_ts = SESSIONS.get(txn, (&user, &device)).as_ref().and_then(Session::ends_ts);
     let next = Session::hash_in_turn(&token_hash, Renew::secret(key, expires_ts), expires_ts);
