@@ -16,7 +16,10 @@ A worker knows when it answered with an error, or when its client hung up. It th
 request from that device gets that room, if the user is still in it, and its remaining invites go out. The cost is one more read in each `createRoom`.
 While that room's partition is down, the retry gets 503.
 
-It stays where the answer was written and then lost, or the worker died. A retry can also come before the note.
+A retry could still come before the note, or before the room's commit. So a worker lists its tries that are under way, and a retry waits up to 5 s for
+an equal one whose client has gone. It then gets 503. That does not help at another worker, or once the first try has given up on a commit that lands later.
+
+It also stays where the answer was written and then lost, or the worker died.
 
 | Option for those | Why not |
 |---|---|
@@ -27,4 +30,4 @@ It stays where the answer was written and then lost, or the worker died. A retry
 
 ## Test
 
-`unanswered_request_takes_effect_twice.py`. `repeated_create_room_makes_two.py` shows what stays.
+`unanswered_request_takes_effect_twice.py` and `quick_retry_creates_two_rooms.py`. `repeated_create_room_makes_two.py` and `retry_elsewhere_creates_two_rooms.py` show what stays.

@@ -3,12 +3,13 @@
 //! Equal requests may ask for two things. So one is taken for a retry only if an earlier one ended
 //! without its answer: with an error, or because its client hung up.
 
-use std::{pin::pin, time::Duration};
+use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
 
 use halyard_cluster::Cluster;
 use halyard_http::{Connection, Services};
 use halyard_model::{Error, Result};
 use halyard_protocol::unanswered::{FindUnanswered, LeaveUnanswered, Made, SINCE, TakeUnanswered};
+use parking_lot::Mutex;
 use ruma::OwnedUserId;
 use tokio::time::{sleep, timeout};
 
@@ -16,18 +17,42 @@ use tokio::time::{sleep, timeout};
 const NOTE_WITHIN: Duration = Duration::from_secs(120);
 const PAUSE: Duration = Duration::from_millis(50);
 
+/// How long a retry waits for the try before it.
+const PATIENCE: Duration = Duration::from_secs(5);
+
+/// The user, the request, and a number for each try.
+type TryId = (OwnedUserId, String, u64);
+
+/// This worker's tries that are making something, or have yet to note it.
+static UNDER_WAY: Mutex<BTreeMap<TryId, Caller>> = Mutex::new(BTreeMap::new());
+
+enum Caller {
+    On(Option<Connection>),
+    Unanswered,
+}
+
+/// Keeps a try among those [`UNDER_WAY`].
+struct Listing(TryId);
+
+impl Drop for Listing {
+    fn drop(&mut self) {
+        UNDER_WAY.lock().remove(&self.0);
+    }
+}
+
 /// One try of a request. If it is dropped unanswered, what it has made is left for the next.
 pub struct Attempt {
     cluster: Cluster,
     user: OwnedUserId,
     request: String,
     made: Option<String>,
+    listing: Option<Arc<Listing>>,
 }
 
 impl Attempt {
     pub fn new(services: &Services, user: OwnedUserId, request: &str) -> Self {
         let request = blake3::hash(request.as_bytes()).to_string();
-        Self { cluster: services.cluster.clone(), user, request, made: None }
+        Self { cluster: services.cluster.clone(), user, request, made: None, listing: None }
     }
 
     /// What an earlier try may have made.
@@ -35,13 +60,43 @@ impl Attempt {
         if self.cluster.format() < SINCE {
             return Ok(None);
         }
+        if self.would_overtake() {
+            let settled = async {
+                while self.would_overtake() {
+                    halyard_budget::step_aside();
+                    sleep(PAUSE).await;
+                }
+            };
+            let too_slow =
+                |_| Error::unavailable("an earlier try of this request is still under way");
+            timeout(PATIENCE, settled).await.map_err(too_slow)?;
+            services.feed.fresh().await?;
+        }
         let (user, request) = (self.user.clone(), self.request.clone());
         services.read(FindUnanswered { user, request }).await
+    }
+
+    fn id(&self, number: u64) -> TryId {
+        (self.user.clone(), self.request.clone(), number)
+    }
+
+    fn would_overtake(&self) -> bool {
+        UNDER_WAY.lock().range(self.id(0)..=self.id(u64::MAX)).any(|(_, caller)| match caller {
+            Caller::On(connection) => connection.is_some_and(Connection::has_ended),
+            Caller::Unanswered => true,
+        })
+    }
+
+    fn list(&mut self) {
+        let id = self.id(rand::random());
+        UNDER_WAY.lock().insert(id.clone(), Caller::On(Connection::own()));
+        self.listing = Some(Arc::new(Listing(id)));
     }
 
     /// False if another try has.
     pub async fn adopt(&mut self, Made { attempt, id }: Made) -> Result<bool> {
         let (user, request) = (self.user.clone(), self.request.clone());
+        self.list();
         let is_ours = self.cluster.write(TakeUnanswered { user, request, attempt }).await?;
         self.made = is_ours.then_some(id);
         Ok(is_ours)
@@ -53,6 +108,7 @@ impl Attempt {
         made: &str,
         write: impl Future<Output = Result<()>>,
     ) -> Result<()> {
+        self.list();
         // Its retry may be under way already, and would not see the note.
         if Connection::has_own_ended() {
             return Err(Error::unavailable("the client has hung up"));
@@ -88,8 +144,12 @@ impl Attempt {
         };
         let made = Made { attempt: rand::random(), id };
         let note = LeaveUnanswered { user: self.user.clone(), request: self.request.clone(), made };
-        let cluster = self.cluster.clone();
+        let (cluster, listing) = (self.cluster.clone(), self.listing.clone());
+        if let Some(listing) = &listing {
+            UNDER_WAY.lock().insert(listing.0.clone(), Caller::Unanswered);
+        }
         let write = async move {
+            let _until_noted = listing;
             while cluster.write(note.clone()).await.is_err_and(|error| !error.is_refusal()) {
                 sleep(PAUSE).await;
             }

@@ -35,7 +35,12 @@ pub struct Connection(pub RawFd);
 impl Connection {
     /// For the handler of a request that may write. It runs on when its client has gone.
     pub fn has_own_ended() -> bool {
-        CONNECTION.try_get().ok().flatten().is_some_and(Self::has_ended)
+        Self::own().is_some_and(Self::has_ended)
+    }
+
+    /// It must not be used once that handler has ended.
+    pub fn own() -> Option<Self> {
+        CONNECTION.try_get().ok().flatten()
     }
 
     /// Asks the kernel, since after a pause the runtime may not have heard yet.
