@@ -3,7 +3,7 @@
 ## The problem
 
 MSC4186 was accepted in another form than the one that clients speak. It is the first sync that can say that a state key was deleted. Element X needs the
-old form for as long as matrix-sdk does: its release 0.21 uses the new one for a single request, which counts encrypted rooms.
+old form for as long as matrix-sdk does. Its newest release in the registry, 0.19.1, lacks the new one.
 
 The proposal's list of changes reads like renaming, and we first guessed that a parser and a renderer would do. Four things reach into the engine.
 

@@ -34,7 +34,15 @@ The promises keep their words. These are [known issues](../docs/known-issues.md)
 | A write that lay unread for 2 s gets 503 | Two such requests from one pause cannot be ordered. [More](late-writes.md#a-long-wait-for-the-stamp) |
 | A purge removes what was acknowledged | The operator asked for it |
 
+## Sync
+
+`state.limit` stays ignored, since obeying it would break Exact: [state has no way to say that it was cut](parameters-without-effect.md#why-statelimit-is-ignored).
+The limit bounds a number of events and excludes none of them, so it hides nothing in the sense of Private.
+
+Stock clients ignore the marker of a reset, since Matrix has none. A reset therefore also has whole state, tombstones and `limited` timelines, which they obey.
+What only the lost history had, [no server can name](../docs/inherent-limits.md#backups).
+
 ## Not settled
 
-`state.limit` is ignored, and a soft-failed event in state can be read by its id, although Private names neither. Stock clients ignore the marker of a reset. A panic outside five
+A soft-failed event in state can be read by its id, although Private does not name it. A panic outside five
 places ends a node. A sync token from before 0.2.0's last 1,024 leaders is reset.

@@ -43,7 +43,8 @@ pub struct ListState {
     /// `count` was made by another rule than today's.
     #[serde(skip)]
     pub must_recount: bool,
-    /// Newest first, and each with a lower cutoff than the one before.
+    /// Newest first, and each with a lower cutoff than the one before. A list with [edges](ListRequest::edges) has one for
+    /// each, all of the last answer, and has been sent the rooms between each pair.
     pub windows: Few<Window>,
 }
 

@@ -44,8 +44,8 @@ pub struct Placing {
     pub of_talk: Few<ListSet>,
     /// Unless the client knows of each room in the answer whether it is a direct chat.
     pub labels: Option<Arc<Labels>>,
-    /// Joined rooms whose labels may have changed. They have an entry even without other news.
-    pub relabelled: Vec<(OwnedRoomId, ListSet)>,
+    /// Rooms whose labels may have changed. They have an entry even without other news.
+    pub relabelled: Vec<(OwnedRoomId, Membership, ListSet)>,
     /// Even an `initial` room may have events that the connection has been sent.
     pub may_repeat: bool,
 }
@@ -146,10 +146,10 @@ impl Answer<'_> {
     }
 
     fn relabelled(&self, out: &mut Writer, written: &BTreeSet<&RoomId>) {
-        for (id, lists) in self.placing.relabelled.iter().filter(|(id, _)| !written.contains(&**id))
+        for (id, membership, lists) in
+            self.placing.relabelled.iter().filter(|(id, ..)| !written.contains(&**id))
         {
-            out.key(id.as_str())
-                .object(|out| self.standing(out, id, Membership::Join, Some(*lists)));
+            out.key(id.as_str()).object(|out| self.standing(out, id, *membership, Some(*lists)));
             out.break_if_long();
         }
     }

@@ -47,6 +47,8 @@ pub struct ListRequest {
     pub(super) name: String,
     /// How many of the most recently active rooms are wanted.
     pub size: usize,
+    /// Empty if it wants all of those. Otherwise where each range starts and ends, in order.
+    pub edges: Vec<usize>,
     pub filter: ListFilter,
     pub wants: Wants,
     /// Of all but its size.
@@ -220,6 +222,26 @@ impl Request {
     }
 }
 
+/// Each takes up to 20 bytes of a `pos`.
+const MOST_RANGES: usize = 8;
+
+fn edges_of(ranges: &[(usize, usize)]) -> Result<Vec<usize>> {
+    let (mut ranges, mut edges) = (ranges.to_vec(), Vec::new());
+    ranges.sort_unstable();
+    for (first, last) in ranges {
+        match edges.last_mut() {
+            Some(end) if first <= *end => *end = last.saturating_add(1).max(*end),
+            _ => edges.extend([first, last.saturating_add(1)]),
+        }
+    }
+    if edges.len() > 2 * MOST_RANGES {
+        return Err(Error::invalid_param(format!(
+            "A list may have {MOST_RANGES} ranges that lie apart"
+        )));
+    }
+    Ok(if matches!(edges[..], [0, _]) { Vec::new() } else { edges })
+}
+
 impl ListRequest {
     fn new(name: String, list: Selection, extensions: &Extensions) -> Result<Self> {
         if list.ranges.iter().any(|(first, last)| first > last) {
@@ -229,8 +251,15 @@ impl ListRequest {
         let filter = list.filter.unwrap_or_default().checked()?;
         let extensions = extensions.of(&name, |extension| &extension.lists);
         let wants = list.config.wants(extensions)?;
-        let fingerprint = list.config.fingerprint((&name, &filter), &wants);
-        Ok(Self { fingerprint, name, size, filter, wants })
+        let edges = edges_of(&list.ranges)?;
+        let fingerprint = match edges.is_empty() {
+            true => list.config.fingerprint((&name, &filter), &wants),
+            false => {
+                let starts = Vec::from_iter(edges.iter().step_by(2));
+                list.config.fingerprint((&name, &filter, starts), &wants)
+            }
+        };
+        Ok(Self { fingerprint, name, size, edges, filter, wants })
     }
 
     fn weight(&self) -> usize {

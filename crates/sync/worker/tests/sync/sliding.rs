@@ -269,3 +269,22 @@ async fn a_connection_without_rooms_sleeps_through_messages_and_wakes_for_keys()
     assert_eq!(parse(&body)["extensions"]["e2ee"]["device_lists"]["changed"], json!([user("bob")]));
     assert_eq!(world.lock().reads, [""; 0], "though the worker has dropped most of those commits");
 }
+
+#[tokio::test(start_paused = true)]
+async fn a_later_range_gets_each_room_as_it_slides_in_and_no_other() {
+    let (world, mut ann) = with_rooms(6);
+    let body = json!({"lists": {"l": {"ranges": [[4, 4], [1, 2]], "timeline_limit": 1}}});
+    let mut whole_rooms = async || {
+        let answer = ann.try_sync(&world.worker(), &body).await.unwrap();
+        let is_whole = |number: &usize| entry(&answer, &number.to_string())["initial"] == true;
+        let whole = Vec::from_iter((0..6).filter(is_whole));
+        assert_eq!(count_rooms(&answer), whole.len());
+        whole
+    };
+    assert_eq!(whole_rooms().await, [1, 3, 4]);
+    assert!(whole_rooms().await.is_empty());
+    world.send("5", [message("bob", "still first")]);
+    assert!(whole_rooms().await.is_empty());
+    world.send("0", [message("bob", "now first")]);
+    assert_eq!(whole_rooms().await, [2, 5]);
+}

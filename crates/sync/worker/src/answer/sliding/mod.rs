@@ -4,11 +4,14 @@ mod data;
 mod ranking;
 mod survey;
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
 
 use halyard_answer::{
     DeviceLists, Filter, RoomSource, SentTyping, Since, SyncToken, Tokens, Update, Viewer,
-    sliding::{Answer, Connection, Labels, Occasion, Placing, Request, unknown_pos},
+    sliding::{Answer, Connection, Labels, Occasion, Placing, Request, is_listed, unknown_pos},
 };
 use halyard_model::{Error, Frontier, Membership, Position, Result, ToDeviceMessage};
 use ruma::RoomId;
@@ -133,28 +136,28 @@ impl<B: Backend> Poll<'_, B> {
             placing.may_repeat = connection.forgets_any(request, &lists);
             // Only its labels can have ended a list of a request that is repeated.
             let has_restarted = placing.may_repeat && connection.is_repeated_by(request);
+            placing.may_repeat |= request.lists.iter().any(|list| !list.edges.is_empty());
             let changed = if has_restarted { Some(upto) } else { direct_written };
             let stale = wanted.iter().filter(|room| {
-                room.is_joined
-                    && (room.claims.base() < changed
-                        || room.claims.has_entered && room.claims.base().is_some())
+                room.claims.base() < changed
+                    || room.claims.has_entered && room.claims.base().is_some()
             });
-            placing
-                .relabelled
-                .extend(stale.map(|it| (it.own.standing.room.clone(), it.claims.lists)));
+            placing.relabelled.extend(stale.filter_map(|it| {
+                Some((it.own.standing.room.clone(), it.membership?, it.claims.lists))
+            }));
             if connection.relabelled(request, &labels).any(|list| list.count > 0) {
-                let joined = user.with_rooms(upto, |all| {
-                    Vec::from_iter(all.all_followed().map(|(_, room)| room.id.clone()))
-                });
-                let joined = joined.await?;
+                let all = user.with_rooms(upto, |all| all.all().to_vec()).await?;
+                let listed = BTreeMap::from_iter(all.iter().filter_map(|room| {
+                    let own = survey.heeded(room, upto).filter(|own| is_listed(own.value))?;
+                    Some((&*room.standing.room, own.value?))
+                }));
                 let claimed = BTreeSet::from_iter(wanted.iter().map(|it| &*it.own.standing.room));
-                let left = connection.may_have_left(
-                    request,
-                    &labels,
-                    joined.iter().map(|it| &**it).collect(),
-                );
+                let left =
+                    connection.may_have_left(request, &labels, listed.keys().copied().collect());
                 let left = left.into_iter().filter(|room| !claimed.contains(room));
-                placing.relabelled.extend(left.map(|room| (room.to_owned(), Default::default())));
+                placing
+                    .relabelled
+                    .extend(left.map(|it| (it.to_owned(), listed[it], Default::default())));
             }
         }
         wanted.retain(|room| {

@@ -70,6 +70,29 @@ impl<'a, B: Backend> Ranking<'a, B> {
         }
     }
 
+    /// Keeps those between each pair of `edges`, if there are any. Returns the window of all that precede each edge.
+    pub async fn keep_between(
+        &mut self,
+        places: &mut Few<usize>,
+        edges: &[usize],
+    ) -> Result<Few<Window>> {
+        let (mut windows, mut kept) = (Few::new(), Few::new());
+        for [start, end] in edges.as_chunks().0 {
+            let (mut above, mut inside) = (places.clone(), places.clone());
+            for (places, edge) in [(&mut above, start), (&mut inside, end)] {
+                let position = self.survey.frontier.position;
+                let cutoff = self.keep_most_active(places, *edge).await?.unwrap_or(position.next());
+                windows.push(Window { position, cutoff });
+            }
+            above.sort_unstable();
+            kept.extend(inside.into_iter().filter(|place| above.binary_search(place).is_err()));
+        }
+        if !edges.is_empty() {
+            *places = kept;
+        }
+        Ok(windows)
+    }
+
     /// `places` must be sorted, and in the list at the window's position.
     pub async fn keep_inside(&self, places: &mut Few<usize>, window: Window) -> Result<()> {
         if window.holds_all() {

@@ -47,6 +47,8 @@ pub struct Wanted<'a> {
     pub own: OwnRoom,
     pub claims: Claims<'a>,
     pub is_joined: bool,
+    /// `None` for a room that no list can hold.
+    pub membership: Option<Membership>,
     /// The first of the user's invites, if they have had nothing but ignored ones.
     pub unheeded_since: Option<Position>,
 }
@@ -183,7 +185,11 @@ impl<'a, B: Backend> Survey<'a, B> {
                     self.retagged(&rooms, data).filter(|it| unplaced.binary_search(it).is_err()),
                 );
             }
-            let cutoff = ranking.keep_most_active(&mut unplaced, list.size).await?;
+            let at_edges = ranking.keep_between(&mut unplaced, &list.edges).await?;
+            let cutoff = match at_edges.last() {
+                Some(widest) => Some(widest.cutoff),
+                None => ranking.keep_most_active(&mut unplaced, list.size).await?,
+            };
             if let Some(cutoff) = cutoff.filter(|_| self.request.dialect.is_stable()) {
                 departed.extend(self.expelled(list, state, &rooms, cutoff).await?);
             }
@@ -195,16 +201,18 @@ impl<'a, B: Backend> Survey<'a, B> {
                 claims[place].has_entered |= base.is_none() || base != newest;
                 claims[place].add_list(Claim { wants: &list.wants, base });
             };
-            for window in &state.windows {
+            for windows in state.windows.chunks(list.edges.len().max(1)) {
                 unplaced.sort_unstable();
-                let mut inside =
-                    self.held_by(list, &rooms, unplaced.iter().copied(), window.position).await?;
-                ranking.keep_inside(&mut inside, *window).await?;
+                let inside = self.sent(list, &rooms, &ranking, &unplaced, windows).await?;
                 unplaced.retain(|place| inside.binary_search(place).is_err());
-                inside.into_iter().for_each(|place| claim(place, Some(window.position)));
+                inside.into_iter().for_each(|place| claim(place, Some(windows[0].position)));
             }
             unplaced.into_iter().for_each(|place| claim(place, None));
-            cutoff.into_iter().for_each(|cutoff| state.advance(Window { position: upto, cutoff }));
+            match cutoff {
+                Some(_) if !at_edges.is_empty() => state.windows = at_edges,
+                Some(cutoff) => state.advance(Window { position: upto, cutoff }),
+                None => {}
+            }
             tokio::task::yield_now().await;
         }
         self.add_subscriptions(&rooms, &mut claims);
@@ -215,6 +223,37 @@ impl<'a, B: Backend> Survey<'a, B> {
             self.user.with_rooms(upto, |all| all.activity.clone_from(&learnt)).await?;
         }
         Ok((self.wanted(rooms, claims), lists))
+    }
+
+    /// Those of the sorted `places` that the list was sent by the answer which left `windows`.
+    async fn sent(
+        &self,
+        list: &ListRequest,
+        rooms: &[OwnRoom],
+        ranking: &Ranking<'_, B>,
+        places: &[usize],
+        windows: &[Window],
+    ) -> Result<Few<usize>> {
+        let at = windows[0].position;
+        let mut held = self.held_by(list, rooms, places.iter().copied(), at).await?;
+        if list.edges.is_empty() || held.is_empty() {
+            ranking.keep_inside(&mut held, windows[0]).await?;
+            return Ok(held);
+        }
+        let (all, mut sent) = (self.held_by(list, rooms, 0..rooms.len(), at).await?, Few::new());
+        for ([start, end], skipped) in
+            windows.as_chunks().0.iter().zip(list.edges.iter().step_by(2))
+        {
+            let (mut above, mut inside) = (all.clone(), held.clone());
+            ranking.keep_inside(&mut above, *start).await?;
+            // Otherwise a purge has moved a room down, which would pass for one that was sent.
+            if above.len() == all.len().min(*skipped) {
+                ranking.keep_inside(&mut inside, *end).await?;
+                sent.extend(inside.into_iter().filter(|it| above.binary_search(it).is_err()));
+            }
+        }
+        sent.sort_unstable();
+        Ok(sent)
     }
 
     /// Finds the lists that hold a room which will be sent whole, and have it out of range.
@@ -254,11 +293,9 @@ impl<'a, B: Backend> Survey<'a, B> {
             }
             let mut outside = whole.clone();
             outside.retain(|place| !claims[*place].lists.has(number));
-            for window in &state.windows {
-                let mut inside =
-                    self.held_by(list, rooms, outside.iter().copied(), window.position).await?;
-                ranking.keep_inside(&mut inside, *window).await?;
-                inside.into_iter().for_each(|place| claims[place].add_dormant(window.position));
+            for windows in state.windows.chunks(list.edges.len().max(1)) {
+                let inside = self.sent(list, rooms, ranking, &outside, windows).await?;
+                inside.into_iter().for_each(|place| claims[place].add_dormant(windows[0].position));
             }
         }
         Ok(())
@@ -390,13 +427,13 @@ impl<'a, B: Backend> Survey<'a, B> {
         Ok(departed)
     }
 
-    /// The joined rooms whose tags were written, and which may so have fallen out of a list.
+    /// The rooms whose tags were written, and which may so have fallen out of a list.
     fn retagged(&self, rooms: &[OwnRoom], data: &[At<AccountData>]) -> impl Iterator<Item = usize> {
         let tags = data.iter().map(|data| &data.value).filter(|data| Labels::depend_on(data));
         let written = BTreeSet::from_iter(tags.filter_map(|data| data.room.as_ref()));
         (0..rooms.len()).filter(move |place| {
             written.contains(&rooms[*place].standing.room)
-                && self.membership(&rooms[*place], self.frontier.position) == JOINED
+                && is_listed(self.membership(&rooms[*place], self.frontier.position))
         })
     }
 
@@ -419,8 +456,8 @@ impl<'a, B: Backend> Survey<'a, B> {
                 let heeded = self.heeded(&own, self.frontier.position);
                 let first = own.standing.memberships.first().filter(|_| heeded.is_none());
                 let unheeded_since = first.map(|first| first.position);
-                let is_joined = heeded.is_some_and(|own| own.value == JOINED);
-                Wanted { own, claims, is_joined, unheeded_since }
+                let membership = heeded.and_then(|own| own.value).filter(|it| is_listed(Some(*it)));
+                Wanted { own, claims, is_joined: membership == JOINED, membership, unheeded_since }
             })
         };
         rooms.into_iter().zip(claims).filter_map(wanted).collect()
