@@ -4,7 +4,7 @@
 //! acknowledged before that was sent. Notes and device lists need be complete only at the end.
 //!
 //! No reset tells a bridge of a restore. It may be sent again what the backup held, and from there
-//! it is judged on all messages, and on the keys that had not been written before.
+//! it is judged on all messages, and on the keys and the senders of notes that are new.
 
 use std::collections::HashSet;
 
@@ -27,6 +27,9 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
     for reader in &record.bridges {
         let (mut held, mut cursors) = (Held::default(), Cursors::default());
         let (mut inbox, mut fetched) = (Inbox::default(), Fetched::default());
+        let earlier = record.restore.iter().flat_map(|restore| &restore.before.notes);
+        let earlier = earlier.filter(|note| note.id.recipient == reader.user);
+        let doubted = Inbox::doubting(earlier.map(|note| &*note.id.sender));
         // It is not sent the state of a room that it enters.
         let is_owed = |key: &Key| {
             let is_own = key.kind == MEMBER && key.name == reader.user;
@@ -44,9 +47,7 @@ pub fn judge(record: &Record, verdict: &mut Verdict) {
             timelines.judge(case, &values, &mut cursors);
             case.complete_until = poll.span.start;
             device_lists::judge(case, &record.key_changes, &mut fetched);
-            if record.restore.is_none() {
-                notes.judge(case, &mut inbox, &Inbox::default());
-            }
+            notes.judge(case, &mut inbox, &doubted);
         }
     }
 }

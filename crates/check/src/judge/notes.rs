@@ -20,7 +20,14 @@ pub struct Notes<'a>(HashMap<(&'a str, &'a str), Vec<&'a Note>>);
 #[derive(Clone, Default)]
 pub struct Inbox<'a>(imbl::HashMap<&'a str, usize>);
 
+const IN_DOUBT: usize = usize::MAX;
+
 impl<'a> Inbox<'a> {
+    /// As what is acknowledged, this lets the notes of `senders` be missed or repeated.
+    pub fn doubting(senders: impl Iterator<Item = &'a str>) -> Self {
+        Self(senders.map(|sender| (sender, IN_DOUBT)).collect())
+    }
+
     fn next(&self, sender: &str) -> usize {
         self.0.get(sender).copied().unwrap_or(0)
     }
@@ -48,7 +55,7 @@ impl<'a> Notes<'a> {
             if note.recipient != reader.user {
                 case.broken(Promise::Private, format!("got {note:?}"));
                 continue;
-            } else if note.number < next {
+            } else if note.number < next && acknowledged.next(&note.sender) != IN_DOUBT {
                 case.broken(Promise::Once, format!("{note:?} is repeated or late"));
             } else if note.number > next.max(acknowledged.next(&note.sender)) {
                 case.broken(Promise::Durable, format!("{note:?} came instead of number {next}"));

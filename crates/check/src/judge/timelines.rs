@@ -26,7 +26,9 @@ pub struct Timelines<'a> {
 
 /// The place of the next message that a client expects in each room, and whether a gap may
 /// come first.
-pub type Cursors<'a> = imbl::HashMap<&'a str, (usize, bool)>;
+pub type Cursors<'a> = imbl::HashMap<&'a str, (usize, bool, Excused)>;
+/// The place after the last child whose late parent has excused a `limited` timeline.
+type Excused = usize;
 
 impl<'a> Timelines<'a> {
     pub fn new(record: &'a Record) -> Self {
@@ -89,7 +91,7 @@ impl<'a> Timelines<'a> {
             }
         }
         for room in &reader.rooms {
-            let (next, after_gap) = cursors.get(room.as_str()).copied().unwrap_or_default();
+            let (next, after_gap, _) = cursors.get(room.as_str()).copied().unwrap_or_default();
             let next = self.first_owed(room, case, next);
             let due = self.due.get(room.as_str()).and_then(|due| due.get(next));
             if let Some(&due) = due.filter(|&&due| due < case.complete_until && !after_gap) {
@@ -98,24 +100,41 @@ impl<'a> Timelines<'a> {
         }
     }
 
-    /// A parent that came after its child makes the next timeline `limited`.
-    fn follows_late_parent(&self, case: &Case, part: &RoomAnswer, next: usize) -> bool {
+    /// A parent that came after its child makes the next timeline `limited`, once.
+    fn follows_late_parent(
+        &self,
+        case: &Case,
+        part: &RoomAnswer,
+        next: usize,
+        excused: &mut Excused,
+    ) -> bool {
         let first = part.messages.first().and_then(|label| self.places.get(&**label));
         let children = self.after_gaps.iter().filter_map(|label| self.sent.get(&**label));
-        children
+        let after = children
             .filter(|child| child.room == part.room && child.span.start < case.poll.span.end)
             .filter_map(|child| Some(self.places.get(&*child.label)? + 1))
-            .any(|after| next <= after && first.is_none_or(|&first| first == after))
+            .filter(|&after| next <= after && *excused < after)
+            .filter(|&after| first.is_none_or(|&first| first == after))
+            .min();
+        after.inspect(|after| *excused = *after).is_some()
     }
 
-    fn follow(&self, case: &mut Case, part: &RoomAnswer, (next, after_gap): &mut (usize, bool)) {
+    fn follow(
+        &self,
+        case: &mut Case,
+        part: &RoomAnswer,
+        (next, after_gap, excused): &mut (usize, bool, Excused),
+    ) {
         let is_whole = case.reader.state_after && case.poll.since.is_some() && !case.answer.reset;
         let follows_gap =
             part.messages.first().is_some_and(|label| self.after_gaps.contains(label));
-        let has_cause = follows_gap
-            || self.follows_late_parent(case, part, *next)
-            || self.floor(&part.room, case) >= Some(*next);
-        if part.limited && is_whole && !has_cause && part.event_count < TIMELINE_LIMIT {
+        let has_cause = follows_gap || self.floor(&part.room, case) >= Some(*next);
+        if part.limited
+            && is_whole
+            && !has_cause
+            && part.event_count < TIMELINE_LIMIT
+            && !self.follows_late_parent(case, part, *next, excused)
+        {
             case.broken(Promise::Exact, format!("limited without need: {part:?}"));
         }
         if !part.unexplained.is_empty() {

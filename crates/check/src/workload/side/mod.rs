@@ -33,6 +33,8 @@ use crate::{CALM, record::Federation, rig::Rig};
 pub struct Side {
     host: Device,
     admin: Device,
+    /// A bridge's user.
+    ghost: Device,
     purged: [String; 2],
     bridges: Vec<Bridge>,
     /// Each with a room of their own.
@@ -101,6 +103,7 @@ impl Workload {
         let side = Side {
             host: host.clone(),
             admin: admin.clone(),
+            ghost: ghost.clone(),
             purged: [forked.clone(), visited.clone()],
             bridges,
             planners: planners.iter().cloned().zip(own_rooms).collect(),
@@ -113,6 +116,7 @@ impl Workload {
 
     pub(super) fn resume_side(&mut self) {
         let Some(mut side) = self.side.take() else { return };
+        self.write(&side.host, |caller| writers::notes(caller, side.ghost.clone()));
         if let Some(forker) = side.spare_forker.take() {
             self.write(&side.host, |caller| forker.run(caller));
         }
