@@ -12,17 +12,19 @@ A transaction is a range of positions. The forcing gave its commits new ones, so
 
 ## Fix
 
-From format 6 on, a transaction also names each partition's newest commit and its hash. If all of those are kept, the items up to them are sent
-under the old id, and then deleted.
+From format 6 on, a courier reads a transaction's items before it stores it, and stores their names: commit, place and a hash. It adds the name of each
+partition's last item that was taken and is not yet deleted. A new epoch sends the named items under the old id, in the old order, wherever they
+now lie. It then deletes them and all before them.
 
-Reading also showed that a full transaction could gain items under its old id, once a forcing had moved others out of it. A bridge would skip
-those. So a new epoch gives a full transaction a new id.
+An event no longer joins a transaction that is being stored, so it can wait for one more write. That was not timed. A name takes about 13 bytes.
+
+A first fix named only each partition's newest commit. That failed if the transaction was full, or a partition had split or lost a commit.
 
 ## What is left
 
-Events still come twice if their transaction was full, if a partition was split or lost a commit, or if they were ordered while the transaction was being stored.
-Closing the last case would have each event wait for one more commit.
+A restore, or a forcing that loses commits of the bridge's own user's partition, loses the record of what was sent. No server can then tell a sent
+event from an unsent one, and it is better to repeat one than to drop it.
 
 ## Test
 
-The finder's script, on real processes. The full transaction has none.
+The finder's script, and `forcing_repeats_a_full_transaction.py`, in which 17 of 40 messages came twice. No test forces after a split.

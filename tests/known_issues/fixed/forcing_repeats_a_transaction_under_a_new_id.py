@@ -10,8 +10,8 @@ import asyncio
 from typing import Any
 
 from aiohttp import web
+from lost_log import force_over_empty_log
 from ops import CONTROL, in_room, run, say, sites
-from promises.client import eventually
 from warden_kit import Bridge, launch, soon
 
 
@@ -25,9 +25,6 @@ async def main() -> list[str]:
     def copies() -> list[dict[str, Any]]:
         return [it for it in bridge.listed() if it["content"].get("body") == "only once"]
 
-    async def is_lost() -> bool:
-        return "history is lost" in (await site.admin("status"))[1]
-
     async with sites() as (site,), Fatal() as bridge:
         await launch(site, "log-1", "store-1", "sync-1")
         bot, ann = await bridge.add(site), await site.user("ann")
@@ -37,16 +34,7 @@ async def main() -> list[str]:
         await ann.call("PUT", in_room(room, "send/m.room.message/1"), {"msgtype": "m.text", "body": "only once"}, patience=5)
         if not await soon(copies):
             raise RuntimeError("the bridge never got the message")
-        site.kill("sync-1")
-        if not CONTROL:
-            site.wipe("log-1")
-        site.start("log-1")
-        if not CONTROL:
-            if not await eventually(is_lost, 60, 0.5):
-                raise RuntimeError("the status does not say that history is lost")
-            await site.must("force-recovery", "--accept-lost-writes")
-        site.start("sync-1")
-        await site.in_order()
+        await force_over_empty_log(site)
         await bridge.must_get(await say(ann, room, "later"))
         return [f"the message came under {len(copies())} ids"] * (len(copies()) > 1)
 

@@ -2,13 +2,8 @@
 //!
 //! A bridge knows a repeat only by the transaction's id, and many remember only the last. So each
 //! transaction is stored before it is sent, and only after the one before was taken. What is stored
-//! is its id and where it begins. It ends at the position of the commit that stores it, or earlier
-//! if it is full by then:
-//!
-//! ```text
-//! the log:   e1  e2  [begin A]  e3  [begin B]  e4  e5  [begin C]
-//! A: e1 e2           B: e3          C: e4 e5
-//! ```
+//! is its id, its range of the log and the names of its items. One of format 5 has only a beginning. It
+//! ends at the position of the commit that stores it, or earlier if it is full by then.
 //!
 //! | Invariant | Because |
 //! |---|---|
@@ -19,7 +14,7 @@
 //! | A bridge gets nothing from after its removal | The registry is read again once a record has named it |
 //! | An item is deleted only once it was taken | Queues are trimmed up to the stored beginning |
 //!
-//! Each attempt reads its items anew, so nothing waits in memory, and nothing redacted is sent.
+//! Each repeat reads its items anew, so nothing waits in memory, and nothing redacted is sent.
 
 mod body;
 mod briefing;
@@ -29,7 +24,7 @@ mod heard;
 mod typing;
 mod upkeep;
 
-use std::{convert::Infallible, time::Duration};
+use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
 use halyard_cluster::stamped;
 use halyard_model::{Added, Cursor, Error, Format, Frontier, PartitionId, Position, Result};
@@ -49,7 +44,7 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use self::{gather::Moved, heard::Heard};
+use self::{gather::Gathered, heard::Heard};
 use crate::{Bridges, calls::Call};
 
 const TAKEN_WITHIN: Duration = Duration::from_secs(60);
@@ -106,9 +101,18 @@ impl Bridges {
         if records.frontier().epoch != log.epoch {
             return Err(Error::unavailable("the log is in another epoch"));
         }
-        let ((departures, departed), taken) = (mpsc::unbounded_channel(), Default::default());
-        let courier =
-            Courier { bridges: self, number, bridge, changed_in, heard, taken, departures };
+        let ((departures, departed), (taken, refused)) =
+            (mpsc::unbounded_channel(), Default::default());
+        let courier = Courier {
+            bridges: self,
+            number,
+            bridge,
+            changed_in,
+            heard,
+            taken,
+            refused,
+            departures,
+        };
         let owner = number.owner();
         let mut stored = self.cluster.read(&courier.log(), ReadTransaction { owner }).await?;
         let home = stored.as_ref().and_then(|it| it.value.home.get().cloned());
@@ -123,6 +127,7 @@ impl Bridges {
             courier.keep_briefing(),
             courier.follow_log(records),
             courier.follow_typing(departed),
+            courier.keep_thinning(),
             courier.keep_trimming()
         );
         Err(error)
@@ -134,6 +139,16 @@ impl Bridges {
     }
 }
 
+/// A stored transaction. It is not fresh if another courier began it.
+type Begun = (At<Transaction>, Option<Fresh>);
+
+/// A moment before a transaction was stored, and from format 6 on its items as they then read.
+struct Fresh {
+    at: Instant,
+    gathered: Option<Gathered>,
+}
+
+#[derive(Clone, Copy)]
 enum Delivery {
     Taken {
         end: Cursor,
@@ -151,6 +166,8 @@ struct Courier<'a> {
     heard: watch::Sender<Heard>,
     /// The bridge is on record as having everything up to here.
     taken: watch::Sender<Position>,
+    /// The end of the transaction that it is failing to take.
+    refused: watch::Sender<Option<Cursor>>,
     departures: mpsc::UnboundedSender<typing::Departure>,
 }
 
@@ -164,7 +181,7 @@ impl Courier<'_> {
     }
 
     async fn keep_delivering(&self, stored: Option<At<Transaction>>) -> Result<Infallible> {
-        let (mut current, mut newest_at) = (self.resume(stored).await?, None);
+        let (mut current, mut fresh) = self.resume(stored).await?;
         loop {
             let after = current.value.after;
             let is_whole = after == Cursor::end_of(after.position);
@@ -173,35 +190,36 @@ impl Courier<'_> {
             } else {
                 after.position.previous()
             });
-            let until =
-                current.value.until.into_inner().unwrap_or(Cursor::end_of(current.position));
-            let (end, had_any) =
-                match self.deliver(&current, until, &Moved::new(), newest_at).await? {
-                    Delivery::Taken { end, had_any } => (end, had_any),
-                    Delivery::FitsOnlyUntil(end) => {
-                        let Transaction { id, typing, .. } = current.value;
-                        current = self.store(Some(id), after, Some(end), typing).await?;
-                        continue;
-                    }
-                };
-            let patience = if had_any { RECORDED_WITHIN } else { Duration::MAX };
-            _ = timeout(patience, self.until(|heard| heard.has_news_after(end))).await;
-            newest_at = Some(Instant::now());
-            current = self.begin(Some(current.value.id), end).await?;
+            let (id, is_anothers) = (current.value.id, fresh.is_none());
+            let delivery = self.deliver(&current, fresh).await?;
+            (current, fresh) = match delivery {
+                Delivery::Taken { end, had_any } => {
+                    let patience = if had_any { RECORDED_WITHIN } else { Duration::MAX };
+                    _ = timeout(patience, self.until(|heard| heard.has_news_after(end))).await;
+                    self.begin(Some(id), end).await?
+                }
+                Delivery::FitsOnlyUntil(end) => {
+                    self.store(Some(id), after, Some(end), current.value.typing).await?
+                }
+            };
+            if is_anothers && !matches!(delivery, Delivery::Taken { had_any: false, .. }) {
+                // Its courier may still trust that it is the newest.
+                sleep(NEWEST_FOR).await;
+            }
         }
     }
 
-    async fn resume(&self, stored: Option<At<Transaction>>) -> Result<At<Transaction>> {
+    async fn resume(&self, stored: Option<At<Transaction>>) -> Result<Begun> {
         match stored {
             None => self.begin(None, Cursor::end_of(Position(0))).await,
-            Some(stored) if stored.value.epoch == self.log().epoch => Ok(stored),
+            Some(stored) if stored.value.epoch == self.log().epoch => Ok((stored, None)),
             Some(stored) => {
                 self.begin(Some(stored.value.id), self.finish_inherited(stored).await?).await
             }
         }
     }
 
-    async fn begin(&self, follows: Option<u64>, after: Cursor) -> Result<At<Transaction>> {
+    async fn begin(&self, follows: Option<u64>, after: Cursor) -> Result<Begun> {
         let mut typing = Vec::new();
         self.heard.send_modify(|heard| typing = heard.take_typing());
         self.store(follows, after, None, typing).await
@@ -213,8 +231,15 @@ impl Courier<'_> {
         after: Cursor,
         until: Option<Cursor>,
         typing: Vec<(OwnedRoomId, Vec<OwnedUserId>)>,
-    ) -> Result<At<Transaction>> {
+    ) -> Result<Begun> {
         let (log, format) = (self.log(), self.bridges.cluster.format());
+        let mut fresh = Fresh { at: Instant::now(), gathered: None };
+        if format >= Format(6) {
+            let until = until.unwrap_or(Cursor::end_of(log.position));
+            fresh.gathered = Some(self.gather(after, until).await?);
+        }
+        let (until, names) = (fresh.gathered.as_ref().map(|it| it.end), fresh.gathered.iter());
+        let names = names.flat_map(|it| &it.names).map(|(_, name)| *name).collect();
         self.heard.send_modify(|heard| heard.begun = None);
         let briefing = self.heard.borrow().briefing;
         // Random, so that neither a restore nor an earlier homeserver has used it.
@@ -228,7 +253,7 @@ impl Courier<'_> {
             typing,
             until: until.map(|it| Added::if_allowed(format, it)).unwrap_or_default(),
             home: Added::if_allowed(format, home.clone().unwrap_or_else(first_home)),
-            marks: Added::if_allowed(format, self.heard.borrow().marks()),
+            marks: Added::if_allowed(format, self.heard.borrow().marks(names)),
             briefing: briefing.map(|it| Added::if_allowed(format, it)).unwrap_or_default(),
         };
         let (owner, bridge) = (self.number.owner(), self.number);
@@ -245,7 +270,8 @@ impl Courier<'_> {
         self.heard.send_modify(|heard| heard.home = value.home.get().cloned());
         // None came between the last one and ours, so the first such record is ours.
         self.until(|heard| heard.begun.is_some()).await;
-        Ok(At { position: self.heard.borrow().begun.expect("it was waited for"), value })
+        let position = self.heard.borrow().begun.expect("it was waited for");
+        Ok((At { position, value }, Some(fresh)))
     }
 
     /// Returns a moment before which every record has been heard.
@@ -272,15 +298,18 @@ impl Courier<'_> {
     async fn deliver(
         &self,
         transaction: &At<Transaction>,
-        until: Cursor,
-        moved: &Moved,
-        mut newest_at: Option<Instant>,
+        fresh: Option<Fresh>,
     ) -> Result<Delivery> {
-        let Transaction { id, after, typing, .. } = &transaction.value;
+        let Transaction { id, typing, .. } = &transaction.value;
+        let mut newest_at = fresh.as_ref().map(|it| it.at);
+        let mut ready = fresh.filter(|it| it.at.elapsed() < NEWEST_FOR).and_then(|it| it.gathered);
         let (name, mut failing_since) = (&self.bridge.id, None);
         loop {
             self.check_registration().await?;
-            let (items, end) = self.gather(*after, until, moved).await?;
+            let Gathered { items, names, end } = match ready.take() {
+                Some(gathered) => gathered,
+                None => self.gather_again(transaction).await?,
+            };
             self.note_departures(&items);
             let (had_any, json) = (!items.is_empty(), body::render(&items, typing));
             if !body::fits(json.as_deref())
@@ -289,14 +318,22 @@ impl Courier<'_> {
             {
                 return Ok(Delivery::FitsOnlyUntil(body::cut(&items, typing)));
             }
-            drop(items);
+            let sent = names.into_iter().zip(items).map(|((partition, value), item)| {
+                (partition, At { position: item.cursor.position, value })
+            });
+            let sent = BTreeMap::from_iter(sent);
+            let taken = |had_any| {
+                self.heard.send_modify(|heard| heard.last_taken.extend(sent));
+                self.refused.send_if_modified(|refused| refused.take().is_some());
+                Ok(Delivery::Taken { end, had_any })
+            };
             while newest_at.is_none_or(|at| at.elapsed() > NEWEST_FOR) {
                 newest_at = Some(self.catch_up().await?);
             }
             if self.heard.borrow().last_begun > transaction.position {
                 return Err(Error::unavailable("another worker has delivered this transaction"));
             }
-            let Some(json) = json else { return Ok(Delivery::Taken { end, had_any }) };
+            let Some(json) = json else { return taken(had_any) };
             let (path, json) = (&["transactions", &id.to_string()], Some(json));
             let call = Call { method: Method::PUT, path, query: &[], json, timeout: TAKEN_WITHIN };
             let sent = self.bridges.caller.call(self.bridge, call).await;
@@ -304,8 +341,9 @@ impl Courier<'_> {
             metrics::counter!("halyard_bridge_transactions_total", "bridge" => name.clone(), "outcome" => outcome).increment(1);
             let Err(error) = sent else {
                 failing_since.inspect(|_| tracing::info!(bridge = name, "delivering again"));
-                return Ok(Delivery::Taken { end, had_any: true });
+                return taken(true);
             };
+            self.refused.send_if_modified(|refused| refused.replace(end) != Some(end));
             let since = failing_since.get_or_insert_with(|| {
                 tracing::warn!(bridge = name, %error, "cannot deliver; will keep trying");
                 Instant::now()

@@ -4,8 +4,8 @@
 use std::sync::Arc;
 
 use halyard_model::{
-    Added, ClusterMap, CommitHash, CommitNo, Cursor, Epoch, Era, Event, Hint, Holder, Json,
-    KeyCounts, PartitionId, Position, Receipt, Replaced, StateKey,
+    Added, ClusterMap, CommitNo, Cursor, Epoch, Era, Event, Hint, Holder, Json, KeyCounts,
+    Position, Receipt, Replaced, StateKey,
 };
 use halyard_wire::Message;
 use regex::Regex;
@@ -315,7 +315,7 @@ pub struct Transaction {
     pub epoch: Epoch,
     pub after: Cursor,
     pub typing: Vec<(OwnedRoomId, Vec<OwnedUserId>)>,
-    /// It ends here at the latest, since its items proved larger than their stored sizes.
+    /// Where it ends. Without this it ends at the commit that stores it, or where it is full.
     pub until: Added<Cursor, 6>,
     /// The last one that was finished.
     pub briefing: Added<Briefing, 6>,
@@ -338,19 +338,65 @@ impl AsRef<str> for Home {
     }
 }
 
-/// How far the log had come as a transaction was begun, in terms that outlast its positions.
+/// What has been sent, in terms that outlast positions and partitions.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Marks {
     pub epochs_replaced: usize,
-    pub partition_count: usize,
-    /// Of each partition whose queue may have held anything.
-    pub commits: Vec<(PartitionId, LocateCommit)>,
+    /// The transaction's items, in order.
+    pub own: Vec<ItemName>,
+    /// Each partition's last item of earlier ones, unless that has been deleted.
+    pub earlier: Vec<ItemName>,
 }
 
-/// A partition's position for this very commit, unless that is lost or too old to tell.
+/// One row of a queue. The hash tells it from another partition's, or another history's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct ItemName {
+    pub commit: CommitNo,
+    pub place: u32,
+    pub hash: [u8; 8],
+}
+
+/// The same read, with each item's name. This and the next three need format 6.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReadNamedQueue(pub ReadBridgeQueue);
+request!(Query ReadNamedQueue -> Vec<(ItemName, Queued)>);
+
+/// Those of them that a partition has.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReadNamedItems {
+    pub bridge: BridgeNo,
+    pub names: Vec<ItemName>,
+}
+request!(Query ReadNamedItems -> Vec<(ItemName, Queued)>);
+
+/// Among a page of the items after the first that follows `after`, newest first: those that may be needless,
+/// and where to go on.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct FindNeedless {
+    pub bridge: BridgeNo,
+    pub after: Cursor,
+    pub before: Option<ItemName>,
+}
+request!(Query FindNeedless in Bulk -> (Vec<(ItemName, Needless)>, Option<ItemName>));
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct LocateCommit(pub CommitNo, pub CommitHash);
-request!(Query LocateCommit -> Option<Position>);
+pub enum Needless {
+    /// It has been purged or acknowledged.
+    Already,
+    /// Any later item with this hash of its subject says all that it does.
+    IfFollowed(u128),
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct DropItems {
+    pub queue: String,
+    pub bridge: BridgeNo,
+    pub names: Vec<ItemName>,
+    /// The bridge has them, and so all earlier ones, which go too. The reply says whether more of those may be left.
+    pub are_taken: bool,
+}
+request!(Command DropItems by queue -> bool);
+ordered!(ByState: DropItems);
 
 /// An occasion to tell a bridge anew of all the keys that concern it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

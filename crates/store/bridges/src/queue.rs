@@ -2,19 +2,20 @@
 
 use std::collections::BTreeMap;
 
-use halyard_model::{CommitNo, Cursor, Error, Format, Result};
+use halyard_model::{CommitNo, Cursor, Error, Format, Json, Result};
 use halyard_partition::{Builder, Job, Row, Rows, THIS_COMMIT, Table, TableNo, Txn, View};
 use halyard_protocol::{
     At,
     accounts::AcknowledgeToDevice,
     bridges::{
-        BeginTransaction, BeginTransactionAt, BridgeNo, DeleteTakenMail, FindQueuedUpTo, Item,
-        LocateCommit, Queued, ReadBridgeQueue, ReadTransaction, ReadTransactionAt, Transaction,
-        TrimBridgeQueue,
+        BeginTransaction, BeginTransactionAt, BridgeNo, DeleteTakenMail, DropItems, FindNeedless,
+        FindQueuedUpTo, Item, ItemName, Needless, Queued, ReadBridgeQueue, ReadNamedItems,
+        ReadNamedQueue, ReadTransaction, ReadTransactionAt, Transaction, TrimBridgeQueue,
     },
 };
 use ruma::{OwnedDeviceId, OwnedUserId};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::{xxh3_64, xxh3_128};
 
 use crate::items::Owed;
 
@@ -29,6 +30,7 @@ const AT_HOME: Table<(OwnedUserId, u64), Transaction> =
     Table::new(TableNo::BridgeTransactionsAtHome);
 
 const TRIMMED_A_COMMIT: usize = 1024;
+const SEARCHED_A_READ: usize = 512;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct DeleteForBridge(DeleteTakenMail);
@@ -52,12 +54,23 @@ impl Job for AcknowledgeForBridge {
 pub fn register(builder: &mut Builder) {
     builder
         .owners_in_values(&QUEUE, |owed| owed.owner().into())
-        .quick_query(read)
+        .quick_query(|view, query: ReadBridgeQueue| {
+            Ok(page(view, query).map(|row| queued(view, row)).collect())
+        })
+        .quick_query(|view, ReadNamedQueue(query)| {
+            Ok(page(view, query).map(|row| (name_of(&row), queued(view, row))).collect())
+        })
+        .query(|view, ReadNamedItems { bridge, names }| {
+            let rows = names.iter().filter_map(|name| named(view, bridge, name));
+            let rows = rows.filter(|row| row.key.1 <= view.upto() && is_ours(view, row));
+            Ok(rows.map(|row| (name_of(&row), queued(view, row))).collect())
+        })
+        .query(find_needless)
         .quick_query(|view, FindQueuedUpTo { bridge, upto }| {
             let commit = view.commit_at(upto);
             Ok(oldest(view, bridge, commit).next().map(|_| commit))
         })
-        .quick_query(|view, LocateCommit(commit, hash)| Ok(view.position_if_kept(commit, hash)))
+        .slow_command(drop_items)
         .slow_command(trim)
         .job(|cluster, DeleteForBridge(taken)| async move { cluster.write(taken).await })
         .job(|cluster, AcknowledgeForBridge(user, device, upto)| async move {
@@ -100,27 +113,77 @@ fn oldest(rows: &Rows, bridge: BridgeNo, upto: CommitNo) -> impl Iterator<Item =
     between(rows, bridge, STARTS.get(rows, bridge.0).unwrap_or_default(), upto)
 }
 
-fn read(
-    view: &View,
-    ReadBridgeQueue { bridge, after, upto, bytes }: ReadBridgeQueue,
-) -> Result<Vec<Queued>> {
+fn first_after(view: &View, after: Cursor) -> (CommitNo, u32) {
     let commit = view.commit_at(after.position);
-    let from = match u32::try_from(after.index) {
+    match u32::try_from(after.index) {
         Ok(place) if view.position_of(commit) == Some(after.position) => (commit, place + 1),
         _ => (commit.next(), 0),
-    };
-    let rows = between(view, bridge, from, view.commit_at(upto));
-    let (mut page, mut sum) = (Vec::new(), 0);
-    for row in rows.filter(|row| view.keeps(row.commit, || row.value.owner().into())) {
-        let position = view.position_of(row.key.1).expect("it is within the horizon");
-        let cursor = Cursor { position, index: row.key.2.into() };
-        sum += row.value.bytes;
-        page.push(Queued { cursor, bytes: row.value.bytes, item: fill(view, row.value) });
-        if sum > bytes {
-            break;
-        }
     }
-    Ok(page)
+}
+
+fn is_ours(view: &View, row: &Row<Key, Owed>) -> bool {
+    view.keeps(row.commit, || row.value.owner().into())
+}
+
+fn page(
+    view: &View,
+    ReadBridgeQueue { bridge, after, upto, bytes }: ReadBridgeQueue,
+) -> impl Iterator<Item = Row<Key, Owed>> {
+    let (rows, mut sum) =
+        (between(view, bridge, first_after(view, after), view.commit_at(upto)), 0);
+    rows.filter(|row| is_ours(view, row)).take_while(move |row| {
+        let has_room = sum <= bytes;
+        sum += row.value.bytes;
+        has_room
+    })
+}
+
+fn queued(view: &View, row: Row<Key, Owed>) -> Queued {
+    let position = view.position_of(row.key.1).expect("it is within the horizon");
+    let cursor = Cursor { position, index: row.key.2.into() };
+    Queued { cursor, bytes: row.value.bytes, item: fill(view, row.value) }
+}
+
+fn name_of(row: &Row<Key, Owed>) -> ItemName {
+    let hash = xxh3_64(Json::of(&row.value).as_str().as_bytes()).to_le_bytes();
+    ItemName { commit: row.key.1, place: row.key.2, hash }
+}
+
+fn named(rows: &Rows, bridge: BridgeNo, name: &ItemName) -> Option<Row<Key, Owed>> {
+    let key = (bridge.0, name.commit, name.place);
+    let (commit, value) = QUEUE.stamped(rows, key)?;
+    Some(Row { key, value, commit }).filter(|row| name_of(row) == *name)
+}
+
+type Suspects = (Vec<(ItemName, Needless)>, Option<ItemName>);
+
+fn find_needless(
+    view: &View,
+    FindNeedless { bridge, after, before }: FindNeedless,
+) -> Result<Suspects> {
+    // A transaction of format 5 ends before the first item that does not fit, so that one must stay.
+    let mut waiting = between(view, bridge, first_after(view, after), view.upto());
+    let end =
+        before.map_or((bridge.0, view.upto(), u32::MAX), |it| (bridge.0, it.commit, it.place));
+    let Some(first) = waiting.find(|row| is_ours(view, row)).filter(|first| first.key < end) else {
+        return Ok(Suspects::default());
+    };
+    let rows = QUEUE.range(view, first.key..end).rev().filter(|row| row.key != first.key);
+    let rows = Vec::from_iter(rows.take(SEARCHED_A_READ));
+    let next = rows.get(SEARCHED_A_READ - 1).map(name_of);
+    let judge = |row: Row<Key, Owed>| {
+        let subject = match &row.value.item {
+            Item::Receipt(room, it) => Json::of(&(0, room, &it.user, it.private, &it.thread)),
+            Item::KeysChanged(room, user) => Json::of(&(1, room, user)),
+            Item::KeyCounts(user, device, _) => Json::of(&(2, user, device)),
+            Item::Event(..) | Item::Tombstone(..) | Item::ToDevice(..) => {
+                let name = name_of(&row);
+                return fill(view, row.value).is_none().then_some((name, Needless::Already));
+            }
+        };
+        Some((name_of(&row), Needless::IfFollowed(xxh3_128(subject.as_str().as_bytes()))))
+    };
+    Ok((rows.into_iter().filter(|row| is_ours(view, row)).filter_map(judge).collect(), next))
 }
 
 /// With its content as that reads now.
@@ -152,6 +215,31 @@ fn trim(
 ) -> Result<bool> {
     txn.check_era()?;
     let rows = Vec::from_iter(oldest(txn, bridge, upto).take(TRIMMED_A_COMMIT));
+    delete_oldest(txn, bridge, rows, are_taken)
+}
+
+fn drop_items(
+    txn: &mut Txn,
+    DropItems { bridge, mut names, are_taken, .. }: DropItems,
+) -> Result<bool> {
+    txn.check_era()?;
+    names.retain(|name| named(txn, bridge, name).is_some());
+    let keys = names.iter().map(|name| (bridge.0, name.commit, name.place));
+    let Some(last) = keys.clone().max().filter(|_| are_taken) else {
+        keys.for_each(|key| QUEUE.delete(txn, key));
+        return Ok(false);
+    };
+    let rows = oldest(txn, bridge, last.1).take_while(|row| row.key <= last);
+    let rows = Vec::from_iter(rows.take(TRIMMED_A_COMMIT));
+    delete_oldest(txn, bridge, rows, true)
+}
+
+fn delete_oldest(
+    txn: &mut Txn,
+    bridge: BridgeNo,
+    rows: Vec<Row<Key, Owed>>,
+    are_taken: bool,
+) -> Result<bool> {
     let Some(&Row { key: (_, commit, place), .. }) = rows.last() else { return Ok(false) };
     STARTS.put(txn, bridge.0, &(commit, place + 1));
     let (has_more, mut inboxes) = (rows.len() == TRIMMED_A_COMMIT, BTreeMap::<_, Vec<_>>::new());

@@ -2,11 +2,11 @@
 
 use std::{ops::Deref, sync::Arc, time::Instant};
 
-use halyard_model::{CommitHash, CommitNo, Era, Hint, Horizon, Position};
+use halyard_model::{CommitNo, Era, Hint, Horizon, Position};
 use halyard_protocol::At;
 use quick_cache::sync::Cache;
 
-use crate::{Rows, hashes, ledger::COMMITS, positions, shard_index::ShardIndex};
+use crate::{Rows, ledger::COMMITS, positions, shard_index::ShardIndex};
 
 /// A snapshot of a replica that has applied at least its horizon's commit.
 pub struct View {
@@ -65,11 +65,6 @@ impl View {
                 recorded.expect("the log keeps unrecorded positions")
             }
         })
-    }
-
-    /// The same, but `None` unless the commit is known to be that of the history which `hash` names.
-    pub fn position_if_kept(&self, commit: CommitNo, hash: CommitHash) -> Option<Position> {
-        self.position_of(commit).filter(|_| hashes::of(self, commit) == Some(hash))
     }
 
     /// A stamped value with its position, unless it comes after the horizon.

@@ -3,8 +3,12 @@
 use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
-use halyard_model::{Cursor, PartitionId, Position, Result};
-use halyard_protocol::bridges::{Queued, ReadBridgeQueue};
+use halyard_model::{Cursor, Format, PartitionId, Result};
+use halyard_protocol::{
+    At,
+    bridges::{ItemName, Queued, ReadBridgeQueue, ReadNamedQueue, Transaction},
+};
+use parking_lot::Mutex;
 
 use super::Courier;
 
@@ -12,30 +16,50 @@ use super::Courier;
 /// transaction ends where this says.
 const BYTES_A_TRANSACTION: u32 = 850_000;
 
-/// How far a transaction reaches in some partitions, whose commits a new epoch has ordered again.
-pub type Moved = BTreeMap<PartitionId, Position>;
+/// The items of a transaction.
+pub struct Gathered {
+    pub items: Vec<Queued>,
+    /// Of each item, from format 6 on.
+    pub names: Vec<(PartitionId, ItemName)>,
+    pub end: Cursor,
+}
 
 impl Courier<'_> {
-    /// The items of a transaction, and where it ends. That is `until` unless it is full.
-    pub(super) async fn gather(
-        &self,
-        after: Cursor,
-        until: Cursor,
-        moved: &Moved,
-    ) -> Result<(Vec<Queued>, Cursor)> {
+    /// It ends at `until` unless it is full.
+    pub(super) async fn gather(&self, after: Cursor, until: Cursor) -> Result<Gathered> {
         let (log, partitions) =
-            (self.log(), Vec::from_iter(self.heard.borrow().queues_after(after)));
-        let read = |partition, after, bytes| {
-            let upto = moved.get(&partition).map_or(until.position, |it| until.position.max(*it));
-            let query = ReadBridgeQueue { bridge: self.number, after, upto, bytes };
-            self.bridges.cluster.read_partition(&log, partition, query)
+            (&self.log(), Vec::from_iter(self.heard.borrow().queues_after(after)));
+        let (cluster, names) = (&self.bridges.cluster, &Mutex::new(BTreeMap::new()));
+        let read = |partition, after, bytes| async move {
+            let query = ReadBridgeQueue { bridge: self.number, after, upto: until.position, bytes };
+            if cluster.format() < Format(6) {
+                return cluster.read_partition(log, partition, query).await;
+            }
+            let page = cluster.read_partition(log, partition, ReadNamedQueue(query)).await?;
+            names.lock().extend(page.iter().map(|(name, item)| (item.cursor, (partition, *name))));
+            Ok(page.into_iter().map(|(_, item)| item).collect())
         };
         let (mut items, is_full) = merge(&partitions, after, read).await?;
         let count = items.len();
-        items.retain(|item| item.cursor <= until || item.cursor.position > until.position);
+        items.retain(|item| item.cursor <= until);
         let last = items.last().filter(|_| is_full && items.len() == count);
         let end = last.map_or(until, |last| last.cursor);
-        Ok((items, end))
+        let names = items.iter().filter_map(|item| names.lock().remove(&item.cursor)).collect();
+        Ok(Gathered { items, names, end })
+    }
+
+    /// Those of one that is stored.
+    pub(super) async fn gather_again(
+        &self,
+        At { position, value }: &At<Transaction>,
+    ) -> Result<Gathered> {
+        let end = value.until.into_inner().unwrap_or(Cursor::end_of(*position));
+        match value.marks.get().filter(|_| value.epoch != self.log().epoch) {
+            Some(marks) => {
+                Ok(Gathered { items: self.read_named(&marks.own).await?, names: Vec::new(), end })
+            }
+            None => self.gather(value.after, end).await,
+        }
     }
 }
 
@@ -76,6 +100,7 @@ async fn merge<Page: Future<Output = Result<Vec<Queued>>>>(
 #[cfg(test)]
 mod tests {
     use futures::FutureExt;
+    use halyard_model::Position;
 
     use super::*;
 

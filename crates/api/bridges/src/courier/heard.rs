@@ -4,7 +4,10 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use halyard_cluster::{Subscription, Update};
 use halyard_model::{Cursor, Error, Frontier, Hint, Json, PartitionId, Position, Record, Result};
-use halyard_protocol::bridges::{Briefing, Home, LocateCommit, Marks, REGISTRY};
+use halyard_protocol::{
+    At,
+    bridges::{Briefing, Home, ItemName, Marks, REGISTRY},
+};
 use ruma::{OwnedRoomId, OwnedUserId};
 
 use super::Courier;
@@ -19,6 +22,7 @@ pub struct Heard {
     pub queued: Vec<Position>,
     /// No queue has anything up to here.
     pub trimmed: Position,
+    pub last_taken: BTreeMap<PartitionId, At<ItemName>>,
     /// Where a transaction was first begun, since this was last emptied.
     pub begun: Option<Position>,
     pub last_begun: Position,
@@ -39,6 +43,7 @@ impl Heard {
             log,
             queued,
             trimmed: Position(0),
+            last_taken: BTreeMap::new(),
             begun: None,
             last_begun: Position(0),
             typing: BTreeMap::new(),
@@ -53,16 +58,10 @@ impl Heard {
         all.filter(move |(_, last)| Cursor::end_of(**last) > cursor).map(|(id, _)| id)
     }
 
-    pub fn marks(&self) -> Marks {
-        let commits = self.queues_after(Cursor::end_of(self.trimmed)).map(|partition| {
-            let ordered = &self.log.partitions[usize::from(partition.0)];
-            (partition, LocateCommit(ordered.commit, ordered.hash))
-        });
-        Marks {
-            epochs_replaced: self.log.replaced.len(),
-            partition_count: self.log.partitions.len(),
-            commits: commits.collect(),
-        }
+    pub fn marks(&self, own: Vec<ItemName>) -> Marks {
+        let untrimmed = self.last_taken.values().filter(|last| last.position > self.trimmed);
+        let earlier = untrimmed.map(|last| last.value).collect();
+        Marks { epochs_replaced: self.log.replaced.len(), own, earlier }
     }
 
     pub fn has_news_after(&self, cursor: Cursor) -> bool {

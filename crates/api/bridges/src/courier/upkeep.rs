@@ -1,27 +1,31 @@
 //! Carries a change of the registry to every partition, and deletes from the queues.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use futures::{
     StreamExt, TryStreamExt,
     future::{join_all, try_join_all},
     stream,
 };
-use halyard_model::{Cursor, Error, Frontier, PartitionId, Position, Result};
+use halyard_model::{Cursor, Error, Format, Frontier, PartitionId, Position, Result};
 use halyard_protocol::{
     accounts::CreateAccount,
     bridges::{
-        Bridge, BridgeNo, CopyRegistry, FindBridgedAliases, FindQueuedUpTo, Registry,
-        ReviewBridgedAlias, SettleBridge, TrimBridgeQueue,
+        Bridge, BridgeNo, CopyRegistry, DropItems, FindBridgedAliases, FindNeedless,
+        FindQueuedUpTo, ItemName, Needless, Registry, ReviewBridgedAlias, SettleBridge,
+        TrimBridgeQueue,
     },
     outgoing::queue_name,
 };
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 
 use super::Courier;
 use crate::Bridges;
 
 const TRIM_AT_MOST_EVERY: Duration = Duration::from_millis(500);
+const THIN_AT_MOST_EVERY: Duration = Duration::from_secs(10);
+/// How many times as long as a round of thinning took, the next one waits.
+const THINNING_RESTS: u32 = 100;
 const ALIASES_AT_ONCE: usize = 16;
 
 impl Bridges {
@@ -92,6 +96,59 @@ impl Bridges {
 }
 
 impl Courier<'_> {
+    /// So the queue of a bridge that is down grows only with what the server keeps anyway.
+    pub(super) async fn keep_thinning(&self) -> Result<()> {
+        let (mut refused, mut pause) = (self.refused.subscribe(), THIN_AT_MOST_EVERY);
+        loop {
+            drop(refused.wait_for(Option::is_some).await);
+            let has_lasted = timeout(pause, refused.changed()).await.is_err();
+            let end = refused.borrow().filter(|_| has_lasted);
+            let Some(end) = end.filter(|_| self.bridges.cluster.format() >= Format(6)) else {
+                continue;
+            };
+            let (log, mut worked) = (self.log(), Duration::ZERO);
+            for partition in log.map.partition_ids() {
+                let began = Instant::now();
+                match self.thin(&log, partition, end).await {
+                    Ok(()) => worked += began.elapsed(),
+                    Err(error) => tracing::debug!(%error, "cannot thin a bridge's queue yet"),
+                }
+            }
+            pause = THIN_AT_MOST_EVERY.max(worked * THINNING_RESTS);
+        }
+    }
+
+    async fn thin(&self, log: &Frontier, partition: PartitionId, after: Cursor) -> Result<()> {
+        let (mut subjects, mut before) = (HashSet::new(), None);
+        loop {
+            let query = FindNeedless { bridge: self.number, after, before };
+            let (mut found, next) =
+                self.bridges.cluster.read_partition(log, partition, query).await?;
+            found.retain(|(_, needless)| match needless {
+                Needless::Already => true,
+                Needless::IfFollowed(subject) => !subjects.insert(*subject),
+            });
+            self.drop_items(log, partition, found.iter().map(|it| it.0).collect(), false).await?;
+            if next.is_none() {
+                return Ok(());
+            }
+            before = next;
+        }
+    }
+
+    pub(super) async fn drop_items(
+        &self,
+        log: &Frontier,
+        partition: PartitionId,
+        names: Vec<ItemName>,
+        are_taken: bool,
+    ) -> Result<()> {
+        let queue = queue_name(&log.map, partition);
+        let command = DropItems { queue, bridge: self.number, names, are_taken };
+        while !command.names.is_empty() && self.bridges.write_within(log, command.clone()).await? {}
+        Ok(())
+    }
+
     pub(super) async fn keep_trimming(&self) -> Result<()> {
         let (mut trimmed, mut partitions) = (Position(0), 0);
         loop {

@@ -1,0 +1,23 @@
+# A new courier could overtake the old one
+
+Found by reading.
+
+## How it showed
+
+After a takeover the next transaction followed the repeated one at once. The old worker's repeat could then come last. That itself was never seen.
+
+## Cause
+
+A courier trusts for a second that its transaction is the newest, and its successor did not wait that out.
+
+## Fix
+
+After finishing another's transaction that had items, a courier waits a second between storing the next and sending it.
+
+## What is left
+
+A request that is [held up on its way](../../../docs/inherent-limits.md#requests-to-a-bridge).
+
+## Test
+
+`new_courier_overtakes_the_old.py`.
