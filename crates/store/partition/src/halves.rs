@@ -191,6 +191,44 @@ mod tests {
     }
 
     #[test]
+    fn no_half_lists_an_owner_of_the_other_whom_its_own_rows_name_first() {
+        const ALIASES: Table<(OwnedRoomId, String), ()> = Table::new(TableNo::AliasesByRoom);
+        const MEMBERS: Table<OwnedUserId, ()> = Table::new(TableNo::HasStandings);
+        let ids = |sigil| (10..50).map(move |nth| format!("{sigil}{nth}:a"));
+        let mut parent = MemoryPartition::new(register);
+        for ((room, user), alias) in ids('!').zip(ids('@')).zip(ids('#')) {
+            let room = OwnedRoomId::try_from(room).unwrap();
+            let user = OwnedUserId::try_from(user).unwrap();
+            let join = |txn: &mut Txn| {
+                BY_ROOM.put(txn, &room, &String::new());
+                BY_USER.put(txn, (&user, &room), &());
+                MEMBERS.flag(txn, &user);
+                Ok(())
+            };
+            let name = |txn: &mut Txn| {
+                ALIASES.put(txn, (&room, &alias), &());
+                Ok(())
+            };
+            parent.transact(room.as_str(), join).unwrap();
+            parent.transact(&alias, name).unwrap();
+        }
+        let child = parent.split(register);
+        let mut map = ClusterMap { partitions: vec![Default::default()], ..Default::default() };
+        map.split(PartitionId(0));
+        for (id, half) in (0..).map(PartitionId).zip([parent, child]) {
+            let view = half.view_at(half.position());
+            for sigil in ['!', '@'] {
+                let next = |after: Option<&str>| view.next_owner(sigil as u8, after);
+                let found = Vec::from_iter(std::iter::successors(next(None), |it| next(Some(it))));
+                assert_eq!(
+                    found,
+                    Vec::from_iter(ids(sigil).filter(|it| map.partition_of(it) == id))
+                );
+            }
+        }
+    }
+
+    #[test]
     fn each_half_shows_its_own_owners_and_earlier_readers_all_until_the_rest_is_shed() {
         let rooms = Vec::from_iter(
             (10..50).map(|n| OwnedRoomId::try_from(format!("!{n} of x:a")).unwrap()),

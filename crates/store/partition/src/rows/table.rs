@@ -265,14 +265,25 @@ impl<V> Table<OwnedUserId, V> {
 }
 
 impl Rows {
-    /// The next room or user, by its `sigil`, that has a row in any table.
+    /// The next room or user, by its `sigil`, that is in this half and starts a key.
+    ///
+    /// Starting a key does not prove that, since an alias's row may start with its room, and a room's
+    /// with a member. Every command and lookup for an owner of another half is refused.
     pub(crate) fn next_owner(&self, sigil: u8, after: Option<&str>) -> Option<String> {
-        let ([first, end], start) = (of_owners(sigil), after.map(after_owner));
-        let (key, _) = self.range(start.as_deref().unwrap_or(&first), &end).next()?;
-        Some(Key::decode(&mut &key[1..]))
+        let [first, end] = of_owners(sigil);
+        let next = |after: Option<&str>| {
+            let start = after.map(after_owner);
+            let (key, _) = self.range(start.as_deref().unwrap_or(&first), &end).next()?;
+            Some(String::decode(&mut &key[1..]))
+        };
+        let mut id = next(after)?;
+        while !self.halves().holds(&id) {
+            id = next(Some(&id))?;
+        }
+        Some(id)
     }
 
-    /// The rooms that have a row in any table, in order.
+    /// This half's rooms that have a row in any table, in order.
     pub fn rooms(&self, after: Option<&RoomId>) -> impl Iterator<Item = OwnedRoomId> {
         let ids = std::iter::successors(self.next_owner(b'!', after.map(RoomId::as_str)), |id| {
             self.next_owner(b'!', Some(id))
