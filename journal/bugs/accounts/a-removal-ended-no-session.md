@@ -25,6 +25,9 @@ there again without it (`unallowed_offline_scope_refuses_every_login.py`).
 Back-channel logout needs setting up at the provider, and tells of a browser's logout, which need not come with a removal. A refresh token without `offline_access` may end with the
 browser's session, which would log people out daily. Neither was built.
 
+A fix was written, and never run, that ends after a week every login about which nobody can be asked. It was dropped: all users of such a provider would be signed out weekly, and one
+wrong clock would cancel their delayed events.
+
 ## Cost
 
 Format 6. A login makes one more commit, and each question to a provider two. If a provider replaces its token and that answer is lost, or a restore brings back

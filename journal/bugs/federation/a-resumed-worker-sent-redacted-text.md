@@ -1,0 +1,20 @@
+# A worker that resumed sent redacted text
+
+Found by the model-run test of recorded requests.
+
+## How it showed
+
+Servers were down, and their sender was paused while a message was redacted, or while they were denied. It resumed, and 5 to 10 of 24 got the text.
+
+## Cause
+
+Only the owner of a server's slot is told of redactions. By the code, the worker retried before it had read the map that replaced it.
+
+## Fix
+
+A retry, and any transaction that has waited for over a second, first passes the fence and finds itself still the owner. That costs a lagging server one round trip to the
+log for each transaction.
+
+## Test
+
+`fixed/resumed_worker_sends_redacted_text.py`.
