@@ -56,6 +56,12 @@ impl Pattern {
 }
 
 impl ServerPolicy {
+    /// By name, and not just for want of being on the list of allowed ones.
+    pub fn denies(&self, server: &ServerName) -> bool {
+        let host = plain_host(server);
+        self.denied.iter().any(|it| it.matches(&host))
+    }
+
     pub fn admit(&self, server: &ServerName) -> Result<()> {
         let host = plain_host(server);
         let is_in = |list: &BTreeSet<Pattern>| list.iter().any(|it| it.matches(&host));

@@ -132,9 +132,8 @@ async fn a_worker_that_cannot_hear_of_a_denial_takes_nothing_from_a_server() -> 
     Ok(())
 }
 
-/// A known issue.
 #[tokio::test]
-async fn a_denied_servers_message_still_comes_through_another() -> Result<()> {
+async fn a_denied_servers_message_comes_through_another_without_its_content() -> Result<()> {
     let remotes = Remotes::start(&["bad.test", "far.test"]).await?;
     let (bad, far) = (&remotes.servers()[0], &remotes.servers()[1]);
     let site = Site::among(&NODES, &remotes).await?;
@@ -145,6 +144,13 @@ async fn a_denied_servers_message_still_comes_through_another() -> Result<()> {
     }
     site.admin("servers deny bad.test").await?;
     let spam = bad.build(&room, Draft::message(&bad.user("bob"), "spam")).await?;
-    far.transaction(vec![json!(bad.pdu(&room, &spam).await?.json)], Vec::new()).await?;
-    ann.get(&format!("/rooms/{}/event/{}", escape(&room), escape(&spam))).await.map(drop)
+    let path = format!("/rooms/{}/event/{}", escape(&room), escape(&spam));
+    let spam = vec![json!(bad.pdu(&room, &spam).await?.json)];
+    far.transaction(spam.clone(), Vec::new()).await?;
+    assert_eq!(ann.get(&path).await?["content"], json!({}));
+
+    site.admin("servers undeny bad.test").await?;
+    bad.transaction(spam, Vec::new()).await?;
+    assert_eq!(ann.get(&path).await?["content"]["body"], "spam");
+    Ok(())
 }
