@@ -61,4 +61,5 @@
 | [An old access token opened its session](an-old-token-opened-its-session.md) | Model-run reading of the docs | Fixed, with a rest |
 | [One account filled the disks](one-account-filled-the-disks.md) | Model-run test of clients | Fixed, with a rest |
 | [One client took all of a proxy's connections](one-client-took-a-proxys-connections.md) | Model-run reading of the docs | Fixed, with a rest |
+| [Two ways round the quota](two-ways-round-the-quota.md) | Model-run test of the fixes to quotas | Fixed, with a rest |
 | [The admin API took what it should refuse](the-admin-api-took-too-much.md) | Model-run test of clients | Fixed |

@@ -114,5 +114,7 @@
 | [We acknowledged messages that every other server would hide](messages-that-nobody-hears-get-200.md) | Random honest use | Fixed, with a rest |
 | [Our pages of missing events made Synapse put members out](old-history-becomes-synapses-tips.md) | Random honest use | Fixed |
 | [One server could fill the disks](one-server-filled-the-disks.md) | Model-run reading of the docs | Fixed, with a rest |
+| [Strangers' trays had no bound](strangers-trays-had-no-bound.md) | Model-run reading of the journal | Fixed |
+| [A full tray dropped a side branch](a-full-tray-dropped-a-side-branch.md) | Model-run test of clients and connectors | Fixed |
 | [Of two users who joined at once, one stayed joined on her own server alone](two-joins-undo-each-other.md) | Model-run test of several servers | Fixed |
 | [Four ways in which we and Synapse stayed apart](what-synapse-drops-is-not-made-up-for.md) | Random honest use | Fixed, with a rest |

@@ -18,11 +18,15 @@ Another server's request passes the fence, and is then checked against the lists
 
 One more round trip to the log for each such request. It was not timed.
 
+## Through other servers
+
+A denied server's messages still came through the other servers of a room. They are now pruned where every received event is checked, as if their hash were wrong. That leaves no hole
+in the graph, and a whole copy gives the content back after an `undeny`. Where none comes, as with history, it stays empty. `allow-only` prunes nothing.
+
 ## What is left
 
-Such a worker may still send to that server for as long. A denied server's events also still come through other servers of a shared room: its state events must count, or
-the room's state would differ here. Hiding only its messages was not tried. They would stay missing after an `undeny`, and under `allow-only` every room would have holes.
+A frozen worker may still send to that server for 1.5 s. Its state events and redactions must count, or the room would differ here.
 
 ## Test
 
-`a_worker_that_cannot_hear_of_a_denial_takes_nothing_from_a_server`. `a_denied_servers_message_still_comes_through_another` shows what is left.
+`a_worker_that_cannot_hear_of_a_denial_takes_nothing_from_a_server` and `a_denied_servers_message_comes_through_another_without_its_content`.

@@ -24,11 +24,7 @@ While a server is put off, its users are not heard here, and nor are their chang
 
 ## What is left
 
-Nothing is refunded, so on a disk that is over half full, traffic alone can still put a server off. The disk is that of the store which counts for the server, so where
-not every store has every partition, a flood of one room can fill others first. Both come from reading.
-
-Each server name has a quota, and a tray in the inbox of each room that we are in. Nothing shows that many names are one party's, and a quota that strangers share would let one of them
-[put off honest servers](../../an-inbox-without-clocks.md#what-is-left).
+A [later fix](../accounts/two-ways-round-the-quota.md) added refunds, the right disks and a reserve.
 
 ## Test
 

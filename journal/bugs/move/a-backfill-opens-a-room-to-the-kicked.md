@@ -14,10 +14,10 @@ came after her kick.
 
 ## Fix
 
-Such an event is sent with the number under which it got its place. One difference from a single pass remains: a stay that lies wholly in such history
-is not recorded, so that former member reads none of it. Copying the room anew would mend that, and was not tried.
+Such an event is sent with the number under which it got its place. A stay that lay wholly in such history was still not recorded, so that former member read none of it.
+Stays follow the order of commits, and none can be put in earlier. So a room with other servers and such a purged stay waits for the last pass, which is longer by its events.
 
 ## Test
 
-`backfill_between_passes_opens_a_room_to_the_kicked.py`, under `tests/known_issues`. `tests/clients/test_move_series.py` compares a series of passes
+`backfill_between_passes_opens_a_room_to_the_kicked.py` and `move_loses_a_former_members_history.py`, under `tests/known_issues`. `tests/clients/test_move_series.py` compares a series of passes
 with a single one.

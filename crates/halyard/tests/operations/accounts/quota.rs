@@ -86,17 +86,19 @@ async fn a_server_that_floods_is_put_off_while_there_is_room_for_others() -> Res
 
 #[tokio::test]
 async fn many_server_names_within_their_quotas_leave_room_for_our_users() -> Result<()> {
-    let names = Vec::from_iter((0..32).map(|nth| format!("flood{nth}.test")));
+    let names = Vec::from_iter((0..33).map(|nth| format!("flood{nth}.test")));
     let remotes = Remotes::start(&Vec::from_iter(names.iter().map(String::as_str))).await?;
     let site = small_site(&remotes).await?;
     import_ann(&site).await?;
     for nth in 0.. {
         assert!(nth < 400, "they have sent more than the disk holds");
-        match mail_ann(&site, &remotes, nth % names.len(), nth).await? {
+        match mail_ann(&site, &remotes, nth % 32, nth).await? {
             429 => break,
             status => assert_eq!(status, 200),
         }
     }
+    // A known issue: one that has sent nothing is put off with them.
+    assert_eq!(mail_ann(&site, &remotes, 32, 0).await?, 429);
     assert!(site.metrics("node-1").await?.contains("\nhalyard_disk_full 0\n"));
     site.homeserver.register("bob").await?.create_room(json!({})).await.map(drop)
 }
