@@ -9,7 +9,7 @@ from collections import Counter
 
 from aiohttp import web
 from lost_log import force_over_empty_log
-from ops import CONTROL, in_room, run, say, sites
+from ops import in_room, run, say, sites
 from warden_kit import Bridge, launch, soon
 
 

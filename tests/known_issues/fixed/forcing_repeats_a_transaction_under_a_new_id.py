@@ -11,7 +11,7 @@ from typing import Any
 
 from aiohttp import web
 from lost_log import force_over_empty_log
-from ops import CONTROL, in_room, run, say, sites
+from ops import in_room, run, say, sites
 from warden_kit import Bridge, launch, soon
 
 
