@@ -11,7 +11,7 @@
 | [A bridge missed devices from before a room was encrypted](a-bridge-misses-devices-when-encryption-starts.md) | Model-run test of clients | Fixed |
 | [A bridge let itself into a private room by an alias](a-bridge-names-a-private-room.md) | Model-run test of clients | Fixed |
 | [A bridge saw typing in a room that it no longer followed](a-bridge-sees-typing-after-the-alias-went.md) | Model-run test of connectors | Fixed |
-| [A forcing repeated a bridge's transaction under a new id](a-forcing-repeats-a-transaction.md) | Model-run test of admins' tools | Fixed, with a rest |
+| [A forcing repeated a bridge's transaction under a new id](a-forcing-repeats-a-transaction.md) | Model-run test of admins' tools | Fixed |
 | [A bridge's directory kept an upgraded room](a-network-keeps-an-upgraded-room.md) | Model-run test of bridges | Fixed |
 | [A removed bridge was sent later messages](a-removed-bridge-is-sent-later-messages.md) | Model-run test of clients | Fixed |
 | [A removed bridge's parked poll got a later message](a-removed-bridge-reads-by-its-poll.md) | Model-run test of connectors | Fixed |
@@ -21,3 +21,5 @@
 | [Redactions swelled a transaction, and stopped a bridge for good](redactions-swell-a-transaction.md) | Model-run test of connectors | Fixed |
 | [State that was made whole stayed empty at a bridge](restored-state-stays-empty.md) | Model-run test of admins' tools | Fixed |
 | [An upgraded worker sent bridges nothing while a store ran 0.4.0](an-upgraded-worker-stops-a-bridge.md) | Model-run test of the fixes | Fixed |
+| [The queue of a bridge that is down outgrew all that it referred to](a-down-bridges-queue-grows.md) | Reading | Fixed |
+| [A new courier could overtake the old one](a-new-courier-overtakes-the-old.md) | Reading | Fixed |

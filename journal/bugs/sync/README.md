@@ -50,3 +50,6 @@
 | [One member's references refused every sync of another](references-refused-every-sync.md) | Model-run stress test | Fixed |
 | [Renewed typing never came](renewed-typing-never-came.md) | Model-run test of Fresh | Fixed, with a rest |
 | [Too many keys of state refused every sync](too-many-keys-refused-every-sync.md) | Reading | Fixed |
+| [A sliding range began at the first room](a-range-began-at-the-first-room.md) | Reading | Fixed |
+| [An invite kept a stale `is_dm` and stale lists](an-invite-kept-stale-labels.md) | Reading | Fixed |
+| [A restore loses a large filter](a-restore-loses-a-large-filter.md) | Reading | Open |
