@@ -15,6 +15,7 @@ With --control no disk goes back.
 import argparse
 import asyncio
 import random
+import re
 import time
 from contextlib import suppress
 from typing import Any
@@ -27,6 +28,7 @@ FORCE = ("force-recovery", "--accept-lost-writes")
 PATIENCE_S = 90
 # Nodes that start together wait for each other for a moment.
 HESITATION_S = 6
+ADDED = re.compile(r'group=(\S+) change=AddNodes\(\{(\d+): Member \{ name: "(.+?)"')
 
 
 class BrokenError(Exception):
@@ -43,6 +45,7 @@ class Story:
         self.people: Any = []
         self.ages: dict[str, int] = {}
         self.dead: str | None = None
+        self.added: set[tuple[str, str, str]] = set()
         self.advice = ""
 
     async def begin(self) -> None:
@@ -65,7 +68,9 @@ class Story:
             copy_running(site, *site.keepers)
             copied, holders = holders, await self.holders()
         print(f"moment {number}:", {group: sorted(nodes) for group, nodes in holders.items()})
-        self.moments.append(Moment(holders, [*self.parents], self.restores))
+        added = {it for node in site.keepers for it in ADDED.findall(site.log(node))} - self.added
+        self.added |= added
+        self.moments.append(Moment(holders, [*self.parents], self.restores, {(group, node) for group, _, node in added}))
         for node in site.keepers:
             (site.folder / node / "copy").rename(site.folder / node / f"moment-{number}")
 
@@ -177,7 +182,8 @@ class Story:
             raise BrokenError(f"forcing began and did not finish: {said}")
         if "would be refused" not in advice and (await self.site.admin(FORCE[0]))[1] == said:
             raise BrokenError(f"the status does not say that forcing is refused: {said}")
-        owners = [it for user, room in self.people for it in (user.user, room)] + [None] * (LOGS[0] in self.ages)
+        # Enough for some to be in every partition.
+        owners = [*map(str, range(2000))] + [None] * (LOGS[0] in self.ages)
         if self.disks().are_of_one_history() and all(map(self.disks().has_majority, owners)):
             raise BrokenError(f"every group has a majority, and forcing says: {said}")
         return False

@@ -1,6 +1,6 @@
 """What a mix of disks from a cluster's past holds, by where the status placed each group at the time. No IO happens here."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import xxhash
 
@@ -12,6 +12,8 @@ class Moment:
     holders: dict[str, set[str]]
     parents: list[int]
     restores: int
+    newcomers: set[tuple[str, str]] = field(default_factory=set)
+    """Each group and node that joined it since the moment before. It may have left meanwhile, and is then another member."""
 
     def group_of(self, owner: str | None) -> str:
         """`None` stands for the log."""
@@ -49,7 +51,9 @@ class Disks:
         restores = self.moments[newest].restores
 
         def stayed(node: str) -> bool:
-            return all(node in it.holders_of(owner) and it.restores == restores for it in self.moments[copies[node] : newest + 1])
+            since = self.moments[copies[node] : newest + 1]
+            came_back = any((it.group_of(owner), node) in it.newcomers for it in since[1:])
+            return not came_back and all(node in it.holders_of(owner) and it.restores == restores for it in since)
 
         return sum(map(stayed, copies)) >= 2
 

@@ -182,7 +182,7 @@ async fn an_old_parent_lacks_rows_that_its_child_has_and_those_are_only_saved() 
     exchange_disks(&site, &first)?;
     later.iter().try_for_each(|node| fs::remove_dir_all(site.data(node)))?;
     site.start(&all)?;
-    site.until("status", "history is lost").await?;
+    site.until("status", "force-recovery").await?;
     let said = site.admin(FORCE).await?;
     let saved = said.split(' ').find(|word| word.ends_with(".rows")).context("nothing is saved")?;
     assert!(fs::metadata(saved)?.len() > 0);
