@@ -63,3 +63,12 @@
 | [One client took all of a proxy's connections](one-client-took-a-proxys-connections.md) | Model-run reading of the docs | Fixed, with a rest |
 | [Two ways round the quota](two-ways-round-the-quota.md) | Model-run test of the fixes to quotas | Fixed, with a rest |
 | [The admin API took what it should refuse](the-admin-api-took-too-much.md) | Model-run test of clients | Fixed |
+| [A removal missed people who had no session](a-removal-missed-people-without-a-session.md) | Model-run test of clients and connectors | Fixed |
+| [The page that chooses a name logged a removed person in](the-name-page-logged-a-removed-person-in.md) | Model-run test of clients and connectors | Fixed |
+| [A partition that failed during one inquiry stopped all removals](a-dead-partition-stopped-all-removals.md) | Model-run test of clients and connectors | Fixed |
+| [A restart or a slow provider signed users out](a-dropped-answer-signed-users-out.md) | Model-run test of clients and connectors | In part |
+| [A declined scope signed a user's other devices out](a-declined-scope-signed-other-devices-out.md) | Model-run test of clients and connectors | Fixed |
+| [A provider that refuses `offline_access` late stopped logins](a-refused-offline-code-stopped-logins.md) | Model-run test of clients and connectors | Fixed |
+| [A device's code ended five minutes after it was allowed](an-allowed-device-code-ended-early.md) | Model-run test of clients and connectors | Fixed |
+| [A newcomer was told that her own name was taken](a-newcomers-own-name-was-taken.md) | Model-run test of recorded requests | Fixed |
+| [An abandoned refresh ended the token that its retry had got](an-abandoned-refresh-ended-the-newer-token.md) | Model-run test of recorded requests | Fixed |

@@ -118,3 +118,4 @@
 | [A full tray dropped a side branch](a-full-tray-dropped-a-side-branch.md) | Model-run test of clients and connectors | Fixed |
 | [Of two users who joined at once, one stayed joined on her own server alone](two-joins-undo-each-other.md) | Model-run test of several servers | Fixed |
 | [Four ways in which we and Synapse stayed apart](what-synapse-drops-is-not-made-up-for.md) | Random honest use | Fixed, with a rest |
+| [A worker that resumed sent redacted text](a-resumed-worker-sent-redacted-text.md) | Model-run test of recorded requests | Fixed |
