@@ -1,6 +1,6 @@
 # What two quotas drop
 
-A model-run reading of the manual listed both as lost data. The ways out were weighed on paper, and none was built.
+A model-run reading of the manual listed both as lost data. For the inbox, the ways out were weighed on paper.
 
 ## The inbox
 
@@ -20,8 +20,4 @@ of users who are not known to be in the room. A tray goes only where we have no 
 
 ## Pushes after a day of failures
 
-A gateway that is down and one that will never take this notification give the same answers. So a pusher that keeps its order either passes one over or
-[may wait for ever](bugs/push/a-failing-push-blocks-its-pusher.md). It could go back for those once a later one is taken. That can be done, but a phone
-would then ring for every message of a gateway's lost weeks, out of order. The messages themselves come with the next sync.
-
-`a_push_is_passed_over_after_a_day_of_failures_though_its_node_restarts` asserts the drop.
+An outage [no longer drops any](bugs/push/a-long-outage-drops-pushes.md).

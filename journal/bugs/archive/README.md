@@ -39,3 +39,4 @@
 | [A bucket that hung stalled the restore of a single backup](a-hanging-bucket-stalls-a-restore.md) | Model-run test of restores | Fixed |
 | [A second, nearer restore undid a change of password](a-nearer-restore-undoes-a-password.md) | Model-run test of restores | Fixed |
 | [A copy of a stopped node joined the server](a-stopped-nodes-copy-joins.md) | Model-run test of rehearsals | Fixed |
+| [While the archive is down, the loss of every disk costs more than 10 s](an-outage-widens-the-loss.md) | Model's reading of the manual | No fix is possible |

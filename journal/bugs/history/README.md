@@ -51,16 +51,17 @@
 | [`redact` read only the timeline](redact-read-only-the-timeline.md) | Model-run test of moderation and that of the operator's tools | Fixed |
 | [A purge emptied a later message](a-purge-emptied-a-later-message.md) | Model-run test of the fixes to delayed events and removal | Fixed |
 | [A fast clock purged the days to keep](a-fast-clock-purged-the-days-to-keep.md) | Model-run test of the fixes to clocks | Fixed, with a rest |
-| [A fast clock purges the days to keep, in the first hour](a-fast-clock-purges-in-the-first-hour.md) | Model-run test of the fixes to writes and sync | Open |
+| [A fast clock purges the days to keep, in the first hour](a-fast-clock-purges-in-the-first-hour.md) | Model-run test of the fixes to writes and sync | Fixed |
 | [A fetched rename looked like a join](a-fetched-rename-looked-like-a-join.md) | Model-run test of other servers' bug reports | Fixed |
 | [No sync told of a message that came after its descendant](a-late-message-is-in-no-sync.md) | Model's comparison of the promises with the docs | Fixed, with a rest |
 | [A leader and its followers gave different bodies for one commit](a-leader-remembers-an-outdated-sender.md) | Random test of late keys | Fixed |
 | [Bundles swelled a page of threads](bundles-swelled-a-page-of-threads.md) | Model-run test of the fixes to writes and sync | Fixed |
 | [Bundles swelled a page of history](bundles-swelled-a-page.md) | Model-run stress test | Fixed |
 | [History behind a rejected event was thrown away each time that it was fetched](history-behind-a-rejected-event-is-lost.md) | Model-run test of several servers | Fixed |
-| [Past 128 stays in a room, a user lost the history of the middle ones](middle-stays-lose-their-history.md) | Model-run reading of the manual | Fixed, with a rest |
+| [Past 128 stays in a room, a user lost the history of the middle ones](middle-stays-lose-their-history.md) | Model-run reading of the manual | Fixed |
 | [`redact` left a user's name in their invites](redact-left-a-name-in-invites.md) | Model-run test of clients | Fixed |
 | [`redact` passed over history that was not fetched](redact-passed-over-unfetched-history.md) | Model-run test of the admin API | Fixed |
 | [Retention waits for the finalize](retention-waits-for-the-finalize.md) | Model-run test of the fixes to clocks | Open |
 | [A purged room kept its topic and its members' names](a-purged-room-kept-its-state.md) | Model-run reading of the docs | Fixed |
 | [A message that waited for its key, and was then rejected, escaped every purge](a-waiting-message-escaped-every-purge.md) | Model-run reading of purging | Fixed |
+| [A server that was owed purged messages gets them empty](a-purge-empties-what-is-owed.md) | Model's reading of the manual | No fix is possible |

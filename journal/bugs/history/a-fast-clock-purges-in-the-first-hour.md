@@ -12,8 +12,8 @@ Without a policy the count of time begins after an hour. Until then [the room's 
 
 ## Fix
 
-None yet. The count would have to begin with the cluster, whose first commit other rules take for a sign of use.
+Without a count, as also before the finalize, `--keep-days` purges nothing. It prints the date that its clock gives, for `--before`. The cost is that second command.
 
 ## Test
 
-`fast_clock_purges_after_one_message.py` still shows it.
+`tests/known_issues/fixed/fast_clock_purges_after_one_message.py`.

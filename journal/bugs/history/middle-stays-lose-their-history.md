@@ -1,6 +1,6 @@
 # Past 128 stays in a room, a user lost the history of the middle ones
 
-Found by a model-run reading of the manual, which admitted it. It is fixed but for a rest.
+Found by a model-run reading of the manual, which admitted it.
 
 ## How it showed
 
@@ -14,8 +14,8 @@ The list of a user's changes of membership [is thinned](../../bounding-one-accou
 
 The room's state still has every change. A page or a single event now asks it wherever the list may have been thinned. That costs a read for each event, so such a page ends after 200.
 
-Syncs, past state, lists of threads and bundles still judge by the list, and leave those times out. No fix for them was tried.
+Past state, lists of threads and bundles ask it too. A sync across such a stay is `limited`, so its client pages.
 
 ## Test
 
-`tests/known_issues/fixed/middle_stays_lose_their_history.py`. `tests/known_issues/delivery/middle_stay_loses_its_threads.py` shows what is left.
+`tests/known_issues/fixed/middle_stays_lose_their_history.py`. `middle_stay_loses_its_threads.py`, beside it, covers the others.

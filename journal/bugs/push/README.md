@@ -19,3 +19,4 @@
 | [A pusher that got 429 was set](a-refused-pusher-was-set.md) | Model-run test of overload | Fixed |
 | [A waiting push ignored new settings](a-waiting-push-ignored-new-settings.md) | Model-run test of clients | Fixed |
 | [The badge stayed after a room was muted](the-badge-stayed-after-muting.md) | Model-run test of connectors | Fixed |
+| [After a day of a gateway's failures, every push was dropped](a-long-outage-drops-pushes.md) | Model's reading of the manual | Fixed |

@@ -104,3 +104,4 @@
 | [A partition that was lost soon after a forcing stopped every sync at a new worker](rosters-come-slowly-after-a-forcing.md) | Reading | Fixed, with a rest |
 | [The status advised starting nodes that ran, or a forcing that was refused](the-status-advised-what-was-refused.md) | Model-run test of random rollbacks | Fixed |
 | [Two repairs gave up on a full disk](two-repairs-gave-up-on-a-full-disk.md) | Reading | Fixed |
+| [A start on a current copy drops all one-time keys](a-current-copy-drops-one-time-keys.md) | Model's reading of the manual | No fix is possible |

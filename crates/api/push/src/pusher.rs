@@ -41,7 +41,7 @@ const ROOMS_AT_ONCE: usize = 16;
 const EVENTS_A_PAGE: u32 = 20;
 /// In the pages of all those rooms together.
 const EVENTS_HELD: u32 = 64;
-/// A gateway that has failed for so long gets one attempt for each notification, until it takes one.
+/// A notification that has failed for so long is passed over, if its gateway takes mere counts.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(24 * 3600);
 /// Receipts within this time share one notification of the lower counts.
 const RECOUNT_WITHIN: Duration = Duration::from_secs(3);
@@ -497,9 +497,19 @@ impl<'a> Task<'a> {
                     rejected = Some(stored.pusher.clone());
                 }
                 // Counts alone must not hold up the events behind them.
-                let may_retry = failing_for < GIVE_UP_AFTER && notification.about.is_some();
-                if may_retry && matches!(outcome, Outcome::KeyRejected | Outcome::Failed) {
-                    left.push(notification);
+                if notification.about.is_some()
+                    && matches!(outcome, Outcome::KeyRejected | Outcome::Failed)
+                {
+                    let is_at_fault = failing_for >= GIVE_UP_AFTER
+                        && last_pause.is_some()
+                        && !self.fails(&Notification::of_counts(), badge).await?;
+                    if is_at_fault {
+                        // The gateway may have returned only just now.
+                        self.fails(&notification, badge).await?;
+                        is_taken = true;
+                    } else {
+                        left.push(notification);
+                    }
                 }
                 self.stored = Some(stored);
             }
@@ -525,6 +535,10 @@ impl<'a> Task<'a> {
         }
         bring_forward(&mut self.save_by, SAVE_PUSHED_WITHIN);
         Ok(true)
+    }
+
+    async fn fails(&self, notification: &Notification, badge: Option<Badge>) -> Result<bool> {
+        Ok(self.attempt(notification, badge).await?.is_none_or(|it| it.1 == Outcome::Failed))
     }
 
     /// Also returns the pusher as it was just before. `None` if that is gone.

@@ -13,7 +13,7 @@ use halyard_model::{
     StateKey, Visibility,
 };
 use halyard_protocol::{
-    At, Owned, Query,
+    Owned, Query,
     deferred::{Deferring, StateRange},
     history::{Entry, MemberRoom, ReadEvent, ReadState, RoomOf, State},
     moving::{Bearing, FindMoved},
@@ -130,7 +130,11 @@ impl Reader {
         let reach = self.reach().await?;
         let (viewer, mut at) = (self.viewer(), at.map_or(reach, |at| at.min(reach)));
         let ends_stay = |at| viewer.upto(at).last_stay_end() == Some(at);
-        if viewer.membership_at(at) != Some(Membership::Join) {
+        let membership = match viewer.may_have_forgotten(at) {
+            true => self.membership_by_state(at).await?,
+            false => viewer.membership_at(at),
+        };
+        if membership != Some(Membership::Join) {
             let seen = viewer.sees_state_from(at, self.visibility_at(at).await?);
             if seen == Some(at) {
                 return Ok((at, None));
@@ -171,10 +175,12 @@ impl Reader {
         if sees || !viewer.may_have_forgotten(position) {
             return Ok(sees);
         }
+        Ok(viewer.can_see_as(self.membership_by_state(position).await?, entry))
+    }
+
+    async fn membership_by_state(&self, at: Position) -> Result<Option<Membership>> {
         let own = Select::Keys(vec![StateKey::member(&self.user)]);
-        let value =
-            self.read_state(position, &own).await?.events.first().and_then(|it| it.membership);
-        Ok(Viewer { memberships: &[At { position, value }], ..viewer }.can_see(entry))
+        Ok(self.read_state(at, &own).await?.events.first().and_then(|it| it.membership))
     }
 
     pub fn render<T>(&self, event: &Event) -> Raw<T> {

@@ -62,7 +62,9 @@ impl Viewer<'_> {
     /// Whether only the room's state can tell what the user was at `position`.
     pub fn may_have_forgotten(self, position: Position) -> bool {
         let stays = |it: Self| it.memberships.iter().filter(|change| is_join(change)).count();
-        stays(self) >= Self::MOST_STAYS && stays(self.upto(position)) == 1
+        self.memberships.len() >= Self::MOST_STAYS
+            && stays(self) >= Self::MOST_STAYS
+            && stays(self.upto(position)) == 1
     }
 
     /// The commit that last ended a stay as a joined member.
@@ -107,6 +109,12 @@ impl Viewer<'_> {
     pub fn copy_of(self, entry: &Entry) -> Arc<Event> {
         let event = &entry.event.event;
         if self.finds_erased(entry) { erased_copy(event) } else { event.clone() }
+    }
+
+    /// For an event at which the room's state shows a membership that the list [lacks](Self::may_have_forgotten).
+    pub fn can_see_as(self, value: Option<Membership>, entry: &Entry) -> bool {
+        Viewer { memberships: &[At { position: entry.cursor.position, value }], ..self }
+            .can_see(entry)
     }
 
     pub fn can_see(self, entry: &Entry) -> bool {

@@ -1,6 +1,7 @@
 //! `halyard admin rooms`: lists and blocks rooms, and purges a room or its old history.
 
 use anyhow::{Context, Result, ensure};
+use halyard_archive::time_text;
 use halyard_cluster::Cluster;
 use halyard_model::now_ms;
 use halyard_protocol::{
@@ -76,20 +77,24 @@ pub async fn resolve(cluster: &Cluster, room: OwnedRoomOrAliasId) -> Result<Owne
 
 /// By this machine's clock, unless that is hours ahead of the time that the cluster has counted.
 async fn days_ago(cluster: &Cluster, room: &RoomId, days: u32) -> Result<u64> {
-    let (mut now, over_ms) = (now_ms(), u64::from(days) * DAY_MS);
+    let (now, over_ms) = (now_ms(), u64::from(days) * DAY_MS);
     let query = ReadCountedTime { room: room.into(), over_ms };
-    if days > 0
-        && cluster.format() >= CountTime::SINCE
-        && let Some(counted) = cluster.read(&*cluster.frontier().await?, query).await?
-        && let hours @ 3.. = now.saturating_sub(counted) / HOUR_MS
-    {
-        println!(
+    let counted = match days {
+        0 => Some(now),
+        _ if cluster.format() < CountTime::SINCE => None,
+        _ => cluster.read(&*cluster.frontier().await?, query).await?,
+    };
+    let by_clock = now.saturating_sub(over_ms);
+    let doubt = match counted.map(|counted| now.saturating_sub(counted) / HOUR_MS) {
+        Some(..3) => return Ok(by_clock),
+        Some(hours) => format!(
             "This clock is {hours} hours ahead of the time that the server has counted, so that much \
-             more is kept. If the clock is right, name a time with --before."
-        );
-        now = counted;
-    }
-    Ok(now.saturating_sub(over_ms))
+             more is kept."
+        ),
+        None => "The server has not begun to count time, so everything is kept.".into(),
+    };
+    eprintln!("{doubt} If the clock is right, give --before {}", time_text(by_clock));
+    Ok(counted.unwrap_or(0).saturating_sub(over_ms))
 }
 
 pub async fn run(remote: &Remote, command: Command) -> Result<()> {

@@ -528,7 +528,8 @@ async fn an_event_is_pushed_however_it_is_dated() -> Result<()> {
 
 /// The pauses between attempts are left out, and still add up.
 #[tokio::test]
-async fn a_push_is_passed_over_after_a_day_of_failures_though_its_node_restarts() -> Result<()> {
+async fn a_push_is_passed_over_only_if_it_has_failed_for_a_day_and_its_gateway_works() -> Result<()>
+{
     let dir = tempfile::tempdir()?;
     let (executable, halyard) = (dir.path().join("hasty"), env!("CARGO_BIN_EXE_halyard"));
     fs::write(
@@ -552,13 +553,20 @@ async fn a_push_is_passed_over_after_a_day_of_failures_though_its_node_restarts(
     stage.server.kill_all();
     stage.server.restart().await?;
     _ = fail(&mut gateway, 44).await?.send((StatusCode::BAD_GATEWAY, json!({})));
+    drop(gateway.next_call().await?);
+    assert!(gateway.next_of_any_kind().await?["event_id"].is_null());
+    _ = gateway.next_call().await?.send((StatusCode::BAD_GATEWAY, json!({})));
 
     let next = stage.ann.say(room, "next").await?;
     drop(gateway.next_call().await?);
     assert_eq!(gateway.next().await?["event_id"], next);
-    let last = stage.ann.say(room, "gets a whole day again").await?;
-    drop(fail(&mut gateway, 144).await?);
-    assert_eq!(gateway.next().await?["event_id"], last);
+    let owed = [stage.ann.say(room, "outlasts").await?, stage.ann.say(room, "an outage").await?];
+    let call = fail(&mut gateway, 300).await?;
+    gateway.waiting.close();
+    drop(call);
+    for event in owed {
+        assert_eq!(gateway.next().await?["event_id"], event);
+    }
     Ok(())
 }
 

@@ -99,7 +99,7 @@ pub fn read_threads(view: &View, query: ReadThreads) -> Result<Threads> {
         let entry = || timeline::entry(view, room, events::find(view, room, &root)?);
         let find = || {
             // This spares a newcomer the replies of every thread that is hidden from them.
-            entry().filter(|root| viewer.can_see(root))?;
+            entry().filter(|root| sees(view, room, viewer, root))?;
             Some(relations.of(&root, THREAD).next()?.cursor)
         };
         if last.is_some()
@@ -137,6 +137,12 @@ fn as_reference(mut entry: Entry) -> Entry {
     entry
 }
 
+fn sees(view: &View, room: &RoomId, viewer: Viewer, entry: &Entry) -> bool {
+    let at = entry.cursor.position;
+    let membership = || state::membership_at(view, room, viewer.user, view.commit_at(at));
+    viewer.can_see(entry) || viewer.may_have_forgotten(at) && viewer.can_see_as(membership(), entry)
+}
+
 /// A room's relations up to commit `at`, as one user may see them.
 struct Relations<'a> {
     view: &'a View,
@@ -155,7 +161,7 @@ impl Relations<'_> {
             .filter_map(move |(_, id)| {
                 timeline::entry(view, room, events::indexed(view, room, &id))
             })
-            .filter(move |child| viewer.can_see(child) && !viewer.finds_erased(child))
+            .filter(move |child| sees(view, room, viewer, child) && !viewer.finds_erased(child))
     }
 }
 

@@ -68,7 +68,16 @@ pub fn count_keys(rows: &Rows, room: &RoomId) -> usize {
 }
 
 pub fn membership(rows: &Rows, room: &RoomId, user: &UserId) -> Option<Membership> {
-    holder(rows, room, &StateKey::member(user), rows.upto())?.membership
+    membership_at(rows, room, user, rows.upto())
+}
+
+pub fn membership_at(
+    rows: &Rows,
+    room: &RoomId,
+    user: &UserId,
+    at: CommitNo,
+) -> Option<Membership> {
+    holder(rows, room, &StateKey::member(user), at)?.membership
 }
 
 /// The auth rules let a member event have any state key, but only a user id names a member.

@@ -88,9 +88,7 @@ pub fn register(builder: &mut Builder, server: &Arc<Server>) {
         .quick_query(|view, ReadPurge { room }| Ok(progress(view, &room)))
         .migration(remnants::migration(server))
         .query(find_expired)
-        .query(|view, ReadCountedTime { room, over_ms }| {
-            Ok(age::counted_ms(view, over_ms).or_else(|| halyard_history::newest_date(view, &room)))
-        })
+        .query(|view, ReadCountedTime { over_ms, .. }| Ok(age::counted_ms(view, over_ms)))
         .job(|cluster, GoOnPurging(room)| async move {
             fail::fail_point!("purge.step");
             cluster.write(ContinuePurge { room }).await
