@@ -13,6 +13,7 @@ A courier trusts for a second that its transaction is the newest, and its succes
 ## Fix
 
 After finishing another's transaction that had items, a courier waits a second between storing the next and sending it.
+One that finds its own second over reads the items once more, since a pause may have hidden a redaction. That has no test.
 
 ## What is left
 

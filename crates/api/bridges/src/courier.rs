@@ -304,6 +304,7 @@ impl Courier<'_> {
         let mut newest_at = fresh.as_ref().map(|it| it.at);
         let mut ready = fresh.filter(|it| it.at.elapsed() < NEWEST_FOR).and_then(|it| it.gathered);
         let (name, mut failing_since) = (&self.bridge.id, None);
+        let mut is_second_reading = false;
         loop {
             self.check_registration().await?;
             let Gathered { items, names, end } = match ready.take() {
@@ -327,8 +328,14 @@ impl Courier<'_> {
                 self.refused.send_if_modified(|refused| refused.take().is_some());
                 Ok(Delivery::Taken { end, had_any })
             };
-            while newest_at.is_none_or(|at| at.elapsed() > NEWEST_FOR) {
+            let is_stale = |at: Option<Instant>| at.is_none_or(|at| at.elapsed() > NEWEST_FOR);
+            // A pause may have hidden a redaction or a removal. Only once, or slow reads would stop it.
+            is_second_reading = is_stale(newest_at) && !is_second_reading;
+            while is_stale(newest_at) {
                 newest_at = Some(self.catch_up().await?);
+            }
+            if is_second_reading {
+                continue;
             }
             if self.heard.borrow().last_begun > transaction.position {
                 return Err(Error::unavailable("another worker has delivered this transaction"));
