@@ -42,6 +42,9 @@ The limit bounds a number of events and excludes none of them, so it hides nothi
 Stock clients ignore the marker of a reset, since Matrix has none. A reset therefore also has whole state, tombstones and `limited` timelines, which they obey.
 What only the lost history had, [no server can name](../docs/inherent-limits.md#backups).
 
+A model-run checker once raised 562 alarms on `device_lists.left` through forks. They were not traced. The fault check requires that list in both
+directions, and so does the worker's property test.
+
 ## Not settled
 
 A soft-failed event in state can be read by its id, although Private does not name it. A panic outside five
