@@ -19,7 +19,15 @@ impl<R: IncomingRequest + Send + 'static> Extract for Signed<R> {
     const BODY_LIMIT: usize = 10 << 20;
 
     async fn extract(services: &Services, mut incoming: Incoming) -> ApiResult<Self> {
-        let origin = services.peers.verify_request(&incoming.request).await?;
+        let verify = || services.peers.verify_request(&incoming.request);
+        let origin = match verify().await {
+            // This worker may not have heard that the denial has ended.
+            Err(halyard_model::Error::Refused { status: 403, .. }) => {
+                services.worker.pass_fence().await?;
+                verify().await?
+            }
+            verified => verified?,
+        };
         // Only now, or anyone could spend another server's allowance.
         services.server_limiter.check(origin.as_str())?;
         services.quotas.admit_server(&services.cluster, &origin, &incoming)?;
