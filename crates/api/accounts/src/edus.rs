@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use futures::future::{try_join, try_join_all};
-use halyard_cluster::{Cluster, unless};
+use halyard_cluster::Cluster;
 use halyard_http::Services;
 use halyard_model::{Error, Format, Result};
 use halyard_protocol::{
@@ -11,12 +11,12 @@ use halyard_protocol::{
     spool::Progress,
 };
 use ruma::{OwnedUserId, ServerName, api::federation::transactions::edu::Edu};
-use tokio::time::Instant;
+use tokio::time::sleep;
 
 use crate::to_device;
 
 const STAND_INS: usize = 32;
-/// How long a change of keys waits for its user's rooms while any partition is down.
+/// How long a change of keys waits for its user's rooms while one of their partitions is down.
 const BRIEF_WAIT: Duration = Duration::from_millis(500);
 
 /// Handles a transaction's to-device, device-list and signing-key EDUs, with one command for each
@@ -51,14 +51,27 @@ pub async fn receive_edus(
     Ok(notes.into_iter().min().unwrap_or(Progress::Applied))
 }
 
-async fn note_keys(Services { cluster, .. }: &Services, user: OwnedUserId) -> Result<Progress> {
+async fn note_keys(
+    Services { cluster, feed, .. }: &Services,
+    user: OwnedUserId,
+) -> Result<Progress> {
     if cluster.format() < Format(6) {
         return cluster.write(NoteRemoteKeys { user }).await.and(Ok(Progress::Applied));
     }
-    let began = Instant::now();
-    let is_stuck = || began.elapsed() >= BRIEF_WAIT && cluster.is_any_down();
-    if let Some(outcome) = unless(is_stuck, announce_keys(cluster, user.clone())).await {
-        return outcome.and(Ok(Progress::Applied));
+    let is_stuck = || async {
+        sleep(BRIEF_WAIT).await;
+        let log = feed.current();
+        cluster.is_any_down()
+            && cluster
+                .partitions_of_member(&log, user.as_str())
+                .await
+                .iter()
+                .any(|id| cluster.is_down(*id))
+    };
+    tokio::select! {
+        biased;
+        outcome = announce_keys(cluster, user.clone()) => return outcome.and(Ok(Progress::Applied)),
+        () = async { while !is_stuck().await {} } => {}
     }
     let queue = QueueRemoteKeys { owner: stand_in(cluster, &user)?, user };
     cluster.write(queue).await.and(Ok(Progress::Stored))

@@ -153,6 +153,7 @@ mod tests {
     fn a_repeat_adds_nothing_a_late_removal_takes_nothing_newer_and_one_server_cannot_fill_a_keeper()
     -> Result<()> {
         let (mut store, keeper) = (MemoryPartition::new(register), keepers().next().unwrap());
+        store.finalize();
         let spool = |origin: &str, nth: usize| Spool {
             keeper: keeper.clone(),
             origin: origin.try_into().unwrap(),
