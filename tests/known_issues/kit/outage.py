@@ -11,7 +11,7 @@ from typing import Any, Self
 from aiohttp import ClientSession, web
 from forkcheck import pdu
 from forkcheck.common import escape
-from promises.client import Device, open_session
+from promises.client import Device, eventually, open_session
 from promises.cluster import Cluster, partition_of, running
 from promises.peer import Peer
 
@@ -85,6 +85,19 @@ class Stage:
         for store in self.trio:
             store.process or store.start()
         await self.cluster.in_order()
+
+    async def force_log(self) -> None:
+        """All log nodes crash, and the cluster goes on without the last."""
+        nodes = self.cluster.with_role("log")
+        for node in nodes:
+            node.kill()
+        for node in nodes[:-1]:
+            node.start()
+
+        async def is_forced() -> bool:
+            return (await self.cluster.admin("force-recovery", "--accept-lost-writes"))[0] == 0
+
+        assert await eventually(is_forced, 60, 1), "recovery was not forced"
 
     async def crash_workers(self) -> None:
         """Together, so that none can lend another what it knew. Returns once they are healthy."""
