@@ -123,10 +123,11 @@ def test_a_refresh_leaves_messages_as_cheap_as_they_were(site: Site) -> None:
     for _ in range(5):
         eventually("the worker holds the session", is_checked_from_memory)
         tokens = refresh(site, tokens)
-        # The token is replaced, which costs one fence. A prompt second refresh costs none.
+        # The token is replaced, which costs one fence. Prompt further refreshes cost none.
         assert [is_checked_from_memory(), is_checked_from_memory()] == [False, True]
-        tokens = refresh(site, tokens)
-        assert is_checked_from_memory()
+        for _ in range(4):
+            tokens = refresh(site, tokens)
+            assert is_checked_from_memory()
         tokens = site.log_in(ann.id, refresh_token=True)
 
 

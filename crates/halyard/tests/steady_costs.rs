@@ -144,9 +144,11 @@ async fn play(workload: &str, server: &Launched, url: &str) -> Result<Vec<Counts
         }
     }
     ensure!(simulator.wait().await?.success(), "the run failed:\n{}", server.log_tail());
-    // The set-up's joins are checked in the background, which may outlast it by some seconds.
-    if let Some(&checks) = totals.get(LINES_OF_SET_UP).and_then(|it| it.reads.get(CHECK_OF_JOINS)) {
-        totals[0].reads.insert(CHECK_OF_JOINS.into(), checks);
+    // The set-up's joins are checked in the background, which may outlast it by some seconds. So
+    // the first half minute is charged as many checks as the second.
+    let checks = |line: usize| totals.get(line)?.reads.get(CHECK_OF_JOINS).copied();
+    if let Some((half, whole)) = checks(LINES_OF_SET_UP).zip(checks(2 * LINES_OF_SET_UP)) {
+        totals[0].reads.insert(CHECK_OF_JOINS.into(), half - (whole - half).min(half));
     }
     Ok(totals)
 }

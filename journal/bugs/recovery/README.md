@@ -105,3 +105,4 @@
 | [The status advised starting nodes that ran, or a forcing that was refused](the-status-advised-what-was-refused.md) | Model-run test of random rollbacks | Fixed |
 | [Two repairs gave up on a full disk](two-repairs-gave-up-on-a-full-disk.md) | Reading | Fixed |
 | [A start on a current copy drops all one-time keys](a-current-copy-drops-one-time-keys.md) | Model's reading of the manual | No fix is possible |
+| [A child shed the newer rows of a parent that had gone back](a-child-shed-its-old-parents-newer-rows.md) | Model-run reading of the fixes to forcing | In part |

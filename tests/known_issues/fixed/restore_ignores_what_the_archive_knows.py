@@ -2,7 +2,8 @@
 
 1. Ann is in a room on another server, and Cat of that server is in one of ours. A backup is taken.
 2. The signing key is changed. Bea joins our room. Ann leaves the other, stores a large filter, and a file of hers is quarantined.
-3. Dan adds a device, joins an encrypted room of Cat's, and Cat fetches his keys. The backup is restored, with the old signing key.
+3. Dan adds a device, and Eve registers. Each joins an encrypted room of Cat's, and Cat fetches their keys.
+4. The backup is restored, with the old signing key.
 
 With --control there is no restore.
 """
@@ -40,10 +41,11 @@ async def main() -> list[str]:
         stored = (await ann.must("POST", f"/user/{escape(ann.user)}/filter", large))["filter_id"]
         file = (await request(ours.session, "POST", f"{ann.url}/_matrix/media/v3/upload", ann.token, "unwanted")).body["content_uri"]
         await ours.must("files", "quarantine", file)
-        dan = await dan.another()
-        await dan.insist("POST", "/keys/upload", dan.identity())
-        await patiently(dan, "POST", join_path(await cat.create_room(encrypted=True), theirs.name), {})
-        assert (await patiently(cat, "POST", "/keys/query", {"device_keys": {dan.user: []}}))["device_keys"][dan.user]
+        dan, eve = await dan.another(), await ours.user("eve")
+        for it in (dan, eve):
+            await it.insist("POST", "/keys/upload", it.identity())
+            await patiently(it, "POST", join_path(await cat.create_room(encrypted=True), theirs.name), {})
+            assert (await patiently(cat, "POST", "/keys/query", {"device_keys": {it.user: []}}))["device_keys"][it.user]
         await asyncio.sleep(10)
         await ours.in_order()
         since = (await cat.sync())["next_batch"]
@@ -61,6 +63,8 @@ async def main() -> list[str]:
             faults["the filter is unknown"] = (await ann.call("GET", f"/sync?filter={escape(stored)}")).status != 200
             faults["the file is served"] = (await request(ours.session, "GET", download, ann.token)).status != 404
             faults["Cat keeps Dan's device"] = dan.user not in told and not CONTROL
+            hers = (await patiently(ann, "POST", "/keys/query", {"device_keys": {eve.user: []}})).get("device_keys", {}).get(eve.user)
+            faults["Cat keeps Eve's lost device"] = eve.user not in told and not hers
             return not any(faults.values())
 
         await eventually(is_mended, 45, 1)
