@@ -25,7 +25,7 @@ use crate::{
     Media, Size,
     file::{File, MediaId},
     multipart,
-    picture::may_move,
+    picture::{is_picture, may_move},
 };
 
 /// A file's id, and how long to wait for its upload. Only another server's has an id before that ends.
@@ -87,7 +87,7 @@ pub fn routes(media: &'static Media) -> Routes {
 }
 
 impl Media {
-    /// The file itself stands for a very large thumbnail, unless it may move and must not.
+    /// A picture itself stands for a very large thumbnail, unless it may move and must not.
     async fn find_thumbnail(
         &self,
         ctx: &Ctx,
@@ -98,11 +98,12 @@ impl Media {
         animated: Option<bool>,
     ) -> ApiResult<File> {
         let mut file = self.find(ctx, asker, server, wanted.clone(), size).await?;
-        if size.is_some() || animated != Some(false) {
+        if size.is_some() {
             return Ok(file);
         }
         let first = file.pieces.try_next().await?;
-        if first.as_deref().is_some_and(may_move) {
+        let start = first.as_deref().unwrap_or_default();
+        if !is_picture(start) || animated == Some(false) && may_move(start) {
             drop(file);
             return self.find(ctx, asker, server, wanted, Some(Size::LARGEST)).await;
         }

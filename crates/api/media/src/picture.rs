@@ -93,6 +93,11 @@ impl FromStr for Size {
     }
 }
 
+/// Whether a file that begins so is of a kind that has thumbnails.
+pub fn is_picture(start: &[u8]) -> bool {
+    image::guess_format(start).is_ok_and(|format| format.reading_enabled())
+}
+
 /// Whether a file that begins so may be animated. Its type does not tell: most APNGs are sent as `image/png`.
 pub fn may_move(start: &[u8]) -> bool {
     const WEBP_ANIMATION_FLAG: u8 = 2;

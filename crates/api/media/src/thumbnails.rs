@@ -22,7 +22,7 @@ use crate::{
     file::{File, Label, MediaId},
     media_store::{self, MediaStore},
     permits::{Permits, wait_for},
-    picture::{MOST_MEMORY_BYTES, MOST_PIXELS, TOO_MANY_PIXELS},
+    picture::{MOST_MEMORY_BYTES, MOST_PIXELS, TOO_MANY_PIXELS, is_picture},
 };
 
 const CHILDREN_AT_ONCE: usize = 2;
@@ -80,7 +80,9 @@ async fn shrink_in_child(mut original: File, size: Size) -> Result<(Label, Bytes
         Error::refused(400, "M_UNKNOWN", message)
     };
     let mut piece = original.pieces.try_next().await?;
-    image::guess_format(piece.as_deref().unwrap_or_default()).map_err(|_| unreadable())?;
+    if !piece.as_deref().is_some_and(is_picture) {
+        return Err(unreadable());
+    }
 
     let failed = |error| Error::unavailable(format!("cannot make thumbnails: {error}"));
     let mut command = Command::new(own_program().map_err(failed)?);

@@ -299,6 +299,19 @@ async fn a_huge_thumbnail_is_the_file_itself_unless_that_may_move_and_must_not()
 }
 
 #[tokio::test]
+async fn a_file_that_is_no_picture_has_no_huge_thumbnail_either() -> Result<()> {
+    let stage = Stage::new().await?;
+    for file in [&b"<svg/>"[..], b"BM starts a bitmap, and this text", b""] {
+        let address = stage.upload("image/png", file).await?;
+        for animated in ["", "&animated=true", "&animated=false"] {
+            let path = format!("thumbnail/{address}?width=2000&height=2000{animated}");
+            assert_eq!(refusal(stage.fetch(&path).await?).await?, "400 M_UNKNOWN", "{path}");
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn another_server_is_told_how_long_to_wait_and_not_to_animate() -> Result<()> {
     let listener = TcpListener::bind("127.0.0.1:0").await?;
     let mut launch = configured(Topology::Serve, &[]);
