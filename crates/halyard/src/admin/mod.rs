@@ -42,7 +42,7 @@ use halyard_media::Media;
 
 use self::remote::Remote;
 pub(crate) use self::{
-    backup::end_restore,
+    backup::{end_restore, open_way_back},
     calls::{Inspect, serve},
 };
 use crate::{config::Config, local};

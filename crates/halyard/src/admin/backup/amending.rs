@@ -1,6 +1,6 @@
 //! Keeps a restore from undoing the logouts and takedowns that the archive knows of.
 
-use std::{fs, path::Path};
+use std::{cell::RefCell, collections::BTreeSet, fs, path::Path};
 
 use anyhow::{Context, Result};
 use halyard_archive::{Amender, Sequel};
@@ -8,13 +8,23 @@ use halyard_model::PartitionId;
 use halyard_partition::amending::{CONFLICTS, Later, Tally, UNREDACTED};
 use halyard_replica::Disk;
 use itertools::Itertools;
+use ruma::OwnedRoomId;
 
 use crate::{config::Config, node::open_disk};
 
 /// In the data directory. It holds one later partition at a time.
 const SCRATCH_FOLDER: &str = "later";
 
-pub async fn amend(config: &Config, disk: &Disk, held: &[PartitionId], by: &Sequel) -> Result<()> {
+/// The orders to redact that the restored cluster has yet to carry out, each with its room.
+pub type OpenOrders = BTreeSet<(String, OwnedRoomId)>;
+
+pub async fn amend(
+    config: &Config,
+    disk: &Disk,
+    held: &[PartitionId],
+    by: &Sequel,
+) -> Result<OpenOrders> {
+    let orders = RefCell::new(OpenOrders::new());
     let mut apart = config.clone();
     apart.node.data_dir.push(SCRATCH_FOLDER);
     let scratch = &|| remove(&apart.node.data_dir).and_then(|()| open_disk(&apart));
@@ -23,7 +33,9 @@ pub async fn amend(config: &Config, disk: &Disk, held: &[PartitionId], by: &Sequ
         halyard_bridge_queues::amend(later)?;
         halyard_history::amend(later, &config.server_name)?;
         halyard_outgoing::amend(later, &config.server_name)?;
-        halyard_rooms::amend(later)
+        halyard_rooms::amend(later)?;
+        orders.borrow_mut().extend(halyard_rooms::open_redactions(&later.restored()));
+        Ok(())
     };
     let tally = &Tally::default();
     let gaps = by.amend(&Amender { disk, held, scratch, amend, tally }).await;
@@ -44,7 +56,7 @@ pub async fn amend(config: &Config, disk: &Disk, held: &[PartitionId], by: &Sequ
     if !kept.is_empty() {
         println!("{} keeps these from later on: {kept}. --exactly keeps none.", config.node.name);
     }
-    Ok(())
+    Ok(orders.take())
 }
 
 fn remove(folder: &Path) -> Result<()> {
