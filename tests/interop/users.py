@@ -11,7 +11,6 @@ import uuid
 from collections import defaultdict
 from collections.abc import Callable
 from functools import partial
-from itertools import count
 from typing import TYPE_CHECKING, Any, Self
 from urllib.parse import quote
 
@@ -27,9 +26,9 @@ PASSWORD = "correct horse battery staple"
 
 
 class Refused(Exception):
-    def __init__(self, request: str, status: int, body: str, is_retry: bool = False) -> None:
+    def __init__(self, request: str, status: int, body: str) -> None:
         super().__init__(f"{request}: {status} {body}")
-        self.status, self.is_retry = status, is_retry
+        self.status = status
 
 
 async def eventually(what: str, probe: Callable[[], Any]) -> Any:
@@ -58,15 +57,7 @@ class User:
         user = cls()
         user.server, user.token = server, None
         body = {"username": f"{name}.{uuid.uuid4().hex[:6]}", "password": PASSWORD}
-        try:
-            answer = await user.call("POST", "register", **body, auth={"type": "m.login.dummy"})
-        except Refused as refusal:
-            # An attempt whose worker died has made the account.
-            if not (refusal.is_retry and "M_USER_IN_USE" in str(refusal)):
-                raise
-            answer = await user.call(
-                "POST", "login", type="m.login.password", user=body["username"], password=PASSWORD
-            )
+        answer = await user.call("POST", "register", **body, auth={"type": "m.login.dummy"})
         user.id, user.token = answer["user_id"], answer["access_token"]
         return user
 
@@ -76,14 +67,14 @@ class User:
         body = None if method == "GET" else body
         send = partial(self.server.world.http.request, params=query, json=body, headers=headers)
         deadline = time.monotonic() + PATIENCE_S
-        for attempt in count():
+        while True:
             async with send(method, url) as response:
                 if response.ok:
                     return await response.json()
                 pause = response.headers.get("Retry-After")
                 if response.status != 503 or pause is None or time.monotonic() > deadline:
                     what = f"{self.server}: {method} {'/'.join(path)}"
-                    raise Refused(what, response.status, await response.text(), attempt > 0)
+                    raise Refused(what, response.status, await response.text())
             await asyncio.sleep(int(pause))
 
     async def create(self, version: str, preset: str = "public_chat", **fields: Any) -> str:

@@ -21,7 +21,7 @@ from canonicaljson import encode_canonical_json
 
 from oddities import ALIASES, AUTHORISER, JOIN_RULES, LEVELS, MEMBER, THIRD_PARTY, Oddities, state
 from scripted import Scripted, event_id, hashed, in_format, parents_of
-from servers import Server, World, version_of
+from servers import Server, Synapse, World, version_of
 from users import Json, Refused, State, User, difference
 
 CREATE = "m.room.create"
@@ -53,6 +53,8 @@ class Room:
         self.events: dict[str, Json] = {}
         self.after: dict[str, State] = {}
         self.verdicts: dict[str, str] = {}
+        self.hidden_state: dict[str, Json] = {}
+        self.shown_aliases: set[str] = set()
         self.rejected_twins: dict[str, str] = {}
         self.base_depth = self.rng.choice([0, 0, 2**53 - 1 - DEPTHS])
         self.clock = int(time.time() * 1000) - 3_600_000 + seed
@@ -151,9 +153,9 @@ class Room:
             if verdict == "soft-failed" and event["type"] == "m.room.redaction":
                 return  # Synapse obeys it and Halyard does not, so they may differ from here on.
         for id in (id for id, verdict in self.verdicts.items() if verdict == "accepted"):
-            if self.events[id]["type"] == ALIASES:
-                continue
             shown = [await reader.has(self.id, id) or {} for reader in self.readers]
+            if id in self.shown_aliases:
+                shown[1] = await self.served(self.readers[1].server, id)
             self.agree(f"how {id} reads", *([it.get("type"), it.get("content")] for it in shown))
 
     def odd_event(self, parents: list[str], recent: list[str]) -> Json:
@@ -206,6 +208,8 @@ class Room:
         # Synapse shows no aliases, and Halyard those of members.
         is_due = theirs.is_shown or (verdict == "accepted" and event["sender"] in members)
         self.agree("whether it is shown", ours.is_shown, is_due)
+        if is_due and event["type"] == ALIASES:
+            self.shown_aliases.add(id)
         self.agree("current state", difference(ours.current, theirs.current), {})
         if theirs.before:
             self.agree("the state before", difference(ours.before, theirs.before), {})
@@ -243,17 +247,25 @@ class Room:
                 raise
             return set()
 
+    async def served(self, server: Server, id: str) -> Json:
+        return (await self.host.call(server, "GET", f"event/{quote(id, '')}"))["pdus"][0]
+
     async def answers(self, reader: User) -> dict[object, object]:
         answers = {(self.id, "current state"): (current := await reader.state(self.id))}
         as_state = set(current.values())
-        listed = {it["event_id"]: it for it in await reader.call("GET", "rooms", self.id, "state")}
+        listed = await reader.call("GET", "rooms", self.id, "state")
+        answers |= {(it["event_id"], "how it reads as state"): it["content"] for it in listed}
         for id, verdict in reversed(self.verdicts.items()):
             is_hidden = verdict == "soft-failed" or self.events[id]["type"] == ALIASES
-            if is_hidden and id in as_state:
-                # Both show it in a later state, but only Halyard also by its id.
-                answers[id, "how it reads as state"] = listed.get(id, {}).get("content")
-                continue
             shown = await reader.has(self.id, id)
+            if is_hidden and id in as_state:
+                # Halyard gives by its id whatever has been current. Synapse gives it to servers.
+                if isinstance(reader.server, Synapse):
+                    shown = self.hidden_state[id] = await self.served(reader.server, id)
+                elif id not in current.values():
+                    shown = shown or self.hidden_state.get(id)
+                answers[id, "how it reads"] = shown and (shown["type"], shown["content"])
+                continue
             answers[id, "how it reads"] = shown and (shown["type"], shown["content"])
             if shown:
                 answers[id, "the state before"] = await self.state_before(reader.server, id)

@@ -119,3 +119,4 @@
 | [Of two users who joined at once, one stayed joined on her own server alone](two-joins-undo-each-other.md) | Model-run test of several servers | Fixed |
 | [Four ways in which we and Synapse stayed apart](what-synapse-drops-is-not-made-up-for.md) | Random honest use | Fixed, with a rest |
 | [A worker that resumed sent redacted text](a-resumed-worker-sent-redacted-text.md) | Model-run test of recorded requests | Fixed |
+| [Our last user was out of a room here, and joined everywhere else](our-last-user-stays-joined-elsewhere.md) | Random honest use | Fixed |

@@ -31,7 +31,7 @@ tips that we lack to the code that takes transactions, so the host can do nothin
 ## What is left
 
 A split has no bound, and nothing marks its end. So the other side comes late, by a minute or by half the split's length, and not at all if that is over
-seven days or the joiner has left. `the_other_side_of_a_split_comes_a_minute_or_half_its_length_late` asserts that.
+seven days or the joiner has left. `the_other_side_of_a_split_comes_one_to_ten_minutes_late` asserts that.
 
 ## Test
 

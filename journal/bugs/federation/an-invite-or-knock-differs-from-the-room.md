@@ -40,7 +40,7 @@ stored are not asked about until such a removal comes.
 ## What is left
 
 A change that no event tells of shows late: by up to half the age of the invite, or a day. Nothing tells us when to ask, so any number of questions leaves
-some delay. `the_end_of_an_invite_shows_up_to_half_its_age_or_a_day_late` asserts it.
+some delay. `the_end_of_an_invite_shows_ten_minutes_late_and_after_a_week_a_day` asserts it.
 
 ## Test
 

@@ -25,4 +25,4 @@ A forgery can still take an id while none of those servers gives the true event,
 
 ## Test
 
-The three `old_room_*.py` in `tests/known_issues/fixed/`, `a_forgery_under_an_unknown_key_gives_way_to_its_named_servers_event`, and `a_forgery_that_waits_under_the_id_of_a_ban_does_not_keep_that_out`.
+The four `old_room_*.py` in `tests/known_issues/fixed/`, and `a_forgery_that_waits_under_the_id_of_a_ban_does_not_keep_that_out`.

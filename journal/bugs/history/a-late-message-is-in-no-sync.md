@@ -12,11 +12,18 @@ Sync may not show an event after one that cites it, and listing it in a gap publ
 
 ## Fix
 
-The room's next timeline is `limited`, so clients page back again. That is stored, from `finalize` on. It is not done for history that is fetched, since each page that a client
-asked for would then reset its timeline, nor for messages from before our join.
+The commit that lists such a message also adds a *notice* to the timeline: an event that nobody can see, with a gap before it, like the stub of a purge. So sync is `limited` at once, and clients page back again.
+That holds from `finalize` on. It is not done for history that is fetched, since each page that a client asked for would then reset its timeline, nor for messages from before our join.
 
-A timeline's gap is kept on an event, so a room in which nothing more happens says nothing. A sync without events could say so only with a new kind of entry in the timeline, which was not built.
+The first fix put the gap before the room's next event, so a silent room said nothing. The model-run test of clients then found that such a message was never pushed. The notice now names the messages, and pushers read them.
+
+The cost: until the next event, a first sync has an empty timeline for that room.
+
+## What is left
+
+The message is never unread. Counts are differences of a running tally, so it could be counted only at the notice. That lies after the newest event that a client can mark as read, so the
+count would stay until someone spoke. Bridges are not sent it either. Neither was built.
 
 ## Test
 
-`a_message_that_is_sent_after_its_child_makes_the_next_timeline_limited`, which also asserts the silence until then.
+`tests/known_issues/fixed/late_message_tells_nobody.py`, and the two `a_message_that_is_sent_after_its_child_*`, of which one asserts what is left.

@@ -22,7 +22,9 @@ use tokio::{
     time::{Instant, sleep, timeout},
 };
 
-use crate::{backfill, following, handshake, inbox, pending, unchecked, unsent};
+use crate::{
+    backfill, following, handshake, inbox, pending, room::member_event, unchecked, unsent,
+};
 
 const OLD_AFTER: Duration = Duration::from_secs(7 * 24 * 3600);
 const PAUSE_WHEN_OLD: Duration = Duration::from_secs(3600);
@@ -151,8 +153,9 @@ async fn attempt(ctx: &Ctx, errand: &Errand, watch: &mut Watch, pace: &mut Pace)
             open.run(|items| unsent::leave_again(ctx, room, &user, items, age)).await?
         }
         Task::Confirm => {
-            pace.pause = Some(pending::pause(age));
             let user = user()?;
+            let shown = member_event(ctx, room, &user).await?.and_then(|it| it.membership);
+            pace.pause = Some(pending::pause(age, shown));
             open.run(|items| pending::confirm(ctx, room, user, items, age)).await?
         }
         Task::Follow => {

@@ -25,19 +25,21 @@ use crate::{
     fetch::Fetch,
     guest::SERVERS_TRIED,
     inbox::judge_or_park,
+    outside,
     refusals::unless_refused,
     room::{admit, member_event, servers},
     standing::{Answer, Door, Question},
 };
 
-const FIRST_ASKED_AFTER: Duration = Duration::from_secs(60);
+pub const FIRST_ASKED_AFTER: Duration = Duration::from_secs(60);
+pub const LONGEST_PAUSE_WHILE_NEW: Duration = Duration::from_secs(600);
 /// The errand begins before its join is committed, which in a huge room takes minutes.
 const JOIN_MAY_TAKE: Duration = Duration::from_secs(3600);
 const MAX_MEMBERS_ASKED_FOR: u8 = 20;
 
 /// How long to wait before asking again, `age` after the join.
 pub fn pause(age: Duration) -> Duration {
-    FIRST_ASKED_AFTER.checked_sub(age).unwrap_or(age / 2)
+    FIRST_ASKED_AFTER.checked_sub(age).unwrap_or(age / 2).min(LONGEST_PAUSE_WHILE_NEW)
 }
 
 /// Returns the items that are left.
@@ -47,12 +49,13 @@ pub async fn follow(
     hosts: Vec<OwnedServerName>,
     age: Duration,
 ) -> Result<Vec<OwnedServerName>> {
+    let Some(user) = ctx.read(ReadLocalMember { room: room.into() }).await? else {
+        unless_refused(outside::settle(ctx, room, age).await)?;
+        return Ok(if age < JOIN_MAY_TAKE { hosts } else { Vec::new() });
+    };
     if age < FIRST_ASKED_AFTER {
         return Ok(hosts);
     }
-    let Some(user) = ctx.read(ReadLocalMember { room: room.into() }).await? else {
-        return Ok(if age < JOIN_MAY_TAKE { hosts } else { Vec::new() });
-    };
     let mut members = servers(ctx, room).await?;
     members.retain(|server| *server != ctx.server_name);
     // Any server may be gone or cut off for good, so none keeps the others from being asked.
@@ -74,9 +77,11 @@ pub async fn follow(
         }
     }
     if ctx.cluster.format() >= Format(6) {
-        let is_unheard =
-            denials > 0 && denials == asked.len() && deny_all(question, &asked).await?;
-        ctx.cluster.write(NoteUnheard { room: room.into(), is_unheard }).await?;
+        let denied = match denials > 0 && denials == asked.len() {
+            true => denied_joins(question, &asked).await?.unwrap_or_default(),
+            false => Vec::new(),
+        };
+        ctx.cluster.write(NoteUnheard { room: room.into(), denied }).await?;
     }
     if let Some((server, tips)) = tips {
         unless_refused(take_tips(ctx, room, server, tips).await)?;
@@ -84,26 +89,31 @@ pub async fn follow(
     Ok(hosts)
 }
 
-/// Whether these servers are owed no join of our members, and the first is in the room and has none of them.
-async fn deny_all(first: Question<'_>, servers: &[&OwnedServerName]) -> Result<bool> {
+/// Our members' joins, if these servers are owed none, and the first is in the room and has none of them.
+async fn denied_joins(
+    first: Question<'_>,
+    servers: &[&OwnedServerName],
+) -> Result<Option<Vec<OwnedEventId>>> {
     let (Question { services, room, .. }, server) = (first, servers[0]);
     let read = ReadLocalMembers { room: room.into(), limit: MAX_MEMBERS_ASKED_FOR + 1 };
-    let members = services.read(read).await?;
+    let (members, mut joins) = (services.read(read).await?, Vec::new());
     for user in &members {
-        let Some(join) = member_event(services, room, user).await? else { return Ok(false) };
+        let Some(join) = member_event(services, room, user).await? else { return Ok(None) };
         for &server in servers {
             let queued =
                 IsQueued { room: room.into(), event: join.id.clone(), server: server.clone() };
             let aside = IsSetAside { server: server.clone(), room: room.into() };
             if services.read(queued).await? || services.read(aside).await? {
-                return Ok(false);
+                return Ok(None);
             }
         }
         if !matches!(Question { user, ..first }.ask(server).await?, Answer::NothingToLeave) {
-            return Ok(false);
+            return Ok(None);
         }
+        joins.push(join.id.clone());
     }
-    Ok(members.len() <= MAX_MEMBERS_ASKED_FOR.into() && first.door(server).await? != Door::Gone)
+    let are_all = members.len() <= MAX_MEMBERS_ASKED_FOR.into();
+    Ok((are_all && first.door(server).await? != Door::Gone).then_some(joins))
 }
 
 /// For a join that was refused. If we have signed an invite of the user that no transaction has
@@ -127,7 +137,7 @@ pub async fn fetch_held_invite(ctx: &Ctx, room: &RoomId, user: &UserId) -> Resul
     Ok(own.is_some_and(|own| own.membership == Some(Membership::Invite)))
 }
 
-async fn take_tips(
+pub async fn take_tips(
     ctx: &Ctx,
     room: &RoomId,
     server: &OwnedServerName,
@@ -147,10 +157,9 @@ async fn take_tips(
 mod tests {
     use super::*;
 
-    /// A known issue. This fails once it is fixed.
     #[test]
-    fn the_other_side_of_a_split_comes_a_minute_or_half_its_length_late() {
+    fn the_other_side_of_a_split_comes_one_to_ten_minutes_late() {
         let minutes = |count: u64| Duration::from_secs(count * 60);
-        assert_eq!([0, 600].map(|age| pause(minutes(age))), [1, 300].map(minutes));
+        assert_eq!([0, 600].map(|age| pause(minutes(age))), [1, 10].map(minutes));
     }
 }

@@ -9,6 +9,7 @@ use halyard_model::{Error, Json, Result};
 use halyard_peers::Pdu;
 use halyard_protocol::{
     forks::ReadAbsence,
+    purging::Block,
     rooms::{ReadRoomVersion, ReceiveFrom, Received, Source},
     unchecked::FindUnplaced,
 };
@@ -20,10 +21,11 @@ use tokio::time::timeout;
 use crate::{
     backfill::backfill,
     branch::Branch,
-    fetch::{Fetch, Rejected, stripped_state::mend_state},
+    fetch::{Fetch, Rejected, removed_user, stripped_state::mend_state},
     handshake::{Awaited, await_handshakes},
     invites::receive_withdrawal,
     originals::restore_originals,
+    outside,
     refusals::unless_refused,
     room::{admit, is_resident, not_resident, servers},
 };
@@ -92,6 +94,9 @@ pub async fn judge(
         match commit(ctx, origin, room.clone(), version, checked.passed, &mut unplaced).await {
             Ok(rejected) => rejected,
             Err(error) if error.is_refusal() => {
+                if error == Block::refusal() {
+                    outside::settle_now(ctx, &room).await?;
+                }
                 verdicts.keys().map(|id| (id.clone(), error.to_string())).collect()
             }
             Err(error) => return Err(error),
@@ -183,6 +188,8 @@ async fn fetch_and_commit(
     }
     // Outside the room we are refused what a rejoin may bring.
     let kept = events.iter().filter(|it| is_outside || it.sender.server_name() == origin);
+    // An inviter's withdrawal is no part of the room, so it has no history to wait for.
+    let kept = kept.filter(|it| it.auth_events.len() > 1 || removed_user(ctx, it).is_none());
     // A copy without its content would come to stand for the event.
     unplaced
         .unfetched

@@ -21,6 +21,7 @@ mod join_state;
 mod judge;
 mod keys;
 mod originals;
+mod outside;
 mod pages;
 mod pending;
 mod preview;

@@ -21,6 +21,7 @@ use ruma::{OwnedEventId, OwnedServerName, OwnedUserId, RoomId};
 use serde_json::json;
 
 use crate::{
+    following::LONGEST_PAUSE_WHILE_NEW,
     guest::{Guest, SERVERS_TRIED, leave, own_leave},
     room::{is_resident, member_event},
     standing::{Answer, Door, Question},
@@ -28,6 +29,7 @@ use crate::{
 };
 
 const LONGEST_PAUSE: Duration = Duration::from_secs(24 * 3600);
+const NEW_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
 /// What has ended may come back.
 const ENDED_IS_ASKED_FOR: Duration = Duration::from_secs(7 * 24 * 3600);
 /// Only an invite that crossed the user's leave can outlast it.
@@ -35,8 +37,10 @@ const DECLINED_IS_ASKED_FOR: Duration = Duration::from_secs(600);
 const ITEMS_KEPT: usize = 8;
 
 /// How long to wait before asking again, `age` after the last change.
-pub fn pause(age: Duration) -> Duration {
-    FIRST_ASKED_AFTER.checked_sub(age).unwrap_or(age / 2).min(LONGEST_PAUSE)
+pub fn pause(age: Duration, shown: Option<Membership>) -> Duration {
+    let is_new = matches!(shown, Some(Membership::Invite | Membership::Knock)) && age < NEW_FOR;
+    let longest = if is_new { LONGEST_PAUSE_WHILE_NEW } else { LONGEST_PAUSE };
+    FIRST_ASKED_AFTER.checked_sub(age).unwrap_or(age / 2).min(longest)
 }
 
 /// Returns the items that are left.
@@ -137,10 +141,10 @@ async fn end(guest: &Guest<'_>, ended: OwnedEventId, via: Vec<OwnedServerName>) 
 mod tests {
     use super::*;
 
-    /// A known issue. This fails once it is fixed.
     #[test]
-    fn the_end_of_an_invite_shows_up_to_half_its_age_or_a_day_late() {
-        let hours = |count: u64| Duration::from_secs(count * 3600);
-        assert_eq!([2, 48, 1000].map(|age| pause(hours(age))), [1, 24, 24].map(hours));
+    fn the_end_of_an_invite_shows_ten_minutes_late_and_after_a_week_a_day() {
+        let minutes = |count: u64| Duration::from_secs(count * 60);
+        let pauses = [2, 9_000, 11_000].map(|age| pause(minutes(age), Some(Membership::Invite)));
+        assert_eq!(pauses, [1, 10, 24 * 60].map(minutes));
     }
 }

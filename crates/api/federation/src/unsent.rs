@@ -122,7 +122,11 @@ pub async fn leave_again(
 }
 
 /// Sends a leave, unless the user's membership has changed since it was `seen`.
-async fn leave_late(guest: &Guest<'_>, server: &ServerName, seen: Option<&EventId>) -> Result<()> {
+pub async fn leave_late(
+    guest: &Guest<'_>,
+    server: &ServerName,
+    seen: Option<&EventId>,
+) -> Result<()> {
     let leave = guest.make_leave(server).await?;
     let handshake = guest.begin(Cause::Errand).await?;
     let sent = match member_event(guest.services, guest.room, &guest.draft.sender).await {

@@ -423,13 +423,23 @@ impl<'a> Task<'a> {
             let (page, around) =
                 &*recall.read((frontier, upto), room.as_str(), query, identity).await?;
             *next = page.entries.last().filter(|_| page.more).map(|last| last.cursor);
-            let is_news = |(entry, _): &(&Entry, _)| {
-                !entry.event.backfill
-                    && viewer.membership_at(entry.cursor.position) == Some(Membership::Join)
+            let is_theirs = |entry: &Entry| {
+                viewer.membership_at(entry.cursor.position) == Some(Membership::Join)
                     && viewer.can_see(entry)
             };
-            let news = page.entries.iter().zip(around).filter(is_news);
-            events.extend(news.map(|(entry, around)| (entry.event.event.clone(), around.clone())));
+            for (entry, around) in page.entries.iter().zip(around) {
+                if !entry.event.backfill && is_theirs(entry) {
+                    events.push((entry.event.event.clone(), around.clone()));
+                }
+                for event in entry.event.event.late_messages() {
+                    let late = shared.ctx.read(ReadEvent { room: room.clone(), event }).await?;
+                    let Some(late) = late.filter(is_theirs) else { continue };
+                    let (at, sender) = (entry.cursor.position, late.event.event.sender.clone());
+                    let query = ReadSurroundings { room: room.clone(), at, sender };
+                    let around = recall.read((frontier, upto), room.as_str(), query, identity);
+                    events.push((late.event.event, Arc::unwrap_or_clone(around.await?)));
+                }
+            }
         }
         let invite = viewer.memberships.last().filter(|last| {
             last.value == Some(Membership::Invite)

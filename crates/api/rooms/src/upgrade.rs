@@ -277,8 +277,8 @@ impl Snapshot {
         let (keys, after, before) = (Vec::new(), Cursor::START, Cursor::end_of(frontier.position));
         let state =
             ReadState { room: room(), at, non_members: true, members: false, keys, deleted: true };
-        let timeline = ReadTimeline { room: room(), after, before, backwards: true, limit: 1 };
-        let (held, (bans, as_of), mut newest) = futures::try_join!(
+        let timeline = ReadTimeline { room: room(), after, before, backwards: true, limit: 8 };
+        let (held, (bans, as_of), newest) = futures::try_join!(
             ctx.cluster.read(frontier, state),
             ctx.cluster.read(frontier, ReadBans { room: room() }),
             ctx.cluster.read(frontier, timeline),
@@ -289,7 +289,8 @@ impl Snapshot {
             state: [held.events, bans].concat(),
             last: newest
                 .entries
-                .pop_if(|it| !it.event.event.is_purged())
+                .iter()
+                .find(|it| !it.event.event.is_purged())
                 .map(|last| last.event.event.id.clone()),
             as_of,
         })

@@ -1,18 +1,31 @@
 //! What stands for a room's purged history, for whoever reads back to it.
 //!
 //! It is an event that nobody can see, with a gap before it. So every timeline that would have held a
-//! purged event is `limited`, by the same rule as for any other gap.
+//! purged event is `limited`, by the same rule as for any other gap. A notice of late messages is such an event too.
 
 use std::sync::Arc;
 
 use ruma::{OwnedEventId, owned_event_id, owned_user_id};
 
-use crate::{Audience, Event, Json, TimelineEvent, Unsigned};
+use crate::{Audience, Event, Hint, Json, TimelineEvent, Unsigned};
+
+const LATE_NOTICE: &str = "late";
 
 impl TimelineEvent {
     pub fn stub() -> Self {
         let event = Event::purged(owned_event_id!("$purged"));
         Self { event, audience: Audience::default(), backfill: true }
+    }
+
+    /// Names messages that were listed in an earlier gap.
+    pub fn late_notice(messages: &[OwnedEventId], now_ms: u64) -> Self {
+        let content = Json::of(&serde_json::json!({ "messages": messages }));
+        let id = format!("$late-{now_ms}-{}", Hint::of(content.as_str()).0);
+        let unseen = Arc::unwrap_or_clone(Event::purged(id.try_into().expect("it is an id")));
+        Self {
+            event: Arc::new(Event { kind: LATE_NOTICE.into(), content, ..unseen }),
+            ..Self::stub()
+        }
     }
 }
 
@@ -35,5 +48,20 @@ impl Event {
     /// No real event has such a date, which canonical JSON cannot hold.
     pub fn is_purged(&self) -> bool {
         self.origin_server_ts == u64::MAX
+    }
+
+    pub fn is_late_notice(&self) -> bool {
+        self.is_purged() && self.kind == LATE_NOTICE
+    }
+
+    /// Those that it names, if it is a [notice](TimelineEvent::late_notice).
+    pub fn late_messages(&self) -> Vec<OwnedEventId> {
+        #[derive(serde::Deserialize)]
+        struct Notice {
+            messages: Vec<OwnedEventId>,
+        }
+
+        let notice = self.is_late_notice().then(|| self.content.parse::<Notice>().ok());
+        notice.flatten().map(|it| it.messages).unwrap_or_default()
     }
 }

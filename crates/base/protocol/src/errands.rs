@@ -249,12 +249,22 @@ pub struct ReadLocalMembers {
 }
 request!(Query ReadLocalMembers in Bulk by room -> Vec<OwnedUserId>);
 
+/// Our users who are out of a room that has known them, up to a limit. Those whom a merge or someone
+/// else put out come first, and then the last to leave.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadFormerMembers {
+    pub room: OwnedRoomId,
+    pub limit: u8,
+}
+request!(Query ReadFormerMembers in Bulk by room -> Vec<OwnedUserId>);
+
 /// Whether the room's other servers have just denied that any user of ours is in it. While they do,
 /// messages are refused.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NoteUnheard {
     pub room: OwnedRoomId,
-    pub is_unheard: bool,
+    /// The joins that they deny: all of ours, or none.
+    pub denied: Vec<OwnedEventId>,
 }
 request!(Command NoteUnheard by room -> ());
 

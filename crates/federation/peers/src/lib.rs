@@ -31,6 +31,7 @@ pub use halyard_model::now_ms;
 use halyard_protocol::server_policy::ServerPolicy;
 use halyard_runner::back_off;
 pub use keyring::{KeyArchive, adopt_keys, former_keys};
+pub use keys::retire;
 pub use outage::Outage;
 use quick_cache::sync::Cache;
 pub use requests::{Download, Receipt, by_size};

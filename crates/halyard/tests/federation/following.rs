@@ -4,7 +4,8 @@
 
 use std::{fs, process::Command, time::Duration};
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
+use axum::{Json, response::IntoResponse};
 use halyard_sim::{Draft, Launch, Method, Topology, escape};
 use serde_json::json;
 use tempfile::TempDir;
@@ -138,4 +139,39 @@ async fn a_server_that_had_not_heard_of_our_join_has_its_users_devices_asked_for
     let next = format!("/sync?since={}", escape(synced["next_batch"].as_str().unwrap()));
     s.near.send(&room, Draft::message(NED, "the other side").after([fork])).await?;
     until(async || Ok(s.alice.get(&next).await?["device_lists"]["changed"] == json!([NED]))).await
+}
+
+/// `fork <- {Ned kicks Alice, Fay demotes Ned}`. Nobody sends us the demotion, which undoes the kick.
+#[tokio::test]
+async fn our_last_user_comes_back_if_a_merge_that_we_missed_undid_her_kick() -> Result<()> {
+    let (clock, mut s) = Clock::with_stage().await?;
+    let (room, _) = s.join_far().await?;
+    let fork = s.far.tips(&room)?;
+    s.near.send(&room, Draft::member(NED, &s.alice.user_id, "leave")).await?;
+    let demotion = Draft::state(FAY, "m.room.power_levels", "", json!({ "users": { FAY: 100 } }));
+    s.far.build(&room, demotion.after(fork)).await?;
+    s.until_listed_under(&room, "leave").await?;
+    clock.skip(&mut s, MINUTE).await?;
+    s.until_listed_under(&room, "join").await
+}
+
+/// Synapse answers 200 for an event that it then drops.
+#[tokio::test]
+async fn our_last_user_leaves_again_where_her_leave_was_dropped() -> Result<()> {
+    let (clock, mut s) = Clock::with_stage().await?;
+    let room = s.far.create_room(FAY, "11", "public")?;
+    s.alice.join_via(&room, s.far.name()).await?;
+    let joined = s.far.tips(&room)?;
+    s.far.divert_transactions(|_| Box::pin(async { Json(json!({ "pdus": {} })).into_response() }));
+    s.alice.leave(&room).await?;
+    let mut skips = 60..70;
+    // It is asked only once the queue has let go of the leave.
+    while s.far.tips(&room)? == joined {
+        let seconds = skips.next().context("she stays joined there")?;
+        clock.skip(&mut s, Duration::from_secs(seconds)).await?;
+        _ = timeout(Duration::from_secs(5), until(async || Ok(s.far.tips(&room)? != joined))).await;
+    }
+    let tip = s.far.pdu(&room, &s.far.tips(&room)?[0]).await?;
+    assert_eq!(tip.content()["membership"], "leave");
+    Ok(())
 }

@@ -4,7 +4,7 @@ use anyhow::Result;
 use halyard_sim::{Draft, Topology, escape};
 use serde_json::json;
 
-use crate::{FAY, NED, Stage};
+use crate::{FAY, Stage};
 
 const SLIDING: &str = "/_matrix/client/unstable/org.matrix.simplified_msc3575/sync";
 
@@ -61,20 +61,5 @@ async fn an_upgrade_carries_what_old_settings_meant() -> Result<()> {
     assert_eq!(state(new, "power_levels").await?, carried);
     assert_eq!(state(new, "join_rules").await?["join_rule"], "invite");
     assert_eq!(state(&room, "power_levels").await?["events_default"], 61);
-    Ok(())
-}
-
-#[tokio::test]
-async fn a_forgery_under_an_unknown_key_gives_way_to_its_named_servers_event() -> Result<()> {
-    let s = Stage::start(Topology::Serve).await?;
-    let room = s.far.create_room(FAY, "2", "public")?;
-    s.alice.join_via(&room, s.far.name()).await?;
-    let join = s.near.build(&room, Draft::join(NED)).await?;
-    let mut forgery = json!(s.far.pdu(&room, &join).await?.json);
-    forgery["content"]["membership"] = "leave".into();
-    forgery["signatures"] = json!({ "near.test": { "ed25519:unknown": "AAAA" } });
-    s.far.answer(&format!("/v1/get_missing_events/{room}"), json!({ "events": [forgery] }));
-    s.far.send(&room, Draft::message(FAY, "hello")).await?;
-    assert_eq!(s.alice.state_id(&room, "m.room.member", NED).await?, join);
     Ok(())
 }

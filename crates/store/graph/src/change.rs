@@ -26,8 +26,8 @@ pub struct Change {
     pub presumed: Vec<(OwnedEventId, u64)>,
     /// History is missing just before `timeline`.
     pub gap: bool,
-    /// A message of our stay has been sent to us, and is listed where devices have synced past.
-    pub has_late_news: bool,
+    /// Messages of our stay that were sent to us, and are listed where devices have synced past.
+    pub late_news: Vec<OwnedEventId>,
     /// The difference from the state that earlier changes add up to.
     pub deltas: Vec<Delta>,
     /// Events that were redacted or got their content back, as they now read.
@@ -98,7 +98,7 @@ impl Graph<'_> {
             change.timeline.push(TimelineEvent { event, audience, backfill: shown != Shown::Live });
         }
         change.gap &= change.timeline.iter().any(|entry| !entry.backfill);
-        change.has_late_news = self.has_late_news;
+        change.late_news = self.late_news.clone();
         let redacted = self.redacted.iter().unique();
         // Clients may hold an outlier already, as state.
         let is_known = |event: &&EventNo| **event <= self.last_event_at_start;

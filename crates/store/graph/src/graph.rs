@@ -105,7 +105,7 @@ pub struct Graph<'a> {
     /// A live event follows a gap that only hidden events had shown.
     pub(crate) passes_gap: bool,
     /// As in [`Change`].
-    pub(crate) has_late_news: bool,
+    pub(crate) late_news: Vec<OwnedEventId>,
     /// How much the audiences of this turn's events may take.
     pub(crate) audience_bytes: usize,
     nodes: RefCell<FxHashMap<EventNo, Arc<Node>>>,
@@ -157,7 +157,7 @@ impl<'a> Graph<'a> {
             presumed: Vec::new(),
             adopted: BTreeSet::new(),
             passes_gap: false,
-            has_late_news: false,
+            late_news: Vec::new(),
             audience_bytes: MAX_AUDIENCE_BYTES,
             head,
             nodes: RefCell::default(),

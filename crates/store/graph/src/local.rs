@@ -5,6 +5,7 @@ use std::{collections::BTreeSet, sync::Arc};
 use halyard_identity::{Object, ids_are_hashes};
 use halyard_model::{
     Error, Json, MEMBER, Membership, Result, SignedEvent, StateKey, Sticky, Transaction,
+    event_time_ms,
 };
 use halyard_protocol::rooms::Draft;
 use halyard_rules::{Levels, allowed_rooms, with_integer_levels};
@@ -115,6 +116,10 @@ impl Graph<'_> {
     /// A user's membership in current state.
     pub fn membership(&self, user: &str) -> Option<Membership> {
         self.membership_of(self.head.current, user)
+    }
+
+    pub fn member_event_id(&self, user: &UserId) -> Option<OwnedEventId> {
+        Some(self.at_key(self.head.current, &StateKey::member(user))?.id().clone())
     }
 
     /// The rooms whose members may join this one.
@@ -267,7 +272,10 @@ impl Graph<'_> {
         }
         object.set("content", &content);
         object.set("depth", &integer(depth));
-        object.set("origin_server_ts", &integer(self.timestamp_for(draft, before, now_ms)));
+        object.set(
+            "origin_server_ts",
+            &integer(self.timestamp_for(draft, before, event_time_ms(now_ms))),
+        );
         object.set("room_id", self.room);
         object.set("sender", &draft.sender);
         object.set("type", &draft.kind);

@@ -473,9 +473,12 @@ impl Graph<'_> {
         if marks.late || matches!(source, Source::Backfill) {
             self.mark_past_parents(event);
         }
-        self.has_late_news |= matches!((shown, source), (Shown::Late(_), Source::Transaction))
+        if matches!((shown, source), (Shown::Late(_), Source::Transaction))
             && event.is_message()
-            && self.entry_after(event).is_none();
+            && self.entry_after(event).is_none()
+        {
+            self.late_news.push(event.id().clone());
+        }
         let ours = matches!(source, Source::Handshake) && event.is_state();
         self.placed.push(Placement { event: event.no, shown, gap, ours, transaction: None });
     }

@@ -58,7 +58,8 @@ pub fn purged_from(rows: &Rows, room: &RoomId) -> Option<CommitNo> {
 }
 
 pub fn newest_date(rows: &Rows, room: &RoomId) -> Option<u64> {
-    Some(crate::timeline::newest_first(rows, room).next()?.shown.event.origin_server_ts)
+    let mut events = timeline::newest_first(rows, room).map(|it| it.shown.event);
+    Some(events.find(|it| !it.is_purged())?.origin_server_ts)
 }
 
 pub fn retention_setting(rows: &Rows, room: &RoomId) -> Option<Arc<Event>> {

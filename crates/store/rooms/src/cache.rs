@@ -24,8 +24,6 @@ pub struct RoomCache {
     pub history: HistoryMemo,
     /// It has been seen not to be [unheard](crate::errands::unheard).
     pub is_heard: bool,
-    /// As [`crate::gaps::late_news`] keeps it.
-    pub has_late_news: Option<bool>,
     /// As [`crate::contested::lapses`] keeps it.
     pub has_lapsed: Option<bool>,
     entries: RefCell<Entries>,
@@ -47,7 +45,6 @@ impl RoomCache {
             head,
             history: HistoryMemo::default(),
             is_heard: false,
-            has_late_news: None,
             has_lapsed: None,
             entries: RefCell::default(),
         }

@@ -76,7 +76,7 @@ pub fn send_event(server: &Server, txn: &mut Txn, command: SendEvent) -> Result<
     halyard_history::check_relation(txn, &room, &draft)?;
     let mut turn = draft_turn(server, txn, &room, !member_of.is_empty())?;
     if draft.state_key.is_none() && draft.kind != "m.room.redaction" {
-        turn.require_heard()?;
+        turn.require_heard(&draft.sender)?;
     }
     let event = turn.run(|graph| {
         let target = draft.state_key.as_ref().and_then(|user| graph.membership(user));

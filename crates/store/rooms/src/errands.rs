@@ -4,13 +4,13 @@ pub mod unheard;
 
 use std::time::Duration;
 
-use halyard_model::{Error, Hint, Json, Result, now_ms};
+use halyard_model::{Error, Format, Hint, Json, Result, now_ms};
 use halyard_partition::{Builder, Job, Rows, Table, TableNo, Txn, View};
 use halyard_protocol::{
     accounts::FollowRoom,
     errands::{AddErrand, Errand, Held, ListErrands, Load, ReadErrand, SettleErrand, Task},
 };
-use ruma::RoomId;
+use ruma::{RoomId, ServerName};
 use serde::{Deserialize, Serialize};
 
 use crate::{handshakes, inbox};
@@ -61,6 +61,15 @@ pub fn follow_anew(txn: &mut Txn, room: &RoomId) {
     let errand = Errand::new(room, Task::Follow, "");
     if load(txn, &errand).is_some_and(|load| age(load) > YOUNG) {
         add(txn, errand, &[]);
+    }
+}
+
+/// For when we are out of a room, and other servers may not know that.
+pub fn follow_from_outside(txn: &mut Txn, room: &RoomId, us: &ServerName, is_news: bool) {
+    let errand = Errand::new(room, Task::Follow, "");
+    let is_due = is_news || load(txn, &errand).is_none_or(|load| age(load) > YOUNG);
+    if is_due && txn.format() >= Format(6) {
+        add(txn, errand, &[Json::of(&us)]);
     }
 }
 

@@ -177,6 +177,12 @@ pub fn write(txn: &mut Txn, room: &RoomId, earlier: &Head, writes: &Writes) {
     writes.slots.iter().for_each(|(key, slot)| SLOTS.put(txn, slot_key(room, key), slot));
 }
 
+/// A server's users of whom we hold any member event.
+pub fn users_of(rows: &Rows, room: &RoomId, server: &ServerName) -> Vec<ruma::OwnedUserId> {
+    let slots = SLOTS.scan(rows, (room, MEMBER, server.as_str()));
+    slots.filter_map(|row| row.key.3.try_into().ok()).collect()
+}
+
 fn slot_key<'a>(room: &'a RoomId, key: &'a StateKey) -> (&'a RoomId, &'a str, &'a str, &'a str) {
     let server =
         key.key.split_once(':').filter(|_| key.is_member()).map_or("", |(_, server)| server);

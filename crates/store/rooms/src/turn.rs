@@ -11,7 +11,7 @@ use ruma::{OwnedEventId, RoomId, RoomVersionId, ServerName, UserId};
 use crate::{
     cache::{CachedRows, RoomCache},
     contested::{self, lapses},
-    errands::unheard,
+    errands::{self, unheard},
     gaps::{background, late_news},
     hosted,
     inbox::{self, invites, receipts},
@@ -50,13 +50,18 @@ impl<'a> Turn<'a> {
         self.cache.iter_mut().for_each(|cache| cache.forget_messages());
     }
 
-    pub fn require_heard(&mut self) -> Result<()> {
+    pub fn require_heard(&mut self, sender: &UserId) -> Result<()> {
         let unsure = self.cache.as_mut().filter(|it| !it.is_heard && it.head.has_remote_members());
-        if let Some(cache) = unsure {
-            unheard::check(self.txn, self.room)?;
-            cache.is_heard = true;
+        let Some(cache) = unsure else { return Ok(()) };
+        let denied = unheard::denied_joins(self.txn, self.room);
+        cache.is_heard = denied.is_empty();
+        if denied.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        self.run(|graph| match graph.member_event_id(sender) {
+            Some(join) if denied.contains(&join) => Err(unheard::refusal()),
+            _ => Ok(()),
+        })
     }
 
     pub fn doubt_being_heard(&mut self) {
@@ -145,9 +150,16 @@ impl<'a> Turn<'a> {
                 inbox::wake_on_entry(self.txn, self.room);
             }
             let is_last_out = had_local_members && !has_local_members;
+            let is_followed = is_last_out || change.timeline.iter().any(|it| !it.backfill);
+            if is_followed && !has_local_members && writes.head.has_remote_members() {
+                let us = &self.server.identity.server_name;
+                errands::follow_from_outside(self.txn, self.room, us, is_last_out);
+            }
             let farewell = if is_last_out { change.outgoing.clone() } else { Vec::new() };
             if is_federated {
-                late_news::follow(self.txn, self.room, &mut cache.has_late_news, &mut change);
+                if has_local_members {
+                    late_news::announce(self.txn.format(), &mut change);
+                }
                 lapses::follow(self.txn, self.room, &mut cache.has_lapsed, &writes.head, &change);
             }
             dropped.extend(self.publish(change, is_federated, &mut cache.history));
@@ -295,7 +307,7 @@ impl<'a> Turn<'a> {
             contested,
             lapsed: _,
             is_ours: _,
-            has_late_news: _,
+            late_news: _,
         } = change;
         contested.into_iter().for_each(|it| contested::note(self.txn, self.room, it));
         if is_federated {

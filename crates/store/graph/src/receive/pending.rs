@@ -1,6 +1,6 @@
 //! Our users' invites and knocks in a room whose events do not reach us.
 
-use std::{iter::successors, sync::Arc};
+use std::{cmp::Reverse, iter::successors, sync::Arc};
 
 use halyard_model::{Membership, StateKey};
 use ruma::{EventId, OwnedEventId, OwnedUserId, UserId};
@@ -27,6 +27,14 @@ impl Graph<'_> {
             Some((it.pdu.member()?.to_owned(), it.id().clone(), it.pdu.fields.sender.clone()))
         };
         shown.filter(|it| is_pending(it)).filter_map(described).collect()
+    }
+
+    /// Those of `users` who have no membership to end, as in [`halyard_protocol::errands::ReadFormerMembers`].
+    pub fn former_members(&self, mut users: Vec<OwnedUserId>) -> Vec<OwnedUserId> {
+        let shown = |user: &UserId| self.at_key(self.head.published, &StateKey::member(user));
+        users.retain(|user| shown(user).is_none_or(|it| !it.is_join() && !is_pending(&it)));
+        users.sort_by_cached_key(|user| shown(user).map(|it| (it.is_from(user), Reverse(it.no))));
+        users
     }
 
     /// As in [`halyard_protocol::errands::ShowPending`]. What a leave, a kick or a ban has ended stays

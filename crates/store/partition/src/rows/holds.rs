@@ -49,7 +49,7 @@ impl TableNo {
             WaitingState | EventNumbers | StatePages | EventMarks | StateSlots | Transactions |
             TransactionsByHash | Purges | BlockedRooms | Shutdowns | Evicted | RedactionTasks |
             TimeNotes | EarliestStarts | Caveats | Departures | Doubts | Seals | FailedSticky |
-            AbandonedRooms | LostAliases | Contested | Hosted | Forked | PutOff | Unheard | LateNews
+            AbandonedRooms | LostAliases | Contested | Hosted | Forked | PutOff | Unheard
             | Lapsed | Errands | Omitted | Incomplete | PassedOver | ErrandPlaces | PassedOn |
             RoomEntries | MissingEvents | OfferedInvites | Causes | KeylessEvents |
             PresumedAncestors | EventGrounds | Revisits | Reviews | AwaitedKeys | WaitingJoins |

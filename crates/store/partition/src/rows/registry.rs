@@ -120,7 +120,6 @@ pub enum TableNo {
     Forked = 108,
     PutOff = 980,
     Unheard = 981,
-    LateNews = 982,
     Lapsed = 983,
     Errands = 181,
     ErrandItems = 182,

@@ -8,18 +8,31 @@ use std::sync::Arc;
 use halyard_graph::Server;
 use halyard_model::{Error, Format, Result, now_ms};
 use halyard_partition::{Builder, Rows, Table, TableNo, Txn, View};
-use halyard_protocol::errands::{Errand, NoteUnheard, ReadLocalMembers, Task};
-use ruma::{OwnedRoomId, OwnedUserId, RoomId};
+use halyard_protocol::errands::{Errand, NoteUnheard, ReadFormerMembers, ReadLocalMembers, Task};
+use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, RoomId};
 
-use crate::{command, queries, query, turn::Turn};
+use crate::{command, queries, query, tables, turn::Turn};
 
-/// When they last said so.
-const UNHEARD: Table<(OwnedRoomId,), u64> = Table::new(TableNo::Unheard);
+/// When they last said so, and of which joins.
+const UNHEARD: Table<(OwnedRoomId,), (u64, Vec<OwnedEventId>)> = Table::new(TableNo::Unheard);
 /// They are asked again each minute.
 const HOLDS_FOR_MS: u64 = 150_000;
 
 pub fn register(builder: &mut Builder, server: &Arc<Server>) {
-    builder.slow_command(command(server, note)).query(query(server, read_members));
+    builder
+        .slow_command(command(server, note))
+        .query(query(server, read_members))
+        .query(query(server, read_former_members));
+}
+
+fn read_former_members(
+    server: &Server,
+    view: &View,
+    ReadFormerMembers { room, limit }: ReadFormerMembers,
+) -> Result<Vec<OwnedUserId>> {
+    let users = tables::users_of(view, &room, &server.identity.server_name);
+    let former = queries::read(server, view, &room, |graph| Ok(graph.former_members(users)))?;
+    Ok(former.into_iter().flatten().take(limit.into()).collect())
 }
 
 fn read_members(server: &Server, view: &View, query: ReadLocalMembers) -> Result<Vec<OwnedUserId>> {
@@ -30,13 +43,13 @@ fn read_members(server: &Server, view: &View, query: ReadLocalMembers) -> Result
 }
 
 fn note(server: &Server, txn: &mut Txn, command: NoteUnheard) -> Result<()> {
-    let NoteUnheard { room, is_unheard } = command;
-    if !is_unheard || txn.format() < Format(6) {
+    let NoteUnheard { room, denied } = command;
+    if denied.is_empty() || txn.format() < Format(6) {
         forget(txn, &room);
         return Ok(());
     }
-    let is_news = !holds(txn, &room);
-    UNHEARD.put(txn, (&room,), &now_ms());
+    let is_news = denied_joins(txn, &room).is_empty();
+    UNHEARD.put(txn, (&room,), &(now_ms(), denied));
     super::add(txn, Errand::new(&room, Task::Follow, ""), &[]);
     let mut turn = Turn::new(server, txn, &room);
     turn.doubt_being_heard();
@@ -50,12 +63,14 @@ pub fn forget(txn: &mut Txn, room: &RoomId) {
     }
 }
 
-pub fn check(rows: &Rows, room: &RoomId) -> Result<()> {
-    let why = "no other server counts you as a member of this room. \
-        Join again once all users of this server have left it";
-    if holds(rows, room) { Err(Error::forbidden(why)) } else { Ok(()) }
+pub fn refusal() -> Error {
+    Error::forbidden(
+        "no other server counts you as a member of this room. \
+        Join again once all users of this server have left it",
+    )
 }
 
-fn holds(rows: &Rows, room: &RoomId) -> bool {
-    UNHEARD.get(rows, (room,)).is_some_and(|at_ms| at_ms.abs_diff(now_ms()) < HOLDS_FOR_MS)
+pub fn denied_joins(rows: &Rows, room: &RoomId) -> Vec<OwnedEventId> {
+    let row = UNHEARD.get(rows, (room,)).filter(|it| it.0.abs_diff(now_ms()) < HOLDS_FOR_MS);
+    row.unwrap_or_default().1
 }

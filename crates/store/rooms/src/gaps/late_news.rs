@@ -1,24 +1,22 @@
-//! Has a room's next timeline be `limited` once a message has been listed where devices have synced past.
+//! Tells devices and pushers of messages that have been listed where they have read past.
 //!
-//! Sync may not show it after its descendant, and a client that has paged past that place would never look again.
+//! Sync may not show such a message after its descendant, and a client that has paged past its place would
+//! never look again. So the timeline gets a gap, which a [notice](TimelineEvent::late_notice) carries.
 
 use halyard_graph::Change;
-use halyard_model::Format;
-use halyard_partition::{Table, TableNo, Txn};
-use ruma::{OwnedRoomId, RoomId};
+use halyard_model::{Format, TimelineEvent, now_ms};
 
-const UNTOLD: Table<(OwnedRoomId,), ()> = Table::new(TableNo::LateNews);
+const MESSAGES_A_NOTICE: usize = 32;
 
-/// `cached` is whether the room has a row, if that is known.
-pub fn follow(txn: &mut Txn, room: &RoomId, cached: &mut Option<bool>, change: &mut Change) {
-    let was_untold = *cached.get_or_insert_with(|| UNTOLD.contains(txn, (room,)));
-    let is_due = was_untold || change.has_late_news;
-    let is_synced = change.timeline.iter().any(|it| !it.backfill);
-    change.gap |= is_due && is_synced;
-    let is_untold = *cached.insert(is_due && !is_synced && txn.format() >= Format(6));
-    match (was_untold, is_untold) {
-        (false, true) => UNTOLD.put(txn, (room,), &()),
-        (true, false) => UNTOLD.delete(txn, (room,)),
-        _ => {}
+pub fn announce(format: Format, change: &mut Change) {
+    if change.late_news.is_empty() {
+        return;
     }
+    if format < Format(6) {
+        change.gap |= change.timeline.iter().any(|it| !it.backfill);
+        return;
+    }
+    let notices = change.late_news.chunks(MESSAGES_A_NOTICE);
+    change.timeline.splice(..0, notices.map(|ids| TimelineEvent::late_notice(ids, now_ms())));
+    change.gap = true;
 }

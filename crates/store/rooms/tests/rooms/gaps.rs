@@ -237,15 +237,26 @@ fn a_redaction_in_a_gap_acts_although_its_sender_has_been_demoted_or_banned() {
 }
 
 #[test]
-fn a_message_that_is_sent_after_its_child_makes_the_next_timeline_limited() {
+fn a_message_that_is_sent_after_its_child_makes_the_timeline_limited_at_once() {
     let (mut scene, _) = Scene::joined(RoomVersionId::V11);
     scene.partition.finalize();
     scene.commit();
     let [late, child] = ["late", "child"].map(|body| scene.history.append(message(BOB, body)));
     scene.receive(scene.claiming(&child, &child));
-    assert_eq!(scene.push(&[&late]), None);
-    for is_limited in [true, false] {
-        let next = scene.history.append(message(BOB, "next"));
-        assert_eq!(scene.push(&[&next]).unwrap().gap, is_limited);
-    }
+    let notice = scene.push(&[&late]).unwrap();
+    assert!(notice.gap);
+    assert_eq!(notice.timeline[0].event.late_messages(), [late]);
+    let next = scene.history.append(message(BOB, "next"));
+    assert!(!scene.push(&[&next]).unwrap().gap);
+}
+
+/// A known issue. This fails once it is fixed.
+#[test]
+fn a_message_that_is_sent_after_its_child_is_never_unread() {
+    let (mut scene, _) = Scene::joined(RoomVersionId::V11);
+    scene.partition.finalize();
+    scene.commit();
+    let [late, child] = ["late", "child"].map(|body| scene.history.append(message(BOB, body)));
+    let before = scene.receive(scene.claiming(&child, &child)).unwrap().totals.tally;
+    assert_eq!(scene.push(&[&late]).unwrap().totals.tally, before);
 }
