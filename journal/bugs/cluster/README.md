@@ -54,3 +54,4 @@
 | [Requests that waited for a user's load closed a worker's gate](loads-close-the-gate.md) | Model-run test of containment | Fixed |
 | [Bridges, reports, the lists of servers and some requests needed an unrelated partition](unrelated-partitions-are-needed.md) | Model-run tests of overload and of containment | Fixed, with a rest |
 | [What still needs an unrelated partition](what-still-needs-an-unrelated-partition.md) | Model-run test of overload | Open |
+| [After a split, scans over rooms met the other half's, and failed for good](scans-met-the-other-halfs-rooms.md) | Model-run test of the operator's tools | Fixed |

@@ -15,3 +15,4 @@
 | [A room's quarantine took an earlier profile picture](a-quarantine-took-an-earlier-profile-picture.md) | Model-run test of the fixes to delayed events and removal | Fixed |
 | [A mistyped quarantine reported success](a-mistyped-quarantine-reported-success.md) | Model-run reading of the docs | Fixed |
 | [After a restore, a user's quarantine left their later files served](a-restore-hides-a-users-files.md) | Model-run test of takedowns | Fixed |
+| [A file that is no picture was served as its own huge thumbnail](any-file-was-its-own-huge-thumbnail.md) | Model-run test | Fixed |
