@@ -53,5 +53,7 @@
 | [Replies that waited for a dead partition closed a healthy one](held-replies-close-a-healthy-partition.md) | Model-run test of overload | Fixed |
 | [Requests that waited for a user's load closed a worker's gate](loads-close-the-gate.md) | Model-run test of containment | Fixed |
 | [Bridges, reports, the lists of servers and some requests needed an unrelated partition](unrelated-partitions-are-needed.md) | Model-run tests of overload and of containment | Fixed, with a rest |
-| [What still needs an unrelated partition](what-still-needs-an-unrelated-partition.md) | Model-run test of overload | Open |
+| [A left room, a download and the lists of servers needed an unrelated partition](what-still-needs-an-unrelated-partition.md) | Model-run test of overload | Fixed, with a rest |
+| [An alias stayed on a replaced room](an-alias-stayed-on-a-replaced-room.md) | Model-run test of containment | Fixed |
 | [After a split, scans over rooms met the other half's, and failed for good](scans-met-the-other-halfs-rooms.md) | Model-run test of the operator's tools | Fixed |
+| [A worker that resumed refused a server that was allowed again](a-resumed-worker-refused-an-allowed-server.md) | Model-run test of the record | Fixed |

@@ -14,8 +14,7 @@ Found by the model-run tests of overload and of containment. Each waited or got 
 | A to-device message to many | Recipients that were down took all 256 places, and the first error ended the rest | Each partition has its share |
 
 The model-run test of these fixes found two faults. A report that was left with its account was dropped if it then met the daily limit. It is now counted only where
-it is left (`report_is_dropped_after_an_outage.py`). The other is open: if a room is upgraded twice in one outage, its aliases there move only one step
-(`alias_stays_on_a_replaced_room.py`). The job could follow the next tombstone, but must first learn whether its sender may publish that room.
+it is left (`report_is_dropped_after_an_outage.py`). The other was [an alias that stayed on a replaced room](an-alias-stayed-on-a-replaced-room.md).
 
 ## Test
 `bridge_waits_for_a_foreign_partition.py`, `report_needs_a_foreign_partition.py`, `restarted_worker_stops_federating.py` and `healthy_rooms_wait_for_foreign_partitions.py` in `tests/known_issues`.

@@ -1,24 +1,33 @@
-# What still needs an unrelated partition
+# A left room, a download and the lists of servers needed an unrelated partition
 
-Found by the model-run test of overload. These are open. Each needs a partition of which no copy is up: one copy suffices.
+Found by the model-run test of overload. Each waited while a partition had no copy up.
 
-## A forgotten room
+## Cause
+Only that partition could say that something does *not* exist: another room of the user's, a file's takedown, or later lists. None may be assumed absent.
 
-Ann left and forgot her only room on a partition. With its three stores dead, a worker that has not loaded her cannot answer her sync, and her keys get 503.
-A roster is a lossy set of all who ever had a membership, and nobody else knows that hers is over. No fix was built. These were worked out on paper:
+## Fix
+Workers and the log already keep each partition's roster, which only grows. So the commit that makes such a thing now puts a hint there. Its lack is proof, and a false match only waits.
 
-| Option | Trouble |
-|---|---|
-| Take her out of the roster | Another user may share her entry, and that one's sync would silently lack a room |
-| Her account notes that she has left the partition, and a job takes the note back | If the partition dies between an invite and that job, her token passes the invite for good |
-| The note has a number, and her return names a hint of that number in its record, so that rosters show it | Sound, since a false match only waits. But rooms are decided side by side, so the note needs a barrier across all of a partition's turns. It must also follow splits and lost history, and a load without that partition serves only tokens from after her leave |
+| Needed for | The roster gains | The answer then comes from |
+|---|---|---|
+| A former member's sync, pushes, keys and profile | The end of her numbered *absence* | Her account, which keeps her past memberships there. `base/protocol/src/absences.rs` has the steps |
+| A download | Each file that is taken down | The roster alone |
+| Federation, after all workers have restarted | Each edition of the lists | A copy on another partition, if the roster lacks the next edition |
 
-The last is the one to build. A mistake in it would turn a wait into a wrong answer.
+Taking her out of the roster would not do, since another user may share her entry. A roster from before format 6 says nothing of takedowns, so it is marked apart, and the log reads each again after the finalize.
 
-## Lists that deny
+Each leave now costs a job. The last on a partition costs two more small commits, and `/forget` waits up to 0.7 s for them.
 
-A download asks one partition whether the file is taken down, and federation needs the lists of servers. Neither may be assumed empty.
-Workers lend each other the lists, which does not help if all start anew. Both could be kept in the log, as rosters are. That was not tried.
+## What is left
+She still needs that partition if she left before the finalize, a restore or a forcing, or in a merge that removed over 16 of our users, unless she forgets a room there afterwards.
+After lost history an absence may describe a leave that never happened. The copies of the lists are made again within ten minutes of such a loss.
+
+No fix was tried for these:
+
+- The registry of bridges. It could be kept as the lists are, but each of its changes, and three readers besides, would have to follow.
+- After a restore or a forcing, nobody has the roster of a partition until one copy has answered. `restore` could work the rosters out from the backup.
+- A new pusher asks every partition, since its key must be taken from any other account.
 
 ## Test
-`left_room_stops_its_former_member.py`, `download_needs_a_foreign_partition.py` and `crashed_workers_lack_the_lists.py` in `tests/known_issues/containment`.
+`left_room_stops_its_former_member.py`, `download_needs_a_foreign_partition.py` and `crashed_workers_lack_the_lists.py` in `tests/known_issues/fixed`.
+`absence_ends_with_an_invite.py` and `takedowns_outlast_their_partition.py` hold that no answer becomes wrong.

@@ -37,7 +37,11 @@ cores of an overloaded machine, in turn. All 2,256 pushes came in each run, so t
 It has not been played on many machines since. The cost is that one pusher can hold 16 of its gateway's 256 places, where it held one. A single room still goes
 at one event a turn, which is a [known issue](../../../docs/known-issues.md).
 
+Such a room also held up the pusher's others, since what came during a round waited for all of it. A round now ends after any turn at which another room is due,
+and the next carries its backlog on. Each event of a carried backlog is read again before its call. The stored cursor stays at the oldest backlog.
+
 ## Test
 
+`another_room_passes_a_backlog_which_still_heeds_a_redaction` holds that last part.
 `a_backlog_is_pushed_sixteen_rooms_at_a_time` in `crates/halyard/tests/accounts/push.rs` counts the turns.
 `a_backlog_of_many_rooms_outlasts_calls_that_fail_and_a_worker_that_dies` passed before the change too.
