@@ -14,7 +14,7 @@ use std::{
 };
 
 use futures::{FutureExt, StreamExt, stream::FuturesUnordered};
-use halyard_http::Services;
+use halyard_http::{Quotas, Services};
 use halyard_identity::rules_of;
 use halyard_model::{Cursor, Error, Position, Result};
 use halyard_peers::Pdu;
@@ -152,6 +152,7 @@ async fn ask_in_turn(
         };
         match filled {
             Ok(given) => return Ok(given),
+            Err(error) if Quotas::is_lack_of_room(&error) => return Err(error),
             // A server's verdict says more than another's silence.
             Err(_) if matches!(failure, Error::Refused { status: 403, .. }) => {}
             Err(error) => failure = error,

@@ -38,6 +38,11 @@ pub async fn receive(
         let message = format!("A transaction may hold {MAX_PDUS} PDUs and {MAX_EDUS} EDUs");
         return Err(Error::invalid_param(message).into());
     }
+    let rooms = body
+        .pdus
+        .iter()
+        .filter_map(|it| Raw::<()>::from_json(it.clone()).get_field("room_id").ok()?);
+    ctx.quotas.require_room(&ctx.cluster, rooms.chain(body.edus.iter().flat_map(stored_with)))?;
     metrics::counter!("halyard_federation_pdus_received_total").increment(body.pdus.len() as u64);
     let taken = spool::take_or_keep(&ctx, &origin, Load { pdus: body.pdus, edus: body.edus }).await;
     let (verdicts, progress) = taken.map_err(Error::in_doubt)?;
@@ -46,6 +51,22 @@ pub async fn receive(
         Progress::Applied => StatusCode::OK,
     };
     Ok(WithStatus(status, send::Response::new(verdicts)))
+}
+
+/// The rooms and users with which it may store something.
+fn stored_with(edu: &Raw<Edu>) -> Vec<String> {
+    type Object<'a> = HashMap<String, &'a RawValue>;
+    let content: Object = edu.get_field("content").ok().flatten().unwrap_or_default();
+    let field = |name| content.get(name).map_or("", |it| it.get());
+    match edu.get_field::<String>("edu_type").ok().flatten().as_deref() {
+        Some("m.typing") => Vec::new(),
+        Some("m.receipt") => content.into_keys().collect(),
+        Some("m.direct_to_device") => serde_json::from_str::<Object>(field("messages"))
+            .unwrap_or_default()
+            .into_keys()
+            .collect(),
+        _ => Vec::from_iter(serde_json::from_str(field("user_id"))),
+    }
 }
 
 /// A transaction's contents, or a part of them.

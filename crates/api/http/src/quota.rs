@@ -54,7 +54,20 @@ const NEEDED: [&str; 10] = [
     "/redact/",
 ];
 
-type Refused = Arc<RwLock<HashSet<Payer>>>;
+#[derive(Clone, PartialEq, Eq, Hash)]
+enum Refusal {
+    Of(Payer),
+    /// Its disks are down to their reserve, so it takes nothing from other servers.
+    In(PartitionId),
+}
+
+impl Refusal {
+    fn new(payer: &Payer, partition: PartitionId) -> Self {
+        if payer == Payer::all_others() { Self::In(partition) } else { Self::Of(payer.clone()) }
+    }
+}
+
+type Refused = Arc<RwLock<HashSet<Refusal>>>;
 
 pub struct Quotas {
     refused: Refused,
@@ -73,7 +86,7 @@ impl Quotas {
     pub fn listen(&self, cluster: &Cluster) {
         let (asking, shared) = (cluster.clone(), self.refused.clone());
         cluster.network().on(move |OverQuota(payer, partition)| {
-            if shared.write().insert(payer.clone()) {
+            if shared.write().insert(Refusal::new(&payer, partition)) {
                 asking.network().spawn(refuse(asking.clone(), shared.clone(), payer, partition));
             }
             async {}
@@ -122,12 +135,33 @@ impl Quotas {
 
     fn refuses(&self, payer: &Payer) -> bool {
         let refused = self.refused.read();
-        refused.contains(payer) || payer.is_for_others() && refused.contains(Payer::all_others())
+        !refused.is_empty() && refused.contains(&Refusal::Of(payer.clone()))
+    }
+
+    /// Puts off what another server has for these owners, if only the reserve is left for any of them.
+    pub fn require_room<O: AsRef<str>>(
+        &self,
+        cluster: &Cluster,
+        owners: impl IntoIterator<Item = O>,
+    ) -> Result<()> {
+        let is_tight = |owner: O| {
+            self.refused.read().contains(&Refusal::In(cluster.map().partition_of(owner.as_ref())))
+        };
+        let is_any = self.refused.read().iter().any(|it| matches!(it, Refusal::In(_)));
+        match is_any && owners.into_iter().any(is_tight) {
+            true => Err(Error::Overloaded { retry_after_ms: SERVERS_RETRY_MS }),
+            false => Ok(()),
+        }
+    }
+
+    /// Such an error is ours, and says nothing of what another server has.
+    pub fn is_lack_of_room(error: &Error) -> bool {
+        [no_room_to_fetch(), no_room_to_join()].contains(error)
     }
 
     /// Who pays for a join through another server, if the user may make one.
     pub fn admit_join(&self, user: &UserId) -> Result<Payer> {
-        let payer = Payer::account(user, Usage::Fetches);
+        let payer = Payer::account(user, Usage::SmallJoins);
         if self.refuses(&payer) { Err(no_room_to_join()) } else { Ok(payer) }
     }
 
@@ -140,9 +174,9 @@ impl Quotas {
         bytes: usize,
     ) -> Result<Option<Payer>> {
         if bytes < LARGE_BYTES || cluster.format() < Sender::PAYS {
-            return Ok(Some(Payer::account(user, Usage::Fetches)));
+            return Ok(Some(Payer::account(user, Usage::SmallJoins)));
         }
-        let (payer, rows) = (Payer::account(user, Usage::LargeJoins), bytes * ROWS_PER_FETCHED);
+        let (payer, rows) = (Payer::account(user, Usage::Deposit), bytes * ROWS_PER_FETCHED);
         let partition = cluster.map().partition_of(room.as_str());
         let fits = cluster.count(&payer, partition, rows as i64).await?;
         if fits { Ok(None) } else { Err(no_room_to_join()) }
@@ -161,8 +195,11 @@ impl Quotas {
         let space = if bytes < LARGE_BYTES { None } else { cluster.space(partition).await };
         // For a while the group's log holds each row too.
         let needed = (2 * ROWS_PER_FETCHED * bytes) as u64;
-        if self.refuses(&payer) || space.is_some_and(|space| space.open_to_others() < needed) {
-            return Err(Error::unavailable("there is no room for what was fetched"));
+        if self.refuses(&payer)
+            || self.require_room(cluster, [command.owner()]).is_err()
+            || space.is_some_and(|space| space.open_to_others() < needed)
+        {
+            return Err(no_room_to_fetch());
         }
         paid_by(Some(payer), cluster.write(command)).await
     }
@@ -182,6 +219,7 @@ impl Quotas {
         if self.refuses(&payer) {
             return Err(Error::Overloaded { retry_after_ms: SERVERS_RETRY_MS });
         }
+        self.require_room(cluster, incoming.path_args.first().filter(|it| it.starts_with('!')))?;
         Self::bill(cluster, payer, || incoming.request.body().len());
         Ok(())
     }
@@ -199,6 +237,10 @@ fn over_quota() -> Error {
     Error::forbidden("This account has lately written its share of the server's free space")
 }
 
+fn no_room_to_fetch() -> Error {
+    Error::unavailable("its free space does not allow for more events from other servers")
+}
+
 fn no_room_to_join() -> Error {
     Error::forbidden("This account's share of the server's free space does not hold that room")
 }
@@ -210,5 +252,5 @@ async fn refuse(cluster: Cluster, refused: Refused, payer: Payer, partition: Par
     while cluster.count(&payer, partition, 0).await != Ok(true) {
         sleep(ASK_AGAIN_AFTER).await;
     }
-    refused.write().remove(&payer);
+    refused.write().remove(&Refusal::new(&payer, partition));
 }

@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use halyard_answer::PageToken;
 use halyard_federation::{Round, fetch_event};
+use halyard_http::Quotas;
 use halyard_model::{Cursor, Error, Result};
 use halyard_protocol::{
     Payer, Usage,
@@ -38,11 +39,12 @@ impl Reader {
     /// As [`Self::event`], but an event from before our join is fetched, as for a pin or a link.
     pub async fn fetch_event(&mut self, event: &EventId) -> Result<Entry> {
         let held = self.event(event).await;
-        if held.as_ref().is_err_and(Error::is_refusal)
-            && self.is_joined()
-            && self.paying(fetch_event(&self.ctx, &self.room, event)).await.is_ok()
-        {
-            self.refresh().await?;
+        if held.as_ref().is_err_and(Error::is_refusal) && self.is_joined() {
+            match self.paying(fetch_event(&self.ctx, &self.room, event)).await {
+                Ok(()) => self.refresh().await?,
+                Err(error) if Quotas::is_lack_of_room(&error) => return Err(error),
+                Err(_) => return held,
+            }
             return self.event(event).await;
         }
         held
@@ -91,7 +93,7 @@ impl Walk<'_> {
                 self.pause = Some(self.last_point_before(nearest));
                 return self.run(reader).await;
             }
-            reader.paying(round.fetch(&reader.ctx, holes)).await;
+            reader.paying(round.fetch(&reader.ctx, holes)).await?;
             // Another request may have filled a hole meanwhile, even if this one did not.
             reader.refresh().await?;
         }

@@ -153,9 +153,12 @@ pub struct Payer {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub enum Usage {
     Writes,
-    /// History, and the state of small rooms.
+    /// Of history.
     Fetches,
     LargeJoins,
+    SmallJoins,
+    /// Held among [`Self::LargeJoins`] while one is committed.
+    Deposit,
 }
 
 impl Payer {

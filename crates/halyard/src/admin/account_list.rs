@@ -127,6 +127,7 @@ fn may_be_headed(lines: &[(usize, &str)]) -> bool {
     !rest.is_empty()
         && !is_account(first)
         && (POSSIBLE_HEADINGS.split(' ').any(|it| it == word)
+            || Column::named(word).is_some_and(|it| it != Column::Blank)
             || delimiter(first).is_none()
                 && rest.len() > 1
                 && rest.iter().all(|(_, line)| is_account(line) && !is_json(line)))
@@ -404,6 +405,7 @@ mod tests {
     #[test]
     fn a_first_line_that_may_be_an_unknown_heading_is_refused() {
         assert_eq!(accounts("benutzer\nann\nnom"), ["?", "ann", "nom"]);
+        assert_eq!(accounts("devices\nlaptop"), ["?", "laptop"]);
         assert_eq!(accounts("kayttaja\n@ann:a\n@bob:a"), ["?", "@ann:a", "@bob:a"]);
         assert_eq!(accounts("@benutzer:a\nann"), ["@benutzer:a", "ann"]);
         assert_eq!(accounts("ann,\nbob,$b"), ["ann", "bob"]);

@@ -56,7 +56,8 @@ pub fn register(
 }
 
 fn count(txn: &mut Txn, payer: &Payer, bytes: i64, space: Space) -> bool {
-    let key = (&payer.user, payer.usage as u8);
+    let usage = if payer.usage == Usage::Deposit { Usage::LargeJoins } else { payer.usage };
+    let key = (&payer.user, usage as u8);
     let earlier = match payer.usage {
         Usage::Writes => WRITTEN.get(txn, &payer.user),
         _ => FETCHED.get(txn, key),
@@ -65,7 +66,8 @@ fn count(txn: &mut Txn, payer: &Payer, bytes: i64, space: Space) -> bool {
     let Space { spare, taken } = space;
     let fits = match payer.usage {
         // For a while the group's log holds each byte too.
-        Usage::LargeJoins => 2.0 * written.bytes <= space.open_to_others() as f64,
+        Usage::Deposit => 2.0 * written.bytes <= space.open_to_others() as f64,
+        Usage::LargeJoins => true,
         // The count knows nothing of compression or purges, so alone it does not show that the disk fills.
         _ if payer.is_server() => {
             taken <= spare || written.fits(spare.saturating_mul(SHARES_OF_A_SERVER))
@@ -75,7 +77,7 @@ fn count(txn: &mut Txn, payer: &Payer, bytes: i64, space: Space) -> bool {
     match payer.usage {
         _ if bytes == 0 => {}
         Usage::Writes => WRITTEN.put(txn, &payer.user, &written),
-        Usage::LargeJoins if !fits => {}
+        Usage::Deposit if !fits && bytes > 0 => {}
         _ if txn.format() < Sender::PAYS => {}
         _ => FETCHED.put(txn, key, &written),
     }

@@ -65,7 +65,7 @@ async fn is_stuck(services: &Services, room: &RoomId) -> Result<bool> {
         {
             return Ok(has_holes);
         }
-        round.fetch(services, due).await;
+        round.fetch(services, due).await?;
         if round.pages > pages {
             last_page = Instant::now();
         }

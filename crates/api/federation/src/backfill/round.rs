@@ -5,7 +5,8 @@
 
 use std::{collections::HashSet, sync::LazyLock, time::Duration};
 
-use halyard_http::Services;
+use halyard_http::{Quotas, Services};
+use halyard_model::Result;
 use halyard_protocol::gaps::Hole;
 use quick_cache::sync::Cache;
 use ruma::{EventId, OwnedEventId, OwnedRoomId, RoomId};
@@ -53,7 +54,7 @@ impl Round {
     }
 
     /// Asks for one page, from the first of these holes that have waited longest for their turn.
-    pub async fn fetch(&mut self, services: &Services, holes: Vec<Hole>) {
+    pub async fn fetch(&mut self, services: &Services, holes: Vec<Hole>) -> Result<()> {
         let mut events = Vec::from_iter(holes.into_iter().map(|hole| hole.event));
         events.sort_by_cached_key(|event| self.failure(event).map(|it| it.ended));
         events.truncate(PARENTS_A_REQUEST);
@@ -63,6 +64,7 @@ impl Round {
                 self.pages += 1;
                 self.tried.extend(given);
             }
+            Err(error) if Quotas::is_lack_of_room(&error) => return Err(error),
             Err(error) => {
                 tracing::debug!(%error, "no server gave history");
                 self.failures += 1;
@@ -74,6 +76,7 @@ impl Round {
                 }
             }
         }
+        Ok(())
     }
 
     fn failure(&self, event: &EventId) -> Option<Failure> {

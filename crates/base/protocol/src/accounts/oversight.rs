@@ -186,8 +186,8 @@ pub struct CountWrites {
 }
 request!(Command CountWrites by user -> bool);
 
-/// Adds to what the payer has lately stored, and says whether that is within its quota. A large join
-/// asks beforehand, and is added only if it fits.
+/// Adds to what the payer has lately stored, and says whether that is within its quota. A deposit
+/// is added only if it fits.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CountBytes {
     pub payer: crate::Payer,
