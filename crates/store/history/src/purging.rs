@@ -57,11 +57,6 @@ pub fn purged_from(rows: &Rows, room: &RoomId) -> Option<CommitNo> {
     Some(floor(rows, room)?.first)
 }
 
-pub fn newest_date(rows: &Rows, room: &RoomId) -> Option<u64> {
-    let mut events = timeline::newest_first(rows, room).map(|it| it.shown.event);
-    Some(events.find(|it| !it.is_purged())?.origin_server_ts)
-}
-
 pub fn retention_setting(rows: &Rows, room: &RoomId) -> Option<Arc<Event>> {
     state::event_at(rows, room, &StateKey::new(RETENTION, ""), rows.upto())
 }

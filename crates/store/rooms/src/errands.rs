@@ -195,6 +195,10 @@ pub fn load(rows: &Rows, errand: &Errand) -> Option<Load> {
     ERRANDS.get(rows, key(errand)).map(|(_, load)| load)
 }
 
+pub fn last_change(rows: &Rows, errand: &Errand) -> Option<halyard_model::CommitNo> {
+    ERRANDS.stamped(rows, key(errand)).map(|(commit, _)| commit)
+}
+
 pub fn of_room(rows: &Rows, room: &RoomId, task: Task) -> impl Iterator<Item = Errand> {
     ERRANDS.scan(rows, (room.as_str(), task as u8)).map(|row| row.value.0)
 }

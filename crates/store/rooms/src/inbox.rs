@@ -20,7 +20,7 @@ use std::{collections::HashSet, sync::Arc};
 
 use halyard_graph::Server;
 use halyard_identity::{Object, cited_ids, named};
-use halyard_model::{Error, Hint, Json, Result, now_ms};
+use halyard_model::{Error, Hint, Json, Result};
 use halyard_partition::{Builder, Rows, Txn};
 use halyard_protocol::{
     errands::{Errand, Load, Task},
@@ -73,9 +73,9 @@ pub fn is_asleep(rows: &Rows, errand: &Errand) -> bool {
 }
 
 pub fn is_stale(rows: &Rows, errand: &Errand) -> bool {
-    let is_old = |load: Load| now_ms().saturating_sub(load.last_added_ms) > STALE_AFTER_MS;
+    let is_old = |changed| crate::purging::has_run_for(rows, STALE_AFTER_MS, changed);
     errand.task.is_of_inbox()
-        && errands::load(rows, errand).is_some_and(is_old)
+        && errands::last_change(rows, errand).is_some_and(is_old)
         && (!is_for_us(rows, &errand.room) || is_among_many_strangers(rows, errand))
 }
 

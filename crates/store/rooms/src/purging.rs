@@ -29,6 +29,7 @@ use ruma::{EventId, OwnedEventId, OwnedRoomId, RoomId};
 use serde::{Deserialize, Serialize};
 
 use self::age::IsOld;
+pub use self::age::has_run_for;
 use crate::{
     command, nodes,
     shutting::{evict, is_blocked},

@@ -51,6 +51,11 @@ fn note_before(rows: &Rows, age_ms: u64) -> Option<(u64, CommitNo)> {
     Some((then.key.0, then.commit))
 }
 
+/// Whether the partition has run for so long since that commit.
+pub fn has_run_for(rows: &Rows, time_ms: u64, since: CommitNo) -> bool {
+    note_before(rows, time_ms).is_some_and(|(_, noted)| since <= noted)
+}
+
 /// The earliest date that any note of the last `over_ms` gives the newest one.
 pub fn counted_ms(rows: &Rows, over_ms: u64) -> Option<u64> {
     let noted_ms = note_before(rows, over_ms).map_or(0, |(noted_ms, _)| noted_ms);

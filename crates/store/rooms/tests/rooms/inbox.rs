@@ -9,6 +9,7 @@ use halyard_protocol::{
         OwedLeave, ReadHandshakes, TakeOverHandshake,
     },
     inbox::{Awaits, DropStale, Park, ParkReceipts, ReadTray, Tray, Unpark},
+    purging::CountTime,
 };
 use ruma::RoomVersionId::V11;
 
@@ -48,6 +49,12 @@ impl Scene {
             Ok(())
         });
         aged.unwrap();
+        self.seen = self.partition.position();
+    }
+
+    fn run_for_days(&mut self, days: u64) {
+        let after_ms = self.partition.write(CountTime::default()).unwrap();
+        self.partition.write(CountTime { after_ms, waited_ms: days * 24 * 3600 * 1000 }).unwrap();
         self.seen = self.partition.position();
     }
 
@@ -140,9 +147,12 @@ fn a_tray_is_dropped_after_a_week_only_in_a_room_that_we_are_neither_in_nor_ente
     for awaits in [Awaits::Answer, Awaits::History, Awaits::Entry] {
         let (mut scene, _) = Scene::joined(V11);
         let [old, young] = ["old.test", "young.test"].map(|origin| scene.tray(origin, awaits));
-        for (tray, days) in [(&old, 8), (&young, 6)] {
+        scene.partition.finalize();
+        // They end 8 and 6 days old, and ten years by the clock.
+        for (tray, days) in [(&old, 2), (&young, 6)] {
             scene.put(tray, &events(3)).unwrap();
-            scene.age_by_days(tray, days);
+            scene.age_by_days(tray, 3650);
+            scene.run_for_days(days);
         }
         assert_eq!(scene.drops(&old), [false; 2]);
 
@@ -164,10 +174,13 @@ fn a_crowd_of_strangers_keeps_few_trays_for_good() {
     let names =
         ["member.test".to_owned()].into_iter().chain((0..100).map(|it| format!("{it}.test")));
     let trays = Vec::from_iter(names.map(|name| scene.tray(&name, Awaits::History)));
-    for (nth, tray) in trays.iter().enumerate() {
+    scene.partition.finalize();
+    for tray in trays[..1].iter().chain(&trays[2..]) {
         scene.put(tray, &events(1)).unwrap();
-        scene.age_by_days(tray, if nth == 1 { 6 } else { 8 });
     }
+    scene.run_for_days(2);
+    scene.put(&trays[1], &events(1)).unwrap();
+    scene.run_for_days(6);
     let dropped = Vec::from_iter(trays.iter().map(|tray| scene.drops(tray) == [true; 2]));
     assert_eq!(dropped[..3], [false, false, true]);
     assert_eq!(dropped.iter().filter(|it| !**it).count(), 1 + 32);
