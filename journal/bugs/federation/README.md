@@ -120,3 +120,4 @@
 | [Four ways in which we and Synapse stayed apart](what-synapse-drops-is-not-made-up-for.md) | Random honest use | Fixed, with a rest |
 | [A worker that resumed sent redacted text](a-resumed-worker-sent-redacted-text.md) | Model-run test of recorded requests | Fixed |
 | [Our last user was out of a room here, and joined everywhere else](our-last-user-stays-joined-elsewhere.md) | Random honest use | Fixed |
+| [A fast clock dropped events that had got 200](a-fast-clock-drops-a-tray.md) | Model's reading of every use of the clock | Fixed |

@@ -13,7 +13,7 @@ The command subtracted the days from its own clock.
 ## Fix
 
 It asks the room's partition for the time by its count, on the slowest clock of those days. If its own is three hours ahead or more, it goes by the count, and says so.
-The cost is that a long outage also keeps that much more. Before the count begins, the room's newest event stands in. Before format 6 there is no check.
+The cost is that a long outage also keeps that much more. Before the count begins, it [keeps everything](a-fast-clock-purges-in-the-first-hour.md).
 
 ## Test
 
