@@ -77,6 +77,8 @@ struct Task<'a> {
     told: Badge,
     /// When to see whether the counts have fallen below that.
     recount_by: Option<Instant>,
+    /// For when the gateway next fails to take lower counts.
+    recount_pause: Duration,
 }
 
 struct Watched {
@@ -149,6 +151,7 @@ impl<'a> Task<'a> {
             shares: Shares::default(),
             told: Badge::default(),
             recount_by: None,
+            recount_pause: RETRY_PAUSE,
         };
         let mut due = DueRooms::default();
         task.load_rooms(&log, &log.map.partition_ids().collect(), &mut due).await?;
@@ -340,8 +343,10 @@ impl<'a> Task<'a> {
         }
         self.recount_by = match is_lower(self.told) {
             None => Some(Instant::now() + PAUSE_AFTER_FAILURE),
-            Some(has_failed) => has_failed.then(|| Instant::now() + LONGEST_RETRY_PAUSE),
+            Some(has_failed) => has_failed.then(|| Instant::now() + self.recount_pause),
         };
+        let longer = LONGEST_RETRY_PAUSE.min(self.recount_pause * 2);
+        self.recount_pause = self.recount_by.map_or(RETRY_PAUSE, |_| longer);
         Ok(true)
     }
 
@@ -537,8 +542,11 @@ impl<'a> Task<'a> {
             let pause = last_pause.map_or(RETRY_PAUSE, |last| LONGEST_RETRY_PAUSE.min(last * 2));
             last_pause = (left.len() > untried).then_some(pause);
             if last_pause.is_some() {
-                wait_to_retry(pause).await;
-                if pause == LONGEST_RETRY_PAUSE {
+                tokio::select! {
+                    () = wait_to_retry(pause) => {}
+                    () = self.until_replaced() => (last_pause, self.stored) = (None, None),
+                }
+                if last_pause == Some(LONGEST_RETRY_PAUSE) {
                     self.note_failing(failing_for + pause).await;
                 }
             }
@@ -549,6 +557,19 @@ impl<'a> Task<'a> {
 
     async fn fails(&self, notification: &Notification, badge: Option<Badge>) -> Result<bool> {
         Ok(self.attempt(notification, badge).await?.is_none_or(|it| it.1 == Outcome::Failed))
+    }
+
+    /// Or deleted, since the last attempt.
+    async fn until_replaced(&self) {
+        let version = |it: &StoredPusher| (it.pusher.set_ts, it.pusher.settings.clone());
+        loop {
+            self.watcher.changed.notified().await;
+            if self.current().await.ok().flatten().as_ref().map(version)
+                != self.stored.as_ref().map(version)
+            {
+                return;
+            }
+        }
     }
 
     /// Also returns the pusher as it was just before. `None` if that is gone.

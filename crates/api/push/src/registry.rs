@@ -52,6 +52,8 @@ pub struct Watcher {
     due: Mutex<Due>,
     hints: Mutex<HashSet<Hint>>,
     pub wake: Notify,
+    /// Only for a change of the pusher itself.
+    pub changed: Notify,
     /// Its gateway shows a count, which a change of settings may lower.
     has_badge: AtomicBool,
 }
@@ -100,6 +102,7 @@ impl Registry {
     /// The pusher was set or deleted.
     pub fn note_change(&self, watcher: &Watcher) {
         watcher.note(|due| due.pusher = true);
+        watcher.changed.notify_one();
     }
 
     pub fn remove(&mut self, id: &PusherId, watcher: &Arc<Watcher>) {
