@@ -20,3 +20,4 @@
 | [A waiting push ignored new settings](a-waiting-push-ignored-new-settings.md) | Model-run test of clients | Fixed |
 | [The badge stayed after a room was muted](the-badge-stayed-after-muting.md) | Model-run test of connectors | Fixed |
 | [After a day of a gateway's failures, every push was dropped](a-long-outage-drops-pushes.md) | Model's reading of the manual | Fixed |
+| [A new pusher, and a lower badge, waited up to ten minutes](two-pauses-were-too-long.md) | Model-run test of clients | Fixed |
