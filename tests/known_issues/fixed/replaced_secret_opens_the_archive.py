@@ -10,7 +10,7 @@ With --control the secret stays, so every file opens everything.
 import re
 
 from keeping_kit import archived, restore_archive, with_archive
-from ops import CONTROL, Site, bodies, run, say, sites
+from ops import CONTROL, bodies, run, say, sites
 
 
 async def main() -> list[str]:
