@@ -3,7 +3,12 @@
 //!
 //! The sender of a connection is found through `/proc`, so nothing here needs root.
 
-use std::{collections::HashMap, net::SocketAddr, sync::Arc, time::Duration};
+use std::{
+    collections::HashMap,
+    net::SocketAddr,
+    sync::Arc,
+    time::{Duration, Instant},
+};
 
 use anyhow::Result;
 use futures::{
@@ -11,6 +16,7 @@ use futures::{
     future::{BoxFuture, Shared},
 };
 use halyard_link_proxy::{Valve, Way};
+use parking_lot::Mutex;
 use procfs::process::{FDTarget, Process};
 use tokio::{
     net::TcpListener,
@@ -41,17 +47,19 @@ pub struct Endpoint {
 
 impl Links {
     pub async fn start(endpoints: Vec<Endpoint>) -> Result<Self> {
-        let endpoints = Arc::new(endpoints);
+        let (endpoints, census) = (Arc::new(endpoints), Arc::<Census>::default());
         let runtime = Builder::new_multi_thread().worker_threads(THREADS).enable_all().build()?;
         let proxies = runtime.handle().clone();
         let links = Self { cuts: watch::Sender::default(), runtime: Some(runtime) };
         for (callee, endpoint) in endpoints.iter().enumerate() {
             let listener = proxies.spawn(TcpListener::bind(endpoint.proxy)).await??;
             let (endpoints, cuts) = (endpoints.clone(), links.cuts.subscribe());
-            let (entrance, node) = (endpoint.proxy, endpoint.node);
+            let (entrance, node, census) = (endpoint.proxy, endpoint.node, census.clone());
             proxies.spawn(halyard_link_proxy::serve(listener, node, move |source| {
-                let endpoints = endpoints.clone();
-                let find = move || owner_of(source, entrance, &endpoints);
+                let (endpoints, census, opened) =
+                    (endpoints.clone(), census.clone(), Instant::now());
+                let find =
+                    move || census.owner_of((source, entrance), opened, || owners(&endpoints));
                 let caller = async { spawn_blocking(find).await.ok().flatten() }.boxed().shared();
                 Connection { cuts: cuts.clone(), caller, callee }
             }));
@@ -102,13 +110,57 @@ impl Valve for Connection {
     }
 }
 
-fn owner_of(source: SocketAddr, target: SocketAddr, endpoints: &[Endpoint]) -> Option<usize> {
-    let mut sockets = procfs::net::tcp().ok()?.into_iter();
-    let socket = sockets.find(|s| s.local_address == source && s.remote_address == target)?;
-    endpoints.iter().position(|endpoint| {
+/// The node behind each socket, by its local and remote address.
+type Owners = HashMap<(SocketAddr, SocketAddr), usize>;
+
+/// The last reading of `/proc`, and when it began. It lists every socket of the machine, so with one
+/// for each connection, clusters that start together would leave their nodes no processor.
+#[derive(Default)]
+struct Census(Mutex<Option<(Instant, Owners)>>);
+
+impl Census {
+    fn owner_of(
+        &self,
+        socket: (SocketAddr, SocketAddr),
+        opened: Instant,
+        read: impl FnOnce() -> Owners,
+    ) -> Option<usize> {
+        let mut last = self.0.lock();
+        last.take_if(|(began, _)| *began < opened);
+        last.get_or_insert_with(|| (Instant::now(), read())).1.get(&socket).copied()
+    }
+}
+
+fn owners(endpoints: &[Endpoint]) -> Owners {
+    let mut by_inode = HashMap::new();
+    for (node, endpoint) in endpoints.iter().enumerate() {
         let process = endpoint.pid.borrow().and_then(|pid| Process::new(pid.as_raw()).ok());
-        let mut files =
-            process.and_then(|process| process.fd().ok()).into_iter().flatten().flatten();
-        files.any(|file| matches!(file.target, FDTarget::Socket(inode) if inode == socket.inode))
-    })
+        for file in process.and_then(|process| process.fd().ok()).into_iter().flatten().flatten() {
+            if let FDTarget::Socket(inode) = file.target {
+                by_inode.insert(inode, node);
+            }
+        }
+    }
+    let sockets = procfs::net::tcp().into_iter().flatten();
+    sockets
+        .filter_map(|it| Some(((it.local_address, it.remote_address), *by_inode.get(&it.inode)?)))
+        .collect()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_reading_serves_the_connections_that_were_opened_before_it_and_no_others() {
+        let socket = |port| (([127, 0, 0, 1], port).into(), ([127, 0, 0, 1], 1).into());
+        let (census, opened) = (Census::default(), Instant::now());
+        let first = || Owners::from([(socket(10), 0), (socket(11), 1)]);
+        assert_eq!(census.owner_of(socket(10), opened, first), Some(0));
+        assert_eq!(census.owner_of(socket(11), opened, || unreachable!()), Some(1));
+        assert_eq!(census.owner_of(socket(12), opened, || unreachable!()), None);
+
+        let reopened = Instant::now() + Duration::from_nanos(1);
+        assert_eq!(census.owner_of(socket(10), reopened, || [(socket(10), 2)].into()), Some(2));
+    }
 }
