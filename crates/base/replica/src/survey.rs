@@ -12,7 +12,7 @@ use crate::{
     leading::Fitness,
     net::{
         Arbitrate, AskDigests, AskFingerprint, AskFounding, AskMark, Deposit, Dismiss, EnterTerm,
-        Nudge, Probe, Recall, Refusal, Rehearse, Warn,
+        Nudge, Probe, Recall, Refusal, Rehearse, SILENCE, Warn,
     },
     recovery::{
         Report, Reports,
@@ -25,19 +25,23 @@ use crate::{
             defends_unapplied, have_twins, must_be_held, unsettled,
         },
     },
-    replica::Replica,
+    replica::{Phase, Replica},
     storage::Founding,
     types::{GroupId, Member, ReplicaId},
 };
 
 /// A replica asks again soon.
 const REPLICA_PATIENCE: Duration = Duration::from_millis(500);
+/// One that waits for its peers has nothing better to do. On starved machines every answer may be late.
+const WAITING_PATIENCE: Duration = Duration::from_secs(3);
 const OPERATOR_PATIENCE: Duration = Duration::from_secs(10);
 
 pub struct Survey<'a> {
     network: &'a Network,
     group: GroupId,
     patience: Duration,
+    /// A call ends sooner if the node answers not even pings for this long.
+    silence: Duration,
     asker: Option<&'a Replica>,
     /// The log is asked only if replicas differ, and then once.
     witness: OnceCell<Option<Witness>>,
@@ -52,19 +56,27 @@ pub enum Place<'a> {
 
 impl<'a> Survey<'a> {
     pub fn new(network: &'a Network, group: GroupId) -> Self {
-        Self { network, group, patience: REPLICA_PATIENCE, asker: None, witness: OnceCell::new() }
+        let (patience, silence) = (REPLICA_PATIENCE, OPERATOR_PATIENCE);
+        Self { network, group, patience, silence, asker: None, witness: OnceCell::new() }
     }
 
     /// One that can also ask the log.
     pub fn by(asker: &'a Replica) -> Self {
-        Self { asker: Some(asker), ..Self::new(&asker.network, asker.group) }
+        let survey = Self { asker: Some(asker), ..Self::new(&asker.network, asker.group) };
+        match &*asker.phase.borrow() {
+            Phase::Waiting(peers) if !peers.is_empty() => {
+                Self { patience: WAITING_PATIENCE, silence: SILENCE, ..survey }
+            }
+            _ => survey,
+        }
     }
 
     async fn call<M, T>(&self, node: &Member, message: M) -> Option<T>
     where
         M: Message<Reply = Result<T, Refusal>>,
     {
-        timeout(self.patience, self.network.call(&node.address, message)).await.ok()?.ok()?.ok()
+        let call = self.network.call_unless_silent(&node.address, message, self.silence);
+        timeout(self.patience, call).await.ok()?.ok()?.ok()
     }
 
     fn probe(&self, node: &Member) -> Probe {

@@ -289,3 +289,31 @@ fn entries_larger_than_the_cache_are_replicated() {
     cluster.start(2);
     cluster.settle();
 }
+
+/// As on a starved machine. Raft itself bears such answers.
+#[test]
+fn a_replica_starts_although_every_answer_to_it_takes_over_half_a_second() {
+    let mut cluster = Cluster::started(3, 0);
+    cluster.kill(2);
+    cluster.write(10);
+    cluster.delay(2, 550);
+    cluster.start(2);
+    cluster.settle();
+}
+
+/// A known issue: the first half asserts the fault. Starved machines answer as late as these links.
+#[test]
+fn nobody_leads_while_every_answer_outlasts_the_lease_and_the_group_recovers_afterwards() {
+    let mut cluster = Cluster::started(3, 0);
+    (0..3).for_each(|node| cluster.kill(node));
+    (0..3).for_each(|node| cluster.delay(node, 400));
+    (0..3).for_each(|node| cluster.start(node));
+    eventually("all take part", || {
+        (0..3).all(|node| !matches!(cluster.status(node).phase, Phase::Waiting(_))).then_some(())
+    });
+    (0..5).for_each(|_| cluster.assert_no_leader_for_a_while());
+
+    (0..3).for_each(|node| cluster.delay(node, 0));
+    cluster.write(10);
+    cluster.settle();
+}
