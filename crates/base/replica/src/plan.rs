@@ -210,6 +210,15 @@ mod tests {
         }
     }
 
+    /// A known issue: this asserts the fault. Slow links and a starved processor make the same limp.
+    #[test]
+    fn a_leader_with_slow_links_keeps_the_lead_while_its_followers_are_starved() {
+        for round_trip in [140, 200] {
+            assert_eq!(successor(0, [round_trip, 1, 1]), Some(1));
+            assert_eq!(successor(0, [round_trip, 55, 55]), None);
+        }
+    }
+
     /// The second of each handover of one group, and its successor. `took_ms` is given the second,
     /// a node and whether that leads this group. It gives 0 for a node that leads none.
     fn handovers(seconds: u64, took_ms: impl Fn(u64, u64, bool) -> u64) -> Vec<(u64, ReplicaId)> {

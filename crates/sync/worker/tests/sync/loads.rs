@@ -231,3 +231,31 @@ async fn a_returning_devices_quiet_rooms_are_counted_when_they_speak_or_else_lat
         assert_eq!(count_reads(&world, "Query.CountUnread"), reads, "after {name}");
     }
 }
+
+/// A known issue: this asserts the fault. The second message shows that only the count waits.
+#[tokio::test(start_paused = true)]
+async fn a_quiet_rooms_first_message_after_a_restart_waits_for_a_saturated_store() {
+    let world = World::new();
+    world.lock().history.counter = Some(Counter::new());
+    world.lock().carries_bodies = true;
+    let mut ann = Client::new(&world, "ann");
+    world.send("quiet", [member("bob", "join"), member("ann", "join")]);
+    world.send("quiet", [message("bob", "before")]);
+    ann.sync(&world.worker()).await;
+
+    let worker = world.worker();
+    ann.sync(&worker).await;
+    ann.timeout = POLL;
+    for (body, is_late) in [("first", true), ("second", false)] {
+        let speak = async {
+            sleep(Duration::from_millis(1)).await;
+            world.lock().delays_ms = vec![3000; 10];
+            world.send("quiet", [message("bob", body)]);
+            tokio::time::Instant::now()
+        };
+        let (response, sent) = tokio::join!(ann.sync(&worker), speak);
+        assert_eq!(bodies(&response, "quiet"), [body]);
+        assert_eq!(sent.elapsed() > Duration::from_secs(2), is_late, "the {body}");
+        assert_eq!(count_reads(&world, "Query.CountUnread"), 1);
+    }
+}
