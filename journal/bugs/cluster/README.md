@@ -57,3 +57,6 @@
 | [An alias stayed on a replaced room](an-alias-stayed-on-a-replaced-room.md) | Model-run test of containment | Fixed |
 | [After a split, scans over rooms met the other half's, and failed for good](scans-met-the-other-halfs-rooms.md) | Model-run test of the operator's tools | Fixed |
 | [A worker that resumed refused a server that was allowed again](a-resumed-worker-refused-an-allowed-server.md) | Model-run test of the record | Fixed |
+| [Starved clusters stayed unwell](starved-clusters-stayed-unwell.md) | Fault check | In part |
+| [At three times its capacity a cluster wakes a few polls late](three-times-the-capacity.md) | Simulator | Open |
+| [A log node's memory seemed to grow for ever](the-logs-memory-levels-off.md) | Simulator | No leak found |

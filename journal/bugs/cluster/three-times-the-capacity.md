@@ -1,0 +1,35 @@
+# At three times its capacity a cluster wakes a few polls late
+
+Found by the simulator, in [overload](../../shedding-overload.md). It is open: nothing hung or failed here, but Prompt broke in two runs of three, and we did not trace that.
+
+## Runs
+
+Three log nodes, three stores and three workers of a release build shared one core of a busy machine, and the simulator had two others. For 20 s, 1,000 devices in rooms
+of 2, 10 and 60 offered 1,500 messages a second, and as many typing notices and receipts each. They repeated refused messages as they were told.
+
+| | First | Second | Third |
+|---|---|---|---|
+| Writes carried a second, until the backlog was gone | 436 | 382 | 399 |
+| Requests unfinished or given up | 0 | 0 | 0 |
+| 429s | 84,919 | 86,180 | 85,151 |
+| Their median, p99 and worst, ms | 94, 975, 2,179 | 96, 934, 1,851 | 87, 1,004, 1,884 |
+| 503s in the first 50 s | 0 | 7 | 2 |
+| Changes of leader | 0 | 0 | 0 |
+| Prompt broke, among some 800,000 deliveries | Never | **5 times**, at up to 2,248 ms | **25 times**. The five that were printed took up to 2,327 ms |
+| Other promises broken, with all devices compared | None | None | None |
+
+In each run all the printed cases were of one device. So we suspect an answer that had to read a store, which the log and the feed cannot speed up.
+
+| Other runs | Result |
+|---|---|
+| Twice that load for 40 s | Prompt had broken 17 times when we stopped it, after 75 s |
+| `sim time overload --scale 0.5` on one core: four times 846 messages a second, from senders that ignore the delay | None of 101,573 failed. Refusals took 17 ms at the median, 831 at p99 and 3,640 at worst. From acknowledged to delivered: 1,464 at p99, and **2,910** at worst |
+
+## Tests
+
+These assert faults, and depend on no machine's speed.
+
+| Test | Shows |
+|---|---|
+| `a_quiet_rooms_first_message_after_a_restart_waits_for_a_saturated_store` | In paused time, a poll that needs one read is as late as its store. [An answer without counts would be wrong](../../a-worker-under-a-crowd.md#why-prompt-broke) |
+| `a_leader_with_slow_links_keeps_the_lead_while_its_followers_are_starved` | A leader with round trips of 140 or 200 ms stays while its followers limp by 55. That this explains [the slow run](../../judging-leaders-by-progress.md#measured) is still a guess |
