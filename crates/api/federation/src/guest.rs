@@ -54,6 +54,7 @@ static REFUSED: LazyLock<Cache<(OwnedServerName, OwnedEventId), ()>> =
 
 /// Joins, and takes the room's whole state in one commit. `draft` is the user's member event.
 pub async fn join(ctx: &Ctx, room: &RoomId, draft: Draft, via: Vec<OwnedServerName>) -> Result<()> {
+    ctx.quotas.require_room(&ctx.cluster, [room])?;
     let (ctx, room, payer) = (ctx.clone(), room.to_owned(), ctx.quotas.admit_join(&draft.sender)?);
     // Once the other server has our join, we must finish even if the client hangs up.
     let joining = stamped(current_stamp(), async move {
@@ -389,8 +390,7 @@ impl<'a> Guest<'a> {
             return Err(bad_answer(format!("{server} gave no state that authorises our join")));
         }
         let (cluster, user) = (&self.services.cluster, &self.draft.sender);
-        let payer = Quotas::admit_state(cluster, user, room, bytes).await?;
-        paid_by(payer, handshake.commit(command)).await?;
+        Quotas::commit_state(cluster, user, room, bytes, handshake.commit(command)).await?;
         let committed = started.elapsed();
         tracing::info!(%room, %server, events, dropped, ?fetched, ?checked, ?committed, "took a room's state");
         Ok(())

@@ -96,7 +96,16 @@ pub async fn leave_again(
         Some(own) if own.membership == Some(Membership::Join) => return Ok(Vec::new()),
         // A leave would cost the user an invite or a knock, and a join that the host has ends them.
         Some(own) if !matches!(own.membership, Some(Membership::Leave | Membership::Ban)) => {
-            let is_finished = age >= RETRY_EXPECTED_FOR && finish_join(&guest, &owed).await?;
+            let is_finished = age >= RETRY_EXPECTED_FOR
+                && match finish_join(&guest, &owed).await {
+                    // The host has a join that we cannot take.
+                    Err(error) if halyard_http::Quotas::is_lack_of_room(&error) => {
+                        Box::pin(crate::guest::leave(services, room, draft.clone()))
+                            .await
+                            .map(|()| true)?
+                    }
+                    finished => finished?,
+                };
             return Ok(if join_may_land && !is_finished { owed } else { Vec::new() });
         }
         _ => {}

@@ -165,21 +165,30 @@ impl Quotas {
         if self.refuses(&payer) { Err(no_room_to_join()) } else { Ok(payer) }
     }
 
-    /// Who pays for the commit of a room's state, of which another server has sent `bytes`. A large
-    /// one is paid for here, so that joins at the same moment see each other.
-    pub async fn admit_state(
+    /// Runs the commit of a room's state, of which another server has sent `bytes`. A large one takes a
+    /// deposit, so that joins at the same moment see each other.
+    pub async fn commit_state(
         cluster: &Cluster,
         user: &UserId,
         room: &RoomId,
         bytes: usize,
-    ) -> Result<Option<Payer>> {
+        commit: impl Future<Output = Result<()>>,
+    ) -> Result<()> {
+        let payer = |usage| Payer::account(user, usage);
         if bytes < LARGE_BYTES || cluster.format() < Sender::PAYS {
-            return Ok(Some(Payer::account(user, Usage::SmallJoins)));
+            return paid_by(Some(payer(Usage::SmallJoins)), commit).await;
         }
-        let (payer, rows) = (Payer::account(user, Usage::Deposit), bytes * ROWS_PER_FETCHED);
+        let (deposit, rows) = (payer(Usage::Deposit), (bytes * ROWS_PER_FETCHED) as i64);
         let partition = cluster.map().partition_of(room.as_str());
-        let fits = cluster.count(&payer, partition, rows as i64).await?;
-        if fits { Ok(None) } else { Err(no_room_to_join()) }
+        if !cluster.count(&deposit, partition, rows).await? {
+            return Err(no_room_to_join());
+        }
+        let committed = paid_by(Some(payer(Usage::LargeJoins)), commit).await;
+        let returning = cluster.clone();
+        cluster
+            .network()
+            .spawn(async move { drop(returning.count(&deposit, partition, -rows).await) });
+        committed
     }
 
     /// Stores events, of about `bytes`, that were fetched from `server`. It pays unless someone else does.
