@@ -13,7 +13,7 @@ A first line in lower case that is no known heading was a name.
 ## Fix
 
 It is refused, with its number, if it is a common word for names in one of several languages, or the only bare word above two or more lines that all
-have a whole id or a hash.
+have a whole id or a hash. Of 82 rewritten sample files, one still made an account of a heading: `devices`, in a table without its column of names. That is now refused too.
 
 ## What is left
 

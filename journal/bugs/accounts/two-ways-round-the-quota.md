@@ -20,6 +20,17 @@ and pays only for what a write adds. All that comes from outside must leave a re
 
 A ledger in each partition would put a shared row into every commit. A refusal by the store would block a room's jobs behind one that a server pays for. Neither was built.
 
+The model-run test of this change found five regressions. Four are mended:
+
+| Fault | Now | Test |
+|---|---|---|
+| A refused fetch looked like the end of history | The reader gets 503 | `quota_ends_history_silently.py` |
+| A rejoin paid for state that was held | The advance is a deposit, and the rows are charged | `rejoins_spend_the_quota.py` |
+| One tight group of stores stopped all federation | The reserve goes by partition | `tight_trio_stops_all_federation.py` |
+| A refused invitee stayed joined on the other server | She leaves | `refused_joiner_stays_joined_there.py` |
+
+The fifth is that a branch which does not fit is downloaded again and again. The case that showed it now ends with that leave, but its cause stays: storing the branch could fill the disk.
+
 ## Cost
 
 Format 6. Three calls between nodes for each MiB, in the background. A large join waits for those and one commit, and if it is refused the room sees a join and a leave.
