@@ -7,10 +7,13 @@ Only the first table was built. The others are reasoning, and the last holds cho
 
 | Limit | Now |
 |---|---|
-| A backdated join reads new messages | [He is kicked](bugs/federation/a-backdated-joiner-reads-new-messages.md), where our user closed the room |
+| A backdated join reads new messages | [He is kicked](bugs/federation/a-backdated-joiner-reads-new-messages.md), if any user of ours may |
 | Joined here, and nobody hears | [Messages are refused](bugs/federation/messages-that-nobody-hears-get-200.md) |
-| A late message is in no sync | [The next timeline is `limited`](bugs/history/a-late-message-is-in-no-sync.md) |
+| A late message is in no sync | [Sync is `limited` at once, and it is pushed](bugs/history/a-late-message-is-in-no-sync.md) |
 | An ancestor after its descendant; state set twice across a gap | Rarer: [a rejected event no longer makes a gap](bugs/history/history-behind-a-rejected-event-is-lost.md) |
+| An invite's end, or a split's other side, comes up to a day late | Ten minutes at most, in an invite's first week and a join's first two days. Asking that often for good would cost a request for every remote room |
+| One node's clock is far off | [It dates events by the majority's](bugs/federation/a-clock-far-ahead-holds-events.md) |
+| A restore forgets a signing key | [A list beside the key file gives it back](bugs/recovery/a-restore-forgets-a-later-key.md) |
 | Any server ends a knock | [Its host is asked](bugs/federation/any-server-ends-a-knock.md) |
 | A join's host takes an id in versions 1 and 2 | [A checked event takes it back](bugs/federation/an-old-room-loses-a-member-whose-key-came-late.md) |
 
@@ -24,6 +27,7 @@ Only the first table was built. The others are reasoning, and the last holds cho
 | A redaction that crosses its sender's removal, and one that is dated back | They are the same bytes. Every rule that obeys the first obeys the second |
 | An invitee's keys reach only the inviter's server | From outside we do not know the room's servers, and no request gives them |
 | Two events under one id; a first join's host makes up state | We hold nothing to compare with |
+| A soft-failed event that is in current state can be read by id | Clients are given it as state, so to refuse its id would hide nothing. `tests/run interop verdicts` requires it to read as Synapse gives it to servers |
 | An invite that never entered its room | It is the same event as one that crossed our leave |
 
 ## Not built
@@ -33,6 +37,5 @@ Only the first table was built. The others are reasoning, and the last holds cho
 | Answer as of a kick, and bring the new invite in the next sync | It breaks Fresh for the membership, to bring forward messages that are not lost. [Two other forms were tried](bugs/sync/an-invite-hid-what-came-before-it.md#what-no-server-could-do-better) |
 | Wait two minutes for the author of a relayed, empty event | Honest servers relay hidden and redacted events that way, so any author that is down would hold up all that a healthy server has for us |
 | A notary by default | It can forge any server's events, and there is none that every network could trust |
-| Ask about invites and splits every few minutes while the user is active | Errands know nothing of who is active. It could be done |
-| A node whose clock is far from the majority's signs nothing | It needs each node's time in its heartbeat. It could be done, and would not help a single node |
+| Wait 250 ms for an acknowledgement of to-device messages to be stored | Each sync that follows such a message would wait for a commit. The repeat would remain in an outage, and needs a device that drops its token |
 | Give a repeated `createRoom` the first room | It needs a record of answers that were lost. It could be done for those that we know to have failed |

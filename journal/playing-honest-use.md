@@ -72,7 +72,28 @@ Three Synapses (`--synapse 3`) passed 23 of 24. The other room lacked a message,
 | 169 | Synapse dropped our event after one failed fetch, as in 223, and no repeat mended that | Open |
 | 80, 95 | Synapse cited an invite that it had only signed, and seems to have left its ancestors out of its state | Synapse's |
 | 187 | Synapse soft-failed a message from before its rejoin, whose sender had left | Synapse's |
-| 148, the second 6 | A merge of part of the graph put our last user out, and a later event brought her back elsewhere. In 148 we were refused that event's history and state. We infer that it borrowed our state, and that nothing fetched its parents once we were out | Open, and could be fixed |
+| 148, the second 6 | A merge of part of the graph put our last user out, and a later event brought her back elsewhere. In 148 we were refused that event's history and state. We infer that it borrowed our state, and that nothing fetched its parents once we were out | [Fixed by kind](bugs/federation/our-last-user-stays-joined-elsewhere.md) |
+
+## In every room version
+
+Release builds from before [the last fix](bugs/federation/our-last-user-stays-joined-elsewhere.md), with versions 1 to 12 by turns and `PATIENCE_S=75`.
+
+| Servers | Seeds | Passed |
+|---|---|---|
+| Three Halyards | 600 from 10000, and 408 from 11000 on a later build | All 1,008 |
+| With Synapse | 300 from 20000 | 295 |
+| With Synapse, the later build | 204 from 21000 | 199 |
+| Three Synapses | From 20000 | None was judged: a request timed out on the busy cores |
+
+| Seeds | What the graph and the logs show | Whose |
+|---|---|---|
+| 20037, 21076 | Synapse's last user left while it judged a message. It soft-failed that for want of a create event, and hid it after the rejoin | Synapse's, by its log. Not played between two |
+| 20167 | Synapse got a message only after its rejoin, and the sender had left | Synapse's. `tests/run interop crossings` shows that between two |
+| 20141 | A third Halyard gave Synapse a message without content. It was written after the reader's leave, on a branch that lacked it. We infer that it stood on a claimed state there | [A limit](../docs/inherent-limits.md#history-that-nobody-can-supply) |
+| 20137, 20275 | A closing crossed a member's own change of the join rules. One side had that member out, and never cited the change. We infer a soft failure. An attempt to script it left the member in | Soft failure's, if so |
+| 21129 | A closing undid our join, and Synapse then refused us its history | [A limit](bugs/federation/messages-that-nobody-hears-get-200.md), though the closer's server was a Halyard. Why that told us nothing is not traced |
+
+Seed 20141 also showed an inviter's withdrawal waiting in a tray for history that it cannot have. It is no longer kept.
 
 ## What fails
 

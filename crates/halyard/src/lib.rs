@@ -1,6 +1,7 @@
 //! Assembles the roles into nodes, and nodes into clusters.
 
 pub mod admin;
+mod clocks;
 pub mod config;
 pub mod demo;
 pub mod local;

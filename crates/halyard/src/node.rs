@@ -97,6 +97,7 @@ impl Node {
         admin::end_restore(&config.node.data_dir)?;
         let disk = config.node.keeps_data().then(|| open_disk(&config)).transpose()?;
         upgrades::mark_disk(&network, disk.clone())?;
+        crate::clocks::serve(&network);
         stores::serve(&network, &config.node.data_dir);
         twins::notice_snapshot(&config, &network).await?;
         let origin = Origin::of(&config.node.data_dir);
@@ -202,6 +203,7 @@ impl Node {
         }
         if node.has(Role::Store) || node.has(Role::Sync) {
             signing_key::require_shared(&cluster, &self.identity).await?;
+            crate::clocks::follow_majority(&cluster).await;
         }
 
         if let Some(host) = host(Role::Store) {
@@ -237,7 +239,13 @@ impl Node {
                 let services = self.start_worker(cluster.clone(), feed, sign_on)?;
                 halyard_sign_on::keep_asking(&services, site.as_ref(), &self.serving_clients);
                 let site = site.map(|it| it.into_router(services.clone())).unwrap_or_default();
-                signing_key::keep_archived(&cluster, &services.feed, &services.peers).await;
+                signing_key::keep_archived(
+                    &cluster,
+                    &services.feed,
+                    &services.peers,
+                    &config.cluster.signing_key_file,
+                )
+                .await;
                 // By then the archive has shown whether history is lost.
                 drop(cluster.outlet().require_open().await);
                 halyard_push::start(services.clone());

@@ -3,6 +3,8 @@
 
 use std::{
     collections::BTreeMap,
+    fs,
+    path::Path,
     sync::{
         Arc,
         atomic::{AtomicBool, Ordering::SeqCst},
@@ -14,8 +16,9 @@ use anyhow::{Error, Result, anyhow};
 use futures::future::join_all;
 use halyard_cluster::{Cluster, Feed};
 use halyard_identity::Identity;
-use halyard_model::{Node, Role};
-use halyard_peers::Peers;
+use halyard_model::{Node, Role, now_ms};
+use halyard_peers::{Peers, adopt_keys, retire};
+use halyard_protocol::outgoing::ServerKey;
 use halyard_wire::{Message, Network};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -145,14 +148,15 @@ pub async fn require_shared(cluster: &Cluster, identity: &Identity) -> Result<()
 
 /// Archives our key now, and again in each new epoch, whose archive may be an old one. If that takes
 /// long, it goes on after this returns.
-pub async fn keep_archived(cluster: &Cluster, feed: &Feed, peers: &Peers) {
+pub async fn keep_archived(cluster: &Cluster, feed: &Feed, peers: &Peers, key_file: &Path) {
+    let (archive, file) = (cluster.clone(), key_file.with_added_extension("used"));
     let (mut tail, peers) = (feed.tail().subscribe(), peers.clone());
     let (is_waited_for, archived) = oneshot::channel::<()>();
     cluster.network().spawn(async move {
         let mut is_waited_for = Some(is_waited_for);
         loop {
             let epoch = tail.borrow().frontier.epoch;
-            while peers.archive_own_key().await.is_err() {
+            while archive_all(&archive, &peers, &file).await.is_err() {
                 sleep(RETRY_PAUSE).await;
             }
             is_waited_for.take();
@@ -162,6 +166,34 @@ pub async fn keep_archived(cluster: &Cluster, feed: &Feed, peers: &Peers) {
         }
     });
     let _ = timeout(PATIENCE, archived).await;
+}
+
+/// A restored archive lacks the keys that were used since, so `file` has their public halves too, by server name.
+async fn archive_all(cluster: &Cluster, peers: &Peers, file: &Path) -> Result<()> {
+    let mut keys = peers.archive_own_key().await?;
+    let read = fs::read(file).ok().and_then(|bytes| serde_json::from_slice(&bytes).ok());
+    let mut used: BTreeMap<String, Vec<ServerKey>> = read.unwrap_or_default();
+    let noted = used.entry(peers.identity().server_name.to_string()).or_default();
+    let forgotten = noted.iter().filter(|it| keys.iter().all(|key| key.id != it.id));
+    let forgotten = retire(forgotten.cloned().collect(), now_ms());
+    if !forgotten.is_empty() {
+        match adopt_keys(cluster, &peers.identity().server_name, &forgotten).await {
+            Err(error) if error.is_refusal() => {
+                tracing::warn!(%error, "cannot adopt {}", file.display())
+            }
+            adopted => adopted?,
+        }
+    }
+    keys.extend(forgotten);
+    if *noted != keys {
+        *noted = keys;
+        let new = file.with_added_extension(std::process::id().to_string());
+        let written = fs::write(&new, serde_json::to_vec(&used)?);
+        if let Err(error) = written.and_then(|()| fs::rename(&new, file)) {
+            tracing::info!(%error, "cannot note the used signing keys in {}", file.display());
+        }
+    }
+    Ok(())
 }
 
 #[cfg(test)]

@@ -2,7 +2,7 @@
 
 | Bug | Found by | Today |
 |---|---|---|
-| [Other servers hold back the events of a node whose clock is over seven days ahead](a-clock-far-ahead-holds-events.md) | Model-run test of federation | Open |
+| [Other servers hold back the events of a node whose clock is over seven days ahead](a-clock-far-ahead-holds-events.md) | Model-run test of federation | Fixed, with a rest |
 | [An invite that never entered its room appears when we leave](a-held-invite-appears-later.md) | Model's review of [invites that overtake](../../invites-that-overtake.md) | Open |
 | [The mark of a join under way depends on two workers' clocks](a-joins-mark-depends-on-clocks.md) | Model-run test of recorded requests | Fixed, now by [the inbox](../../an-inbox-without-clocks.md) |
 | [The host of a rejoin can add a member](a-rejoins-host-adds-a-member.md) | Model's review of [what peers are trusted with](../../a-dishonest-peer.md#finding-8) | Open |

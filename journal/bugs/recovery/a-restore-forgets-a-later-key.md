@@ -12,7 +12,7 @@ the members.
 
 Our past keys are kept only in a row, which the restore takes back.
 
-## Why it is open without an archive
+## Without an archive
 
 Nothing that is restored knows the later key, and the old key cannot vouch for it: its secret is gone when the new one is first used.
 Other servers hold it, but a key document is signed only by its own key, so any of them could make one up and then speak as our
@@ -23,11 +23,11 @@ would show that the key was ours once, but not until when. A key that was stolen
 No rule avoids that. In one cluster we signed an event with the later key. In another that key was stolen and replaced, and the thief signed the same
 event afterwards. The backup and the secrets are the same, and the thief's server can give the same answers, so both events are taken or neither is.
 
-A list of used keys beside the key file was weighed too. It is lost with the machine, and a node often cannot write there.
+So each sync node now keeps a list of used keys beside its key file, and archives those that a restore lacks. That list is lost with the machine, and a node often cannot write there.
 
-So the operator has to supply it. [The docs](../../../docs/federation.md#keys) say what to keep after a change of key, and how
+Then the operator has to supply it. [The docs](../../../docs/federation.md#keys) say what to keep after a change of key, and how
 `adopt-keys` brings it back.
 
 ## Test
 
-`tests/known_issues/operator/restore_forgets_a_later_key.py` shows it. `tests/known_issues/fixed/restore_ignores_what_the_archive_knows.py` has an archive.
+`tests/known_issues/fixed/restore_forgets_a_later_key.py` has the list. `tests/known_issues/fixed/restore_ignores_what_the_archive_knows.py` has an archive.

@@ -1,0 +1,76 @@
+"""A message that random honest use finds hidden on Synapse is hidden whichever software sends it.
+
+The crossing is played between a Halyard and a Synapse, and between two Synapses.
+"""
+
+from __future__ import annotations
+
+import asyncio
+
+from rigs.links import Link
+from servers import Halyard, Synapse, World
+from users import User, eventually
+
+
+async def verdict_on(event: str, reader: User) -> str:
+    async def judged() -> str | None:
+        return None if (verdict := await reader.server.verdict(event)) == "dropped" else verdict
+
+    return await eventually(f"{reader.server} has judged {event}", judged)
+
+
+async def gather_in(room: str, ann: User, cat: User, bob: User) -> None:
+    for user in (cat, bob):
+        await user.enter("join", room, ann.server)
+    welcome = await ann.say(room, "welcome")
+    await eventually("Bob is welcome", lambda: bob.has(room, welcome))
+    await bob.members(room)
+
+
+async def until_out(room: str, ann: User, bob: User) -> None:
+    async def is_out() -> bool:
+        return bob.id not in await ann.members(room)
+
+    await eventually("Bob is out for Ann", is_out)
+
+
+async def heal(room: str, bob: User, world: World) -> None:
+    """Synapse calls a server that has failed only once it hears from it."""
+    world.set_cut(False)
+    await bob.say(room, "anyone there?")
+
+
+async def message_crosses_a_stay(ann: User, bob: User, world: World) -> bool:
+    """Cat speaks and leaves while nothing reaches Bob, who then leaves and comes back."""
+    cat, room = await User.register(ann.server, "cat"), await ann.create("11")
+    await gather_in(room, ann, cat, bob)
+    world.links[-1].set_cut(True)
+    said = await cat.say(room, "goodbye")
+    await cat.leave(room)
+    await bob.leave(room)
+    await until_out(room, ann, bob)
+    await bob.enter("join", room, ann.server)
+    await bob.members(room)
+    await heal(room, bob, world)
+    return await verdict_on(said, bob) == "soft-failed"
+
+
+async def main() -> None:
+    async with World(in_memory=True) as world:
+        servers = halyard, synapse, other = Halyard(world), Synapse(world), Synapse(world)
+        for server in servers:
+            world.links.append(link := await Link.to(server.port, world.authority.tls))
+            server.name = link.address
+        peers = {other.name: f"https://{other.name}"}
+        await asyncio.gather(
+            halyard.start("serve", peers, "--federation-ca", world.authority.file),
+            synapse.start([other.name], world.authority),
+            other.start([halyard.name, synapse.name], world.authority),
+        )
+        for first in (halyard, synapse):
+            ann, bob = await User.register(first, "ann"), await User.register(other, "bob")
+            assert await message_crosses_a_stay(ann, bob, world), f"it is shown if {first} sends it"
+        print("ok     Synapse hides a message that crosses its rejoin, whoever sends it")
+
+
+asyncio.run(main())
