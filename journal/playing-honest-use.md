@@ -90,7 +90,9 @@ Release builds from before [the last fix](bugs/federation/our-last-user-stays-jo
 | 20037, 21076 | Synapse's last user left while it judged a message. It soft-failed that for want of a create event, and hid it after the rejoin | Synapse's, by its log. Not played between two |
 | 20167 | Synapse got a message only after its rejoin, and the sender had left | Synapse's. `tests/run interop crossings` shows that between two |
 | 20141 | A third Halyard gave Synapse a message without content. It was written after the reader's leave, on a branch that lacked it. We infer that it stood on a claimed state there | [A limit](../docs/inherent-limits.md#history-that-nobody-can-supply) |
-| 20137, 20275 | A closing crossed a member's own change of the join rules. One side had that member out, and never cited the change. We infer a soft failure. An attempt to script it left the member in | Soft failure's, if so |
+| 20137, 20275 | A closing crossed a member's own change of the join rules. One side had that member out, and never cited the change. | Soft failure's. `tests/run interop crossings` shows the first between two Synapses |
+| 21132, 21170 | After its rejoin, Synapse took a message from its own user who had left. We held that leave, and hide the message | Synapse's, by the graph. Not played between two |
+| 21185 | A message came from a branch that had our reader's first stay, after she had rejoined. She is not shown it | Not traced, and may be ours |
 | 21129 | A closing undid our join, and Synapse then refused us its history | [A limit](bugs/federation/messages-that-nobody-hears-get-200.md), though the closer's server was a Halyard. Why that told us nothing is not traced |
 
 Seed 20141 also showed an inviter's withdrawal waiting in a tray for history that it cannot have. It is no longer kept.

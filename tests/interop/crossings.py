@@ -1,6 +1,7 @@
-"""A message that random honest use finds hidden on Synapse is hidden whichever software sends it.
+"""Crossings that leave two honest servers apart, whichever software the first one runs.
 
-The crossing is played between a Halyard and a Synapse, and between two Synapses.
+They are the faults that random honest use still meets. Each is played between a Halyard and a
+Synapse, and between two Synapses, and must end alike.
 """
 
 from __future__ import annotations
@@ -55,6 +56,22 @@ async def message_crosses_a_stay(ann: User, bob: User, world: World) -> bool:
     return await verdict_on(said, bob) == "soft-failed"
 
 
+async def change_crosses_a_closing(ann: User, bob: User, world: World) -> bool:
+    """Bob renames himself and closes the room, while Cat closes it too."""
+    cat = await User.register(ann.server, "cat")
+    levels = {"users": {ann.id: 100, bob.id: 50, cat.id: 50}}
+    room = await ann.create("2", power_level_content_override=levels)
+    await gather_in(room, ann, cat, bob)
+    world.links[-1].set_cut(True)
+    closing = await cat.set_state(room, "m.room.join_rules", join_rule="knock")
+    await bob.set_state(room, "m.room.member", bob.id, membership="join", displayname="B")
+    await bob.say(room, "hello")
+    await until_out(room, ann, bob)
+    await bob.set_state(room, "m.room.join_rules", join_rule="knock")
+    await heal(room, bob, world)
+    return await verdict_on(closing, bob) == "accepted" and bob.id in await bob.members(room)
+
+
 async def main() -> None:
     async with World(in_memory=True) as world:
         servers = halyard, synapse, other = Halyard(world), Synapse(world), Synapse(world)
@@ -67,10 +84,11 @@ async def main() -> None:
             synapse.start([other.name], world.authority),
             other.start([halyard.name, synapse.name], world.authority),
         )
-        for first in (halyard, synapse):
-            ann, bob = await User.register(first, "ann"), await User.register(other, "bob")
-            assert await message_crosses_a_stay(ann, bob, world), f"it is shown if {first} sends it"
-        print("ok     Synapse hides a message that crosses its rejoin, whoever sends it")
+        for crossing in (message_crosses_a_stay, change_crosses_a_closing):
+            for first in (halyard, synapse):
+                ann, bob = await User.register(first, "ann"), await User.register(other, "bob")
+                assert await crossing(ann, bob, world), f"{crossing.__name__} is mended for {first}"
+            print(f"ok     {crossing.__name__} parts two Synapses too")
 
 
 asyncio.run(main())
