@@ -72,3 +72,4 @@
 | [A device's code ended five minutes after it was allowed](an-allowed-device-code-ended-early.md) | Model-run test of clients and connectors | Fixed |
 | [A newcomer was told that her own name was taken](a-newcomers-own-name-was-taken.md) | Model-run test of recorded requests | Fixed |
 | [An abandoned refresh ended the token that its retry had got](an-abandoned-refresh-ended-the-newer-token.md) | Model-run test of recorded requests | Fixed |
+| [Two faults of the fixes to sign-on](two-faults-of-the-fixes-to-sign-on.md) | Model-run test of the fixes to sign-on | Fixed |

@@ -121,3 +121,4 @@
 | [A worker that resumed sent redacted text](a-resumed-worker-sent-redacted-text.md) | Model-run test of recorded requests | Fixed |
 | [Our last user was out of a room here, and joined everywhere else](our-last-user-stays-joined-elsewhere.md) | Random honest use | Fixed |
 | [A fast clock dropped events that had got 200](a-fast-clock-drops-a-tray.md) | Model's reading of every use of the clock | Fixed |
+| [A server got 503 just after the partition with its keys had returned](a-server-got-503-after-its-keys-partition-returned.md) | Rerun of an earlier bug's script | Fixed |

@@ -15,6 +15,9 @@ Only the owner of a server's slot is told of redactions. By the code, the worker
 A retry, and any transaction that has waited for over a second, first passes the fence and finds itself still the owner. That costs a lagging server one round trip to the
 log for each transaction.
 
+The model-run test of that fix paused a worker too briefly to lose its slots. By inference, word of the redaction then still lay unread when the retry left. That is open:
+`removal/briefly_paused_worker_sends_redacted_text.py`.
+
 ## Test
 
 `fixed/resumed_worker_sends_redacted_text.py`.

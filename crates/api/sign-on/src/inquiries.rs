@@ -96,7 +96,7 @@ async fn swap(
     let (ends, expected) = (next.is_none(), expected.cloned());
     let is_done = services.cluster.write(SwapBacking { user: user.into(), expected, next }).await?;
     if is_done && ends {
-        tracing::info!(%user, "their provider or directory no longer knows them, so their sessions end");
+        tracing::info!(%user, "their provider or directory has withdrawn its word");
     }
     Ok(is_done)
 }

@@ -34,7 +34,7 @@ pub enum Inquiry {
 }
 
 impl Inquiry {
-    /// No login replaces a better way to ask about the same person.
+    /// A login that brings a worse way to ask about the same person leaves it as a spare.
     pub fn worth(&self) -> u8 {
         match self {
             Self::Impossible => 0,

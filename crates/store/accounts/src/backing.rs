@@ -22,6 +22,8 @@ pub const BACKINGS: Table<OwnedUserId, BackingRow> = Table::new(TableNo::Backing
 pub struct BackingRow {
     times_ended: u32,
     current: Option<Backing>,
+    /// A later login's, which takes over if `current` is withdrawn.
+    spare: Option<Backing>,
 }
 
 pub fn register(builder: &mut Builder) {
@@ -40,11 +42,12 @@ pub fn times_ended(rows: &Rows, user: &UserId) -> u32 {
 fn note(txn: &mut Txn, command: NoteBacking) -> Result<CheckedPassword> {
     let NoteBacking { user, backing, is_first } = command;
     let hash = accounts::active(txn, &user)?.credentials.password_hash.unwrap_or_default();
-    let BackingRow { times_ended, current } = read(txn, &user);
-    let is_as_good = current
+    let BackingRow { times_ended, current, .. } = read(txn, &user);
+    let is_as_good = current.as_ref()
         .is_none_or(|it| it.id != backing.id || it.inquiry.worth() <= backing.inquiry.worth());
-    if is_as_good && !(is_first && BACKINGS.contains(txn, &user)) {
-        BACKINGS.put(txn, &user, &BackingRow { times_ended, current: Some(backing) });
+    if !(is_first && BACKINGS.contains(txn, &user)) {
+        let (current, spare) = if is_as_good { (Some(backing), None) } else { (current, Some(backing)) };
+        BACKINGS.put(txn, &user, &BackingRow { times_ended, current, spare });
     }
     Ok(if is_first {
         CheckedPassword::backed("", 0)
@@ -57,7 +60,8 @@ fn swap(txn: &mut Txn, SwapBacking { user, expected, next }: SwapBacking) -> Res
     let row = read(txn, &user);
     match next {
         _ if row.current != expected => return Ok(false),
-        None => end(txn, &user)?,
+        None if row.spare.is_none() => end(txn, &user)?,
+        None => BACKINGS.put(txn, &user, &BackingRow { current: row.spare, spare: None, ..row }),
         current => BACKINGS.put(txn, &user, &BackingRow { current, ..row }),
     }
     Ok(true)
@@ -65,7 +69,7 @@ fn swap(txn: &mut Txn, SwapBacking { user, expected, next }: SwapBacking) -> Res
 
 fn end(txn: &mut Txn, user: &UserId) -> Result<()> {
     let times_ended = times_ended(txn, user) + 1;
-    BACKINGS.put(txn, user, &BackingRow { times_ended, current: None });
+    BACKINGS.put(txn, user, &BackingRow { times_ended, ..BackingRow::default() });
     delayed::cancel_all(txn, user);
     devices::expire(txn, user, |_| true)
 }
