@@ -20,7 +20,8 @@ that holds over a sixteenth of those. Below half, no request is parsed again.
 Three accounts could take all the memory that is kept for pages of history, with four requests each. All parties' further requests now share a quarter of it. The cost is that one party's
 large requests go one at a time while that quarter is taken.
 
-Guesses from many addresses used up an account's allowance for logins. A worker now remembers keyed hashes of where each account's tokens come from, and such an address has its own allowance.
+Guesses from many addresses used up an account's allowance for logins. A worker now remembers keyed hashes of where each account's tokens come from, and those addresses share a further allowance.
+At first each had its own, so one stolen token multiplied the guesses, as the model-run test of this change found (`ended_token_multiplies_password_guesses.py`).
 That costs a hash for each request but syncs and messages, and a refused login asks the user's worker.
 
 ## What is left

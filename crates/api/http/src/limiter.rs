@@ -111,8 +111,9 @@ impl GuessLimiter {
         }
     }
 
-    pub(crate) fn check_familiar(&self, user: &UserId, address: IpAddr) -> Result<()> {
-        self.by_account.check(&format!("{user} at {}", client_of(address)))
+    /// One for all such addresses, since a stolen token can make any number of them.
+    pub(crate) fn check_familiar(&self, user: &UserId) -> Result<()> {
+        self.reserve.check(&format!("familiar to {user}"))
     }
 
     /// So that refused guesses cost the log next to nothing.

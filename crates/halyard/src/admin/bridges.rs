@@ -81,7 +81,7 @@ async fn remove(cluster: &Cluster, id: &str) -> Result<()> {
             eprintln!("Its logins cannot end before the finalize. Afterwards run {REMEDY}.");
             Ok(0)
         }
-        Some(bridge) => end_old_logins(cluster, bridge).await,
+        Some(bridge) => end_old_logins(cluster, bridge, None).await,
     };
     let unfinished =
         || format!("some of the bridge's logins may still work. Run this again, and {REMEDY}");
@@ -96,22 +96,51 @@ async fn remove(cluster: &Cluster, id: &str) -> Result<()> {
     Ok(())
 }
 
-/// Returns how many accounts it has spared.
-async fn end_old_logins(cluster: &Cluster, bridge: &Registration) -> halyard_model::Result<usize> {
+/// Of the users that `bridge` had and its `heir` lacks. Returns how many accounts it has spared.
+async fn end_old_logins(
+    cluster: &Cluster,
+    bridge: &Registration,
+    heir: Option<&Registration>,
+) -> halyard_model::Result<usize> {
+    let is_lost =
+        |user: &ruma::UserId| bridge.has_user(user) && heir.is_none_or(|it| !it.has_user(user));
     let shared = Cell::new(0);
     end_old_sessions(cluster, |user| {
-        shared.update(|it| it + usize::from(bridge.has_user(user) && !bridge.reserves_user(user)));
-        bridge.reserves_user(user)
+        shared.update(|it| it + usize::from(is_lost(user) && !bridge.reserves_user(user)));
+        is_lost(user) && bridge.reserves_user(user)
     })
     .await?;
     if (1..=MOST_LOGGED_OUT_UNASKED).contains(&shared.get()) {
-        end_old_sessions(cluster, |user| bridge.has_user(user)).await?;
+        end_old_sessions(cluster, is_lost).await?;
         println!(
             "Accounts that must log in again, since their logins may have been its own: {}",
             shared.take()
         );
     }
     Ok(shared.get())
+}
+
+/// Before a registration is replaced, since nothing says afterwards whom it held. A failure to end them
+/// must not keep the bridge from being narrowed.
+async fn end_dropped_logins(cluster: &Cluster, new: &Registration) -> Result<()> {
+    let users = |it: &Registration| {
+        (
+            it.sender.clone(),
+            Vec::from_iter(it.users.0.iter().map(|it| String::from(it.regex.clone()))),
+        )
+    };
+    let registry = cluster.read(&*cluster.frontier().await?, ReadRegistry).await?;
+    if let Some(old) = registry.all().find(|it| it.id == new.id && users(it) != users(new))
+        && (cluster.format() < EndBridgedSessions::SINCE
+            || end_old_logins(cluster, old, Some(new)).await != Ok(0))
+    {
+        eprintln!(
+            "{} may keep old logins of users that it no longer has. To end them, run `halyard admin \
+             bridges end-old-logins` with its earlier file, after any finalize.",
+            new.id
+        );
+    }
+    Ok(())
 }
 
 async fn add(remote: &Remote, files: &[PathBuf], takes_over: bool) -> Result<()> {
@@ -138,6 +167,7 @@ async fn add(remote: &Remote, files: &[PathBuf], takes_over: bool) -> Result<()>
                 bridge.sender
             );
         }
+        end_dropped_logins(&cluster, &bridge).await.with_context(|| cannot_add(file))?;
         let number =
             cluster.write(AddBridge(bridge.clone())).await.with_context(|| cannot_add(file))?;
         let late = || {

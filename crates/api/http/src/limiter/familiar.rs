@@ -46,12 +46,12 @@ impl Services {
         self.cluster.network().on(answer);
     }
 
-    /// Paces the logins to one account. An address at which it is in use has an allowance of its own.
+    /// Paces the logins to one account. The addresses at which it is in use share a further allowance.
     pub async fn check_login(&self, user: &UserId, address: IpAddr) -> Result<()> {
         let verdict = self.guess_limiter.check_login(user, address);
         let elsewhere = || timeout(TOLD_WITHIN, self.ask_worker_of(user, address));
         if verdict.is_err() && (was_seen(user, address) || elsewhere().await == Ok(Some(true))) {
-            return self.guess_limiter.check_familiar(user, address);
+            return self.guess_limiter.check_familiar(user);
         }
         verdict
     }
