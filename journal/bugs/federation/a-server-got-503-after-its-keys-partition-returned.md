@@ -16,4 +16,4 @@ They are fetched again as soon as that archiving has ended.
 
 ## Test
 
-`fixed/join_drops_members.py`.
+`fixed/server_is_refused_after_its_keys_return.py`.

@@ -227,7 +227,7 @@ fn delete_oldest(
         remnants::remove(txn, room, head, &remnants);
         return true;
     }
-    for message in step.messages() {
+    for message in step.messages().filter(|it| !it.is_late_notice()) {
         let node = node_of(txn, room, &message.id).expect("a listed event has a node");
         cut_down(txn, room, head, &node);
         let bytes = message.content.as_str().len() as u64;
