@@ -23,7 +23,7 @@ use tokio::{
 };
 
 use crate::{
-    backfill, following, handshake, inbox, pending, room::member_event, unchecked, unsent,
+    backfill, following, handshake, inbox, outside, pending, room::member_event, unchecked, unsent,
 };
 
 const OLD_AFTER: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -160,7 +160,7 @@ async fn attempt(ctx: &Ctx, errand: &Errand, watch: &mut Watch, pace: &mut Pace)
         }
         Task::Follow => {
             pace.pause = until_asleep.or(Some(following::pause(age)));
-            open.run(|items| following::follow(ctx, room, items, age)).await?
+            open.run(|items| outside::follow_or_settle(ctx, room, items, age)).await?
         }
         Task::Backfill => {
             pace.pause = until_asleep.or(Some(backfill::errand::pause(age)));

@@ -13,19 +13,18 @@ use halyard_http::Ctx;
 use halyard_identity::rules_of;
 use halyard_model::{Format, Membership, Result};
 use halyard_protocol::{
-    errands::{NoteUnheard, ReadLocalMember, ReadLocalMembers, Task},
+    errands::{NoteUnheard, ReadLocalMembers, Task},
     inbox::ReadHeldInvite,
     outgoing::{IsQueued, IsSetAside},
 };
 use itertools::Itertools;
 use rand::seq::SliceRandom;
-use ruma::{OwnedEventId, OwnedServerName, RoomId, UserId};
+use ruma::{OwnedEventId, OwnedServerName, OwnedUserId, RoomId, UserId};
 
 use crate::{
     fetch::Fetch,
     guest::SERVERS_TRIED,
     inbox::judge_or_park,
-    outside,
     refusals::unless_refused,
     room::{admit, member_event, servers},
     standing::{Answer, Door, Question},
@@ -46,11 +45,11 @@ pub fn pause(age: Duration) -> Duration {
 pub async fn follow(
     ctx: &Ctx,
     room: &RoomId,
+    member: Option<OwnedUserId>,
     hosts: Vec<OwnedServerName>,
     age: Duration,
 ) -> Result<Vec<OwnedServerName>> {
-    let Some(user) = ctx.read(ReadLocalMember { room: room.into() }).await? else {
-        unless_refused(outside::settle(ctx, room, age).await)?;
+    let Some(user) = member else {
         return Ok(if age < JOIN_MAY_TAKE { hosts } else { Vec::new() });
     };
     if age < FIRST_ASKED_AFTER {

@@ -8,6 +8,7 @@ use halyard_identity::rules_of;
 use halyard_model::{Error, Json, Result};
 use halyard_peers::Pdu;
 use halyard_protocol::{
+    errands::{AddErrand, Errand, Task},
     forks::ReadAbsence,
     purging::Block,
     rooms::{ReadRoomVersion, ReceiveFrom, Received, Source},
@@ -25,7 +26,6 @@ use crate::{
     handshake::{Awaited, await_handshakes},
     invites::receive_withdrawal,
     originals::restore_originals,
-    outside,
     refusals::unless_refused,
     room::{admit, is_resident, not_resident, servers},
 };
@@ -48,6 +48,12 @@ pub struct Unplaced {
     pub unfetched: Vec<Json>,
     /// We had no member in the room, so any of the events may fare better after a join.
     pub is_outside: bool,
+}
+
+/// For when events would have let a user of ours into a blocked room. See [`crate::outside`].
+async fn settle_now(ctx: &Ctx, room: &RoomId) -> Result<()> {
+    let (errand, items) = (Errand::new(room, Task::Follow, ""), vec![Json::of(&ctx.server_name)]);
+    unless_refused(ctx.cluster.write(AddErrand { errand, items }).await).map(drop)
 }
 
 pub fn has_taken_events(room: &RoomId) -> bool {
@@ -95,7 +101,7 @@ pub async fn judge(
             Ok(rejected) => rejected,
             Err(error) if error.is_refusal() => {
                 if error == Block::refusal() {
-                    outside::settle_now(ctx, &room).await?;
+                    settle_now(ctx, &room).await?;
                 }
                 verdicts.keys().map(|id| (id.clone(), error.to_string())).collect()
             }

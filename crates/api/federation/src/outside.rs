@@ -8,10 +8,10 @@ use std::time::Duration;
 
 use halyard_http::Ctx;
 use halyard_identity::rules_of;
-use halyard_model::{Format, Json, Membership, Result};
+use halyard_model::{Format, Membership, Result};
 use halyard_peers::Pdu;
 use halyard_protocol::{
-    errands::{AddErrand, Errand, ReadFormerMembers, Task},
+    errands::{ReadFormerMembers, ReadLocalMember},
     outgoing::{IsQueued, IsSetAside},
     purging::ReadBlock,
     rooms::Walk,
@@ -21,7 +21,7 @@ use ruma::{OwnedEventId, OwnedServerName, RoomId, UserId, room_version_rules::Ro
 
 use crate::{
     fetch::Fetch,
-    following::{FIRST_ASKED_AFTER, take_tips},
+    following::{self, FIRST_ASKED_AFTER, take_tips},
     guest::{Guest, own_leave},
     refusals::unless_refused,
     room::{admit, is_resident, member_event, own_graph, servers},
@@ -41,14 +41,22 @@ struct Outside<'a> {
     is_blocked: bool,
 }
 
-/// For when events would have let a user of ours into a blocked room.
-pub async fn settle_now(ctx: &Ctx, room: &RoomId) -> Result<()> {
-    let (errand, items) = (Errand::new(room, Task::Follow, ""), vec![Json::of(&ctx.server_name)]);
-    unless_refused(ctx.cluster.write(AddErrand { errand, items }).await).map(drop)
+/// The errand of a room that we [follow](following), and may have left since.
+pub async fn follow_or_settle(
+    ctx: &Ctx,
+    room: &RoomId,
+    hosts: Vec<OwnedServerName>,
+    age: Duration,
+) -> Result<Vec<OwnedServerName>> {
+    let member = ctx.read(ReadLocalMember { room: room.into() }).await?;
+    if member.is_none() {
+        unless_refused(settle(ctx, room, age).await)?;
+    }
+    following::follow(ctx, room, member, hosts, age).await
 }
 
 /// One attempt, `age` after our last user went.
-pub async fn settle(ctx: &Ctx, room: &RoomId, age: Duration) -> Result<()> {
+async fn settle(ctx: &Ctx, room: &RoomId, age: Duration) -> Result<()> {
     if ctx.cluster.format() < Format(6) || age > ASKED_FOR {
         return Ok(());
     }

@@ -95,11 +95,15 @@ impl Visit {
         let answer = if is_allowed { allowed } else { Decision::Denied };
         let Err(refusal) = topic.decide(&self.ctx, answer).await else { return Ok(()) };
         // A final answer may be repeated.
-        let is_repeat = matches!(topic, Topic::UserCode(_)) && match topic.decision(&self.ctx).await? {
-            Some(Decision::Allowed(it)) => is_allowed && (&it.proof.user, &it.proof.checked.0) == (&proof.user, &proof.checked.0),
-            Some(Decision::Denied) => !is_allowed,
-            _ => false,
-        };
+        let is_repeat = matches!(topic, Topic::UserCode(_))
+            && match topic.decision(&self.ctx).await? {
+                Some(Decision::Allowed(it)) => {
+                    is_allowed
+                        && (&it.proof.user, &it.proof.checked.0) == (&proof.user, &proof.checked.0)
+                }
+                Some(Decision::Denied) => !is_allowed,
+                _ => false,
+            };
         is_repeat.then_some(()).ok_or(refusal)
     }
 }

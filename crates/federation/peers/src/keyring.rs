@@ -271,8 +271,10 @@ impl Peers {
         }
         let mut fetching = known.fetching.lock().await;
         let is_caller = matches!(needs, [Need::Request { .. }]);
-        let is_archive_back = fetching.lacks_archive && fetching.unarchived.as_ref().is_some_and(|(_, it)| it.is_finished());
-        let due = is_archive_back || fetching.not_before.is_none_or(|time| time <= Instant::now())
+        let is_archive_back = fetching.lacks_archive
+            && fetching.unarchived.as_ref().is_some_and(|(_, it)| it.is_finished());
+        let due = is_archive_back
+            || fetching.not_before.is_none_or(|time| time <= Instant::now())
             || is_caller
                 && fetching.for_caller_not_before.is_some_and(|time| time <= Instant::now());
         if due && !all_met(needs, &held()) {
