@@ -28,3 +28,11 @@ About 300 seeds ran while the fixes were made, of which the last 46 ran on all o
 | 2 | [A forcing that began and did not finish](bugs/recovery/no-partition-keeps-the-log-sealed.md) |
 | 3 | [Advice that was then refused](bugs/recovery/the-status-advised-what-was-refused.md) |
 | 1 | A refusal that the judge took for needless. Two old copies of a parent had caught up with a newer one, and so passed the split. Only one was still a member, so the judge now allows that |
+
+Seeds 1001 to 1300 then ran on a release build with all those fixes. None lost a row, and 295 passed. In five the judge took a refusal for needless, wrongly. They pass with the mended judge,
+which a second reader has checked. The others were not played again.
+
+| Seeds | The judge had missed |
+|---|---|
+| 1064, 1171, 1249, 1272 | A store that left a group and joined it again between two moments, so that its old disk was no member. It now reads that from the leaders' logs |
+| 1174 | A partition in which none of its 32 owners lay |

@@ -58,13 +58,15 @@ one that is at ease reads 1 to 3 ms, whatever its room. We tried to meet both fr
 The fault check also has a [side load](../docs/promises.md#the-side-load) now. On release 0.4.0 it found known bugs in its first two runs: a bridge was sent a message from
 after its kick, a restore sent a cancelled delayed event, and another a second time, an abandoned rename landed late, and a login by OAuth was ended before its logout.
 
-A model's second reading of the later changes found these looser, and they stand:
+Models' second readings of the later changes found these looser:
 
-| Test | What now passes |
-|---|---|
-| The fault check's `follows_late_parent` | Any number of `limited` timelines without messages after a late parent, where one is due |
-| `random_repairs.py` | A status that says forcing would be refused, although it then succeeds |
-| `test_a_refresh_leaves_messages_as_cheap_as_they_were` | A fence from a session's third refresh on |
-
-`a_leader_that_was_only_asleep_during_a_forced_recovery_gives_up_its_disk` now lets its node stop a second time, as it did once in CI. By the code, that happens when the node wakes
-before it can see that the others keep a majority. This change has had no second reading.
+| Test | What passed | Now |
+|---|---|---|
+| The fault check's `follows_late_parent` | Any number of `limited` timelines after a late parent | One for each reader and child |
+| `random_repairs.py` | A status that foretold a refusal wrongly | It fails |
+| `test_a_refresh_leaves_messages_as_cheap_as_they_were` | A fence from a session's third refresh on | Only the first may cost one |
+| `steady_costs` | Any number of checks of joins in the first 30 s | They count as in the next 30 s |
+| `restore_ignores_what_the_archive_knows.py` | A new account's lost device | It is checked again |
+| The simulator's remote server | It repeats a transaction after 202, which hides a needless 202 or a lost spool from the fault check | **Stands**, with a bound. One test does not repeat |
+| `a_leader_that_was_only_asleep_during_a_forced_recovery_gives_up_its_disk` | A node that always stops twice. By the code, it does so when it wakes before it can see the others' majority | **Stands** |
+| `a_push_is_passed_over_only_if_it_has_failed_for_a_day_and_its_gateway_works` | A later failure that does not get a whole day again | **Stands** |

@@ -67,9 +67,12 @@ async def change_crosses_a_closing(ann: User, bob: User, world: World) -> bool:
     await bob.set_state(room, "m.room.member", bob.id, membership="join", displayname="B")
     await bob.say(room, "hello")
     await until_out(room, ann, bob)
-    await bob.set_state(room, "m.room.join_rules", join_rule="knock")
+    change = await bob.set_state(room, "m.room.join_rules", join_rule="knock")
     await heal(room, bob, world)
-    return await verdict_on(closing, bob) == "accepted" and bob.id in await bob.members(room)
+    if isinstance(ann.server, Synapse):
+        await verdict_on(change, ann)
+    is_in = await verdict_on(closing, bob) == "accepted" and bob.id in await bob.members(room)
+    return is_in and bob.id not in await ann.members(room)
 
 
 async def main() -> None:

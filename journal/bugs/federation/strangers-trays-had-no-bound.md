@@ -16,7 +16,7 @@ While over 32 servers without a member have a tray of one kind in a room, those 
 
 ## Cost
 
-In such a crowd, an honest server whose join is over a week late loses the events that no later one cites. A store's fast clock shortens that week.
+In such a crowd, an honest server whose join is over a week late loses the events that no later one cites.
 
 ## Test
 

@@ -9,6 +9,7 @@ lacks, but it has forgotten the key with which it signed Bea's join and Ann's me
 import asyncio
 import base64
 import os
+import sys
 
 from ops import CONTROL, bodies, federate, in_room, join_path, patiently, run, say, sites
 from promises.client import Device, eventually
@@ -40,6 +41,8 @@ async def main() -> list[str]:
         if not await eventually(lambda: has_heard(cat, "since the backup"), 30):
             raise RuntimeError("the other server did not take the message")
         ours.hand_out()
+        if "--without-list" in sys.argv:
+            (ours.folder / "node-1" / "signing.key.used").unlink()
         await ours.restore(ours.folder / "backup")
         await say(cat, room, "after the restore")
         if not await eventually(lambda: has_heard(ann, "after the restore"), 60):

@@ -54,6 +54,16 @@ async fn new_keys_are_taken_while_a_partition_without_their_user_is_down() -> Re
 
 #[tokio::test]
 async fn new_keys_get_202_in_an_outage_and_are_announced_once_accepted() -> Result<()> {
+    new_keys_in_an_outage(true).await
+}
+
+/// Synapse takes 202 for an acknowledgement.
+#[tokio::test]
+async fn they_are_announced_although_their_server_does_not_repeat_them() -> Result<()> {
+    new_keys_in_an_outage(false).await
+}
+
+async fn new_keys_in_an_outage(is_repeated: bool) -> Result<()> {
     let stage = Stage::start(Topology::Cluster { log: 1, store: 6, relay: 0, sync: 1 }).await?;
     let encryption = json!({ "algorithm": "m.megolm.v1.aes-sha2" });
     stage.alice.set_state(&stage.room, "m.room.encryption", "", encryption).await?;
@@ -78,6 +88,13 @@ async fn new_keys_get_202_in_an_outage_and_are_announced_once_accepted() -> Resu
     signal_all(Signal::SIGCONT)?;
     assert_eq!(stored??.status(), 202);
 
+    if !is_repeated {
+        let announced = async {
+            while syncer.sync().await?["device_lists"]["changed"] != json!([FAY]) {}
+            Ok(())
+        };
+        return timeout(PATIENCE, announced).await?;
+    }
     stage.far.request(Method::PUT, "/v1/send/keys", Some(&body)).await?.ok()?;
     assert_eq!(syncer.sync().await?["device_lists"]["changed"], json!([FAY]));
     Ok(())

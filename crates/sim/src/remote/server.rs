@@ -316,10 +316,14 @@ impl RemoteServer {
         let body =
             json!({"origin": self.name(), "origin_server_ts": now, "pdus": pdus, "edus": edus});
         let path = format!("/v1/send/{:x}", rand::random::<u64>());
+        let mut repeats = 0..600;
         loop {
             match self.demand(Method::PUT, &path, Some(&body)).await {
                 // By the spec, only 200 acknowledges a transaction.
-                Err(error) if crate::homeserver::Refusal::status_of(&error) == Some(202) => {
+                Err(error)
+                    if crate::homeserver::Refusal::status_of(&error) == Some(202)
+                        && repeats.next().is_some() =>
+                {
                     tokio::time::sleep(std::time::Duration::from_millis(100)).await;
                 }
                 outcome => return outcome,
