@@ -73,3 +73,4 @@
 | [A newcomer was told that her own name was taken](a-newcomers-own-name-was-taken.md) | Model-run test of recorded requests | Fixed |
 | [An abandoned refresh ended the token that its retry had got](an-abandoned-refresh-ended-the-newer-token.md) | Model-run test of recorded requests | Fixed |
 | [Two faults of the fixes to sign-on](two-faults-of-the-fixes-to-sign-on.md) | Model-run test of the fixes to sign-on | Fixed |
+| [A sign-in that could not be checked answered 200](an-unchecked-sign-in-answered-200.md) | Fault check | Fixed |

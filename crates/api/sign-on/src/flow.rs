@@ -11,7 +11,7 @@ use halyard_account_api::{
 use halyard_http::sign_on::Person;
 use halyard_model::{Error, Result, now_ms};
 use halyard_protocol::backing::{self, Inquiry};
-use http::header::HOST;
+use http::{StatusCode, header::HOST};
 use maud::{Markup, html};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::time::timeout;
@@ -137,15 +137,22 @@ pub async fn step(visit: Visit) -> Result<Response> {
     };
     match proof {
         Ok(proof) => flow.go_on_as(&visit, proof).await,
-        Err(error) => flow.ask_who(&visit, signs_up, name, Some(&problem(error))).await,
+        Err(error) => flow.ask_who(&visit, signs_up, name, Some(error)).await,
     }
 }
 
-fn problem(error: Error) -> String {
+/// A program or a proxy learns only from the status that the same form is worth sending again.
+fn problem(error: Error) -> (StatusCode, String) {
     match error {
-        Error::Refused { message, .. } => message,
-        Error::Overloaded { .. } => "There have been too many attempts. Wait a little".into(),
-        _ => "The server cannot answer just now. Try again".into(),
+        Error::Refused { message, .. } => (StatusCode::OK, message),
+        Error::Overloaded { .. } => {
+            let text = "There have been too many attempts. Wait a little";
+            (StatusCode::TOO_MANY_REQUESTS, text.into())
+        }
+        _ => {
+            let text = "The server cannot answer just now. Try again";
+            (StatusCode::SERVICE_UNAVAILABLE, text.into())
+        }
     }
 }
 
@@ -182,9 +189,12 @@ impl Flow {
         visit: &Visit,
         signs_up: bool,
         name: &str,
-        problem: Option<&str>,
+        failure: Option<Error>,
     ) -> Result<Response> {
-        let ctx = &visit.ctx;
+        let (status, problem) = failure.map(problem).unzip();
+        let (ctx, problem) = (&visit.ctx, problem.as_deref());
+        let status = status.unwrap_or(StatusCode::OK);
+        let show = |title, body| Ok((status, page::show(ctx, title, body)).into_response());
         // Signing in must not wait for a partition that is down. Signing up is checked again.
         let may_sign_up = !self.is_reauthentication()
             && !matches!(
@@ -196,7 +206,7 @@ impl Flow {
             Who::Newcomer(_) | Who::Traceable(..) => {
                 let fields =
                     html! { (page::alert(problem)) (name) button.main { "Create account" } };
-                return Ok(page::show(ctx, "Choose a user name", self.form(visit, fields)));
+                return show("Choose a user name", self.form(visit, fields));
             }
             _ if signs_up && may_sign_up => {
                 let fields = html! {
@@ -226,7 +236,7 @@ impl Flow {
         let body = html! {
             (page::alert(problem)) (self.form(visit, fields)) (self.form(visit, other_ways))
         };
-        Ok(page::show(ctx, title, body))
+        show(title, body)
     }
 
     /// For someone whom a provider knows, and who has no account.
@@ -243,7 +253,11 @@ impl Flow {
         let Some(name) = name else { return self.greet(visit, false).await };
         match external::enrol(&visit.ctx, person, &name).await {
             Ok(proof) => self.go_on_as(visit, proof).await,
-            Err(error) => self.ask_who(visit, false, &name, Some(&problem(error))).await,
+            // The provider's code is spent, so no proxy must repeat this request.
+            Err(error) => {
+                let page = self.ask_who(visit, false, &name, Some(error)).await?;
+                Ok((StatusCode::OK, page).into_response())
+            }
         }
     }
 

@@ -26,6 +26,9 @@ const REDIRECT: (&str, &str) = ("redirect_uri", "https://app.test/back");
 const VERIFIER: &str = "dBjftJeZ4CVP-mB92K27uhbUJU1p1r_wW1gFWFOEjXk";
 const CHALLENGE: &str = "E9Melhoa2OwvFrEMTJguCHaoeK1t8URWbuGJSstw-cM";
 const FORM: &str = "application/x-www-form-urlencoded";
+/// Only this acknowledges a name. A browser that is not signed in gets a page with 200 too.
+const SAVED: &str = "Your name is saved.";
+const ALERT: &str = r#"<p role="alert">"#;
 
 struct Browser {
     caller: Caller,
@@ -39,7 +42,11 @@ pub async fn renames(caller: Caller, server: Homeserver) -> Option<()> {
     let account = browser.sign_in("account").await?;
     loop {
         let name = browser.caller.run.label();
-        let span = browser.press(&account, &[("act", "rename"), ("name", &name)]).await.span;
+        let Written { span, replies, .. } =
+            browser.press(&account, &[("act", "rename"), ("name", &name)]).await;
+        for Reply { body, .. } in &replies {
+            browser.need(text(body).filter(|page| page.contains(SAVED)), body)?;
+        }
         let caller = &mut browser.caller;
         caller.run.record().versions.push(Version { key: key.clone(), value: Some(name), span });
         caller.pause(1000).await.then_some(())?;
@@ -103,9 +110,11 @@ impl Browser {
         self.flow(&signed_in)
     }
 
+    /// A form that comes back with a complaint has not led on.
     fn flow(&self, page: &Written) -> Option<String> {
         let body = &page.replies.last()?.body;
-        let rest = body.as_str().and_then(|html| html.split_once(r#"name="flow" value=""#));
+        let html = body.as_str().filter(|html| !html.contains(ALERT));
+        let rest = html.and_then(|html| html.split_once(r#"name="flow" value=""#));
         self.need(rest.and_then(|(_, rest)| Some(rest.split_once('"')?.0.into())), body)
     }
 
