@@ -193,7 +193,7 @@ impl Sequel {
                 let (own, tally) = ((seed, original.clone()), amender.tally);
                 let later = Later::new(rows.view(), own, old.format(), parted, &is_of_both, tally);
                 let later = if *is_heir { later.of_heir() } else { later };
-                *is_lossy |= !*is_heir && !later.has(commit_of(&self.restored, held));
+                *is_lossy |= !later.has(commit_of(&self.restored, held));
                 (amender.amend)(&later).and_then(|()| seed.flush())?;
             }
         }

@@ -63,3 +63,13 @@ async def restore_archive(site: Site, *arguments: str) -> tuple[int, str]:
     site.wipe(*site.keepers)
     ends = await asyncio.gather(*(site.admin("restore", "--archive", *arguments, on=name) for name in site.keepers))
     return max(ends)
+
+
+async def restore_in_place(site: Site, backup: str) -> None:
+    await archived(site)
+    await site.stop()
+    site.wipe("node-1")
+    print(await site.must("restore", site.folder / backup, "--take-over", on="node-1"))
+    site.start()
+    await site.in_order()
+    await asyncio.sleep(3)

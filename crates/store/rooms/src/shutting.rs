@@ -74,7 +74,8 @@ pub fn amend(later: &Later) -> io::Result<()> {
             else {
                 return Ok(());
             };
-            let purges = later.has(newest) && purging::takes_all_upto(later, &room, newest);
+            let purges = later.has(newest) && purging::takes_all_upto(later, &room, newest)
+                || later.is_heir() && purging::is_emptied(later, &room);
             let command = ShutRoom { room: room.clone(), block: None, purges, notice };
             shut_by(txn, command, purging::shut_soon)
         })?;
