@@ -42,3 +42,4 @@
 | [While the archive is down, the loss of every disk costs more than 10 s](an-outage-widens-the-loss.md) | Model's reading of the manual | No fix is possible |
 | [Release 0.4.0, started first on an amended restore, lost the repeated redactions](the-way-back-lost-repeated-redactions.md) | Model-run test of the operator's tools | Fixed |
 | [Chains of restores undo what one restore keeps](chains-of-restores-undo-what-was-kept.md) | Model-run test of the fixes to restores | In part |
+| [A retired secret keeps 0.4.0 from starting](a-retired-secret-stops-the-way-back.md) | Model-run test of the fixes to the archive | Open |

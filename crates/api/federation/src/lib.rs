@@ -27,6 +27,7 @@ mod pending;
 mod preview;
 mod refusals;
 mod room;
+mod send;
 mod spool;
 mod standing;
 mod transaction;
@@ -50,5 +51,5 @@ pub fn routes() -> Routes {
         .merge(history::routes())
         .merge(host::routes())
         .ruma(invites::receive)
-        .ruma(transaction::receive)
+        .ruma(send::receive)
 }
