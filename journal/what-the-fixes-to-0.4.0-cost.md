@@ -31,3 +31,19 @@ The same was done for `ccf756b1`. The host was busy during the first three runs,
 Every run kept every promise. On the quiet host the p99 was 40 ms higher, in two runs against one. That is not traced, and needs more runs.
 
 An earlier attempt, on `0e673c7e`, ended in its set-up all three times. That commit could panic when it charged a slow command, which is the inferred cause.
+
+## With the spool and the reserve
+
+The same was done for `f2263ba4`.
+
+| Run, in order | Deliveries a second | p50, in ms | p99, in ms | Busy cores | The processors waited, in s |
+|---|---|---|---|---|---|
+| 0.4.0 | 57,563 | 24 | 74 | 4.84 | 14 |
+| Fixes | 57,565 | 24 | 103 | 4.81 | 4 |
+| 0.4.0 | 57,579 | 26 | 77 | 5.51 | 33 |
+| Fixes | 57,564 | 24 | 102 | 4.99 | 8 |
+| 0.4.0 | 57,563 | 22 | 56 | 4.49 | 5 |
+| Fixes | 57,563 | 23 | 113 | 4.53 | 94 |
+
+Every run kept every promise. The p99 was higher in each run with the fixes, so the rise is real, and most of it came between `93946b7f` and `ccf756b1`. It is not traced.
+The two builds also named different worlds, and we did not check why.
