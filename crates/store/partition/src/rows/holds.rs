@@ -68,7 +68,7 @@ impl TableNo {
             RecentReports | ServerPolicy | BridgeRegistry | BridgeRegistryCopy |
             BridgeRegistryEdition | BridgeFollowers | BridgeQueue | BridgeQueueStarts |
             BridgeTransactions | BridgeTransactionsAtHome | OutgoingCursors | OutgoingScanned |
-            PolicyEdition | PolicyCopies |
+            PolicyEdition | PolicyCopies | SpoolTurns | SpareRegistries | PushKeySigns |
             Spools | SpoolLoads | SpoolTotals | AbsenceNumbers | Absences | EndedAbsences |
             ServerKeys | KeyDocuments | JoinLeases | Rekeyed |
             SignedUsers | DeliveryOrder | CommitTimes | Test1 | Test2 | Test3 | Test4 | Test5 |

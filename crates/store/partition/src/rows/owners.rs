@@ -56,6 +56,8 @@ const LISTED: &[(Whose, &[TableNo])] = {
                 Spools,
                 SpoolLoads,
                 SpoolTotals,
+                SpoolTurns,
+                SpareRegistries,
             ],
         ),
         (

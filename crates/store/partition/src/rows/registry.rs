@@ -239,6 +239,9 @@ pub enum TableNo {
     Spools = 1081,
     SpoolLoads = 1082,
     SpoolTotals = 1083,
+    SpoolTurns = 1170,
+    SpareRegistries = 1171,
+    PushKeySigns = 1172,
 
     // No longer used
     JoinLeases = 180,
