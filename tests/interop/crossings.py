@@ -7,9 +7,11 @@ Synapse, and between two Synapses, and must end alike.
 from __future__ import annotations
 
 import asyncio
+from functools import partial
+from itertools import permutations
 
 from rigs.links import Link
-from servers import Halyard, Synapse, World
+from servers import Halyard, Server, Synapse, World
 from users import User, eventually
 
 
@@ -75,16 +77,35 @@ async def change_crosses_a_closing(ann: User, bob: User, world: World) -> bool:
     return is_in and bob.id not in await ann.members(room)
 
 
+async def one_fetch_fails(ann: User, bob: User, third: Server, world: World) -> bool:
+    """Cat's message never reaches Bob, whose one request for it fails once Ann has answered it."""
+    cat, room = await User.register(third, "cat"), await ann.create("11")
+    await gather_in(room, ann, cat, bob)
+    await eventually("Cat knows of Bob", partial(cat.has, room, await ann.say(room, "all here")))
+    [to_ann] = (it for it in world.links if it.address == ann.server.name)
+    to_ann.refuses, to_ann.refused = (b"/get_missing_events/",), 0
+    world.links[-1].refuses = (b"/send/", f'origin="{third.name}"'.encode())
+    question = await cat.say(room, "anyone there?")
+    await eventually("Ann is asked", lambda: ann.has(room, question))
+    answer = await ann.say(room, "yes")
+    await eventually("Bob's server has asked", lambda: to_ann.refused)
+    verdict = await bob.server.verdict(answer)
+    to_ann.refuses = ()
+    await eventually("Bob has it", partial(bob.has, room, await ann.say(room, "hello?")))
+    world.links[-1].refuses = ()
+    return verdict == "dropped"
+
+
 async def main() -> None:
     async with World(in_memory=True) as world:
         servers = halyard, synapse, other = Halyard(world), Synapse(world), Synapse(world)
         for server in servers:
             world.links.append(link := await Link.to(server.port, world.authority.tls))
             server.name = link.address
-        peers = {other.name: f"https://{other.name}"}
+        peers = {it.name: f"https://{it.name}" for it in (synapse, other)}
         await asyncio.gather(
             halyard.start("serve", peers, "--federation-ca", world.authority.file),
-            synapse.start([other.name], world.authority),
+            synapse.start([halyard.name, other.name], world.authority),
             other.start([halyard.name, synapse.name], world.authority),
         )
         for crossing in (message_crosses_a_stay, change_crosses_a_closing):
@@ -92,6 +113,10 @@ async def main() -> None:
                 ann, bob = await User.register(first, "ann"), await User.register(other, "bob")
                 assert await crossing(ann, bob, world), f"{crossing.__name__} is mended for {first}"
             print(f"ok     {crossing.__name__} parts two Synapses too")
+        for first, third in permutations((halyard, synapse)):
+            ann, bob = await User.register(first, "ann"), await User.register(other, "bob")
+            assert await one_fetch_fails(ann, bob, third, world), f"a drop is mended for {first}"
+        print("ok     one_fetch_fails parts two Synapses too")
 
 
 asyncio.run(main())

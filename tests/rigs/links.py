@@ -33,6 +33,9 @@ class Link:
     holds: bytes | None = None
     # When a request last waited for that.
     last_held = 0.0
+    # A request that has all of these words gets a 502, and is counted.
+    refuses: tuple[bytes, ...] = ()
+    refused = 0
     # Each HTTP request and answer waits for up to this long.
     latency_s = 0.0
     # The share of them that are lost, for which the caller gets a 502.
@@ -108,6 +111,14 @@ class Link:
                 while (held := self.holds) and data.startswith(held):
                     self.last_held = time.monotonic()
                     await asyncio.sleep(0.02)
+                if (
+                    self.refuses
+                    and writer is not to_caller
+                    and all(it in data for it in self.refuses)
+                ):
+                    self.refused += 1
+                    to_caller.write(BAD_GATEWAY)
+                    return
                 if (self.latency_s or self.loss) and data.startswith(HTTP_STARTS):
                     await asyncio.sleep(self.random.uniform(0, self.latency_s))
                     if self.random.random() < self.loss:

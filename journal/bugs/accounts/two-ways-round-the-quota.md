@@ -29,7 +29,7 @@ The model-run test of this change found five regressions. Four are mended:
 | One tight group of stores stopped all federation | The reserve goes by partition | `tight_trio_stops_all_federation.py` |
 | A refused invitee stayed joined on the other server | She leaves | `refused_joiner_stays_joined_there.py` |
 
-The fifth is that a branch which does not fit is downloaded again and again. The case that showed it now ends with that leave, but its cause stays: storing the branch could fill the disk.
+The fifth, a branch that did not fit and was downloaded again and again, was [mended later](../federation/an-oversized-branch-is-fetched-again.md).
 
 ## Cost
 

@@ -122,3 +122,4 @@
 | [Our last user was out of a room here, and joined everywhere else](our-last-user-stays-joined-elsewhere.md) | Random honest use | Fixed |
 | [A fast clock dropped events that had got 200](a-fast-clock-drops-a-tray.md) | Model's reading of every use of the clock | Fixed |
 | [A server got 503 just after the partition with its keys had returned](a-server-got-503-after-its-keys-partition-returned.md) | Rerun of an earlier bug's script | Fixed |
+| [A branch that did not fit the disk was downloaded again and again](an-oversized-branch-is-fetched-again.md) | Model-run test of the fixes to quotas | Fixed |

@@ -25,7 +25,8 @@ in the graph, and a whole copy gives the content back after an `undeny`. Where n
 
 ## What is left
 
-A frozen worker may still send to that server for 1.5 s. Its state events and redactions must count, or the room would differ here.
+A frozen worker may still send to that server for 1.5 s. Its state events and redactions must count, or the room would differ here. `allow-only` names no server as bad, and a message that is pruned stays empty for good, so a name that was forgotten in that list would destroy its users' messages.
+`tests/known_issues/federation/denied_server_is_heard_through_another.py` shows both.
 
 ## Test
 

@@ -65,3 +65,4 @@
 | [A purged room kept its topic and its members' names](a-purged-room-kept-its-state.md) | Model-run reading of the docs | Fixed |
 | [A message that waited for its key, and was then rejected, escaped every purge](a-waiting-message-escaped-every-purge.md) | Model-run reading of purging | Fixed |
 | [A server that was owed purged messages gets them empty](a-purge-empties-what-is-owed.md) | Model's reading of the manual | No fix is possible |
+| [A merge made state current that a purge had emptied](a-merge-brings-emptied-state-back.md) | Model-run test of the fixes to purging | Fixed |

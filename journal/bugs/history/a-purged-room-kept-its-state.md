@@ -25,8 +25,7 @@ State that guards less once it is redacted stays whole, as does the creation.
 | An erased account's events | Those who could read them before still may, by the specification |
 | An expired message, until its round | To hide it sooner is possible, but [needs a check in every read](../../purging-up-to-a-floor.md#when-it-stops-being-served). A lifetime is promised as a least time |
 
-The model-run test of this fix found that a merge after the next join can make emptied state current, and nothing fetches it. That is open, and far rarer than the fault
-that was mended: `removal/merge_brings_emptied_state_back.py`.
+The model-run test of this fix found that a merge after the next join can make emptied state current. That is [now fetched](a-merge-brings-emptied-state-back.md).
 
 ## Test
 

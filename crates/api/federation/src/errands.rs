@@ -23,7 +23,8 @@ use tokio::{
 };
 
 use crate::{
-    backfill, following, handshake, inbox, outside, pending, room::member_event, unchecked, unsent,
+    backfill, fetch::emptied_state, following, handshake, inbox, outside, pending,
+    room::member_event, unchecked, unsent,
 };
 
 const OLD_AFTER: Duration = Duration::from_secs(7 * 24 * 3600);
@@ -90,9 +91,12 @@ fn share_of(Errand { room, task, subject }: &Errand) -> &str {
     match task {
         Task::Judge | Task::Refetch | Task::Enter => subject,
         Task::Invite => subject.split_once(':').map_or(subject, |(_, server)| server),
-        Task::AwaitKeys | Task::Leave | Task::Confirm | Task::Follow | Task::Backfill => {
-            room.as_str()
-        }
+        Task::AwaitKeys
+        | Task::Leave
+        | Task::Confirm
+        | Task::Follow
+        | Task::Backfill
+        | Task::Refill => room.as_str(),
     }
 }
 
@@ -161,6 +165,10 @@ async fn attempt(ctx: &Ctx, errand: &Errand, watch: &mut Watch, pace: &mut Pace)
         Task::Follow => {
             pace.pause = until_asleep.or(Some(following::pause(age)));
             open.run(|items| outside::follow_or_settle(ctx, room, items, age)).await?
+        }
+        Task::Refill => {
+            let is_over = emptied_state::refill(ctx, room).await?;
+            open.settle(Ok(if is_over { Vec::new() } else { held.items.clone() })).await?
         }
         Task::Backfill => {
             pace.pause = until_asleep.or(Some(backfill::errand::pause(age)));

@@ -6,13 +6,15 @@
 //! A refusal by the other server costs only the events that needed the answer. Its being out of
 //! reach fails the whole fetch, so that the caller can try again with nothing lost.
 
+pub mod emptied_state;
+mod oversized;
 pub mod stripped_state;
 mod true_copies;
 
 use std::{collections::HashSet, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
-use halyard_http::Services;
+use halyard_http::{Quotas, Services};
 use halyard_model::{Error, Membership, Result};
 use halyard_peers::{Checked, Limits, Pdu};
 use halyard_protocol::rooms::{FindUnknown, Received, Source};
@@ -121,7 +123,12 @@ impl Fetch<'_> {
                     let older = branch.split_off_older().ok_or(error)?;
                     return Box::pin(self.in_turn(older, branch)).await;
                 }
-                Err(error) => return Err(error),
+                Err(error) => {
+                    if self.is_news && Quotas::is_lack_of_room(&error) {
+                        oversized::note(self, branch);
+                    }
+                    return Err(error);
+                }
             };
             // What the room misses although we gave it is malformed.
             let unusable = parents.iter().filter(|id| branch.event(id).is_some());
@@ -162,6 +169,7 @@ impl Fetch<'_> {
             && branch.bytes < MAX_WALK_BYTES
             && Instant::now() < *ends
         {
+            oversized::require_space(self, branch).await?;
             let frontier = branch.frontier().into_iter().filter(|id| !dead_ends.contains(id));
             let latest: Vec<_> = frontier.take(LATEST_A_REQUEST).collect();
             if latest.is_empty() {

@@ -7,7 +7,7 @@
 mod patience;
 
 use halyard_cluster::paid_by;
-use halyard_http::Ctx;
+use halyard_http::{Ctx, Quotas};
 use halyard_model::{Error, Hint, Json, Result};
 use halyard_protocol::{
     Payer,
@@ -42,8 +42,9 @@ pub async fn judge_or_park(
             patience.renew();
             judged
         }
-        Err(Error::Unavailable(_))
-            if (is_overdue || patience.is_spent().await)
+        // No retry soon would find more space.
+        Err(error @ Error::Unavailable(_))
+            if (is_overdue || Quotas::is_lack_of_room(&error) || patience.is_spent().await)
                 && is_admitted(ctx, room, origin).await? =>
         {
             (Verdicts::new(), Unplaced { unjudged: all(), ..Unplaced::default() })

@@ -200,17 +200,22 @@ impl Quotas {
         command: C,
     ) -> Result<C::Reply> {
         let payer = payer().unwrap_or_else(|| Payer::server(server));
-        let partition = cluster.map().partition_of(command.owner());
+        if self.refuses(&payer) {
+            return Err(no_room_to_fetch());
+        }
+        self.require_space(cluster, command.owner(), bytes).await?;
+        paid_by(Some(payer), cluster.write(command)).await
+    }
+
+    /// Fails unless the disks of `owner` can take fetched events of about `bytes`.
+    pub async fn require_space(&self, cluster: &Cluster, owner: &str, bytes: usize) -> Result<()> {
+        let partition = cluster.map().partition_of(owner);
         let space = if bytes < LARGE_BYTES { None } else { cluster.space(partition).await };
         // For a while the group's log holds each row too.
         let needed = (2 * ROWS_PER_FETCHED * bytes) as u64;
-        if self.refuses(&payer)
-            || self.require_room(cluster, [command.owner()]).is_err()
-            || space.is_some_and(|space| space.open_to_others() < needed)
-        {
-            return Err(no_room_to_fetch());
-        }
-        paid_by(Some(payer), cluster.write(command)).await
+        let is_short = self.require_room(cluster, [owner]).is_err()
+            || space.is_some_and(|space| space.open_to_others() < needed);
+        if is_short { Err(no_room_to_fetch()) } else { Ok(()) }
     }
 
     /// A server is only put off, so it sends the same again and no event is missed. All that it

@@ -80,6 +80,12 @@ impl Event {
         self.content.as_str() == "{}" && self.unsigned.redacted_because.is_none()
     }
 
+    /// The purge of its room took its text, so it counts as its own redaction.
+    pub fn is_emptied(&self) -> bool {
+        let cause = self.unsigned.redacted_because.as_ref().and_then(|it| it.parse::<Value>().ok());
+        cause.is_some_and(|cause| cause["event_id"] == self.id.as_str())
+    }
+
     /// For a reader who may not see what it replaced. What is left is how clients tell a direct chat,
     /// and an invite or a knock that was turned down, of which they may get no timeline.
     pub fn without_prev_content(mut self: Arc<Self>) -> Arc<Self> {

@@ -37,6 +37,8 @@ pub enum Task {
     Enter,
     /// The items stand for history that the room lacks.
     Backfill,
+    /// From format 6. Its one item stands for current state that a purge has emptied.
+    Refill,
 }
 
 impl Task {

@@ -3,7 +3,8 @@
 //! Its place and state let a late branch merge. And since we still hold it, no other server is
 //! asked for it, and a copy that comes anyway changes nothing.
 //!
-//! State loses its text only when all of its room goes. It is then *blank* until a join brings it again.
+//! State loses its text only when all of its room goes. It is then *blank* until a join brings it again,
+//! or it is current while we have a member.
 
 use std::sync::Arc;
 

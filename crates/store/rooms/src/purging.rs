@@ -18,9 +18,10 @@ use std::{sync::Arc, time::Duration};
 
 use halyard_graph::{Change, EventNo, Head, Node, Server, Writes};
 use halyard_history::{Place, PurgeStep};
-use halyard_model::{Added, Commit, CommitNo, Result, now_ms};
+use halyard_model::{Added, Commit, CommitNo, Format, Json, Result, now_ms};
 use halyard_partition::{Builder, Job, Rows, Table, TableNo, Txn, View};
 use halyard_protocol::erased_users::erased_copy;
+use halyard_protocol::errands::{Errand, Task};
 use halyard_protocol::purging::{
     ContinuePurge, ExpireHistory, Expired, FindExpired, NoteTime, Policy, Progress, PurgeHistory,
     REST, ReadCountedTime, ReadPurge,
@@ -31,7 +32,7 @@ use serde::{Deserialize, Serialize};
 use self::age::IsOld;
 pub use self::age::has_run_for;
 use crate::{
-    command, nodes,
+    command, errands, nodes,
     shutting::{evict, is_blocked},
     tables::RoomRows,
     turn::{Turn, unknown_room},
@@ -292,6 +293,15 @@ fn blank_state(
         purge.blanked = Added::if_allowed(txn.format(), last);
     }
     Ok(true)
+}
+
+/// For a change that leaves us with a member. If we have `come_back`, any of the state may be emptied.
+pub fn refill_state(txn: &mut Txn, room: &RoomId, come_back: bool, change: &Change) {
+    let mut values = change.deltas.iter().filter_map(|it| it.new.as_ref());
+    let is_due = come_back && PURGES.get(txn, room).is_some() || values.any(|it| it.is_emptied());
+    if is_due && txn.format() >= Format(6) {
+        errands::add(txn, Errand::new(room, Task::Refill, ""), &[Json::of(&())]);
+    }
 }
 
 fn is_late(node: &Node, upto_ms: u64) -> bool {

@@ -149,6 +149,14 @@ impl<'a> Turn<'a> {
             if is_federated && !had_local_members && has_local_members {
                 inbox::wake_on_entry(self.txn, self.room);
             }
+            if has_local_members {
+                purging::refill_state(
+                    self.txn,
+                    self.room,
+                    !had_local_members && had_state,
+                    &change,
+                );
+            }
             let is_last_out = had_local_members && !has_local_members;
             let is_followed = is_last_out || change.timeline.iter().any(|it| !it.backfill);
             if is_followed && !has_local_members && writes.head.has_remote_members() {

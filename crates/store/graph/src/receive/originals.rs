@@ -15,7 +15,11 @@ use crate::{EventNo, Graph, Node, pdu::Pdu, serve::authorises};
 
 impl Graph<'_> {
     pub(super) fn restore_original(&mut self, copy: &SignedEvent, intake: &mut Intake) {
-        if matches!(intake.source, Source::RemoteJoin(_)) {
+        let is_needed = || {
+            self.head.has_local_members()
+                && self.find(&copy.id).is_some_and(|it| it.is_blank() && self.is_current(&it))
+        };
+        if matches!(intake.source, Source::RemoteJoin(_)) || is_needed() {
             self.fill_blank(copy);
         }
         let Some(held) = self.find(&copy.id).filter(|held| self.lacks_content(held, copy)) else {

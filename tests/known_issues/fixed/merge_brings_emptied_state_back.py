@@ -2,7 +2,12 @@
 
 The topic is "first". Near purges the room, and unblocks it. A moderator on a third server sets the topic to "second", and crosses his own
 demotion. Ann joins again through that server. The merge brings "first" back. With --control Ann only leaves, and nothing is purged.
+With --hidden the room hides its history, so that the topic is given only as state.
 """
+
+# Also: --hidden
+
+import sys
 
 from admin_kit import FAR, NEAR, operate
 from fed import CONTROL, act, in_room, join, main, must_arrive, network, put, say
@@ -14,7 +19,10 @@ THIRD = "third.test"
 async def case() -> str | None:
     async with network(NEAR, FAR, THIRD) as net:
         ann, owner, mod = await net.user(NEAR, "ann"), await net.user(FAR, "owner"), await net.user(THIRD, "mod")
-        room = await owner.create_room(topic="first", power_level_content_override={"users": {owner.user: 100, mod.user: 50}})
+        room = await owner.create_room(power_level_content_override={"users": {owner.user: 100, mod.user: 50}})
+        if "--hidden" in sys.argv:
+            await put(owner, room, "m.room.history_visibility", {"history_visibility": "joined"})
+        await put(owner, room, "m.room.topic", {"topic": "first"})
         await join(mod, room, FAR)
         await join(ann, room, FAR)
         if CONTROL:
@@ -34,11 +42,10 @@ async def case() -> str | None:
         topics = []
 
         async def agree() -> bool:
-            await ann.must("GET", in_room(room, "messages?dir=b&limit=100"))
             topics[:] = [await it.must("GET", in_room(room, "state/m.room.topic")) for it in (ann, owner, mod)]
             return topics[0] == topics[1]
 
-        is_agreed = await eventually(agree, 20, 1)
+        is_agreed = await eventually(agree, 60, 0.2)
         assert topics[1]["topic"] == "first", topics
         return None if is_agreed else f"the topic here, and on the other two: {[it.get('topic') for it in topics]}"
 
