@@ -7,12 +7,18 @@ Synapse, and between two Synapses, and must end alike.
 from __future__ import annotations
 
 import asyncio
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager
 from functools import partial
 from itertools import permutations
+from urllib.parse import quote
 
 from rigs.links import Link
 from servers import Halyard, Server, Synapse, World
 from users import User, eventually
+
+FETCH = b"POST /_matrix/federation/v1/get_missing_events/"
+SEND = b"PUT /_matrix/federation/v1/send/"
 
 
 async def verdict_on(event: str, reader: User) -> str:
@@ -77,23 +83,83 @@ async def change_crosses_a_closing(ann: User, bob: User, world: World) -> bool:
     return is_in and bob.id not in await ann.members(room)
 
 
-async def one_fetch_fails(ann: User, bob: User, third: Server, world: World) -> bool:
-    """Cat's message never reaches Bob, whose one request for it fails once Ann has answered it."""
+async def message_follows_a_signed_invite(ann: User, bob: User, world: World) -> bool:
+    """Bob's server builds on an invite that it has only signed, and misses that Cat left before it.
+
+    So it takes Cat to be a reader of his message, and by the graph she is none, although she is back.
+    """
+    cat, bea = await User.register(ann.server, "cat"), await User.register(bob.server, "bea")
+    setting = {"type": "m.room.history_visibility", "content": {"history_visibility": "joined"}}
+    room = await ann.create("10", initial_state=[setting])
+    await gather_in(room, ann, cat, bob)
+    world.links[-1].holds = SEND
+    await cat.leave(room)
+    await ann.act_on("invite", room, bea)
+    await cat.enter("join", room, ann.server)
+    await bea.enter("join", room, ann.server)
+    said, readers = await bob.say(room, "hello, Cat"), await bob.members(room)
+    await eventually("Ann has it", partial(ann.has, room, said))
+    world.links[-1].holds = None
+    return cat.id in readers and not await cat.has(room, said)
+
+
+@asynccontextmanager
+async def answer_to_an_unheard_question(
+    ann: User, bob: User, third: Server, world: World
+) -> AsyncIterator[tuple[str, str, Link]]:
+    """Cat's question never reaches Bob, and Ann's answer does. Gives the room, that answer, and
+    the link to Ann, which holds the request for its parent."""
     cat, room = await User.register(third, "cat"), await ann.create("11")
     await gather_in(room, ann, cat, bob)
     await eventually("Cat knows of Bob", partial(cat.has, room, await ann.say(room, "all here")))
     [to_ann] = (it for it in world.links if it.address == ann.server.name)
-    to_ann.refuses, to_ann.refused = (b"/get_missing_events/",), 0
+    to_ann.holds, to_ann.last_held = FETCH + quote(room, "").encode(), 0.0
     world.links[-1].refuses = (b"/send/", f'origin="{third.name}"'.encode())
-    question = await cat.say(room, "anyone there?")
-    await eventually("Ann is asked", lambda: ann.has(room, question))
+    await eventually("Ann is asked", partial(ann.has, room, await cat.say(room, "anyone there?")))
     answer = await ann.say(room, "yes")
-    await eventually("Bob's server has asked", lambda: to_ann.refused)
-    verdict = await bob.server.verdict(answer)
-    to_ann.refuses = ()
-    await eventually("Bob has it", partial(bob.has, room, await ann.say(room, "hello?")))
-    world.links[-1].refuses = ()
+    await eventually("Bob's server asks for the question", lambda: to_ann.last_held)
+    yield room, answer, to_ann
+    to_ann.holds, to_ann.refuses, world.links[-1].refuses = None, (), ()
+
+
+async def one_fetch_fails(ann: User, bob: User, third: Server, world: World) -> bool:
+    async with answer_to_an_unheard_question(ann, bob, third, world) as (room, answer, to_ann):
+        to_ann.holds, to_ann.refuses = None, (FETCH,)
+        verdict = await bob.server.verdict(answer)
+        to_ann.refuses = ()
+        await eventually("Bob hears Ann", partial(bob.has, room, await ann.say(room, "hello?")))
     return verdict == "dropped"
+
+
+async def last_member_leaves_during_a_fetch(
+    ann: User, bob: User, third: Server, world: World
+) -> bool:
+    """The answer stays hidden once he is back, although Ann was a member throughout."""
+    async with answer_to_an_unheard_question(ann, bob, third, world) as (room, answer, to_ann):
+        to_ann.holds = FETCH, SEND
+        await bob.leave(room)
+        to_ann.holds = SEND
+        await verdict_on(answer, bob)
+    await until_out(room, ann, bob)
+    await bob.enter("join", room, ann.server)
+    return "yes" not in await bob.history(room)
+
+
+async def join_reaches_the_closer_last(ann: User, bob: User, third: Server, world: World) -> bool:
+    """Ann closes Bob's room while Cat joins through him. Her server never has Cat, so owes her nothing."""
+    cat, levels = await User.register(third, "cat"), {"users": {bob.id: 100, ann.id: 50}}
+    room = await bob.create("10", power_level_content_override=levels)
+    await ann.enter("join", room, bob.server)
+    await ann.members(room)
+    world.links[-1].holds = SEND
+    await ann.set_state(room, "m.room.join_rules", join_rule="knock")
+    await cat.enter("join", room, bob.server)
+    await cat.members(room)
+    world.links[-1].holds = None
+    await until_out(room, bob, cat)
+    for speaker, reader in permutations((bob, ann)):
+        await eventually("it is heard", partial(reader.has, room, await speaker.say(room, "hi")))
+    return cat.id in await cat.members(room) - await ann.members(room)
 
 
 async def main() -> None:
@@ -108,15 +174,26 @@ async def main() -> None:
             synapse.start([halyard.name, other.name], world.authority),
             other.start([halyard.name, synapse.name], world.authority),
         )
-        for crossing in (message_crosses_a_stay, change_crosses_a_closing):
+        for crossing in (
+            message_crosses_a_stay,
+            change_crosses_a_closing,
+            message_follows_a_signed_invite,
+        ):
             for first in (halyard, synapse):
                 ann, bob = await User.register(first, "ann"), await User.register(other, "bob")
                 assert await crossing(ann, bob, world), f"{crossing.__name__} is mended for {first}"
             print(f"ok     {crossing.__name__} parts two Synapses too")
-        for first, third in permutations((halyard, synapse)):
-            ann, bob = await User.register(first, "ann"), await User.register(other, "bob")
-            assert await one_fetch_fails(ann, bob, third, world), f"a drop is mended for {first}"
-        print("ok     one_fetch_fails parts two Synapses too")
+        for fault in (
+            one_fetch_fails,
+            last_member_leaves_during_a_fetch,
+            join_reaches_the_closer_last,
+        ):
+            for first, third in permutations((halyard, synapse)):
+                ann, bob = await User.register(first, "ann"), await User.register(other, "bob")
+                assert await fault(ann, bob, third, world), (
+                    f"{fault.__name__} is mended for {first}"
+                )
+            print(f"ok     {fault.__name__} parts two Synapses too")
 
 
 asyncio.run(main())

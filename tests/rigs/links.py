@@ -29,13 +29,12 @@ class Exchange:
 class Link:
     """A TCP proxy to one port on loopback. Cutting it also resets whatever is in flight."""
 
-    # While this is set, a request that starts with it waits.
-    holds: bytes | None = None
+    # While this is set, a request that starts with it, or with one of them, waits.
+    holds: bytes | tuple[bytes, ...] | None = None
     # When a request last waited for that.
     last_held = 0.0
-    # A request that has all of these words gets a 502, and is counted.
+    # A request that has all of these words gets a 502.
     refuses: tuple[bytes, ...] = ()
-    refused = 0
     # Each HTTP request and answer waits for up to this long.
     latency_s = 0.0
     # The share of them that are lost, for which the caller gets a 502.
@@ -116,7 +115,6 @@ class Link:
                     and writer is not to_caller
                     and all(it in data for it in self.refuses)
                 ):
-                    self.refused += 1
                     to_caller.write(BAD_GATEWAY)
                     return
                 if (self.latency_s or self.loss) and data.startswith(HTTP_STARTS):
