@@ -86,7 +86,7 @@ async def change_crosses_a_closing(ann: User, bob: User, world: World) -> bool:
 async def message_follows_a_signed_invite(ann: User, bob: User, world: World) -> bool:
     """Bob's server builds on an invite that it has only signed, and misses that Cat left before it.
 
-    So it takes Cat to be a reader of his message, and by the graph she is none, although she is back.
+    So it takes Cat for a reader of his message. By the graph she is none, although she is back.
     """
     cat, bea = await User.register(ann.server, "cat"), await User.register(bob.server, "bea")
     setting = {"type": "m.room.history_visibility", "content": {"history_visibility": "joined"}}
@@ -146,7 +146,7 @@ async def last_member_leaves_during_a_fetch(
 
 
 async def join_reaches_the_closer_last(ann: User, bob: User, third: Server, world: World) -> bool:
-    """Ann closes Bob's room while Cat joins through him. Her server never has Cat, so owes her nothing."""
+    """Ann closes Bob's room while Cat joins through him. Her server never has Cat as a member."""
     cat, levels = await User.register(third, "cat"), {"users": {bob.id: 100, ann.id: 50}}
     room = await bob.create("10", power_level_content_override=levels)
     await ann.enter("join", room, bob.server)
