@@ -29,7 +29,7 @@ Now the commits' hashes say where they parted, and a row counts only if the late
 million commits, that history's first cut stands in, which may be seconds late.
 
 Only the latest history has a say. Asking an older one for what the latest had lost brought back an intruder's work, since the archive does not know why a history
-was given up. It now knows of [one case](bugs/archive/a-nearer-restore-undoes-a-password.md), a restore that kept the later changes. After any other loss the command warns.
+was given up. It now knows of [one case](bugs/archive/a-nearer-restore-undoes-a-password.md), a restore that kept the later changes. A history that was left for no noted reason [only ends rights](bugs/archive/a-restore-after-a-forcing-undoes-a-logout.md).
 
 ## What is not kept
 

@@ -60,6 +60,12 @@ impl Ages {
         self.0.drain(..found);
         Some(self.0[0].round)
     }
+
+    /// How old the clock alone makes the first round after `expired`.
+    pub fn shown_age_ms(&self, expired: Option<u64>, now_ms: u64) -> u64 {
+        let first = self.0.iter().find(|mark| Some(mark.round) > expired);
+        first.map_or(0, |mark| now_ms.saturating_sub(mark.at_ms))
+    }
 }
 
 #[cfg(test)]

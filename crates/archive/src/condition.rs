@@ -38,6 +38,15 @@ impl Message for ReadCondition {
     type Reply = Option<Condition>;
 }
 
+/// How much longer than `keep_days` the clock says that a moment has been kept. Answered by the log's leader.
+#[derive(Serialize, Deserialize)]
+pub struct ReadExpiryLag;
+
+impl Message for ReadExpiryLag {
+    const NAME: &'static str = "archive.ReadExpiryLag";
+    type Reply = Duration;
+}
+
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Condition {
     /// When the archive last held all that the log had ordered, if it ever has in this epoch.
@@ -50,6 +59,8 @@ pub struct Condition {
     pub(crate) expiry_trouble: Option<String>,
     pub(crate) has_old_base: bool,
     pub(crate) asked_at_ms: u64,
+    #[serde(skip)]
+    pub(crate) expiry_lag: Duration,
 }
 
 impl Condition {

@@ -20,23 +20,23 @@ const AGES: &str = "ages";
 const INTERVAL: Duration = Duration::from_secs(3600);
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Nothing is deleted until the archive `is_ours`.
+/// Nothing is deleted until the archive `is_ours`. It reports any trouble, and how far it is [behind the clock](crate::ReadExpiryLag).
 pub async fn run(
     objects: &Objects,
     keep_days: u16,
     is_ours: impl Fn() -> bool,
-    report: impl Fn(Option<String>),
+    report: impl Fn(Option<String>, Duration),
 ) -> Infallible {
     let mut noted = None;
     loop {
         while !is_ours() {
             sleep(CHECK_INTERVAL).await;
         }
-        let trouble =
-            expire(objects, keep_days, &mut noted).await.err().map(|error| format!("{error:#}"));
+        let lag = expire(objects, keep_days, &mut noted).await;
+        let trouble = lag.as_ref().err().map(|error| format!("{error:#}"));
         trouble.iter().for_each(|trouble| tracing::warn!(trouble, "old data stays in the archive"));
         let pause = if trouble.is_some() { INTERVAL / 60 } else { INTERVAL };
-        report(trouble);
+        report(trouble, lag.unwrap_or_default());
         sleep(pause).await;
     }
 }
@@ -47,8 +47,8 @@ async fn expire(
     objects: &Objects,
     keep_days: u16,
     noted: &mut Option<(Ages, Instant)>,
-) -> Result<()> {
-    let Some(newest) = objects.newest(|_| true).await? else { return Ok(()) };
+) -> Result<Duration> {
+    let Some(newest) = objects.newest(|_| true).await? else { return Ok(Duration::ZERO) };
     let json = unless_damaged(objects.find(AGES, None).await)?.flatten();
     let mut ages = json.map_or(Ok(Ages::default()), |json| serde_json::from_slice(&json))?;
     let own = noted.as_ref().filter(|(written, _)| *written == ages);
@@ -57,12 +57,14 @@ async fn expire(
         catch_up(objects, &mut ages).await?;
     }
     ages.note(newest.round.number, now_ms(), sure.as_millis().try_into()?);
-    let old = ages.last_as_old_as(u64::from(keep_days) * DAY_MS);
+    let keep_ms = u64::from(keep_days) * DAY_MS;
+    let old = ages.last_as_old_as(keep_ms);
+    let lag = Duration::from_millis(ages.shown_age_ms(old, now_ms()).saturating_sub(keep_ms));
     // First, since a disk may have no room for the ages until then.
     let deleted = if let Some(round) = old { delete_before(objects, round).await } else { Ok(()) };
     objects.put(AGES, sealed(vec![serde_json::to_vec(&ages)?.into()]), Reserve::NONE).await?;
     *noted = Some((ages, now));
-    deleted
+    deleted.map(|()| lag)
 }
 
 /// The cuts' own times stand in for the time since the last note. Release 0.4.0 makes none.

@@ -48,7 +48,7 @@ mod verdict;
 pub use self::{
     choice::time_text,
     cipher::Cipher,
-    condition::{Condition, ReadArchiveId, ReadCondition, report, tell_id},
+    condition::{Condition, ReadArchiveId, ReadCondition, ReadExpiryLag, report, tell_id},
     cuts::Owner,
     objects::Objects,
     opening::history_of,

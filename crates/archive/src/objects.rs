@@ -193,7 +193,7 @@ impl Objects {
         plain.with_context(|| {
             format!(
                 "{name} in {self} was written with another cluster.key, or has been altered. The \
-                 file must have the secret of that time, if only as `retired`"
+                 file must have the secret of that time, if only as `#retired`"
             )
         })
     }

@@ -16,7 +16,7 @@ use tokio::task::spawn_blocking;
 use xxhash_rust::xxh3::xxh3_128;
 
 use crate::{
-    Cipher, Objects, Owner, Sequel,
+    Cipher, Kept, Objects, Owner, Sequel,
     choice::{self, time_text},
     cuts::{Cut, PART_BYTES, Round, Slice},
     objects::{Missing, unless_damaged, unless_encrypted, unless_lost},
@@ -125,6 +125,15 @@ impl Moment {
             return Ok(None);
         }
         Sequel::find(self.objects.clone(), self.cut.frontier.clone(), self.cut.history).await
+    }
+
+    /// For the cuts of a cluster that is restored from it, with no sequel.
+    pub fn kept(&self, is_exact: bool) -> Kept {
+        let Cut { frontier, history, name, .. } = &*self.cut;
+        match is_exact {
+            true => Kept::nothing_after(frontier, *history),
+            false => Kept::all_upto(frontier, *history, *name),
+        }
     }
 
     pub fn with_cipher(self, cipher: Cipher) -> Self {

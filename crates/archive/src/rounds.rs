@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::{
-    Condition, DAY_MS, Objects, Owner, ReadCondition,
+    Condition, DAY_MS, Objects, Owner, ReadCondition, ReadExpiryLag,
     claim::Claimant,
     cuts::{Cut, CutName, Round, Step},
     expiry,
@@ -64,6 +64,9 @@ pub async fn lead(
     };
     let answering = now.clone();
     cluster.network().on(move |ReadCondition| std::future::ready(answering()));
+    let answering = now.clone();
+    let lag = move || answering().unwrap_or_default().expiry_lag;
+    cluster.network().on(move |ReadExpiryLag| std::future::ready(lag()));
     let until = async |leads: bool| {
         while warden.log_term().is_some() != leads {
             report(now());
@@ -79,8 +82,10 @@ pub async fn lead(
         let leader =
             Leader { cluster, warden, objects, owner, claimant, condition, last: None, stores };
         let is_ours = || claimant.is_entitled();
-        let note = |trouble| {
-            condition.lock().iter_mut().for_each(|it| it.expiry_trouble.clone_from(&trouble))
+        let note = |trouble, lag| {
+            if let Some(it) = &mut *condition.lock() {
+                (it.expiry_trouble, it.expiry_lag) = (trouble, lag);
+            }
         };
         tokio::select! {
             () = until(false) => {}

@@ -2,14 +2,15 @@
 //!
 //! A *stretch* is a run of cuts between which no history was given up. The end of the last is the *witness*:
 //! a restore reads its partitions one at a time, and is [amended](halyard_partition::amending) by them.
-//! An earlier stretch may have been given up on purpose. So it has a say only if the restore that ended
-//! it [kept](Kept) its changes, and went back further than this one does. It then speaks first.
+//! An earlier stretch speaks first if the restore that ended it [kept](Kept) its changes, and not at all
+//! if that restore gave them up. Any other is [doubtful](Say::Doubtful), and is asked only if those
+//! that have spoken lack some of the moment.
 
 use std::{collections::BTreeMap, io};
 
 use anyhow::{Context, Result, anyhow};
-use halyard_model::{CommitNo, Era, Frontier, PartitionId, Position};
-use halyard_partition::amending::{Later, Tally};
+use halyard_model::{CommitNo, Epoch, Era, Frontier, PartitionId, Position};
+use halyard_partition::amending::{Later, Say, Tally};
 use halyard_replica::{Disk, Seed, View};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -24,8 +25,9 @@ use crate::{
 pub struct Sequel {
     objects: Objects,
     restored: Frontier,
-    /// Those that have a say, oldest first. There is at least one.
-    stretches: Vec<Stretch>,
+    /// In the order in which they speak. The first is [`Say::First`].
+    stretches: Vec<(Say, Stretch)>,
+    kept: Kept,
     /// The archive's last cut, if it cannot be read.
     damaged: Option<CutName>,
     /// Which failures to read the witness a restore goes on after.
@@ -39,11 +41,41 @@ struct Stretch {
     ends: Vec<Cut>,
 }
 
-/// A history began with a restore to `position`, which was amended by `witness`.
+/// The restore with which a history began. Those that a forcing or a copy makes of that history repeat it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Kept {
+    epoch: Epoch,
+    history: Option<Era>,
     position: Position,
-    witness: CutName,
+    rest: Rest,
+}
+
+/// What became of all that followed the moment.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+enum Rest {
+    AmendedBy(CutName),
+    /// The number tells two such restores of one moment apart.
+    GivenUp(u64),
+}
+
+impl Kept {
+    pub fn nothing_after(restored: &Frontier, history: Option<Era>) -> Self {
+        Self::new(restored, history, Rest::GivenUp(rand::random()))
+    }
+
+    pub(crate) fn all_upto(restored: &Frontier, history: Option<Era>, witness: CutName) -> Self {
+        Self::new(restored, history, Rest::AmendedBy(witness))
+    }
+
+    fn new(restored: &Frontier, history: Option<Era>, rest: Rest) -> Self {
+        Self { epoch: restored.epoch, history, position: restored.position, rest }
+    }
+
+    /// Positions of different histories say nothing of each other.
+    fn has(&self, other: &Self) -> bool {
+        (self.epoch, self.history) == (other.epoch, other.history)
+            && self.position >= other.position
+    }
 }
 
 struct Progress {
@@ -53,8 +85,7 @@ struct Progress {
     left: Vec<PartitionId>,
     /// Whether the witness has lost some of the moment.
     is_lossy: bool,
-    /// Whether an earlier stretch has spoken.
-    is_heir: bool,
+    say: Say,
 }
 
 /// One node's restore.
@@ -84,30 +115,37 @@ impl Sequel {
         }
         let is_own = |first: &Cut| first.is_of(restored.epoch, history);
         let follows = |it: &Cut| it.replaced.contains(&restored.epoch);
-        let all = all.into_iter().skip_while(|(first, _)| !is_own(first) && !follows(first));
-        let all = Vec::from_iter(all.map(|(first, ends)| Stretch {
-            start: (!is_own(&first)).then_some(first.frontier),
-            ends,
-        }));
-        let mut all = all.into_iter().rev();
-        let Some(last) = all.next() else { return Ok(None) };
-        let damaged = newest.filter(|name| *name != last.ends[0].name);
-        let mut stretches = vec![last];
-        while let Stretch { start: Some(_), ends } = &stretches[0]
-            && let Some(kept) = ends[0].kept.filter(|it| it.position < restored.position)
-            && let Some(witness) = unless_lost(objects.cut(kept.witness).await)?
+        let Some(own) = all.iter().position(|(first, _)| is_own(first) || follows(first)) else {
+            return Ok(None);
+        };
+        let lasts = Vec::from_iter(all.iter().map(|(_, ends)| &ends[0]));
+        let witness = lasts[lasts.len() - 1].name;
+        let (kept, mut chain) = (Kept::all_upto(&restored, history, witness), vec![all.len() - 1]);
+        while let Some(began) = lasts[chain[0]].kept.filter(|it| !it.has(&kept))
+            && let Rest::AmendedBy(name) = began.rest
+            && let Some(cut) = unless_lost(objects.cut(name).await)?
             && let Some(earlier) =
-                all.find(|it| it.ends[0].is_of(witness.frontier.epoch, witness.history))
+                (own..chain[0]).rfind(|nth| lasts[*nth].is_of(cut.frontier.epoch, cut.history))
         {
-            stretches.insert(0, earlier);
+            chain.insert(0, earlier);
         }
-        Ok(Some(Self { objects, restored, stretches, damaged, is_gap: is_lost }))
+        let given_up = given_up(&lasts);
+        let say = |nth: usize| match chain.iter().position(|it| *it == nth) {
+            Some(0) => Some(Say::First),
+            Some(_) => Some(Say::Heir),
+            None => (!given_up[nth]).then_some(Say::Doubtful),
+        };
+        let stretches = all.into_iter().enumerate().skip(own).filter_map(|(nth, (first, ends))| {
+            Some((say(nth)?, Stretch { start: (!is_own(&first)).then_some(first.frontier), ends }))
+        });
+        let stretches = stretches.sorted_by_key(|(say, _)| *say == Say::Doubtful).collect();
+        let damaged = newest.filter(|name| *name != witness);
+        Ok(Some(Self { objects, restored, stretches, kept, damaged, is_gap: is_lost }))
     }
 
     /// For the cuts of the restored cluster.
     pub fn kept(&self) -> Kept {
-        let last = self.stretches.last().expect("there is one");
-        Kept { position: self.restored.position, witness: last.ends[0].name }
+        self.kept
     }
 
     /// For a single backup, which is also for when the archive fails.
@@ -122,11 +160,14 @@ impl Sequel {
             let seed = amender.disk.seed(group(*held))?.context("the restored rows are gone")?;
             seeds.insert(*held, (seed.view(), seed));
         }
-        let mut progress = Progress { seeds, left: Vec::new(), is_lossy: false, is_heir: false };
+        let mut progress = Progress { seeds, left: Vec::new(), is_lossy: false, say: Say::First };
         let damage = self.damaged.map(|name| anyhow!("{name} in {} is damaged", self.objects));
         let mut gaps = Vec::from_iter(damage);
-        for Stretch { start, ends } in &self.stretches {
-            progress.left = amender.held.to_vec();
+        for (say, Stretch { start, ends }) in &self.stretches {
+            if *say == Say::Doubtful && !progress.is_lossy {
+                break;
+            }
+            (progress.left, progress.say) = (amender.held.to_vec(), *say);
             let mut gap = anyhow!("the archive has no later moment of every partition");
             for end in ends {
                 let witness = Moment::of(self.objects.clone(), end.clone());
@@ -138,12 +179,11 @@ impl Sequel {
                 }
             }
             gaps.extend((!progress.left.is_empty()).then_some(gap));
-            progress.is_heir = true;
         }
         if progress.is_lossy {
             gaps.push(anyhow!(
-                "the cluster has since gone back to before this moment, and what it gave up then \
-                 is not kept. Repeat those, and the changes of password, from between the two"
+                "the cluster has since gone back to before this moment, so not all that came after \
+                 it can be known. Repeat any that mattered"
             ));
         }
         Ok(gaps)
@@ -155,7 +195,7 @@ impl Sequel {
         start: Option<&Frontier>,
         witness: &Moment,
         amender: &Amender<'_>,
-        Progress { seeds, left, is_lossy, is_heir }: &mut Progress,
+        Progress { seeds, left, is_lossy, say }: &mut Progress,
     ) -> Result<Option<anyhow::Error>> {
         let (old, new) = (&self.restored.map, &witness.frontier.map);
         let is_news = |(id, held): &(PartitionId, PartitionId)| {
@@ -192,7 +232,7 @@ impl Sequel {
                     (&seeds[&held], self.parted(start, held, &witness.frontier, id));
                 let (own, tally) = ((seed, original.clone()), amender.tally);
                 let later = Later::new(rows.view(), own, old.format(), parted, &is_of_both, tally);
-                let later = if *is_heir { later.of_heir() } else { later };
+                let later = later.with_say(*say);
                 *is_lossy |= !later.has(commit_of(&self.restored, held));
                 (amender.amend)(&later).and_then(|()| seed.flush())?;
             }
@@ -218,6 +258,19 @@ impl Sequel {
         });
         commits.fold(commit_of(&self.restored, held), CommitNo::min)
     }
+}
+
+/// For each stretch, by its last cut, whether a later restore went back exactly to it or to before it.
+fn given_up(lasts: &[&Cut]) -> Vec<bool> {
+    let mut given_up = vec![false; lasts.len()];
+    let restores = lasts.iter().enumerate().filter_map(|(nth, last)| Some((nth, last.kept?)));
+    for (nth, kept) in restores.filter(|(_, it)| matches!(it.rest, Rest::GivenUp(_))) {
+        if lasts[..nth].iter().all(|it| it.kept != Some(kept)) {
+            let source = lasts[..nth].iter().position(|it| it.is_of(kept.epoch, kept.history));
+            given_up[source.unwrap_or(0)..nth].fill(true);
+        }
+    }
+    given_up
 }
 
 fn commit_of(log: &Frontier, id: PartitionId) -> CommitNo {

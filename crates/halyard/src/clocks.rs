@@ -12,7 +12,7 @@ use halyard_wire::{Message, Network};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
-const FAR_MS: u64 = 3_600_000;
+pub const FAR_MS: u64 = 3_600_000;
 const ASKED_EVERY: Duration = Duration::from_secs(30);
 /// A node that is down delays a start by no more than twice this.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -20,7 +20,7 @@ const PATIENCE: Duration = Duration::from_millis(500);
 const ASKED_FIRST: usize = 2;
 
 #[derive(Serialize, Deserialize)]
-struct WhatTime;
+pub struct WhatTime;
 
 impl Message for WhatTime {
     const NAME: &'static str = "halyard.WhatTime";

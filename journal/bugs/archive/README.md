@@ -41,5 +41,7 @@
 | [A copy of a stopped node joined the server](a-stopped-nodes-copy-joins.md) | Model-run test of rehearsals | Fixed |
 | [While the archive is down, the loss of every disk costs more than 10 s](an-outage-widens-the-loss.md) | Model's reading of the manual | No fix is possible |
 | [Release 0.4.0, started first on an amended restore, lost the repeated redactions](the-way-back-lost-repeated-redactions.md) | Model-run test of the operator's tools | Fixed |
-| [Chains of restores undo what one restore keeps](chains-of-restores-undo-what-was-kept.md) | Model-run test of the fixes to restores | In part |
-| [A retired secret keeps 0.4.0 from starting](a-retired-secret-stops-the-way-back.md) | Model-run test of the fixes to the archive | Open |
+| [Chains of restores undo what one restore keeps](chains-of-restores-undo-what-was-kept.md) | Model-run test of the fixes to restores | Fixed |
+| [A retired secret keeps 0.4.0 from starting](a-retired-secret-stops-the-way-back.md) | Model-run test of the fixes to the archive | Fixed |
+| [After a forcing, a restore undid logouts](a-restore-after-a-forcing-undoes-a-logout.md) | Model's reading of the fixes to restores | Fixed |
+| [The status did not say why expiry waits](the-status-hid-why-expiry-waits.md) | Model's reading of the manual | Fixed |

@@ -9,7 +9,7 @@ Found by a model-run test of restores. [An earlier fix](a-given-up-history-amend
 **Fix.** A restore notes its position and the cut that amended it, and the restored cluster's cuts repeat that. A restore of a later moment reads that cut's history first, and then
 the latest, whose own writes outrank it. A new password there also ends the devices that it never knew.
 
-After `--exactly`, a forcing or a return to copies there is no such note, and the command warns. The cluster had itself undone those changes by then.
+A forcing or a return to copies leaves no such note, and has [a stricter rule](a-restore-after-a-forcing-undoes-a-logout.md).
 
 **Cost.** One more download of the node's partitions.
 

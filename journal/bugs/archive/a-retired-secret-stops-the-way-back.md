@@ -12,8 +12,8 @@ It does not know the `retired` line.
 
 ## Fix
 
-None. The known issues give the step.
+The line begins with `#retired`, which 0.4.0 takes for a comment. If 0.4.0 changes the secret, it drops those lines, so only the safe copy then opens their moments.
 
 ## Test
 
-None.
+`tests/known_issues/upgraded/retired_secret_stops_the_way_back.py`.

@@ -19,8 +19,15 @@ followed by positions, which two histories do not share.
 
 ## Fix
 
-The purge is repeated, and the warning is back. The rest is open, and no fix was tried.
+| Case | Rule |
+|---|---|
+| The purge | It is repeated |
+| A logout of all devices | It always rewrites the user's list of devices, which format 5 has too. If that row is new and no older session is left, the devices that this history never knew end |
+| A demotion | An admin must be one in every history that speaks |
+| Three restores | A restore notes the history of its moment, and positions are compared only within one. A restore of the latest moment now leaves that note too |
+
+The cost: someone who had no session left, and logged in after the first restore, also loses those devices. An admin who was made between the two moments must be made again.
 
 ## Test
 
-`fixed/nearer_restore_undoes_a_purge.py`. `keeping/nearer_restore_undoes_logout_all.py` and `keeping/third_restore_undoes_a_password.py` still show.
+`nearer_restore_undoes_a_purge.py`, `nearer_restore_undoes_logout_all.py` and `third_restore_undoes_a_password.py`, in `tests/known_issues/fixed`.

@@ -43,5 +43,5 @@
 | [A new room was one in use](a-new-room-was-one-in-use.md) | Model-run test of the fixes to writes and sync | Fixed |
 | [A restored store sent a cancelled event](a-restored-store-sent-a-cancelled-event.md) | Model-run test of the fixes to writes and sync | Fixed |
 | [A retry during a stall took effect twice](a-retry-during-a-stall-took-effect-twice.md) | Model-run test of the fixes to writes and sync | Fixed, with a rest |
-| [A clock that is ahead sends delayed events early](a-fast-clock-sends-a-delayed-event.md) | Model's reading of every use of the clock | Open |
+| [A clock that is ahead sends delayed events early](a-fast-clock-sends-a-delayed-event.md) | Model's reading of every use of the clock | Fixed |
 | [An immediate retry of `createRoom` makes a second room](an-immediate-retry-creates-two-rooms.md) | Model-run test of the fixes to delivery | Open |

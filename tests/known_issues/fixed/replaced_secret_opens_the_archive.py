@@ -35,7 +35,7 @@ async def main() -> list[str]:
                 if (code == 0) != (CONTROL or turn <= had):
                     faults.append(f"file {had} on moment {turn}: {output.strip()}")
 
-        file.write_text(re.sub(r"retired .*\n", "", keys[-1]))
+        file.write_text(re.sub(r"#retired .*\n", "", keys[-1]))
         await site.stop()
         site.hand_out()
         site.start()

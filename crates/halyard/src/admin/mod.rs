@@ -9,6 +9,7 @@ mod backup;
 mod bridges;
 mod calls;
 mod closed_names;
+mod expiry;
 mod files;
 mod force;
 mod former_keys;

@@ -51,7 +51,7 @@ pub async fn run(remote: &Remote, command: Command) -> Result<()> {
             let ending = log_out_imported(remote, &key, |salt| salt == Life::default());
             ending.await.context("cannot look for tokens that the old secret would give")?;
             let old = key.admitting.split_off(1).into_iter().filter(|it| *it != key.founding);
-            // Until then nothing is encrypted, and release 0.4.0 would refuse the line.
+            // Until then nothing is encrypted.
             if survey.map.format() >= Format(6) {
                 key.retired.splice(..0, old);
             }

@@ -19,7 +19,7 @@ use tokio::time::{Instant, sleep};
 use super::{
     backup::archive_problems,
     calls::Inspected,
-    closed_names, force, lost,
+    closed_names, expiry, force, lost,
     remote::{Remote, Survey},
     secret, upgrade,
 };
@@ -108,6 +108,7 @@ pub async fn show(
                 report.pending.extend(secret::pending(remote));
                 if report.problems.is_empty() {
                     report.pending.extend(closed_names::pending(remote, &survey).await);
+                    report.pending.extend(expiry::pending(remote, &survey).await);
                 }
                 Ok((report, survey))
             }

@@ -5,7 +5,7 @@
 //! ```text
 //! secret BASE64          the newest
 //! secret BASE64          the one before, until every node has the newest
-//! retired BASE64         each one that was dropped, since it opens its part of the archive
+//! #retired BASE64        each one that was dropped, since it opens its part of the archive
 //! founded-with BASE64    the first line that the file ever had
 //! ```
 //!
@@ -23,7 +23,8 @@ use super::{read_text, secrets};
 type Secret = [u8; 32];
 
 const SECRET: &str = "secret";
-const RETIRED: &str = "retired";
+/// Release 0.4.0 takes it for a comment.
+const RETIRED: &str = "#retired";
 const FOUNDED_WITH: &str = "founded-with";
 
 #[derive(Clone, PartialEq, Eq)]
@@ -53,8 +54,9 @@ impl ClusterKey {
                 let context = || format!("line {number} needs 32 bytes in base64");
                 secrets::decode(word).with_context(context)
             };
-            match Vec::from_iter(line.split_whitespace().take_while(|it| !it.starts_with('#')))[..]
-            {
+            let words = line.split_whitespace().enumerate();
+            let words = words.take_while(|it| *it == (0, RETIRED) || !it.1.starts_with('#'));
+            match Vec::from_iter(words.map(|it| it.1))[..] {
                 [] => {}
                 _ if founding.is_some() => bail!("`{FOUNDED_WITH}` must be the last line"),
                 [SECRET, word] => admitting.push(decode(word)?),

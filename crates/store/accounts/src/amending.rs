@@ -3,28 +3,42 @@
 
 use std::io;
 
-use halyard_model::{Result, Session};
+use halyard_model::{CommitNo, Result, Session};
 use halyard_partition::{Rows, Txn, amending::Later};
 use halyard_protocol::accounts::{DeactivateAsOperator, Devices};
-use ruma::{OwnedDeviceId, UserId};
+use ruma::{OwnedDeviceId, OwnedUserId, UserId};
 
 use crate::{
     accounts::deactivate_as_operator,
-    backing::BACKINGS,
+    backing::{BACKINGS, times_ended},
     devices, files,
     moving::SPELLINGS,
-    pushers, registration_tokens, server_policy,
+    oversight, pushers, registration_tokens, server_policy,
     sign_on::{LINKS, MADE_FOR, REFRESHES, Refreshes, SPENT_TICKETS},
     tables::{
-        ACCOUNTS, ADMINS, CREATED_TS, DEVICES, ERASED, FILTERS, LIVES, LOCKED, SESSIONS, SUSPENDED,
+        ACCOUNTS, ADMINS, CREATED_TS, DEVICE_LISTS, DEVICES, ERASED, FILTERS, LIVES, LOCKED,
+        SESSIONS, SUSPENDED,
     },
 };
 
-pub fn amend(later: &Later) -> io::Result<()> {
+/// No password matches it. Without any, a provider or an import could take the account.
+const CLOSED_HASH: &str = "closed";
+
+/// Returns those whose passwords it has closed.
+pub fn amend(later: &Later) -> io::Result<Vec<OwnedUserId>> {
+    let mut closed = Vec::new();
     for user in ACCOUNTS.users(later, None) {
-        later.amend("new accounts", &user, |txn| revive(later, txn, &user))?;
+        if !later.is_doubtful() {
+            later.amend("new accounts", &user, |txn| revive(later, txn, &user))?;
+        } else if !ACCOUNTS.contains(&later.restored(), &user) {
+            continue;
+        }
         later.amend("deactivations", &user, |txn| deactivate(later, txn, &user))?;
-        later.amend("passwords", &user, |txn| follow_password(later, txn, &user))?;
+        later.amend("passwords", &user, |txn| {
+            let is_closed = follow_password(later, txn, &user)? && later.is_doubtful();
+            closed.extend(is_closed.then(|| user.clone()));
+            Ok(())
+        })?;
         later.amend("accounts' sessions", &user, |txn| follow_sessions(later, txn, &user))?;
         later
             .amend("locks, suspensions and demotions", &user, |txn| restrict(later, txn, &user))?;
@@ -45,7 +59,13 @@ pub fn amend(later: &Later) -> io::Result<()> {
     }
     for link in LINKS.scan(&restored, ()).chain(LINKS.scan(later, ())) {
         later.amend("links to providers", &link.key, |txn| {
-            later.follow(txn, &LINKS, &link.key);
+            if !later.is_doubtful() {
+                later.follow(txn, &LINKS, &link.key);
+            } else if LINKS.contains(txn, &link.key)
+                && later.change(txn, |rows| LINKS.stamped(rows, &link.key)).is_some()
+            {
+                LINKS.delete(txn, &link.key);
+            }
             let is_linked = |rows: &Rows| LINKS.contains(rows, &link.key);
             if later.is_heir() && !is_linked(later) && is_linked(txn) {
                 LINKS.delete(txn, &link.key);
@@ -55,7 +75,8 @@ pub fn amend(later: &Later) -> io::Result<()> {
     }
     registration_tokens::amend(later)?;
     files::amend(later)?;
-    server_policy::amend(later)
+    server_policy::amend(later)?;
+    Ok(closed)
 }
 
 /// It has its password, profile and devices, and no room.
@@ -85,23 +106,44 @@ fn deactivate(later: &Later, txn: &mut Txn, user: &UserId) -> Result<()> {
     deactivate_as_operator(txn, DeactivateAsOperator { user: user.into(), erases })
 }
 
-fn follow_password(later: &Later, txn: &mut Txn, user: &UserId) -> Result<()> {
+/// Returns whether it has changed.
+fn follow_password(later: &Later, txn: &mut Txn, user: &UserId) -> Result<bool> {
     if let Some(Some(new)) = later.change(txn, |rows| ACCOUNTS.stamped(rows, user))
         && let Some(mut account) = ACCOUNTS.get(txn, user)
         && !account.credentials.deactivated
         && account.credentials.password_hash != new.credentials.password_hash
     {
-        account.credentials.password_hash = new.credentials.password_hash;
+        account.credentials.password_hash = match later.is_doubtful() {
+            true => Some(CLOSED_HASH.into()),
+            false => new.credentials.password_hash,
+        };
         ACCOUNTS.put(txn, user, &account);
         end_unknown_devices(later, txn, user)?;
+        return Ok(true);
     }
-    Ok(())
+    Ok(false)
 }
 
-/// An heir lacks most devices from between the two moments, so it could not log them out.
+/// Whether the later history may have ended all of a user's sessions. Nothing notes that, but it leaves
+/// no session from before, or one if it came with a new password.
+fn may_have_ended_all(later: &Later, user: &UserId) -> bool {
+    fn written<V>(row: Option<(CommitNo, V)>) -> Option<CommitNo> {
+        row.map(|it| it.0)
+    }
+    let is_new = |commit| later.is_new(commit);
+    let has_trace = written(DEVICE_LISTS.stamped(later, user)).is_none_or(is_new)
+        || written(BACKINGS.stamped(later, user)).is_some_and(is_new)
+            && times_ended(later, user) > 0;
+    let spared = usize::from(written(ACCOUNTS.stamped(later, user)).is_some_and(is_new));
+    let all = SESSIONS.scan(later, (user,)).filter_map(|row| SESSIONS.stamped(later, row.key));
+    has_trace
+        && all.filter(|(written, it)| !is_new(*written) && Session::is_open(it)).count() <= spared
+}
+
+/// A history that has lost some of the moment could not log out the devices that it never knew.
 fn end_unknown_devices(later: &Later, txn: &mut Txn, user: &UserId) -> Result<()> {
     let all = SESSIONS.scan(txn, (user,)).map(|row| row.key);
-    let unknown = all.filter(|key| later.is_heir() && SESSIONS.get(later, key).is_none());
+    let unknown = all.filter(|key| SESSIONS.get(later, key).is_none());
     let ended = unknown.map(|key| key.1).collect();
     end_devices(txn, user, ended)
 }
@@ -113,10 +155,13 @@ fn end_devices(txn: &mut Txn, user: &UserId, ended: Vec<OwnedDeviceId>) -> Resul
 /// A device that has only got another token stays, with that one.
 fn follow_sessions(later: &Later, txn: &mut Txn, user: &UserId) -> Result<()> {
     // It was given such an account with all its devices.
-    if CREATED_TS.stamped(txn, user).is_some_and(|(made, _)| !later.has(made)) {
+    let was_given =
+        later.is_heir() && CREATED_TS.stamped(txn, user).is_some_and(|(made, _)| !later.has(made));
+    if was_given || (!later.has_lost_nothing() && may_have_ended_all(later, user)) {
         end_unknown_devices(later, txn, user)?;
     }
-    let (may_copy, mut ended) = (txn.format() >= later.format(), Vec::new());
+    let (may_copy, mut ended) =
+        (txn.format() >= later.format() && !later.is_doubtful(), Vec::new());
     for row in Vec::from_iter(SESSIONS.scan(txn, (user,))) {
         let (key, old) = (&row.key, row.value);
         let is_same_device = LIVES.get(txn, key) == LIVES.get(later, key);
@@ -151,10 +196,14 @@ fn follow_sessions(later: &Later, txn: &mut Txn, user: &UserId) -> Result<()> {
 }
 
 fn restrict(later: &Later, txn: &mut Txn, user: &UserId) -> Result<()> {
-    for (flag, restricts) in [(&LOCKED, true), (&SUSPENDED, true), (&ADMINS, false)] {
-        if flag.contains(later, user) == restricts {
+    for flag in [&LOCKED, &SUSPENDED] {
+        if flag.contains(later, user) {
             later.follow(txn, flag, user);
         }
+    }
+    // A history that never had the grant keeps no trace of a demotion.
+    if !ADMINS.contains(later, user) {
+        oversight::set_flag(txn, &ADMINS, user, false);
     }
     Ok(())
 }

@@ -1,12 +1,13 @@
 //! Keeps each account's [delayed events](halyard_protocol::delayed).
 
-use halyard_model::{Error, Format, Json, MEMBER, Result, now_ms};
+use halyard_model::{Error, Format, Json, MEMBER, Result, event_time_ms};
 use halyard_partition::{Builder, Job, Migration, Rows, Table, TableNo, Txn, View};
 use halyard_protocol::{
     delayed::{
         CancelDelayed, Claim, ClaimDelayed, DelayId, Delayed, FindDelayed, FinishDelayed,
-        MAX_SCHEDULED, Outcome, Privileges, ReadDelayClaim, ReadDelayed, RestartDelayed,
-        ScheduleDelayed, Scheduling, SetInviteAside, Stage, too_late, unknown_delay,
+        MAX_DELAY_MS, MAX_SCHEDULED, Outcome, Privileges, ReadDelayClaim, ReadDelayed,
+        RestartDelayed, ScheduleDelayed, Scheduling, SetInviteAside, Stage, too_late,
+        unknown_delay,
     },
     rooms::{Draft, SendEvent},
 };
@@ -38,6 +39,10 @@ const CALL_MEMBERS: [&str; 4] = [
 const FINAL_KEPT: usize = 100;
 /// For one that waits behind another. It is announced as soon as that is final.
 const ASK_AGAIN_MS: u64 = 1000;
+/// A clock that is off by more, from what an event's dates let us expect, may have been set.
+const FAR_MS: u64 = 3_600_000;
+/// The same for one with the longest delay, which a clock that is a day ahead makes barely overdue.
+const NEAR_MS: u64 = 60_000;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct AnnounceDelayed(DelayId);
@@ -71,6 +76,10 @@ pub fn register(builder: &mut Builder) {
                 PENDING.scan(view, ()).map(|row| DelayId { name: row.key.0, user: row.key.1 });
             Ok(all.filter(|id| slots.contains(&id.own_slot())).collect())
         });
+}
+
+fn now_ms() -> u64 {
+    event_time_ms(halyard_model::now_ms())
 }
 
 fn find(rows: &Rows, id: &DelayId) -> Result<Delayed> {
@@ -161,6 +170,10 @@ fn cancel(txn: &mut Txn, CancelDelayed { id }: CancelDelayed) -> Result<()> {
 
 fn claim(txn: &mut Txn, ClaimDelayed { id, even_if_early }: ClaimDelayed) -> Result<Claim> {
     let (key, mut delayed) = ((&id.user, &id.name), find(txn, &id)?);
+    if !even_if_early && doubts_clock(&delayed, now_ms()) && require_no_loss(txn, &id).is_ok() {
+        count_afresh(txn, &id.user);
+        return Ok(Claim::Early { by_ms: 0 });
+    }
     let by_ms = delayed.due_ts().saturating_sub(now_ms());
     match delayed.stage {
         Stage::Final { outcome, .. } => return Ok(Claim::Over(outcome)),
@@ -197,6 +210,36 @@ fn claim(txn: &mut Txn, ClaimDelayed { id, even_if_early }: ClaimDelayed) -> Res
     let draft = Draft { sender: id.user, kind, state_key, content };
     let event = SendEvent { sticky_ms, timestamp, ..SendEvent::new(room, draft) }.into();
     Ok(if is_unlimited { Claim::GrantedFreely(event) } else { Claim::Granted(event) })
+}
+
+/// Nothing tells a long stop from a clock that was set, and a sent event cannot be taken back.
+fn doubts_clock(delayed: &Delayed, now: u64) -> bool {
+    let latest = (delayed.due_ts() + FAR_MS).min(delayed.since_ts + MAX_DELAY_MS + NEAR_MS);
+    delayed.stage == Stage::Scheduled && (now > latest || delayed.since_ts > now + FAR_MS)
+}
+
+/// Moves the dates from before such a gap, as if no time had passed since the last of them. So their order stays.
+fn count_afresh(txn: &mut Txn, user: &UserId) {
+    let now = now_ms();
+    let is_wanted = |name: &String| {
+        require_no_loss(txn, &DelayId { user: user.into(), name: name.clone() }).is_ok()
+    };
+    let scheduled = DELAYED.scan(txn, (user,)).filter(|row| row.value.stage == Stage::Scheduled);
+    let (ahead, others): (Vec<_>, Vec<_>) = scheduled
+        .filter(|row| is_wanted(&row.key.1))
+        .partition(|row| row.value.since_ts > now + FAR_MS);
+    let is_behind = |it: &Delayed| it.due_ts() <= now && it.since_ts + FAR_MS < now;
+    let mut behind = Vec::from_iter(others.into_iter().filter(|row| is_behind(&row.value)));
+    if !behind.iter().any(|row| doubts_clock(&row.value, now)) {
+        behind.clear();
+    }
+    for rows in [ahead, behind] {
+        let last = rows.iter().map(|row| row.value.since_ts).max().unwrap_or(now);
+        for row in rows {
+            let since_ts = now.saturating_sub(last - row.value.since_ts);
+            DELAYED.put(txn, row.key, &Delayed { since_ts, ..row.value });
+        }
+    }
 }
 
 /// A restart since the loss shows that its user still wants it.
@@ -314,4 +357,51 @@ fn read(
         (name, delayed, content)
     };
     Ok(wanted.map(with_content).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use halyard_partition::testing::MemoryPartition;
+    use ruma::{owned_room_id, user_id};
+
+    use super::*;
+
+    const HOUR_MS: u64 = 3_600_000;
+
+    /// Each event has its age by the clock and its delay. Gives the hours that each has left.
+    fn hours_left<const N: usize>(events: [(i64, u64); N]) -> [i64; N] {
+        let (user, now) = (user_id!("@ann:a"), now_ms());
+        let names = std::array::from_fn::<_, N, _>(|it| it.to_string());
+        let decide = |txn: &mut Txn| {
+            for (name, (age, delay)) in names.iter().zip(events) {
+                let delayed = Delayed {
+                    room: owned_room_id!("!a:a"),
+                    kind: "a".into(),
+                    state_key: None,
+                    delay_ms: delay * HOUR_MS,
+                    sticky_ms: None,
+                    since_ts: now.saturating_add_signed(-age * HOUR_MS as i64),
+                    stage: Stage::Scheduled,
+                };
+                DELAYED.put(txn, (user, name), &delayed);
+            }
+            count_afresh(txn, user);
+            let left = names.each_ref().map(|name| {
+                let delayed = DELAYED.get(txn, (user, name)).unwrap();
+                assert!(!doubts_clock(&delayed, now));
+                (delayed.due_ts() as i64 - now as i64).div_euclid(HOUR_MS as i64)
+            });
+            Ok(left.to_vec())
+        };
+        MemoryPartition::new(|_| {}).transact(user.as_str(), decide).unwrap().try_into().unwrap()
+    }
+
+    #[test]
+    fn a_clock_that_was_set_sends_nothing_early_and_keeps_the_order() {
+        for off in [24, 87_600, -24, -87_600] {
+            assert_eq!(hours_left([(off + 9, 10), (off, 2), (0, 5)]), [1, 2, 5], "{off}");
+        }
+        assert_eq!(hours_left([(25, 24)]), [24]);
+        assert_eq!(hours_left([(3, 3), (3, 8)]), [0, 5], "these are on time");
+    }
 }

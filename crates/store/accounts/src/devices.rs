@@ -155,7 +155,8 @@ pub fn delete(txn: &mut Txn, user: &UserId, which: Devices) -> Result<()> {
             Devices::All => true,
             Devices::AllBut(kept) => device != kept,
         });
-    if !devices.is_empty() {
+    // A restore tells by this row that devices were ended which only it has.
+    if !devices.is_empty() || !matches!(which, Devices::These(_)) {
         list(txn, user, kept);
     }
     let mut had_keys = Vec::new();

@@ -79,7 +79,9 @@ pub fn amend(later: &Later) -> io::Result<()> {
             if later.change(txn, |rows| REGISTRATION_TOKENS.stamped(rows, &hash)).is_none() {
                 return Ok(());
             }
-            let Some((old, new)) = terms(txn, &hash).zip(terms(later, &hash)) else {
+            let Some((old, new)) =
+                terms(txn, &hash).filter(|_| !later.is_doubtful()).zip(terms(later, &hash))
+            else {
                 return delete(txn, &hash);
             };
             ADMITTED.scan(later, (&hash,)).for_each(|row| ADMITTED.put(txn, row.key, &()));

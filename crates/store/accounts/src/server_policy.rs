@@ -79,7 +79,18 @@ fn change(txn: &mut Txn, change: ChangePolicy) -> Result<()> {
 
 pub fn amend(later: &Later) -> io::Result<()> {
     later.amend("lists of servers", SERVER_POLICY, |txn| {
-        later.follow(txn, &POLICY, SERVER_POLICY);
+        if !later.is_doubtful() {
+            later.follow(txn, &POLICY, SERVER_POLICY);
+        } else if let Some(Some(new)) = later.change(txn, |it| POLICY.stamped(it, SERVER_POLICY)) {
+            let mut policy = POLICY.get(txn, SERVER_POLICY).unwrap_or_default();
+            policy.denied.extend(new.denied);
+            if policy.allowed.is_empty()
+                || (!new.allowed.is_empty() && new.allowed.is_subset(&policy.allowed))
+            {
+                policy.allowed = new.allowed;
+            }
+            POLICY.put(txn, SERVER_POLICY, &policy);
+        }
         Ok(())
     })
 }

@@ -111,7 +111,7 @@ pub fn amend(later: &Later) -> io::Result<()> {
         for (number, old) in read(txn).numbered() {
             let new = new.all().find(|it| it.id == old.id).cloned();
             if new.as_ref().is_none_or(|it| it.as_token_hash != old.as_token_hash) {
-                set(txn, read(txn), number, new);
+                set(txn, read(txn), number, new.filter(|_| !later.is_doubtful()));
             }
         }
         Ok(())

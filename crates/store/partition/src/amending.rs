@@ -35,6 +35,19 @@ pub const CONFLICTS: &str = "conflicts";
 /// Counts the events that a later order may have redacted, and that stay whole.
 pub const UNREDACTED: &str = "unredacted";
 
+/// How far a later history is believed.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Say {
+    /// Its changes are the first to be taken.
+    First,
+    /// It began with the same amendments that the restored rows have just had. So what it has written
+    /// since is newer than both, and a row that they added and it lacks was deleted.
+    Heir,
+    /// It was lost, or given up for a reason that nobody noted, which may have been an intruder. So it
+    /// speaks last, and only ends rights.
+    Doubtful,
+}
+
 /// One partition of a later moment, beside a restored one that has some of its owners.
 pub struct Later<'a> {
     rows: Rows,
@@ -45,7 +58,7 @@ pub struct Later<'a> {
     original: Rows,
     /// The last commit that both have.
     parted: CommitNo,
-    is_heir: bool,
+    say: Say,
     is_of_both: &'a dyn Fn(&str) -> bool,
     tally: &'a Tally,
 }
@@ -84,20 +97,22 @@ impl<'a> Later<'a> {
             format,
             original,
             parted: CommitNo(low),
-            is_heir: false,
+            say: Say::First,
             is_of_both,
             tally,
         }
     }
 
-    /// An *heir* began with the same amendments that the restored rows have just had. So what it has
-    /// written since is newer than both, and a row that they added and it lacks was deleted.
-    pub fn of_heir(self) -> Self {
-        Self { is_heir: true, ..self }
+    pub fn with_say(self, say: Say) -> Self {
+        Self { say, ..self }
     }
 
     pub fn is_heir(&self) -> bool {
-        self.is_heir
+        self.say == Say::Heir
+    }
+
+    pub fn is_doubtful(&self) -> bool {
+        self.say == Say::Doubtful
     }
 
     /// Whether the later history has that restored commit too.
@@ -147,7 +162,7 @@ impl<'a> Later<'a> {
     ) -> Option<Option<V>> {
         let (old, new) = (read(&self.original), read(self));
         let bytes = |row: &Option<(_, V)>| row.as_ref().map(|it| encode(&it.1));
-        if self.is_heir {
+        if self.is_heir() {
             let is_its_own = match &new {
                 Some((written, _)) => self.is_new(*written),
                 None => old.is_none_or(|it| self.has(it.0)),
@@ -157,13 +172,14 @@ impl<'a> Later<'a> {
         }
         let is_changed =
             new.as_ref().is_none_or(|it| self.is_new(it.0)) && bytes(&new) != bytes(&old);
-        if !is_changed || bytes(&read(restored)) != bytes(&old) {
+        let outranks = self.is_doubtful() && new.is_none();
+        if !is_changed || (!outranks && bytes(&read(restored)) != bytes(&old)) {
             return None;
         }
         if old.is_none_or(|it| self.has(it.0)) {
             return Some(new.map(|it| it.1));
         }
-        self.count(CONFLICTS, new.is_some().into());
+        self.count(CONFLICTS, (new.is_some() && !self.is_doubtful()).into());
         None
     }
 

@@ -29,7 +29,12 @@ pub async fn amend(
     apart.node.data_dir.push(SCRATCH_FOLDER);
     let scratch = &|| remove(&apart.node.data_dir).and_then(|()| open_disk(&apart));
     let amend = &|later: &Later| {
-        halyard_accounts::amend(later)?;
+        for user in halyard_accounts::amend(later)? {
+            println!(
+                "{user} needs `halyard admin accounts reset-password`. The password was changed in \
+                 a history that the cluster has left, so neither the old nor the new one works."
+            );
+        }
         halyard_bridge_queues::amend(later)?;
         halyard_history::amend(later, &config.server_name)?;
         halyard_outgoing::amend(later, &config.server_name)?;

@@ -15,7 +15,7 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use halyard_archive::{
-    Moment, Owner, Sequel,
+    Kept, Moment, Owner, Sequel,
     standing::{Site, Standing, note_restore, stores},
     time_text,
 };
@@ -157,6 +157,16 @@ impl Source {
         Ok(find.await.inspect_err(warn).ok())
     }
 
+    /// Without a sequel.
+    fn kept(&self, is_exact: bool) -> Option<Kept> {
+        match self {
+            Self::Archive(moment) => Some(moment.kept(is_exact)),
+            Self::Backup(Backup { contents, .. }) => {
+                is_exact.then(|| Kept::nothing_after(&contents.frontier, contents.history))
+            }
+        }
+    }
+
     async fn seed(&self, disk: &Disk, partitions: &[PartitionId]) -> Result<()> {
         let folder = match self {
             Self::Backup(backup) => &backup.folder,
@@ -204,6 +214,7 @@ pub async fn restore(configs: &[Config], source: Source, purpose: &Purpose) -> R
         backup.verify(shares.iter().flat_map(|(held, _)| held).copied().unique())?;
     }
     let sequel = if purpose.exactly { None } else { source.sequel(configs[0]).await? };
+    let kept = sequel.as_ref().map(Sequel::kept).or_else(|| source.kept(purpose.exactly));
     let dirs = || configs.iter().map(|config| &config.node.data_dir);
     dirs().try_for_each(|dir| secrets::write_private(&dir.join(UNFINISHED_FILE), &name))?;
     fail::fail_point!("restore.step");
@@ -216,7 +227,6 @@ pub async fn restore(configs: &[Config], source: Source, purpose: &Purpose) -> R
             disk.raise_format(map.format())?;
             disk.supersede(generation)?;
             if config.node.has(halyard_model::Role::Log) {
-                let kept = sequel.as_ref().map(Sequel::kept);
                 note_restore(&config.node.data_dir, config.site(), standing, generation, kept)?;
             }
             if config.node.has(halyard_model::Role::Store) {
