@@ -19,6 +19,7 @@ from users import User, eventually
 
 FETCH = b"POST /_matrix/federation/v1/get_missing_events/"
 SEND = b"PUT /_matrix/federation/v1/send/"
+HIDDEN = {"type": "m.room.history_visibility", "content": {"history_visibility": "joined"}}
 
 
 async def verdict_on(event: str, reader: User) -> str:
@@ -89,8 +90,7 @@ async def message_follows_a_signed_invite(ann: User, bob: User, world: World) ->
     So it takes Cat for a reader of his message. By the graph she is none, although she is back.
     """
     cat, bea = await User.register(ann.server, "cat"), await User.register(bob.server, "bea")
-    setting = {"type": "m.room.history_visibility", "content": {"history_visibility": "joined"}}
-    room = await ann.create("10", initial_state=[setting])
+    room = await ann.create("10", initial_state=[HIDDEN])
     await gather_in(room, ann, cat, bob)
     world.links[-1].holds = SEND
     await cat.leave(room)
@@ -162,6 +162,25 @@ async def join_reaches_the_closer_last(ann: User, bob: User, third: Server, worl
     return cat.id in await cat.members(room) - await ann.members(room)
 
 
+async def message_is_fetched_from_a_later_joiner(
+    ann: User, bob: User, third: Server, world: World
+) -> bool:
+    """Cat may not read what Ann said before she came. Bob may, but asks Cat's server first."""
+    cat, room = await User.register(third, "cat"), await ann.create("10", initial_state=[HIDDEN])
+    await gather_in(room, ann, await User.register(ann.server, "amy"), bob)
+    world.links[-1].refuses = (b"/send/", f'origin="{ann.server.name}"'.encode())
+    said = await ann.say(room, "hello, Bob")
+    await cat.enter("join", room, ann.server)
+    await cat.members(room)
+    await cat.history(room)
+    await cat.say(room, "hello")
+    await verdict_on(said, bob)
+    world.links[-1].refuses = ()
+    await bob.say(room, "anyone there?")
+    await eventually("Bob hears Ann", partial(bob.has, room, await ann.say(room, "yes")))
+    return not (await bob.has(room, said))["content"]
+
+
 async def main() -> None:
     async with World(in_memory=True) as world:
         servers = halyard, synapse, other = Halyard(world), Synapse(world), Synapse(world)
@@ -187,6 +206,7 @@ async def main() -> None:
             one_fetch_fails,
             last_member_leaves_during_a_fetch,
             join_reaches_the_closer_last,
+            message_is_fetched_from_a_later_joiner,
         ):
             for first, third in permutations((halyard, synapse)):
                 ann, bob = await User.register(first, "ann"), await User.register(other, "bob")

@@ -25,6 +25,7 @@ use serde_json::{json, value::RawValue};
 use crate::{
     erased_users::hide_erased,
     preview,
+    rejoiners::doubt_devices,
     room::{add_handshake, admit, is_resident, member_of, not_resident, own_graph, raw_state},
 };
 
@@ -108,6 +109,12 @@ impl<'a> Handshake<'a> {
             return Err(Error::invalid_param("The event is not the one that this endpoint takes"));
         }
         add_handshake(self.services, self.room, event.signed.clone()).await?;
+        // An error would make this join one more of those that its server takes for failed.
+        if self.membership == Membership::Join
+            && let Err(error) = doubt_devices(self.services, self.room, vec![id.into()]).await
+        {
+            tracing::debug!(%error, "clients were not told to ask for a server's devices");
+        }
         Ok(event.signed)
     }
 

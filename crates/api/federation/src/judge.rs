@@ -5,7 +5,7 @@ use std::{collections::BTreeMap, sync::LazyLock, time::Duration};
 
 use halyard_http::{Ctx, Services};
 use halyard_identity::rules_of;
-use halyard_model::{Error, Json, Result};
+use halyard_model::{Error, Json, Membership, Result};
 use halyard_peers::Pdu;
 use halyard_protocol::{
     errands::{AddErrand, Errand, Task},
@@ -27,6 +27,7 @@ use crate::{
     invites::receive_withdrawal,
     originals::restore_originals,
     refusals::unless_refused,
+    rejoiners::doubt_devices,
     room::{admit, is_resident, not_resident, servers},
 };
 
@@ -96,6 +97,12 @@ pub async fn judge(
     let unjudged = Vec::from_iter(checked.unchecked.into_iter().map(|event| event.signed.pdu));
     let mut unplaced = Unplaced { unjudged, ..Unplaced::default() };
     let newest = checked.passed.last().map(|event| event.signed.id.clone());
+    let hosted = checked.passed.iter().filter(|event| {
+        event.membership() == Some((&event.sender, Membership::Join))
+            && event.sender.server_name() != origin
+            && !ctx.is_local(&event.sender)
+    });
+    let hosted = hosted.map(|event| event.signed.id.clone()).collect();
     let rejected =
         match commit(ctx, origin, room.clone(), version, checked.passed, &mut unplaced).await {
             Ok(rejected) => rejected,
@@ -107,6 +114,7 @@ pub async fn judge(
             }
             Err(error) => return Err(error),
         };
+    unless_refused(doubt_devices(ctx, &room, hosted).await)?;
     if let Some(newest) = newest {
         mend_state(ctx, origin, &room, &rules, &newest, !rejected.is_empty());
     }

@@ -26,6 +26,7 @@ mod pages;
 mod pending;
 mod preview;
 mod refusals;
+mod rejoiners;
 mod room;
 mod send;
 mod spool;

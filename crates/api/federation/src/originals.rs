@@ -5,9 +5,9 @@
 
 use std::{collections::HashMap, time::Duration};
 
-use futures::{StreamExt, future::ready, stream};
+use futures::{StreamExt, TryFutureExt, future::ready, stream};
 use halyard_http::Services;
-use halyard_model::{Result, SignedEvent};
+use halyard_model::{Error, Result, SignedEvent};
 use halyard_peers::{Limits, Pdu};
 use halyard_protocol::{
     rooms::{ReceiveEvents, Source},
@@ -19,6 +19,7 @@ use ruma::{
     room_version_rules::RoomVersionRules,
 };
 use serde_json::value::RawValue;
+use tokio::time::timeout;
 
 use crate::refusals::unless_refused;
 
@@ -61,15 +62,20 @@ pub async fn restore_originals(
     Ok(())
 }
 
-/// An author that is out of reach is not waited for, since it may be gone for good.
+/// A request that fails is made once more. An author that is out of reach is not waited for, since it
+/// may be gone for good.
 async fn ask_author(
     services: &Services,
     author: OwnedServerName,
     ids: Vec<OwnedEventId>,
 ) -> Vec<Box<RawValue>> {
-    let ask = async |id| {
-        let request = get_event::v1::Request::new(id);
-        unless_refused(services.peers.send_within(&author, request, ONE_EVENT).await)
+    let ask = async |id: OwnedEventId| {
+        let once = async || {
+            let request = get_event::v1::Request::new(id.clone());
+            unless_refused(services.peers.send_within(&author, request, ONE_EVENT).await)
+        };
+        let twice = timeout(ONE_EVENT.time, once().or_else(|_| once())).await;
+        twice.map_err(Error::unavailable)?
     };
     let answers = stream::iter(ids).map(ask).buffer_unordered(REQUESTS_AN_AUTHOR);
     let answers = answers.take_while(|answer| ready(answer.is_ok()));

@@ -23,6 +23,14 @@ pub struct ReadAbsence {
 }
 request!(Query ReadAbsence in Bulk by room -> Option<Position>);
 
+/// In an encrypted room, the users of these joins' servers who were joined before them. From format 6.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadJoinedBefore {
+    pub room: OwnedRoomId,
+    pub joins: Vec<OwnedEventId>,
+}
+request!(Query ReadJoinedBefore by room -> Vec<OwnedUserId>);
+
 /// A few dozen events in a row, without their content. The reply is `None` if the room is unknown.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadOutline {

@@ -99,6 +99,24 @@ impl Object {
         }
     }
 
+    /// Refuses content that Synapse fails to store. It would drop the events that follow it too.
+    pub fn check_storable(&self, rules: &RoomVersionRules) -> Result<()> {
+        const LABELS: &str = "org.matrix.labels";
+        let are_sound = |labels: Vec<String>| {
+            let sound = BTreeSet::from_iter(labels.iter().filter(|it| !it.contains('\0')));
+            sound.len() == labels.len()
+        };
+        if self.has(LABELS) && !self.get(LABELS).is_some_and(are_sound) {
+            return Err(Error::bad_json(format!("{LABELS} must be a list of different strings")));
+        }
+        let is_long =
+            |value: &RawValue| crate::untrusted::has_long_integers(value.get().as_bytes());
+        match !rules.authorization.strict_canonical_json && self.0.values().any(|it| is_long(it)) {
+            true => Err(Error::bad_json("an integer must be between -2^63 and 2^63")),
+            false => Ok(()),
+        }
+    }
+
     pub(crate) fn content_hash(&self) -> Base64 {
         Base64::new(sha256(&self.text_without(&["hashes", "signatures", "unsigned"])))
     }

@@ -53,6 +53,14 @@ pub fn has_lax_numbers(json: &[u8]) -> bool {
     lax_numbers(json).next().is_some()
 }
 
+/// Whether JSON has an integer that does not fit 64 bits with a sign.
+pub(crate) fn has_long_integers(json: &[u8]) -> bool {
+    numbers(json).map(|number| &json[number]).any(|text| {
+        text.iter().all(|it| it.is_ascii_digit() || *it == b'-')
+            && std::str::from_utf8(text).is_ok_and(|it| it.parse::<i64>().is_err())
+    })
+}
+
 /// Makes each such number null.
 pub fn without_lax_numbers(json: &[u8]) -> Cow<'_, [u8]> {
     replaced(json, lax_numbers(json).map(|number| (number, &b"null"[..])))

@@ -120,6 +120,9 @@ async fn messages_are_refused_only_while_every_other_server_denies_our_membershi
     until(async || Ok(s.alice.say(&undone, "anyone?").await.is_err())).await?;
     let refusal = s.alice.say(&undone, "anyone?").await.unwrap_err();
     assert!(format!("{refusal:#}").contains("no other server counts you"), "{refusal:#}");
+    let renamed = json!({ "membership": "join", "displayname": "Alicia" });
+    s.alice.set_state(&undone, "m.room.member", &s.alice.user_id, renamed).await?;
+    assert!(s.alice.say(&undone, "anyone?").await.is_err(), "a new name has ended the refusal");
     s.until_held(&disputed, &unsent).await?;
     s.alice.say(&disputed, "hello").await?;
 
@@ -139,6 +142,36 @@ async fn a_server_that_had_not_heard_of_our_join_has_its_users_devices_asked_for
     let next = format!("/sync?since={}", escape(synced["next_batch"].as_str().unwrap()));
     s.near.send(&room, Draft::message(NED, "the other side").after([fork])).await?;
     until(async || Ok(s.alice.get(&next).await?["device_lists"]["changed"] == json!([NED]))).await
+}
+
+/// Synapse tells of no device while it takes a join for failed.
+#[tokio::test]
+async fn a_server_that_comes_through_a_host_again_has_its_members_devices_asked_for_again()
+-> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let (encryption, algorithm) = ("m.room.encryption", json!({ "algorithm": "x" }));
+    let ours = s.alice.create_room(json!({ "preset": "public_chat" })).await?;
+    s.alice.set_state(&ours, encryption, "", algorithm.clone()).await?;
+    let theirs = s.far.create_room(FAY, "11", "public")?;
+    s.far.build(&theirs, Draft::state(FAY, encryption, "", algorithm)).await?;
+    s.alice.join_via(&theirs, s.far.name()).await?;
+
+    for (room, name) in [(&ours, "nia"), (&theirs, "noa")] {
+        let join = async |user: &str| match *room == ours {
+            true => s.near.join(room, user).await.map(drop),
+            false => s.far.deliver(room, &[s.near.build(room, Draft::join(user)).await?]).await,
+        };
+        let first = s.near.user(name);
+        join(&first).await?;
+        for user in [first.clone(), s.near.user("another")] {
+            let synced = s.alice.get("/sync").await?;
+            let next = format!("/sync?since={}", escape(synced["next_batch"].as_str().unwrap()));
+            join(&user).await?;
+            let changed = s.alice.get(&next).await?["device_lists"]["changed"].take();
+            assert!(changed.as_array().is_some_and(|it| it.contains(&json!(first))), "{changed}");
+        }
+    }
+    Ok(())
 }
 
 /// `fork <- {Ned kicks Alice, Fay demotes Ned}`. Nobody sends us the demotion, which undoes the kick.

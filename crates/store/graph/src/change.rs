@@ -232,8 +232,13 @@ impl Graph<'_> {
     /// Whether or not our clients are shown it. `None` if it is purged, or no server would show it.
     pub fn render_held(&self, no: EventNo) -> Option<Event> {
         let node = self.node(no);
-        (!node.is_purged() && !matches!(node.verdict, Verdict::Rejected(_)))
-            .then(|| self.render(&node))
+        let is_shown = !node.is_purged() && !matches!(node.verdict, Verdict::Rejected(_));
+        let mut event = is_shown.then(|| self.render(&node))?;
+        // Clients are not given a waiting member's profile, but will be once it is checked.
+        if node.is_waiting() {
+            event.content = self.readable(&node).content_for_clients(&self.rules);
+        }
+        Some(event)
     }
 
     pub(crate) fn render(&self, node: &Node) -> Event {

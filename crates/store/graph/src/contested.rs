@@ -102,6 +102,15 @@ impl Graph<'_> {
         self.cite_tips(safest.into_iter().chain(members).collect(), now_ms)
     }
 
+    /// Another server's empty event has merged only what that server has.
+    pub fn is_silent_since(&self, known: EventNo) -> bool {
+        let since = known + 1..=self.head.last_event;
+        since
+            .take(AT_MOST + 1)
+            .enumerate()
+            .all(|(nth, no)| nth < AT_MOST && is_empty_event(&self.node(no)))
+    }
+
     pub fn own_tips(&self) -> Vec<OwnedEventId> {
         let tips = self.head.tips.keys().rev().take(MAX_PARENTS).map(|no| self.node(*no));
         let own = tips.filter(|it| self.is_local(&it.pdu.fields.sender) && !it.is_purged());

@@ -6,8 +6,9 @@
 
 use std::collections::BTreeSet;
 
-use halyard_model::Membership;
-use ruma::OwnedUserId;
+use halyard_model::{Membership, StateKey};
+use itertools::Itertools;
+use ruma::{OwnedEventId, OwnedUserId};
 use ruma_state_res::Event;
 
 use crate::{Graph, Node, doubt::MAX_CHANGES_SEARCHED, storage::State};
@@ -16,6 +17,9 @@ use crate::{Graph, Node, doubt::MAX_CHANGES_SEARCHED, storage::State};
 const MAX_SIDES_COMPARED: usize = 20;
 /// Each costs a commit.
 const MAX_USERS_A_SERVER: usize = 100;
+/// A server with more members than this knows that it is in the room.
+const MAX_FAILED_JOINS: usize = 8;
+const MAX_HOSTED_SERVERS: usize = 4;
 
 impl Graph<'_> {
     /// Those whose removal this turn brings in vain, or merges away.
@@ -34,6 +38,25 @@ impl Graph<'_> {
         });
         let removed = news.iter().filter_map(|event| self.removed_in_vain(event));
         removed.chain(undone).chain(self.members_of_unaware_servers()).collect()
+    }
+
+    /// As in [`halyard_protocol::forks::ReadJoinedBefore`].
+    pub fn joined_before(&self, joins: &[OwnedEventId]) -> Vec<OwnedUserId> {
+        if self.at_key(self.head.current, &StateKey::new("m.room.encryption", "")).is_none() {
+            return Vec::new();
+        }
+        let joins = joins.iter().rev().filter_map(|id| self.find(id));
+        let joins = joins.filter(|it| it.is_established());
+        let newest = joins.unique_by(|it| it.sender().server_name().to_owned());
+        let earlier = newest.take(MAX_HOSTED_SERVERS).flat_map(|join| {
+            let mut members = self.members_of(join.sender().server_name(), MAX_FAILED_JOINS + 1);
+            let (are_few, before) =
+                (members.len() <= MAX_FAILED_JOINS, join.states.map(|it| it.before));
+            let was = |user: &OwnedUserId| self.membership_of(before?, user.as_str());
+            members.retain(|user| are_few && was(user) == Some(Membership::Join));
+            members
+        });
+        earlier.collect()
     }
 
     /// Of the servers that wrote one of this turn's events on a side which lacks our way into the room.

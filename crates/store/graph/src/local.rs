@@ -17,6 +17,7 @@ use ruma_state_res::events::RoomPowerLevelsIntField;
 use crate::{
     Graph, Node,
     change::{Placement, Shown},
+    doubt::MAX_CHANGES_SEARCHED,
     graph::{HISTORY_VISIBILITY, JOIN_RULES},
     pdu::{AUTHORISED_VIA, Pdu},
     storage::State,
@@ -118,8 +119,13 @@ impl Graph<'_> {
         self.membership_of(self.head.current, user)
     }
 
-    pub fn member_event_id(&self, user: &UserId) -> Option<OwnedEventId> {
-        Some(self.at_key(self.head.current, &StateKey::member(user))?.id().clone())
+    /// Whether the user's present stay has one of these joins, whatever their profile has become since.
+    pub fn is_joined_by_any(&self, user: &UserId, joins: &[OwnedEventId]) -> bool {
+        let last = self.at_key(self.head.current, &StateKey::member(user));
+        let stay = last.into_iter().flat_map(|it| self.memberships_up_to(it));
+        stay.take(MAX_CHANGES_SEARCHED)
+            .take_while(|it| it.is_join())
+            .any(|it| joins.contains(it.id()))
     }
 
     /// The rooms whose members may join this one.
@@ -156,6 +162,7 @@ impl Graph<'_> {
         let mut content = content.map_err(|cause| {
             Error::bad_json(format!("the content is not a canonical JSON object: {cause}"))
         })?;
+        content.check_storable(&self.rules)?;
         let is_own_membership =
             draft.kind == MEMBER && draft.state_key.as_deref() == Some(draft.sender.as_str());
         let is_stale = self.head.joined_local == 0 && self.head.has_remote_members();

@@ -85,7 +85,8 @@ fn merge_if_silent(server: &Server, txn: &mut Txn, room: &RoomId) -> Result<()> 
         return repeat_own_tips(server, &mut turn, room);
     };
     let rounds = halyard_history::servers(turn.txn, room).len().div_ceil(CITING_SERVERS);
-    if head.last_event() == known && now_ms().is_multiple_of(rounds as u64) {
+    let is_silent = turn.run(|graph| Ok(graph.is_silent_since(known)))?;
+    if is_silent && now_ms().is_multiple_of(rounds as u64) {
         return turn.run(|graph| graph.merge_tips(now_ms()));
     }
     note_fork(turn.txn, room, &head);

@@ -85,6 +85,7 @@ pub fn register(builder: &mut Builder, server: Server) {
         .query(query(&server, queries::admit_server))
         .quick_query(query(&server, queries::read_allowed_rooms))
         .query(query(&server, queries::read_local_member))
+        .query(query(&server, queries::read_joined_before))
         .query(query(&server, queries::read_graph))
         .query(query(&server, queries::read_outline))
         .slow_command(command(&server, gaps::background::adopt_sides))

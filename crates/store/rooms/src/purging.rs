@@ -14,7 +14,7 @@
 mod age;
 mod remnants;
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use halyard_graph::{Change, EventNo, Head, Node, Server, Writes};
 use halyard_history::{Place, PurgeStep};
@@ -349,6 +349,24 @@ pub fn empty_if_purged(
         }
     }
     late
+}
+
+/// Lists none of the messages up to `known` that a purge passed over while they waited.
+pub fn withhold_passed_over(
+    rows: &Rows,
+    room: &RoomId,
+    writes: &Writes,
+    change: &mut Change,
+    known: EventNo,
+) {
+    let earlier = Vec::from_iter(writes.nodes.iter().filter(|it| it.no <= known && !it.is_state()));
+    let Some(purge) = earlier.first().and_then(|_| PURGES.get(rows, room)) else { return };
+    let swept =
+        earlier.into_iter().filter(|it| it.no <= purge.swept && is_unlisted(rows, room, it));
+    let swept: HashSet<_> = swept.map(|it| it.id()).collect();
+    change.timeline.retain(|it| !swept.contains(&it.event.id));
+    change.late_news.retain(|id| !swept.contains(id));
+    change.gap &= change.timeline.iter().any(|it| !it.backfill);
 }
 
 /// For late events that history has `dropped`, since they belong to what is purged. And for those up to

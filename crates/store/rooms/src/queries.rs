@@ -5,7 +5,7 @@ use halyard_graph::{Graph, Server};
 use halyard_model::Result;
 use halyard_partition::View;
 use halyard_protocol::errands::ReadLocalMember;
-use halyard_protocol::forks::{Outline, ReadOutline};
+use halyard_protocol::forks::{Outline, ReadJoinedBefore, ReadOutline};
 use halyard_protocol::rooms::{
     AdmitServer, FindEvent, FindUnknown, GraphEvents, ReadAllowedRooms, ReadGraph, ReadRoomVersion,
 };
@@ -35,6 +35,14 @@ pub fn admit_server(
 ) -> Result<Option<RoomVersionId>> {
     read(server, view, &query.room, |graph| graph.admit(&query.server))?;
     read_room_version(view, ReadRoomVersion { room: query.room })
+}
+
+pub fn read_joined_before(
+    server: &Server,
+    view: &View,
+    ReadJoinedBefore { room, joins }: ReadJoinedBefore,
+) -> Result<Vec<OwnedUserId>> {
+    Ok(read(server, view, &room, |graph| Ok(graph.joined_before(&joins)))?.unwrap_or_default())
 }
 
 pub fn read_allowed_rooms(

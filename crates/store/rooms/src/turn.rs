@@ -58,9 +58,9 @@ impl<'a> Turn<'a> {
         if denied.is_empty() {
             return Ok(());
         }
-        self.run(|graph| match graph.member_event_id(sender) {
-            Some(join) if denied.contains(&join) => Err(unheard::refusal()),
-            _ => Ok(()),
+        self.run(|graph| match graph.is_joined_by_any(sender, &denied) {
+            true => Err(unheard::refusal()),
+            false => Ok(()),
         })
     }
 
@@ -111,6 +111,7 @@ impl<'a> Turn<'a> {
         let known = graph.adopted.first().map_or(known, |first| known.min(first - 1));
         if let Some((mut writes, mut change)) = graph.react_and_finish(now_ms())? {
             shutting::check_entries(self.server, self.txn, self.room, had_local_members, &change)?;
+            purging::withhold_passed_over(self.txn, self.room, &writes, &mut change, known);
             let mut dropped = match had_local_members {
                 true => Vec::new(),
                 false => purging::empty_if_purged(self.txn, self.room, &writes, &mut change),

@@ -84,6 +84,13 @@ fn a_fork_is_not_merged_while_events_come_or_once_someone_has_merged_it() {
 }
 
 #[test]
+fn an_empty_event_that_leaves_the_room_forked_does_not_put_off_its_merge() {
+    let mut scene = Scene::crossed_by(topic());
+    scene.remote(draft(ADMIN, "org.matrix.dummy_event", None, json!({})));
+    assert!(scene.cites_after(true));
+}
+
+#[test]
 fn our_event_that_ended_a_fork_is_sent_once_more_if_nothing_follows_it() {
     let mut scene = Scene::crossed_by(closing());
     scene.send(message(ANN, "merge")).unwrap();

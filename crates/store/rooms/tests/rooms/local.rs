@@ -82,6 +82,17 @@ fn bad_drafts_are_refused() {
 }
 
 #[test]
+fn content_that_synapse_fails_to_store_is_refused() {
+    let (mut scene, _) = Scene::joined(RoomVersionId::V5);
+    let mut send = |content| scene.send(draft(ANN, "m.room.message", None, content));
+    for labels in [json!(["a", "a"]), json!([{}]), json!(["\0"]), json!(1)] {
+        assert_eq!(status(send(json!({ "org.matrix.labels": labels }))), 400);
+    }
+    assert_eq!(status(send(json!({ "deep": [u64::MAX] }))), 400);
+    send(json!({ "org.matrix.labels": ["a", "b"], "numbers": [i64::MIN, 1e22, 0.5] })).unwrap();
+}
+
+#[test]
 fn a_sender_whose_join_is_on_one_of_many_tips_can_speak() {
     let (mut scene, fork) = Scene::joined(V11);
     let join = scene.history.add(&[&fork], member(BEN, BEN, "join"));

@@ -160,6 +160,19 @@ fn a_purged_rooms_state_has_no_text_until_a_join_brings_what_is_current() {
 }
 
 #[test]
+fn a_message_that_waited_through_a_purge_is_not_listed_if_it_is_accepted() {
+    let (mut scene, _) = Scene::joined(V12);
+    scene.remote(member("@cara:c.test", "@cara:c.test", "join"));
+    let waiting = scene.history.append(message("@cara:c.test", "secret"));
+    let next = scene.history.append(message(BOB, "hello"));
+    scene.pass_over(&waiting, &[], &next);
+    scene.purge_before(between());
+    scene.push(&[&waiting]);
+    scene.finish_review();
+    assert!(!scene.has_an_event_with("secret"));
+}
+
+#[test]
 fn a_message_that_waited_through_a_purge_keeps_no_content_if_it_is_rejected() {
     let (mut scene, _) = Scene::joined(V12);
     let stranger = scene.history.append(message("@cara:c.test", "secret"));
