@@ -61,6 +61,8 @@ pub struct Record {
     pub key_changes: Vec<Notice>,
     /// Each from a loner's write until its own parked poll had it.
     pub echoes: Vec<Notice>,
+    /// Each attempt at a remote server's transaction that got 202.
+    pub spooled: Vec<Span>,
     pub logins: Vec<Login>,
     pub readers: Vec<Reader>,
     /// Each has one user. A transaction is a poll that starts at zero, and ends when it was taken.

@@ -9,13 +9,13 @@
 //! and the other is deleted, and so are two local users' memberships. The next round cites both
 //! branches. Each round has a new moderator, so that no later promotion brings an old branch back.
 
-use std::slice::from_ref;
+use std::{slice::from_ref, time::Duration};
 
 use anyhow::Result;
 use halyard_sim::{Device, Draft, Method, RemoteServer, escape};
 use rand::RngExt;
 use serde_json::{Value, json};
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::{
     PATIENCE, Run,
@@ -30,6 +30,7 @@ use crate::{
 };
 
 const POWER_LEVELS: &str = "m.room.power_levels";
+const PAUSE_AFTER_202: Duration = Duration::from_millis(100);
 
 pub struct Forker {
     remote: RemoteServer,
@@ -221,6 +222,10 @@ pub async fn gaps(mut caller: Caller, remote: RemoteServer, room: String, mut ti
 pub async fn notes(mut caller: Caller, remote: RemoteServer, recipient: Device) {
     let (sender, mut next) = (remote.user("admin"), 0);
     let mut sent = Vec::new();
+    let send = async |run: &Run, edus: Vec<Value>| {
+        let for_no_device = mail(&remote, &run.label(), json!({&recipient.user_id: {"NONE": {}}}));
+        transact(run, &remote, (Vec::new(), edus), Some(vec![for_no_device])).await
+    };
     while caller.pause(300).await {
         let count = if caller.rng.random_bool(0.05) { 100 } else { 2 };
         let id = |number| NoteId {
@@ -229,20 +234,14 @@ pub async fn notes(mut caller: Caller, remote: RemoteServer, recipient: Device) 
             number,
         };
         let ids: Vec<_> = (next..next + count).map(id).collect();
-        let edus = ids.iter().map(|id| {
-            json!({"edu_type": "m.direct_to_device", "content": {
-                "sender": sender,
-                "type": Key::STATE,
-                "message_id": caller.run.label(),
-                "messages": note_content(id, &recipient),
-            }})
-        });
+        let edus =
+            ids.iter().map(|id| mail(&remote, &caller.run.label(), note_content(id, &recipient)));
         let edus: Vec<_> = edus.collect();
-        let (span, mut outcome) = send_edus(&caller.run, &remote, &edus).await;
+        let (span, mut outcome) = send(&caller.run, edus.clone()).await;
         caller.run.record().notes.extend(ids.into_iter().map(|id| Note { id, span }));
         sent.push(edus);
         if let Some(edus) = late_retry(&mut caller, &sent) {
-            outcome = outcome.and(send_edus(&caller.run, &remote, edus).await.1);
+            outcome = outcome.and(send(&caller.run, edus.clone()).await.1);
         }
         if let Err(error) = outcome {
             caller.run.break_down(format!("remote to-device messages: {error:#}"));
@@ -257,19 +256,21 @@ pub async fn deliver(
     room: &str,
     ids: &[String],
 ) -> (Span, Result<()>) {
-    let deliver = || {
-        let (remote, room, ids) = (remote.clone(), room.to_owned(), ids.to_vec());
-        async move { remote.deliver(&room, &ids).await }
+    let pdus = match remote.built(room, ids) {
+        Ok(pdus) => pdus,
+        Err(error) => return (Span { start: run.now(), end: NEVER }, Err(error)),
     };
-    timed(run, deliver).await
+    // The receipt of someone who is not in the room has no effect. Only mail is sure to see a spool.
+    let read = json!({remote.user("nobody"): {"event_ids": [ids[0]], "data": {"ts": 1}}});
+    let receipt = json!({"edu_type": "m.receipt", "content": {room: {"m.read": read}}});
+    let trailer = vec![receipt, mail(remote, &run.label(), json!({}))];
+    transact(run, remote, (pdus, Vec::new()), Some(trailer)).await
 }
 
-async fn send_edus(run: &Run, remote: &RemoteServer, edus: &[Value]) -> (Span, Result<Value>) {
-    let send = || {
-        let (remote, edus) = (remote.clone(), edus.to_vec());
-        async move { remote.transaction(Vec::new(), edus).await }
-    };
-    timed(run, send).await
+fn mail(remote: &RemoteServer, id: &str, messages: Value) -> Value {
+    json!({"edu_type": "m.direct_to_device", "content": {
+        "sender": remote.user("admin"), "type": Key::STATE, "message_id": id, "messages": messages,
+    }})
 }
 
 /// Talks on a branch of its own, and changes its keys. A flaky server also goes offline.
@@ -284,7 +285,8 @@ pub async fn chatter(mut caller: Caller, remote: RemoteServer, room: String, mut
         caller.run.record().messages.push(message);
         let content = json!({"user_id": user, "device_id": "FAR", "stream_id": number});
         let edu = json!({"edu_type": "m.device_list_update", "content": content});
-        let (span, sent) = send_edus(&caller.run, &remote, &[edu]).await;
+        // Nothing goes behind a change of keys, so only its repeat can tell when it has been announced.
+        let (span, sent) = transact(&caller.run, &remote, (Vec::new(), vec![edu]), None).await;
         caller.run.record().key_changes.push(Notice {
             room: room.clone(),
             user: user.clone(),
@@ -307,17 +309,29 @@ pub async fn chatter(mut caller: Caller, remote: RemoteServer, room: String, mut
     }
 }
 
-/// Sends again after a silence, since a power cut drops connections without closing them.
-async fn timed<T: 'static, F>(run: &Run, write: impl Fn() -> F) -> (Span, Result<T>)
-where
-    F: Future<Output = Result<T>> + Send + 'static,
-{
+/// Sends PDUs and EDUs, and again after a silence, since a power cut drops connections without closing them.
+///
+/// After 202 it repeats them only half the time. Otherwise it goes on as Synapse does, so that only the spool
+/// has them. It then sends `trailer`, which goes behind them, and takes its 200 for theirs.
+async fn transact(
+    run: &Run,
+    remote: &RemoteServer,
+    mut load: (Vec<Value>, Vec<Value>),
+    trailer: Option<Vec<Value>>,
+) -> (Span, Result<()>) {
     let start = run.now();
+    let mut trailer = trailer.filter(|_| rand::random());
     let answered = async {
         loop {
-            if let Some(outcome) = run.wait_or_watch("a transaction", SILENCE, write()).await {
-                return outcome;
+            let (remote, (pdus, edus), sent) = (remote.clone(), load.clone(), run.now());
+            let offer = async move { remote.offer(rand::random(), &pdus, &edus).await };
+            match run.wait_or_watch("a transaction", SILENCE, offer).await.transpose()? {
+                Some(Some(answer)) => return RemoteServer::ensure_none_is_refused(&answer),
+                Some(None) => run.record().spooled.push(Span { start: sent, end: run.now() }),
+                None => continue,
             }
+            load = trailer.take().map_or(load, |edus| (Vec::new(), edus));
+            sleep(PAUSE_AFTER_202).await;
         }
     };
     let outcome = timeout(PATIENCE, answered).await.unwrap_or_else(|late| Err(late.into()));

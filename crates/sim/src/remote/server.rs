@@ -292,17 +292,21 @@ impl RemoteServer {
 
     /// Sends built events in one transaction, and fails if the homeserver refuses any.
     pub async fn deliver(&self, room: &str, ids: &[impl AsRef<str>]) -> Result<()> {
-        let pdus = {
-            let graph = self.graph(room)?;
-            let graph = graph.lock();
-            let pdus = ids.iter().map(|id| Ok(json!(graph.known(id.as_ref())?.json)));
-            pdus.collect::<Result<_>>()?
-        };
-        self.deliver_json(pdus).await
+        self.deliver_json(self.built(room, ids)?).await
+    }
+
+    /// Built events, as a transaction carries them.
+    pub fn built(&self, room: &str, ids: &[impl AsRef<str>]) -> Result<Vec<Value>> {
+        let graph = self.graph(room)?;
+        let graph = graph.lock();
+        ids.iter().map(|id| Ok(json!(graph.known(id.as_ref())?.json))).collect()
     }
 
     pub(crate) async fn deliver_json(&self, pdus: Vec<Value>) -> Result<()> {
-        let answer = self.transaction(pdus, Vec::new()).await?;
+        Self::ensure_none_is_refused(&self.transaction(pdus, Vec::new()).await?)
+    }
+
+    pub fn ensure_none_is_refused(answer: &Value) -> Result<()> {
         let mut verdicts = answer["pdus"].as_object().into_iter().flatten();
         match verdicts.find(|(_, verdict)| !verdict["error"].is_null()) {
             Some((id, verdict)) => bail!("the homeserver refused {id}: {}", verdict["error"]),
@@ -312,22 +316,25 @@ impl RemoteServer {
 
     /// Sends any PDUs and EDUs, and returns the homeserver's answer.
     pub async fn transaction(&self, pdus: Vec<Value>, edus: Vec<Value>) -> Result<Value> {
+        let id = rand::random();
+        // By the spec, only 200 acknowledges a transaction.
+        for _ in 0..600 {
+            if let Some(answer) = self.offer(id, &pdus, &edus).await? {
+                return Ok(answer);
+            }
+            tokio::time::sleep(std::time::Duration::from_millis(100)).await;
+        }
+        bail!("a transaction of {} keeps getting 202", self.name())
+    }
+
+    /// The same, but it returns nothing if the answer is 202.
+    pub async fn offer(&self, id: u64, pdus: &[Value], edus: &[Value]) -> Result<Option<Value>> {
         let now = MilliSecondsSinceUnixEpoch::now();
         let body =
             json!({"origin": self.name(), "origin_server_ts": now, "pdus": pdus, "edus": edus});
-        let path = format!("/v1/send/{:x}", rand::random::<u64>());
-        let mut repeats = 0..600;
-        loop {
-            match self.demand(Method::PUT, &path, Some(&body)).await {
-                // By the spec, only 200 acknowledges a transaction.
-                Err(error)
-                    if crate::homeserver::Refusal::status_of(&error) == Some(202)
-                        && repeats.next().is_some() =>
-                {
-                    tokio::time::sleep(std::time::Duration::from_millis(100)).await;
-                }
-                outcome => return outcome,
-            }
+        match self.demand(Method::PUT, &format!("/v1/send/{id:x}"), Some(&body)).await {
+            Err(error) if crate::homeserver::Refusal::status_of(&error) == Some(202) => Ok(None),
+            outcome => outcome.map(Some),
         }
     }
 
