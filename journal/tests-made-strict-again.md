@@ -49,10 +49,10 @@ one that is at ease reads 1 to 3 ms, whatever its room. We tried to meet both fr
 |---|---|
 | The fault check's settings | Any empty value, or any with a dot, counted as unset. Only a device's empty name does now, and a display name that is the account's own |
 | The beat of a thousand nodes | Is played at 2,000 commits a second again, beside 2,600, and passes |
-| The smallest cluster's p99 | Still takes 20 s, not 4, with the same limit of 29 ms. In 4 s, one of its four seeds has 30 |
+| The smallest cluster's p99 | Is played for 4 s again, beside 20. In 4 s one of its four seeds has 30 ms where the limit is 29. A test asserts just that, as a known issue |
 | `m.room.aliases`, against Synapse | Synapse shows none, so nothing was checked. Halyard must now show exactly those that Synapse accepts from a member. Their content is still not compared |
 | Hidden state after a move | Its content in `/state` is compared. That Halyard also serves it by id is still left out, and is in the guide |
-| The simulator's stalls, and its lost slices | Are still excused. Stalls cannot simply count wherever the server is on the same machine: a test of the fleet pauses a slice there on purpose |
+| The simulator's stalls, and its lost slices | Stalls count against the server again when it plays alone. With several slices both are still excused: a test of the fleet pauses one on purpose |
 | A fleet's copied world | Still loses its `origin`, so no run at scale meets the repairs after a loss |
 
 The fault check also has a [side load](../docs/promises.md#the-side-load) now. On release 0.4.0 it found known bugs in its first two runs: a bridge was sent a message from
@@ -67,6 +67,18 @@ Models' second readings of the later changes found these looser:
 | `test_a_refresh_leaves_messages_as_cheap_as_they_were` | A fence from a session's third refresh on | Only the first may cost one |
 | `steady_costs` | Any number of checks of joins in the first 30 s | They count as in the next 30 s |
 | `restore_ignores_what_the_archive_knows.py` | A new account's lost device | It is checked again |
-| The simulator's remote server | It repeats a transaction after 202, which hides a needless 202 or a lost spool from the fault check | **Stands**, with a bound. One test does not repeat |
-| `a_leader_that_was_only_asleep_during_a_forced_recovery_gives_up_its_disk` | A node that always stops twice. By the code, it does so when it wakes before it can see the others' majority | **Stands** |
-| `a_push_is_passed_over_only_if_it_has_failed_for_a_day_and_its_gateway_works` | A later failure that does not get a whole day again | **Stands** |
+| The simulator's remote server | It repeats a transaction after 202, which hides a needless 202 or a lost spool from the fault check | The fault check's servers go on without a repeat after half the 202s, and judge those writes as any other. A 202 outside a loss of a majority breaks Contained, which CI does not judge. A change of keys is still repeated, but for one test, and so is all in tests without faults |
+| `a_leader_that_was_only_asleep_during_a_forced_recovery_gives_up_its_disk` | A node that always stops twice | Traced: it did so in 8 of 36 plays, each time because a peer was still catching up. The test waits for both peers, and allows a second stop only if the first took the half second after which their answers are given up |
+| `a_push_is_passed_over_only_if_it_has_failed_for_a_day_and_its_gateway_works` | A later failure that does not get a whole day again | It is checked again, and fails if the count is not reset |
+
+### Two more commits
+
+A model that had written neither read `24f686c7` and `79bebd74`.
+
+| The change | As strict as before? |
+|---|---|
+| The check takes a name for acknowledged only if the page says so, and fails on a form with a complaint | Stricter. It now repeats a 503 or 429 from the sign-in, as from everything else. No test meets that 429 |
+| New keys in an outage are also played without a repeat | Stricter. The earlier form is unchanged |
+| The simulator repeats after 202 at most 600 times | Stricter than before that commit |
+| `change_crosses_a_closing` also requires that Bob is out at Ann's server | Stricter: the result must be true for Halyard and for Synapse, and no control needs it to be false |
+| The script of a forgotten key can also lose its list | Yes. Without that flag it is unchanged |

@@ -6,7 +6,7 @@ use std::{
     os::unix::fs::PermissionsExt,
     sync::{
         Arc,
-        atomic::{AtomicBool, Ordering::SeqCst},
+        atomic::{AtomicBool, AtomicUsize, Ordering::SeqCst},
     },
 };
 
@@ -27,6 +27,8 @@ const PATH: &str = "/_matrix/push/v1/notify";
 struct Gateway {
     taken: mpsc::UnboundedReceiver<Value>,
     is_down: Arc<AtomicBool>,
+    /// How many calls had no event, whatever their answers.
+    mere_counts: Arc<AtomicUsize>,
     /// A call for a [`slow_pusher`] waits for its answer here. Given none, it is taken.
     waiting: mpsc::UnboundedReceiver<oneshot::Sender<(StatusCode, Value)>>,
 }
@@ -41,7 +43,10 @@ impl Gateway {
         let ((take, taken), is_down) =
             (mpsc::unbounded_channel(), Arc::new(AtomicBool::new(false)));
         let (fails, (wait, waiting)) = (is_down.clone(), mpsc::unbounded_channel());
+        let mere_counts = Arc::new(AtomicUsize::new(0));
+        let counted = mere_counts.clone();
         let notify = async move |Json(mut body): Json<Value>| {
+            counted.fetch_add(body["notification"]["event_id"].is_null().into(), SeqCst);
             if fails.load(SeqCst) {
                 return Err(StatusCode::INTERNAL_SERVER_ERROR);
             }
@@ -60,7 +65,7 @@ impl Gateway {
         let listener = TcpListener::bind("127.0.0.1:0").await?;
         launch.flags.push(format!("--peer=push.test=http://{}", listener.local_addr()?));
         tokio::spawn(axum::serve(listener, Router::new().route(PATH, post(notify))).into_future());
-        Ok((Self { taken, is_down, waiting }, Stage::launch(launch).await?))
+        Ok((Self { taken, is_down, mere_counts, waiting }, Stage::launch(launch).await?))
     }
 
     async fn next_call(&mut self) -> Result<oneshot::Sender<(StatusCode, Value)>> {
@@ -560,6 +565,11 @@ async fn a_push_is_passed_over_only_if_it_has_failed_for_a_day_and_its_gateway_w
     let next = stage.ann.say(room, "next").await?;
     drop(gateway.next_call().await?);
     assert_eq!(gateway.next().await?["event_id"], next);
+    let last = stage.ann.say(room, "gets a whole day again").await?;
+    let call = fail(&mut gateway, 144).await?;
+    assert_eq!(gateway.mere_counts.load(SeqCst), 1, "the gateway was tested before a day was over");
+    drop(call);
+    assert_eq!(gateway.next().await?["event_id"], last);
     let owed = [stage.ann.say(room, "outlasts").await?, stage.ann.say(room, "an outage").await?];
     let call = fail(&mut gateway, 300).await?;
     gateway.waiting.close();

@@ -211,8 +211,8 @@ impl World {
     ) -> Self {
         let account = |sessions| Account { sessions, inbox: Arc::default() };
         let accounts = sessions.into_iter().map(account).collect();
-        let (name, stats, (rooms, threads, stalls)) =
-            (name.to_owned(), Stats::new(), Default::default());
+        let (name, stats, (rooms, threads)) = (name.to_owned(), Stats::new(), Default::default());
+        let stalls = Stalls::new(plan.slice);
         let mut world =
             Self { plan, name, homeserver, rooms, threads, stalls, stats, accounts, visitors };
         let room = |room: usize| {

@@ -15,7 +15,6 @@ use super::{
     guests,
     poller::{INITIAL_LIMIT, sync_path},
     refusals::WriteWatcher,
-    stalls::SHORTEST_STALL,
     threads,
     world::{Room, World},
 };
@@ -76,7 +75,7 @@ pub async fn play(
             let task = async move {
                 let WriteWatcher { world, slots } = &*watcher;
                 world.stats.local().time_since(Series::Lateness, stamp.scheduled);
-                if clock::now() > stamp.scheduled + SHORTEST_STALL {
+                if world.stalls.excuse(&(stamp.scheduled..clock::now())) {
                     world.stats.local().count(Counter::LateWrites, 1);
                     stamp.scheduled = clock::now();
                 }

@@ -221,6 +221,7 @@ safe! {
     a_pledge_is_safe_with_a_late_message: PLEDGING;
     two_replicas_that_pledge_and_restart_are_safe: BOTH_PLEDGING;
     a_pledge_is_safe_while_the_members_change: MOVING_AND_PLEDGING;
+    and_with_a_late_message_meanwhile: Group { delays: 1, ..MOVING_AND_PLEDGING };
     a_grant_is_safe_with_a_late_message: WITNESSED;
     a_grant_to_a_voter_that_missed_the_split_is_safe: SPLIT;
     so_are_two: Group { disks: SPLIT.disks, ..WITNESSED_TWICE };
@@ -246,10 +247,10 @@ mod larger {
         #[ignore] a_pledge_over_two_terms: Group { last_term: 2, disks: Disks::FromAnyMoment, ..PLEDGING };
         #[ignore] two_pledges_over_two_terms: Group { last_term: 2, ..BOTH_PLEDGING };
         #[ignore] a_pledge_and_a_change_over_two_terms: Group { last_term: 2, candidates: 0b0101, restarts: 2, ..MOVING_AND_PLEDGING };
-        #[ignore] a_pledge_and_a_change_with_a_late_message: Group { delays: 1, ..MOVING_AND_PLEDGING };
         #[ignore] a_grant_over_two_terms: Group { last_term: 2, delays: 0, restarts: 2, ..WITNESSED };
         #[ignore] two_grants_with_a_late_message: Group { delays: 1, ..WITNESSED_TWICE };
         #[ignore] a_grant_and_a_change_with_two_candidates: Group { candidates: 0b0110, ..MOVING_AND_WITNESSED };
+        #[ignore] a_grant_and_a_change_with_a_silent_log: Group { candidates: 0b0111, may_log_be_silent: true, ..MOVING_AND_WITNESSED };
         #[ignore] a_grant_and_a_change_with_a_late_message: Group { delays: 1, ..MOVING_AND_WITNESSED };
     }
 }

@@ -4,6 +4,7 @@ use std::{
     fs::{self, File},
     os::unix::fs::FileExt,
     path::Path,
+    time::{Duration, Instant},
 };
 
 use bytes::Bytes;
@@ -50,16 +51,20 @@ fn a_leader_that_was_only_asleep_during_a_forced_recovery_gives_up_its_disk() {
     drop(behind);
     cluster.force(1..3);
     cluster.write_through(&[1, 2], 10, 100);
+    // Until then its disk may be needed, and it would stop only to end its reads.
+    let is_ready = |node| cluster.status(node).phase == Phase::Ready;
+    eventually("the others are a majority", || (is_ready(1) && is_ready(2)).then_some(()));
 
+    let woke = Instant::now();
     drop(asleep);
     let cause = eventually("node 0 stops", || cluster.node(0).host.disk().failed().now_or_never());
     assert!(cause.contains("without this node"), "{cause}");
+    // It does the same if they take half a second to say so, as on a starved machine.
+    let mut may_stop_again = woke.elapsed() >= Duration::from_millis(500);
     cluster.restart(0);
-    // If it had yet to hear that the others can do without it, it stopped only to end its reads.
-    let mut may_stop_again = true;
     eventually("node 0 has the group's rows", || {
         if let Some(cause) = cluster.node(0).host.disk().failed().now_or_never() {
-            assert!(std::mem::take(&mut may_stop_again), "it stops a third time: {cause}");
+            assert!(std::mem::take(&mut may_stop_again), "it stops once too often: {cause}");
             assert!(cause.contains("without this node"), "{cause}");
             cluster.restart(0);
         }
