@@ -20,11 +20,17 @@ Each was mended to say what the other page, or the code, does.
 | The secret's file | A change adds named lines |
 | A restored cluster's format | At least 5 |
 | Upgrades without a stop | From 0.4.0 on |
+| A restore and takedowns | It brings back no deleted file |
+| Soft-failed events | Private's judge excludes those that resolution leaves out. One that enters current state is state, which a client must be given |
+| Panics | Recovers keeps its words: a panic is a bug, and the architecture only says what one costs |
+| Old tokens | One from before 0.2.0's last 1,024 leaders gets a reset, since nothing was kept to check it by. It is not refused |
 
 ## The system falls short
 
 The promises keep their words. These are [known issues](../docs/known-issues.md): the 2 s at scale and under overload, slow refusals, a log of three that waits for an operator,
-413 for an answer of a million events, requests that need an unrelated partition, and servers that disagree.
+requests that need an unrelated partition, and servers that disagree.
+
+Two were mended. No sync gets 413, since it is streamed. A deactivated user's invites are declined by an errand, which outlasts the other server's outage.
 
 ## Weaker promises that stay
 
@@ -33,6 +39,13 @@ The promises keep their words. These are [known issues](../docs/known-issues.md)
 | A forcing, or a start on a copy, drops one-time keys | A current copy has the same bytes as an old one whose original went on to give a key out. [More](one-record-of-lost-history.md) |
 | A write that lay unread for 2 s gets 503 | Two such requests from one pause cannot be ordered. [More](late-writes.md#a-long-wait-for-the-stamp) |
 | A purge removes what was acknowledged | The operator asked for it |
+| Some things follow the clock | Only dates that were given to clients or other servers, and Matrix's timestamps. That no clock deletes anything is promised again. [More](../docs/clocks.md) |
+| A sticky event is for every joined member | Its proposal says so |
+| `event_fields` may be exceeded | The spec allows it, and the fields are ones that the reader may see. Rendering a huge merge once for each set of fields would let one user stall it |
+| A former moderator's server can date a redaction back | An honest one that crossed the demotion has the same bytes. [More](redactions-that-cross.md) |
+| In room versions 1 and 2 one id can name two events | The sender chooses it. [More](old-room-versions.md#two-events-under-one-id) |
+| A logout can wait for a silent worker and a dead partition together | To answer would let that worker take a write with the dead token. It has taken effect everywhere else |
+| The simulator excuses a slice's stall, and a lost slice | Only where there are several, so that it can be another machine's fault |
 
 ## Sync
 
@@ -44,8 +57,3 @@ What only the lost history had, [no server can name](../docs/inherent-limits.md#
 
 A model-run checker once raised 562 alarms on `device_lists.left` through forks. They were not traced. The fault check requires that list in both
 directions, and so does the worker's property test.
-
-## Not settled
-
-A soft-failed event in state can be read by its id, although Private does not name it. A panic outside five
-places ends a node. A sync token from before 0.2.0's last 1,024 leaders is reset.
