@@ -45,3 +45,6 @@
 | [A retired secret keeps 0.4.0 from starting](a-retired-secret-stops-the-way-back.md) | Model-run test of the fixes to the archive | Fixed |
 | [After a forcing, a restore undid logouts](a-restore-after-a-forcing-undoes-a-logout.md) | Model's reading of the fixes to restores | Fixed |
 | [The status did not say why expiry waits](the-status-hid-why-expiry-waits.md) | Model's reading of the manual | Fixed |
+| [A history that was given up amended a restore](a-given-up-history-amends-a-restore.md) | Model-run test of restores | Fixed |
+| [Two repeated orders redacted too much](repeated-orders-redact-too-much.md) | Model-run test of restores | Fixed |
+| [A later slice that was cut short stopped a restore](a-short-slice-stops-a-restore.md) | Model-run test of restores | Fixed |
