@@ -1,7 +1,7 @@
 # Which limits of federation can be lifted
 
 A model's review held that most rows of [the limits](../docs/inherent-limits.md) and of Wary could be fixed, refused or made rarer. This is what became of those about federation.
-Only the first table was built. The others are reasoning, and the last holds choices, not proofs.
+Only the first table was built. The others are reasoning.
 
 ## Changed
 
@@ -15,6 +15,8 @@ Only the first table was built. The others are reasoning, and the last holds cho
 | One node's clock is far off | [It dates events by the majority's](bugs/federation/a-clock-far-ahead-holds-events.md) |
 | A restore forgets a signing key | [A list beside the key file gives it back](bugs/recovery/a-restore-forgets-a-later-key.md) |
 | Any server ends a knock | [Its host is asked](bugs/federation/any-server-ends-a-knock.md) |
+| A relayed message is synced empty | Rarer: [its author is asked twice](bugs/federation/one-lost-request-empties-a-message.md) |
+| A repeated `createRoom` | [It gets the first room](bugs/rooms/repeated-create-room.md), if we know that the first answer failed |
 | A join's host takes an id in versions 1 and 2 | [A checked event takes it back](bugs/federation/an-old-room-loses-a-member-whose-key-came-late.md) |
 
 ## No server could do better
@@ -29,13 +31,18 @@ Only the first table was built. The others are reasoning, and the last holds cho
 | Two events under one id; a first join's host makes up state | We hold nothing to compare with |
 | A soft-failed event that is in current state can be read by id | Clients are given it as state, so to refuse its id would hide nothing. `tests/run interop verdicts` requires it to read as Synapse gives it to servers |
 | An invite that never entered its room | It is the same event as one that crossed our leave |
+| An event that was shown, and is rejected once a key comes, stays listed | Sync has no way to take an event back. To hide all that follows a waiting event would let a dead server stop the room |
+| A state that release 0.3.0 borrowed keeps its readers | It was stored like a claim. To replace claims too would let a stranger rewrite what an honest server told us |
+| A redaction or a short side lies over 5,000 events deep in a gap, or in a hole that nobody fills | A member's server can make a gap as long as it likes. Any bound leaves this case, and without one it could have us fetch for ever |
+| Before room version 5, an expired key still vouches | Validity is [the rule that version 5 adds](https://spec.matrix.org/v1.12/rooms/v5). To enforce it earlier would reject events that every other server holds |
 
-## Not built
+## Each cure would break something else
 
-| Proposal | Why not |
+| Proposal | Why it was not built |
 |---|---|
-| Answer as of a kick, and bring the new invite in the next sync | It breaks Fresh for the membership, to bring forward messages that are not lost. [Two other forms were tried](bugs/sync/an-invite-hid-what-came-before-it.md#what-no-server-could-do-better) |
-| Wait two minutes for the author of a relayed, empty event | Honest servers relay hidden and redacted events that way, so any author that is down would hold up all that a healthy server has for us |
-| A notary by default | It can forge any server's events, and there is none that every network could trust |
-| Wait 250 ms for an acknowledgement of to-device messages to be stored | Each sync that follows such a message would wait for a commit. The repeat would remain in an outage, and needs a device that drops its token |
-| Give a repeated `createRoom` the first room | It needs a record of answers that were lost. It could be done for those that we know to have failed |
+| Answer as of a kick, and bring the new invite in the next sync | That answer would name a membership which an acknowledged write has replaced, against Fresh, only to bring forward messages that are not lost. [Two other forms were built, and each lost the invite](bugs/sync/an-invite-hid-what-came-before-it.md#what-no-server-could-do-better) |
+| Wait two minutes for the author of a relayed, empty event | A rightly redacted message of a dead server looks the same, and so does one that visibility hides from us. Each would hold its room for two minutes, which any member's server could repeat at will. An author that is away for longer leaves the same fault |
+| A notary by default | It can forge the events of any server that we cannot reach, such as an admin's ban, so a late check would become a false one. A default would also name a host outside the operator's network, and tell it whom we talk to. `notaries` takes one that the operator trusts |
+| Wait 250 ms for an acknowledgement of to-device messages to be stored | Only a device that drops its token sees the repeat. That device also gets again whatever it had been sent and not yet acknowledged, which no server can avoid, so it must bear repeats either way. The wait would put a commit into each sync that follows a key's delivery, and end in an outage, when most acknowledgements are unstored |
+| Send every room's last event again, in case Synapse has dropped it | Its 200 is the same for an event that it keeps, and the request that failed may never have reached us. So each conversation's end would cost every server another transaction, which can fail in the same way. It is [done after a fork of state](bugs/federation/what-synapse-drops-is-not-made-up-for.md), where membership is at stake |
+| Tell a joiner of the closing for which we soft-failed her join | A stranger's backdated join looks the same, and placing that closing needs the private room's state. Her own server [refuses her messages](bugs/federation/messages-that-nobody-hears-get-200.md) |

@@ -123,3 +123,9 @@
 | [A fast clock dropped events that had got 200](a-fast-clock-drops-a-tray.md) | Model's reading of every use of the clock | Fixed |
 | [A server got 503 just after the partition with its keys had returned](a-server-got-503-after-its-keys-partition-returned.md) | Rerun of an earlier bug's script | Fixed |
 | [A branch that did not fit the disk was downloaded again and again](an-oversized-branch-is-fetched-again.md) | Model-run test of the fixes to quotas | Fixed |
+| [Our users never learned of a device that was added during a join which its server took for failed](a-failed-join-hides-a-device.md) | Random honest use | Fixed |
+| [Another server's empty event put off the merge of a silent room](an-empty-event-put-off-a-merge.md) | Random honest use | Fixed |
+| [One lost request had a relayed message synced empty](one-lost-request-empties-a-message.md) | Model's review of the limits | Fixed |
+| [One message that Synapse could not store hid our later ones there](one-message-silenced-us-on-synapse.md) | Model-run test of federation | Fixed |
+| [Our denial of a server emptied its messages for the users of third servers](a-denial-emptied-messages-elsewhere.md) | Model-run test of clients | Fixed, with a rest |
+| [A new display name ended the refusal of a user whom nobody hears](a-new-name-ended-a-refusal.md) | Model-run test of clients | Fixed |

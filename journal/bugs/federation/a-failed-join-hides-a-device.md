@@ -17,7 +17,7 @@ That holds from `finalize` on, in encrypted rooms, for a server with up to eight
 
 ## What is left
 
-A join that we only fetch, as another event's ancestor, does not show how it was made.
+If the host never sends us the join, and we only fetch it as another event's ancestor, nothing shows that it had a host.
 
 ## Test
 

@@ -66,3 +66,5 @@
 | [A message that waited for its key, and was then rejected, escaped every purge](a-waiting-message-escaped-every-purge.md) | Model-run reading of purging | Fixed |
 | [A server that was owed purged messages gets them empty](a-purge-empties-what-is-owed.md) | Model's reading of the manual | No fix is possible |
 | [A merge made state current that a purge had emptied](a-merge-brings-emptied-state-back.md) | Model-run test of the fixes to purging | Fixed |
+| [A message that waited for its key through a purge was then served and pushed](a-purge-missed-a-waiting-message.md) | Model-run test of clients | Fixed |
+| [`redact` missed a member event that waited for its key](a-takedown-missed-a-waiting-name.md) | Model-run test of clients | Fixed |

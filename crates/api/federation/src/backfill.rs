@@ -121,6 +121,7 @@ async fn ask_in_turn(
     let mut servers = servers.take_while(|_| began.elapsed() < MAX_ASKING_TIME);
     let (mut asking, mut tried, mut failure) = (FuturesUnordered::new(), 0, nothing());
     let (mut awaited, mut pages) = (BTreeSet::new(), BTreeMap::<usize, Page>::new());
+    let mut last_resort = None;
     while tried < MAX_PAGES_TRIED {
         let is_due = |turn: &usize, page: &mut Page| {
             awaited.first().is_none_or(|first| first > turn)
@@ -130,7 +131,11 @@ async fn ask_in_turn(
         let due = pages.extract_if(.., is_due).next();
         let filled = if let Some((_, page)) = due {
             tried += 1;
-            fill(page, events, end).await
+            let filled = fill(&page, events, end, false).await;
+            if filled == Err(only_pruned()) {
+                last_resort.get_or_insert(page);
+            }
+            filled
         } else {
             if pages.is_empty()
                 && let Some((turn, server)) = servers.next()
@@ -158,7 +163,10 @@ async fn ask_in_turn(
             Err(error) => failure = error,
         }
     }
-    Err(failure)
+    match last_resort {
+        Some(page) => fill(&page, events, end, true).await,
+        None => Err(failure),
+    }
 }
 
 async fn ask<'a>(
@@ -182,15 +190,17 @@ async fn ask<'a>(
 
 /// Commits what `asked` leads to in a page. Returns those of them that need no more asking.
 async fn fill(
-    Page { fetch, mut events }: Page<'_>,
+    Page { fetch, events }: &Page<'_>,
     asked: &[OwnedEventId],
     end: Option<Moment>,
+    is_last_resort: bool,
 ) -> Result<Vec<OwnedEventId>> {
+    let mut events = events.clone();
     events.retain(|event| end.is_none_or(|end| precedes(event, end)));
     let _permit = fetch.services.peers.fetch_permit(&fetch.server).await;
     let mut branch = Branch::behind(asked.iter().map(|id| (id.clone(), id.clone())).collect());
     if fetch.extend(&mut branch, events.clone()).await?.is_none() && end.is_none() {
-        find_way_into(&fetch, &mut branch, events, asked.into()).await?;
+        find_way_into(fetch, &mut branch, events, asked.into(), is_last_resort).await?;
     }
     fetch.commit(&mut branch, Source::Backfill).await?;
     let lacking = fetch.unknown(asked.into(), true).await?;
@@ -199,18 +209,25 @@ async fn fill(
 }
 
 /// No page holds the events that its server has rejected, and only those lead to what lies behind them.
+/// Nor does one hold what a purge or a denial has emptied there, which another server may have whole.
 async fn find_way_into(
     fetch: &Fetch<'_>,
     branch: &mut Branch,
     page: Vec<Box<RawValue>>,
     mut left_out: Vec<OwnedEventId>,
+    takes_pruned: bool,
 ) -> Result<()> {
     let began = Instant::now();
-    while branch.added < MAX_BACKFILL_EVENTS as usize
-        && began.elapsed() < MAX_ASKING_TIME
-        && fetch.extend(branch, fetch.fetch_each(left_out).await?).await?.is_some()
-        && fetch.extend(branch, page.clone()).await?.is_none()
-    {
+    while branch.added < MAX_BACKFILL_EVENTS as usize && began.elapsed() < MAX_ASKING_TIME {
+        let copies = fetch.fetch_each(left_out).await?;
+        if !takes_pruned && has_pruned(&copies) {
+            return Err(only_pruned());
+        }
+        if fetch.extend(branch, copies).await?.is_none()
+            || fetch.extend(branch, page.clone()).await?.is_some()
+        {
+            break;
+        }
         let parents = branch.events().flat_map(|it| &it.prev_events);
         let wanted = BTreeSet::from_iter(parents.filter(|id| branch.is_wanted(id)));
         left_out = wanted.into_iter().take(PARENTS_A_REQUEST).cloned().collect();
@@ -224,6 +241,10 @@ fn precedes(event: &RawValue, end: Moment) -> bool {
 
 fn has_pruned(page: &[Box<RawValue>]) -> bool {
     page.iter().any(|event| Pdu::is_pruned(event))
+}
+
+fn only_pruned() -> Error {
+    Error::not_found("That server has the history only without its content")
 }
 
 fn nothing() -> Error {

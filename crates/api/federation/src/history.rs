@@ -6,10 +6,10 @@ use halyard_http::{ApiResult, Ctx, Routes, Services, Signed};
 use halyard_model::{Error, Result, SignedEvent};
 use halyard_protocol::{
     gaps::IsOwed,
-    rooms::{FindEvent, GraphEvents, ReadGraph, Walk},
+    rooms::{FindEvent, FindStripped, GraphEvents, ReadGraph, Walk},
 };
 use ruma::{
-    MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedServerName, UInt,
+    MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, UInt,
     api::federation::{
         authorization::get_event_authorization::v1 as event_auth,
         backfill::get_backfill::v1 as backfill,
@@ -19,6 +19,7 @@ use ruma::{
         },
     },
 };
+use serde::{Deserialize, de::IgnoredAny};
 
 use crate::{
     backfill::fetch_history,
@@ -95,8 +96,33 @@ async fn backfill(ctx: Ctx, request: Signed<backfill::Request>) -> ApiResult<bac
     let Signed { origin, body } = request;
     let back =
         Walk::Backfill { from: few(body.v)?, limit: at_most(body.limit, MAX_BACKFILL_EVENTS) };
-    let events = raw(walk(&ctx, origin, body.room_id, back).await?.events);
+    let page = walk(&ctx, origin, body.room_id.clone(), back).await?.events;
+    let events = raw(without_denied(&ctx, body.room_id, page).await?);
     Ok(backfill::Response::new(ctx.server_name.clone(), MilliSecondsSinceUnixEpoch::now(), events))
+}
+
+/// Leaves out the messages that a denial has emptied here. The server that asks would keep such a copy for
+/// good, and another may have a whole one.
+async fn without_denied(
+    services: &Services,
+    room: OwnedRoomId,
+    mut page: Vec<SignedEvent>,
+) -> Result<Vec<SignedEvent>> {
+    #[derive(Deserialize)]
+    struct Fields {
+        sender: OwnedUserId,
+        state_key: Option<IgnoredAny>,
+    }
+
+    let is_denied = services.peers.denials().await;
+    let is_due = |it: Fields| it.state_key.is_none() && is_denied(it.sender.server_name());
+    let denied = page.iter().filter(|event| event.pdu.parse().is_ok_and(is_due));
+    let events = Vec::from_iter(denied.map(|event| event.id.clone()));
+    if !events.is_empty() {
+        let emptied = services.read(FindStripped { room, events }).await?;
+        page.retain(|event| !emptied.contains(&event.id));
+    }
+    Ok(page)
 }
 
 async fn state(ctx: Ctx, request: Signed<state::Request>) -> ApiResult<state::Response> {

@@ -185,7 +185,8 @@ impl Peers {
         checked.passed.pop().ok_or_else(|| checked.dropped.remove(0).1)
     }
 
-    async fn denials(&self) -> impl Fn(&ServerName) -> bool + use<> {
+    /// Which servers the operator has denied by name.
+    pub async fn denials(&self) -> impl Fn(&ServerName) -> bool + use<> {
         let policy = OptionFuture::from(self.0.policy.get().map(|read| read())).await;
         let policy = policy.and_then(Result::ok).filter(|it| !it.denied.is_empty());
         let peers = self.clone();
