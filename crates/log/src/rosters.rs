@@ -13,13 +13,17 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use futures::{StreamExt, stream};
+use futures::{StreamExt, future::join_all, stream};
 use halyard_cluster::{Cluster, calls::GetRoster};
 use halyard_model::{
     CommitHash, CommitNo, Epoch, Era, Format, Frontier, Hint, PartitionId, Record, Roster,
 };
-use halyard_protocol::{Declined, history::ReadRoster};
+use halyard_protocol::{
+    Declined,
+    history::{ReadLaterNames, ReadRoster},
+};
 use halyard_replica::{Batch, View};
+use halyard_wire::{Network, WireError};
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -35,6 +39,8 @@ const ADDITIONS_MAX: u16 = 1024;
 /// After a whole restart every worker may ask for every roster. They also lend to each other.
 const BETWEEN_ANSWERS: Duration = Duration::from_millis(100);
 const BETWEEN_SEEDS: Duration = Duration::from_secs(1);
+/// Well within what a worker waits for its answer.
+const SILENCE: Duration = Duration::from_millis(300);
 const SEEDS_AT_ONCE: usize = 8;
 
 #[derive(Serialize, Deserialize)]
@@ -226,18 +232,44 @@ impl Rosters {
 
 /// The fence takes this node past the place where the worker began to read the log.
 pub async fn answer(
-    leader: Arc<Leader>,
+    leader: &Arc<Leader>,
+    network: &Network,
     GetRoster(wanted): GetRoster,
 ) -> Result<Option<Arc<Roster>>, Declined> {
-    let log = leader.fence().await?;
-    let rosters = &mut *leader.rosters.lock();
-    // A log that has gone back lacks those who came later, and their syncs would lack the room.
-    if !log.is_sure_of(wanted.partition) && rosters.vouched_in != Some(log.era()) {
-        return Ok(None);
+    let (log, id) = (leader.fence().await?, wanted.partition);
+    let roster = {
+        let rosters = &mut *leader.rosters.lock();
+        // A log that has gone back lacks those who came later, and their syncs would lack the room.
+        if !log.is_sure_of(id) && rosters.vouched_in != Some(log.era()) {
+            return Ok(None);
+        }
+        let ordered = log.partitions.get(usize::from(id.0));
+        let is_unused =
+            log.epoch == wanted.epoch && ordered.is_some_and(|it| it.commit == CommitNo(0));
+        is_unused.then(|| Arc::new(Roster::new(log.map.format()))).or_else(|| rosters.lend(wanted))
+    };
+    let Some(mut roster) = roster else { return Ok(None) };
+    if !log.is_sure_of(id) {
+        let Some(names) = later_names(network, &log, id).await else { return Ok(None) };
+        Arc::make_mut(&mut roster).extend(names);
     }
-    let ordered = log.partitions.get(usize::from(wanted.partition.0));
-    let is_unused = log.epoch == wanted.epoch && ordered.is_some_and(|it| it.commit == CommitNo(0));
-    Ok(is_unused.then(|| Arc::new(Roster::new(log.map.format()))).or_else(|| rosters.lend(wanted)))
+    Ok(Some(roster))
+}
+
+/// No folder shows a return to a snapshot of its filesystem, so the partition's copies are asked too.
+/// `None` if none answers, in which case the log takes no writes either.
+async fn later_names(network: &Network, log: &Frontier, id: PartitionId) -> Option<Vec<Hint>> {
+    let query = ReadLaterNames(id, log.partitions.get(usize::from(id.0))?.commit);
+    let holders = log.map.partitions[usize::from(id.0)].holders();
+    let stores = holders.filter_map(|name| log.map.nodes.get(name));
+    let calls = stores.map(|it| network.call_unless_silent(&it.address, query.clone(), SILENCE));
+    let answers = join_all(Vec::from_iter(calls)).await.into_iter().filter_map(|it| match it {
+        Ok(names) => names,
+        // Release 0.4.0 cannot say.
+        Err(WireError::Unhandled) => (log.map.format() < Format(6)).then(Vec::new),
+        Err(_) => None,
+    });
+    answers.reduce(|all, more| [all, more].concat())
 }
 
 pub async fn keep_seeded(leader: Arc<Leader>, cluster: Cluster) {

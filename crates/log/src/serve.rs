@@ -40,7 +40,9 @@ pub fn register(network: &Network, leader: &Arc<Leader>, keeper: &Arc<Keeper>) {
         &Arc::new((leader.clone(), keeper.clone(), network.clone())),
         async |log, petition: Petition| grants::hear(&log.0, &log.1, &log.2, petition).await,
     );
-    serve(network, leader, rosters::answer);
+    serve(network, &Arc::new((leader.clone(), network.clone())), async |log, wanted| {
+        rosters::answer(&log.0, &log.1, wanted).await
+    });
     let audits = Arc::new(Audits::new(network, leader.clone()));
     serve(network, &audits, async |audits, AuditAll| audits.of_all().await);
     serve(network, keeper, async |keeper, heartbeat: Heartbeat| keeper.hear(heartbeat));

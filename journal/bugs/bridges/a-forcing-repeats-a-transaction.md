@@ -28,3 +28,4 @@ event from an unsent one, and it is better to repeat one than to drop it.
 ## Test
 
 The finder's script, and `forcing_repeats_a_full_transaction.py`, in which 17 of 40 messages came twice. It also forces after a split. No test loses a commit.
+`keeping/restore_repeats_events_to_a_bridge.py` shows what is left.

@@ -96,7 +96,7 @@
 | [After an orderly stop, a second log node could not crash for 15 s](a-stopped-log-node-delayed-a-pledge.md) | Model-run test of the fixes to recovery | Fixed, with a rest |
 | [A store of a new cluster once never listened](a-store-never-listened.md) | CI | Open |
 | [A log node on a snapshot waited for peers that were removed](an-old-log-node-waited-for-removed-peers.md) | Reading | Fixed |
-| [A log on old disks lent a short roster, and a sync lacked a room](an-old-logs-roster-hides-a-room.md) | Model-run test of recorded requests | Fixed, with a rest |
+| [A log on old disks lent a short roster, and a sync lacked a room](an-old-logs-roster-hides-a-room.md) | Model-run test of recorded requests | Fixed |
 | [An old `set-aside-N/` made forcing refuse to give a split up](an-old-set-aside-folder-blocked-forcing.md) | Model-run test of the fixes to recovery | Fixed |
 | [Forcing founded a lost parent empty, although its child had the rows](forcing-founded-a-parent-empty.md) | Reading | Fixed, with a rest |
 | [With a relay, forcing across a split never ended](forcing-hung-behind-a-relay.md) | Model-run test of the fixes to recovery | Fixed |
@@ -106,4 +106,4 @@
 | [Two repairs gave up on a full disk](two-repairs-gave-up-on-a-full-disk.md) | Reading | Fixed |
 | [A start on a current copy drops all one-time keys](a-current-copy-drops-one-time-keys.md) | Model's reading of the manual | No fix is possible |
 | [A child shed the newer rows of a parent that had gone back](a-child-shed-its-old-parents-newer-rows.md) | Model-run reading of the fixes to forcing | In part |
-| [A log on a snapshot hides a room of a dead partition](an-old-log-hides-a-dead-partitions-room.md) | Model-run reading of the fixes to recovery | Open |
+| [A log on a snapshot hides a room of a dead partition](an-old-log-hides-a-dead-partitions-room.md) | Model-run reading of the fixes to recovery | Fixed |

@@ -13,9 +13,16 @@ The log lends its roster of a partition that it cannot check, if its own folders
 
 ## Fix
 
-None. Nothing that is up can tell that snapshot from a plain restart of the log. Not lending would be right, but every sync at a new worker would then wait for a dead
-partition after such a restart, which `reads_go_on_when_the_log_restarts_while_a_partition_has_no_copy_up` and Contained forbid.
+Such a log now also asks the partition's copies whom their later commits name, adds those, and lends nothing if no copy answers. So a partition that has only lost its majority
+still holds up nobody else.
+
+One case cannot show: the only copy that is up had not got that join either. It is a return to snapshots that nothing within reach contradicts, which the limits list.
+
+## Cost
+
+After a whole restart of the log with no copy of some partition up, a worker that starts serves no sync until it gets that roster from another worker. Such a cluster already refused
+every write, which a play of the script's control confirmed.
 
 ## Test
 
-`keeping/old_log_hides_a_dead_partitions_room.py` shows it.
+`tests/known_issues/fixed/old_log_hides_a_dead_partitions_room.py`, also with `--two-die`.

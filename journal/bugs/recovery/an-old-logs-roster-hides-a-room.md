@@ -14,7 +14,7 @@ worker does not take the partition for empty because the log knows no commit of 
 
 ## Cost
 After a start on copies with a partition down, nobody can sync until that is back or recovery is forced. A return to snapshots of the filesystems looks
-like a power cut, so there the room can still be missing until its partition is back. To refuse then too would stop everyone after a power cut that leaves one partition down.
+like a power cut, and has [a fix of its own](an-old-log-hides-a-dead-partitions-room.md).
 
 ## Test
 `tests/known_issues/fixed/old_logs_roster_hides_a_room.py`

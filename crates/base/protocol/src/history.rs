@@ -6,8 +6,8 @@
 use std::sync::Arc;
 
 use halyard_model::{
-    CountingRules, Cursor, Delta, Epoch, Event, Membership, PartitionId, Position, Receipt,
-    Replaced, RoomTotals, Roster, StateKey, TimelineEvent, Unread,
+    CommitNo, CountingRules, Cursor, Delta, Epoch, Event, Hint, Membership, PartitionId, Position,
+    Receipt, Replaced, RoomTotals, Roster, StateKey, TimelineEvent, Unread,
 };
 use halyard_wire::{Lane, Message};
 use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId};
@@ -94,6 +94,17 @@ impl Message for ReadRosterOfCopy {
     const NAME: &'static str = "ReadRosterOfCopy";
     const IS_QUESTION: bool = true;
     type Reply = Option<Arc<Roster>>;
+}
+
+/// The users whom one copy's commits after this one name in rooms, which a log that went back may
+/// lack. `None` from a copy that cannot tell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadLaterNames(pub PartitionId, pub CommitNo);
+
+impl Message for ReadLaterNames {
+    const NAME: &'static str = "ReadLaterNames";
+    const IS_QUESTION: bool = true;
+    type Reply = Option<Vec<Hint>>;
 }
 
 /// Asks a worker for at least the partitions on which a user had a room before the call.

@@ -270,7 +270,7 @@ async fn save_outlived_rows(remote: &Remote, survey: &Survey, plan: &Plan) -> Re
         })?;
         println!(
             "partition-{parent} goes on from before partition-{child} left it. Its rows as of then \
-             are saved in {path} on {node}."
+             are saved in {path} on {node}. To serve them, restore a later backup or moment."
         );
     }
     Ok(())

@@ -6,18 +6,43 @@
 
 use std::sync::Arc;
 
-use halyard_model::{CommitNo, Roster};
+use halyard_model::{CommitNo, Hint, Roster};
 use halyard_protocol::{
     Query,
-    history::{ReadRoster, ReadRosterOfCopy},
+    history::{ReadLaterNames, ReadRoster, ReadRosterOfCopy},
 };
 
 use super::{Store, machine};
-use crate::{Rows, THIS_COMMIT, View, builder::Answer, hashes, ledger::HEAD};
+use crate::{
+    Rows, THIS_COMMIT, View,
+    builder::Answer,
+    hashes,
+    ledger::{COMMITS, HEAD},
+};
 
 pub(super) fn serve(store: &Store) {
     let serving = store.clone();
     store.0.cluster.network().on(move |ReadRosterOfCopy(query)| read(serving.clone(), query));
+    let serving = store.clone();
+    store.0.cluster.network().on(move |query| later_names(serving.clone(), query));
+}
+
+async fn later_names(store: Store, ReadLaterNames(id, after): ReadLaterNames) -> Option<Vec<Hint>> {
+    let hosted = store.hosted(id).ok().filter(|it| !it.group.status().voters.is_empty())?;
+    let (applied, unapplied) = hosted.group.view_and_unapplied().await.ok()?;
+    let read = move || {
+        let rows = machine::rows(applied, THIS_COMMIT);
+        let head = HEAD.get(&rows, ()).unwrap_or_default();
+        let applied = (after.0..head.commit.0).map(|it| COMMITS.get(&rows, CommitNo(it).next()));
+        let unapplied = head.commits_in(&unapplied).into_iter().map(|it| Some(it.summary()));
+        let mut names = Vec::new();
+        for summary in applied.chain(unapplied) {
+            let Some(notice) = summary.map(|it| it.notice) else { return Ok(None) };
+            names.extend(notice.users.into_iter().filter(|_| notice.room.is_some()));
+        }
+        Ok(Some(names))
+    };
+    store.0.threads.batches.run(read).await.ok()?
 }
 
 async fn read(store: Store, query: ReadRoster) -> Option<Arc<Roster>> {
