@@ -90,7 +90,7 @@ impl Owed {
         Self { bytes: (ENVELOPE_BYTES + copies * json_bytes(&item) + bytes) as u32, item }
     }
 
-    fn event(room: &RoomId, event: &Event) -> Self {
+    pub fn event(room: &RoomId, event: &Event) -> Self {
         let Event { id, kind, sender, state_key, redacts, unsigned, .. } = event;
         let names = json_bytes(&(kind, sender, state_key, redacts, &unsigned.replaces_state));
         let extra = match &unsigned.extra {

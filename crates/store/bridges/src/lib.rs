@@ -8,6 +8,7 @@ mod aliases;
 mod briefing;
 mod followers;
 mod items;
+mod late;
 mod queue;
 mod registry;
 mod sight;
@@ -36,8 +37,9 @@ fn consume(txn: &mut Txn, copies: &Copies) -> Result<()> {
             let Some((edition, registry)) = copies.of(txn) else { return Ok(()) };
             let interests = followers::update(txn, edition, &registry, &commit)?;
             for ((number, bridge), interest) in registry.numbered().zip(interests) {
+                let mut items = late::of_room(txn, bridge, &interest, &commit)?;
                 let is_joined = |user: &_| followers::is_joined(txn, &commit.room, user);
-                let mut items = items::of_room(bridge, &interest, &commit, is_joined);
+                items.extend(items::of_room(bridge, &interest, &commit, is_joined));
                 if interest.lacks_keys(bridge, &commit) {
                     followers::allow_for_members(txn, &commit)?;
                     items.extend(briefing::of_room(txn, &commit.room));

@@ -64,7 +64,7 @@ pub use remnants::{Remnant, without_quoted_reason};
 use ruma::ServerName;
 pub use state::membership;
 pub use sticky::{if_sticky, sticky_from};
-pub use timeline::{events_before, is_listed, read_event, read_timeline};
+pub use timeline::{events_before, if_shown_to_any, is_listed, read_event, read_timeline};
 pub use watches::set as set_watches;
 
 pub fn register(builder: &mut Builder, server_name: &ServerName) {

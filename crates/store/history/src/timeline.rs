@@ -12,13 +12,14 @@ use halyard_partition::{Row, Rows, Table, TableNo, Txn, View};
 use halyard_protocol::history::{
     Entry, Page, ReadActivity, ReadEvent, ReadRelations, ReadTimeline,
 };
-use ruma::{EventId, OwnedEventId, OwnedRoomId, RoomId};
+use ruma::{EventId, OwnedEventId, OwnedRoomId, OwnedUserId, RoomId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
     annotations, erased_users,
     events::{self, Place, Stored},
     purging::{self, purged_upto},
+    state,
 };
 
 /// Runs of ids, by the index of each run's first.
@@ -341,6 +342,21 @@ pub fn replies_before(
 pub fn read_event(view: &View, query: ReadEvent) -> Result<Option<Entry>> {
     Ok(events::find(view, &query.room, &query.event)
         .and_then(|stored| entry(view, &query.room, stored)))
+}
+
+/// A listed event, if history visibility shows it to one of these members, who are joined now.
+pub fn if_shown_to_any(
+    rows: &Rows,
+    room: &RoomId,
+    id: &EventId,
+    members: &[OwnedUserId],
+) -> Option<Arc<Event>> {
+    let Stored { shown, place, .. } = events::find(rows, room, id).filter(|it| it.in_timeline)?;
+    let then = |user| state::membership_at(rows, room, user, place.commit);
+    members
+        .iter()
+        .any(|user| shown.audience.includes(user, then(user), true))
+        .then_some(shown.event)
 }
 
 /// A cursor between commits, or past the horizon, falls at the end of the commit before it.

@@ -140,3 +140,24 @@ async fn a_network_lists_a_room_through_an_upgrade_and_only_while_it_is_open() -
     assert!(listed().await?.is_empty());
     Ok(())
 }
+
+#[tokio::test]
+async fn a_message_that_comes_after_its_reply_is_sent_to_the_bridges_that_may_see_it() -> Result<()>
+{
+    let s = Story::once().await?;
+    let (early, _) = with_ivy(&s, Value::Null).await?;
+    let joined = json!({ "history_visibility": "joined" });
+    let set = s.olive.put(&s.path("state/m.room.history_visibility"), joined).await?;
+    let base = serde_json::from_value(set["event_id"].clone())?;
+    let late = s.withheld(Draft::message(ADMIN, "late"), &[&base]).await?;
+    s.far.set_hidden(&s.room, &late, true)?;
+    let reply = s.remote(Draft::message(ADMIN, "reply"), &[&late]).await?;
+    early.events_until(&reply).await?;
+    let newcomer = logger(&s).await?;
+    newcomer.bot.join(&s.room).await?;
+    s.far.set_hidden(&s.room, &late, false)?;
+    s.far.deliver(&s.room, std::slice::from_ref(&late)).await?;
+    assert_eq!(messages(&events(&early).await?), [reply, late]);
+    assert_eq!(messages(&events(&newcomer).await?), [""; 0]);
+    Ok(())
+}
