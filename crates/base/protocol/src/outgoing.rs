@@ -132,6 +132,11 @@ impl Message for RedactedInQueue {
     type Reply = ();
 }
 
+/// The events of those of a queue's rows in which one has been redacted. Since format 6.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadRedactedRows(pub Vec<CommitNo>);
+request!(Query ReadRedactedRows in Bulk -> Vec<Json>);
+
 /// One page of a partition's queue, cut down to some destinations.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadQueue {

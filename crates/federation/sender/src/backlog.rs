@@ -78,6 +78,8 @@ pub struct Transaction {
     pub payloads: Vec<Payload>,
     /// When the newest durable payload was queued, if there is any.
     pub queued_at_ms: Option<u64>,
+    /// The same for the oldest.
+    pub waits_since_ms: Option<u64>,
     /// How many of the payloads are durable.
     pub held: usize,
     /// More is waiting than fitted.
@@ -210,11 +212,13 @@ impl Backlog {
         }
         let fitting = || places.iter().map(|place| &self.held[*place].owed);
         let queued_at_ms = fitting().map(|owed| owed.queued_at_ms).max();
+        let waits_since_ms = fitting().map(|owed| owed.queued_at_ms).min();
         payloads.extend(fitting().map(|owed| owed.shared.payload.clone()));
         let held = places.len();
         (!payloads.is_empty()).then_some(Transaction {
             payloads,
             queued_at_ms,
+            waits_since_ms,
             held,
             is_full,
             places,
@@ -241,11 +245,18 @@ impl Backlog {
     pub fn redact(&mut self, redacted: &Arc<Shared>) {
         let Some(wanted) = redacted.signatures() else { return };
         for held in &mut self.held {
-            if held.owed.shared.signatures() == Some(wanted) {
+            if held.owed.shared.signatures() == Some(wanted) && redacted.bytes() < held.bytes() {
                 self.held_bytes = self.held_bytes + redacted.bytes() - held.bytes();
                 held.owed.shared = redacted.clone();
             }
         }
+    }
+
+    /// The rows that a transaction's events are from.
+    pub fn rows_of(&self, transaction: &Transaction) -> HashMap<PartitionId, Vec<CommitNo>> {
+        let held = transaction.places.iter().map(|place| &self.held[*place]);
+        let events = held.filter(|held| matches!(held.owed.shared.payload, Payload::Pdu(_)));
+        events.map(|held| (held.partition, held.commit)).dedup().into_group_map()
     }
 
     /// Brings a transaction that is to be repeated up to date with redactions.

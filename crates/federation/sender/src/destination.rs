@@ -9,12 +9,18 @@ use std::{
     time::Duration,
 };
 
-use futures::{StreamExt, future::try_join_all, stream::FuturesUnordered};
-use halyard_model::{CommitNo, Error, PartitionId, Result};
+use futures::{
+    StreamExt,
+    future::{join_all, try_join_all},
+    stream::FuturesUnordered,
+};
+use halyard_model::{CommitNo, Error, Format, Frontier, PartitionId, Result};
 use halyard_peers::{Receipt, now_ms};
 use halyard_protocol::{
     errands::ReadIfRedacted,
-    outgoing::{ForgetMissed, Missed, NoteMissed, Payload, ReadMissed, Slots, owner},
+    outgoing::{
+        ForgetMissed, Missed, NoteMissed, Payload, ReadMissed, ReadRedactedRows, Slots, owner,
+    },
 };
 use halyard_runner::{RETRY_PAUSE, back_off, persist};
 use parking_lot::Mutex;
@@ -45,7 +51,8 @@ const SHORTEST_PAUSE: Duration = Duration::from_millis(100);
 const TRIES: usize = 10;
 /// How long a transaction waits to learn whether anything is set aside that should go first.
 const ASIDE_READ_WITHIN: Duration = Duration::from_secs(2);
-/// What has waited for longer leaves only after a fence.
+const REDACTIONS_READ_WITHIN: Duration = Duration::from_secs(1);
+/// What has waited for longer leaves only after a fence, and a look for redactions.
 const NEW_FOR_MS: u64 = 1000;
 
 pub struct Destination {
@@ -195,10 +202,11 @@ impl Destination {
         let (id, started) = (rand::random(), Instant::now());
         let mut place = None;
         let mut has_waited =
-            transaction.queued_at_ms.is_some_and(|at| now_ms().abs_diff(at) > NEW_FOR_MS);
+            transaction.waits_since_ms.is_some_and(|at| now_ms().abs_diff(at) > NEW_FOR_MS);
         let outcome = loop {
             if std::mem::replace(&mut has_waited, true) {
-                persist(|| self.confirm_ownership(sender)).await;
+                let log = persist(|| self.confirm_ownership(sender)).await;
+                self.learn_of_redactions(sender, &log, transaction).await;
                 self.backlog().refresh(transaction);
             }
             let began = Instant::now();
@@ -251,11 +259,27 @@ impl Destination {
     }
 
     /// Only the owner is told of redactions, and a node that was paused or cut off may be that no more.
-    async fn confirm_ownership(&self, sender: &Sender) -> Result<()> {
+    async fn confirm_ownership(&self, sender: &Sender) -> Result<Arc<Frontier>> {
         let log = sender.feed.fresh().await?;
         let own =
             owner(&log.map, Slots::of(&self.server)).filter(|it| it.0 == sender.cluster.name());
-        own.map(drop).ok_or_else(|| Error::unavailable("the shift has ended"))
+        own.ok_or_else(|| Error::unavailable("the shift has ended"))?;
+        Ok(log)
+    }
+
+    /// Word of one may still be on its way. A partition that does not answer stops no other's events.
+    async fn learn_of_redactions(&self, sender: &Sender, log: &Frontier, of: &Transaction) {
+        if log.map.format() < Format(6) {
+            return;
+        }
+        let rows = self.backlog().rows_of(of);
+        let reads = rows.into_iter().map(|(partition, rows)| async move {
+            let read = sender.cluster.read_partition(log, partition, ReadRedactedRows(rows));
+            timeout(REDACTIONS_READ_WITHIN, read).await.ok()?.ok()
+        });
+        for pdu in join_all(reads).await.into_iter().flatten().flatten() {
+            self.backlog().redact(&sender.pool.share(Payload::Pdu(pdu)));
+        }
     }
 
     /// Goes on with a round, to its end or to a payload that is refused. Fails if the server does.

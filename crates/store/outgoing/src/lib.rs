@@ -16,6 +16,7 @@ pub fn register(builder: &mut Builder) {
         .owners_in_values(&queue::QUEUE, queue::owner)
         .command(queue::queue_edu)
         .query(queue::read_queue)
+        .query(queue::read_redacted)
         .query(queue::read_progress)
         .slow_command(queue::save_progress)
         .command(key_documents::save)

@@ -10,7 +10,7 @@ use halyard_model::{CommitNo, Json, Result};
 use halyard_partition::{THIS_COMMIT, Table, TableNo, Txn, View};
 use halyard_protocol::outgoing::{
     Addressees, Parcel, Payload, Progress, QueueCursor, QueueEdu, QueuePage, ReadProgress,
-    ReadQueue, RedactedInQueue, SaveProgress, Slots,
+    ReadQueue, ReadRedactedRows, RedactedInQueue, SaveProgress, Slots,
 };
 use ruma::{
     EventId, MilliSecondsSinceUnixEpoch, OwnedServerName, exports::serde_json::Value,
@@ -90,6 +90,17 @@ pub fn redact_pdu(
     })?;
     QUEUE.put(txn, (commit,), &parcels);
     Some(redacted)
+}
+
+/// Only a redaction writes a row again.
+pub fn read_redacted(view: &View, ReadRedactedRows(rows): ReadRedactedRows) -> Result<Vec<Json>> {
+    let redacted = rows.into_iter().filter(|row| QUEUE.stamp(view, (*row,)) > Some(*row));
+    let parcels = redacted.filter_map(|row| QUEUE.get(view, (row,))).flatten();
+    let pdus = parcels.flat_map(|parcel| parcel.payloads).filter_map(|payload| match payload {
+        Payload::Pdu(pdu) => Some(pdu),
+        Payload::Edu(_) => None,
+    });
+    Ok(pdus.collect())
 }
 
 /// Whether a server has yet to take what `commit` queued for it, or a commit shortly before that.

@@ -102,8 +102,13 @@ impl<K: Key, V: Serialize + DeserializeOwned> Table<K, V> {
         self.stamped_with(key, |key| self.stored(rows, key))
     }
 
+    /// The commit that wrote the row, which is not decoded.
+    pub fn stamp(&self, rows: &Rows, key: impl AsKey<Key = K>) -> Option<CommitNo> {
+        Some(self.stored(rows, &self.encode(&key).bytes)?.0)
+    }
+
     pub fn contains(&self, rows: &Rows, key: impl AsKey<Key = K>) -> bool {
-        self.stored(rows, &self.encode(&key).bytes).is_some()
+        self.stamp(rows, key).is_some()
     }
 
     /// The rows whose keys start with `prefix`, such as `(room,)`, in order. It is lazy, and
