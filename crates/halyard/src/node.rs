@@ -287,6 +287,7 @@ impl Node {
         };
         let worker = Worker::start(cluster.clone(), feed.clone(), worker_config);
         halyard_moderation::servers::enforce(&peers, cluster.clone(), feed.clone(), worker.clone());
+        halyard_account_api::unanswered::answer_other_workers(&cluster);
         halyard_sender::start(cluster.clone(), feed.clone(), peers.clone());
         Ok(Arc::new(Services {
             server_name,

@@ -21,6 +21,7 @@ async def retry_at(worker: int) -> list[str]:
         await site.launch("log-1", "store-1", "store-2", "store-3", "sync-1", "sync-2")
         ann = await site.user("ann")
         await ann.create_room()
+        await ann.at(site.urls[1]).create_room()
         tell_two(signal.SIGSTOP)
         if not CONTROL:
             with suppress(TimeoutError):
@@ -33,5 +34,5 @@ async def retry_at(worker: int) -> list[str]:
             await asyncio.sleep(1)
             status = await create()
         await asyncio.sleep(3)
-        made = len((await ann.must("GET", "/joined_rooms"))["joined_rooms"]) - 1
+        made = len((await ann.must("GET", "/joined_rooms"))["joined_rooms"]) - 2
         return [f"there are {made} rooms"] * (made != 1)

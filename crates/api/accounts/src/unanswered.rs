@@ -3,13 +3,17 @@
 //! Equal requests may ask for two things. So one is taken for a retry only if an earlier one ended
 //! without its answer: with an error, or because its client hung up.
 
-use std::{collections::BTreeMap, pin::pin, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, future::ready, pin::pin, sync::Arc, time::Duration};
 
+use futures::future::join_all;
 use halyard_cluster::Cluster;
 use halyard_http::{Connection, Services};
-use halyard_model::{Error, Result};
-use halyard_protocol::unanswered::{FindUnanswered, LeaveUnanswered, Made, SINCE, TakeUnanswered};
+use halyard_model::{Error, Result, Role};
+use halyard_protocol::unanswered::{
+    AnnounceTry, FindUnanswered, HasForsakenTry, LeaveUnanswered, Made, SINCE, TakeUnanswered,
+};
 use parking_lot::Mutex;
+use quick_cache::unsync::Cache;
 use ruma::OwnedUserId;
 use tokio::time::{sleep, timeout};
 
@@ -19,6 +23,9 @@ const PAUSE: Duration = Duration::from_millis(50);
 
 /// How long a retry waits for the try before it.
 const PATIENCE: Duration = Duration::from_secs(5);
+const SILENCE: Duration = Duration::from_millis(500);
+const REQUESTS_REMEMBERED: usize = 4096;
+const WORKERS_A_REQUEST: usize = 4;
 
 /// The user, the request, and a number for each try.
 type TryId = (OwnedUserId, String, u64);
@@ -38,6 +45,28 @@ impl Drop for Listing {
     fn drop(&mut self) {
         UNDER_WAY.lock().remove(&self.0);
     }
+}
+
+fn has_forsaken_try(HasForsakenTry { user, request }: &HasForsakenTry) -> bool {
+    let id = |number| (user.clone(), request.clone(), number);
+    UNDER_WAY.lock().range(id(0)..=id(u64::MAX)).any(|(_, caller)| match caller {
+        Caller::On(connection) => connection.is_some_and(Connection::has_ended),
+        Caller::Unanswered => true,
+    })
+}
+
+/// Only the worker that has a try can tell whether its client still waits.
+pub fn answer_other_workers(cluster: &Cluster) {
+    let announced = Mutex::new(Cache::<_, Vec<String>>::new(REQUESTS_REMEMBERED));
+    cluster.network().on::<AnnounceTry>(move |AnnounceTry { user, request, address }| {
+        let (mut announced, key) = (announced.lock(), (user, request));
+        let mut others = announced.get(&key).cloned().unwrap_or_default();
+        others.retain(|other| *other != address);
+        let newest_first = [address].into_iter().chain(others.clone());
+        announced.insert(key, newest_first.take(WORKERS_A_REQUEST).collect());
+        ready(others)
+    });
+    cluster.network().on::<HasForsakenTry>(|ask| ready(has_forsaken_try(&ask)));
 }
 
 /// One try of a request. If it is dropped unanswered, what it has made is left for the next.
@@ -60,46 +89,67 @@ impl Attempt {
         if self.cluster.format() < SINCE {
             return Ok(None);
         }
-        if self.would_overtake() {
-            let settled = async {
-                while self.would_overtake() {
-                    halyard_budget::step_aside();
-                    sleep(PAUSE).await;
-                }
-            };
-            let too_slow =
-                |_| Error::unavailable("an earlier try of this request is still under way");
-            timeout(PATIENCE, settled).await.map_err(too_slow)?;
-            services.feed.fresh().await?;
-        }
+        let ask = HasForsakenTry { user: self.user.clone(), request: self.request.clone() };
+        let settled = async {
+            let mut others = self.saying_yes(self.announce().await, &ask, SILENCE).await;
+            while has_forsaken_try(&ask) || !others.is_empty() {
+                halyard_budget::step_aside();
+                sleep(PAUSE).await;
+                others = self.saying_yes(others, &ask, PATIENCE).await;
+            }
+        };
+        let too_slow = |_| Error::unavailable("an earlier try of this request is still under way");
+        timeout(PATIENCE, settled).await.map_err(too_slow)?;
         let (user, request) = (self.user.clone(), self.request.clone());
         services.read(FindUnanswered { user, request }).await
     }
 
-    fn id(&self, number: u64) -> TryId {
-        (self.user.clone(), self.request.clone(), number)
+    /// Returns the other workers that may have a try. A worker that is silent stops no request.
+    async fn announce(&self) -> Vec<String> {
+        let (map, network) = (self.cluster.map(), self.cluster.network());
+        let Some((_, node)) = map.owner_among(Role::Sync, self.user.as_str()) else {
+            return Vec::new();
+        };
+        let (user, request) = (self.user.clone(), self.request.clone());
+        let announce = AnnounceTry { user, request, address: network.address().into() };
+        network.call_unless_silent(&node.address, announce, SILENCE).await.unwrap_or_default()
     }
 
-    fn would_overtake(&self) -> bool {
-        UNDER_WAY.lock().range(self.id(0)..=self.id(u64::MAX)).any(|(_, caller)| match caller {
-            Caller::On(connection) => connection.is_some_and(Connection::has_ended),
-            Caller::Unanswered => true,
-        })
+    async fn saying_yes(
+        &self,
+        workers: Vec<String>,
+        ask: &HasForsakenTry,
+        silence: Duration,
+    ) -> Vec<String> {
+        let call =
+            |it: &String| self.cluster.network().call_unless_silent(it, ask.clone(), silence);
+        let replies = join_all(Vec::from_iter(workers.iter().map(call))).await;
+        workers
+            .into_iter()
+            .zip(replies)
+            .filter(|it| matches!(it.1, Ok(true)))
+            .map(|it| it.0)
+            .collect()
     }
 
     fn list(&mut self) {
-        let id = self.id(rand::random());
+        let id = (self.user.clone(), self.request.clone(), rand::random());
         UNDER_WAY.lock().insert(id.clone(), Caller::On(Connection::own()));
         self.listing = Some(Arc::new(Listing(id)));
     }
 
     /// False if another try has.
-    pub async fn adopt(&mut self, Made { attempt, id }: Made) -> Result<bool> {
-        let (user, request) = (self.user.clone(), self.request.clone());
+    pub async fn adopt(&mut self, made: Made) -> Result<bool> {
         self.list();
-        let is_ours = self.cluster.write(TakeUnanswered { user, request, attempt }).await?;
-        self.made = is_ours.then_some(id);
+        let is_ours = self.take(&made).await?;
+        self.made = is_ours.then_some(made.id);
         Ok(is_ours)
+    }
+
+    /// No later try finds that. False if another has taken it.
+    pub async fn take(&self, &Made { attempt, .. }: &Made) -> Result<bool> {
+        let (user, request) = (self.user.clone(), self.request.clone());
+        self.cluster.write(TakeUnanswered { user, request, attempt }).await
     }
 
     /// Unless `write` is refused, it counts as having made that.

@@ -10,10 +10,10 @@ use halyard_protocol::{
     accounts::DeleteAlias,
     finding::SetListed,
     history::{ReadTimeline, RoomOf},
-    rooms::{CreateListedRoom, CreateRoom, Draft},
+    rooms::{AbandonRoom, CreateListedRoom, CreateRoom, Draft},
 };
 use ruma::{
-    MilliSecondsSinceUnixEpoch, OwnedRoomId, OwnedUserId, RoomId, UserId,
+    MilliSecondsSinceUnixEpoch, OwnedRoomAliasId, OwnedRoomId, OwnedUserId, RoomId, UserId,
     api::client::room::{
         Visibility,
         create_room::v3::{Request, Response},
@@ -30,6 +30,8 @@ use crate::{
 
 /// How often a new room draws another id, because its partition is down.
 const REDRAWS: usize = 32;
+/// How many unanswered tries a request goes through, for one whose room it can be given.
+const EARLIER_TRIES: usize = 8;
 
 pub async fn create_room(ctx: Ctx, request: Client<Request>) -> ApiResult<Response> {
     let Client { user, device, bridge, body, .. } = request;
@@ -61,31 +63,13 @@ pub async fn create_room(ctx: Ctx, request: Client<Request>) -> ApiResult<Respon
         return Ok(attempt.answer(Response::new(room)));
     }
 
-    // The alias goes first: if it is taken, no room may be left behind.
     if let Some(alias) = &alias {
         ctx.bridges.check_alias(bridge.as_deref(), alias).await?;
-        claim_alias(&ctx, alias, &room, &user).await.map_err(|error| match error {
-            Error::Refused { status: 409, message, .. } => {
-                Error::refused(400, "M_ROOM_IN_USE", message)
-            }
-            other => other,
-        })?;
     }
-    let version = new_room.version;
-    let command = CreateRoom { room: room.clone(), version, create, drafts };
+    let command = CreateRoom { room: room.clone(), version: new_room.version, create, drafts };
     let is_public = body.visibility == Visibility::Public;
     let is_listed_at_once = is_public && ctx.cluster.format() >= Format(6);
-    let created = match is_listed_at_once {
-        true => attempt.make(room.as_str(), ctx.cluster.write(CreateListedRoom(command))).await,
-        false => attempt.make(room.as_str(), ctx.cluster.write(command)).await,
-    };
-    if let (Err(Error::Refused { .. } | Error::Overloaded { .. }), Some(alias)) = (&created, alias)
-    {
-        // This only saves space, so its failure does not matter.
-        let (user, room) = (user.clone(), room.clone());
-        _ = ctx.cluster.write(DeleteAlias { alias, user, room, moderates: false }).await;
-    }
-    created?;
+    attempt.make(room.as_str(), make(&ctx, &user, alias, command, is_listed_at_once)).await?;
 
     if is_public && !is_listed_at_once {
         let listing = SetListed { room: room.clone(), is_listed: true };
@@ -95,31 +79,78 @@ pub async fn create_room(ctx: Ctx, request: Client<Request>) -> ApiResult<Respon
     Ok(attempt.answer(Response::new(room)))
 }
 
-/// The room of an equal request that got no answer, if it was made, and all that has happened in
-/// it since are the invites and joins of those whom the request invites.
+/// The alias goes first: if it is taken, no room may be left behind.
+async fn make(
+    services: &Services,
+    user: &UserId,
+    alias: Option<OwnedRoomAliasId>,
+    command: CreateRoom,
+    is_listed: bool,
+) -> Result<()> {
+    let room = command.room.clone();
+    if let Some(alias) = &alias {
+        claim_alias(services, alias, &room, user).await.map_err(|error| match error {
+            Error::Refused { status: 409, message, .. } => {
+                Error::refused(400, "M_ROOM_IN_USE", message)
+            }
+            other => other,
+        })?;
+    }
+    let created = match is_listed {
+        true => services.cluster.write(CreateListedRoom(command)).await,
+        false => services.cluster.write(command).await,
+    };
+    if let (Err(Error::Refused { .. } | Error::Overloaded { .. }), Some(alias)) = (&created, alias)
+    {
+        // This only saves space, so its failure does not matter.
+        let delete = DeleteAlias { alias, user: user.into(), room, moderates: false };
+        _ = services.cluster.write(delete).await;
+    }
+    created
+}
+
+/// The room of an equal request that got no answer.
 async fn adopt_earlier(
     services: &Services,
     user: &UserId,
     invited: &[OwnedUserId],
     attempt: &mut Attempt,
 ) -> Result<Option<OwnedRoomId>> {
-    let Some(made) = attempt.earlier(services).await? else { return Ok(None) };
-    let room = RoomId::parse(&made.id).map_err(Error::invalid_param)?;
-    let own = services.read(RoomOf { room: room.clone(), user: user.into() }).await?;
+    for _ in 0..EARLIER_TRIES {
+        let Some(made) = attempt.earlier(services).await? else { break };
+        let room = RoomId::parse(&made.id).map_err(Error::invalid_param)?;
+        // Its commit could otherwise land after ours.
+        let is_unmade = services.cluster.write(AbandonRoom { room: room.clone(), alias: None });
+        if is_unmade.await? || !is_as_made(services, &room, user, invited).await? {
+            attempt.take(&made).await?;
+        } else {
+            return Ok(attempt.adopt(made).await?.then_some(room));
+        }
+    }
+    Ok(None)
+}
+
+/// Whether all that has happened in a room since it was made are the invites and joins of `invited`.
+async fn is_as_made(
+    services: &Services,
+    room: &RoomId,
+    user: &UserId,
+    invited: &[OwnedUserId],
+) -> Result<bool> {
+    let own = services.read(RoomOf { room: room.into(), user: user.into() }).await?;
     let Some(join) = own.and_then(|own| own.memberships.into_iter().next()) else {
-        return Ok(None);
+        return Ok(false);
     };
     let [after, before] = [join.position, services.feed.current().position].map(Cursor::end_of);
     let since =
-        ReadTimeline { room: room.clone(), after, before, backwards: true, limit: LARGEST_PAGE };
+        ReadTimeline { room: room.into(), after, before, backwards: true, limit: LARGEST_PAGE };
     let since = services.read(since).await?;
     let keys = BTreeSet::from_iter(invited.iter().map(|user| Some(StateKey::member(user))));
     let is_as_asked = |event: &Event| {
         keys.contains(&event.slot())
             && matches!(event.membership, Some(Membership::Invite | Membership::Join))
     };
-    let is_usable = !since.more && since.entries.iter().all(|it| is_as_asked(&it.event.event));
-    Ok((is_usable && attempt.adopt(made).await?).then_some(room))
+    Ok(!since.more && since.entries.iter().all(|it| is_as_asked(&it.event.event)))
 }
 
 /// Those who have no membership yet. This fails only if an invite can be neither made nor stored.

@@ -1,6 +1,7 @@
 //! What a request without a transaction id has made, if its client was never told. Since format 6.
 
 use halyard_model::Format;
+use halyard_wire::Message;
 use ruma::OwnedUserId;
 use serde::{Deserialize, Serialize};
 
@@ -41,3 +42,29 @@ pub struct TakeUnanswered {
 }
 request!(Command TakeUnanswered by user -> bool);
 ordered!(ByState: TakeUnanswered);
+
+/// Tells the worker that a request falls to that another has begun a try of it. The reply has the
+/// addresses of those that lately did the same.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AnnounceTry {
+    pub user: OwnedUserId,
+    pub request: String,
+    pub address: String,
+}
+
+impl Message for AnnounceTry {
+    const NAME: &'static str = "unanswered.AnnounceTry";
+    type Reply = Vec<String>;
+}
+
+/// Whether a worker has a try whose client has gone, and that has yet to end or to leave its note.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct HasForsakenTry {
+    pub user: OwnedUserId,
+    pub request: String,
+}
+
+impl Message for HasForsakenTry {
+    const NAME: &'static str = "unanswered.HasForsakenTry";
+    type Reply = bool;
+}

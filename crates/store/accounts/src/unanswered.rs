@@ -54,7 +54,11 @@ fn leave(txn: &mut Txn, LeaveUnanswered { user, request, made }: LeaveUnanswered
         UNANSWERED.scan(txn, (&user,)).partition(|it| it.value.until_ms > now);
     over.into_iter().for_each(|row| UNANSWERED.delete(txn, row.key));
     let key = (&user, &request, made.attempt);
-    if kept.len() < MOST_KEPT && ACCOUNTS.contains(txn, &user) && !UNANSWERED.contains(txn, key) {
+    if ACCOUNTS.contains(txn, &user) && !UNANSWERED.contains(txn, key) {
+        let oldest = kept.iter().min_by_key(|row| row.value.until_ms);
+        if let Some(oldest) = oldest.filter(|_| kept.len() >= MOST_KEPT) {
+            UNANSWERED.delete(txn, oldest.key.clone());
+        }
         UNANSWERED.put(txn, key, &Note { id: made.id, until_ms: now + KEPT_MS, is_taken: false });
     }
     Ok(())

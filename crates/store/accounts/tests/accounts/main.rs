@@ -9,6 +9,7 @@ mod old_rows;
 mod order;
 mod sessions;
 mod to_device;
+mod unanswered;
 
 use halyard_model::{AccountChange, Commit, Error, Position, Session};
 use halyard_partition::testing::MemoryPartition;
