@@ -81,7 +81,12 @@ struct Batch<'a> {
 
 pub async fn copy(pass: &Arc<Pass>) -> Result<()> {
     let rows: Vec<(OwnedUserId,)> = pass.database.rows("SELECT name FROM users", &[]).await?;
-    let users = rows.into_iter().map(|(user,)| user.into()).chain(pass.target.moved("@").await?);
+    for file in &pass.settings.unread_bridges {
+        let file = file.display();
+        pass.report.changed(format!("{file} cannot be read, so that bridge's name may be free"));
+    }
+    let users = rows.into_iter().map(|(user,)| user).chain(pass.settings.bots.clone());
+    let users = users.map(String::from).chain(pass.target.moved("@").await?);
     let (users, refused) = (Vec::<String>::from_iter(users.unique()), Refused::default());
     pass.report.advance("accounts", 0, users.len());
     let batches = Vec::from_iter(users.chunks(USERS_A_BATCH).map(Vec::from));
@@ -146,11 +151,12 @@ impl<'a> Batch<'a> {
         let (users, mut accounts) = ([Parameter::texts(names)], HashMap::new());
         let sql = USERS.replace("{files}", files::KEPT);
         let mut rows = pass.database.rows::<Row>(&sql, &users).await?;
-        // A name whose row has been deleted, or cannot be read, comes deactivated.
+        // A name whose row has been deleted, or cannot be read, comes deactivated. A bridge needs none.
         for name in names.iter().filter(|name| rows.iter().all(|row| row.0 != **name)).collect_vec()
         {
             let (no, user) = (false, name.as_str().try_into()?);
-            rows.push((user, None, true, no, no, no, no, None, no, None, None, None, None, None));
+            let gone = !pass.settings.bots.contains(&user);
+            rows.push((user, None, gone, no, no, no, no, None, no, None, None, None, None, None));
         }
         for row in rows {
             let (

@@ -11,7 +11,7 @@ use halyard_identity::Identity;
 use halyard_model::now_ms;
 use halyard_protocol::outgoing::{KeyStanding, ServerKey};
 use itertools::Itertools;
-use ruma::{OwnedServerName, ServerName, serde::Base64};
+use ruma::{OwnedServerName, OwnedUserId, ServerName, UserId, serde::Base64};
 use serde_norway::Value;
 
 use crate::database::{Address, postgres};
@@ -52,6 +52,10 @@ pub struct Settings {
     pub(crate) accounts_expire: bool,
     pub(crate) messages_expire: bool,
     pub(crate) features: Vec<&'static str>,
+    /// Each bridge's own user, for whom Synapse may have no account.
+    pub(crate) bots: Vec<OwnedUserId>,
+    /// The bridges' files from which none could be read.
+    pub(crate) unread_bridges: Vec<PathBuf>,
 }
 
 impl Settings {
@@ -111,7 +115,14 @@ impl Settings {
             && ["enabled", "localdb_enabled"]
                 .iter()
                 .all(|it| switch(&passwords[it]) != Some(false));
+        let bridges = all["app_service_config_files"].as_sequence().into_iter().flatten();
+        let (bots, unread_bridges) = bridges
+            .map(|file| path(file, ""))
+            .map(|file| bot_in(&file, &server_name).ok_or(file))
+            .partition_result();
         Ok(Self {
+            bots,
+            unread_bridges,
             database,
             media_folder: path(&all["media_store_path"], "media_store"),
             keys: current.chain(old).try_collect()?,
@@ -122,6 +133,11 @@ impl Settings {
             server_name,
         })
     }
+}
+
+fn bot_in(registration: &Path, server_name: &ServerName) -> Option<OwnedUserId> {
+    let all: Value = serde_norway::from_str(&read(registration).ok()?).ok()?;
+    UserId::parse(format!("@{}:{server_name}", text(&all["sender_localpart"])?)).ok()
 }
 
 fn is_on(name: &str, value: &Value) -> bool {
