@@ -1,6 +1,6 @@
 //! Answers that list a room's state, however many keys it has.
 
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryStreamExt, stream};
 use halyard_http::{Listed, MaybeStreamed, unless_large, whole_or_deferred};
 use halyard_model::{Position, Result};
 use halyard_protocol::{deferred::PAGED_FROM, history::State};
@@ -38,15 +38,25 @@ impl<T: Send + 'static, R> Listing<T, R> {
             let response = whole(items(&reader, state));
             return Ok(Listed::Whole(MaybeStreamed(reader.ctx, tag, response)));
         }
-        let (pages, mut comma) = (reader.state_in_pages(at, non_members, items).await?, "");
-        let pages = pages.map_ok(move |page| {
-            let mut text = String::new();
-            for item in &page {
-                text.extend([std::mem::replace(&mut comma, ","), &write(item)]);
-            }
-            text
-        });
-        let [before, after] = frame.map(|text| stream::iter([Ok(text.to_owned())]));
-        Ok(Listed::Paged(before.chain(pages).chain(after).boxed()))
+        let pages = reader.state_in_pages(at, [non_members, true], items).await?;
+        Ok(paged(frame.map(String::from), pages, write))
     }
+}
+
+/// The items of `pages`, between the two parts of `frame`.
+pub fn paged<T: 'static, R>(
+    frame: [String; 2],
+    pages: impl Stream<Item = Result<Vec<T>>> + Send + 'static,
+    write: fn(&T) -> String,
+) -> Listed<R> {
+    let mut comma = "";
+    let pages = pages.map_ok(move |page| {
+        let mut text = String::new();
+        for item in &page {
+            text.extend([std::mem::replace(&mut comma, ","), &write(item)]);
+        }
+        text
+    });
+    let [before, after] = frame.map(|text| stream::iter([Ok(text)]));
+    Listed::Paged(before.chain(pages).chain(after).boxed())
 }

@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use halyard_model::{Event, Membership, Result, StateKey};
+use halyard_model::{Event, Membership, Position, Result, StateKey};
 use halyard_protocol::{gaps::ReadPastState, history::Entry};
 
 use crate::reader::{Reader, Select};
@@ -14,17 +14,26 @@ pub enum Extent {
     All,
 }
 
+/// A user sees their own removal even where its time is hidden from them, so the commit's rules hold for it.
+fn is_live(reader: &Reader, entry: &Entry) -> bool {
+    let event = &entry.event.event;
+    entry.cursor.index >= 0
+        || matches!(event.membership, Some(Membership::Leave | Membership::Ban))
+            && event.state_key.as_deref() == Some(reader.user.as_str())
+}
+
+/// The position whose state comes with `page`, unless it ends in a gap.
+pub fn position(reader: &Reader, page: &[Entry]) -> Option<Position> {
+    let newest = page.iter().max_by_key(|entry| entry.cursor)?;
+    is_live(reader, newest).then_some(newest.cursor.position)
+}
+
 /// A live event's time is its commit. One in a gap has only the state of its own place in the graph.
 pub async fn read(reader: &Reader, page: &[Entry], extent: Extent) -> Result<Vec<Arc<Event>>> {
     let mut page = Vec::from_iter(page);
     page.sort_unstable_by_key(|entry| entry.cursor);
     let Some(&newest) = page.last() else { return Ok(Vec::new()) };
-    // A user sees their own removal even where its time is hidden from them, so the commit's rules hold for it.
-    let removes_reader = |event: &Event| {
-        matches!(event.membership, Some(Membership::Leave | Membership::Ban))
-            && event.state_key.as_deref() == Some(reader.user.as_str())
-    };
-    let is_live = |entry: &&Entry| entry.cursor.index >= 0 || removes_reader(&entry.event.event);
+    let is_live = |entry: &&Entry| is_live(reader, entry);
     let last_of_each = BTreeMap::from_iter(page.iter().map(|it| (&it.event.event.sender, *it)));
     let (live, past): (Vec<_>, Vec<_>) = last_of_each.into_values().partition(is_live);
 

@@ -101,17 +101,17 @@ impl Reader {
         Ok(state)
     }
 
-    /// The same a page at a time, of all keys or only of members. `render` is given each page.
+    /// The same a page at a time. `render` is given each page.
     pub async fn state_in_pages<T, Render: Fn(&Self, State) -> T + Send + Sync>(
         self,
         at: Option<Position>,
-        non_members: bool,
+        [non_members, members]: [bool; 2],
         render: Render,
     ) -> Result<impl Stream<Item = Result<T>> + Send + use<T, Render>> {
         let (at, removed_at) = self.state_shown(at).await?;
         let room = self.room.clone();
         let range =
-            StateRange { room, at, non_members, members: true, deleted: true, changed_after: None };
+            StateRange { room, at, non_members, members, deleted: true, changed_after: None };
         let pages = state_pages(self.ctx.clone(), self.frontier.era(), range);
         let shared = Arc::new((self, render));
         Ok(pages.and_then(move |page| {

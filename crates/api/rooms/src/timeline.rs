@@ -1,14 +1,19 @@
 //! Reading a room's timeline: `/messages`, `/event`, `/context` and relations.
 
-use futures::TryFutureExt;
+use std::sync::Arc;
+
+use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use halyard_answer::{EventFilter, PageToken};
 use halyard_federation::ask_authors;
 use halyard_http::{
-    ApiResult, Client, Ctx, Extract, Incoming, MaybeStreamed, Repeatable, Routes, Services,
-    SpeltOut, whole_or_deferred,
+    ApiResult, Client, Ctx, Extract, Incoming, Listed, MaybeStreamed, Repeatable, Routes, Services,
+    SpeltOut, unless_large, whole_or_deferred,
 };
-use halyard_model::{Cursor, Result};
-use halyard_protocol::history::{Entry, RECURSION_DEPTH};
+use halyard_model::{Cursor, Event, Json, Position, Result};
+use halyard_protocol::{
+    deferred::PAGED_FROM,
+    history::{Entry, RECURSION_DEPTH},
+};
 use ruma::{
     UInt,
     api::{
@@ -30,6 +35,7 @@ use ruma::{
 
 use crate::{
     as_written::AsWritten,
+    long_lists,
     page_state::{self, Extent},
     paging::{LARGEST_PAGE, Relation, Walk, Walked},
     reader::Reader,
@@ -95,7 +101,7 @@ async fn event(
 async fn context(
     ctx: Ctx,
     request: Repeatable<Client<context::Request>>,
-) -> ApiResult<MaybeStreamed<SpeltOut<context::Response>>> {
+) -> ApiResult<Listed<SpeltOut<context::Response>>> {
     let Repeatable(life, Client { user, device, body, .. }) = request;
     let mut reader = Reader::open(ctx, body.room_id, user).await?.on_device(&device, life);
     reader.reach().await?;
@@ -125,10 +131,27 @@ async fn context(
     let shown = [&earlier.entries[..], std::slice::from_ref(&centre), &later.entries].concat();
     let is_lazy = !body.filter.lazy_load_options.is_disabled();
     let extent = if is_lazy { Extent::NonMembersAndSenders } else { Extent::All };
-    let (state, tag) = whole_or_deferred(|| page_state::read(&reader, &shown, extent)).await?;
     response.start = Some(reader.print_token(earlier.end));
     response.end = Some(reader.print_token(later.end));
     let filter = EventFilter::from(body.filter.clone());
+    let read = || page_state::read(&reader, &shown, extent);
+    let (state, tag) = match page_state::position(&reader, &shown) {
+        Some(at) if reader.ctx.cluster.format() >= PAGED_FROM => {
+            match unless_large(read()).await? {
+                Some(state) => (state, None),
+                None => {
+                    let senders = match is_lazy {
+                        true => page_state::read(&reader, &shown, Extent::Senders).await?,
+                        false => Vec::new(),
+                    };
+                    return Ok(
+                        context_in_pages(reader, response, filter, at, is_lazy, senders).await?
+                    );
+                }
+            }
+        }
+        _ => whole_or_deferred(read).await?,
+    };
     let mut sieve = filter.sieve();
     for event in &state {
         if sieve.allows(&reader.room, event).await {
@@ -136,7 +159,45 @@ async fn context(
         }
     }
     let response = SpeltOut(response, r#"{"events_before":[], "events_after":[], "state":[]}"#);
-    Ok(MaybeStreamed(reader.ctx.clone(), tag, response))
+    Ok(Listed::Whole(MaybeStreamed(reader.ctx.clone(), tag, response)))
+}
+
+/// `response` with a state that is too large to be read at once. If `is_lazy`, `senders` are its only members.
+async fn context_in_pages<R>(
+    reader: Reader,
+    response: context::Response,
+    filter: EventFilter,
+    at: Position,
+    is_lazy: bool,
+    senders: Vec<Arc<Event>>,
+) -> Result<Listed<R>> {
+    let context::Response { start, end, events_before, event, events_after, .. } = response;
+    let head = format!(
+        r#"{{"start":{},"end":{},"events_before":{},"event":{},"events_after":{},"state":["#,
+        Json::of(&start).as_str(),
+        Json::of(&end).as_str(),
+        Json::of(&events_before).as_str(),
+        Json::of(&event).as_str(),
+        Json::of(&events_after).as_str(),
+    );
+    let render = |reader: &Reader, events: Vec<Arc<Event>>| {
+        Vec::from_iter(events.into_iter().map(|event| (reader.render::<()>(&event), event)))
+    };
+    let (senders, sifting) = (render(&reader, senders), Arc::new((filter, reader.room.clone())));
+    let pages = reader.state_in_pages(Some(at), [true, !is_lazy], move |reader, page| {
+        render(reader, page.events)
+    });
+    let pages = stream::iter([Ok(senders)]).chain(pages.await?).and_then(move |page| {
+        let sifting = sifting.clone();
+        async move {
+            let (mut sieve, mut kept) = (sifting.0.sieve(), Vec::new());
+            for (rendered, event) in page {
+                kept.extend(sieve.allows(&sifting.1, &event).await.then_some(rendered));
+            }
+            Ok(kept)
+        }
+    });
+    Ok(long_lists::paged([head, "]}".into()], pages, |event| event.json().get().into()))
 }
 
 /// A request with the depth that its answer must name. `ruma` takes `recurse=false` for its absence.

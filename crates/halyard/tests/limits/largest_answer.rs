@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use anyhow::{Context, Result};
-use halyard_sim::{Draft, escape};
+use halyard_sim::{Draft, Method, escape};
 use serde_json::{Value, json};
 
 use crate::serve_under;
@@ -65,7 +65,7 @@ async fn every_list_has_all_the_members_of_one_room_that_has_too_many() -> Resul
             _ => far.build(&room, join.after([last])).await?,
         };
     }
-    far.send(&room, Draft::join("@host:far.test").after([last])).await?;
+    let tip = far.send(&room, Draft::join("@host:far.test").after([last])).await?;
 
     let since = before["next_batch"].as_str().context("no token")?;
     let later = ann.get(&format!("/sync?use_state_after=true&since={since}")).await?;
@@ -77,10 +77,55 @@ async fn every_list_has_all_the_members_of_one_room_that_has_too_many() -> Resul
     let state = &slid["rooms"][&room]["required_state"];
     assert_eq!((count(state, MEMBER)?, count(state, "m.room.power_levels")?), (JOINS + 2, 0));
 
-    let read = async |list| ann.get(&format!("/rooms/{}/{list}", escape(&room))).await;
+    let read = async |list: &str| ann.get(&format!("/rooms/{}/{list}", escape(&room))).await;
     assert_eq!(count(&read("state").await?, MEMBER)?, JOINS + 2);
     assert_eq!(count(&read("members").await?["chunk"], MEMBER)?, JOINS + 2);
+    let context = read(&format!("context/{}?limit=0", escape(&tip))).await?;
+    assert_eq!(count(&context["state"], MEMBER)?, JOINS + 2);
     let joined = read("joined_members").await?;
     assert_eq!(joined["joined"].as_object().map(|all| all.len()), Some(JOINS + 2));
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_space_with_too_many_keys_has_a_context_and_filters_a_list() -> Result<()> {
+    const HOST: &str = "@host:far.test";
+    const KEYS: usize = 3000;
+    let (server, remotes) = serve_under(&SMALLER).await?;
+    let ann = server.homeserver.register("ann").await?;
+    let (child, far) = (ann.create_room(json!({})).await?, remotes.get("far.test")?);
+    let link = json!({"type": "m.space.child", "state_key": child, "content": {"via": ["a.test"]}});
+    let space = ann.create_room(json!({"preset": "public_chat", "initial_state": [link]})).await?;
+    far.join(&space, HOST).await?;
+    let mut last = ann.set_power(&space, &[(HOST, 100)]).await?;
+    for nth in 1..=KEYS {
+        let key = Draft::state(HOST, "a", &format!("{nth:0250}"), json!({"a": "x".repeat(200)}));
+        last = match nth % 50 {
+            0 => far.send(&space, key.after([last])).await?,
+            _ => far.build(&space, key.after([last])).await?,
+        };
+    }
+    let said = ann.say(&space, "That is all").await?;
+
+    let list = json!({"ranges": [[0, 9]], "filters": {"spaces": [space]}});
+    let slid = ann.post(halyard_sim::sliding::PATH, json!({"lists": {"l": list}})).await?;
+    assert_eq!(slid["lists"]["l"]["count"], 1);
+    assert!(slid["rooms"][&child].is_object());
+
+    let filter = escape(r#"{"lazy_load_members":true,"not_types":["m.space.child"]}"#);
+    let path = format!("/rooms/{}/context/{}?limit=0", escape(&space), escape(&said));
+    let context = ann.get(&format!("{path}&filter={filter}")).await?;
+    assert_eq!(context["event"]["event_id"], said);
+    let counts = ["a", MEMBER, "m.space.child"].map(|kind| count(&context["state"], kind).ok());
+    assert_eq!(counts, [KEYS, 1, 0].map(Some));
+
+    // A known issue. This fails once it is fixed.
+    let late = far.build(&space, Draft::message(HOST, "late").after([&said])).await?;
+    far.set_hidden(&space, &late, true)?;
+    far.send(&space, Draft::message(HOST, "reply").after([&late])).await?;
+    far.set_hidden(&space, &late, false)?;
+    far.deliver(&space, &[&late]).await?;
+    let path = format!("/rooms/{}/context/{}?limit=0", escape(&space), escape(&late));
+    assert_eq!(ann.request(Method::GET, &path, None).await?.status, 413);
     Ok(())
 }

@@ -38,14 +38,17 @@ pub struct Children {
 }
 
 impl Children {
-    pub fn among(state: &[Arc<Event>]) -> Self {
+    pub fn new(rooms: BTreeSet<String>) -> Self {
+        Self { fingerprint: fingerprint(&rooms), rooms }
+    }
+
+    pub fn among(state: &[Arc<Event>]) -> impl Iterator<Item = String> {
         let has_via = |child: &&Arc<Event>| {
             let content: Value = child.content.parse().unwrap_or_default();
             content["via"].as_array().is_some_and(|via| !via.is_empty())
         };
         let children = state.iter().filter(|event| event.kind == "m.space.child");
-        let rooms = children.filter(has_via).filter_map(|child| child.state_key.clone()).collect();
-        Self { fingerprint: fingerprint(&rooms), rooms }
+        children.filter(has_via).filter_map(|child| child.state_key.clone())
     }
 
     /// Roughly the memory that it takes.

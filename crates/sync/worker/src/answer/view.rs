@@ -1,13 +1,13 @@
 //! One room as one answer reads it: recent commits from memory, and anything older from the store.
 
-use std::{any::Any, ops::RangeInclusive, sync::Arc};
+use std::{any::Any, collections::BTreeSet, ops::RangeInclusive, pin::pin, sync::Arc};
 
 use futures::try_join;
 use halyard_answer::{
     Few, ITEMS_PER_BLOCK, LONG_LIST, List, OUTLINE, Placed, RoomSource, Selection, Shown,
     StateList, Step, Stretch, UserList, Viewer, is_present, sliding::Children,
 };
-use halyard_budget::{deferring_tag, take_turns};
+use halyard_budget::{deferring_tag, take_turns, with_tab};
 use halyard_model::{
     AccountData, Added, CountingRules, Cursor, Error, Event, Frontier, MEMBER, Membership,
     Position, Receipt, Result, RoomTotals, StateKey, Sticky, THREADS_LISTED,
@@ -15,7 +15,10 @@ use halyard_model::{
 };
 use halyard_protocol::{
     At, Owned, Query,
-    deferred::{Deferrable, Deferring, PAGED_FROM, ReadMoves, ReadStateAmong, StateRange},
+    deferred::{
+        Deferrable, Deferring, PAGED_FROM, ReadMoves, ReadStateAmong, ReadStatePage, StateCursor,
+        StateRange,
+    },
     history::{
         CountUnread, HEROES_KEPT, ReadActivity, ReadChanges, ReadEvent, ReadHeroes, ReadPresent,
         ReadReceipts, ReadState, ReadSticky, ReadTimeline, RoomOf,
@@ -108,12 +111,29 @@ impl<'a, B: Backend> View<'a, B> {
     pub async fn children(&self) -> Result<Arc<Children>> {
         let at = self.versions(self.frontier.position).non_members;
         let read = || async move {
-            let state = self.read(ReadState { non_members: true, ..self.state_query(at) }).await?;
-            let children = Children::among(&state.events);
+            let children = Children::new(if self.is_paged() {
+                Box::pin(self.children_in_pages(at)).await?
+            } else {
+                let query = ReadState { non_members: true, ..self.state_query(at) };
+                Children::among(&self.read(query).await?.events).collect()
+            });
             let weight = children.weight();
             Ok((Arc::new(children), weight))
         };
         self.remembered(Fact::Children(at), read).await
+    }
+
+    /// Each page takes memory only while it is searched.
+    async fn children_in_pages(&self, at: Position) -> Result<BTreeSet<String>> {
+        let range = StateRange { non_members: true, ..StateRange::changed(self.room(), None, at) };
+        let (mut rooms, mut next) = (BTreeSet::new(), Some(StateCursor::START));
+        while let Some(from) = next {
+            let read = self.read(ReadStatePage { range: range.clone(), from });
+            let (page, rest) = with_tab(pin!(read)).await?;
+            rooms.extend(Children::among(&page.events));
+            next = rest;
+        }
+        Ok(rooms)
     }
 
     fn recent(&self) -> Option<&Recent> {
