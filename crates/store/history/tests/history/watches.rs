@@ -7,7 +7,7 @@ use halyard_rules::{Counting, PushRules};
 use ruma::push::Ruleset;
 use serde_json::{Value, json};
 
-use crate::room::{Room, member, message, room_id, ruleset, user};
+use crate::room::{Room, event, member, message, room_id, ruleset, user};
 
 fn highlighting(name: &str, condition: Value) -> Ruleset {
     let actions = json!(["notify", { "set_tweak": "highlight" }]);
@@ -122,4 +122,18 @@ fn a_keyword_counts_from_when_this_member_set_it_so_that_it_tells_nothing_of_oth
     room.watch("bob", &ruleset("bob", Vec::new()), false);
     room.watch("bob", &rules, false);
     expect(&room, 0);
+}
+
+/// A known issue. This fails once it is fixed. That format had no watches, so a poll got no number.
+#[test]
+fn a_poll_that_format_4_stored_is_not_unread_for_a_member_whom_polls_notify() {
+    let mut room = Room::with(&["ann", "bob"]);
+    let rules =
+        highlighting("bob", json!({ "kind": "event_match", "key": "type", "pattern": "poll" }));
+    let poll = |name| event(name, "ann", "poll", json!({}));
+    room.send([poll("before")]);
+    room.0.migrate("alerts").unwrap();
+    room.watch("bob", &rules, false);
+    room.send([poll("after")]);
+    assert_eq!(highlights(&room, "bob", &rules), 1);
 }

@@ -121,6 +121,16 @@ async fn a_new_connection_is_told_of_kicks_and_bans_once_as_its_range_reaches_th
     assert_eq!(held, ["leave", "ban"]);
 }
 
+/// A known issue. This fails once it is fixed.
+#[tokio::test(start_paused = true)]
+async fn a_kick_is_sent_and_not_counted() {
+    let (world, ann) = with_rooms(2);
+    world.send("0", [removal_by_bob("leave")]);
+    let response = ann.stable().sync(&world.worker(), &room_list(9)).await;
+    assert_eq!(names(&response), [0, 1]);
+    assert_eq!(response["lists"]["all"]["count"], 1);
+}
+
 #[tokio::test(start_paused = true)]
 async fn an_invite_and_its_rejection_have_stripped_state() {
     let (world, ann) = with_rooms(0);
