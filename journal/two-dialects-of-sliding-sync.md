@@ -38,3 +38,11 @@ parked polls still share one parsed request.
 
 Its fingerprints are those of release 0.3.0, which a test pins, so an upgrade sends no room again. A shared block of state is rendered a second time only if its
 list has a deletion and a stable client reads it.
+
+## No client to run
+
+matrix-sdk's repository at `760b1864`, which calls itself 0.21.0, has a `Version::Stable`. But its sync loop still sends every request to the unstable endpoint. Only
+`has_encrypted_rooms` asks `/v4/sync`, once, for a count. It could not be built here either, since the registry lacks its `vodozemac` 0.12.
+
+So two things stand in. `test_stable_sliding.py` has `ruma` 0.18, with which that snapshot writes its requests, follow a fork. And the fault check judges its own reader of `/v4/sync` through
+forks, purges and restores.

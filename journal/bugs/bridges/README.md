@@ -23,3 +23,4 @@
 | [An upgraded worker sent bridges nothing while a store ran 0.4.0](an-upgraded-worker-stops-a-bridge.md) | Model-run test of the fixes | Fixed |
 | [The queue of a bridge that is down outgrew all that it referred to](a-down-bridges-queue-grows.md) | Reading | Fixed |
 | [A new courier could overtake the old one](a-new-courier-overtakes-the-old.md) | Reading | Fixed |
+| [A restore sends a bridge events again under new ids](a-restore-repeats-events.md) | Reading | Open |

@@ -17,13 +17,16 @@ That holds from `finalize` on. It is not done for history that is fetched, since
 
 The first fix put the gap before the room's next event, so a silent room said nothing. The model-run test of clients then found that such a message was never pushed. The notice now names the messages, and pushers read them.
 
+Bridges were not sent it, and their API has no gaps. So the notice's commit now queues the message itself, for each bridge with a joined user who may see it. It comes
+after its reply. Such a commit goes through the room's members once for each bridge that follows it.
+
 The cost: until the next event, a first sync has an empty timeline for that room.
 
 ## What is left
 
 The message is never unread. Counts are differences of a running tally, so it could be counted only at the notice. That lies after the newest event that a client can mark as read, so the
-count would stay until someone spoke. Bridges are not sent it either. Neither was built.
+count would stay until someone spoke. That was not built.
 
 ## Test
 
-`tests/known_issues/fixed/late_message_tells_nobody.py`, and the two `a_message_that_is_sent_after_its_child_*`, of which one asserts what is left.
+`tests/known_issues/fixed/late_message_tells_nobody.py`, `a_message_that_comes_after_its_reply_is_sent_to_the_bridges_that_may_see_it`, and the two `a_message_that_is_sent_after_its_child_*`, of which one asserts what is left.

@@ -20,3 +20,4 @@
 | [The next pass forgot an account's damage](the-next-pass-forgets-damage.md) | Model-run test of the operator's tools | Fixed |
 | [A token that a bridge got on Synapse was an admin's](a-bridges-token-stayed-an-admins.md) | Model-run reading of an earlier fix | Fixed, with a rest |
 | [The way back to Synapse revived ended logins and used keys](the-way-back-revives-logins.md) | Model-run reading of the guide | Fixed |
+| [After a move, anyone could register the name of a bridge's own user](a-bridges-name-was-free.md) | Model-run test of the move | Fixed |

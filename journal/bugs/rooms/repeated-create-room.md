@@ -17,9 +17,18 @@ request from that device gets that room, if the user is still in it, and its rem
 While that room's partition is down, the retry gets 503.
 
 A retry could still come before the note, or before the room's commit. So a worker lists its tries that are under way, and a retry waits up to 5 s for
-an equal one whose client has gone. It then gets 503. That does not help at another worker, or once the first try has given up on a commit that lands later.
+an equal one whose client has gone. It then gets 503.
 
-It also stays where the answer was written and then lost, or the worker died.
+The model-run test of that fix still got two rooms from 275 of 593 immediate retries, and these were mended:
+
+| Cause | Fix |
+|---|---|
+| An account kept 100 notes, used ones too, and then took no more | A new note replaces the oldest. Two rooms came from 142 of 321 retries before, and 1 of 320 after. That one was not traced: an answer that crosses the hang-up would do it |
+| A retry at another worker knew nothing of the first try | Each try announces itself to the worker that its user falls to, and asks those that did so before. That is one more call, or half a second if that worker has just fallen silent |
+| By reading: the first commit could land after its 503 and the retry | The retry first bars the noted room, unless it exists. So it gets 503 while that partition has no majority. No test stages this |
+| By reading: a try that was claiming its alias was not listed, and a useless note hid a newer one | The claim is part of the try, and such a note is taken |
+
+It stays where the answer was written and then lost, or the worker died or fell silent.
 
 | Option for those | Why not |
 |---|---|
@@ -30,4 +39,5 @@ It also stays where the answer was written and then lost, or the worker died.
 
 ## Test
 
-`unanswered_request_takes_effect_twice.py` and `quick_retry_creates_two_rooms.py`. `repeated_create_room_makes_two.py` and `retry_elsewhere_creates_two_rooms.py` show what stays.
+`unanswered_request_takes_effect_twice.py`, `quick_retry_creates_two_rooms.py`, `retry_elsewhere_creates_two_rooms.py` and
+`a_note_is_kept_however_many_came_before_it_and_their_number_is_bounded`. `repeated_create_room_makes_two.py` shows what stays.

@@ -49,7 +49,10 @@
 | [`initial` wiped a banned room's state](initial-wiped-a-banned-rooms-state.md) | Model-run test of clients | Fixed |
 | [One member's references refused every sync of another](references-refused-every-sync.md) | Model-run stress test | Fixed |
 | [Renewed typing never came](renewed-typing-never-came.md) | Model-run test of Fresh | Fixed, with a rest |
-| [Too many keys of state refused every sync](too-many-keys-refused-every-sync.md) | Reading | Fixed |
+| [Too many keys of state refused every sync](too-many-keys-refused-every-sync.md) | Reading | Fixed, with a rest |
 | [A sliding range began at the first room](a-range-began-at-the-first-room.md) | Reading | Fixed |
 | [An invite kept a stale `is_dm` and stale lists](an-invite-kept-stale-labels.md) | Reading | Fixed |
 | [A restore loses a large filter](a-restore-loses-a-large-filter.md) | Reading | Open |
+| [562 alarms on `device_lists.left` were the checker's own](alarms-on-those-who-left.md) | Model-run test of clients | No bug |
+| [`/v4/sync` does not count kicks and bans](a-kick-is-not-counted.md) | Reading | Open |
+| [Unread counts leave out rules beyond a quota, and some old events](rules-beyond-a-quota-are-not-counted.md) | Reading | Open |

@@ -20,7 +20,7 @@ None was found. These were weighed, and none was built.
 | A reset with no rooms | It is silently partial |
 | A longer id | Proxies refuse a request line of over 8 KiB, and a filter may have 64 |
 
-The refusal tells the client to upload the filter again. Its next sync then gets the reset.
+So no server can answer by such a filter: it is neither in the restored data nor in the request. The refusal tells the client to upload the filter again. Its next sync then gets the reset.
 
 ## Test
 

@@ -22,7 +22,8 @@ It costs a read for each 128 KiB, one after another. A paged incremental sync pa
 
 ## What is left
 
-`/context` and a sliding list that is filtered by a space still read a room's state whole.
+`/context` and a list that is filtered by a space got pages later. The context of an event in a gap still reads its state whole, since that
+comes from the graph, which has no pages.
 
 ## Test
 
