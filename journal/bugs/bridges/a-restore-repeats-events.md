@@ -17,4 +17,4 @@ were cut in the same places again, which depends on timing, and only a bridge th
 
 ## Test
 
-`restore_repeats_a_bridges_events.py`, which is expected to fail.
+`restore_repeats_events_to_a_bridge.py`, which is expected to fail.
