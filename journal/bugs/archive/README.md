@@ -44,6 +44,8 @@
 | [Chains of restores undo what one restore keeps](chains-of-restores-undo-what-was-kept.md) | Model-run test of the fixes to restores | Fixed |
 | [A retired secret keeps 0.4.0 from starting](a-retired-secret-stops-the-way-back.md) | Model-run test of the fixes to the archive | Fixed |
 | [After a forcing, a restore undid logouts](a-restore-after-a-forcing-undoes-a-logout.md) | Model's reading of the fixes to restores | Fixed |
+| [A nearer restore misread what was done after the first](a-nearer-restore-misread-the-first.md) | Model-run test of the operator's tools | Fixed |
+| [The leave that a restore repeats undid a later join](a-repeated-leave-undid-a-join.md) | Model-run test of recorded requests | Fixed |
 | [The status did not say why expiry waits](the-status-hid-why-expiry-waits.md) | Model's reading of the manual | Fixed |
 | [A history that was given up amended a restore](a-given-up-history-amends-a-restore.md) | Model-run test of restores | Fixed |
 | [Two repeated orders redacted too much](repeated-orders-redact-too-much.md) | Model-run test of restores | Fixed |

@@ -22,11 +22,12 @@ followed by positions, which two histories do not share.
 | Case | Rule |
 |---|---|
 | The purge | It is repeated |
-| A logout of all devices | It always rewrites the user's list of devices, which format 5 has too. If that row is new and no older session is left, the devices that this history never knew end |
+| A logout of all devices | It leaves a row, and the devices that this history never knew then end. Under format 5 a new list of devices with no older session stands in for that row |
 | A demotion | An admin must be one in every history that speaks |
 | Three restores | A restore notes the history of its moment, and positions are compared only within one. A restore of the latest moment now leaves that note too |
 
-The cost: someone who had no session left, and logged in after the first restore, also loses those devices. An admin who was made between the two moments must be made again.
+Under format 5 that costs those devices also to someone who only logged out of her last one. A logout of all from before a finalize is missed if both the moment and the latest history have format 6.
+An admin who was made between the two moments must be made again.
 
 ## Test
 

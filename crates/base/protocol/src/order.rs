@@ -72,7 +72,8 @@ ordered! { ByState:
     notary::SaveKeyDocument, outgoing::ForgetMissed, outgoing::NoteMissed, outgoing::RedactMissed,
     outgoing::SaveServerKeys, purging::ContinuePurge, purging::NoteTime, purging::PurgeHistory,
     push::AdvancePusher, push::DropPusher, push::NotePushFailing, reports::CloseReport,
-    rooms::AbandonRoom, sign_on::LeaveDecision, sign_on::Refresh, unchecked::ContinueReview,
+    rooms::AbandonRoom, rooms::RepeatLeave,
+    sign_on::LeaveDecision, sign_on::Refresh, unchecked::ContinueReview,
 }
 
 ordered! { Adds:

@@ -104,6 +104,14 @@ request!(Command SendEvent by room -> OwnedEventId {
     }
 });
 
+/// Has a user leave, once, whom a restore found out of the room at a later moment.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RepeatLeave {
+    pub room: OwnedRoomId,
+    pub user: OwnedUserId,
+}
+request!(Command RepeatLeave by room -> ());
+
 /// Adds local users' state events in one commit, or not at all. Each is as in [`SendEvent`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SendEvents {

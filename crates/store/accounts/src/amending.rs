@@ -3,7 +3,7 @@
 
 use std::io;
 
-use halyard_model::{CommitNo, Result, Session};
+use halyard_model::{CommitNo, Format, Result, Session};
 use halyard_partition::{Rows, Txn, amending::Later};
 use halyard_protocol::accounts::{DeactivateAsOperator, Devices};
 use ruma::{OwnedDeviceId, OwnedUserId, UserId};
@@ -17,7 +17,7 @@ use crate::{
     sign_on::{LINKS, MADE_FOR, REFRESHES, Refreshes, SPENT_TICKETS},
     tables::{
         ACCOUNTS, ADMINS, CREATED_TS, DEVICE_LISTS, DEVICES, ERASED, FILTERS, LIVES, LOCKED,
-        SESSIONS, SUSPENDED,
+        LOGOUTS_OF_ALL, SESSIONS, SUSPENDED,
     },
 };
 
@@ -124,20 +124,20 @@ fn follow_password(later: &Later, txn: &mut Txn, user: &UserId) -> Result<bool> 
     Ok(false)
 }
 
-/// Whether the later history may have ended all of a user's sessions. Nothing notes that, but it leaves
-/// no session from before, or one if it came with a new password.
-fn may_have_ended_all(later: &Later, user: &UserId) -> bool {
-    fn written<V>(row: Option<(CommitNo, V)>) -> Option<CommitNo> {
-        row.map(|it| it.0)
-    }
-    let is_new = |commit| later.is_new(commit);
-    let has_trace = written(DEVICE_LISTS.stamped(later, user)).is_none_or(is_new)
-        || written(BACKINGS.stamped(later, user)).is_some_and(is_new)
-            && times_ended(later, user) > 0;
-    let spared = usize::from(written(ACCOUNTS.stamped(later, user)).is_some_and(is_new));
-    let all = SESSIONS.scan(later, (user,)).filter_map(|row| SESSIONS.stamped(later, row.key));
-    has_trace
-        && all.filter(|(written, it)| !is_new(*written) && Session::is_open(it)).count() <= spared
+/// Whether the later history may have ended sessions that it no longer has, or never had. If it
+/// `was_given` the account with its devices, any logout may be of one of those.
+fn may_have_ended_unknown(later: &Later, txn: &Txn, user: &UserId, was_given: bool) -> bool {
+    let is_new = |written: Option<CommitNo>| written.is_some_and(|it| later.is_new(it));
+    let has_list_changed = DEVICE_LISTS.stamped(later, user).is_none_or(|it| later.is_new(it.0));
+    // Format 5 notes no logout of all devices, but that leaves no session from before.
+    let has_older = || {
+        let mut all = SESSIONS.scan(later, (user,)).flat_map(|it| SESSIONS.stamped(later, it.key));
+        all.any(|(written, _)| !later.is_new(written))
+    };
+    let is_unnoted = txn.format().min(later.format()) < Format(6);
+    is_new(LOGOUTS_OF_ALL.stamped(later, user).map(|it| it.0))
+        || (is_new(BACKINGS.stamped(later, user).map(|it| it.0)) && times_ended(later, user) > 0)
+        || (has_list_changed && (was_given || (is_unnoted && !has_older())))
 }
 
 /// A history that has lost some of the moment could not log out the devices that it never knew.
@@ -154,10 +154,9 @@ fn end_devices(txn: &mut Txn, user: &UserId, ended: Vec<OwnedDeviceId>) -> Resul
 
 /// A device that has only got another token stays, with that one.
 fn follow_sessions(later: &Later, txn: &mut Txn, user: &UserId) -> Result<()> {
-    // It was given such an account with all its devices.
     let was_given =
         later.is_heir() && CREATED_TS.stamped(txn, user).is_some_and(|(made, _)| !later.has(made));
-    if was_given || (!later.has_lost_nothing() && may_have_ended_all(later, user)) {
+    if !later.has_lost_nothing() && may_have_ended_unknown(later, txn, user, was_given) {
         end_unknown_devices(later, txn, user)?;
     }
     let (may_copy, mut ended) =

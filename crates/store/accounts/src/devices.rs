@@ -1,6 +1,6 @@
 //! A device exists exactly as long as it has a session. Its keys and inbox go when it does.
 
-use halyard_model::{AccountChange, Added, Error, Life, Result, Session};
+use halyard_model::{AccountChange, Added, Error, Format, Life, Result, Session};
 use halyard_partition::{Builder, Rows, Txn};
 use halyard_protocol::{
     accounts::{DeleteDevices, DeviceInfo, Devices, ListDevices, Login, ReadLife, RenameDevice},
@@ -13,7 +13,7 @@ use crate::{
     delayed, device_keys, inbox,
     oversight::require_free,
     pre_keys, pushers, sign_on,
-    tables::{DEVICE_LISTS, DEVICES, DeviceRow, KEY_COUNTS, LIVES, SESSIONS},
+    tables::{DEVICE_LISTS, DEVICES, DeviceRow, KEY_COUNTS, LIVES, LOGOUTS_OF_ALL, SESSIONS},
 };
 
 const MAX_DEVICES: usize = 1000;
@@ -155,9 +155,13 @@ pub fn delete(txn: &mut Txn, user: &UserId, which: Devices) -> Result<()> {
             Devices::All => true,
             Devices::AllBut(kept) => device != kept,
         });
-    // A restore tells by this row that devices were ended which only it has.
-    if !devices.is_empty() || !matches!(which, Devices::These(_)) {
+    let is_of_all = !matches!(which, Devices::These(_));
+    // A restore tells by these rows that devices were ended which only it has.
+    if !devices.is_empty() || is_of_all {
         list(txn, user, kept);
+    }
+    if is_of_all && txn.format() >= Format(6) {
+        LOGOUTS_OF_ALL.put(txn, user, &());
     }
     let mut had_keys = Vec::new();
     for device in devices {
@@ -167,7 +171,7 @@ pub fn delete(txn: &mut Txn, user: &UserId, which: Devices) -> Result<()> {
         }
         remove(txn, user, device);
     }
-    if !matches!(which, Devices::These(_)) {
+    if is_of_all {
         delayed::cancel_all(txn, user);
     }
     if !had_keys.is_empty() {

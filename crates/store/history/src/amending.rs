@@ -5,17 +5,19 @@
 
 use std::io;
 
-use halyard_model::{Format, Json, MEMBER, Membership};
-use halyard_partition::{Builder, Job, amending::Later};
+use halyard_model::{Error, Format, MEMBER, Result};
+use halyard_partition::{Builder, Job, Rows, Table, TableNo, Txn, amending::Later};
 use halyard_protocol::{
     outgoing::{QueueEdu, fetch_keys_again},
-    rooms::{Draft, SendEvent},
+    rooms::{Draft, RepeatLeave},
 };
-use ruma::{OwnedRoomId, OwnedServerName, OwnedUserId, ServerName};
+use ruma::{OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, ServerName, UserId};
 use serde::{Deserialize, Serialize};
-use serde_json::json;
 
 use crate::members;
+
+/// Those whose leave has yet to be repeated.
+const DUE_LEAVES: Table<(OwnedRoomId, OwnedUserId), ()> = Table::new(TableNo::DueLeaves);
 
 #[derive(Clone, Serialize, Deserialize)]
 struct LeaveAgain(OwnedUserId, OwnedRoomId);
@@ -38,13 +40,26 @@ pub fn register(builder: &mut Builder) {
         let edu = fetch_keys_again(user.as_str(), 0);
         cluster.write(QueueEdu { owner: user.into(), destinations, edu }).await
     });
-    builder.job(|cluster, LeaveAgain(sender, room)| async move {
-        let (state_key, content) =
-            (Some(sender.to_string()), Json::of(&json!({"membership": "leave"})));
-        let leave = SendEvent::new(room, Draft { sender, kind: MEMBER.into(), state_key, content });
-        let target_is = vec![Membership::Join, Membership::Invite];
-        cluster.write(SendEvent { target_is, ..leave }).await.map(drop)
+    builder.job(|cluster, LeaveAgain(user, room)| async move {
+        cluster.write(RepeatLeave { room, user }).await
     });
+}
+
+/// Holds up a user's own change of membership, which the repeated leave would undo.
+pub fn await_due_leave(rows: &Rows, room: &RoomId, draft: &Draft) -> Result<()> {
+    match draft.kind == MEMBER && DUE_LEAVES.contains(rows, (room, &draft.sender)) {
+        true => Err(Error::unavailable("the restore has yet to repeat the user's leave")),
+        false => Ok(()),
+    }
+}
+
+/// Returns whether it was due.
+pub fn take_due_leave(txn: &mut Txn, room: &RoomId, user: &UserId) -> bool {
+    let is_due = DUE_LEAVES.contains(txn, (room, user));
+    if is_due {
+        DUE_LEAVES.delete(txn, (room, user));
+    }
+    is_due
 }
 
 /// If it is made twice, the second job does no harm.
@@ -54,6 +69,7 @@ pub fn amend(later: &Later, us: &ServerName) -> io::Result<()> {
     }
     members::later_turns(later, us).try_for_each(|(user, room, is_joined)| match is_joined {
         false => later.amend("departures from rooms", room.clone(), |txn| {
+            DUE_LEAVES.put(txn, (&room, &user), &());
             txn.enqueue(&LeaveAgain(user, room));
             Ok(())
         }),

@@ -42,7 +42,7 @@ mod totals;
 mod unread;
 mod watches;
 
-pub use amending::amend;
+pub use amending::{amend, await_due_leave, take_due_leave};
 pub use commit::{RoomChange, commit, empty_body, forget};
 pub use erased_users::{erase as erase_user, hide_erased};
 pub use events::{Place, event_if_held, is_stored, stored_event};

@@ -1,14 +1,14 @@
 //! The writes to a room. Those that may need a resolution, or are bulky, ask for time first.
 
 use halyard_graph::{Graph, Head, Server};
-use halyard_model::{Error, Json, Result, now_ms};
+use halyard_model::{Error, Json, MEMBER, Membership, Result, now_ms};
 use halyard_partition::Txn;
 use halyard_protocol::Disorder;
 use halyard_protocol::errands::{Errand, JoinRoom, Task};
 use halyard_protocol::finding::SetListed;
 use halyard_protocol::rooms::{
     CreateListedRoom, CreateRoom, Draft, ImportRoom, PrepareEvent, ReceiveEvents, ReceiveFrom,
-    Received, RecordMembership, RecordOwnMembership, SendEvent, SendEvents, Source,
+    Received, RecordMembership, RecordOwnMembership, RepeatLeave, SendEvent, SendEvents, Source,
 };
 use ruma::{OwnedEventId, RoomVersionId};
 
@@ -73,6 +73,7 @@ pub fn send_event(server: &Server, txn: &mut Txn, command: SendEvent) -> Result<
     }
     order::of_draft(txn, &draft)?;
     crate::redacting::let_leave(txn, &room, &draft)?;
+    halyard_history::await_due_leave(txn, &room, &draft)?;
     halyard_history::check_relation(txn, &room, &draft)?;
     let mut turn = draft_turn(server, txn, &room, !member_of.is_empty())?;
     if draft.state_key.is_none() && draft.kind != "m.room.redaction" {
@@ -97,6 +98,27 @@ pub fn send_event(server: &Server, txn: &mut Txn, command: SendEvent) -> Result<
     #[cfg(next_release)]
     halyard_history::next_release::note_worker(turn.txn, &room, command.worker);
     Ok(event)
+}
+
+pub fn repeat_leave(server: &Server, txn: &mut Txn, command: RepeatLeave) -> Result<()> {
+    let RepeatLeave { room, user } = command;
+    if !halyard_history::take_due_leave(txn, &room, &user)
+        || !HEADS.get(txn, (&room,)).is_some_and(|head| head.has_state())
+    {
+        return Ok(());
+    }
+    let content = Json::of(&serde_json::json!({"membership": "leave"}));
+    let (kind, state_key) = (MEMBER.into(), Some(user.to_string()));
+    let draft = Draft { sender: user, kind, state_key, content };
+    crate::redacting::let_leave(txn, &room, &draft)?;
+    draft_turn(server, txn, &room, false)?.run(|graph| {
+        let held = graph.membership(draft.sender.as_str());
+        let is_present = matches!(held, Some(Membership::Join | Membership::Invite));
+        if is_present && graph.prepare(&draft, &[], now_ms()).is_ok() {
+            graph.send(&draft, &[], None, now_ms())?;
+        }
+        Ok(())
+    })
 }
 
 pub fn send_events(server: &Server, txn: &mut Txn, command: SendEvents) -> Result<()> {

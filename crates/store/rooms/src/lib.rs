@@ -70,6 +70,7 @@ pub fn register(builder: &mut Builder, server: Server) {
         .command(command(&server, turn::Turn::set_watches))
         .command(command(&server, commands::send_event))
         .command(command(&server, commands::send_events))
+        .command(command(&server, commands::repeat_leave))
         .command(command(&server, upgrades::replace))
         .command(command(&server, commands::prepare_event))
         .command(command(&server, commands::receive_events))

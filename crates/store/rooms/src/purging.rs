@@ -154,10 +154,6 @@ pub fn is_being_shut(rows: &Rows, room: &RoomId) -> bool {
     PURGES.get(rows, room).is_some_and(|purge| purge.evicts)
 }
 
-pub fn is_emptied(rows: &Rows, room: &RoomId) -> bool {
-    PURGES.get(rows, room).is_some_and(|purge| purge.emptied_ms.get().is_some())
-}
-
 /// Whether all that the room had at `commit` is purged, or is being.
 pub fn takes_all_upto(rows: &Rows, room: &RoomId, commit: CommitNo) -> bool {
     PURGES.get(rows, room).is_some_and(|purge| purge.before_ms == u64::MAX)

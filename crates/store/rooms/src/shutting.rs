@@ -3,7 +3,7 @@
 use std::{io, sync::Arc};
 
 use halyard_graph::{Change, Server};
-use halyard_model::{Delta, Error, Json, MEMBER, Membership, Result, now_ms};
+use halyard_model::{Delta, Error, Format, Json, MEMBER, Membership, Result, now_ms};
 use halyard_partition::{Builder, Job, Rows, Table, TableNo, Txn, View, amending::Later};
 use halyard_protocol::{
     finding::SetListed,
@@ -25,6 +25,8 @@ const BLOCKS: Table<OwnedRoomId, Block> = Table::new(TableNo::BlockedRooms).undo
 /// The rooms that were ever shut, each with its last room of notice.
 const SHUTDOWNS: Table<OwnedRoomId, Option<OwnedRoomId>> =
     Table::new(TableNo::Shutdowns).undoable();
+/// The date of the last order to purge all of a room, which tells a restore one order from another.
+const WHOLE_PURGES: Table<OwnedRoomId, u64> = Table::new(TableNo::WholePurges);
 /// Those who left in each step of the last shutdown, under the first of them.
 const EVICTED: Table<(OwnedRoomId, OwnedUserId), Vec<OwnedUserId>> =
     Table::new(TableNo::Evicted).undoable();
@@ -56,6 +58,9 @@ pub fn is_blocked(txn: &Txn, room: &RoomId) -> bool {
 }
 
 fn shut(server: &Server, txn: &mut Txn, command: ShutRoom) -> Result<()> {
+    if command.purges && txn.format() >= Format(6) {
+        WHOLE_PURGES.put(txn, &command.room, &now_ms());
+    }
     shut_by(txn, command, |txn, room, before_ms| purging::step(server, txn, room, before_ms, true))
 }
 
@@ -70,12 +75,19 @@ pub fn amend(later: &Later) -> io::Result<()> {
         }
         later.amend("shutdowns of rooms", &room, |txn| {
             let shutdown = SHUTDOWNS.stamped(later, &room).filter(|it| later.is_new(it.0));
-            let Some(((_, notice), (newest, _))) = shutdown.zip(HEADS.stamped(txn, (&room,)))
+            let Some(((shut_in, notice), (newest, _))) = shutdown.zip(HEADS.stamped(txn, (&room,)))
             else {
                 return Ok(());
             };
-            let purges = later.has(newest) && purging::takes_all_upto(later, &room, newest)
-                || later.is_heir() && purging::is_emptied(later, &room);
+            let order = WHOLE_PURGES.stamped(later, &room).filter(|(written, date)| {
+                later.is_new(*written) && WHOLE_PURGES.get(txn, &room) != Some(*date)
+            });
+            if let Some((_, date)) = order.filter(|_| txn.format() >= Format(6)) {
+                WHOLE_PURGES.put(txn, &room, &date);
+            }
+            // Format 5 notes no order, but such a purge also takes the leaves that it began with.
+            let last = if later.has(newest) { newest } else { shut_in };
+            let purges = order.is_some() || purging::takes_all_upto(later, &room, last);
             let command = ShutRoom { room: room.clone(), block: None, purges, notice };
             shut_by(txn, command, purging::shut_soon)
         })?;
