@@ -1,6 +1,7 @@
 """Nothing that is done on a copy reaches the server.
 
-Of three nodes one is stopped. A copy of its folder starts at a new address, from a plan in which the other two keep theirs. Ann speaks there.
+Of three nodes one is stopped. A copy of its folder starts at a new address, from a plan in which the other two keep theirs.
+Ann speaks there.
 With --control the plan has only new addresses.
 """
 
