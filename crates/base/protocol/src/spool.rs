@@ -5,7 +5,7 @@
 
 use std::{collections::BTreeSet, sync::Arc};
 
-use halyard_model::{ClusterMap, Json, Result};
+use halyard_model::{ClusterMap, Hint, Json, Result, Roster};
 use halyard_wire::Message;
 use ruma::{OwnedServerName, OwnedUserId};
 use serde::{Deserialize, Serialize};
@@ -15,10 +15,27 @@ use crate::{
     tasks::{Duty, Slot, TaskId},
 };
 
+const MOST_TURNS_COUNTED: u64 = 4096;
+
 /// Part of the disk format. They are spelt as accounts, so that workers hear of a change to a
 /// keeper's [servers](ReadSpooledServers) as they do of a logout.
 pub fn keepers() -> impl Iterator<Item = OwnedUserId> {
     (0..16).map(|nth| format!("@spool{nth}:halyard.invalid").try_into().expect("it is a user id"))
+}
+
+/// A keeper counts each time that it begins or ceases to hold something of a server, so an odd turn
+/// means that it does. These go on its partition's roster. They are several, since a false match of
+/// all would let that server's mail pass the spool.
+pub fn signs_of_turn(keeper: &str, origin: &str, turn: u64) -> [Hint; 8] {
+    std::array::from_fn(|nth| Hint::of(&format!("{nth}: turn {turn} of {origin} at {keeper}")))
+}
+
+/// For when the keeper cannot be asked.
+pub fn holds_by_roster(keeper: &str, origin: &str, roster: &Roster) -> bool {
+    let has_come = |turn: &u64| {
+        signs_of_turn(keeper, origin, *turn).into_iter().all(|sign| roster.may_hold(sign))
+    };
+    (1..=MOST_TURNS_COUNTED).find(|turn| !has_come(turn)).is_none_or(|next| next % 2 == 0)
 }
 
 /// How far a transaction, or a part of it, has come.
@@ -106,3 +123,21 @@ request!(Query FindSpools by keeper -> Vec<Spool>);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListSpools;
 request!(Query ListSpools in Bulk -> Vec<Spool>);
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_roster_shows_whether_a_keeper_holds_something_and_one_false_match_ends_nothing() {
+        let mut roster = Roster::default();
+        for turn in 1..6 {
+            let [first, rest @ ..] = signs_of_turn("@keeper", "a.test", turn);
+            roster.extend([first]);
+            assert_eq!(holds_by_roster("@keeper", "a.test", &roster), turn % 2 == 0);
+            roster.extend(rest);
+            assert_eq!(holds_by_roster("@keeper", "a.test", &roster), turn % 2 == 1);
+            assert!(!holds_by_roster("@keeper", "b.test", &roster));
+        }
+    }
+}

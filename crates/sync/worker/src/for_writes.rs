@@ -6,14 +6,22 @@
 use std::sync::Arc;
 
 use futures::FutureExt;
-use halyard_model::{Era, Hint, Membership, Position, Result};
+use halyard_model::{Era, Frontier, Hint, Membership, PartitionId, Position, Result, Roster};
 use halyard_protocol::{
     history::{ReadEvent, RoomOf},
     writers::Seat,
 };
 use ruma::{EventId, RoomId, UserId};
 
-use crate::{Backend, Worker, cache::room::Room};
+use crate::{
+    Backend, Worker,
+    cache::{directory::Directory, room::Room},
+};
+
+fn whole_roster(directory: &Directory, partition: PartitionId) -> Option<&Roster> {
+    let roster = directory.rosters.by_partition.get(usize::from(partition.0))?;
+    (directory.routed.is_sure_of(partition) && roster.shows_takedowns()).then_some(roster)
+}
 
 impl<B: Backend> Worker<B> {
     pub async fn pass_fence(&self) -> Result<()> {
@@ -63,12 +71,21 @@ impl<B: Backend> Worker<B> {
     /// False only if `owner`'s partition has never put `takedown` on its roster, as far as this worker
     /// has read the log.
     pub fn may_hold_takedown(&self, owner: &str, takedown: Hint) -> bool {
+        self.ask_roster(owner, |roster| roster.may_hold(takedown)) != Some(false)
+    }
+
+    /// `None` unless the roster of `owner`'s partition has all that was put on it, as far as this
+    /// worker has read the log.
+    pub fn ask_roster<T>(&self, owner: &str, ask: impl FnOnce(&Roster) -> T) -> Option<T> {
         let directory = self.0.directory.read();
-        let partition = directory.routed.map.partition_of(owner);
-        let roster = &directory.rosters.by_partition[usize::from(partition.0)];
-        !directory.routed.is_sure_of(partition)
-            || !roster.shows_takedowns()
-            || roster.may_hold(takedown)
+        whole_roster(&directory, directory.routed.map.partition_of(owner)).map(ask)
+    }
+
+    /// Whether `sign` is surely not on the roster of a partition, as `log` has divided them.
+    pub fn lacks_on_roster(&self, log: &Frontier, partition: PartitionId, sign: Hint) -> bool {
+        let directory = self.0.directory.read();
+        directory.routed.has_owners_of(log)
+            && whole_roster(&directory, partition).is_some_and(|roster| !roster.may_hold(sign))
     }
 
     pub async fn has_event(&self, room: &RoomId, event: &EventId) -> Result<bool> {

@@ -1,6 +1,7 @@
 //! Knows which keepers hold something of which server, without a read for each transaction.
 //!
-//! A worker keeps each keeper's list until a record of the log names that keeper.
+//! A worker keeps each keeper's list until a record of the log names that keeper. Without
+//! that list it goes by the roster of the keeper's partition.
 
 use std::{
     collections::BTreeSet,
@@ -11,7 +12,7 @@ use futures::future::try_join_all;
 use halyard_cluster::Cluster;
 use halyard_http::Ctx;
 use halyard_model::{Era, Hint, Position, Result, affinity};
-use halyard_protocol::spool::{ReadSpooledServers, keepers};
+use halyard_protocol::spool::{ReadSpooledServers, holds_by_roster, keepers};
 use parking_lot::Mutex;
 use ruma::{OwnedServerName, OwnedUserId, ServerName};
 
@@ -36,11 +37,23 @@ impl Keeper {
         cluster.is_down(cluster.partition_of(self.name.as_str()))
     }
 
-    fn is_due(&self, ctx: &Ctx) -> bool {
-        let Known { read_at, is_given_up, .. } = *self.known.lock();
+    fn is_current(&self, ctx: &Ctx, known: &Known) -> bool {
         let hint = Hint::of(self.name.as_str());
-        let holds = read_at.is_some_and(|(era, at)| ctx.worker.has_kept_sessions(hint, era, at));
-        !(holds || is_given_up && self.is_down(&ctx.cluster))
+        known.read_at.is_some_and(|(era, at)| ctx.worker.has_kept_sessions(hint, era, at))
+    }
+
+    fn is_due(&self, ctx: &Ctx) -> bool {
+        let known = self.known.lock();
+        !(self.is_current(ctx, &known) || known.is_given_up && self.is_down(&ctx.cluster))
+    }
+
+    fn may_hold(&self, ctx: &Ctx, origin: &ServerName) -> bool {
+        let (name, known) = (self.name.as_str(), self.known.lock());
+        if self.is_current(ctx, &known) {
+            return known.servers.contains(origin);
+        }
+        drop(known);
+        ctx.worker.ask_roster(name, |it| holds_by_roster(name, origin.as_str(), it)) != Some(false)
     }
 
     async fn read(&self, ctx: &Ctx) -> Result<()> {
@@ -57,11 +70,11 @@ impl Keeper {
     }
 }
 
-/// Those that hold something of `origin`, as far as this worker has read the log.
+/// Those that may hold something of `origin`, as far as this worker has read the log.
 pub async fn of(ctx: &Ctx, origin: &ServerName) -> Result<Vec<OwnedUserId>> {
     let due = KEEPERS.iter().filter(|keeper| keeper.is_due(ctx));
     try_join_all(Vec::from_iter(due.map(|keeper| keeper.read(ctx)))).await?;
-    let holding = KEEPERS.iter().filter(|keeper| keeper.known.lock().servers.contains(origin));
+    let holding = KEEPERS.iter().filter(|keeper| keeper.may_hold(ctx, origin));
     Ok(holding.map(|keeper| keeper.name.clone()).collect())
 }
 

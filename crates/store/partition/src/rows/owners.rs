@@ -58,6 +58,7 @@ const LISTED: &[(Whose, &[TableNo])] = {
                 SpoolTotals,
                 SpoolTurns,
                 SpareRegistries,
+                PushKeySigns,
             ],
         ),
         (

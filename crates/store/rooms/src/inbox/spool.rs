@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use halyard_model::{AccountChange, Error, Format, Result};
+use halyard_model::{Error, Format, Hint, Result};
 use halyard_partition::{Builder, Job, Table, TableNo, Txn};
 use halyard_protocol::spool::{
     AddToSpool, FindSpools, ListSpools, ReadSpool, ReadSpooledServers, Spool, Spooled,
-    TakeFromSpool,
+    TakeFromSpool, signs_of_turn,
 };
 use serde::{Deserialize, Serialize};
 
@@ -16,6 +16,8 @@ const ITEMS: Table<(String, String, String, u64), Spooled> = Table::new(TableNo:
 const SPOOLS: Table<(String, String, String), (Spool, usize, u64)> = Table::new(TableNo::Spools);
 /// What each server that has a spool is charged.
 const LOADS: Table<(String, String), usize> = Table::new(TableNo::SpoolLoads);
+/// Each server's [last turn](signs_of_turn).
+const TURNS: Table<(String, String), u64> = Table::new(TableNo::SpoolTurns);
 const TOTALS: Table<String, Total> = Table::new(TableNo::SpoolTotals);
 
 const BYTES_A_SERVER: usize = 256 << 20;
@@ -38,6 +40,12 @@ impl Job for AnnounceSpool {
 }
 
 pub fn register(builder: &mut Builder) {
+    builder.roster_sources.write().push(|rows, roster| {
+        for row in TURNS.scan(rows, ()) {
+            let (keeper, origin) = row.key;
+            roster.extend((1..=row.value).flat_map(|turn| signs_of_turn(&keeper, &origin, turn)));
+        }
+    });
     builder
         .slow_command(add)
         .slow_command(take)
@@ -138,7 +146,11 @@ fn take(txn: &mut Txn, TakeFromSpool { spool, numbers }: TakeFromSpool) -> Resul
 }
 
 fn tell_workers(txn: &mut Txn, spool: &Spool) {
-    txn.publish_account(&spool.keeper, AccountChange::SessionEnded("".into()));
+    let (keeper, origin, _) = key(spool);
+    let turn = TURNS.get(txn, (keeper, origin)).unwrap_or(0) + 1;
+    TURNS.put(txn, (keeper, origin), &turn);
+    signs_of_turn(keeper, origin, turn).into_iter().for_each(|sign| txn.name_in_roster(sign));
+    txn.name_in_record(Hint::of(keeper));
 }
 
 #[cfg(test)]

@@ -3,7 +3,7 @@
 //! A position is published only after everyone whom its records may concern knows that a body is
 //! due. Nothing here waits for a body before reading on.
 
-use std::{collections::BTreeMap, sync::Arc};
+use std::{collections::BTreeMap, sync::Arc, time::Duration};
 
 use futures::{Stream, StreamExt};
 use halyard_answer::{Few, Prepared};
@@ -12,7 +12,7 @@ use halyard_model::{
     Commit, CommitNo, Frontier, Parcel, ParcelId, PartitionId, Position, Record, Result,
 };
 
-use tokio::time::Instant;
+use tokio::time::{Instant, sleep};
 
 use super::wake::Waker;
 use crate::{
@@ -27,6 +27,8 @@ use crate::{
     offload::off_thread_if_long,
     shared::Shared,
 };
+
+const PARCELS_SOUGHT_EVERY: Duration = Duration::from_millis(5);
 
 /// A body, and who is due it.
 struct Wanted {
@@ -100,6 +102,9 @@ impl<B: Backend> Following<B> {
         if !batch.frontier_after.has_owners_of(&self.shared.published.now()) {
             self.shared.backend.run(load::narrow_rosters(self.shared.clone()));
         }
+        if batch.frontier_after.map.format() > self.shared.published.now().map.format() {
+            self.shared.backend.run(load::renew_rosters(self.shared.clone()));
+        }
         self.shared.published.set(batch.frontier_after.clone());
 
         let mut by_partition: BTreeMap<PartitionId, Vec<Wanted>> = BTreeMap::new();
@@ -130,12 +135,32 @@ impl<B: Backend> Following<B> {
     }
 
     async fn fetch(self: Arc<Self>, partition: PartitionId, wanted: Vec<Wanted>, age: Age) {
+        // A busy worker may read a record before the parcel that waits in another socket, and a busy
+        // store is slow to answer.
+        let parcel = |body: &Wanted| self.shared.backend.parcel(body.parcel?);
+        let parcels = |all: &[Wanted]| all.iter().map(parcel).collect::<Option<Vec<_>>>();
+        if let Some(parcels) = parcels(&wanted) {
+            return self.clone().unload(wanted.into_iter().zip(parcels).collect(), age).await;
+        }
+        let late = async {
+            loop {
+                sleep(PARCELS_SOUGHT_EVERY.max(age.heard.elapsed() / 4)).await;
+                if let Some(parcels) = parcels(&wanted) {
+                    return parcels;
+                }
+            }
+        };
         self.shared.counters.bodies.increment(wanted.len() as u64);
         let commits = wanted.iter().map(|body| body.commit).collect();
         let is_popular = |body: &Wanted| body.rooms.iter().any(|room| room.is_on_many_workers());
         let source =
             if wanted.iter().all(is_popular) { Source::AnyReplica } else { Source::Leader };
-        let bodies = match self.shared.backend.quick_bodies(partition, source, commits).await {
+        let fetched = tokio::select! {
+            biased;
+            fetched = self.shared.backend.quick_bodies(partition, source, commits) => fetched,
+            parcels = late => Ok(parcels.iter().map(|parcel| Some(parcel.body())).collect()),
+        };
+        let bodies = match fetched {
             Ok(bodies) => bodies.into_iter().map(Ok).collect(),
             Err(error) => vec![Err(error); wanted.len()],
         };

@@ -11,7 +11,7 @@ use futures::{
     stream,
 };
 use halyard_answer::Few;
-use halyard_model::{Error, Frontier, Hint, PartitionId, Result, Roster};
+use halyard_model::{CommitNo, Error, Frontier, Hint, PartitionId, Result, Roster};
 use halyard_protocol::history::ReadRoster;
 use rand::seq::IndexedRandom;
 use ruma::UserId;
@@ -26,6 +26,7 @@ use crate::{
 
 const FETCHES_AT_ONCE: usize = 16;
 const NARROW_AFTER: Duration = Duration::from_secs(5);
+const RENEW_EVERY: Duration = Duration::from_secs(2);
 const LENDER_WAIT: Duration = Duration::from_secs(1);
 /// In a new epoch the same commits could be others, so the partition's own word comes first.
 /// The log is spared for as long.
@@ -40,6 +41,54 @@ pub async fn fetch_missing<B: Backend>(shared: Arc<Shared<B>>) {
     let fetch = |partition| fetch(&shared, &since, partition);
     stream::iter(missing).for_each_concurrent(FETCHES_AT_ONCE, fetch).await;
     shared.rosters_fetched.notify_waiters();
+    renew_rosters(shared).await;
+}
+
+/// Reads again each roster that is from before the cluster's format, and so shows too little.
+pub async fn renew_rosters<B: Backend>(shared: Arc<Shared<B>>) {
+    let (shared, since) = (&shared, &shared.directory.read().rosters.since.clone());
+    let is_old = |Directory { rosters, routed, .. }: &Directory, id: PartitionId| {
+        Arc::ptr_eq(&rosters.since, since)
+            && !rosters.missing.contains(&id)
+            && rosters.by_partition[usize::from(id.0)].is_older_than(routed.map.format())
+    };
+    let renew = |partition| async move {
+        let at = shared.directory.read().routed.clone();
+        let Ok(Ok(roster)) = timeout(PATIENCE, read_own(shared, &at, partition)).await else {
+            return;
+        };
+        let directory = &mut *shared.directory.write();
+        if is_old(directory, partition) {
+            directory.rosters.by_partition[usize::from(partition.0)].merge(&roster);
+        }
+    };
+    loop {
+        let old = {
+            let directory = &*shared.directory.read();
+            Vec::from_iter(directory.routed.map.partition_ids().filter(|id| is_old(directory, *id)))
+        };
+        if old.is_empty() {
+            return;
+        }
+        // Partitions rise moments after the map, and every worker hears of that at once.
+        sleep(RENEW_EVERY.mul_f32(rand::random_range(0.5..1.5))).await;
+        let up = old.into_iter().filter(|id| !shared.backend.is_down(*id));
+        stream::iter(Vec::from_iter(up)).for_each_concurrent(FETCHES_AT_ONCE, renew).await;
+    }
+}
+
+async fn read_own<B: Backend>(
+    shared: &Shared<B>,
+    at: &Arc<Frontier>,
+    partition: PartitionId,
+) -> Result<Arc<Roster>> {
+    let query = ReadRoster { partition, epoch: at.epoch };
+    let mut roster = shared.backend.read(at, partition, query).await?;
+    // A partition learns the format with its first commit.
+    if at.horizon(partition).ordered.commit == CommitNo(0) {
+        Arc::make_mut(&mut roster).merge(&Roster::new(at.map.format()));
+    }
+    Ok(roster)
 }
 
 async fn fetch<B: Backend>(shared: &Shared<B>, since: &Arc<Frontier>, partition: PartitionId) {
@@ -49,7 +98,7 @@ async fn fetch<B: Backend>(shared: &Shared<B>, since: &Arc<Frontier>, partition:
         while is_wanted(&shared.directory.read().rosters) {
             // A later roster only has more, and a partition answers for no time before its migrations.
             let at = shared.newest(since.epoch).unwrap_or_else(|_| since.clone());
-            match shared.backend.read(&at, partition, query()).await {
+            match read_own(shared, &at, partition).await {
                 Ok(roster) => return Some(roster),
                 Err(error) => tracing::warn!(%error, %partition, "cannot fetch a roster yet"),
             }

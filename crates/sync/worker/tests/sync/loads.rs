@@ -232,6 +232,29 @@ async fn a_returning_devices_quiet_rooms_are_counted_when_they_speak_or_else_lat
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn a_parcel_that_comes_after_its_record_spares_a_poll_the_wait_for_a_saturated_store() {
+    let world = World::new();
+    world.lock().carries_bodies = true;
+    let (mut ann, worker) = (Client::new(&world, "ann"), world.worker());
+    world.send("room", [member("bob", "join"), member("ann", "join")]);
+    ann.sync(&worker).await;
+    ann.timeout = POLL;
+    let speak = async {
+        sleep(Duration::from_millis(1)).await;
+        world.lock().delays_ms = vec![3000; 10];
+        world.send("room", [message("bob", "hello")]);
+        let (parcels, sent) =
+            (std::mem::take(&mut world.lock().parcels), tokio::time::Instant::now());
+        sleep(Duration::from_millis(200)).await;
+        world.lock().parcels = parcels;
+        sent
+    };
+    let (response, sent) = tokio::join!(ann.sync(&worker), speak);
+    assert_eq!(bodies(&response, "room"), ["hello"]);
+    assert!(sent.elapsed() < Duration::from_millis(300), "{:?}", sent.elapsed());
+}
+
 /// A known issue: this asserts the fault. The second message shows that only the count waits.
 #[tokio::test(start_paused = true)]
 async fn a_quiet_rooms_first_message_after_a_restart_waits_for_a_saturated_store() {

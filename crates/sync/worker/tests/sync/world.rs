@@ -66,7 +66,7 @@ pub struct Inner {
     pub bodies_fetched: usize,
     /// As behind relays.
     pub carries_bodies: bool,
-    parcels: Vec<Parcel>,
+    pub parcels: Vec<Parcel>,
     pub fences: usize,
     asks_sent: Arc<AtomicU64>,
     reading: usize,
