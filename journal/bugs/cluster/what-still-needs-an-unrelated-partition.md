@@ -19,14 +19,8 @@ Taking her out of the roster would not do, since another user may share her entr
 Each leave now costs a job. The last on a partition costs two more small commits, and `/forget` waits up to 0.7 s for them.
 
 ## What is left
-She still needs that partition if she left before the finalize, a restore or a forcing, or in a merge that removed over 16 of our users, unless she forgets a room there afterwards.
 After lost history an absence may describe a leave that never happened. The copies of the lists are made again within ten minutes of such a loss.
-
-No fix was tried for these:
-
-- The registry of bridges. It could be kept as the lists are, but each of its changes, and three readers besides, would have to follow.
-- After a restore or a forcing, nobody has the roster of a partition until one copy has answered. `restore` could work the rosters out from the backup.
-- A new pusher asks every partition, since its key must be taken from any other account.
+[Later fixes](bridges-pushers-and-old-rosters.md) have the rest.
 
 ## Test
 `left_room_stops_its_former_member.py`, `download_needs_a_foreign_partition.py` and `crashed_workers_lack_the_lists.py` in `tests/known_issues/fixed`.

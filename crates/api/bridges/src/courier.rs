@@ -31,8 +31,8 @@ use halyard_model::{Added, Cursor, Error, Format, Frontier, PartitionId, Positio
 use halyard_protocol::{
     At, Command, Stamp,
     bridges::{
-        BeginTransaction, BeginTransactionAt, BridgeNo, Home, REGISTRY, ReadRegistry,
-        ReadTransaction, ReadTransactionAt, Registration, Transaction,
+        BeginTransaction, BeginTransactionAt, BridgeNo, Home, REGISTRY, ReadTransaction,
+        ReadTransactionAt, Registration, Transaction,
     },
     tasks::{Slot, TaskId},
 };
@@ -63,7 +63,7 @@ impl Tasks for Bridges {
         if on != log.map.partition_of(REGISTRY) {
             return Ok(Vec::new());
         }
-        let registry = self.cluster.read(log, ReadRegistry).await?;
+        let registry = self.read_registry(log).await?;
         let numbers = registry.bridges.iter().map(|bridge| bridge.number);
         Ok(numbers.filter(|number| slots.contains(&number.slot(&log.map))).collect())
     }
@@ -86,10 +86,11 @@ impl Bridges {
     /// Returns if there is nobody to send to.
     async fn serve(&self, number: BridgeNo) -> Result<()> {
         let log = self.feed.fresh().await?;
-        let registry = self.cluster.read(&log, ReadRegistry).await?;
+        let registry = self.read_registry(&log).await?;
         let Some(bridge) = registry.get(number) else { return Ok(()) };
         if bridge.settled_in != Some(log.epoch) {
             self.settle(&log, &registry, bridge).await?;
+            self.spread_spares().await;
         }
         let changed_in = bridge.changed_in;
         let Some(bridge) = bridge.registration.as_deref().filter(|it| it.url.is_some()) else {
@@ -195,7 +196,10 @@ impl Courier<'_> {
             (current, fresh) = match delivery {
                 Delivery::Taken { end, had_any } => {
                     let patience = if had_any { RECORDED_WITHIN } else { Duration::MAX };
-                    _ = timeout(patience, self.until(|heard| heard.has_news_after(end))).await;
+                    tokio::select! {
+                        _ = timeout(patience, self.until(|heard| heard.has_news_after(end))) => {}
+                        () = self.until_outage_after(after) => {}
+                    }
                     self.begin(Some(id), end).await?
                 }
                 Delivery::FitsOnlyUntil(end) => {
@@ -205,6 +209,23 @@ impl Courier<'_> {
             if is_anothers && !matches!(delivery, Delivery::Taken { had_any: false, .. }) {
                 // Its courier may still trust that it is the newest.
                 sleep(NEWEST_FOR).await;
+            }
+        }
+    }
+
+    /// Ends if a partition is down that has commits after `stored`. Only this courier knows that they
+    /// queued nothing, so it stores a later beginning, or its successor would wait for that partition.
+    async fn until_outage_after(&self, stored: Cursor) {
+        loop {
+            sleep(RECORDED_WITHIN).await;
+            let (cluster, log) = (&self.bridges.cluster, self.log());
+            let is_later = |id: PartitionId| {
+                let last = log.partitions[usize::from(id.0)].unrecorded.last();
+                last.is_some_and(|(_, at)| Cursor::end_of(*at) > stored)
+            };
+            let mut down = log.map.partition_ids().filter(|id| cluster.is_down(*id));
+            if cluster.format() >= Format(6) && down.any(is_later) {
+                return;
             }
         }
     }
@@ -287,7 +308,7 @@ impl Courier<'_> {
         if !self.heard.send_if_modified(|heard| std::mem::take(&mut heard.doubts_registry)) {
             return Ok(());
         }
-        let registry = self.bridges.cluster.read(&self.log(), ReadRegistry).await?;
+        let registry = self.bridges.read_registry(&self.log()).await?;
         match registry.get(self.number).is_some_and(|it| it.changed_in == self.changed_in) {
             true => Ok(()),
             false => Err(Error::unavailable("the bridge's registration has changed")),

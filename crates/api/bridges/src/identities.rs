@@ -5,10 +5,12 @@
 
 use std::{hash::Hash, sync::Arc};
 
-use halyard_model::{AccessToken, Era, Error, Hint, Life, Membership, Position, Result};
+use halyard_model::{AccessToken, Era, Error, Frontier, Hint, Life, Membership, Position, Result};
 use halyard_protocol::{
-    Owned, Query,
-    bridges::{BridgedSession, ReadRegistry, ReadSessionForBridge, Registration, Registry},
+    Owned,
+    bridges::{
+        BridgedSession, REGISTRY, ReadSessionForBridge, Registration, Registry, SpareRegistry,
+    },
     history::ReadState,
 };
 use quick_cache::sync::Cache;
@@ -50,33 +52,35 @@ impl Acting {
 
 impl Bridges {
     /// The caller has passed the fence.
-    async fn recall<K: Clone + Eq + Hash, Q: Query + Owned>(
+    async fn recall<K: Clone + Eq + Hash, V: Clone, F: Future<Output = Result<V>>>(
         &self,
-        answers: &Answers<K, Q::Reply>,
-        key: &K,
-        query: &Q,
-    ) -> Result<Q::Reply> {
+        answers: &Answers<K, V>,
+        (key, owner): (&K, &str),
+        read: impl Fn(Arc<Frontier>) -> F,
+    ) -> Result<(V, Era, Position)> {
         let read = || async {
             let log = self.feed.current();
-            Result::Ok((
-                Box::pin(self.cluster.read(&log, query.clone())).await?,
-                log.era(),
-                log.position,
-            ))
+            Result::Ok((Box::pin(read(log.clone())).await?, log.era(), log.position))
         };
         let (answer, era, position) = answers.get_or_insert_async(key, read()).await?;
-        if self.worker.has_kept_sessions(Hint::of(query.owner()), era, position) {
-            return Ok(answer);
+        if self.worker.has_kept_sessions(Hint::of(owner), era, position) {
+            return Ok((answer, era, position));
         }
         let new = read().await?;
         answers.insert(key.clone(), new.clone());
-        Ok(new.0)
+        Ok(new)
+    }
+
+    /// The caller has passed the fence.
+    pub(crate) async fn dated_registry(&self) -> Result<SpareRegistry> {
+        let read = |log: Arc<Frontier>| async move { self.read_registry(&log).await };
+        self.recall(&self.known.registry, (&(), REGISTRY), read).await
     }
 
     /// With every change that was acknowledged before the call.
     pub async fn registry(&self) -> Result<Arc<Registry>> {
         self.worker.pass_fence().await?;
-        self.recall(&self.known.registry, &(), &ReadRegistry).await
+        Ok(self.dated_registry().await?.0)
     }
 
     pub async fn authenticate(&self, as_token: &str) -> Result<Arc<Registration>> {
@@ -85,7 +89,7 @@ impl Bridges {
     }
 
     async fn holder_of(&self, as_token: &str) -> Result<Arc<Registration>> {
-        let registry = self.recall(&self.known.registry, &(), &ReadRegistry).await?;
+        let (registry, ..) = self.dated_registry().await?;
         let hash = AccessToken::hash(as_token);
         registry.all().find(|it| it.as_token_hash == hash).cloned().ok_or_else(AccessToken::foreign)
     }
@@ -110,8 +114,10 @@ impl Bridges {
             return Err(Error::forbidden(format!("{user} is not in this bridge's namespaces")));
         }
         let query = ReadSessionForBridge { user, device: device.map(Into::into) };
-        let BridgedSession { token_hash: hash, is_suspended } =
-            self.recall(&self.known.sessions, &query, &query).await?;
+        let asked = &query;
+        let read = |log: Arc<Frontier>| async move { self.cluster.read(&log, asked.clone()).await };
+        let (BridgedSession { token_hash: hash, is_suspended }, ..) =
+            self.recall(&self.known.sessions, (asked, asked.owner()), read).await?;
         let token = AccessToken {
             holder: bridge.holder_for(&query.user),
             user: query.user,

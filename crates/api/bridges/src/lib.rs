@@ -13,6 +13,7 @@ mod courier;
 mod file;
 mod identities;
 mod lookups;
+mod spares;
 
 use std::sync::Arc;
 
@@ -42,6 +43,7 @@ impl Bridges {
         cluster
             .network()
             .spawn(async move { drop(halyard_runner::persist(|| reading.registry()).await) });
+        cluster.network().spawn(bridges.clone().mend_spares());
         halyard_runner::run_tasks(cluster, feed, bridges.clone());
         bridges
     }

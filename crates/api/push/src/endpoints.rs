@@ -1,8 +1,12 @@
 //! Setting and listing pushers.
 
+use futures::future::try_join_all;
+use halyard_cluster::unless;
 use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes, Services, check_choice};
-use halyard_model::{Error, Json, Result};
-use halyard_protocol::push::{FindPushers, ListPushers, Pusher, PusherId, SetPusher};
+use halyard_model::{Error, Format, Json, Result};
+use halyard_protocol::push::{
+    FindPushers, ListPushers, Pusher, PusherId, SetPusher, SignPushKey, sign_of_key,
+};
 use ruma::{
     MilliSecondsSinceUnixEpoch, OwnedUserId,
     api::client::push::{
@@ -46,6 +50,10 @@ async fn set(ctx: Ctx, request: Client<set::Request>) -> ApiResult<set::Response
     if settings.as_str().len() > SETTINGS_BYTES {
         return Err(Error::too_large(format!("A pusher has at most {SETTINGS_BYTES} bytes")).into());
     }
+    if ctx.cluster.format() >= Format(6) {
+        let sign = sign_of_key(&id.app, &id.key);
+        ctx.cluster.write(SignPushKey { user: id.user.clone(), sign }).await?;
+    }
     let (log, set_ts) = (ctx.feed.current(), MilliSecondsSinceUnixEpoch::now().get().into());
     let (since, cursor) = (log.position, log.position);
     let pusher = Some((Pusher { device, settings, set_ts, since, cursor }, log.epoch));
@@ -73,8 +81,17 @@ async fn take_from_others(
     services: &Services,
     PusherId { user, app, key }: PusherId,
 ) -> Result<()> {
-    let frontier = services.feed.current();
-    let found = services.cluster.read_all(&frontier, FindPushers::WithKey { app, key }).await?;
+    let (cluster, log, sign) =
+        (&services.cluster, &*services.feed.current(), sign_of_key(&app, &key));
+    let query = FindPushers::WithKey { app, key };
+    let find = |partition| {
+        let lacks_it = move || {
+            cluster.is_down(partition) && services.worker.lacks_on_roster(log, partition, sign)
+        };
+        let read = unless(lacks_it, cluster.read_partition(log, partition, query.clone()));
+        async { read.await.unwrap_or(Ok(Vec::new())) }
+    };
+    let found = try_join_all(Vec::from_iter(log.map.partition_ids().map(find))).await?;
     for id in found.into_iter().flatten().filter(|other| other.user != user) {
         services.cluster.write(SetPusher { id, pusher: None }).await?;
     }

@@ -184,6 +184,13 @@ impl Frontier {
         self.before_precaution().unwrap_or(self.whole_since)
     }
 
+    /// Whether that position is in this history, with no sign of a loss since. It may be from before a forcing.
+    pub fn seems_whole_since(&self, era: Era, position: Position) -> bool {
+        let is_of = |epoch: &Epoch| (era.0 ^ epoch.0) >> u32::BITS == 0;
+        let is_inherited = position <= self.inherited && self.replaced.iter().any(is_of);
+        (is_inherited || self.admits(era, position)) && position >= self.last_sign_of_loss()
+    }
+
     fn before_precaution(&self) -> Option<Position> {
         self.map.added.get()?.last_sign_of_loss.get().copied()
     }

@@ -72,8 +72,7 @@ impl Absence {
         let holder_then = log.map.ancestry(partition).find(|id| id.0 < self.partition_count);
         let lasts = holder_then == Some(self.partition)
             && self.position <= log.position
-            && log.admits(self.era, self.position)
-            && !log.may_have_lost_after(self.position)
+            && log.seems_whole_since(self.era, self.position)
             && log.is_sure_of(partition)
             && !roster.may_hold(end_of(user, self.number));
         let is_there = |it: &&MemberRoom| log.map.partition_of(it.room.as_str()) == partition;
@@ -140,4 +139,40 @@ impl Message for IsAbsent {
     const NAME: &'static str = "sync.IsAbsent";
     const IS_QUESTION: bool = true;
     type Reply = Result<bool>;
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use halyard_model::{ClusterMap, Epoch, Format};
+
+    use super::*;
+
+    /// Its last line is a known issue. That absence may well be true.
+    #[test]
+    fn an_absence_outlasts_a_forcing_that_lost_nothing_but_not_a_restore() {
+        let mut map = ClusterMap { partitions: vec![Default::default()], ..Default::default() };
+        map.raise_format(Format(6));
+        let (old, partition) = (Frontier::new(Epoch(7 << 32), Arc::new(map)), PartitionId(0));
+        let lasts = |position, inherited, last_sign_of_loss| {
+            let (era, position, rooms) = (old.era(), Position(position), Vec::new());
+            let absence =
+                Absence { partition, position, era, partition_count: 1, number: 1, rooms };
+            let mut log = Frontier {
+                epoch: Epoch(8 << 32),
+                position: Position(20),
+                inherited: Position(inherited),
+                whole_since: Position(inherited + 1),
+                replaced: [old.epoch].into(),
+                ..old.clone()
+            };
+            log.set_last_sign_of_loss(last_sign_of_loss);
+            absence.rooms_on("@ann:a", &log, partition, &Roster::default()).is_some()
+        };
+        assert!(lasts(5, 9, Some(Position(0))));
+        assert!(!lasts(5, 9, Some(Position(6))), "something was lost before the forcing");
+        assert!(!lasts(12, 9, Some(Position(0))), "the forced log never had that position");
+        assert!(!lasts(5, 9, None));
+    }
 }

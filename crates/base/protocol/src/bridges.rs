@@ -216,6 +216,29 @@ request!(Command SettleBridge -> ());
 pub struct ReadRegistry;
 request!(Query ReadRegistry -> Arc<Registry>);
 
+/// The commit that makes a version puts this on its partition's roster.
+pub fn sign_of_version(version: u32) -> Hint {
+    Hint::of(&format!("version {version} of {REGISTRY}"))
+}
+
+/// A registry, and when it was read. It holds for as long as the roster lacks the next version.
+pub type SpareRegistry = (Arc<Registry>, Era, Position);
+
+/// With one of the [spool's keepers](crate::spool::keepers), unless that has a later one of its era.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct KeepSpareRegistry {
+    pub keeper: OwnedUserId,
+    pub spare: SpareRegistry,
+}
+request!(Command KeepSpareRegistry in Bulk by keeper -> ());
+ordered!(ByState: KeepSpareRegistry);
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct ReadSpareRegistry {
+    pub keeper: OwnedUserId,
+}
+request!(Query ReadSpareRegistry by keeper -> Option<SpareRegistry>);
+
 /// Gives the partition of `queue` its own copy, unless that is newer.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct CopyRegistry {

@@ -64,6 +64,20 @@ pub struct SetPusher {
 }
 request!(Command SetPusher -> ());
 
+/// Is on the roster of each partition that ever had a pusher with that key.
+pub fn sign_of_key(app: &str, key: &str) -> Hint {
+    Hint::of(&format!("pusher {key} of {app}"))
+}
+
+/// Puts that [sign](sign_of_key) there, ahead of the pusher, whose own commit has a body and so cannot.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SignPushKey {
+    pub user: OwnedUserId,
+    pub sign: Hint,
+}
+request!(Command SignPushKey by user -> ());
+crate::ordered!(Adds: SignPushKey);
+
 /// Does nothing unless the pusher is still the one from `since`.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AdvancePusher {

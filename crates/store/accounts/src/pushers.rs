@@ -2,11 +2,11 @@
 
 use std::time::Duration;
 
-use halyard_model::{AccountChange, Error, Result};
+use halyard_model::{AccountChange, Error, Format, Hint, Result};
 use halyard_partition::{Builder, Job, Table, TableNo, Txn, View};
 use halyard_protocol::push::{
     AdvancePusher, DropPusher, FindPushers, ListPushers, NotePushFailing, Pusher, PusherId,
-    ReadPusher, SetPusher, StoredPusher, push_slot,
+    ReadPusher, SetPusher, SignPushKey, StoredPusher, push_slot, sign_of_key,
 };
 use ruma::{DeviceId, OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
@@ -18,8 +18,19 @@ use crate::{
 
 /// See [`NotePushFailing`]. None is zero.
 const FAILING: Table<(OwnedUserId, String, String), Duration> = Table::new(TableNo::FailingPushers);
+/// Each account's latest, which a scan must find before their pushers are stored.
+const SIGNS: Table<String, Vec<Hint>> = Table::new(TableNo::PushKeySigns);
 
 const MAX_PUSHERS: usize = 20;
+
+/// For a pusher that came without a sign, as in a move.
+#[derive(Clone, Serialize, Deserialize)]
+struct SignLate(SignPushKey);
+
+impl Job for SignLate {
+    const NAME: &'static str = "SignPushKeyLate";
+    const RUNS_APART: bool = true;
+}
 
 /// Spares the sync nodes watching for pushers.
 #[derive(Clone, Serialize, Deserialize)]
@@ -31,8 +42,14 @@ impl Job for AnnouncePusher {
 }
 
 pub fn register(builder: &mut Builder) {
+    builder.roster_sources.write().push(|rows, roster| {
+        roster.extend(PUSH_KEYS.scan(rows, ()).map(|row| sign_of_key(&row.key.0, &row.key.1)));
+        roster.extend(SIGNS.scan(rows, ()).flat_map(|row| row.value));
+    });
     builder
         .command(set)
+        .command(sign)
+        .job(|cluster, SignLate(sign)| async move { cluster.write(sign).await })
         .command(advance)
         .command(note_failing)
         .command(drop_rejected)
@@ -53,6 +70,20 @@ pub fn register(builder: &mut Builder) {
             Ok(PUSHERS.scan(view, (user,)).map(|row| row.value).collect())
         })
         .quick_query(find);
+}
+
+fn sign(txn: &mut Txn, SignPushKey { user, sign }: SignPushKey) -> Result<()> {
+    if txn.format() < Format(6) {
+        return Err(Error::unavailable("the upgrade is being finalized"));
+    }
+    let mut signs = SIGNS.get(txn, user.as_str()).unwrap_or_default();
+    if !signs.contains(&sign) {
+        signs.insert(0, sign);
+        signs.truncate(MAX_PUSHERS);
+        SIGNS.put(txn, user.as_str(), &signs);
+        txn.name_in_roster(sign);
+    }
+    Ok(())
 }
 
 fn set(txn: &mut Txn, SetPusher { id, pusher }: SetPusher) -> Result<()> {
@@ -76,6 +107,12 @@ fn set(txn: &mut Txn, SetPusher { id, pusher }: SetPusher) -> Result<()> {
     PUSHERS.put(txn, key, &pusher);
     CURSOR_EPOCHS.put(txn, key, &epoch);
     PUSH_KEYS.put(txn, (&id.app, &id.key, &id.user), &());
+    let sign = sign_of_key(&id.app, &id.key);
+    if txn.format() >= Format(6)
+        && !SIGNS.get(txn, id.user.as_str()).is_some_and(|it| it.contains(&sign))
+    {
+        txn.enqueue(&SignLate(SignPushKey { user: id.user.clone(), sign }));
+    }
     txn.enqueue(&AnnouncePusher(id));
     Ok(())
 }

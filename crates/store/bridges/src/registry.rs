@@ -2,11 +2,12 @@
 
 use std::{io, sync::Arc};
 
-use halyard_model::{AccountChange, Epoch, Error, Result};
+use halyard_model::{AccountChange, Epoch, Error, Format, Hint, Result};
 use halyard_partition::{Builder, Job, Rows, Table, TableNo, Txn, amending::Later};
 use halyard_protocol::bridges::{
-    AddBridge, Bridge, BridgeNo, CopyRegistry, NoteFormerBridges, REGISTRY, ReadRegistry,
-    Registration, Registry, RemoveBridge, SettleBridge,
+    AddBridge, Bridge, BridgeNo, CopyRegistry, KeepSpareRegistry, NoteFormerBridges, REGISTRY,
+    ReadRegistry, ReadSpareRegistry, Registration, Registry, RemoveBridge, SettleBridge,
+    SpareRegistry, sign_of_version,
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,7 @@ const ORIGINAL: Table<String, Registry> = Table::new(TableNo::BridgeRegistry).un
 /// Only the bridges that have a URL. Neither table has a row while there never was one.
 const COPY: Table<(), (Edition, Arc<Registry>)> = Table::new(TableNo::BridgeRegistryCopy);
 const EDITION: Table<(), Edition> = Table::new(TableNo::BridgeRegistryEdition);
+const SPARES: Table<String, SpareRegistry> = Table::new(TableNo::SpareRegistries);
 
 /// Partitions take a new edition one after another.
 const EDITIONS_KEPT: usize = 4;
@@ -48,6 +50,12 @@ impl Copies {
 
 pub fn register(builder: &mut Builder) {
     builder
+        .roster_sources
+        .write()
+        .push(|rows, roster| roster.extend((1..=read(rows).version).map(sign_of_version)));
+    builder
+        .slow_command(keep_spare)
+        .query(|view, ReadSpareRegistry { keeper }| Ok(SPARES.get(view, keeper.as_str())))
         .slow_command(add)
         .slow_command(remove)
         .slow_command(settle)
@@ -69,8 +77,23 @@ fn read(rows: &Rows) -> Registry {
 
 fn write(txn: &mut Txn, registry: &Registry) {
     ORIGINAL.put(txn, REGISTRY, registry);
-    let owner = REGISTRY.try_into().expect("it is spelt as an account");
-    txn.publish_account(owner, AccountChange::SessionEnded("".into()));
+    if txn.format() >= Format(6) {
+        txn.name_in_roster(sign_of_version(registry.version));
+        txn.name_in_record(Hint::of(REGISTRY));
+    } else {
+        let owner = REGISTRY.try_into().expect("it is spelt as an account");
+        txn.publish_account(owner, AccountChange::SessionEnded("".into()));
+    }
+}
+
+fn keep_spare(txn: &mut Txn, KeepSpareRegistry { keeper, spare }: KeepSpareRegistry) -> Result<()> {
+    if txn.format() < Format(6) {
+        return Err(Error::unavailable("the upgrade is being finalized"));
+    }
+    if SPARES.get(txn, keeper.as_str()).is_none_or(|held| held.1 != spare.1 || held.2 < spare.2) {
+        SPARES.put(txn, keeper.as_str(), &spare);
+    }
+    Ok(())
 }
 
 fn number_of(registry: &Registry, id: &str) -> Option<BridgeNo> {

@@ -36,9 +36,15 @@ pub struct Heard {
     pub home: Option<Home>,
 }
 
+/// Its queues have nothing later.
+fn last_commit_on(log: &Frontier, partition: PartitionId) -> Position {
+    let last = log.partitions[usize::from(partition.0)].unrecorded.last();
+    last.filter(|_| log.is_sure_of(partition)).map_or(log.position, |(_, at)| *at)
+}
+
 impl Heard {
     pub fn new(log: Arc<Frontier>) -> Self {
-        let queued = vec![log.position; log.partitions.len()];
+        let queued = log.map.partition_ids().map(|id| last_commit_on(&log, id)).collect();
         Self {
             log,
             queued,
