@@ -69,7 +69,7 @@ Three Synapses (`--synapse 3`) passed 23 of 24. The other room lacked a message,
 | 25, 31, 53, 223, 280 | [What Synapse drops or never sends](bugs/federation/what-synapse-drops-is-not-made-up-for.md) | Made up for |
 | 87 | [The automatic kick was too wide](bugs/federation/a-backdated-joiner-reads-new-messages.md) | Fixed |
 | The first 6 | Synapse's merge put our user out, and it then refused us the cause | [Her messages are refused](bugs/federation/messages-that-nobody-hears-get-200.md) |
-| 169 | Synapse dropped our event after one failed fetch, as in 223, and no repeat mended that | Open |
+| 169 | Synapse dropped our event after one failed fetch, as in 223, and no repeat mended that | Open. `tests/run interop crossings` shows that between two Synapses |
 | 80, 95 | Synapse cited an invite that it had only signed, and seems to have left its ancestors out of its state | Synapse's |
 | 187 | Synapse soft-failed a message from before its rejoin, whose sender had left | Synapse's |
 | 148, the second 6 | A merge of part of the graph put our last user out, and a later event brought her back elsewhere. In 148 we were refused that event's history and state. We infer that it borrowed our state, and that nothing fetched its parents once we were out | [Fixed by kind](bugs/federation/our-last-user-stays-joined-elsewhere.md) |
@@ -87,15 +87,38 @@ Release builds from before [the last fix](bugs/federation/our-last-user-stays-jo
 
 | Seeds | What the graph and the logs show | Whose |
 |---|---|---|
-| 20037, 21076 | Synapse's last user left while it judged a message. It soft-failed that for want of a create event, and hid it after the rejoin | Synapse's, by its log. Not played between two |
+| 20037, 21076 | Synapse's last user left while it judged a message. It soft-failed that for want of a create event, and hid it after the rejoin | Synapse's. `tests/run interop crossings` shows that between two |
 | 20167 | Synapse got a message only after its rejoin, and the sender had left | Synapse's. `tests/run interop crossings` shows that between two |
 | 20141 | A third Halyard gave Synapse a message without content. It was written after the reader's leave, on a branch that lacked it. We infer that it stood on a claimed state there | [A limit](../docs/inherent-limits.md#history-that-nobody-can-supply) |
 | 20137, 20275 | A closing crossed a member's own change of the join rules. One side had that member out, and never cited the change. | Soft failure's. `tests/run interop crossings` shows the first between two Synapses |
 | 21132, 21170 | After its rejoin, Synapse took a message from its own user who had left. We held that leave, and hide the message | Synapse's, by the graph. Not played between two |
-| 21185 | A message came from a branch that had our reader's first stay, after she had rejoined. She is not shown it | Not traced, and may be ours |
-| 21129 | A closing undid our join, and Synapse then refused us its history | [A limit](bugs/federation/messages-that-nobody-hears-get-200.md), though the closer's server was a Halyard. Why that told us nothing is not traced |
+| 21185 | A message came from a branch that had our reader's first stay, after she had rejoined. She is not shown it | Synapse's: [traced below](#with-every-failure-traced) |
+| 21129 | A closing undid our join, and Synapse then refused us its history | [A limit](bugs/federation/messages-that-nobody-hears-get-200.md), though the closer's server was a Halyard. [See below](#with-every-failure-traced) |
 
 Seed 20141 also showed an inviter's withdrawal waiting in a tray for history that it cannot have. It is no longer kept.
+
+## With every failure traced
+
+A release build of `77c87710`, which lacked the fixes below, on three busy cores. The rooms had versions 1 to 12 by turns, and `PATIENCE_S=75`.
+
+| Servers | Seeds | Passed |
+|---|---|---|
+| Three Halyards | 1,008 from 40000 | 1,007 |
+| With Synapse | 300 from 30000 | 294 |
+| With Synapse | 21185 played 24 times, and 21129, 169, 506 and 517 twelve times each | 63 of 72 |
+
+Each function named here is in `tests/run interop crossings`. It shows its fault every time, with a Halyard and with a second Synapse in its place.
+
+| Seeds | What the graph and the logs show | Now |
+|---|---|---|
+| 40307 | A fork that a silent room had yet to merge | [Fixed](bugs/federation/an-empty-event-put-off-a-merge.md) |
+| 517, once | A device that was added during a join which Synapse took for failed | [Fixed](bugs/federation/a-failed-join-hides-a-device.md) |
+| 30031, 30080, 30241, 30255; 169, twice | Synapse soft-failed a message for want of a create event, which is how it judges once its last user has left. It ignores every later copy | Synapse's: `last_member_leaves_during_a_fetch` |
+| 21185, six times, of which three were followed through the graph; 30254 | Synapse built on an invite that it had only signed, without its ancestors. Those had our reader's leave, or a closing that put its own speaker out. We judged by the true state, and the test by Synapse's | Synapse's: `message_follows_a_signed_invite` |
+| 30129 | Synapse fetched a message from a later joiner, which may hold it only pruned, and kept that copy | Synapse's: `message_is_fetched_from_a_later_joiner` |
+
+Seeds 21129 and 506 did not fail again. The steps of 21129 fit `join_reaches_the_closer_last`: the closer's server soft-fails the join, so it never has that member and tells her nothing.
+Its graph was not kept, so that is inferred. [Why no server tells her](limits-of-federation-revisited.md#each-cure-would-break-something-else).
 
 ## What fails
 
