@@ -106,4 +106,5 @@
 | [Two repairs gave up on a full disk](two-repairs-gave-up-on-a-full-disk.md) | Reading | Fixed |
 | [A start on a current copy drops all one-time keys](a-current-copy-drops-one-time-keys.md) | Model's reading of the manual | No fix is possible |
 | [A child shed the newer rows of a parent that had gone back](a-child-shed-its-old-parents-newer-rows.md) | Model-run reading of the fixes to forcing | In part |
+| [After a forcing, a closed account was back in its room](a-forcing-left-a-closed-account-in-its-room.md) | Model-run test of recorded requests | Fixed |
 | [A log on a snapshot hides a room of a dead partition](an-old-log-hides-a-dead-partitions-room.md) | Model-run reading of the fixes to recovery | Fixed |

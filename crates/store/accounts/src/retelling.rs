@@ -1,5 +1,6 @@
 //! After a loss of history, has other servers fetch the keys of all our users again, and asks
-//! them for the events of our users' rooms.
+//! them for the events of our users' rooms. Those rooms, which may have gone back further than an
+//! account, are also told again of its deactivation and its watches.
 //!
 //! They may hold changes that we have lost, and nothing here says which. Each partition goes
 //! through its accounts once for each loss, a page at a time.
@@ -16,8 +17,9 @@ use ruma::{OwnedUserId, ServerName};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    announcements::{SHARING, job, other_servers, tell_servers, write_each},
+    announcements::{LeaveRooms, SHARING, job, other_servers, tell_servers, write_each},
     tables::{ACCOUNTS, RETOLD},
+    watches,
     whereabouts::Whereabouts,
 };
 
@@ -52,7 +54,14 @@ fn begin_page(txn: &mut Txn, command: RetellKeys) -> Result<()> {
     RETOLD.put(txn, command.loss.0, &command.after);
     let users = Vec::from_iter(ACCOUNTS.users(txn, command.after.as_deref()).take(USERS_A_PAGE));
     let after = users.get(USERS_A_PAGE - 1).cloned();
-    users.into_iter().for_each(|user| txn.enqueue(&RetellUser(user)));
+    for user in users {
+        if ACCOUNTS.get(txn, &user).is_some_and(|it| it.credentials.deactivated) {
+            txn.enqueue(&LeaveRooms { user: user.clone() });
+        } else {
+            watches::announce_again(txn, &user);
+        }
+        txn.enqueue(&RetellUser(user));
+    }
     if after.is_some() {
         txn.enqueue(&RetellMore(RetellKeys { after, ..command }));
     }

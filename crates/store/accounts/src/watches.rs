@@ -83,6 +83,13 @@ fn replace(txn: &mut Txn, user: &UserId, rules: &Json) -> bool {
     old != new
 }
 
+/// For rooms that may have lost them.
+pub fn announce_again(txn: &mut Txn, user: &UserId) {
+    if WATCHES.contains(txn, user) {
+        txn.enqueue(&AnnounceWatches { user: user.to_owned(), rooms: [None].into() });
+    }
+}
+
 /// `None` if the user never had any, or if those of the horizon are no longer kept.
 pub fn read(view: &View, user: &UserId) -> Option<At<Watches>> {
     view.at(WATCHES.stamped(view, user)?)
