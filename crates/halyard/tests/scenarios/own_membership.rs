@@ -3,13 +3,13 @@
 use std::time::Duration;
 
 use anyhow::Result;
-use halyard_sim::{Draft, Section};
+use halyard_sim::{Draft, Section, escape};
 use serde_json::json;
 
 use crate::{
     story::{
-        ADMIN, BOB, CAROL, MODERATOR, Story, before_alice_joins, ids, in_each_version, list,
-        refusal,
+        ADMIN, BOB, CAROL, MEMBER, MODERATOR, Story, before_alice_joins, ids, in_each_version,
+        list, refusal,
     },
     watchers::{LONG_POLL, Watchers, each},
 };
@@ -197,4 +197,33 @@ async fn she_joins_a_restricted_room_only_through_a_room_that_it_allows() -> Res
         s.alice.join(&restricted).await.map(drop)
     })
     .await
+}
+
+#[tokio::test]
+async fn an_undone_kick_brings_a_new_profile_and_keeps_a_name_for_the_room() -> Result<()> {
+    let s = Story::once().await?;
+    let nick = s.server.homeserver.register("nick").await?;
+    s.join(&nick).await?;
+    let content = json!({ "membership": "join", "displayname": "For this room" });
+    let base = nick.set_state(&s.room, MEMBER, &nick.user_id, content).await?;
+    let first = s.remote(Draft::member(MODERATOR, &nick.user_id, "leave"), &[&base]).await?;
+    s.remote(Draft::member(MODERATOR, &s.alice.user_id, "leave"), &[&first]).await?;
+    let profile = format!("/profile/{}/displayname", escape(&s.alice.user_id));
+    s.alice.put(&profile, json!({ "displayname": "New" })).await?;
+    s.chatter(10).await?;
+    s.demote_moderator(&base).await?;
+
+    let name = async |user: &str| {
+        let mut member = s.olive.get(&s.path(&format!("state/{MEMBER}/{}", escape(user)))).await?;
+        anyhow::Ok(member["displayname"].take())
+    };
+    let renamed = async {
+        while name(&s.alice.user_id).await? != "New" {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        anyhow::Ok(())
+    };
+    tokio::time::timeout(Duration::from_secs(60), renamed).await??;
+    assert_eq!(name(&nick.user_id).await?, "For this room");
+    Ok(())
 }

@@ -11,7 +11,8 @@ use std::{
 
 use halyard_cluster::{Cluster, stamped};
 use halyard_model::{
-    Delta, Error, Extra, Frontier, Json, MEMBER, Membership, Position, Result, TimelineEvent,
+    Delta, Error, Extra, Format, Frontier, Json, MEMBER, Membership, Position, Result,
+    TimelineEvent,
 };
 use halyard_partition::{Builder, Job, Txn};
 use halyard_protocol::{
@@ -19,6 +20,7 @@ use halyard_protocol::{
     accounts::{Likeness, Profile},
     erased_users::EraseUser,
     errands::{AddErrand, Errand, Task},
+    history::RoomOf,
     push::{ForRooms, ReadForRooms},
     rooms::{Draft, SendEvent},
 };
@@ -54,14 +56,26 @@ impl Job for CheckReturned {
     const RUNS_APART: bool = true;
 }
 
+/// Resolution has undone these local users' removals. Their joins show these profiles. Since format 6.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct CheckRevived {
+    room: OwnedRoomId,
+    shown: HashMap<OwnedUserId, Profile>,
+}
+
+impl Job for CheckRevived {
+    const NAME: &'static str = "CheckRevived";
+    const RUNS_APART: bool = true;
+}
+
 pub fn register(builder: &mut Builder) {
     let rounds = Arc::new(Rounds::default());
     builder.job(move |cluster, job| check_newcomers(rounds.clone(), cluster, job));
-    builder.job(check_returned);
+    builder.job(check_returned).job(check_revived);
 }
 
 /// For each of a room's commits. An old event that a join or resolution brings back is left as it is,
-/// unless its user has been deactivated. One who has left may have been erased.
+/// unless its user has been deactivated, or has changed their profile while they were out. One who has left may have been erased.
 pub fn note_newcomers(
     txn: &mut Txn,
     us: &ServerName,
@@ -70,16 +84,22 @@ pub fn note_newcomers(
     deltas: &[Delta],
 ) {
     let new = LazyCell::new(|| HashSet::<_>::from_iter(timeline.iter().map(|it| &it.event.id)));
-    let shown = deltas.iter().filter_map(|delta| {
+    let arrivals = deltas.iter().filter_map(|delta| {
         let event = delta.new.as_ref().filter(|event| event.sender.server_name() == us)?;
         let arrives = matches!(event.membership, Some(Membership::Join | Membership::Knock))
-            && event.membership != delta.old.as_ref().and_then(|old| old.membership)
-            && new.contains(&event.id);
-        arrives.then(|| (event.sender.clone(), event.content.parse().unwrap_or_default()))
+            && event.membership != delta.old.as_ref().and_then(|old| old.membership);
+        arrives.then_some(event)
     });
-    let shown: HashMap<_, _> = shown.collect();
+    let (mut shown, mut revived) = (HashMap::new(), HashMap::new());
+    for event in arrivals {
+        let into = if new.contains(&event.id) { &mut shown } else { &mut revived };
+        into.insert(event.sender.clone(), event.content.parse().unwrap_or_default());
+    }
     if !shown.is_empty() {
         txn.enqueue(&CheckNewcomers { room: room.to_owned(), shown });
+    }
+    if !revived.is_empty() && txn.format() >= Format(6) {
+        txn.enqueue(&CheckRevived { room: room.to_owned(), shown: revived });
     }
     let returned = deltas.iter().filter_map(|delta| {
         let event = delta.new.as_ref().filter(|event| event.membership.is_some())?;
@@ -106,6 +126,28 @@ async fn check_returned(cluster: Cluster, job: CheckReturned) -> Result<()> {
     let leaves =
         due.iter().map(|(user, now)| show(&cluster, &frontier, job.room.clone(), user, now));
     write_each(leaves.collect()).await
+}
+
+/// An earlier change has reached the room, and a name that differs from it was set for that room.
+async fn check_revived(cluster: Cluster, CheckRevived { room, shown }: CheckRevived) -> Result<()> {
+    let frontier = cluster.frontier().await?;
+    let accounts = read(&cluster, &frontier, shown.keys().cloned().collect()).await?;
+    let follow = async |(user, ForRooms { likeness, .. }): &(OwnedUserId, ForRooms)| {
+        let changed = match likeness {
+            Likeness::Profile(now) if now.value != shown[user] => now.position,
+            _ => return Ok(()),
+        };
+        let own =
+            cluster.read(&frontier, RoomOf { room: room.clone(), user: user.clone() }).await?;
+        let memberships = own.map(|own| own.memberships).unwrap_or_default();
+        match memberships.iter().rfind(|change| change.position < changed) {
+            Some(then) if then.value != Some(Membership::Join) => {
+                show(&cluster, &frontier, room.clone(), user, likeness).await
+            }
+            _ => Ok(()),
+        }
+    };
+    write_each(accounts.iter().map(follow).collect()).await
 }
 
 async fn check_newcomers(rounds: Arc<Rounds>, cluster: Cluster, job: CheckNewcomers) -> Result<()> {
