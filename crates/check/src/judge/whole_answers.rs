@@ -314,7 +314,10 @@ impl Scene<'_> {
         let Some(act) = last(self.owed().start).or(last(self.upto)) else { return Ok(()) };
         let span = Span { start: self.transcript.acts[act].span.start, end: self.view.span.end };
         let is_judged = self.record.is_calm(span) && self.admits("ephemeral", self.event(act));
-        let held = shown.unwrap_or(typed(self.owed().start) && !self.was_kept_from_typing());
+        // What an earlier filter kept back is not owed to a wider one, here as everywhere.
+        let is_unchanged = self.acts(Place::Typing, self.owed()).next().is_none();
+        let held = shown
+            .unwrap_or(typed(self.owed().start) && (is_unchanged || !self.was_kept_from_typing()));
         require!(!is_judged || held == now, Fresh, "holds typing: {held}");
         Ok(())
     }

@@ -245,6 +245,14 @@ fn the_end_of_a_typing_notice_is_owed_only_if_its_start_was_shown() {
 }
 
 #[test]
+fn a_wider_filter_is_owed_only_the_typing_since_its_token() {
+    let hide =
+        |r: &mut Record| r.transcripts[0].views[0].filter = json!({"room": {"rooms": ["!other"]}});
+    let since = |token| Case::new(VIC, (token, READ + 1), JOIN, Value::Null).broken(hide);
+    assert_eq!([since(READ + 1), since(READ)], [vec![], vec![Fresh]]);
+}
+
+#[test]
 fn a_ban_shows_nothing_later_and_ends_tracking() {
     let part = json!({"timeline": listing(&[14]), "state_after": listing(&[14])});
     let case = Case::new(VIC, (STOPPED_TYPING, BANNED), LEAVE, part)
