@@ -26,6 +26,14 @@ class Reply:
     def __str__(self) -> str:
         return f"{self.status} {json.dumps(self.body)[:160]}"
 
+    def ok(self, request: str) -> Any:
+        if self.status != 200:
+            raise RuntimeError(f"{request}: {self}")
+        return self.body
+
+    def is_unread(self) -> bool:
+        return self.status == 503 and "out of touch with the log" in str(self.body)
+
 
 async def request(session: aiohttp.ClientSession, method: str, url: str, token: str = "", body: Any = None, patience: float = 60) -> Reply:
     headers = {"Authorization": f"Bearer {token}"} if token else {}
@@ -58,7 +66,16 @@ class Device:
     @classmethod
     async def register(cls, session: aiohttp.ClientSession, url: str, name: str) -> Self:
         body = {"username": name, "password": PASSWORD, "auth": {"type": "m.login.dummy"}}
-        return await cls(session, url, "", "", "")._start("/register", body)
+        nobody = cls(session, url, name, "", "")
+        first = reply = await nobody.call("POST", "/register", body)
+        deadline = time.monotonic() + 60
+        while reply.status in (429, 503) and time.monotonic() < deadline:
+            await asyncio.sleep(0.3)
+            reply = await nobody.call("POST", "/register", body)
+        # A 503 leaves open whether the account was made.
+        if reply is not first and reply.status == 400 and reply.body["errcode"] == "M_USER_IN_USE":
+            return await nobody.another()
+        return nobody._logged_in(reply.ok("POST /register"))
 
     async def another(self) -> Self:
         """Logs in a further device of the same user."""
@@ -72,7 +89,9 @@ class Device:
         }
 
     async def _start(self, path: str, body: Json) -> Self:
-        reply = await replace(self, token="").must("POST", path, body)
+        return self._logged_in(await replace(self, token="").must("POST", path, body))
+
+    def _logged_in(self, reply: Json) -> Self:
         return replace(self, user=reply["user_id"], id=reply["device_id"], token=reply["access_token"])
 
     def at(self, url: str) -> Self:
@@ -82,10 +101,11 @@ class Device:
         return await request(self.session, method, self.url + API + path, self.token, body, patience)
 
     async def must(self, method: str, path: str, body: Any = None) -> Any:
-        reply = await self.call(method, path, body)
-        if reply.status != 200:
-            raise RuntimeError(f"{method} {path}: {reply}")
-        return reply.body
+        """A worker that is starved for a moment refuses everything, before it has looked at it. Only that is repeated."""
+        deadline = time.monotonic() + 10
+        while (reply := await self.call(method, path, body)).is_unread() and time.monotonic() < deadline:
+            await asyncio.sleep(0.1)
+        return reply.ok(f"{method} {path}")
 
     async def set_name(self, name: str) -> None:
         await self.must("PUT", f"/profile/{escape(self.user)}/displayname", {"displayname": name})
