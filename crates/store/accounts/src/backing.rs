@@ -42,13 +42,17 @@ pub fn times_ended(rows: &Rows, user: &UserId) -> u32 {
 fn note(txn: &mut Txn, command: NoteBacking) -> Result<CheckedPassword> {
     let NoteBacking { user, backing, is_first } = command;
     let hash = accounts::active(txn, &user)?.credentials.password_hash.unwrap_or_default();
-    let BackingRow { times_ended, current, .. } = read(txn, &user);
+    let BackingRow { times_ended, current, spare } = read(txn, &user);
     let is_as_good = current
         .as_ref()
         .is_none_or(|it| it.id != backing.id || it.inquiry.worth() <= backing.inquiry.worth());
     if !(is_first && BACKINGS.contains(txn, &user)) {
-        let (current, spare) =
-            if is_as_good { (Some(backing), None) } else { (current, Some(backing)) };
+        let (current, spare) = match backing.inquiry {
+            _ if is_as_good => (Some(backing), None),
+            // It could never be withdrawn, so the sessions would outlast any removal.
+            Inquiry::Impossible => (current, spare),
+            _ => (current, Some(backing)),
+        };
         BACKINGS.put(txn, &user, &BackingRow { times_ended, current, spare });
     }
     Ok(if is_first {
