@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use halyard_cluster::Cluster;
-use halyard_model::{Format, note_outvoted, now_ms};
+use halyard_model::{Format, agreed_ms, note_outvoted, now_ms};
 use halyard_wire::{Message, Network};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -69,7 +69,8 @@ async fn compare(cluster: &Cluster) {
     if times.iter().any(|it| it.abs_diff(now_ms()) > FAR_MS) {
         times = ask(usize::MAX).await;
     }
-    let outvoting = outvoting(now_ms(), &times, map.nodes.len());
+    let outvoting = outvoting(now_ms(), &times, map.nodes.len())
+        .or_else(|| upheld(now_ms(), agreed_ms(), &times));
     if let Some(theirs) = outvoting {
         let minutes = theirs.abs_diff(now_ms()) / 60_000;
         tracing::warn!(
@@ -88,9 +89,24 @@ fn outvoting(ours: u64, others: &[u64], nodes: usize) -> Option<u64> {
     Some(most[most.len() / 2])
 }
 
+/// An earlier verdict stands while all who still answer bear it out.
+fn upheld(ours: u64, agreed: u64, others: &[u64]) -> Option<u64> {
+    let bears_out = |it: &u64| it.abs_diff(ours) > FAR_MS && it.abs_diff(agreed) <= FAR_MS;
+    (!others.is_empty() && others.iter().all(bears_out)).then_some(agreed)
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_verdict_outlasts_the_loss_of_its_majority_until_someone_contradicts_it() {
+        let (ours, theirs) = (50 * FAR_MS, 9 * FAR_MS);
+        assert_eq!(upheld(ours, theirs, &[theirs]), Some(theirs));
+        assert_eq!(upheld(ours, theirs, &[theirs, ours]), None);
+        assert_eq!(upheld(ours, ours, &[theirs]), None, "a minority makes no verdict");
+        assert_eq!(upheld(theirs, theirs, &[theirs]), None, "our clock has been put right");
+    }
 
     #[test]
     fn only_a_majority_of_all_nodes_that_agrees_outvotes_a_clock() {

@@ -129,3 +129,5 @@
 | [One message that Synapse could not store hid our later ones there](one-message-silenced-us-on-synapse.md) | Model-run test of federation | Fixed |
 | [Our denial of a server emptied its messages for the users of third servers](a-denial-emptied-messages-elsewhere.md) | Model-run test of clients | Fixed, with a rest |
 | [A new display name ended the refusal of a user whom nobody hears](a-new-name-ended-a-refusal.md) | Model-run test of clients | Fixed |
+| [An outvoted clock still dated rooms and judged keys](an-outvoted-clock-still-counted.md) | Independent test of clients and connectors | Fixed |
+| [An outvoted clock came back once another node was down](an-outvoted-clock-came-back.md) | Independent test of clients and connectors | Fixed |

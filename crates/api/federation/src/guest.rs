@@ -232,7 +232,7 @@ impl<'a> Guest<'a> {
             "sender": self.draft.sender,
             "state_key": self.draft.sender,
             "content": content,
-            "origin_server_ts": halyard_model::event_time_ms(now_ms()),
+            "origin_server_ts": now_ms(),
             "prev_events": template["prev_events"],
             "auth_events": template["auth_events"],
             "depth": template["depth"],

@@ -169,7 +169,8 @@ pub fn create_event(services: &Services, new_room: &NewRoom) -> Result<(OwnedRoo
     let draw = || {
         let nonce = RoomId::new_v1(&services.server_name);
         let nonce = nonce.strip_sigil().split(':').next().unwrap_or_default();
-        create_event_from(services, new_room, nonce, MilliSecondsSinceUnixEpoch::now())
+        let now = ruma::UInt::new_saturating(halyard_model::agreed_ms());
+        create_event_from(services, new_room, nonce, MilliSecondsSinceUnixEpoch(now))
     };
     for _ in 0..REDRAWS {
         let (room, create) = draw()?;

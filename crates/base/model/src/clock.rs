@@ -16,6 +16,11 @@ pub fn note_outvoted(by_ms: Option<u64>) {
     *OUTVOTED_BY.write().expect("nobody panics with it") = by_ms.map(|it| (Instant::now(), it));
 }
 
+/// For whatever other servers see or judge: our clock, unless it is outvoted.
+pub fn agreed_ms() -> u64 {
+    event_time_ms(now_ms())
+}
+
 /// The date for an event that is made when our own clock shows `now_ms`.
 pub fn event_time_ms(now_ms: u64) -> u64 {
     let outvoted = *OUTVOTED_BY.read().expect("nobody panics with it");

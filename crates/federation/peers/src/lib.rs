@@ -27,7 +27,7 @@ use halyard_identity::Identity;
 #[cfg(doc)]
 use halyard_model::Error;
 use halyard_model::Result;
-pub use halyard_model::now_ms;
+pub use halyard_model::agreed_ms as now_ms;
 use halyard_protocol::server_policy::ServerPolicy;
 use halyard_runner::back_off;
 pub use keyring::{KeyArchive, adopt_keys, former_keys};

@@ -5,13 +5,10 @@
 //! cites nothing else, so the auth rules reject it wherever anyone brings it into the room.
 
 use halyard_graph::{Change, Server};
-use halyard_model::{Delta, Error, MEMBER, Membership, Result};
+use halyard_model::{Delta, Error, MEMBER, Membership, Result, agreed_ms};
 use halyard_partition::{Table, TableNo, Txn};
 use halyard_protocol::errands::WithdrawInvite;
-use ruma::{
-    MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, RoomVersionId,
-    UserId,
-};
+use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, RoomVersionId, UserId};
 use serde_json::json;
 
 use crate::turn::{Turn, unknown_room};
@@ -108,7 +105,7 @@ pub fn send(
         "sender": inviter,
         "state_key": invitee,
         "content": { "membership": "leave" },
-        "origin_server_ts": MilliSecondsSinceUnixEpoch::now(),
+        "origin_server_ts": agreed_ms(),
         "prev_events": [invite],
         "auth_events": [invite],
         "depth": 0,
