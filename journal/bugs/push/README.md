@@ -21,3 +21,5 @@
 | [The badge stayed after a room was muted](the-badge-stayed-after-muting.md) | Model-run test of connectors | Fixed |
 | [After a day of a gateway's failures, every push was dropped](a-long-outage-drops-pushes.md) | Model's reading of the manual | Fixed |
 | [A new pusher, and a lower badge, waited up to ten minutes](two-pauses-were-too-long.md) | Model-run test of clients | Fixed |
+| [A pusher that was set again waited out its pause](a-pusher-that-is-set-again-waited.md) | Independent test of clients and connectors | Fixed |
+| [Counts that a gateway refused were sent again](refused-counts-were-sent-again.md) | Independent test of clients and connectors | Fixed |

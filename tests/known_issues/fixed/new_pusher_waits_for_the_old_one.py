@@ -5,6 +5,8 @@ push key and another, healthy gateway. `--again`: he only sets the pusher again 
 `--control`: the first gateway never fails.
 """
 
+# Also: --again
+
 import asyncio
 import sys
 import time

@@ -503,11 +503,16 @@ impl<'a> Task<'a> {
             let tried = left.split_off(if last_pause.is_some() { left.len() - 1 } else { 0 });
             let attempts = try_join_all(tried.iter().map(|it| self.attempt(it, badge))).await?;
             let (untried, mut failing_for, mut is_taken) = (left.len(), Duration::ZERO, false);
-            let mut rejected = None;
+            let (mut rejected, mut is_told) = (None, false);
             for (notification, attempt) in tried.into_iter().zip(attempts) {
                 let Some((stored, outcome)) = attempt else { return Ok(false) };
                 failing_for = stored.failing_for;
                 is_taken |= outcome == Outcome::Taken;
+                // Counts that the gateway refuses are not offered again.
+                if outcome == Outcome::Dropped && notification.about.is_none() && !stored.is_locked
+                {
+                    is_told = true;
+                }
                 if outcome == Outcome::KeyRejected {
                     rejected = Some(stored.pusher.clone());
                 }
@@ -532,12 +537,12 @@ impl<'a> Task<'a> {
                 // If it has been set again meanwhile, it stays and is tried again.
                 self.shared.ctx.cluster.write(DropPusher { id: self.id.clone(), rejected }).await?;
             }
-            if is_taken {
+            if is_taken || is_told {
                 self.told = badge.unwrap_or(self.told);
                 self.watcher.set_badge(self.told.unread > 0);
-                if !std::mem::take(&mut failing_for).is_zero() {
-                    self.note_failing(Duration::ZERO).await;
-                }
+            }
+            if is_taken && !std::mem::take(&mut failing_for).is_zero() {
+                self.note_failing(Duration::ZERO).await;
             }
             let pause = last_pause.map_or(RETRY_PAUSE, |last| LONGEST_RETRY_PAUSE.min(last * 2));
             last_pause = (left.len() > untried).then_some(pause);

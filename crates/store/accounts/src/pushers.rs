@@ -98,6 +98,7 @@ fn set(txn: &mut Txn, SetPusher { id, pusher }: SetPusher) -> Result<()> {
     if let Some(Pusher { since, cursor, .. }) = PUSHERS.get(txn, key) {
         PUSHERS.put(txn, key, &Pusher { since, cursor, ..pusher });
         FAILING.delete(txn, key);
+        txn.enqueue(&AnnouncePusher(id));
         return Ok(());
     }
     if PUSHERS.scan(txn, (&id.user,)).count() >= MAX_PUSHERS {
