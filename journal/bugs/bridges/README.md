@@ -24,3 +24,4 @@
 | [The queue of a bridge that is down outgrew all that it referred to](a-down-bridges-queue-grows.md) | Reading | Fixed |
 | [A new courier could overtake the old one](a-new-courier-overtakes-the-old.md) | Reading | Fixed |
 | [A restore sends a bridge events again under new ids](a-restore-repeats-events.md) | Reading | Open |
+| [A refused registration logged users out](a-refused-registration-logged-users-out.md) | Independent test of the operator's tools | Fixed |

@@ -164,6 +164,17 @@ impl Registry {
         self.version as usize > self.all().count()
     }
 
+    /// Whether `new` may be added, or replace the one with its id.
+    pub fn admit(&self, new: &Registration) -> halyard_model::Result<()> {
+        let rival = self.all().find(|it| it.id != new.id && it.as_token_hash == new.as_token_hash);
+        rival.map_or(Ok(()), |it| {
+            let id = &it.id;
+            Err(halyard_model::Error::invalid_param(format!(
+                "as_token: the bridge {id:?} has the same"
+            )))
+        })
+    }
+
     pub fn numbered(&self) -> impl Iterator<Item = (BridgeNo, &Arc<Registration>)> {
         self.bridges.iter().filter_map(|it| Some((it.number, it.registration.as_ref()?)))
     }

@@ -3,6 +3,7 @@
 //! A password is asked for, or read from standard input: other users can see a command line.
 
 use std::{
+    collections::HashSet,
     io::{self, BufRead, BufReader, IsTerminal, Write},
     path::{Path, PathBuf},
     time::Duration,
@@ -220,15 +221,18 @@ pub async fn each_page(
     cluster: &Cluster,
     mut take: impl AsyncFnMut(Vec<ListedAccount>) -> Result<()>,
 ) -> Result<()> {
-    // The child of a split gets the next id, so none is missed.
+    // The child of a split gets the next id, so none is missed. Its parent may have given them already.
+    let mut given = HashSet::new();
     for partition in (0..).map_while(|nth| cluster.map().partition_ids().nth(nth)) {
         let mut after = None;
         loop {
             // Fresh for each page, since a reader such as `less` may pause for long.
             let frontier = cluster.frontier().await?;
-            let page = cluster.read_partition(&frontier, partition, ListAccounts { after }).await?;
+            let mut page =
+                cluster.read_partition(&frontier, partition, ListAccounts { after }).await?;
             let Some(last) = page.last() else { break };
             after = Some(last.user.clone());
+            page.retain(|it| given.insert(it.user.clone()));
             take(page).await?;
         }
     }

@@ -130,6 +130,7 @@ async fn end_dropped_logins(cluster: &Cluster, new: &Registration) -> Result<()>
         )
     };
     let registry = cluster.read(&*cluster.frontier().await?, ReadRegistry).await?;
+    registry.admit(new)?;
     if let Some(old) = registry.all().find(|it| it.id == new.id && users(it) != users(new))
         && (cluster.format() < EndBridgedSessions::SINCE
             || end_old_logins(cluster, old, Some(new)).await != Ok(0))

@@ -103,14 +103,7 @@ fn number_of(registry: &Registry, id: &str) -> Option<BridgeNo> {
 fn add(txn: &mut Txn, AddBridge(new): AddBridge) -> Result<BridgeNo> {
     txn.in_order(&["bridge", &new.id])?;
     let registry = read(txn);
-    let shares_token =
-        |it: &&Arc<Registration>| it.id != new.id && it.as_token_hash == new.as_token_hash;
-    if let Some(other) = registry.all().find(shares_token) {
-        return Err(Error::invalid_param(format!(
-            "as_token: the bridge {:?} has the same",
-            other.id
-        )));
-    }
+    registry.admit(&new)?;
     let number = number_of(&registry, &new.id).unwrap_or(BridgeNo(registry.version + 1));
     set(txn, registry, number, Some(new));
     Ok(number)
