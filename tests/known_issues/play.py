@@ -22,7 +22,7 @@ HERE = Path(__file__).resolve().parent
 PLAYS = 3
 PATIENCE_S = 600
 PORTS_EACH = 100
-CORES_EACH = 4
+CORES_EACH = 3
 ADVICE = {0: "If it is fixed, move it to fixed/ and delete its known issue", 1: "Its fault shows"}
 
 
@@ -67,7 +67,7 @@ def play(script: str, first_port: int) -> tuple[int | None, str]:
         return code, log.read_text(errors="replace")
 
 
-def is_as_expected(script: str, control: bool, ports: SimpleQueue[int]) -> bool:
+def complaint(script: str, control: bool, ports: SimpleQueue[int]) -> str | None:
     first_port, began = ports.get(), time.monotonic()
     must_hold = control or script.startswith(("fixed/", "upgraded/"))
     try:
@@ -76,12 +76,12 @@ def is_as_expected(script: str, control: bool, ports: SimpleQueue[int]) -> bool:
             verdict = re.search("^HOLDS.*" if must_hold else "^BUG: .*", output, re.MULTILINE)
             if verdict and code == (0 if must_hold else 1):
                 print(f"{script} ({time.monotonic() - began:.0f} s): {verdict[0][:160]}")
-                return True
+                return None
     finally:
         ports.put(first_port)
     advice = ADVICE.get(code, "It could not tell")
-    print(f"FAILED {script}: exit code {code}. {advice}\n{output[-3000:]}")
-    return False
+    print(f"FAILED {script}")
+    return f"{output[-3000:]}\nFAILED {script}: exit code {code}. {advice}"
 
 
 def main() -> int:
@@ -100,9 +100,9 @@ def main() -> int:
     for job in range(options.jobs):
         ports.put(options.first_port + job * PORTS_EACH)
     with ThreadPoolExecutor(options.jobs) as pool:
-        outcomes = list(pool.map(lambda it: is_as_expected(it, options.control, ports), scripts))
-    print(f"{sum(outcomes)} passed, {outcomes.count(False)} failed")
-    return 0 if all(outcomes) else 1
+        complaints = [it for it in pool.map(lambda it: complaint(it, options.control, ports), scripts) if it]
+    print(*complaints, f"{len(scripts) - len(complaints)} passed, {len(complaints)} failed", sep="\n")
+    return 1 if complaints else 0
 
 
 if __name__ == "__main__":
