@@ -117,6 +117,8 @@ Each function named here is in `tests/run interop crossings`. It shows its fault
 | 21185, six times, of which three were followed through the graph; 30254 | Synapse built on an invite that it had only signed, without its ancestors. Those had our reader's leave, or a closing that put its own speaker out. We judged by the true state, and the test by Synapse's | Synapse's: `message_follows_a_signed_invite` |
 | 30129 | Synapse fetched a message from a later joiner, which may hold it only pruned, and kept that copy | Synapse's: `message_is_fetched_from_a_later_joiner` |
 
+With the fixes, a debug build passed 47 of 48 further plays of seed 517. In the other, Synapse held a message empty, as in 30129.
+
 Seeds 21129 and 506 did not fail again. The steps of 21129 fit `join_reaches_the_closer_last`: the closer's server soft-fails the join, so it never has that member and tells her nothing.
 Its graph was not kept, so that is inferred. [Why no server tells her](limits-of-federation-revisited.md#each-cure-would-break-something-else).
 

@@ -18,5 +18,7 @@ Nor can the client be made to forget the room instead. Neither sync has a field 
 is merged like any other state. Only a 401 without `soft_logout` makes a client clear its store, and that destroys its keys for encrypted
 history too.
 
+A restore of an earlier moment is the exception, since the archive's latest moment names those keys and rooms. To send their tombstones and leaves has not been tried.
+
 ## Test
 `tests/known_issues/federation/lost_key_is_never_withdrawn.py`.
