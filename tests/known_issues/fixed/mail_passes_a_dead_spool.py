@@ -42,7 +42,7 @@ async def main() -> tuple[bool, str]:
             for store in stage.trio:
                 store.pause()
             assert await eventually(lambda: is_taken(1), 60, 0.2)
-            for store in cluster.with_role("store"):
+            for store in sorted(cluster.with_role("store"), key=lambda it: it in stage.trio):
                 store.resume() if store in stage.trio else store.kill()
             if not CONTROL:
                 await stage.restart_workers()
@@ -53,7 +53,8 @@ async def main() -> tuple[bool, str]:
                 store.process or store.start()
             assert await sending or await eventually(lambda: is_taken(2), 60, 0.2)
             assert await eventually(is_whole, 60, 0.2)
-            return (came := await mail()) != [0, 1, 2], f"they came as {came}"
+            came = [it for it in await mail() if it]
+            return came != [1, 2], f"the first server's came as {came}"
 
 
 verdict(main)

@@ -17,6 +17,7 @@ use tokio::time::{sleep, timeout};
 use crate::Bridges;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
+const SOUGHT_AGAIN_AFTER: Duration = Duration::from_millis(500);
 const SPREAD_WITHIN: Duration = Duration::from_secs(2);
 const MEND_EVERY: Duration = Duration::from_secs(30);
 
@@ -37,15 +38,23 @@ impl Bridges {
         let spare = async {
             loop {
                 sleep(LOOK_EVERY).await;
-                if self.cluster.is_down(self.cluster.partition_of(REGISTRY)) {
-                    return Box::pin(self.newest_spare()).await;
+                if self.is_down(REGISTRY) {
+                    match Box::pin(self.newest_spare()).await {
+                        Some(spare) => return spare,
+                        // A worker that has just started lacks the roster for a moment.
+                        None => sleep(SOUGHT_AGAIN_AFTER).await,
+                    }
                 }
             }
         };
         tokio::select! {
             read = self.cluster.read(log, ReadRegistry) => read,
-            Some(spare) = spare => Ok(spare),
+            spare = spare => Ok(spare),
         }
+    }
+
+    fn is_down(&self, owner: &str) -> bool {
+        self.cluster.is_down(self.cluster.partition_of(owner))
     }
 
     /// `None` unless the roster shows that no later version was ordered before this call.
@@ -59,7 +68,8 @@ impl Bridges {
         (self.cluster.format() >= Format(6)).then_some(())?;
         let log = &*self.feed.current();
         let read = |keeper| self.cluster.read(log, ReadSpareRegistry { keeper });
-        let mut spares = FuturesUnordered::from_iter(keepers().map(read));
+        let up = keepers().filter(|keeper| !self.is_down(keeper.as_str()));
+        let mut spares = FuturesUnordered::from_iter(up.map(read));
         while let Some(spare) = spares.next().await {
             if let Ok(Some(spare)) = spare
                 && is_of(log, &spare)
