@@ -24,7 +24,7 @@ pub async fn pending(remote: &Remote, survey: &Survey) -> Vec<String> {
         timeout(PATIENCE, lag_of_purges_ms(remote, survey)),
         lag_of_archive_ms(remote, survey)
     );
-    let lags = [("Retention", purges.ok().flatten()), ("The archive's expiry", archive)];
+    let lags = [("Retention", purges.ok().flatten()), ("Old moments' expiry", archive)];
     let waits = lags.into_iter().filter_map(|(what, lag_ms)| {
         let hours = Some(lag_ms? / HOUR_MS).filter(|it| *it >= USUAL_LAG_HOURS)?;
         Some(format!(

@@ -125,8 +125,10 @@ pub fn amend(later: &Later) -> io::Result<()> {
             return Ok(());
         };
         for (number, old) in read(txn).numbered() {
+            // A number is the version that added its bridge, and a removal makes a later one.
+            let may_have_had = new.version > number.0 && new.numbered().all(|it| it.0 != number);
             let new = new.all().find(|it| it.id == old.id).cloned();
-            if new.as_ref().is_none_or(|it| it.as_token_hash != old.as_token_hash) {
+            if new.as_ref().map_or(may_have_had, |it| it.as_token_hash != old.as_token_hash) {
                 set(txn, read(txn), number, new.filter(|_| !later.is_doubtful()));
             }
         }
