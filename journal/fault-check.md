@@ -244,3 +244,23 @@ played once.
 On separate machines a store's kill held a write for 696 to 874 ms, against 560 to 633 ms before, and the bound is 1 s. With
 no fault the slowest write took 821 ms, against 701. The machines were others, and their stores were about 90% busy in one
 reading, but we did not isolate the cause.
+
+## Every ordeal, before the release after 0.4.0
+
+Seeds 9101 to 9126 ran once each on a release build of `77c87710`, two at a time on three cores, with the check itself in a debug build. The machine's load average
+was 65 to 245, so the runs say nothing for the time bounds. `hangs` and `archive` had the side load, and `upgrade` began from 0.4.0.
+
+| Run | Result |
+|---|---|
+| `faults`, `flicker`, `sick-leaders`, `force-old`, `move` and `grow` | Pass, bounds included |
+| 17 others | Miss Writes resume, and `outgrow` also Prompt. Nothing else is broken |
+| `zones` | Misses those two and Contained, while a third cluster shared its cores. With one zone cut off, the log took a running store of another for down for 2.5 s, and transactions got 202 |
+| `crowd` | Misses all three time bounds by far, and **fails Fresh** once. The judge was wrong, as below |
+| `trimmed` | Not finished, so it has no verdict. After 45 minutes its worker was still paused |
+| `no-quorum` 9132 to 9134, alone | Miss only time bounds. Two of them met 202s, 139 and 63 times, and none was needless |
+
+**The crowd's Fresh.** A device took a token under a filter that left a room out, while someone typed there. Its next sync had a wider filter, and nothing had happened in that room since,
+so it was not sent the notice. No filter is owed what an earlier one kept back, and the judge asks that for no message or receipt. It asked it for typing by accident, since the change
+that excused the end of such a notice. Now it asks for a notice only if that changed since the token. The same record then breaks only time bounds.
+
+We also tried to see the check fail on a build whose spool drops everything. That debug build was too slow on those cores: two runs met no 202, and a third was given up.

@@ -82,3 +82,11 @@ A model that had written neither read `24f686c7` and `79bebd74`.
 | The simulator repeats after 202 at most 600 times | Stricter than before that commit |
 | `change_crosses_a_closing` also requires that Bob is out at Ann's server | Stricter: the result must be true for Halyard and for Synapse, and no control needs it to be false |
 | The script of a forgotten key can also lose its list | Yes. Without that flag it is unchanged |
+
+### Recovery's larger searches
+
+The ten that are ignored were added so, and had never run in CI. All ten pass on `77c87710`, with 23 million states. The smallest but one now runs in CI, for 25 s of CPU.
+The others would add some 20 minutes in a debug build.
+
+One search that CI had before `88a1a1c9` is still narrower there: a grant during a move with three candidates has no silent log. With one, it had not ended after ten minutes.
+It is among the ignored ones now, and has not been run to its end since.
