@@ -60,5 +60,6 @@
 | [Starved clusters stayed unwell](starved-clusters-stayed-unwell.md) | Fault check | In part |
 | [At three times its capacity a cluster wakes a few polls late](three-times-the-capacity.md) | Simulator | Open |
 | [A log node's memory seemed to grow for ever](the-logs-memory-levels-off.md) | Simulator | No leak found |
+| [A cluster that is over half busy loses a worker or a zone, or takes a large merge](faults-in-a-busy-cluster.md) | Simulator | Open for a silent zone |
 | [To-device messages passed those in a spool whose own partition had died](mail-passed-a-dead-spool.md) | Reading | Fixed |
 | [Bridges, new pushers, former members and upgraded workers needed an unrelated partition](bridges-pushers-and-old-rosters.md) | Model-run test of containment | Fixed, with a rest |
