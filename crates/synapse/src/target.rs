@@ -5,11 +5,12 @@ use std::{collections::HashMap, time::Duration};
 use anyhow::{Context, Result};
 use halyard_cluster::Cluster;
 use halyard_media::Media;
-use halyard_model::{Error, Position};
+use halyard_model::{Error, PartitionId, Position};
 use halyard_protocol::{
     Command, Owned, Query,
     moving::{ListMoved, Move, Notes, ReadNotes, Step},
 };
+use itertools::Itertools;
 use parking_lot::Mutex;
 use serde::Serialize;
 use tokio::time::{Instant, sleep};
@@ -108,20 +109,16 @@ impl Target {
     /// The owners that earlier passes have sent steps.
     pub async fn moved(&self, prefix: &str) -> Result<Vec<String>> {
         self.call(|cluster| async move {
-            let mut all = Vec::new();
-            for partition in cluster.frontier().await?.map.partition_ids() {
-                let mut after = Some(String::new());
-                while let Some(last) = after {
-                    let (log, list) = (
-                        cluster.frontier().await?,
-                        ListMoved { prefix: prefix.into(), after: last },
-                    );
-                    let page = cluster.read_partition(&log, partition, list).await?;
-                    after = page.last().cloned();
-                    all.extend(page);
+            let cluster = &cluster;
+            list_all(|partition, after| async move {
+                let log = cluster.frontier().await?;
+                if partition.0 >= log.map.partition_count() {
+                    return Ok(None);
                 }
-            }
-            Ok(all)
+                let list = ListMoved { prefix: prefix.into(), after };
+                cluster.read_partition(&log, partition, list).await.map(Some)
+            })
+            .await
         })
         .await
     }
@@ -132,6 +129,22 @@ impl Target {
         let taken = self.taken.lock().remove(&xxh3_128(owner.as_bytes())).unwrap_or(0);
         Steps { target: self, owner, taken }
     }
+}
+
+/// `page` gives `None` for a partition that does not exist by then. The child of a split gets the next id,
+/// so it is read after its parent, and may repeat owners of that one.
+async fn list_all<Page: Future<Output = Result<Option<Vec<String>>, Error>>>(
+    page: impl Fn(PartitionId, String) -> Page,
+) -> Result<Vec<String>, Error> {
+    let (mut all, mut partition, mut after) = (Vec::new(), PartitionId(0), String::new());
+    while let Some(owners) = page(partition, after).await? {
+        after = owners.last().cloned().unwrap_or_default();
+        if owners.is_empty() {
+            partition.0 += 1;
+        }
+        all.extend(owners);
+    }
+    Ok(all.into_iter().unique().collect())
 }
 
 impl Drop for Steps<'_> {
@@ -192,5 +205,30 @@ pub fn unless_refused(
             Ok(())
         }
         outcome => outcome,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::cell::Cell;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_split_at_any_point_of_a_listing_leaves_each_owner_in_it_once() {
+        let before: &[&[&str]] = &[&["a", "b"], &["c", "d", "e", "f"]];
+        let after: &[&[&str]] = &[&["a", "b"], &["c", "e"], &["d", "f"]];
+        for split_at in 0..10 {
+            let reads = Cell::new(0);
+            let page = |partition: PartitionId, last: String| {
+                let now = if reads.replace(reads.get() + 1) < split_at { before } else { after };
+                let owners = now.get(usize::from(partition.0)).map(|owners| {
+                    Vec::from_iter(owners.iter().find(|it| **it > &*last).map(ToString::to_string))
+                });
+                async { Ok(owners) }
+            };
+            let listed = list_all(page).await.unwrap().into_iter().sorted().join("");
+            assert_eq!(listed, "abcdef", "after {split_at} reads");
+        }
     }
 }
