@@ -57,6 +57,8 @@ impl Reader {
 
 impl Walk<'_> {
     /// As [`Self::run`], with the missing history. `reader` moves on to the commits that bring it.
+    ///
+    /// Without room to fetch, it ends before the hole, and is refused only if it gets nowhere.
     pub async fn run_filling(&mut self, reader: &mut Reader) -> Result<Walked> {
         if !reader.is_joined() || self.limit == 0 {
             return self.run(reader).await;
@@ -93,9 +95,29 @@ impl Walk<'_> {
                 self.pause = Some(self.last_point_before(nearest));
                 return self.run(reader).await;
             }
-            reader.paying(round.fetch(&reader.ctx, holes)).await?;
+            let pause = self.last_point_before(nearest);
+            if let Err(lack_of_room) = reader.paying(round.fetch(&reader.ctx, holes)).await {
+                self.pause = Some(pause);
+                let held = self.run(reader).await?;
+                return if held.entries.is_empty() && held.end == self.from {
+                    Err(lack_of_room)
+                } else {
+                    Ok(held)
+                };
+            }
             // Another request may have filled a hole meanwhile, even if this one did not.
             reader.refresh().await?;
+        }
+    }
+
+    /// As [`Self::run_filling`], for a side of a context. That is worth an answer even if it is empty.
+    pub async fn run_beside(&mut self, reader: &mut Reader) -> Result<Walked> {
+        match self.run_filling(reader).await {
+            Err(error) if Quotas::is_lack_of_room(&error) => {
+                self.pause = Some(self.from);
+                self.run(reader).await
+            }
+            walked => walked,
         }
     }
 

@@ -119,8 +119,8 @@ async fn context(
     let mut earlier = side(PageToken::before(centre.cursor), true, limit / 2);
     let mut later = side(PageToken::after(centre.cursor), false, limit - limit / 2);
     // In this order, since what fills a later hole may go before the centre.
-    let mut later = later.run_filling(&mut reader).await?;
-    let mut earlier = earlier.run_filling(&mut reader).await?;
+    let mut later = later.run_beside(&mut reader).await?;
+    let mut earlier = earlier.run_beside(&mut reader).await?;
 
     let mut response = context::Response::new();
     (response.events_before, response.event, response.events_after) = futures::try_join!(
