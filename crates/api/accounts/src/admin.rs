@@ -101,12 +101,17 @@ pub async fn unlink(cluster: &Cluster, id: ExternalId, user: OwnedUserId) -> Res
     cluster.write(end).await
 }
 
-/// Ends each token that the bridge has got by a login or a registration. One partition's failure stops no other.
-pub async fn end_sessions_of_bridge(cluster: &Cluster, id: &str) -> Result<()> {
+/// Ends each token that the bridge has got for these users, by a login or a registration. One partition's
+/// failure stops no other.
+pub async fn end_sessions_of_bridge(
+    cluster: &Cluster,
+    id: &str,
+    is_meant: impl Fn(&UserId) -> bool,
+) -> Result<()> {
     if cluster.format() < EndBridgedSessions::SINCE {
         return Ok(());
     }
-    end_sessions(cluster, &GotBy::Bridge(Life::of_bridge(id)), |_| true).await
+    end_sessions(cluster, &GotBy::Bridge(Life::of_bridge(id)), is_meant).await
 }
 
 /// Ends each token of these users that does not say who got it.

@@ -226,7 +226,7 @@ async fn register_for_bridge(
         false => services.cluster.write(create).await?,
     }
     if response.access_token.is_some() {
-        crate::sessions::require_registered(services, &bridge.id).await?;
+        crate::sessions::require_registered(services, &bridge.id, &response.user_id).await?;
     }
     Ok(response)
 }

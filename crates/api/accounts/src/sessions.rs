@@ -357,8 +357,8 @@ pub async fn start_session(
             ctx.cluster.write(RedeemTicket { user, ticket, expires_ts, start }).await?
         }
         Warrant::Bridge { id, user, .. } => {
-            ctx.cluster.write(StartSessionForBridge { user, login }).await?;
-            require_registered(ctx, &id).await?
+            ctx.cluster.write(StartSessionForBridge { user: user.clone(), login }).await?;
+            require_registered(ctx, &id, &user).await?
         }
     }
     if may_replace_token {
@@ -367,10 +367,11 @@ pub async fn start_session(
     Ok((device, tokens))
 }
 
-/// After a bridge's login has been stored. A removal that came before may have missed that session.
-pub async fn require_registered(services: &Services, id: &str) -> Result<()> {
+/// After a bridge's login has been stored. An earlier removal or narrowing may have missed that session.
+pub async fn require_registered(services: &Services, id: &str, user: &UserId) -> Result<()> {
     services.worker.pass_fence().await?;
-    let is_registered = services.bridges.registry().await?.all().any(|it| it.id == id);
+    let is_registered =
+        services.bridges.registry().await?.all().any(|it| it.id == id && it.has_user(user));
     is_registered.then_some(()).ok_or_else(AccessToken::unknown)
 }
 

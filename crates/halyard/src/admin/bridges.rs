@@ -74,7 +74,7 @@ async fn remove(cluster: &Cluster, id: &str) -> Result<()> {
     let registry = cluster.read(&*cluster.frontier().await?, ReadRegistry).await?;
     let removed = cluster.write(RemoveBridge(id.into())).await;
     // Also if an earlier attempt has removed it.
-    let ended = end_sessions_of_bridge(cluster, id).await;
+    let ended = end_sessions_of_bridge(cluster, id, |_| true).await;
     let spared = match registry.all().find(|it| it.id == id) {
         None => Ok(0),
         Some(_) if cluster.format() < EndBridgedSessions::SINCE => {
@@ -169,8 +169,20 @@ async fn add(remote: &Remote, files: &[PathBuf], takes_over: bool) -> Result<()>
             );
         }
         end_dropped_logins(&cluster, &bridge).await.with_context(|| cannot_add(file))?;
+        let registry = cluster.read(&*cluster.frontier().await?, ReadRegistry).await?;
         let number =
             cluster.write(AddBridge(bridge.clone())).await.with_context(|| cannot_add(file))?;
+        // Also if nothing has changed, since an earlier attempt may have failed here.
+        if registry.all().any(|it| it.id == bridge.id) {
+            let ended = end_sessions_of_bridge(&cluster, &bridge.id, |user| !bridge.has_user(user));
+            ended.await.with_context(|| {
+                format!(
+                    "{} is stored, but may keep logins of users that it no longer has. Run this \
+                     again once every partition is up",
+                    bridge.id
+                )
+            })?;
+        }
         let late = || {
             format!(
                 "{} is stored, and takes effect once a sync node and every partition are up",
