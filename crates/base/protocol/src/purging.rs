@@ -21,7 +21,8 @@ request!(Command PurgeHistory by room -> () {
 });
 
 /// Has our users leave a room, deletes its aliases and takes it out of the directory. The reply waits
-/// for the last two. Nobody of ours can enter until the rest is done.
+/// for the last two, but not for aliases while a partition is down. Nobody of ours can enter until the
+/// rest is done.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ShutRoom {
     pub room: OwnedRoomId,

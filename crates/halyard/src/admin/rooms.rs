@@ -1,17 +1,19 @@
 //! `halyard admin rooms`: lists and blocks rooms, and purges a room or its old history.
 
 use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
 use halyard_archive::time_text;
 use halyard_cluster::Cluster;
 use halyard_model::now_ms;
 use halyard_protocol::{
-    accounts::ResolveAlias,
+    accounts::{ListAliases, ResolveAlias},
     listing::Window,
     oversight::{RankRooms, RoomFact},
     purging::{Block, CountTime, Progress, PurgeHistory, ReadCountedTime, SetBlock, ShutRoom},
     rooms::ReadRoomVersion,
 };
 use halyard_room_api::{purge_history, shut_room};
+use itertools::Itertools;
 use ruma::{OwnedRoomId, OwnedRoomOrAliasId, RoomId};
 
 use super::{parse_time, print_lines, remote::Remote};
@@ -118,6 +120,7 @@ pub async fn run(remote: &Remote, command: Command) -> Result<()> {
                 None => println!("This server has never been in that room."),
             }
             println!("{room} is blocked.");
+            require_no_aliases(cluster, &room).await?;
         }
         Command::List { term, limit } => {
             use RoomFact::*;
@@ -142,6 +145,22 @@ pub async fn run(remote: &Remote, command: Command) -> Result<()> {
             println!("{room} is not blocked.");
         }
     }
+    Ok(())
+}
+
+/// A shutdown does not wait for them while a partition is down.
+async fn require_no_aliases(cluster: &Cluster, room: &RoomId) -> Result<()> {
+    let log = &*cluster.frontier().await?;
+    let left_on = |id| async move {
+        let list = cluster.read_partition(log, id, ListAliases { room: room.into() });
+        cluster.unless_down(id, list).await.and_then(Result::ok)
+    };
+    let lists = join_all(log.map.partition_ids().map(left_on)).await;
+    if lists.contains(&None) {
+        eprintln!("A partition does not answer. Any aliases that it holds go once it is back.");
+    }
+    let left = lists.iter().flatten().flatten().join(", ");
+    ensure!(left.is_empty(), "these aliases stay until their partitions can delete them: {left}");
     Ok(())
 }
 
