@@ -77,3 +77,4 @@
 | [A merge that undid a kick brought the user back under an old profile](an-undone-kick-brings-back-an-old-name.md) | Model-run test of clients | Fixed, with a rest |
 | [A login without a refresh token outlived a removal](a-login-without-a-token-outlived-a-removal.md) | Independent test of clients and connectors | Fixed |
 | [`accounts list` repeated accounts during a split](a-list-repeated-accounts-in-a-split.md) | Independent test of the operator's tools | Fixed |
+| [A bridge kept its logins for users that it had lost](a-narrowed-bridge-kept-its-logins.md) | Model-run reading of an earlier fix | Fixed |

@@ -26,7 +26,7 @@ users in the bridge's namespaces. That also logs out their owners, so beyond 100
 ## What is left
 
 Before the finalize no session can be expired. 0.4.0 knows only the end that makes a client drop its keys, and the token may be its owner's. Its registry also has no place for a
-removed bridge's namespaces. So that takes `end-old-logins` afterwards. Narrowing a namespace ends only the old tokens. At first it ended none, and a later removal missed them, as the
+removed bridge's namespaces. So that takes `end-old-logins` afterwards. Narrowing a namespace ends the old tokens, and [the new](a-narrowed-bridge-kept-its-logins.md). At first it ended none, and a later removal missed them, as the
 model-run test of this change found (`narrowed_bridge_keeps_old_logins.py`).
 
 ## Test

@@ -68,3 +68,5 @@
 | [A merge made state current that a purge had emptied](a-merge-brings-emptied-state-back.md) | Model-run test of the fixes to purging | Fixed |
 | [A message that waited for its key through a purge was then served and pushed](a-purge-missed-a-waiting-message.md) | Model-run test of clients | Fixed |
 | [`redact` missed a member event that waited for its key](a-takedown-missed-a-waiting-name.md) | Model-run test of clients | Fixed |
+| [A spent quota for fetching withheld messages that the server held](a-spent-quota-withheld-held-messages.md) | Model-run test of clients | Fixed |
+| [A purge ended while the room's aliases still resolved](a-purge-ends-before-its-aliases.md) | Model-run test of recorded requests | In part |
