@@ -257,7 +257,8 @@ was 65 to 245, so the runs say nothing for the time bounds. `hangs` and `archive
 | `zones` | Misses those two and Contained, while a third cluster shared its cores. With one zone cut off, the log took a running store of another for down for 2.5 s, and transactions got 202 |
 | `crowd` | Misses all three time bounds by far, and **fails Fresh** once. The judge was wrong, as below |
 | `trimmed` | Not finished, so it has no verdict. After 45 minutes its worker was still paused |
-| `no-quorum` 9132 to 9134, alone | Miss only time bounds. Two of them met 202s, 139 and 63 times, and none was needless |
+| `zones` 9135, at a load average of 75 | Misses only Writes resume |
+| `no-quorum` 9132 to 9134 | Miss only time bounds. Two of them met 202s, 139 and 63 times, and none was needless |
 
 **The crowd's Fresh.** A device took a token under a filter that left a room out, while someone typed there. Its next sync had a wider filter, and nothing had happened in that room since,
 so it was not sent the notice. No filter is owed what an earlier one kept back, and the judge asks that for no message or receipt. It asked it for typing by accident, since the change
