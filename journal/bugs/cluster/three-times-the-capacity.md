@@ -1,6 +1,6 @@
 # At three times its capacity a cluster wakes a few polls late
 
-Found by the simulator, in [overload](../../shedding-overload.md). It is open: nothing hung or failed here, but Prompt broke in two runs of three, and a later fix took out only one cause of delay.
+Found by the simulator, in [overload](../../shedding-overload.md). It is open: nothing hung or failed here, but Prompt broke in two runs of three, and still does after a first attempt at a fix.
 
 ## Runs
 
@@ -42,6 +42,13 @@ It now looks again while it fetches, and takes what comes first. `a_parcel_that_
 
 On debug builds, with 400 devices and two cores, Prompt broke 0 and 936 times before that change and 170 and 281 times after it, at load averages of 60 to 150. That shows no gain.
 A first run, at twice the rate and before the change, broke it 939 times.
+
+Release builds with that change, as in the first runs, still break it. Nothing hung, was given up or broke another promise.
+
+| Messages offered a second | Writes carried a second | Load average | Prompt broke | Worst that was printed, ms | Refusals' p99, ms |
+|---|---|---|---|---|---|
+| 1,500 | 312, 287, 336 | 82, 101, 112 | 22, 91, 3 times | 2,194 | 1,122, 1,294, 1,090 |
+| 990, three runs side by side, each with one core for its simulator | 379, 307, 382 | 61 | 0, 104, 24 times | 2,243 | 1,442, 1,081, 1,049 |
 
 Refusals still share a worker's one queue of tasks with the feed and the polls. Putting them behind would take a second runtime, and slow refusals that are already late. We did not try it.
 
