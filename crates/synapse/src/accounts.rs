@@ -33,6 +33,8 @@ use crate::{
 const USERS_A_BATCH: usize = 100;
 const BATCHES_AT_ONCE: usize = 8;
 const IDENTITY: &str = "identity";
+/// Notes that a bridge's file named the account, so that it needs no row, even once that file is gone.
+const BOT: &str = "bot";
 /// Starts the name of a device's part. Its id ends that, and the names of its other parts.
 const DEVICE: &str = "device ";
 
@@ -151,11 +153,14 @@ impl<'a> Batch<'a> {
         let (users, mut accounts) = ([Parameter::texts(names)], HashMap::new());
         let sql = USERS.replace("{files}", files::KEPT);
         let mut rows = pass.database.rows::<Row>(&sql, &users).await?;
+        let is_bot = |user: &OwnedUserId, notes: Option<&Notes>| {
+            pass.settings.bots.contains(user) || notes.is_some_and(|it| it.contains_key(BOT))
+        };
         // A name whose row has been deleted, or cannot be read, comes deactivated. A bridge needs none.
         for name in names.iter().filter(|name| rows.iter().all(|row| row.0 != **name)).collect_vec()
         {
             let (no, user) = (false, name.as_str().try_into()?);
-            let gone = !pass.settings.bots.contains(&user);
+            let gone = !is_bot(&user, notes.get(name.as_str()));
             rows.push((user, None, gone, no, no, no, no, None, no, None, None, None, None, None));
         }
         for row in rows {
@@ -213,6 +218,9 @@ impl<'a> Batch<'a> {
                 account.spoil(|it| data::NAMES.contains(&&**it) || it.starts_with(stores::BACKUP));
             }
             pass.report.brought("accounts", account.set(IDENTITY, vec![identity]).into());
+            if pass.settings.bots.contains(&user) && !account.notes.contains_key(BOT) {
+                account.note(BOT.into(), Some(1));
+            }
             if status == AccountStatus::Locked {
                 pass.report.changed(format!("{user} is under a sanction, and comes locked"));
             }
