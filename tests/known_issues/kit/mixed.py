@@ -83,12 +83,19 @@ class Synapse:
 
 
 @asynccontextmanager
-async def mixed(halyards: int = 1, synapses: int = 1, settings: Json | None = None, shape: Json = SINGLE) -> AsyncIterator[Any]:
-    """Yields the network, then the Halyards' names, then the Synapses'. `net.synapses` has the latter by name."""
+async def mixed(
+    halyards: int = 1, synapses: int = 1, settings: Json | None = None, shape: Json = SINGLE, apart: int | None = None
+) -> AsyncIterator[Any]:
+    """Yields the network, then the Halyards' names, then the Synapses'. `net.synapses` has the latter by name.
+
+    The server at the index `apart` is called localhost, since a denied name stands for all its ports.
+    """
     async with AsyncExitStack() as stack:
         folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="mixed-")))
         net = Net(await stack.enter_async_context(open_session()))
         names, tls = [next_address() for _ in range(halyards + synapses)], certificate(folder)
+        if apart is not None:
+            names[apart] = names[apart].replace("127.0.0.1", "localhost")
 
         async def serve(address: str, handler: Callable[..., Any], context: Any) -> None:
             app = web.Application(client_max_size=64 << 20)

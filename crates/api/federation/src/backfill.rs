@@ -136,6 +136,8 @@ async fn ask_in_turn(
                 last_resort.get_or_insert(page);
             }
             filled
+        } else if last_resort.is_some() && began.elapsed() >= TAKE_PRUNED_AFTER {
+            break;
         } else {
             if pages.is_empty()
                 && let Some((turn, server)) = servers.next()

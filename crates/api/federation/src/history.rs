@@ -1,6 +1,6 @@
 //! Serves a room's graph. The room refuses a server that is not entitled to it.
 
-use std::slice;
+use std::{slice, sync::LazyLock};
 
 use halyard_http::{ApiResult, Ctx, Routes, Services, Signed};
 use halyard_model::{Error, Result, SignedEvent};
@@ -8,6 +8,7 @@ use halyard_protocol::{
     gaps::IsOwed,
     rooms::{FindEvent, FindStripped, GraphEvents, ReadGraph, Walk},
 };
+use quick_cache::sync::Cache;
 use ruma::{
     MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, UInt,
     api::federation::{
@@ -29,6 +30,12 @@ use crate::{
 };
 
 const MAX_IDS_A_REQUEST: usize = 1000;
+/// How far backfill looks for what lies behind a page of denied messages.
+const MAX_PASSED_OVER: u32 = 1000;
+
+/// The denied messages that each server has asked to start a page with, in vain.
+static WITHHELD: LazyLock<Cache<(OwnedServerName, OwnedEventId), ()>> =
+    LazyLock::new(|| Cache::new(4096));
 
 pub fn routes() -> Routes {
     Routes::new().ruma(event).ruma(missing).ruma(backfill).ruma(state).ruma(state_ids).ruma(auth)
@@ -94,11 +101,35 @@ async fn missing(ctx: Ctx, request: Signed<missing::Request>) -> ApiResult<missi
 
 async fn backfill(ctx: Ctx, request: Signed<backfill::Request>) -> ApiResult<backfill::Response> {
     let Signed { origin, body } = request;
-    let back =
-        Walk::Backfill { from: few(body.v)?, limit: at_most(body.limit, MAX_BACKFILL_EVENTS) };
-    let page = walk(&ctx, origin, body.room_id.clone(), back).await?.events;
-    let events = raw(without_denied(&ctx, body.room_id, page).await?);
+    let (room, from) = (body.room_id, few(body.v)?);
+    let back = |limit| {
+        walk(&ctx, origin.clone(), room.clone(), Walk::Backfill { from: from.clone(), limit })
+    };
+    let limit = at_most(body.limit, MAX_BACKFILL_EVENTS);
+    let page = back(limit).await?.events;
+    let mut kept = without_denied(&ctx, room.clone(), page.clone()).await?;
+    let withheld = page.iter().map(|it| &it.id).filter(|id| from.contains(id));
+    let withheld = withheld.filter(|id| kept.iter().all(|it| it.id != **id));
+    if is_asked_again(&origin, withheld) {
+        kept.clone_from(&page);
+    } else if kept.is_empty() && !page.is_empty() {
+        // Synapse would take an empty page for the end of history.
+        kept = without_denied(&ctx, room.clone(), back(MAX_PASSED_OVER).await?.events).await?;
+        kept.truncate(limit as usize);
+    }
+    let events = raw(if kept.is_empty() { page } else { kept });
     Ok(backfill::Response::new(ctx.server_name.clone(), MilliSecondsSinceUnixEpoch::now(), events))
+}
+
+/// A server that does so has found them nowhere else, and may have no other way to what lies behind them.
+fn is_asked_again<'a>(
+    server: &OwnedServerName,
+    withheld: impl Iterator<Item = &'a OwnedEventId>,
+) -> bool {
+    let keys = Vec::from_iter(withheld.map(|id| (server.clone(), id.clone())));
+    let is_again = keys.iter().any(|key| WITHHELD.get(key).is_some());
+    keys.into_iter().for_each(|key| WITHHELD.insert(key, ()));
+    is_again
 }
 
 /// Leaves out the messages that a denial has emptied here. The server that asks would keep such a copy for
