@@ -132,16 +132,22 @@ impl Attempt {
             .collect()
     }
 
-    fn list(&mut self) {
+    /// Refuses a try whose client has gone. Its retry may be under way already, and would not wait for it.
+    fn list(&mut self) -> Result<()> {
         let id = (self.user.clone(), self.request.clone(), rand::random());
         UNDER_WAY.lock().insert(id.clone(), Caller::On(Connection::own()));
         self.listing = Some(Arc::new(Listing(id)));
+        match Connection::has_own_ended() {
+            true => Err(Error::unavailable("the client has hung up")),
+            false => Ok(()),
+        }
     }
 
     /// False if another try has.
     pub async fn adopt(&mut self, made: Made) -> Result<bool> {
-        self.list();
+        self.list()?;
         let is_ours = self.take(&made).await?;
+        self.listing.take_if(|_| !is_ours);
         self.made = is_ours.then_some(made.id);
         Ok(is_ours)
     }
@@ -158,11 +164,7 @@ impl Attempt {
         made: &str,
         write: impl Future<Output = Result<()>>,
     ) -> Result<()> {
-        self.list();
-        // Its retry may be under way already, and would not see the note.
-        if Connection::has_own_ended() {
-            return Err(Error::unavailable("the client has hung up"));
-        }
+        self.list()?;
         self.made = Some(made.into());
         let written = self.during(write).await;
         if let Err(Error::Refused { .. } | Error::Overloaded { .. }) = written {

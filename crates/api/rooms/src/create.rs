@@ -1,8 +1,9 @@
 //! `createRoom`.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use halyard_account_api::{claim_alias, unanswered::Attempt};
+use halyard_cluster::unless;
 use halyard_federation::{invite_or_keep_trying, member_event};
 use halyard_http::{ApiResult, Client, Ctx, Services};
 use halyard_model::{Cursor, Error, Event, Format, Membership, Result, SignedEvent, StateKey};
@@ -20,6 +21,7 @@ use ruma::{
     },
 };
 use serde_json::json;
+use tokio::time::Instant;
 
 use crate::{
     membership::MemberChange,
@@ -32,6 +34,8 @@ use crate::{
 const REDRAWS: usize = 32;
 /// How many unanswered tries a request goes through, for one whose room it can be given.
 const EARLIER_TRIES: usize = 8;
+/// How long it waits for such a room's partition that seems to be down, since that may just have returned.
+const GRACE: Duration = Duration::from_secs(2);
 
 pub async fn create_room(ctx: Ctx, request: Client<Request>) -> ApiResult<Response> {
     let Client { user, device, bridge, body, .. } = request;
@@ -58,7 +62,8 @@ pub async fn create_room(ctx: Ctx, request: Client<Request>) -> ApiResult<Respon
         queue.push(invite.draft(&ctx).await?);
     }
 
-    if let Some(room) = adopt_earlier(&ctx, &user, &body.invite, &mut attempt).await? {
+    let earlier = adopt_earlier(&ctx, &user, &body.invite, alias.is_some(), &mut attempt);
+    if let Some(room) = earlier.await? {
         attempt.during(invite_remotes(&ctx, &room, remote_invites)).await?;
         return Ok(attempt.answer(Response::new(room)));
     }
@@ -109,22 +114,33 @@ async fn make(
     created
 }
 
-/// The room of an equal request that got no answer.
+/// The room of an equal request that got no answer. One whose partition is down is passed over,
+/// unless it may hold the alias that is asked for.
 async fn adopt_earlier(
     services: &Services,
     user: &UserId,
     invited: &[OwnedUserId],
+    has_alias: bool,
     attempt: &mut Attempt,
 ) -> Result<Option<OwnedRoomId>> {
     for _ in 0..EARLIER_TRIES {
         let Some(made) = attempt.earlier(services).await? else { break };
         let room = RoomId::parse(&made.id).map_err(Error::invalid_param)?;
-        // Its commit could otherwise land after ours.
-        let is_unmade = services.cluster.write(AbandonRoom { room: room.clone(), alias: None });
-        if is_unmade.await? || !is_as_made(services, &room, user, invited).await? {
+        let (cluster, began) = (&services.cluster, Instant::now());
+        let is_usable = async {
+            // Its commit could otherwise land after ours.
+            let is_unmade = cluster.write(AbandonRoom { room: room.clone(), alias: None }).await?;
+            Ok::<_, Error>(!is_unmade && is_as_made(services, &room, user, invited).await?)
+        };
+        let is_in_vain = || {
+            !has_alias
+                && began.elapsed() > GRACE
+                && cluster.is_down(cluster.partition_of(room.as_str()))
+        };
+        if !unless(is_in_vain, is_usable).await.unwrap_or(Ok(false))? {
             attempt.take(&made).await?;
-        } else {
-            return Ok(attempt.adopt(made).await?.then_some(room));
+        } else if attempt.adopt(made).await? {
+            return Ok(Some(room));
         }
     }
     Ok(None)
