@@ -131,3 +131,5 @@
 | [A new display name ended the refusal of a user whom nobody hears](a-new-name-ended-a-refusal.md) | Model-run test of clients | Fixed |
 | [An outvoted clock still dated rooms and judged keys](an-outvoted-clock-still-counted.md) | Independent test of clients and connectors | Fixed |
 | [An outvoted clock came back once another node was down](an-outvoted-clock-came-back.md) | Independent test of clients and connectors | Fixed |
+| [Denied messages hid earlier history from other servers](denied-messages-hid-earlier-history.md) | Model-run test of the latest fixes | Fixed |
+| [A denied server's emptied message still notifies](a-denied-message-notifies.md) | Model's reading of that fix | Open |

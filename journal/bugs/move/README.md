@@ -22,3 +22,4 @@
 | [The way back to Synapse revived ended logins and used keys](the-way-back-revives-logins.md) | Model-run reading of the guide | Fixed |
 | [After a move, anyone could register the name of a bridge's own user](a-bridges-name-was-free.md) | Model-run test of the move | Fixed |
 | [A split during the last pass kept rooms and files that Synapse had deleted](a-split-kept-what-synapse-deleted.md) | Model-run test of the operator's tools | Fixed |
+| [The last pass deactivated a bridge's own user](a-last-pass-deactivated-a-bridges-user.md) | Model-run test of the latest fixes | Fixed |

@@ -1,0 +1,19 @@
+# A denied server's emptied message still notifies
+
+Known since [such messages are emptied](a-denial-rested-on-clocks.md#through-other-servers), and then shown by a script.
+
+## How it showed
+
+A message that came through a third server had no content, and counted as unread.
+
+## Cause
+
+Not traced. It keeps its type, which is all that the default rule asks for.
+
+## Fix
+
+None was tried.
+
+## Test
+
+`tests/known_issues/federation/denied_message_notifies.py`.
