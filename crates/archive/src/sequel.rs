@@ -5,12 +5,17 @@
 //! An earlier stretch speaks first if the restore that ended it [kept](Kept) its changes, and not at all
 //! if that restore gave them up. Any other is [doubtful](Say::Doubtful), and is asked only if those
 //! that have spoken lack some of the moment.
+//!
+//! How a partition is amended must not depend on which others its node holds, or its seeds would differ.
 
-use std::{collections::BTreeMap, io};
+use std::{
+    collections::{BTreeMap, BTreeSet},
+    io,
+};
 
 use anyhow::{Context, Result, anyhow};
 use halyard_model::{CommitNo, Epoch, Era, Frontier, PartitionId, Position};
-use halyard_partition::amending::{Later, Say, Tally};
+use halyard_partition::amending::{Later, Say, Tally, lacks};
 use halyard_replica::{Disk, Seed, View};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -71,6 +76,12 @@ impl Kept {
         Self { epoch: restored.epoch, history, position: restored.position, rest }
     }
 
+    /// The history whose changes it began with.
+    async fn source(&self, objects: &Objects) -> Result<Option<(Epoch, Option<Era>)>> {
+        let Rest::AmendedBy(name) = self.rest else { return Ok(Some((self.epoch, self.history))) };
+        Ok(unless_lost(objects.cut(name).await)?.map(|cut| (cut.frontier.epoch, cut.history)))
+    }
+
     /// Positions of different histories say nothing of each other.
     fn has(&self, other: &Self) -> bool {
         (self.epoch, self.history) == (other.epoch, other.history)
@@ -83,8 +94,10 @@ struct Progress {
     seeds: BTreeMap<PartitionId, (View, Seed)>,
     /// Those that no cut has wholly spoken for.
     left: Vec<PartitionId>,
-    /// Whether the witness has lost some of the moment.
+    /// Whether a stretch that is not doubtful has lost some of the moment, by its frontier.
     is_lossy: bool,
+    /// The held ones of which that is so by their rows, which have hashes that a frontier may lack.
+    lossy: BTreeSet<PartitionId>,
     say: Say,
 }
 
@@ -121,24 +134,31 @@ impl Sequel {
         let lasts = Vec::from_iter(all.iter().map(|(_, ends)| &ends[0]));
         let witness = lasts[lasts.len() - 1].name;
         let (kept, mut chain) = (Kept::all_upto(&restored, history, witness), vec![all.len() - 1]);
-        while let Some(began) = lasts[chain[0]].kept.filter(|it| !it.has(&kept))
-            && let Rest::AmendedBy(name) = began.rest
-            && let Some(cut) = unless_lost(objects.cut(name).await)?
-            && let Some(earlier) =
-                (own..chain[0]).rfind(|nth| lasts[*nth].is_of(cut.frontier.epoch, cut.history))
+        let mut heir = all.len() - 1;
+        while let Some(began) = lasts[heir].kept.filter(|it| !it.has(&kept))
+            && let Some((epoch, history)) = began.source(&objects).await?
+            && let Some(earlier) = (own..heir).rfind(|nth| lasts[*nth].is_of(epoch, history))
         {
-            chain.insert(0, earlier);
+            // An exact restore silences its source, but has all that this began with.
+            if matches!(began.rest, Rest::AmendedBy(_)) {
+                chain.insert(0, earlier);
+            }
+            heir = earlier;
         }
         let given_up = given_up(&lasts);
+        let heirs = Vec::from_iter(chain[1..].iter().map(|nth| lasts[*nth].kept));
+        let began_as_heir = Vec::from_iter(lasts.iter().map(|it| heirs.contains(&it.kept)));
         let say = |nth: usize| match chain.iter().position(|it| *it == nth) {
             Some(0) => Some(Say::First),
             Some(_) => Some(Say::Heir),
-            None => (!given_up[nth]).then_some(Say::Doubtful),
+            None if given_up[nth] => None,
+            None if began_as_heir[nth] => Some(Say::DoubtfulHeir),
+            None => Some(Say::Doubtful),
         };
         let stretches = all.into_iter().enumerate().skip(own).filter_map(|(nth, (first, ends))| {
             Some((say(nth)?, Stretch { start: (!is_own(&first)).then_some(first.frontier), ends }))
         });
-        let stretches = stretches.sorted_by_key(|(say, _)| *say == Say::Doubtful).collect();
+        let stretches = stretches.sorted_by_key(|(say, _)| say.is_doubtful()).collect();
         let damaged = newest.filter(|name| *name != witness);
         Ok(Some(Self { objects, restored, stretches, kept, damaged, is_gap: is_lost }))
     }
@@ -160,14 +180,29 @@ impl Sequel {
             let seed = amender.disk.seed(group(*held))?.context("the restored rows are gone")?;
             seeds.insert(*held, (seed.view(), seed));
         }
-        let mut progress = Progress { seeds, left: Vec::new(), is_lossy: false, say: Say::First };
+        let mut progress = Progress {
+            seeds,
+            left: Vec::new(),
+            is_lossy: false,
+            lossy: BTreeSet::new(),
+            say: Say::First,
+        };
         let damage = self.damaged.map(|name| anyhow!("{name} in {} is damaged", self.objects));
         let mut gaps = Vec::from_iter(damage);
         for (say, Stretch { start, ends }) in &self.stretches {
-            if *say == Say::Doubtful && !progress.is_lossy {
-                break;
+            if say.is_doubtful()
+                && !progress.say.is_doubtful()
+                && let Some(failure) = self.look_for_loss(amender, &mut progress).await?
+            {
+                return Ok(vec![failure]);
             }
             (progress.left, progress.say) = (amender.held.to_vec(), *say);
+            if say.is_doubtful() && !progress.is_lossy {
+                progress.left.retain(|held| progress.lossy.contains(held));
+                if progress.left.is_empty() {
+                    break;
+                }
+            }
             let mut gap = anyhow!("the archive has no later moment of every partition");
             for end in ends {
                 let witness = Moment::of(self.objects.clone(), end.clone());
@@ -180,7 +215,7 @@ impl Sequel {
             }
             gaps.extend((!progress.left.is_empty()).then_some(gap));
         }
-        if progress.is_lossy {
+        if progress.is_lossy || !progress.lossy.is_empty() {
             gaps.push(anyhow!(
                 "the cluster has since gone back to before this moment, so not all that came after \
                  it can be known. Repeat any that mattered"
@@ -189,13 +224,40 @@ impl Sequel {
         Ok(gaps)
     }
 
+    /// Reads the partitions that the node does not hold, until one shows a loss. Returns the archive's silence.
+    async fn look_for_loss(
+        &self,
+        amender: &Amender<'_>,
+        progress: &mut Progress,
+    ) -> Result<Option<anyhow::Error>> {
+        let others = self.restored.map.partition_ids().filter(|it| !amender.held.contains(it));
+        let believed =
+            self.stretches.iter().filter(|it| !it.0.is_doubtful() && it.1.start.is_some());
+        for (other, (_, stretch)) in
+            others.cartesian_product(Vec::from_iter(believed)).collect_vec()
+        {
+            progress.left = vec![other];
+            for end in &stretch.ends {
+                if progress.is_lossy || amender.held.is_empty() {
+                    return Ok(None);
+                }
+                let witness = Moment::of(self.objects.clone(), end.clone());
+                let unread = self.amend_by(stretch.start.as_ref(), &witness, amender, progress);
+                if let Some(failure) = unread.await?.filter(is_silence) {
+                    return Ok(Some(failure));
+                }
+            }
+        }
+        Ok(None)
+    }
+
     /// Returns why it could not read some of the witness.
     async fn amend_by(
         &self,
         start: Option<&Frontier>,
         witness: &Moment,
         amender: &Amender<'_>,
-        Progress { seeds, left, is_lossy, say }: &mut Progress,
+        Progress { seeds, left, is_lossy, lossy, say }: &mut Progress,
     ) -> Result<Option<anyhow::Error>> {
         let (old, new) = (&self.restored.map, &witness.frontier.map);
         let is_news = |(id, held): &(PartitionId, PartitionId)| {
@@ -228,12 +290,16 @@ impl Sequel {
             for held in held {
                 let is_of_both =
                     |it: &str| (old.partition_of(it), new.partition_of(it)) == (held, id);
-                let ((original, seed), parted) =
-                    (&seeds[&held], self.parted(start, held, &witness.frontier, id));
+                let parted = self.parted(start, held, &witness.frontier, id);
+                let moment = &self.restored.partitions[usize::from(held.0)];
+                if start.is_some() && !say.is_doubtful() {
+                    *is_lossy |= parted < moment.commit || lacks(rows.view(), moment);
+                }
+                let Some((original, seed)) = seeds.get(&held) else { continue };
                 let (own, tally) = ((seed, original.clone()), amender.tally);
                 let later = Later::new(rows.view(), own, old.format(), parted, &is_of_both, tally);
                 let later = later.with_say(*say);
-                *is_lossy |= !later.has(commit_of(&self.restored, held));
+                lossy.extend((!later.has(moment.commit)).then_some(held));
                 (amender.amend)(&later).and_then(|()| seed.flush())?;
             }
         }

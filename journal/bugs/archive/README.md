@@ -50,3 +50,6 @@
 | [A history that was given up amended a restore](a-given-up-history-amends-a-restore.md) | Model-run test of restores | Fixed |
 | [Two repeated orders redacted too much](repeated-orders-redact-too-much.md) | Model-run test of restores | Fixed |
 | [A later slice that was cut short stopped a restore](a-short-slice-stops-a-restore.md) | Model-run test of restores | Fixed |
+| [Stores amended a restore differently](stores-amended-a-restore-differently.md) | Model-run test of the fixes to restores | Fixed |
+| [Longer chains of restores and forcings undid logouts](longer-chains-undid-logouts.md) | Model-run test of the fixes to restores | Fixed, with a rest |
+| [A chain of restores deletes a device](a-chain-of-restores-deletes-a-device.md) | Model-run test of the fixes to restores | Open |

@@ -6,10 +6,14 @@ Found by a model's reading of every use of the clock.
 
 **Cause.** One machine cannot tell that from a stop of a day.
 
-**Fix.** It need not. An event that is over an hour overdue, or over a day old, has its dates moved as if no time had passed since its user's last one. So has one that is dated
-over an hour ahead. A wrong clock still runs at the right rate, so the delay is then measured. In a cluster, a store that most nodes outvote goes by their time.
+**What holds.** In a cluster, a store that most nodes outvote goes by their time.
 
-**Cost.** After a real stop of that length the event waits up to its delay again. For a call's leave that is seconds. A single server's clock that jumps by less than a day can
-still send an event with a long delay early.
+**Tried, and undone.** An event that was over an hour overdue, or dated over an hour ahead, had its dates moved as if no time had passed. A model-run test of that fix found two new faults:
 
-**Tests.** `tests/known_issues/fixed/fast_clock_sends_a_delayed_event_early.py` and `a_clock_that_was_set_sends_nothing_early_and_keeps_the_order`.
+- After a real outage the overdue events waited again, and those that were not yet due overtook them. A room kept the older topic.
+- One start under a slow clock overwrote the true date. With the clock put right, the event went two hours early.
+
+Moving all of a user's events would keep their order, but make each late by the length of any long outage. Outages are commoner than wrong clocks, so the dates are believed.
+
+**Tests.** `tests/known_issues/keeping/fast_clock_sends_a_delayed_event_early.py` shows the fault. `outage_reorders_delayed_events.py` and
+`slow_clock_sends_a_delayed_event_early.py`, in `tests/known_issues/fixed`, guard against that attempt's.

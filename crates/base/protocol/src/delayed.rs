@@ -13,8 +13,6 @@
 //! its id is its transaction id, so the room takes it once. State is stamped with the claim's position,
 //! so it never lands over what its user wrote on hearing that it was too late.
 //!
-//! An event that is far overdue shows a long stop or a clock that was set. Its delay is counted afresh.
-//!
 //! An event is claimed only once those of its user and room that fell due before it are final.
 
 use halyard_model::{Added, ClusterMap, Error, Hint, Json, Result};

@@ -154,8 +154,8 @@ fn end_devices(txn: &mut Txn, user: &UserId, ended: Vec<OwnedDeviceId>) -> Resul
 
 /// A device that has only got another token stays, with that one.
 fn follow_sessions(later: &Later, txn: &mut Txn, user: &UserId) -> Result<()> {
-    let was_given =
-        later.is_heir() && CREATED_TS.stamped(txn, user).is_some_and(|(made, _)| !later.has(made));
+    let was_given = later.began_as_heir()
+        && CREATED_TS.stamped(txn, user).is_some_and(|(made, _)| !later.has(made));
     if !later.has_lost_nothing() && may_have_ended_unknown(later, txn, user, was_given) {
         end_unknown_devices(later, txn, user)?;
     }

@@ -1,13 +1,12 @@
 //! Keeps each account's [delayed events](halyard_protocol::delayed).
 
-use halyard_model::{Error, Format, Json, MEMBER, Result, event_time_ms};
+use halyard_model::{Error, Format, Json, MEMBER, Result, agreed_ms};
 use halyard_partition::{Builder, Job, Migration, Rows, Table, TableNo, Txn, View};
 use halyard_protocol::{
     delayed::{
         CancelDelayed, Claim, ClaimDelayed, DelayId, Delayed, FindDelayed, FinishDelayed,
-        MAX_DELAY_MS, MAX_SCHEDULED, Outcome, Privileges, ReadDelayClaim, ReadDelayed,
-        RestartDelayed, ScheduleDelayed, Scheduling, SetInviteAside, Stage, too_late,
-        unknown_delay,
+        MAX_SCHEDULED, Outcome, Privileges, ReadDelayClaim, ReadDelayed, RestartDelayed,
+        ScheduleDelayed, Scheduling, SetInviteAside, Stage, too_late, unknown_delay,
     },
     rooms::{Draft, SendEvent},
 };
@@ -39,10 +38,6 @@ const CALL_MEMBERS: [&str; 4] = [
 const FINAL_KEPT: usize = 100;
 /// For one that waits behind another. It is announced as soon as that is final.
 const ASK_AGAIN_MS: u64 = 1000;
-/// A clock that is off by more, from what an event's dates let us expect, may have been set.
-const FAR_MS: u64 = 3_600_000;
-/// The same for one with the longest delay, which a clock that is a day ahead makes barely overdue.
-const NEAR_MS: u64 = 60_000;
 
 #[derive(Clone, Serialize, Deserialize)]
 struct AnnounceDelayed(DelayId);
@@ -78,10 +73,6 @@ pub fn register(builder: &mut Builder) {
         });
 }
 
-fn now_ms() -> u64 {
-    event_time_ms(halyard_model::now_ms())
-}
-
 fn find(rows: &Rows, id: &DelayId) -> Result<Delayed> {
     DELAYED.get(rows, (&id.user, &id.name)).ok_or_else(unknown_delay)
 }
@@ -95,7 +86,7 @@ fn schedule(txn: &mut Txn, command: ScheduleDelayed) -> Result<Scheduling> {
         sticky_ms,
         privileges,
     } = command;
-    let (key, now) = ((&id.user, &id.name), now_ms());
+    let (key, now) = ((&id.user, &id.name), agreed_ms());
     active(txn, &id.user)?;
     if DELAYED.contains(txn, key) || SPENT.contains(txn, key) {
         return Ok(Scheduling::Done);
@@ -150,7 +141,7 @@ fn restart(txn: &mut Txn, RestartDelayed { id }: RestartDelayed) -> Result<()> {
     }
     in_order(txn, &id)?;
     unmark(txn, &id);
-    let restarted = Delayed { since_ts: now_ms().max(delayed.since_ts), ..delayed };
+    let restarted = Delayed { since_ts: agreed_ms().max(delayed.since_ts), ..delayed };
     DELAYED.without_undo().put(txn, (&id.user, &id.name), &restarted);
     Ok(())
 }
@@ -170,11 +161,7 @@ fn cancel(txn: &mut Txn, CancelDelayed { id }: CancelDelayed) -> Result<()> {
 
 fn claim(txn: &mut Txn, ClaimDelayed { id, even_if_early }: ClaimDelayed) -> Result<Claim> {
     let (key, mut delayed) = ((&id.user, &id.name), find(txn, &id)?);
-    if !even_if_early && doubts_clock(&delayed, now_ms()) && require_no_loss(txn, &id).is_ok() {
-        count_afresh(txn, &id.user);
-        return Ok(Claim::Early { by_ms: 0 });
-    }
-    let by_ms = delayed.due_ts().saturating_sub(now_ms());
+    let by_ms = delayed.due_ts().saturating_sub(agreed_ms());
     match delayed.stage {
         Stage::Final { outcome, .. } => return Ok(Claim::Over(outcome)),
         Stage::Scheduled if by_ms > 0 && !even_if_early => {
@@ -212,36 +199,6 @@ fn claim(txn: &mut Txn, ClaimDelayed { id, even_if_early }: ClaimDelayed) -> Res
     Ok(if is_unlimited { Claim::GrantedFreely(event) } else { Claim::Granted(event) })
 }
 
-/// Nothing tells a long stop from a clock that was set, and a sent event cannot be taken back.
-fn doubts_clock(delayed: &Delayed, now: u64) -> bool {
-    let latest = (delayed.due_ts() + FAR_MS).min(delayed.since_ts + MAX_DELAY_MS + NEAR_MS);
-    delayed.stage == Stage::Scheduled && (now > latest || delayed.since_ts > now + FAR_MS)
-}
-
-/// Moves the dates from before such a gap, as if no time had passed since the last of them. So their order stays.
-fn count_afresh(txn: &mut Txn, user: &UserId) {
-    let now = now_ms();
-    let is_wanted = |name: &String| {
-        require_no_loss(txn, &DelayId { user: user.into(), name: name.clone() }).is_ok()
-    };
-    let scheduled = DELAYED.scan(txn, (user,)).filter(|row| row.value.stage == Stage::Scheduled);
-    let (ahead, others): (Vec<_>, Vec<_>) = scheduled
-        .filter(|row| is_wanted(&row.key.1))
-        .partition(|row| row.value.since_ts > now + FAR_MS);
-    let is_behind = |it: &Delayed| it.due_ts() <= now && it.since_ts + FAR_MS < now;
-    let mut behind = Vec::from_iter(others.into_iter().filter(|row| is_behind(&row.value)));
-    if !behind.iter().any(|row| doubts_clock(&row.value, now)) {
-        behind.clear();
-    }
-    for rows in [ahead, behind] {
-        let last = rows.iter().map(|row| row.value.since_ts).max().unwrap_or(now);
-        for row in rows {
-            let since_ts = now.saturating_sub(last - row.value.since_ts);
-            DELAYED.put(txn, row.key, &Delayed { since_ts, ..row.value });
-        }
-    }
-}
-
 /// A restart since the loss shows that its user still wants it.
 fn require_no_loss(txn: &Txn, id: &DelayId) -> Result<()> {
     let key = (&id.user, &id.name);
@@ -257,7 +214,7 @@ fn require_no_loss(txn: &Txn, id: &DelayId) -> Result<()> {
 /// Of a user's events for a room that are due and not final, the one that fell due first. An invite
 /// that is set aside holds up only those that could decide whether it is allowed.
 fn first_in_line(rows: &Rows, user: &UserId, room: &RoomId) -> Option<DelayId> {
-    let now = now_ms();
+    let now = agreed_ms();
     let waits = |it: &Delayed| {
         it.room == room && it.due_ts() <= now && !matches!(it.stage, Stage::Final { .. })
     };
@@ -311,7 +268,7 @@ fn finalise(txn: &mut Txn, id: DelayId, delayed: Delayed, outcome: Outcome) {
         PRIVILEGES.delete(txn, key);
     }
     unmark(txn, &id);
-    let ended = Delayed { stage: Stage::Final { ts: now_ms(), outcome }, ..delayed };
+    let ended = Delayed { stage: Stage::Final { ts: agreed_ms(), outcome }, ..delayed };
     DELAYED.put(txn, key, &ended);
     if let Some(next) = first_in_line(txn, &id.user, &ended.room) {
         txn.enqueue(&AnnounceDelayed(next));
@@ -357,51 +314,4 @@ fn read(
         (name, delayed, content)
     };
     Ok(wanted.map(with_content).collect())
-}
-
-#[cfg(test)]
-mod tests {
-    use halyard_partition::testing::MemoryPartition;
-    use ruma::{owned_room_id, user_id};
-
-    use super::*;
-
-    const HOUR_MS: u64 = 3_600_000;
-
-    /// Each event has its age by the clock and its delay. Gives the hours that each has left.
-    fn hours_left<const N: usize>(events: [(i64, u64); N]) -> [i64; N] {
-        let (user, now) = (user_id!("@ann:a"), now_ms());
-        let names = std::array::from_fn::<_, N, _>(|it| it.to_string());
-        let decide = |txn: &mut Txn| {
-            for (name, (age, delay)) in names.iter().zip(events) {
-                let delayed = Delayed {
-                    room: owned_room_id!("!a:a"),
-                    kind: "a".into(),
-                    state_key: None,
-                    delay_ms: delay * HOUR_MS,
-                    sticky_ms: None,
-                    since_ts: now.saturating_add_signed(-age * HOUR_MS as i64),
-                    stage: Stage::Scheduled,
-                };
-                DELAYED.put(txn, (user, name), &delayed);
-            }
-            count_afresh(txn, user);
-            let left = names.each_ref().map(|name| {
-                let delayed = DELAYED.get(txn, (user, name)).unwrap();
-                assert!(!doubts_clock(&delayed, now));
-                (delayed.due_ts() as i64 - now as i64).div_euclid(HOUR_MS as i64)
-            });
-            Ok(left.to_vec())
-        };
-        MemoryPartition::new(|_| {}).transact(user.as_str(), decide).unwrap().try_into().unwrap()
-    }
-
-    #[test]
-    fn a_clock_that_was_set_sends_nothing_early_and_keeps_the_order() {
-        for off in [24, 87_600, -24, -87_600] {
-            assert_eq!(hours_left([(off + 9, 10), (off, 2), (0, 5)]), [1, 2, 5], "{off}");
-        }
-        assert_eq!(hours_left([(25, 24)]), [24]);
-        assert_eq!(hours_left([(3, 3), (3, 8)]), [0, 5], "these are on time");
-    }
 }

@@ -81,12 +81,15 @@ pub fn amend(later: &Later) -> io::Result<()> {
     later.amend("lists of servers", SERVER_POLICY, |txn| {
         if !later.is_doubtful() {
             later.follow(txn, &POLICY, SERVER_POLICY);
-        } else if let Some(Some(new)) = later.change(txn, |it| POLICY.stamped(it, SERVER_POLICY)) {
+        } else if let Some(Some(new)) =
+            later.change(later.original(), |it| POLICY.stamped(it, SERVER_POLICY))
+        {
+            let old = POLICY.get(later.original(), SERVER_POLICY).unwrap_or_default();
             let mut policy = POLICY.get(txn, SERVER_POLICY).unwrap_or_default();
-            policy.denied.extend(new.denied);
-            if policy.allowed.is_empty()
-                || (!new.allowed.is_empty() && new.allowed.is_subset(&policy.allowed))
-            {
+            policy.denied.extend(new.denied.difference(&old.denied).cloned());
+            let is_stricter = policy.allowed.is_empty()
+                || (!new.allowed.is_empty() && new.allowed.is_subset(&policy.allowed));
+            if is_stricter && new.allowed != old.allowed {
                 policy.allowed = new.allowed;
             }
             POLICY.put(txn, SERVER_POLICY, &policy);

@@ -121,10 +121,15 @@ fn remove(txn: &mut Txn, RemoveBridge(id): RemoveBridge) -> Result<()> {
 /// A restore brings back no bridge's token that has ended.
 pub fn amend(later: &Later) -> io::Result<()> {
     later.amend("lists of bridges", REGISTRY, |txn| {
-        let Some(Some(new)) = later.change(txn, |rows| ORIGINAL.stamped(rows, REGISTRY)) else {
+        let base: &Rows = if later.is_doubtful() { later.original() } else { txn };
+        let before = read(base);
+        let Some(Some(new)) = later.change(base, |rows| ORIGINAL.stamped(rows, REGISTRY)) else {
             return Ok(());
         };
         for (number, old) in read(txn).numbered() {
+            if before.all().all(|it| it.as_token_hash != old.as_token_hash) {
+                continue;
+            }
             // A number is the version that added its bridge, and a removal makes a later one.
             let may_have_had = new.version > number.0 && new.numbered().all(|it| it.0 != number);
             let new = new.all().find(|it| it.id == old.id).cloned();

@@ -6,7 +6,7 @@
 
 use std::{cell::RefCell, collections::BTreeMap, io, ops::Deref};
 
-use halyard_model::{CommitNo, Format, Result};
+use halyard_model::{CommitHash, CommitNo, Format, Ordered, Result};
 use halyard_protocol::{
     PARTITION_ITSELF,
     accounts::{AreNamesClosed, ReopenNames},
@@ -46,6 +46,14 @@ pub enum Say {
     /// It was lost, or given up for a reason that nobody noted, which may have been an intruder. So it
     /// speaks last, and only ends rights.
     Doubtful,
+    /// The same, but it began as a heir. So what it has written since is newer than the restored rows.
+    DoubtfulHeir,
+}
+
+impl Say {
+    pub fn is_doubtful(self) -> bool {
+        matches!(self, Self::Doubtful | Self::DoubtfulHeir)
+    }
 }
 
 /// One partition of a later moment, beside a restored one that has some of its owners.
@@ -112,7 +120,17 @@ impl<'a> Later<'a> {
     }
 
     pub fn is_doubtful(&self) -> bool {
-        self.say == Say::Doubtful
+        self.say.is_doubtful()
+    }
+
+    pub fn began_as_heir(&self) -> bool {
+        matches!(self.say, Say::Heir | Say::DoubtfulHeir)
+    }
+
+    /// The restored rows before any amendment. A doubtful history's [change](Self::change) to a row that
+    /// holds a list is taken against these and merged, since others may have changed other entries.
+    pub fn original(&self) -> &Rows {
+        &self.original
     }
 
     /// Whether the later history has that restored commit too.
@@ -176,7 +194,7 @@ impl<'a> Later<'a> {
         if !is_changed || (!outranks && bytes(&read(restored)) != bytes(&old)) {
             return None;
         }
-        if old.is_none_or(|it| self.has(it.0)) {
+        if old.is_none_or(|it| self.has(it.0)) || (self.began_as_heir() && new.is_some()) {
             return Some(new.map(|it| it.1));
         }
         self.count(CONFLICTS, (new.is_some() && !self.is_doubtful()).into());
@@ -206,6 +224,13 @@ impl<'a> Later<'a> {
     ) {
         table.scan(self, prefix).for_each(|row| self.follow(txn, table, row.key));
     }
+}
+
+/// Whether a later partition shows that it has lost a commit, to one who has only the frontier with it.
+pub fn lacks(later: View, ordered: &Ordered) -> bool {
+    let later = rows(later, THIS_COMMIT);
+    let hash = hashes::of(&later, ordered.commit).filter(|_| ordered.hash != CommitHash::NONE);
+    last_commit(&later) < ordered.commit || hash.is_some_and(|it| it != ordered.hash)
 }
 
 fn last_commit(rows: &Rows) -> CommitNo {
