@@ -108,3 +108,4 @@
 | [A child shed the newer rows of a parent that had gone back](a-child-shed-its-old-parents-newer-rows.md) | Model-run reading of the fixes to forcing | In part |
 | [After a forcing, a closed account was back in its room](a-forcing-left-a-closed-account-in-its-room.md) | Model-run test of recorded requests | Fixed |
 | [A log on a snapshot hides a room of a dead partition](an-old-log-hides-a-dead-partitions-room.md) | Model-run reading of the fixes to recovery | Fixed |
+| [A one-time key was given out again just after a loss](a-doubtful-key-was-given-out.md) | Project's own tests, in the first run of CI on an optimized build | Fixed |

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use halyard_model::{CommitNo, Frontier, Ordered, Position, Result};
 use halyard_protocol::{Command, Order, Stamp};
 
-use crate::{Table, TableNo, Txn, positions};
+use crate::{Rows, Table, TableNo, Txn, positions};
 
 /// The stamp of the last write to each of an owner's keys.
 const STAMPS: Table<(String, String), Stamp> = Table::new(TableNo::Stamps);
@@ -16,13 +16,20 @@ pub struct Stamping {
     log: Arc<Frontier>,
     /// Has the positions that the partition's rows still lack.
     ordered: Arc<Ordered>,
+    /// The partition's rows as they are now. `ordered` may be newer than the command's own rows,
+    /// and then lacks the positions that were recorded in between.
+    newest_rows: Option<Box<dyn Fn() -> Rows + Send + Sync>>,
     /// These are to get the stamp.
     keys: Vec<String>,
 }
 
 impl Stamping {
     pub fn new(stamp: Stamp, log: Arc<Frontier>, ordered: Arc<Ordered>) -> Self {
-        Self { stamp, log, ordered, keys: Vec::new() }
+        Self { stamp, log, ordered, newest_rows: None, keys: Vec::new() }
+    }
+
+    pub(crate) fn beside(self, newest_rows: impl Fn() -> Rows + Send + Sync + 'static) -> Self {
+        Self { newest_rows: Some(Box::new(newest_rows)), ..self }
     }
 }
 
@@ -70,9 +77,13 @@ impl Txn {
     }
 
     fn position_of(&self, commit: CommitNo) -> Option<Position> {
-        let unrecorded =
-            self.stamping.as_ref()?.ordered.unrecorded.iter().find(|it| it.0 == commit);
-        positions::of(self, commit).or(unrecorded.map(|(_, position)| *position))
+        let Stamping { ordered, newest_rows, .. } = self.stamping.as_ref()?;
+        let unrecorded = ordered.unrecorded.iter().find(|it| it.0 == commit).map(|it| it.1);
+        let recorded_since = || {
+            let rows = newest_rows.as_ref().filter(|_| commit <= ordered.commit)?;
+            positions::of(&rows(), commit)
+        };
+        positions::of(self, commit).or(unrecorded).or_else(recorded_since)
     }
 
     /// Runs a command under its stamp. That is written last, so that a refusal has written nothing

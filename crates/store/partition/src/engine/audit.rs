@@ -61,6 +61,19 @@ impl Findings {
         *self.told.write() = ordered.clone();
     }
 
+    /// Audits overlap, so one that ends later may have seen less of the log. A command that has had
+    /// its own audit must not then be decided by that. Returns whether the last had found a loss.
+    fn note(&self, found: Result<Arc<Frontier>, Loss>) -> bool {
+        let mut latest = self.latest.write();
+        if let (Some(Ok(held)), Ok(log)) = (&*latest, &found)
+            && log.position < held.position
+            && held.vouches_for(log.era(), log.position)
+        {
+            return false;
+        }
+        matches!(latest.replace(found), Some(Err(_)))
+    }
+
     /// The log at the last audit, unless that found a loss.
     pub fn log(&self) -> Result<Arc<Frontier>> {
         let log = self.latest.read().clone().and_then(Result::ok);
@@ -114,9 +127,9 @@ async fn audit(cluster: &Cluster, hosted: &Hosted) -> Result<Finding> {
         }
     };
     let now = if let Finding::Lost(loss) = finding { Err(loss) } else { Ok(frontier) };
-    let before = hosted.findings.latest.write().replace(now);
+    let had_found_loss = hosted.findings.note(now);
     if let Finding::Lost(loss) = finding
-        && !matches!(before, Some(Err(_)))
+        && !had_found_loss
     {
         tracing::error!("{}", hosted.refusal(loss));
     }
@@ -274,10 +287,12 @@ impl Hosted {
     }
 
     /// Call when the command's turn has come, since a later one may have shown a newer era.
-    pub fn stamping(&self, stamp: Stamp) -> Result<Stamping> {
+    pub fn stamping(self: &Arc<Self>, stamp: Stamp) -> Result<Stamping> {
         let log = self.findings.log()?;
         let (audited, told) = (log.horizon(self.id).ordered, self.findings.told.read().clone());
-        Ok(Stamping::new(stamp, log, if told.commit > audited.commit { told } else { audited }))
+        let (ordered, hosted) =
+            (if told.commit > audited.commit { told } else { audited }, self.clone());
+        Ok(Stamping::new(stamp, log, ordered).beside(move || hosted.rows(THIS_COMMIT)))
     }
 
     fn admits(&self, era: Era, position: Position) -> bool {
@@ -392,4 +407,31 @@ pub(super) fn serve(store: &Store) {
             join_all(Vec::from_iter(findings)).await.into_iter().flatten().collect()
         }
     });
+}
+
+#[cfg(test)]
+mod tests {
+    use halyard_model::Record;
+
+    use super::*;
+
+    fn after(log: &Frontier, reign: u32) -> Arc<Frontier> {
+        let mut log = log.clone();
+        log.advance(&Record::Reign(ReignKind::Ordinary.number(reign)));
+        log.into()
+    }
+
+    #[test]
+    fn an_audit_that_ends_late_replaces_no_later_view_of_the_same_history() {
+        let (findings, first) =
+            (Findings::default(), Frontier::new(Epoch(7 << 32), Arc::default()));
+        let held_after = |log: &Arc<Frontier>| {
+            findings.note(Ok(log.clone()));
+            findings.log().expect("no loss was found").era()
+        };
+        let (early, rolled_back) = (after(&first, 1), after(&first, 3));
+        let late = after(&early, 2);
+        assert_eq!([&late, &early].map(held_after), [late.era(); 2]);
+        assert_eq!(held_after(&rolled_back), rolled_back.era());
+    }
 }
