@@ -3,25 +3,26 @@
 //! Missing history goes somewhere before its hole, in the same gap. So a reader who goes back may
 //! come as far as a hole, and one who goes forwards only to the start of a gap that has any. One
 //! request fetches a few pages. If more are needed, its answer ends there, with a token to go on
-//! from. Only a hole that no server fills is passed.
+//! from. Only a hole that no server fills is passed, and the room notes that first, so that sync
+//! tells of it when it is filled after all.
 //!
 //! What fills a hole may show that later events have other readers. So a page that hides any waits for
 //! the room's review.
 
-use std::time::Duration;
+use std::{collections::HashSet, time::Duration};
 
 use halyard_answer::PageToken;
 use halyard_federation::{Round, fetch_event};
 use halyard_http::Quotas;
-use halyard_model::{Cursor, Error, Result};
+use halyard_model::{Cursor, Error, Format, Result};
 use halyard_protocol::{
     Payer, Usage,
-    gaps::{Hole, ReadHoles},
+    gaps::{Hole, PassHoles, ReadHoles},
     history::Entry,
     unchecked::{ContinueReview, IsUnderReview},
 };
-use ruma::EventId;
-use tokio::time::Instant;
+use ruma::{EventId, OwnedEventId};
+use tokio::time::{Instant, timeout};
 
 use crate::{
     paging::{Walk, Walked},
@@ -33,6 +34,8 @@ const MAX_FETCHES: usize = 10;
 const MAX_FETCHING_TIME: Duration = Duration::from_secs(5);
 /// Nor a further turn of a review after this.
 const MAX_REVIEW_TIME: Duration = Duration::from_secs(10);
+/// A partition that takes no writes is still read.
+const MAX_NOTING_TIME: Duration = Duration::from_secs(1);
 const MAX_HOLES_READ: usize = 1_000;
 
 impl Reader {
@@ -50,6 +53,15 @@ impl Reader {
         held
     }
 
+    /// Whether any has been noted.
+    async fn note_passing(&self, holes: Vec<OwnedEventId>) -> bool {
+        if holes.is_empty() || self.ctx.cluster.format() < Format(6) {
+            return false;
+        }
+        let noting = self.ctx.cluster.write(PassHoles { room: self.room.clone(), holes });
+        matches!(timeout(MAX_NOTING_TIME, noting).await, Ok(Ok(())))
+    }
+
     fn paying<F: Future>(&self, fetching: F) -> impl Future<Output = F::Output> {
         halyard_cluster::paid_by(Some(Payer::account(&self.user, Usage::Fetches)), fetching)
     }
@@ -64,6 +76,7 @@ impl Walk<'_> {
             return self.run(reader).await;
         }
         let (began, mut round) = (Instant::now(), Round::new(&reader.room));
+        let mut noted = HashSet::new();
         loop {
             let (mut walked, mut holes) = futures::try_join!(self.run(reader), self.holes(reader))?;
             if holes.len() == MAX_HOLES_READ {
@@ -81,17 +94,24 @@ impl Walk<'_> {
             }
             // Paging back meets a hole once, but every other kind of page would wait for it again.
             let is_patient = self.backwards && self.relation.is_none();
-            holes.retain(|hole| {
-                self.passes(&walked, hole)
-                    && !round.has_tried(hole)
-                    && (is_patient || !round.is_slow(hole))
-            });
-            let Some(nearest) = holes.first() else { return Ok(walked) };
+            holes.retain(|hole| self.passes(&walked, hole));
+            let passed = Vec::from_iter(holes.iter().map(|hole| hole.event.clone()));
+            holes.retain(|hole| !round.has_tried(hole) && (is_patient || !round.is_slow(hole)));
             let fetches = round.pages + round.failures;
-            if fetches == MAX_FETCHES || fetches > 0 && began.elapsed() > MAX_FETCHING_TIME {
-                if round.pages == 0 && holes.iter().all(|hole| round.has_failed(hole)) {
-                    return Ok(walked);
+            let is_spent =
+                fetches == MAX_FETCHES || fetches > 0 && began.elapsed() > MAX_FETCHING_TIME;
+            let is_in_vain = round.pages == 0 && holes.iter().all(|hole| round.has_failed(hole));
+            let Some(nearest) = holes.first().filter(|_| !(is_spent && is_in_vain)) else {
+                let holes =
+                    Vec::from_iter(passed.into_iter().filter(|it| noted.insert(it.clone())));
+                if self.relation.is_none() && reader.note_passing(holes).await {
+                    // One may have been filled just before.
+                    reader.refresh().await?;
+                    continue;
                 }
+                return Ok(walked);
+            };
+            if is_spent {
                 self.pause = Some(self.last_point_before(nearest));
                 return self.run(reader).await;
             }

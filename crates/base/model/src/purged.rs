@@ -18,9 +18,9 @@ impl TimelineEvent {
     }
 
     /// Names messages that were listed in an earlier gap.
-    pub fn late_notice(messages: &[OwnedEventId], now_ms: u64) -> Self {
+    pub fn late_notice(cause: &ruma::EventId, messages: &[OwnedEventId], now_ms: u64) -> Self {
         let content = Json::of(&serde_json::json!({ "messages": messages }));
-        let id = format!("$late-{now_ms}-{}", Hint::of(content.as_str()).0);
+        let id = format!("$late-{now_ms}-{}", Hint::of(cause.as_str()).0);
         let unseen = Arc::unwrap_or_clone(Event::purged(id.try_into().expect("it is an id")));
         Self {
             event: Arc::new(Event { kind: LATE_NOTICE.into(), content, ..unseen }),

@@ -7,7 +7,7 @@ use halyard_wire::Lane;
 use ruma::{OwnedEventId, OwnedRoomId, OwnedServerName};
 use serde::{Deserialize, Serialize};
 
-use crate::{request, rooms::Moment};
+use crate::{ordered, request, rooms::Moment};
 
 /// A parent that we lack, at the point of the timeline which it must precede.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -48,6 +48,15 @@ pub struct AdoptSides {
     pub room: OwnedRoomId,
 }
 request!(Command AdoptSides by room -> ());
+
+/// A client is about to page past these, which no server fills now. Since format 6.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct PassHoles {
+    pub room: OwnedRoomId,
+    pub holes: Vec<OwnedEventId>,
+}
+request!(Command PassHoles by room -> ());
+ordered!(ByState: PassHoles);
 
 /// What `event` must precede to be missing history from before our join. The reply is `None` if
 /// we hold it, or all of that history.

@@ -120,7 +120,14 @@ async fn a_limited_sync_is_made_whole_between_its_two_tokens() -> Result<()> {
 
     s.far.set_hidden(&s.room, &lost, false)?;
     assert_eq!(between().await?, ["lost"]);
-    assert_eq!(timeline().await?, limited);
+    // She had passed that hole, so sync has a new gap, and still shows nothing that is in one.
+    let anew = timeline().await?;
+    assert_eq!((&anew["limited"], &anew["events"]), (&json!(true), &json!([])));
+    let from = anew["prev_batch"].as_str().map(String::from);
+    assert_eq!(
+        page_back(&s.alice, &s.room, &format!("to={since}"), from).await?,
+        ["lost", "hello"]
+    );
     syncer.sync().await?;
     syncer.check_state(&s.room).await
 }

@@ -167,7 +167,7 @@ impl<'a> Turn<'a> {
             let farewell = if is_last_out { change.outgoing.clone() } else { Vec::new() };
             if is_federated {
                 if has_local_members {
-                    late_news::announce(self.txn.format(), &mut change);
+                    late_news::announce(self.txn, self.room, &mut change);
                 }
                 lapses::follow(self.txn, self.room, &mut cache.has_lapsed, &writes.head, &change);
             }
@@ -317,6 +317,7 @@ impl<'a> Turn<'a> {
             lapsed: _,
             is_ours: _,
             late_news: _,
+            late_history: _,
         } = change;
         contested.into_iter().for_each(|it| contested::note(self.txn, self.room, it));
         if is_federated {

@@ -52,7 +52,7 @@ impl TableNo {
             TimeNotes | EarliestStarts | Caveats | Departures | Doubts | Seals | FailedSticky |
             AbandonedRooms | LostAliases | Contested | Hosted | Forked | PutOff | Unheard
             | Lapsed | Errands | Omitted | Incomplete | PassedOver | ErrandPlaces | PassedOn |
-            RoomEntries | MissingEvents | OfferedInvites | Causes | KeylessEvents |
+            RoomEntries | MissingEvents | PassedHoles | OfferedInvites | Causes | KeylessEvents |
             PresumedAncestors | EventGrounds | Revisits | Reviews | AwaitedKeys | WaitingJoins |
             Outsets | Handshakes | EarlyReceipts | Accounts | Sessions | Devices | ProfileChanges |
             Locked | UploadedBytes | DeviceLists | KeyStreams | KeyCounts | OneTimeKeys |

@@ -245,6 +245,7 @@ pub enum TableNo {
     SpoolTurns = 1170,
     SpareRegistries = 1171,
     PushKeySigns = 1172,
+    PassedHoles = 1190,
 
     // No longer used
     JoinLeases = 180,
