@@ -72,7 +72,11 @@ class User:
                 if response.ok:
                     return await response.json()
                 pause = response.headers.get("Retry-After")
-                if response.status != 503 or pause is None or time.monotonic() > deadline:
+                if (
+                    response.status not in (429, 503)
+                    or pause is None
+                    or time.monotonic() > deadline
+                ):
                     what = f"{self.server}: {method} {'/'.join(path)}"
                     raise Refused(what, response.status, await response.text())
             await asyncio.sleep(int(pause))

@@ -69,7 +69,7 @@ async def main() -> list[str]:
         for it in servers:
             await stack.enter_async_context(listening(it))
             await it.join(room, f"@bob:{it.name}")
-        for n in range(6):
+        for n in range(100):
             Server.is_down, Server.text = True, f"my password is hunter{n}"
             Server.waiting, Server.fail, Server.dates = set(), asyncio.Event(), []
             event = await say(ann, room, Server.text)
@@ -85,9 +85,11 @@ async def main() -> list[str]:
             Server.is_down, resumed = False, time.time()
             worker.send_signal(signal.SIGCONT)
             await asyncio.sleep(1)
-            counts.append(sum(it > resumed - 0.002 for it in Server.dates) * is_in_time)
-            if any(counts):
+            counts += [sum(it > resumed - 0.002 for it in Server.dates)] * is_in_time
+            if any(counts) or len(counts) == 6:
                 break
+        else:
+            raise RuntimeError("too few pauses began in time")
         return [f"servers that got the text {PAUSE} s after it was redacted, by round: {counts}"] * any(counts)
 
 

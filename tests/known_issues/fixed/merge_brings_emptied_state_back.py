@@ -45,7 +45,7 @@ async def case() -> str | None:
             topics[:] = [await it.must("GET", in_room(room, "state/m.room.topic")) for it in (ann, owner, mod)]
             return topics[0] == topics[1]
 
-        is_agreed = await eventually(agree, 60, 0.2)
+        is_agreed = await eventually(agree, 20, 0.2)
         assert topics[1]["topic"] == "first", topics
         return None if is_agreed else f"the topic here, and on the other two: {[it.get('topic') for it in topics]}"
 

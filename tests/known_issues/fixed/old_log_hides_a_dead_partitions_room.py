@@ -53,7 +53,7 @@ async def main() -> tuple[bool, str]:
 
         if TWO_DIE and not await eventually(is_bob_served, 120, 0.5):
             return True, "Bob is not served"
-        is_partial = await (lacks_room() if TWO_DIE else eventually(lacks_room, 20, 1))
+        is_partial = await (lacks_room() if TWO_DIE else eventually(lacks_room, 40, 1))
         return bool(is_partial), "whether her sync lacks the room"
 
 

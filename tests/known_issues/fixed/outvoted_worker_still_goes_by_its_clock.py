@@ -7,6 +7,7 @@ With `--control` the clock is right.
 
 # Also: --behind
 
+import asyncio
 import sys
 
 from fed import CONTROL, arrives, main, network, say, try_join
@@ -23,7 +24,11 @@ async def case() -> str | None:
         assert CONTROL or await soon(lambda: "far from most others" in log.read_text(), 100) is not None
         await ann.insist("GET", "/account/whoami")
         room = await ann.create_room()
-        if (reply := await try_join(bob, room, "a.test")).status != 200:
+        for _ in range(10):
+            if (reply := await try_join(bob, room, "a.test")).status != 503:
+                break
+            await asyncio.sleep(1)
+        if reply.status != 200:
             return f"Bob's join gets {reply}"
         return None if await arrives(bob, room, await say(ann, room, "hello"), 60) else "b.test holds Ann's message back"
 

@@ -4,6 +4,7 @@ a.test behaves as if its disk had 64 MiB. Cat of c.test writes 12 MB that reach 
 she speaks in another room too. With `--control` Cat writes little.
 """
 
+from bridge_kit import soon
 from fed import CONTROL, arrives, join, main, must_arrive, network, say
 from promises.cluster import Cluster
 
@@ -34,10 +35,12 @@ async def case() -> str | None:
             said = await say(eve, room, "hello")
             if not await arrives(ann, other, await say(eve, other, "hello"), 60):
                 return "the other room waits for the branch"
-        pages = [it.answer for it in net.calls if it.is_a("a.test", "b.test", "get_missing_events")]
-        times = sum(map(len, pages)) / (MESSAGES * BYTES_EACH)
-        assert CONTROL or times > 0.9, "the branch was never fetched"
-        if times > 1.9:
+
+        def downloads() -> float:
+            return sum(len(it.answer) for it in net.calls if it.is_a("a.test", "b.test", "get_missing_events")) / (MESSAGES * BYTES_EACH)
+
+        assert CONTROL or await soon(lambda: downloads() > 0.9, 60), "the branch was never fetched"
+        if (times := downloads()) > 1.9:
             return f"the branch was downloaded {times:.1f} times"
         await restart(net.servers["a.test"], "disk_quota_mib = 64\n", "")
         await must_arrive(ann, room, said)

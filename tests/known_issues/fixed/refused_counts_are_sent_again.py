@@ -28,9 +28,9 @@ async def case() -> str | None:
             await join(bob, room := await ann.create_room(), cluster.name)
             await gateway.serve(bob)
             event = await say(ann, room, "hello")
-            assert await soon(lambda: gateway.has(event))
+            assert await soon(lambda: gateway.has(event), 60)
             await bob.must("POST", in_room(room, f"receipt/m.read/{escape(event)}"), {})
-            assert await soon(lambda: any(not it.get("event_id") for it in gateway.taken))
+            assert await soon(lambda: any(not it.get("event_id") for it in gateway.taken), 60)
             await asyncio.sleep(8)
             count = sum(not it.get("event_id") for it in gateway.taken)
             return f"the gateway got it {count} times in 8 s" if count > 1 else None

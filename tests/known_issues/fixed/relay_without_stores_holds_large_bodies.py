@@ -27,8 +27,8 @@ async def case() -> str | None:
         if not CONTROL:
             # Nodes are dealt out by their numbers, so relay-2 is sync-1's.
             links.cut(cluster.nodes["relay-2"], cluster.with_role("store") + cluster.with_role("relay"))
-        parked = asyncio.create_task(ann.must("GET", sync_path(token, 30_000)))
-        await ann.must("PUT", path, {"pad": noise(9 if "--small" in sys.argv else 200_000)})
+        parked = asyncio.create_task(ann.at_once("GET", sync_path(token, 30_000)))
+        await ann.at_once("PUT", path, {"pad": noise(9 if "--small" in sys.argv else 200_000)})
         acknowledged = time.monotonic()
         await send(bob, room, ["hello"])
         await parked

@@ -27,7 +27,7 @@ async def main() -> tuple[bool, str]:
         _, second, first = cluster.with_role("log")
         first.pause() if SILENT else first.kill()
         await asyncio.sleep(25 if SILENT else 3)
-        await say(ann, room)
+        await ann.at_once("PUT", f"/rooms/{room}/send/m.room.message/after", {"body": "hello"})
         if CONTROL:
             first.resume() if SILENT else first.start()
             await cluster.in_order()

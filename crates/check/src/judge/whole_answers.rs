@@ -315,7 +315,8 @@ impl Scene<'_> {
         let span = Span { start: self.transcript.acts[act].span.start, end: self.view.span.end };
         let is_judged = self.record.is_calm(span) && self.admits("ephemeral", self.event(act));
         // What an earlier filter kept back is not owed to a wider one, here as everywhere.
-        let is_unchanged = self.acts(Place::Typing, self.owed()).next().is_none();
+        let is_unchanged =
+            self.part().is_null() && self.acts(Place::Typing, self.owed()).next().is_none();
         let held = shown
             .unwrap_or(typed(self.owed().start) && (is_unchanged || !self.was_kept_from_typing()));
         require!(!is_judged || held == now, Fresh, "holds typing: {held}");

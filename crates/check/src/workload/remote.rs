@@ -322,15 +322,21 @@ async fn transact(
     let start = run.now();
     let mut trailer = trailer.filter(|_| rand::random());
     let answered = async {
+        let mut id = rand::random();
         loop {
             let (remote, (pdus, edus), sent) = (remote.clone(), load.clone(), run.now());
-            let offer = async move { remote.offer(rand::random(), &pdus, &edus).await };
+            let offer = async move { remote.offer(id, &pdus, &edus).await };
             match run.wait_or_watch("a transaction", SILENCE, offer).await.transpose()? {
                 Some(Some(answer)) => return RemoteServer::ensure_none_is_refused(&answer),
                 Some(None) => run.record().spooled.push(Span { start: sent, end: run.now() }),
-                None => continue,
+                None => {
+                    id = rand::random();
+                    continue;
+                }
             }
-            load = trailer.take().map_or(load, |edus| (Vec::new(), edus));
+            if let Some(edus) = trailer.take() {
+                (id, load) = (rand::random(), (Vec::new(), edus));
+            }
             sleep(PAUSE_AFTER_202).await;
         }
     };
