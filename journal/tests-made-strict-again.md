@@ -90,3 +90,32 @@ The others would add some 20 minutes in a debug build.
 
 One search that CI had before `88a1a1c9` is still narrower there: a grant during a move with three candidates has no silent log. With one, it had not ended after ten minutes.
 It is among the ignored ones now, and has not been run to its end since.
+
+### The last changes
+
+A model that had written none of them read each change to a test from `77c87710` to `1b9e2a71`.
+
+| It found looser | Now |
+|---|---|
+| Two scripts that waited 20 s for 40, and 60 s for 20 | As they were |
+| The judge of typing excused any room after a wider filter | Only a room that is not in the answer |
+| A repeat after 202 had a new transaction id | It keeps its id |
+| The scripts' client repeats a 503 "out of touch with the log", which two scripts had counted as a fault | Those two do not repeat it |
+| `briefly_paused_worker_sends_redacted_text.py` counted a late round as clean, and counts only the paused worker | It plays until six rounds count. The other worker is still left out. The original form held when it was played again |
+| `retry_elsewhere_creates_two_rooms.py` warms the second worker first | Still so. Without that it held in its one play |
+| `merge_brings_emptied_state_back.py` sets the topic after the room's creation | Still so |
+| The sleeping leader no longer wakes while a peer catches up | Still so |
+
+Two later changes had no second reader. `a_limited_sync_is_made_whole_between_its_two_tokens` required that filling a passed hole leaves the sync unchanged, which was
+[the fault](bugs/history/a-hole-was-filled-in-silence.md). It now requires a new gap, with all events behind it. And the client of `tests/run interop` waits out a 429.
+
+## CI's own load
+
+CI refused `77c87710` for two tests that had passed on a quicker machine. Its record kept neither's error.
+
+| Test | Cause | Now |
+|---|---|---|
+| `a_write_arrives_once_and_whole_wherever_its_store_crashes` | It failed after 205 s, and the simulator's clients give up after 180. Unoptimized, it took 186 s on two shared cores, and gave up so on one. That CI's run did the same is inferred | The tests' build is optimized. It takes 48 s on one shared core |
+| `absence_ends_with_an_invite.py` | A registration in its set-up was refused. Some 45 starts on starved cores did not repeat that, so a passing 503 is inferred | The scripts' client repeats that, as the other suites' clients did already |
+
+On a fresh machine, 0.4.0 and the next release were also compiled while the tests ran. The first is now built before them, and the second gives way to them. What failed is printed last.
