@@ -18,3 +18,4 @@ A change that had not yet reached the room when the kick came is still missed.
 ## Test
 
 `an_undone_kick_brings_a_new_profile_and_keeps_a_name_for_the_room`.
+The change that is still on its way is shown by `tests/known_issues/delivery/undone_kick_misses_a_profile_on_its_way.py`, which is expected to fail.

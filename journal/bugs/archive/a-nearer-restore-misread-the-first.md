@@ -10,3 +10,4 @@ Found by a model-run test of the operator's tools. Each script is in `tests/know
 | A bridge was removed | The list of bridges is one row, which each new epoch rewrites | A missing bridge counts as removed only if that list's version allows it | `fixed/nearer_restore_removes_a_bridge.py` |
 
 Where the version cannot tell, as after two other changes of bridges, the bridge is still removed, since its token may have leaked. The command lists that.
+`tests/known_issues/keeping/changed_bridge_lets_a_restore_remove_another.py` shows that, and is expected to fail.

@@ -32,3 +32,4 @@ An admin who was made between the two moments must be made again.
 ## Test
 
 `nearer_restore_undoes_a_purge.py`, `nearer_restore_undoes_logout_all.py` and `third_restore_undoes_a_password.py`, in `tests/known_issues/fixed`.
+The logout from before a finalize is shown by `tests/known_issues/not_upgraded/finalize_hides_a_logout_from_a_restore.py`, which is expected to fail.

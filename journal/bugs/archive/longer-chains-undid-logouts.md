@@ -11,3 +11,4 @@ Found by a model-run test of the fixes to restores. The command gave only its ge
 **Cost.** More passwords can be closed, and the command names them.
 
 **Left.** Any other row is still amended once. By reading, a password or a registration token's terms that both a believed and a doubtful history changed stay as the believed one has them.
+`tests/known_issues/keeping/restore_forgets_a_tokens_lost_limit.py` shows it for a token, and is expected to fail.

@@ -26,3 +26,4 @@ every write, which a play of the script's control confirmed.
 ## Test
 
 `tests/known_issues/fixed/old_log_hides_a_dead_partitions_room.py`, also with `--two-die`.
+The case in which the only copy lacks the join is shown by `tests/known_issues/keeping/old_log_and_old_copy_hide_a_room.py`, which is expected to fail.
