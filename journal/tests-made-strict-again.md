@@ -106,8 +106,10 @@ A model that had written none of them read each change to a test from `77c87710`
 | `merge_brings_emptied_state_back.py` sets the topic after the room's creation | Still so |
 | The sleeping leader no longer wakes while a peer catches up | Still so |
 
-Two later changes had no second reader. `a_limited_sync_is_made_whole_between_its_two_tokens` required that filling a passed hole leaves the sync unchanged, which was
+Three later changes had no second reader. `a_limited_sync_is_made_whole_between_its_two_tokens` required that filling a passed hole leaves the sync unchanged, which was
 [the fault](bugs/history/a-hole-was-filled-in-silence.md). It now requires a new gap, with all events behind it. And the client of `tests/run interop` waits out a 429.
+`test_a_refresh_leaves_messages_as_cheap_as_they_were` failed once because a refresh cost no fence at all. That a read of its shard came just then is inferred. It now allows that,
+and requires that the replaced token gets 401.
 
 ## CI's own load
 

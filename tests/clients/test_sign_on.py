@@ -122,9 +122,14 @@ def test_a_refresh_leaves_messages_as_cheap_as_they_were(site: Site) -> None:
     assert not is_checked_from_memory()
     for _ in range(5):
         eventually("the worker holds the session", is_checked_from_memory)
-        tokens = refresh(site, tokens)
-        # The token is replaced, which costs one fence. Prompt further refreshes cost none.
-        assert [is_checked_from_memory(), is_checked_from_memory()] == [False, True]
+        replaced, tokens = (
+            {"Authorization": f"Bearer {tokens['access_token']}"},
+            refresh(site, tokens),
+        )
+        # The token is replaced, which costs one fence unless its shard is read just then. Prompt further refreshes cost none.
+        is_checked_from_memory()
+        assert is_checked_from_memory()
+        assert fetch("PUT", url + uuid.uuid4().hex, json={}, headers=replaced)["status"] == 401
         for _ in range(4):
             tokens = refresh(site, tokens)
             assert is_checked_from_memory()

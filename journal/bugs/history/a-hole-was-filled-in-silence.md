@@ -20,6 +20,11 @@ held for its key: that was the first attempt, which did not mend this case and h
 Cost: one commit when a hole is first passed, and one more fence for each page that passes one. If the partition takes no write within 1 s, the page is served all the
 same, and that hole is still filled in silence.
 
+## What is left
+
+The test of this fix found two rests, and neither was tried. A page that runs out of time passes failed holes without noting them. And a notice leaves a first sync's timeline
+empty until someone speaks, as that of a late message did already. `sync/many_holes_are_passed_unnoted.py` and `sync/filled_hole_empties_a_first_sync.py` are expected to fail.
+
 ## Test
 
 `fixed/fetched_message_is_listed_late_in_silence.py`, seen to fail without the fix.

@@ -47,3 +47,4 @@
 | [An immediate retry of `createRoom` makes a second room](an-immediate-retry-creates-two-rooms.md) | Model-run test of the fixes to delivery | Open |
 | [A retried `createRoom` waited for the partition that its first try drew](a-retry-waited-for-a-dead-partition.md) | Model-run test of the latest fixes | Fixed, with a rest |
 | [After two hang-ups, a retried `createRoom` made a second room](a-second-hang-up-made-a-second-room.md) | Model-run test of the latest fixes | Fixed |
+| [A retry that had hung up threw the first room away](a-hung-up-retry-threw-a-room-away.md) | Independent test of the last fixes | Fixed |

@@ -137,6 +137,10 @@ impl Attempt {
         let id = (self.user.clone(), self.request.clone(), rand::random());
         UNDER_WAY.lock().insert(id.clone(), Caller::On(Connection::own()));
         self.listing = Some(Arc::new(Listing(id)));
+        Self::require_client()
+    }
+
+    fn require_client() -> Result<()> {
         match Connection::has_own_ended() {
             true => Err(Error::unavailable("the client has hung up")),
             false => Ok(()),
@@ -154,6 +158,7 @@ impl Attempt {
 
     /// No later try finds that. False if another has taken it.
     pub async fn take(&self, &Made { attempt, .. }: &Made) -> Result<bool> {
+        Self::require_client()?;
         let (user, request) = (self.user.clone(), self.request.clone());
         self.cluster.write(TakeUnanswered { user, request, attempt }).await
     }

@@ -109,8 +109,8 @@ async fn backfill(ctx: Ctx, request: Signed<backfill::Request>) -> ApiResult<bac
     let page = back(limit).await?.events;
     let mut kept = without_denied(&ctx, room.clone(), page.clone()).await?;
     let withheld = page.iter().map(|it| &it.id).filter(|id| from.contains(id));
-    let withheld = withheld.filter(|id| kept.iter().all(|it| it.id != **id));
-    if is_asked_again(&origin, withheld) {
+    // A server that gets one of those that it names has no cause yet to ask elsewhere.
+    if kept.iter().all(|it| !from.contains(&it.id)) && is_asked_again(&origin, withheld) {
         kept.clone_from(&page);
     } else if kept.is_empty() && !page.is_empty() {
         // Synapse would take an empty page for the end of history.

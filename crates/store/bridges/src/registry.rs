@@ -130,10 +130,9 @@ pub fn amend(later: &Later) -> io::Result<()> {
             if before.all().all(|it| it.as_token_hash != old.as_token_hash) {
                 continue;
             }
-            // A number is the version that added its bridge, and a removal makes a later one.
-            let may_have_had = new.version > number.0 && new.numbered().all(|it| it.0 != number);
+            // One that the later history never had goes too, since nothing tells it from a removed one.
             let new = new.all().find(|it| it.id == old.id).cloned();
-            if new.as_ref().map_or(may_have_had, |it| it.as_token_hash != old.as_token_hash) {
+            if new.as_ref().is_none_or(|it| it.as_token_hash != old.as_token_hash) {
                 set(txn, read(txn), number, new.filter(|_| !later.is_doubtful()));
             }
         }

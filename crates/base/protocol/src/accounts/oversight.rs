@@ -208,7 +208,11 @@ pub struct Space {
 impl Space {
     /// What is spare, less a reserve for our own users' writes.
     pub fn open_to_others(self) -> u64 {
-        self.spare.saturating_sub(((self.spare + self.taken) / 12).min(256 << 20))
+        /// A disk fills in steps of nearly this, which would pass over a smaller reserve.
+        const STEP: u64 = 40 << 20;
+        let size = self.spare + self.taken;
+        let least = if size > 4 * STEP { STEP } else { 0 };
+        self.spare.saturating_sub((size / 12).clamp(least, 256 << 20))
     }
 }
 
