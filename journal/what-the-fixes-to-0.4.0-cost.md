@@ -47,3 +47,14 @@ The same was done for `f2263ba4`.
 
 Every run kept every promise. The p99 was higher in each run with the fixes, so the rise is real, and most of it came between `93946b7f` and `ccf756b1`. It is not traced.
 The two builds also named different worlds, and we did not check why.
+
+## With all but the last fixes
+
+`1b9e2a71` against `61afc6bb`, by turns, for three minutes at the peak. Every run kept every promise. The builds still print different world ids, and the rise is still not traced.
+
+| | p50, ms | p99, ms | Stores' cores | Workers' cores |
+|---|---|---|---|---|
+| 0.4.0 | 24, 22, 22 | 66, 59, 56 | 1.59, 1.29, 1.29 | 2.91, 2.58, 2.58 |
+| `1b9e2a71` | 23, 22, 22 | 110, 88, 99 | 1.46, 1.32, 1.33 | 2.66, 2.65, 2.66 |
+
+Later fixes were not timed. On the path of a write they add one allocation to each stamped command, and a lookup for each event that comes late.

@@ -126,7 +126,8 @@ def test_a_refresh_leaves_messages_as_cheap_as_they_were(site: Site) -> None:
             {"Authorization": f"Bearer {tokens['access_token']}"},
             refresh(site, tokens),
         )
-        # The token is replaced, which costs one fence unless its shard is read just then. Prompt further refreshes cost none.
+        # The token is replaced, which costs one fence unless its shard is read ahead just then.
+        # Prompt further refreshes cost none.
         is_checked_from_memory()
         assert is_checked_from_memory()
         assert fetch("PUT", url + uuid.uuid4().hex, json={}, headers=replaced)["status"] == 401
