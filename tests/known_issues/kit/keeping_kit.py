@@ -1,9 +1,9 @@
 """What the scripts on backups, retention and erasure share: the operator's kit, a clock that can be set, and an archive."""
 
 import asyncio
+import glob
 import os
 import re
-import subprocess
 import time
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -20,8 +20,8 @@ DAY = 86400
 @contextmanager
 def clock(seconds: float) -> Iterator[None]:
     """Programs that start in here find the wall clock so far ahead, or behind if negative. It needs `faketime`."""
-    shown = subprocess.run(["faketime", "-m", "-f", "+0", "printenv", "LD_PRELOAD"], check=True, capture_output=True)
-    faked = {"LD_PRELOAD": shown.stdout.decode().strip(), "FAKETIME": f"{int(seconds):+d}"}
+    # The program `faketime` fails if a killed node had its process id, and left shared memory behind.
+    faked = {"LD_PRELOAD": glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0], "FAKETIME": f"{int(seconds):+d}"}
     faked |= {"FAKETIME_DONT_FAKE_MONOTONIC": "1", "FAKETIME_FORCE_MONOTONIC_FIX": "0", "NO_FAKE_STAT": "1"}
     with mock.patch.dict(os.environ, faked):
         yield
