@@ -54,4 +54,4 @@
 | [Longer chains of restores and forcings undid logouts](longer-chains-undid-logouts.md) | Model-run test of the fixes to restores | Fixed, with a rest |
 | [A chain of restores deletes a device](a-chain-of-restores-deletes-a-device.md) | Model-run test of the fixes to restores | Open |
 | [A nearer restore brought back a removed bridge](a-restore-brought-back-a-bridge.md) | Independent test of the last fixes | Fixed |
-| [A restore gives a narrowed bridge its users back](a-restore-widens-a-bridge.md) | Independent test of the last fixes | Open |
+| [A restore gives a narrowed bridge its users back](a-restore-widens-a-bridge.md) | Independent test of the last fixes | Fixed |

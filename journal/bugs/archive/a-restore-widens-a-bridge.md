@@ -12,8 +12,8 @@ By reading: a restore takes the later registration only if its token differs.
 
 ## Fix
 
-None was tried.
+It also takes it if its sender or its namespaces differ. A change that a forcing had lost is not taken, since nothing tells a narrower pattern from a wider one.
 
 ## Test
 
-`keeping/restore_widens_a_narrowed_bridge.py`, which is expected to fail.
+`fixed/restore_widens_a_narrowed_bridge.py`, seen to fail before.

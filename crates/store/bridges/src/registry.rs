@@ -118,7 +118,13 @@ fn remove(txn: &mut Txn, RemoveBridge(id): RemoveBridge) -> Result<()> {
     Ok(())
 }
 
-/// A restore brings back no bridge's token that has ended.
+fn reach(bridge: &Registration) -> impl PartialEq {
+    let patterns = [&bridge.users, &bridge.aliases, &bridge.rooms]
+        .map(|all| Vec::from_iter(all.0.iter().map(|it| String::from(it.regex.clone()))));
+    (bridge.sender.clone(), patterns)
+}
+
+/// A restore brings back no bridge's token that has ended, and no namespace that it has lost.
 pub fn amend(later: &Later) -> io::Result<()> {
     later.amend("lists of bridges", REGISTRY, |txn| {
         let base: &Rows = if later.is_doubtful() { later.original() } else { txn };
@@ -132,7 +138,11 @@ pub fn amend(later: &Later) -> io::Result<()> {
             }
             // One that the later history never had goes too, since nothing tells it from a removed one.
             let new = new.all().find(|it| it.id == old.id).cloned();
-            if new.as_ref().is_none_or(|it| it.as_token_hash != old.as_token_hash) {
+            let is_redrawn = |it| !later.is_doubtful() && reach(it) != reach(old);
+            if new
+                .as_deref()
+                .is_none_or(|it| it.as_token_hash != old.as_token_hash || is_redrawn(it))
+            {
                 set(txn, read(txn), number, new.filter(|_| !later.is_doubtful()));
             }
         }
