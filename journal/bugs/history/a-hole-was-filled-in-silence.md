@@ -22,8 +22,9 @@ same, and that hole is still filled in silence.
 
 ## What is left
 
-The test of this fix found two rests, and neither was tried. A page that runs out of time passes failed holes without noting them. And a notice leaves a first sync's timeline
-empty until someone speaks, as that of a late message did already. `sync/many_holes_are_passed_unnoted.py` and `sync/filled_hole_empties_a_first_sync.py` are expected to fail.
+The test of this fix found two rests. A page that ran out of time passed failed holes without noting them. It notes them now, and `fixed/many_holes_are_passed_unnoted.py` showed
+the fault only on quick cores. And a notice leaves a first sync's timeline empty until someone speaks, as that of a late message did already. No fix was tried for that, and
+`sync/filled_hole_empties_a_first_sync.py` is expected to fail.
 
 ## Test
 

@@ -111,12 +111,18 @@ impl Walk<'_> {
                 }
                 return Ok(walked);
             };
+            // A page that ends before `nearest` still passes those that were tried.
+            let mut tried = passed;
+            tried
+                .retain(|it| self.relation.is_none() && holes.iter().all(|hole| hole.event != *it));
             if is_spent {
+                reader.note_passing(tried).await;
                 self.pause = Some(self.last_point_before(nearest));
                 return self.run(reader).await;
             }
             let pause = self.last_point_before(nearest);
             if let Err(lack_of_room) = reader.paying(round.fetch(&reader.ctx, holes)).await {
+                reader.note_passing(tried).await;
                 self.pause = Some(pause);
                 let held = self.run(reader).await?;
                 return if held.entries.is_empty() && held.end == self.from {
