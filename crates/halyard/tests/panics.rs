@@ -60,7 +60,10 @@ async fn the_server_goes_on_giving_right_answers() -> Result<()> {
     let peers =
         remotes.peers().into_iter().chain([format!("push.test=http://{}", gateway.local_addr()?)]);
     launch.flags.extend(peers.map(|peer| format!("--peer={peer}")));
-    let notify = async move |Json(body): Json<Value>| _ = take.send(body);
+    let notify = async move |Json(body): Json<Value>| {
+        _ = take.send(body);
+        r#"{"rejected":[]}"#
+    };
     tokio::spawn(axum::serve(gateway, Router::new().route(NOTIFY, post(notify))).into_future());
     let server = Homeserver::new(&launch.server_name, &[format!("http://{listen}")])?;
     remotes.connect(&server);

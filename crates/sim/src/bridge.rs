@@ -25,6 +25,8 @@ const LARGEST_BODY: usize = 1 << 20;
 pub enum Manner {
     Accepts,
     Fails,
+    /// With the status 200, as a proxy in front of it may.
+    ShowsWebPage,
     /// Until it is given another manner. A repeat of the one that it took last is answered at once.
     Hangs,
 }
@@ -57,7 +59,7 @@ impl Bridge {
         let taken = watch::Sender::new(String::new());
         let take = async move |Path(id): Path<String>, headers: HeaderMap, body| {
             if headers.get(AUTHORIZATION).is_none_or(|given| given != "Bearer from-server") {
-                return StatusCode::FORBIDDEN;
+                return Err(StatusCode::FORBIDDEN);
             }
             // Read first: whoever sees the record may at once set the manner for the next one.
             let mut manner = *manners.borrow();
@@ -68,11 +70,13 @@ impl Bridge {
                 let next = manners.wait_for(|it| *it != Manner::Hangs).await;
                 manner = next.map_or(Manner::Fails, |it| *it);
             }
-            if manner == Manner::Fails {
-                return StatusCode::INTERNAL_SERVER_ERROR;
+            match manner {
+                Manner::Fails => return Err(StatusCode::INTERNAL_SERVER_ERROR),
+                Manner::ShowsWebPage => return Ok("<html>We will be back soon</html>"),
+                Manner::Accepts | Manner::Hangs => {}
             }
             taken.send_replace(id);
-            StatusCode::OK
+            Ok("{}")
         };
         let (ask, questions) = mpsc::unbounded_channel();
         let pass_on = async move |uri: Uri| {

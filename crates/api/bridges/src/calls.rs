@@ -5,6 +5,7 @@ use std::{fmt, sync::OnceLock, time::Duration};
 use halyard_cluster::outlet::Outlet;
 use halyard_protocol::bridges::Registration;
 use reqwest::{Client, Method, RequestBuilder, Url, header::CONTENT_TYPE, redirect::Policy};
+use serde::de::IgnoredAny;
 
 const CONNECTED_WITHIN: Duration = Duration::from_secs(5);
 const LARGEST_ANSWER: usize = 1 << 20;
@@ -14,7 +15,24 @@ pub enum Failure {
     NoUrl,
     TimedOut,
     Unreachable(String),
+    /// Any status but a success, or a success without JSON, as from a proxy in front of the bridge.
     Status(u16, String),
+}
+
+impl Failure {
+    /// Whether the bridge may answer otherwise once it is back. A 404 is its word in any form, since
+    /// one that serves no lookups leaves them to its web framework.
+    pub fn is_outage(&self) -> bool {
+        match self {
+            Self::NoUrl | Self::Status(404, _) => false,
+            Self::TimedOut | Self::Unreachable(_) => true,
+            Self::Status(_, body) => !is_json(body.as_bytes()),
+        }
+    }
+}
+
+fn is_json(body: &[u8]) -> bool {
+    serde_json::from_slice::<IgnoredAny>(body).is_ok()
 }
 
 impl fmt::Display for Failure {
@@ -23,6 +41,7 @@ impl fmt::Display for Failure {
             Self::NoUrl => write!(f, "The bridge's registration has no `url`"),
             Self::TimedOut => write!(f, "The bridge did not answer in time"),
             Self::Unreachable(cause) => write!(f, "The bridge cannot be reached: {cause}"),
+            Self::Status(200..300, _) => write!(f, "The bridge's answer is not JSON"),
             Self::Status(status, _) => write!(f, "The bridge answered with status {status}"),
         }
     }
@@ -68,7 +87,7 @@ impl Caller {
             body.extend(chunk);
         }
         match response.status() {
-            status if status.is_success() => Ok(body),
+            status if status.is_success() && is_json(&body) => Ok(body),
             status => Err(Failure::Status(status.as_u16(), String::from_utf8_lossy(&body).into())),
         }
     }

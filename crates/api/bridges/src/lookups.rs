@@ -41,10 +41,7 @@ impl Bridges {
         if answers.iter().any(|(_, answer)| answer.is_ok()) {
             return Ok(true);
         }
-        match answers
-            .iter()
-            .any(|it| matches!(it.1, Err(Failure::TimedOut | Failure::Unreachable(_))))
-        {
+        match answers.iter().any(|(_, answer)| answer.as_ref().is_err_and(Failure::is_outage)) {
             true => {
                 Err(Error::refused(408, "M_UNKNOWN", "The bridge for this name does not answer"))
             }

@@ -1,9 +1,10 @@
 //! Talks to other homeservers: finds them, signs what we send, and checks what they signed.
 //!
-//! Failures that may pass (no connection, a timeout, 401, 429, a 5xx other than 501) are
-//! [`Error::Unavailable`]. Any other failure is a refusal, which a retry would only repeat.
+//! Failures that may pass (no connection, a timeout, 401, 429, a 5xx other than 501, any reply that
+//! lacks the spec's form) are [`Error::Unavailable`]. Any other is a refusal, which a retry would only repeat.
 
 mod address;
+mod answers;
 mod discovery;
 mod dns;
 mod events;
@@ -20,6 +21,7 @@ use std::{
     sync::{Arc, OnceLock},
 };
 
+pub use answers::{Receipt, bad_answer};
 pub use events::{Checked, Pdu};
 use futures::future::BoxFuture;
 use halyard_cluster::outlet::Outlet;
@@ -34,10 +36,10 @@ pub use keyring::{KeyArchive, adopt_keys, former_keys};
 pub use keys::retire;
 pub use outage::Outage;
 use quick_cache::sync::Cache;
-pub use requests::{Download, Receipt, by_size};
+pub use requests::{Download, by_size};
 use ruma::{OwnedServerName, ServerName};
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, broadcast};
-pub use transport::{Limits, bad_answer};
+pub use transport::Limits;
 
 use crate::{keyring::Keyring, transport::Transport};
 

@@ -17,10 +17,11 @@ use ruma::{
 use serde_json::json;
 
 use crate::{
-    Limits, Peers, bad_answer,
+    Limits, Peers,
+    answers::{self, Receipt, not_from},
     keys::Need,
     now_ms,
-    transport::{read_body, successful},
+    transport::read_body,
 };
 
 /// A peer may need a while to fetch the parents of what we sent.
@@ -30,17 +31,6 @@ const PARSED_IN_PLACE_BYTES: usize = 128 << 10;
 const DOWNLOAD_TIME: std::time::Duration = std::time::Duration::from_secs(120);
 
 pub type Download = http::Response<reqwest::Body>;
-
-/// A server's answer to a transaction, unless it gave none or asks us to come back later.
-#[derive(Debug)]
-pub enum Receipt {
-    Taken,
-    Refused(Error),
-    /// It could not check our signature. It may lack our key, or write a payload otherwise than we do.
-    Unverified(Error),
-    /// It has a fault of its own, or stumbles over a payload.
-    Failed(Error),
-}
 
 impl Peers {
     pub async fn send<R>(&self, server: &ServerName, request: R) -> Result<R::IncomingResponse>
@@ -76,10 +66,8 @@ impl Peers {
                     <R::IncomingResponse>::try_from_http_response_inner(response)
                 })
             });
-            let malformed =
-                |error: String| bad_answer(format!("{server}'s answer is malformed: {error}"));
-            let decoded = decode.await.map_err(|error| malformed(error.to_string()))?;
-            decoded.map_err(|error| malformed(error.to_string()))
+            let decoded = decode.await.map_err(|error| not_from(server, error))?;
+            decoded.map_err(|error| not_from(server, error))
         })
         .await
     }
@@ -131,16 +119,7 @@ impl Peers {
         on_a_tab(async {
             let attempt =
                 self.transport().await?.attempt(self.identity(), server, request, TRANSACTION.time);
-            let response = attempt.await?;
-            match (response.status().as_u16(), successful(server, response).await) {
-                (_, Ok(response)) => {
-                    read_body(response, TRANSACTION.response_bytes).await.map(|_| Receipt::Taken)
-                }
-                (400 | 413, Err(error)) => Ok(Receipt::Refused(error)),
-                (401, Err(error)) => Ok(Receipt::Unverified(error)),
-                (408 | 429 | 502..=504, Err(error)) => Err(error),
-                (_, Err(error)) => Ok(Receipt::Failed(error)),
-            }
+            answers::receipt(server, read_body(attempt.await?, TRANSACTION.response_bytes).await?)
         })
         .await
     }

@@ -15,11 +15,11 @@ use http::{
 use http_body_util::BodyExt;
 use reqwest::{Certificate, Client, RequestBuilder, Url, redirect::Policy};
 use ruma::{OwnedServerName, ServerName};
-use serde::Deserialize;
 
 use crate::{
     PeerSettings, SetupError,
     address::{Guard, permits},
+    answers::{self, bad_answer, begins_as_object},
     discovery::Discovery,
     dns::{Dns, FEDERATION_PORT, Resolver},
     requests::authorization,
@@ -109,7 +109,7 @@ impl Transport {
         Ok((client, url.ok_or_else(unlisted)?))
     }
 
-    /// `body` is canonical JSON, or empty. Only a successful response is returned.
+    /// `body` is canonical JSON, or empty. Only a success that is a JSON object is returned.
     pub async fn exchange(
         &self,
         identity: &Identity,
@@ -118,10 +118,10 @@ impl Transport {
         limits: Limits,
     ) -> Result<http::Response<Bytes>> {
         let response = self.begin(identity, server, (method, uri, body), limits.time).await?;
-        read_body(response, limits.response_bytes).await
+        answers::success(server, read_body(response, limits.response_bytes).await?)
     }
 
-    /// As [`Self::exchange`], but leaves the body unread.
+    /// As [`Self::exchange`], but leaves the body of a success unread.
     pub async fn begin(
         &self,
         identity: &Identity,
@@ -165,12 +165,8 @@ impl Transport {
             Url::parse(url).ok().filter(|url| url.scheme() == "https" && permits(self.guard, url));
         let url =
             url.ok_or_else(|| bad_answer(format!("{server} points to no public HTTPS address")))?;
-        succeed(server, self.by_port.get(url).timeout(time)).await
+        successful(server, response_to(server, self.by_port.get(url).timeout(time)).await?).await
     }
-}
-
-async fn succeed(server: &ServerName, request: RequestBuilder) -> Result<reqwest::Response> {
-    successful(server, response_to(server, request).await?).await
 }
 
 async fn response_to(server: &ServerName, request: RequestBuilder) -> Result<reqwest::Response> {
@@ -181,14 +177,11 @@ async fn response_to(server: &ServerName, request: RequestBuilder) -> Result<req
     })
 }
 
-pub async fn successful(
-    server: &ServerName,
-    response: reqwest::Response,
-) -> Result<reqwest::Response> {
+async fn successful(server: &ServerName, response: reqwest::Response) -> Result<reqwest::Response> {
     if response.status().is_success() {
         return Ok(response);
     }
-    Err(failure(server, &read_body(response, REFUSAL_BYTES).await?))
+    Err(answers::failure(server, &read_body(response, REFUSAL_BYTES).await?))
 }
 
 fn read_authorities(path: &Path) -> Result<Vec<Certificate>, SetupError> {
@@ -207,7 +200,15 @@ pub async fn read_body(response: reqwest::Response, limit: usize) -> Result<http
             let cut_short = |_| Error::unavailable("a remote server's answer was cut short");
             let data = frame.map_err(cut_short)?.into_data().unwrap_or_default();
             if bytes.len() + data.len() > limit {
-                return Err(bad_answer(format!("a remote server's answer is over {limit} bytes")));
+                let message = format!("a remote server's answer is over {limit} bytes");
+                // A proxy's web page can be as large, and says nothing about the answer's size.
+                let is_answer = parts.status.is_success()
+                    && begins_as_object(if bytes.is_empty() { &data } else { &bytes });
+                return Err(if is_answer {
+                    bad_answer(message)
+                } else {
+                    Error::unavailable(message)
+                });
             }
             let parsed = budget::parsed_size(&data);
             charged += parsed;
@@ -218,50 +219,6 @@ pub async fn read_body(response: reqwest::Response, limit: usize) -> Result<http
     };
     read.await.inspect_err(|_| budget::refund(charged))?;
     Ok(http::Response::from_parts(parts, bytes.into()))
-}
-
-/// Another server answered, but not as the spec says.
-pub fn bad_answer(message: impl ToString) -> Error {
-    Error::refused(502, "M_UNKNOWN", message)
-}
-
-/// The result may be shown to one of our clients, so the remote server cannot choose a status or
-/// a code that would log the client out.
-fn failure(server: &ServerName, response: &http::Response<Bytes>) -> Error {
-    #[derive(Default, Deserialize)]
-    #[serde(default)]
-    struct Body {
-        errcode: String,
-        error: String,
-        room_version: serde_json::Value,
-    }
-
-    let body: Body = serde_json::from_slice(response.body()).unwrap_or_default();
-    let status = response.status().as_u16();
-    if let (400, "M_INCOMPATIBLE_ROOM_VERSION") = (status, &*body.errcode)
-        && let Ok(version) = serde_json::from_value(body.room_version)
-    {
-        return Error::IncompatibleVersion(version);
-    }
-    let said: String = body.error.chars().take(200).collect();
-    let message = format!("{server} answered {status}: {said}");
-    let code = match body.errcode.as_str() {
-        code @ ("M_FORBIDDEN"
-        | "M_INVITE_BLOCKED"
-        | "M_NOT_FOUND"
-        | "M_UNRECOGNIZED"
-        | "M_INCOMPATIBLE_ROOM_VERSION"
-        | "M_UNSUPPORTED_ROOM_VERSION"
-        | "M_UNABLE_TO_AUTHORISE_JOIN"
-        | "M_UNABLE_TO_GRANT_JOIN") => code,
-        _ => "M_UNKNOWN",
-    };
-    match status {
-        // A 401 usually means that the server could not fetch our key just now.
-        401 | 408 | 429 | 500 | 502..=599 => Error::Unavailable(message),
-        400 | 403 | 404 | 413 => Error::refused(status, code, message),
-        _ => bad_answer(message),
-    }
 }
 
 #[cfg(test)]

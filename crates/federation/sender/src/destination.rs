@@ -357,9 +357,7 @@ impl Destination {
                 Err(error) if blame < Blame::Anything => {
                     return Err((error, Trouble::SilentOrBusy));
                 }
-                Ok(Receipt::Unverified(error) | Receipt::Failed(error)) | Err(error) => {
-                    (error, false)
-                }
+                Ok(Receipt::Doubted(error) | Receipt::Failed(error)) | Err(error) => (error, false),
             };
             if !matches!(send(rand::random(), &[]).await, Ok(Receipt::Taken)) {
                 return Err((error, Trouble::TakesNothing));

@@ -738,3 +738,26 @@ async fn a_push_counts_what_is_unread_in_all_rooms_and_reading_lowers_that() -> 
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_push_goes_to_the_whole_url_and_again_after_a_proxys_web_page() -> Result<()> {
+    let (listener, (note, mut calls)) =
+        (TcpListener::bind("127.0.0.1:0").await?, mpsc::unbounded_channel());
+    let mut launch = Launch::new(env!("CARGO_BIN_EXE_halyard"), Topology::Serve);
+    launch.flags.push(format!("--peer=push.test=http://{}/prefix", listener.local_addr()?));
+    let proxy = async move |uri: axum::http::Uri, Json(mut body): Json<Value>| {
+        _ = note.send((uri.to_string(), body["notification"]["event_id"].take()));
+        "<html>We will be back soon</html>"
+    };
+    tokio::spawn(axum::serve(listener, Router::new().fallback(proxy)).into_future());
+    let stage = Stage::launch(launch).await?;
+    let (room, mut pusher) = (stage.room().await?, pusher("phone"));
+    pusher["data"]["url"] = format!("https://push.test{PATH}?auth=secret").into();
+    stage.bob.post("/pushers/set", pusher).await?;
+    let event = stage.ann.say(&room, "hello").await?;
+    for _ in 0..2 {
+        let call = timeout(Duration::from_secs(60), calls.recv()).await?;
+        assert_eq!(call, Some((format!("/prefix{PATH}?auth=secret"), json!(event))));
+    }
+    Ok(())
+}

@@ -4,6 +4,7 @@ mod handshakes;
 mod inbox;
 mod invites;
 mod omitted;
+mod proxies;
 mod spoilt;
 mod waiting;
 

@@ -34,10 +34,10 @@ pub async fn site_with_gateway(
     site.peers.insert("push.test".into(), format!("http://{}", gateway.local_addr()?));
     let notify = async move |Json(body): Json<Value>| {
         if is_down.load(SeqCst) {
-            return StatusCode::SERVICE_UNAVAILABLE;
+            return Err(StatusCode::SERVICE_UNAVAILABLE);
         }
         _ = take.send(body);
-        StatusCode::OK
+        Ok(r#"{"rejected":[]}"#)
     };
     tokio::spawn(axum::serve(gateway, Router::new().route(NOTIFY, post(notify))).into_future());
     site.replan(&[], &[]).await?;

@@ -137,6 +137,22 @@ async fn a_bridge_misses_nothing_and_knows_the_members_through_forks_kills_and_s
     Ok(())
 }
 
+#[tokio::test]
+async fn a_transaction_that_met_a_proxys_web_page_is_sent_again() -> Result<()> {
+    let s = Story::once().await?;
+    let (bridge, _) = with_ivy(&s, Value::Null).await?;
+    s.olive.say(&s.room, "before").await?;
+    bridge.events_until("before").await?;
+    let taken = bridge.attempts_after(0).await?.len();
+    bridge.behave(Manner::ShowsWebPage);
+    s.olive.say(&s.room, "meanwhile").await?;
+    let lost = bridge.attempts_after(taken).await?.remove(0);
+    s.olive.say(&s.room, "afterwards").await?;
+    assert_eq!(bridge.attempts_after(taken + 1).await?[0].id, lost.id);
+    bridge.behave(Manner::Accepts);
+    bridge.events_until("afterwards").await.map(drop)
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_failing_bridge_holds_up_nobody_and_later_gets_all_but_what_was_redacted() -> Result<()> {
     let mut s = Story::once().await?;

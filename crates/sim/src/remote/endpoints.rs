@@ -52,6 +52,10 @@ async fn handle(
     headers: HeaderMap,
     body: Bytes,
 ) -> Response {
+    let answer = server.0.front.lock().as_mut().and_then(|front| front(uri.path(), &body));
+    if let Some((status, text)) = answer {
+        return (StatusCode::from_u16(status).expect("it is a status"), text).into_response();
+    }
     match server.0.diversion.get() {
         Some(divert) if uri.path().starts_with("/_matrix/federation/v1/send/") => {
             divert(body).await
@@ -112,6 +116,15 @@ impl RemoteServer {
         answer: impl Fn(Bytes) -> BoxFuture<'static, Response> + Send + Sync + 'static,
     ) {
         self.0.diversion.get_or_init(|| Box::new(answer));
+    }
+
+    /// From now on `front` sees each request's path and body first, as a proxy does, and may answer it
+    /// with a status and a text.
+    pub fn put_behind(
+        &self,
+        front: impl FnMut(&str, &[u8]) -> Option<(u16, String)> + Send + 'static,
+    ) {
+        *self.0.front.lock() = Some(Box::new(front));
     }
 
     /// Meanwhile it answers requests for its keys with 404.

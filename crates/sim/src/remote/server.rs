@@ -45,9 +45,11 @@ pub(super) struct Inner {
     pub canned: Mutex<HashMap<String, Value>>,
     pub holds: Mutex<Vec<(String, Hold)>>,
     pub diversion: OnceLock<Diversion>,
+    pub front: Mutex<Option<Front>>,
 }
 
 /// Answers a transaction, given its body.
+type Front = Box<dyn FnMut(&str, &[u8]) -> Option<(u16, String)> + Send>;
 type Diversion = Box<dyn Fn(Bytes) -> BoxFuture<'static, Response> + Send + Sync>;
 
 /// Is handed what an answer waits for.
@@ -90,6 +92,7 @@ impl RemoteServer {
             canned: Mutex::default(),
             holds: Mutex::default(),
             diversion: OnceLock::new(),
+            front: Mutex::default(),
         })))
     }
 

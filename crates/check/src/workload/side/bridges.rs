@@ -73,7 +73,7 @@ impl Bridge {
             (Arc::new(Mutex::new(inbox)), TcpListener::bind("127.0.0.1:0").await?);
         let (id, url) = (run.label(), format!("http://{}", listener.local_addr()?));
         let shared = inbox.clone();
-        let take = async move |Path(id), Json(body)| shared.lock().take(id, &body);
+        let take = async move |Path(id), Json(body)| (shared.lock().take(id, &body), "{}");
         let router = Router::new().route("/_matrix/app/v1/transactions/{id}", put(take));
         tokio::spawn(axum::serve(listener, router).into_future());
         let registration = json!({

@@ -8,15 +8,15 @@ use http::header::CONTENT_TYPE;
 use reqwest::{Client, Url};
 use ruma::{OwnedServerName, ServerName};
 
-use super::{Transport, read_body, succeed};
-use crate::{Peers, address::permits};
+use super::{Transport, read_body, response_to};
+use crate::{Peers, address::permits, answers};
 
 const PATH: &str = "/_matrix/push/v1/notify";
 const PATIENCE: Duration = Duration::from_secs(15);
 const ANSWER_BYTES: usize = 64 << 10;
 
 impl Transport {
-    /// A gateway whose host is a listed peer is reached at the operator's URL for it.
+    /// A gateway whose host is a listed peer is reached at the operator's URL for it, with its own path and query.
     fn gateway(&self, url: &str) -> Result<(&Client, OwnedServerName, Url)> {
         let refusal = || {
             Error::invalid_param(format!("`url` must be https://HOST{PATH}, at a public address"))
@@ -26,7 +26,8 @@ impl Transport {
         let name = ServerName::parse(url.authority()).map_err(|_| refusal())?;
         match self.listed.get(&name) {
             Some(base) => {
-                let url = format!("{}{PATH}", base.as_str().trim_end_matches('/'));
+                let base = base.as_str().trim_end_matches('/');
+                let url = format!("{base}{}", &url[url::Position::BeforePath..]);
                 Ok((&self.trusting, name, Url::parse(&url).map_err(|_| refusal())?))
             }
             None if permits(self.guard, &url) => Ok((&self.by_port, name, url)),
@@ -45,7 +46,7 @@ impl Peers {
     pub async fn notify_gateway(&self, url: &str, body: &Json) -> Result<Bytes> {
         let (client, name, url) = self.transport().await?.gateway(url)?;
         let request = client.post(url).header(CONTENT_TYPE, "application/json");
-        let response = succeed(&name, request.body(body.as_str().to_owned()).timeout(PATIENCE));
-        Ok(read_body(response.await?, ANSWER_BYTES).await?.into_body())
+        let response = response_to(&name, request.body(body.as_str().to_owned()).timeout(PATIENCE));
+        answers::of_gateway(&name, read_body(response.await?, ANSWER_BYTES).await?)
     }
 }

@@ -111,7 +111,8 @@ impl Internet {
         let transport = Transport::new(settings, Arc::new(self.dns.clone()), guard).unwrap();
         let identity = Identity::new("us.test".try_into().unwrap(), &[1; 32]);
         let (server, request) = (server.try_into().unwrap(), (Method::GET, "/host", Bytes::new()));
-        Ok(transport.exchange(&identity, server, request, Limits::USUAL).await?.into_body())
+        let response = transport.begin(&identity, server, request, Limits::USUAL.time).await?;
+        Ok(response.bytes().await.unwrap())
     }
 
     async fn ask(&self, guard: Guard, server: &str) -> Result<Bytes> {
@@ -197,13 +198,10 @@ async fn neither_a_delegation_nor_a_redirect_leads_past_the_guard() {
     assert_eq!(inside.connections.load(Ordering::SeqCst), 0);
 }
 
-#[test]
-fn a_refusal_for_a_rooms_version_keeps_that_version_if_it_is_one() {
-    let refusal = |version: serde_json::Value| {
-        let body = serde_json::json!({ "errcode": "M_INCOMPATIBLE_ROOM_VERSION", "room_version": version });
-        let response = http::Response::builder().status(400).body(body.to_string().into());
-        failure(ruma::server_name!("old.test"), &response.unwrap())
-    };
-    assert_eq!(refusal("9".into()), Error::IncompatibleVersion(ruma::RoomVersionId::V9));
-    assert!(matches!(refusal(9.into()), Error::Refused { status: 400, .. }));
+#[tokio::test]
+async fn only_an_answer_is_too_large_for_good_and_a_web_page_is_not() {
+    for (body, is_refusal) in [(r#" {"pdus":[]}"#, true), ("<html></html>", false)] {
+        let read = read_body(http::Response::new(body).into(), 8).await;
+        assert_eq!(read.unwrap_err().is_refusal(), is_refusal, "{body}");
+    }
 }
