@@ -1,12 +1,18 @@
 //! Uploading cross-signing keys and signatures. The account's partition checks them.
 
-use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes, WithToken, sign_on::Envelope};
+use halyard_http::{
+    ApiResult, Client, Ctx, Entries, JsonReply, Routes, WithJson, WithToken, sign_on::Envelope,
+};
 use halyard_model::{Error, Json};
 use halyard_protocol::{
     accounts::{KeyName, SigningKeys, UploadSignatures, UploadSigningKeys},
     bridges::UploadSigningKeysForBridge,
 };
-use ruma::api::client::keys::{upload_signatures, upload_signing_keys};
+use ruma::{
+    UserId,
+    api::client::keys::{upload_signatures, upload_signing_keys},
+};
+use serde::de::IgnoredAny;
 use serde_json::{Value, json};
 
 use crate::reauthentication::{require_leave_to_reset, require_password};
@@ -42,9 +48,15 @@ async fn upload_keys(
     Ok(upload_signing_keys::v3::Response::new())
 }
 
+/// The keys that a request names, also those of an owner whose name is no user id.
+type Named = Entries<String, Entries<String, IgnoredAny>>;
+
 async fn upload_signatures(
     ctx: Ctx,
-    Client { user, body, .. }: Client<upload_signatures::v3::Request>,
+    WithJson(named, Client { user, body, .. }): WithJson<
+        Named,
+        Client<upload_signatures::v3::Request>,
+    >,
 ) -> ApiResult<JsonReply<Value>> {
     let mut signed = Vec::new();
     for (owner, keys) in &body.signed_keys {
@@ -52,6 +64,12 @@ async fn upload_signatures(
         signed.extend(keys.iter().map(|(id, key)| (name(id), Json::from(key))));
     }
     let mut failures = json!({});
+    for (owner, keys) in named.0.iter().filter(|(owner, _)| UserId::parse(owner).is_err()) {
+        for id in keys.0.keys() {
+            failures[owner][id] =
+                json!({ "errcode": "M_NOT_FOUND", "error": "That is no user id" });
+        }
+    }
     for (name, error) in ctx.cluster.write(UploadSignatures { user, signed }).await? {
         let Error::Refused { code, message, .. } = error else { return Err(error.into()) };
         failures[name.owner.as_str()][name.id] = json!({ "errcode": code, "error": message });

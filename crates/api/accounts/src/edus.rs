@@ -19,7 +19,7 @@ const STAND_INS: usize = 32;
 /// How long a change of keys waits for its user's rooms while one of their partitions is down.
 const BRIEF_WAIT: Duration = Duration::from_millis(500);
 
-/// Handles a transaction's to-device, device-list and signing-key EDUs, with one command for each
+/// Handles a transaction's to-device messages and changes of keys, with one command for each
 /// user whom they concern. Those that are malformed or speak for another server's user are dropped.
 ///
 /// After an error the transaction must fail, for `origin` to retry.
@@ -30,10 +30,8 @@ pub async fn receive_edus(
 ) -> Result<Progress> {
     let (mut batches, mut rekeyed) = (Vec::new(), BTreeSet::new());
     for edu in edus {
-        // We keep no copy of remote keys, so an update's content and its order don't matter.
         match edu {
             Edu::DirectToDevice(batch) => batches.push(batch),
-            Edu::DeviceListUpdate(update) => rekeyed.extend([update.user_id]),
             Edu::SigningKeyUpdate(update) => rekeyed.extend([update.user_id]),
             _ => {}
         }

@@ -4,14 +4,14 @@ use std::collections::BTreeMap;
 
 use futures::{FutureExt, StreamExt, future::join, stream};
 use halyard_cluster::stamped;
-use halyard_http::{ApiResult, Client, Ctx, Routes, Services, Signed, SpeltOut};
+use halyard_http::{ApiResult, Client, Ctx, Entries, Routes, Services, Signed, SpeltOut};
 use halyard_model::{Error, Json, Result};
 use halyard_protocol::{
     Stamp,
     accounts::{ClaimKeys, PreKey, UploadKeys},
 };
 use ruma::{
-    OwnedOneTimeKeyId,
+    OwnedDeviceId, OwnedOneTimeKeyId, OwnedUserId,
     api::{
         client::keys::{claim_keys, upload_keys},
         federation::keys::claim_keys::v1::{self as server_claim, OneTimeKeyClaims, OneTimeKeys},
@@ -19,6 +19,7 @@ use ruma::{
     encryption::OneTimeKey,
     serde::Raw,
 };
+use serde::Deserialize;
 use serde_json::json;
 
 use crate::{FAN_OUT, remote};
@@ -88,17 +89,25 @@ fn unless_empty(keys: OneTimeKeys, failure: Option<Error>) -> Result<OneTimeKeys
     failure.filter(|_| keys.is_empty()).map_or(Ok(keys), Err)
 }
 
+#[derive(Deserialize)]
+struct Claimed {
+    one_time_keys:
+        Entries<OwnedUserId, Entries<OwnedDeviceId, Entries<OwnedOneTimeKeyId, Raw<OneTimeKey>>>>,
+}
+
 async fn claim(
     ctx: Ctx,
     Client { body, .. }: Client<claim_keys::v3::Request>,
 ) -> ApiResult<SpeltOut<claim_keys::v3::Response>> {
     let (local, remote) = remote::split_by_server(&ctx, body.one_time_keys);
-    let requests = remote.into_iter().map(|(to, claims)| (to, server_claim::Request::new(claims)));
-    let asking = remote::ask_each(&ctx, requests.collect(), body.timeout);
+    let asking = remote::ask_each(&ctx, remote, server_claim::Request::new, body.timeout);
     let ((mut keys, failure), (answers, mut failures)) =
         join(claim_local(&ctx, local), asking).await;
-    for (server, answer) in answers {
-        keys.extend(remote::own_users(&server, answer.one_time_keys));
+    for (server, Claimed { one_time_keys }) in answers {
+        for (user, devices) in remote::own_users(&ctx, &server, one_time_keys) {
+            let devices = devices.0.into_iter().map(|(device, keys)| (device, keys.0));
+            keys.insert(user, devices.filter(|(_, keys)| !keys.is_empty()).collect());
+        }
     }
     if let Some(error) = &failure {
         failures.insert(ctx.server_name.to_string(), json!({ "message": error.to_string() }));

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use futures::future::{join, try_join_all};
-use halyard_http::{ApiResult, Client, Ctx, Routes, Services, Signed, SpeltOut};
+use halyard_http::{ApiResult, Client, Ctx, Entries, Routes, Services, Signed, SpeltOut};
 use halyard_identity::RESERVED_KEY;
 use halyard_model::{Error, Json, Result};
 use halyard_protocol::accounts::{AddOwnSignatures, NoteCopy, ReadKeys, UserKeys};
@@ -19,10 +19,12 @@ use ruma::{
             device::get_devices::v1 as server_devices, keys::get_keys::v1 as server_query,
         },
     },
+    encryption::{CrossSigningKey, DeviceKeys},
     serde::Raw,
 };
+use serde::Deserialize;
 
-use crate::remote::{self, ByUser};
+use crate::remote::{self, ByUser, Sound, own_users, sound};
 
 const NO_KEYS: &str = r#"{"failures":{}, "device_keys":{},
     "master_keys":{}, "self_signing_keys":{}, "user_signing_keys":{}}"#;
@@ -74,20 +76,30 @@ async fn query_local(
     Ok(response)
 }
 
+#[derive(Deserialize)]
+struct RemoteKeys {
+    device_keys: Entries<OwnedUserId, Entries<OwnedDeviceId, Sound<DeviceKeys>>>,
+    #[serde(default)]
+    master_keys: Entries<OwnedUserId, Sound<CrossSigningKey>>,
+    #[serde(default)]
+    self_signing_keys: Entries<OwnedUserId, Sound<CrossSigningKey>>,
+}
+
 async fn query(
     ctx: Ctx,
     Client { user, body, .. }: Client<get_keys::v3::Request>,
 ) -> ApiResult<SpeltOut<get_keys::v3::Response>> {
     let (local, remote) = remote::split_by_server(&ctx, body.device_keys);
-    let requests = remote.into_iter().map(|(to, wanted)| (to, server_query::Request::new(wanted)));
-    let asking = remote::ask_each(&ctx, requests.collect(), body.timeout);
+    let asking = remote::ask_each(&ctx, remote, server_query::Request::new, body.timeout);
     let (local, (answers, failures)) = join(query_local(&ctx, local, Some(&user)), asking).await;
     let mut response = local?;
     response.failures = failures;
-    for (server, answer) in answers {
-        response.device_keys.extend(remote::own_users(&server, answer.device_keys));
-        response.master_keys.extend(remote::own_users(&server, answer.master_keys));
-        response.self_signing_keys.extend(remote::own_users(&server, answer.self_signing_keys));
+    for (server, RemoteKeys { device_keys, master_keys, self_signing_keys }) in answers {
+        let devices = own_users(&ctx, &server, device_keys);
+        response.device_keys.extend(devices.map(|(user, devices)| (user, sound(devices))));
+        let signing = |keys| own_users(&ctx, &server, keys).map(|(user, Sound(key))| (user, key));
+        response.master_keys.extend(signing(master_keys));
+        response.self_signing_keys.extend(signing(self_signing_keys));
     }
     let others = response.master_keys.iter().filter(|(owner, _)| **owner != user);
     let master_keys = others.map(|(owner, key)| (owner.clone(), Json::from(key))).collect_vec();

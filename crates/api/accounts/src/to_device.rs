@@ -126,6 +126,8 @@ fn parts(messages: DirectDeviceMessages) -> Vec<DirectDeviceMessages> {
     for (user, devices) in messages {
         for (device, content) in devices {
             let bytes = user.as_str().len() + device.to_string().len() + content.json().get().len();
+            // Some servers drop a whole EDU that names a device without an id, so that has its own.
+            let bytes = if device.to_string().is_empty() { PART_BYTES + 1 } else { bytes };
             if bytes > room_left {
                 parts.push(DirectDeviceMessages::new());
                 room_left = PART_BYTES;

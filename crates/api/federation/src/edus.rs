@@ -3,17 +3,24 @@
 use std::collections::HashMap;
 
 use futures::{StreamExt, TryStreamExt, stream};
-use halyard_http::{Ctx, Services};
+use halyard_answer::may_be_named;
+use halyard_http::{Ctx, Entries, Mail, Services};
 use halyard_model::{Error, Frontier, Membership, Receipt, Result, StateKey, TypingRecord};
 use halyard_protocol::{
     history::{SetLateReceipt, SetReceipt},
     inbox::ParkReceipts,
 };
 use ruma::{
-    OwnedRoomId, OwnedUserId, RoomId, ServerName, UserId,
-    api::federation::transactions::edu::{Edu, ReceiptData},
+    OwnedRoomId, OwnedTransactionId, OwnedUserId, RoomId, ServerName, UserId,
+    api::federation::transactions::edu::{
+        DirectDeviceContent, Edu, ReceiptContent, ReceiptData, ReceiptMap, SigningKeyUpdateContent,
+        TypingContent,
+    },
+    events::ToDeviceEventType,
     serde::Raw,
 };
+use serde::Deserialize;
+use serde_json::value::RawValue;
 
 use crate::{refusals::unless_refused, room::state_at};
 
@@ -41,10 +48,10 @@ pub type ForRooms = HashMap<OwnedRoomId, RoomEdus>;
 
 /// Sorts typing and receipts by room, and passes on the other kinds. Leaves out EDUs that are
 /// malformed, and typing and receipts of another server's user.
-pub fn sort(origin: &ServerName, edus: Vec<Raw<Edu>>) -> (ForRooms, Vec<Edu>) {
+pub fn sort(services: &Services, origin: &ServerName, edus: Vec<Raw<Edu>>) -> (ForRooms, Vec<Edu>) {
     let (mut rooms, mut others) = (ForRooms::new(), Vec::new());
     let mut receipts = Vec::new();
-    for edu in edus.iter().filter(|edu| is_heeded(edu)).filter_map(|edu| edu.deserialize().ok()) {
+    for edu in edus.iter().filter_map(|edu| decode(services, edu)) {
         match edu {
             Edu::Typing(typing) if typing.user_id.server_name() == origin => {
                 let room = rooms.entry(typing.room_id).or_default();
@@ -67,11 +74,62 @@ pub fn sort(origin: &ServerName, edus: Vec<Raw<Edu>>) -> (ForRooms, Vec<Edu>) {
     (rooms, others)
 }
 
-/// Any other kind would be parsed into a tree, which can take ninety times its text.
-pub fn is_heeded(edu: &Raw<Edu>) -> bool {
-    let kind = edu.get_field::<String>("edu_type").ok().flatten().unwrap_or_default();
-    let for_accounts = ["m.direct_to_device", "m.device_list_update", "m.signing_key_update"];
-    ["m.typing", "m.receipt"].iter().chain(&for_accounts).any(|heeded| *heeded == kind)
+/// `None` for an EDU that is malformed, or of a kind that we do not heed. Of a batch, only the odd
+/// entries are left out. So is all that comes from a user whom no client may be told of.
+pub fn decode(services: &Services, edu: &Raw<Edu>) -> Option<Edu> {
+    #[derive(Deserialize)]
+    struct Envelope<'a> {
+        edu_type: String,
+        #[serde(borrow)]
+        content: &'a RawValue,
+    }
+    #[derive(Deserialize)]
+    struct Receipts {
+        #[serde(rename = "m.read")]
+        read: Entries<OwnedUserId, ReceiptData>,
+    }
+    #[derive(Deserialize)]
+    struct Messages {
+        sender: OwnedUserId,
+        r#type: ToDeviceEventType,
+        message_id: OwnedTransactionId,
+        messages: Mail,
+    }
+    #[derive(Deserialize)]
+    struct Rekeyed {
+        user_id: OwnedUserId,
+    }
+
+    let Envelope { edu_type, content } = serde_json::from_str(edu.json().get()).ok()?;
+    let (content, is_named) =
+        (content.get(), |user: &UserId| may_be_named(user, &services.server_name));
+    match edu_type.as_str() {
+        "m.typing" => {
+            let typing: TypingContent = serde_json::from_str(content).ok()?;
+            is_named(&typing.user_id).then_some(Edu::Typing(typing))
+        }
+        "m.receipt" => {
+            let rooms: Entries<OwnedRoomId, Receipts> = serde_json::from_str(content).ok()?;
+            let rooms = rooms.0.into_iter().map(|(room, Receipts { read: Entries(mut read) })| {
+                read.retain(|user, _| is_named(user));
+                (room, ReceiptMap::new(read))
+            });
+            Some(Edu::Receipt(ReceiptContent::new(rooms.collect())))
+        }
+        "m.direct_to_device" => {
+            let Messages { sender, r#type, message_id, messages } =
+                serde_json::from_str(content).ok()?;
+            let mut batch = DirectDeviceContent::new(sender, r#type, message_id);
+            batch.messages = messages.into_messages();
+            is_named(&batch.sender).then_some(Edu::DirectToDevice(batch))
+        }
+        // We keep no copy of remote keys, so either says only whose have changed.
+        "m.device_list_update" | "m.signing_key_update" => {
+            let Rekeyed { user_id } = serde_json::from_str(content).ok()?;
+            is_named(&user_id).then(|| Edu::SigningKeyUpdate(SigningKeyUpdateContent::new(user_id)))
+        }
+        _ => None,
+    }
 }
 
 fn receipt((user, read): (&OwnedUserId, &ReceiptData)) -> Option<Receipt> {

@@ -25,7 +25,7 @@ pub struct Load {
 
 /// Needs the partition of each room and user that it is for.
 pub async fn take(ctx: &Ctx, origin: &OwnedServerName, body: Load) -> Result<(Verdicts, Progress)> {
-    let (for_rooms, for_accounts) = edus::sort(origin, body.edus);
+    let (for_rooms, for_accounts) = edus::sort(ctx, origin, body.edus);
     let rooms = async {
         let rooms = by_room(body.pdus, for_rooms).into_iter();
         let rooms = rooms.map(|(room, part)| into_room(ctx, origin, room, part));

@@ -35,8 +35,8 @@ use serde_json::{
 };
 
 use crate::{
-    ApiResult, Connection, Limiter, OwnSession, PeerAddress, Services, Settings, body::Charge,
-    bridged::token_text_in, interactive_auth,
+    ApiResult, Connection, Limiter, OwnSession, PeerAddress, Services, Settings, batches::Batch,
+    body::Charge, bridged::token_text_in, interactive_auth,
 };
 
 /// A request whose body has been read.
@@ -100,13 +100,21 @@ impl Incoming {
         serde_json::from_slice(&self.body()).map_err(|error| json_error(&error))
     }
 
-    pub fn decode<R: IncomingRequest>(self) -> Result<R> {
+    pub fn decode<R: IncomingRequest + 'static>(self) -> Result<R> {
         let body = self.body();
+        let spare = Batch::of::<R>().map(|batch| (batch, self.request.clone()));
         let request = self.request.map(|_| &body[..]);
         let mut path_args: Vec<_> = self.path_args.iter().map(String::as_str).collect();
         // A path may leave off a last, empty parameter, such as a state key.
         path_args.resize(path_args.len().max(R::_path_parameters().len()), "");
-        let decoded = contain("request", || R::try_from_http_request(request, &path_args));
+        let decoded = contain("request", || {
+            R::try_from_http_request(request, &path_args).or_else(|error| {
+                let Some((batch, request)) = spare else { return Err(error) };
+                let decode =
+                    |rest: &[u8]| R::try_from_http_request(request.map(|_| rest), &path_args).ok();
+                batch.decode(&body, decode).ok_or(error)
+            })
+        });
         let decoded = decoded.map_err(|_| Error::bad_json("The request could not be decoded"))?;
         decoded.map_err(|error| match error {
             FromHttpRequestError::Deserialization(DeserializationError::Json(error)) => {
@@ -128,6 +136,20 @@ impl Incoming {
 
     pub(crate) fn access_token(&self) -> Result<AccessToken> {
         self.token.clone()
+    }
+}
+
+/// A request, with its body decoded a second way.
+pub struct WithJson<T, E>(pub T, pub E);
+
+impl<T: DeserializeOwned + Send + 'static, E: Extract> Extract for WithJson<T, E> {
+    type Request = E::Request;
+    const BODY_LIMIT: usize = E::BODY_LIMIT;
+    const IS_ORDERED: bool = E::IS_ORDERED;
+
+    async fn extract(services: &Services, incoming: Incoming) -> ApiResult<Self> {
+        let request = E::extract(services, incoming.clone()).await?;
+        Ok(Self(incoming.json()?, request))
     }
 }
 

@@ -5,6 +5,7 @@
 
 mod admin;
 mod admission;
+mod batches;
 mod body;
 mod bridged;
 pub mod calls;
@@ -28,13 +29,14 @@ mod suspension;
 mod tally;
 
 pub use admin::admin_post;
+pub use batches::{Entries, Mail};
 pub use body::read as read_body;
 pub use bridged::{WithFields, WithToken};
 pub use choice::check_choice;
 pub use endpoint::{Undecoded, parameters};
 pub use error::{ApiError, ApiResult, Refusal};
 pub use extract::{
-    Client, Extract, Incoming, Open, Repeatable, Sender, access_token, check_client_json,
+    Client, Extract, Incoming, Open, Repeatable, Sender, WithJson, access_token, check_client_json,
     client_address, client_behind,
 };
 pub use interactive_auth::{OwnSession, aim_of_session};

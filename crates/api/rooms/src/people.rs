@@ -3,6 +3,7 @@
 use std::{collections::BTreeMap, time::Duration};
 
 use futures::future::{join, join_all, try_join_all};
+use halyard_answer::may_be_named;
 use halyard_http::{ApiResult, Client, Ctx};
 use halyard_model::{Error, Event, Membership};
 use halyard_protocol::finding::{SearchMembers, SearchPublicMembers, folded};
@@ -57,6 +58,7 @@ pub async fn search(ctx: Ctx, Client { user, body, .. }: Client<Request>) -> Api
     }
     found.extend(known?.concat().iter().map(|join| (join.sender.clone(), (false, person(join)))));
 
+    found.retain(|user, _| may_be_named(user, &ctx.server_name));
     let mut results: Vec<_> = found.into_values().collect();
     results.sort_by_cached_key(|(is_stranger, person)| {
         let names = [person.user_id.localpart(), person.display_name.as_deref().unwrap_or("")];

@@ -1,11 +1,11 @@
 //! Reading a room's state and members, and a user's list of rooms.
 
-use halyard_answer::Shown;
+use halyard_answer::{Shown, may_be_named};
 use halyard_http::{ApiResult, Client, Ctx, Listed, Routes, check_choice, not_in};
 use halyard_model::{Error, Event, Membership, StateKey};
 use halyard_protocol::history::State;
 use ruma::{
-    OwnedUserId,
+    OwnedUserId, ServerName,
     api::client::{
         membership::{
             get_member_events::v3 as members, joined_members::v3 as joined, joined_rooms,
@@ -127,10 +127,12 @@ async fn joined_members(
         frame: [r#"{"joined":{"#, "}}"],
         write: |(user, profile)| format!("{}:{}", json!(user), json!(profile)),
     };
-    Ok(listing.answer(reader, None, |_, state| profiles(&state)).await?)
+    Ok(listing
+        .answer(reader, None, |reader, state| profiles(&state, reader.user.server_name()))
+        .await?)
 }
 
-fn profiles(state: &State) -> Vec<(OwnedUserId, joined::RoomMember)> {
+fn profiles(state: &State, ours: &ServerName) -> Vec<(OwnedUserId, joined::RoomMember)> {
     let joined = state.events.iter().filter(|event| event.membership == Some(Membership::Join));
     let profiles = joined.filter_map(|event| {
         let content: Value = event.content.parse().unwrap_or_default();
@@ -139,7 +141,7 @@ fn profiles(state: &State) -> Vec<(OwnedUserId, joined::RoomMember)> {
         member.avatar_url = content["avatar_url"].as_str().map(Into::into);
         Some((event.state_key.as_deref()?.try_into().ok()?, member))
     });
-    profiles.collect()
+    profiles.filter(|(user, _): &(OwnedUserId, _)| may_be_named(user, ours)).collect()
 }
 
 async fn joined_rooms(

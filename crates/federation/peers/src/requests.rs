@@ -1,5 +1,7 @@
 //! Signs the requests that we send, and verifies those that we get.
 
+use std::fmt::Display;
+
 use bytes::{Bytes, BytesMut};
 use halyard_budget::{contain, on_a_tab, step_aside};
 use halyard_identity::{Identity, canonical, canonical_at_any_depth, defused};
@@ -14,6 +16,7 @@ use ruma::{
     },
     signatures::{KeyPair, verify_canonical_json_bytes},
 };
+use serde::de::DeserializeOwned;
 use serde_json::json;
 
 use crate::{
@@ -49,6 +52,30 @@ impl Peers {
     where
         R: OutgoingRequest<PathBuilder = SinglePath, IncomingResponse: Send + 'static>,
     {
+        let decode = <R::IncomingResponse>::try_from_http_response_inner;
+        self.call(server, request, limits, decode).await
+    }
+
+    /// For an answer that is decoded otherwise than `ruma` would.
+    pub async fn send_for<A: DeserializeOwned + Send + 'static>(
+        &self,
+        server: &ServerName,
+        request: impl OutgoingRequest<PathBuilder = SinglePath>,
+    ) -> Result<A> {
+        self.call(server, request, Limits::USUAL, |it| serde_json::from_slice(it.body())).await
+    }
+
+    async fn call<
+        R: OutgoingRequest<PathBuilder = SinglePath>,
+        A: Send + 'static,
+        E: Display + 'static,
+    >(
+        &self,
+        server: &ServerName,
+        request: R,
+        limits: Limits,
+        decode: fn(http::Response<&[u8]>) -> Result<A, E>,
+    ) -> Result<A> {
         let (uri, body) = encode(request)?;
         if !uri.starts_with("/_matrix/key/") {
             self.admit(server).await?;
@@ -62,8 +89,8 @@ impl Peers {
             let decode = by_size(body.len(), move || {
                 contain("answer", || {
                     let body = defused(&body);
-                    let response = http::Response::from_parts(parts, &body[..]);
-                    <R::IncomingResponse>::try_from_http_response_inner(response)
+                    decode(http::Response::from_parts(parts, &body[..]))
+                        .map_err(|it| it.to_string())
                 })
             });
             let decoded = decode.await.map_err(|error| not_from(server, error))?;

@@ -1,5 +1,6 @@
 //! The endpoints about accounts and keys, on a running server.
 
+mod batches;
 mod defaults;
 mod erasing;
 mod federation;

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use halyard_model::{Membership, Position, Result};
-use ruma::{OwnedUserId, UserId};
+use ruma::{OwnedUserId, ServerName, UserId};
 
 use crate::{
     Few, Merged, RoomSource, Since, Step, Viewer,
@@ -14,6 +14,12 @@ use crate::{
     source::read_each,
     step::ENCRYPTION,
 };
+
+/// Whether our clients may meet a user's id outside an event. One from another server must be
+/// [of the spec's grammar](https://spec.matrix.org/latest/appendices/#historical-user-ids).
+pub fn may_be_named(user: &UserId, ours: &ServerName) -> bool {
+    user.validate_historical().is_ok() || user.server_name() == ours
+}
 
 /// No user is in both lists.
 #[derive(Debug, Default)]
@@ -64,6 +70,13 @@ impl DeviceLists {
         }
         all.left.subtract(&all.changed);
         all.left.remove((user.as_str(), ""));
+        for layer in all.changed.layers().iter_mut().chain(all.left.layers()) {
+            let odd = layer.list().odd_items();
+            let hidden = odd.filter(|(_, other)| !may_be_named(other, user.server_name()));
+            Vec::from_iter(hidden.map(|(place, _)| place))
+                .into_iter()
+                .for_each(|it| layer.leave_out(it));
+        }
         Ok(all)
     }
 

@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use halyard_model::{Count, Position, Receipt, Result, RoomTotals};
-use ruma::{OwnedEventId, OwnedUserId};
+use ruma::{OwnedEventId, OwnedUserId, UserId};
 use serde_json::Value;
 
 use crate::{
-    Merged, Question, RoomSource, Selection, SettingsChange, Shown, list::Item, timeline::Hidden,
-    typing::typists,
+    Merged, Question, RoomSource, Selection, SettingsChange, Shown, list::Item, may_be_named,
+    timeline::Hidden, typing::typists,
 };
 
 const MOST_HEROES: usize = 5;
@@ -128,7 +128,12 @@ impl Summary {
         if is_named {
             return Ok(Self { joined, invited, heroes: None });
         }
-        let is_other = |hero: &&Arc<Shown>| hero.key().1 != question.user.as_str();
+        let is_other = |hero: &&Arc<Shown>| {
+            let user = <&UserId>::try_from(hero.key().1);
+            user.is_ok_and(|it| {
+                it != question.user && may_be_named(it, question.user.server_name())
+            })
+        };
         let heroes = room.heroes(question.upto).await?;
         let heroes = heroes.iter().filter(is_other).take(MOST_HEROES).cloned().collect();
         Ok(Self { joined, invited, heroes: Some(heroes) })

@@ -41,6 +41,10 @@ pub trait Item: Clone {
     fn is_deleted(&self) -> bool {
         false
     }
+    /// Whether it is a user id that some clients [may not be told](crate::may_be_named).
+    fn is_odd(&self) -> bool {
+        false
+    }
 }
 
 impl Item for Arc<Shown> {
@@ -72,6 +76,10 @@ impl Item for OwnedUserId {
 
     fn bytes(&self) -> usize {
         self.as_str().len() + 3
+    }
+
+    fn is_odd(&self) -> bool {
+        self.validate_historical().is_err()
     }
 }
 
@@ -148,6 +156,8 @@ pub struct List<T> {
     /// Of all the items, so that weighing a response looks at none.
     bytes: usize,
     has_deleted: bool,
+    /// The places of the odd items.
+    odd: Box<[usize]>,
     /// Each item's place, after a hash of its key, sorted. A search then looks at no other item.
     index: Few<(u32, u32)>,
     /// Empty unless the list is shared.
@@ -186,7 +196,9 @@ impl<T: Item> List<T> {
             (MADE.fetch_add(1, Ordering::Relaxed), items.iter().map(Item::bytes).sum());
         let (projections, sifted) = (Mutex::default(), Kept::new());
         let has_deleted = items.iter().any(Item::is_deleted);
-        let list = Self { identity, items, bytes, has_deleted, index, blocks, projections, sifted };
+        let odd = (0..kept).filter(|place| items[*place].is_odd()).collect();
+        let list =
+            Self { identity, items, bytes, has_deleted, odd, index, blocks, projections, sifted };
         for number in (0..count).filter(|_| kept >= LONG_LIST) {
             // Now, while this is off the async threads.
             let form = Form { left_out: 0, style: Style::PLAIN, is_first: number == 0 };
@@ -202,6 +214,10 @@ impl<T: Item> List<T> {
 
     pub fn items(&self) -> &[T] {
         &self.items
+    }
+
+    pub(crate) fn odd_items(&self) -> impl Iterator<Item = (usize, &T)> {
+        self.odd.iter().map(|place| (*place, &self.items[*place]))
     }
 
     pub fn get(&self, key: (&str, &str)) -> Option<&T> {

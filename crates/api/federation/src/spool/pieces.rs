@@ -12,7 +12,7 @@ use ruma::{
 };
 
 use crate::{
-    edus::{MAX_RECEIPTS, is_heeded},
+    edus::{MAX_RECEIPTS, decode},
     transaction::Load,
 };
 
@@ -60,18 +60,18 @@ impl Pieces {
                 pieces.at(room).items.push(Spooled::Pdu(Json::from(&**pdu)));
             }
         }
-        for raw in load.edus.iter().filter(|edu| is_heeded(edu)) {
+        for raw in &load.edus {
             let whole = || Spooled::Edu(Json::from(raw.json()));
             let part = |edu: Edu| Spooled::Edu(Json::of(&edu));
-            match raw.deserialize() {
-                Ok(Edu::Typing(typing)) => pieces.at(typing.room_id).typing.push(whole()),
-                Ok(Edu::Receipt(content)) => {
+            match decode(services, raw) {
+                Some(Edu::Typing(typing)) => pieces.at(typing.room_id).typing.push(whole()),
+                Some(Edu::Receipt(content)) => {
                     for (own, _) in content.receipts.into_iter().zip(&mut receipts_left) {
                         let piece = pieces.at(&own.0);
                         piece.items.push(part(Edu::Receipt(ReceiptContent::new([own].into()))));
                     }
                 }
-                Ok(Edu::DirectToDevice(mut batch))
+                Some(Edu::DirectToDevice(mut batch))
                     if batch.message_id.as_str().len() + batch.ev_type.to_string().len()
                         <= LONGEST_HEADER =>
                 {
@@ -82,8 +82,8 @@ impl Pieces {
                         piece.items.push(part(Edu::DirectToDevice(batch.clone())));
                     }
                 }
-                Ok(_) => pieces.others.push(whole()),
-                Err(_) => {}
+                Some(_) => pieces.others.push(whole()),
+                None => {}
             }
         }
         pieces
