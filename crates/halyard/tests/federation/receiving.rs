@@ -111,7 +111,7 @@ async fn an_event_whose_history_is_denied_is_refused_and_its_neighbour_is_not() 
     let orphan = s.withheld(Draft::message(FAY, "orphan"), &lost).await?;
     let neighbour = s.withheld(Draft::message(FAY, "neighbour"), &s.base).await?;
     s.far.set_hidden(&s.room, &lost, true)?;
-    s.far.answer(&format!("/v1/state_ids/{}", s.room), json!({}));
+    s.far.refuse(&format!("/v1/state_ids/{}", s.room));
 
     assert!(s.far.deliver(&s.room, &[&orphan, &neighbour]).await.is_err());
     assert!(s.shown(&orphan).await.is_err() && s.shown(&neighbour).await.is_ok());
@@ -172,7 +172,7 @@ async fn a_kick_reaches_our_user_though_its_server_answers_us_no_more() -> Resul
     s.alice.join_via(&room, s.far.name()).await?;
     let lost = s.far.build(&room, Draft::message(FAY, "lost")).await?;
     s.far.set_hidden(&room, &lost, true)?;
-    s.far.answer(&format!("/v1/state_ids/{room}"), json!({}));
+    s.far.refuse(&format!("/v1/state_ids/{room}"));
 
     s.far.send(&room, Draft::member(FAY, &s.alice.user_id, "leave").after([&lost])).await?;
     assert_eq!(s.alice.get("/joined_rooms").await?["joined_rooms"], json!([s.room]));
