@@ -156,6 +156,8 @@ became of each decision.
 | [An event that waits for its key is a hidden node](events-that-wait-for-a-key-are-nodes.md) | It has no effect, and its descendants are judged again when the key comes | Stands |
 | [Asking for missed events without end](asking-for-missed-events.md) | An old errand sleeps but for an hour a day | Stands |
 | [Old room versions](old-room-versions.md) | Events stay canonical text, and the first event under an id stays | Stands |
+| [Whose answer it is](whose-answer-is-it.md) | A reply counts only in the spec's form, and any other is an outage | Stands |
+| [One entry of a batch](one-entry-of-a-batch.md) | Batches are decoded entry by entry, and a failing one is asked for in parts | Stands |
 | [Thousands of servers in one room](thousands-of-servers.md) | Shared catch-up reads, and a pace that follows the number of busy servers | Stands |
 | [Limits of federation, revisited](limits-of-federation-revisited.md) | Which were narrowed, and why the others stand |
 
@@ -177,6 +179,7 @@ became of each decision.
 | [One background runner](one-background-runner.md) | Pushers, errands and the sender share one runner | Stands |
 | [A queue for each bridge](a-queue-for-each-bridge.md) | Each commit queues a pointer for each bridge that wants it | Stands |
 | [Sign-on without state](sign-on-without-state.md) | Tokens, clients and pages are sealed, so a refresh changes no session | Stands |
+| [A provider's refusal](a-providers-refusal.md) | A refusal counts if it names the token or outlasts another's renewal, and `offline_access` must be set | Stands |
 | [Waiting out a crowd](waiting-out-a-crowd.md) | Gates are patient while devices return | Stands |
 | [A delayed event is claimed before it is sent](a-delayed-event-is-claimed.md) | A delayed event is sent once | Stands |
 | [Takedowns without a read](takedowns-without-a-read.md) | A suspended account has no pass, and redacting scans instead of keeping an index | Stands |

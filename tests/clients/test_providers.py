@@ -26,6 +26,7 @@ SECRET = "known to both"
 NEWEST: dict[str, str] = {}
 ASKED: Counter[str] = Counter()
 REFUSALS: dict[str, tuple[str, int]] = {}
+DESCRIPTIONS: dict[str, str] = {}
 
 
 def encoded(value: bytes) -> str:
@@ -69,7 +70,8 @@ class Provider(BaseHTTPRequestHandler):
             refusal = ("invalid_grant", 400) if is_spent else REFUSALS.get(subject)
             ASKED[subject] += 1
             if refusal:
-                return self.answer({"error": refusal[0]}, refusal[1])
+                said = {"error": refusal[0], "error_description": DESCRIPTIONS.get(subject, "")}
+                return self.answer(said, refusal[1])
         NEWEST[subject] = f"{subject} {time.time_ns()}"
         return self.answer(tokens | {"refresh_token": NEWEST[subject]})
 
@@ -93,6 +95,7 @@ def start_site(
             issuer = "{issuer}"
             client_id = "halyard"
             client_secret_file = "{secret}"
+            offline_access = true
             {creates and "creates_accounts = " + creates}
         """
     start_planned(running, Halyard(server_name).binary, folder, [node], settings)
@@ -199,6 +202,23 @@ def test_only_a_removal_at_the_provider_ends_sessions(site: SimpleNamespace) -> 
     assert all("user_id" in whoami(site, it) for it in sessions.values())
     assert whoami(site, ended)["soft_logout"]
     assert redeem(site, unused)["errcode"] == "M_FORBIDDEN"
+
+
+def test_a_removal_in_other_words_ends_sessions_and_a_fault_of_our_client_none(
+    site: SimpleNamespace,
+) -> None:
+    sessions = {it: redeem(site, login_token(site, it)) for it in ["stays", "told", "untold"]}
+    REFUSALS.update(dict.fromkeys(NEWEST, ("invalid_request", 400)))
+    DESCRIPTIONS["told"] = "Refresh token is invalid or has already been claimed by another client."
+    eventually("a session ends", lambda: whoami(site, sessions["told"]).get("soft_logout"))
+    before = ASKED["untold"]
+    eventually("the provider is asked again", lambda: ASKED["untold"] > before + 2)
+    assert all("user_id" in whoami(site, sessions[it]) for it in ["stays", "untold"])
+
+    for subject in set(REFUSALS) - {"untold"}:
+        del REFUSALS[subject]
+    eventually("another ends", lambda: whoami(site, sessions["untold"]).get("soft_logout"))
+    assert "user_id" in whoami(site, sessions["stays"])
 
 
 @pytest.mark.parametrize("event", ["use", "lock", "deactivate", "reset-password", "unlink", "link"])

@@ -377,6 +377,7 @@ def test_a_wrong_setting_is_named(site: Site, tmp_path: Path) -> None:
         "issuer": 'issuer = "id.example.org"',
         "client_id": "",
         "client_secret_file": 'client_secret = "x"',
+        "offline_access": "",
         "url": 'url = "ldap.example.org:636"',
         "base": "",
         "bind_password_file": "",

@@ -12,7 +12,7 @@ We went on without the scope only if the browser's request was refused, and not 
 
 ## Fix
 
-Either sends the browser there again without it. No real Keycloak was run.
+Either sends the browser there again without it. No real Keycloak was run. That was later [replaced](../../a-providers-refusal.md#the-setting): the setting is now required.
 
 ## Test
 

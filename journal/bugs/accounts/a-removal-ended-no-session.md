@@ -18,7 +18,7 @@ missing entry or `invalid_grant` ends it. The sessions then expire and their dev
 `accounts unlink` ends it in the same way, and so does moving a link to another account. There was no way to remove a link.
 
 The model-run test of this change found that a provider which lists that scope, but does not allow it to our client, then refused every login. The browser is now sent
-there again without it (`unallowed_offline_scope_refuses_every_login.py`).
+there again without it (`unallowed_offline_scope_refuses_every_login.py`). That, and the rule of `invalid_grant` alone, were later [replaced](../../a-providers-refusal.md).
 
 ## What else was weighed
 

@@ -32,6 +32,7 @@ const provider = new Provider(issuer, {
     {
       client_id: "halyard",
       client_secret: secret,
+      grant_types: ["authorization_code", "refresh_token"],
       redirect_uris: [`${publicUrl}/_matrix/sign-on/callback/oidc`],
     },
   ],
@@ -53,7 +54,7 @@ listen(issuer, async (asked, answer) => {
     return answer.setHeader("Content-Type", "text/html").end(form);
   }
   const grant = new provider.Grant({ accountId, clientId: "halyard" });
-  grant.addOIDCScope("openid profile");
+  grant.addOIDCScope("openid profile offline_access");
   const consent = { grantId: await grant.save() };
   await provider.interactionFinished(asked, answer, { login: { accountId }, consent });
 });

@@ -65,7 +65,7 @@ async def case() -> str | None:
             await web.TCPSite(runner, "127.0.0.1", URL(provider.url).port).start()
             plan = net.servers[NEAR].folder / "plan.toml"
             plan.write_text(plan.read_text().replace("[clients]\n", f'[clients]\npublic_url = "{server}"\n'))
-            settings = f'id = "oidc"\nname = "Works"\nissuer = "{provider.url}"\nclient_id = "halyard"\n'
+            settings = f'id = "oidc"\nname = "Works"\nissuer = "{provider.url}"\nclient_id = "halyard"\noffline_access = false\n'
             await add_to_plan(net, "[[sign_on.providers]]\n" + settings)
             if (status := await sign_in(server, provider)) >= 400:
                 raise RuntimeError(f"the first login gets {status}")

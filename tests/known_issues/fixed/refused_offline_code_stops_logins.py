@@ -1,4 +1,4 @@
-"""With `offline_access` not set, a login without that scope succeeds (docs/sign-on.md).
+"""With `offline_access = false`, a login without that scope succeeds (docs/sign-on.md).
 
 The provider lists the scope and takes the browser's request, but refuses the code, as Keycloak does for a user without that role.
 With --control it does not list the scope.
@@ -14,7 +14,7 @@ from sign_on_kit import BACK, PAGES, Browser, RefreshTokens, cluster, query_of
 async def main() -> list[str]:
     tokens = RefreshTokens()
     tokens.is_offered = not CONTROL
-    async with cluster(tokens) as (site, url):
+    async with cluster(tokens, needs_offline=False) as (site, url):
         await (browser := Browser(site, url)).go("/_matrix/client/v3/login/sso/redirect?" + urlencode({"redirectUrl": BACK}))
         for _ in range(2):
             if browser.location:

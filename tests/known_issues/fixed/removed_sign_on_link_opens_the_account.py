@@ -83,7 +83,7 @@ def play(move: Move) -> object:
     file.write_text(
         text.replace("\n[clients]\n", f'\n[clients]\npublic_url = "{HALYARD}"\n')
         + f'\n[[sign_on.providers]]\nid = "oidc"\nname = "P"\nissuer = "{ISSUER}"\nclient_id = "halyard"\n'
-        + f'client_secret_file = "{move.folder}/secret"\ncreates_accounts = false\n'
+        + f'client_secret_file = "{move.folder}/secret"\ncreates_accounts = false\noffline_access = false\n'
     )
     move.start_halyard()
     assert account_of(move, "present") == ann["user_id"]

@@ -1,4 +1,4 @@
-"""A provider that works with release 0.4.0 goes on working with the same settings.
+"""With `offline_access = false`, a provider that does not allow us that scope works (docs/sign-on.md).
 
 The provider lists `offline_access`, but our client is registered there only for `openid` and `profile`, which is all that 0.4.0
 asks for. It answers any other scope with `invalid_scope`, as RFC 6749 4.1.2.1 has it. With --control it does not list that scope.

@@ -109,9 +109,10 @@ async def start_provider(offline: RefreshTokens | None = None) -> tuple[str, web
 
 @asynccontextmanager
 async def cluster(
-    offline: RefreshTokens | None = None, nodes: str = "node-1 sync-1", settings: str = ""
+    offline: RefreshTokens | None = None, nodes: str = "node-1 sync-1", settings: str = "", needs_offline: bool | None = None
 ) -> AsyncIterator[tuple[Site, str]]:
-    """Yields the site and the address of the worker that stays well. The other is `sync-1`."""
+    """Yields the site and the address of the worker that stays well. The other is `sync-1`.
+    Unless `needs_offline` says otherwise, `offline_access` is `true` if the provider gives refresh tokens."""
     issuer, runner = await start_provider(offline)
     try:
         async with sites() as (site,):
@@ -121,6 +122,7 @@ async def cluster(
             plan = site.folder / "plan.toml"
             text = plan.read_text().replace("[clients]\n", '[clients]\npublic_url = "https://tern.test"\n')
             text += f'{settings}[[sign_on.providers]]\nid = "oidc"\nname = "ID"\nissuer = "{issuer}"\nclient_id = "halyard"\n'
+            text += f"offline_access = {json.dumps(bool(offline) if needs_offline is None else needs_offline)}\n"
             plan.write_text(text + f'client_secret_file = "{site.folder / "secret"}"\n')
             subprocess.run([site.program, "cluster", "plan", plan, "--out", site.folder / "config"], check=True, stdout=subprocess.DEVNULL)
             site.hand_out()

@@ -26,7 +26,7 @@ async def main() -> list[str]:
         (site.folder / "secret").write_text(SECRET)
         plan = site.folder / "plan.toml"
         text = plan.read_text().replace("open_registration = true\n", 'public_url = "https://tern.test"\n')
-        text += f'[[sign_on.providers]]\nid = "oidc"\nname = "ID"\nissuer = "{issuer}"\nclient_id = "halyard"\n'
+        text += f'[[sign_on.providers]]\nid = "oidc"\nname = "ID"\nissuer = "{issuer}"\nclient_id = "halyard"\noffline_access = false\n'
         plan.write_text(text + f'client_secret_file = "{site.folder / "secret"}"\n' + "creates_accounts = true\n" * MEANT)
         for program, plans in ((site.program, True), (new, CONTROL or MEANT)):
             await site.stop()

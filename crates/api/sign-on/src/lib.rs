@@ -22,6 +22,7 @@ mod legacy;
 mod oauth;
 mod page;
 mod providers;
+mod refusals;
 mod settings;
 mod visit;
 

@@ -7,17 +7,17 @@ use axum::response::{IntoResponse, Redirect, Response};
 use futures::{FutureExt, future::BoxFuture};
 use halyard_account_api::external;
 use halyard_http::{Services, sign_on::Person};
-use halyard_model::{Added, Error, Result, now_ms};
+use halyard_model::{Error, Result, now_ms};
 use halyard_protocol::{backing::Inquiry, sign_on::ExternalId};
 use maud::{Markup, html};
 use openidconnect::{
     AsyncHttpClient, AuthType, AuthorizationCode, ClientId, ClientSecret, CsrfToken,
     EndpointMaybeSet, EndpointNotSet, EndpointSet, HttpRequest, HttpResponse, IssuerUrl, Nonce,
-    OAuth2TokenResponse, PkceCodeChallenge, PkceCodeVerifier, RedirectUrl, RefreshToken,
-    RequestTokenError, Scope, TokenResponse,
+    OAuth2TokenResponse, PkceCodeChallenge, PkceCodeVerifier, RedirectUrl, RefreshToken, Scope,
+    TokenResponse,
     core::{
         CoreAuthPrompt, CoreAuthenticationFlow, CoreClient, CoreClientAuthMethod,
-        CoreErrorResponseType, CoreProviderMetadata, CoreUserInfoClaims,
+        CoreProviderMetadata, CoreUserInfoClaims,
     },
 };
 use serde::{Deserialize, Serialize};
@@ -30,6 +30,7 @@ use tokio::{
 use crate::{
     flow::Flow,
     id_token::Signed,
+    refusals::{Refusal, Verdicts},
     settings::{self, read_secret},
     visit::{Visit, invalid},
 };
@@ -62,6 +63,7 @@ pub struct Provider {
     callback: RedirectUrl,
     http: reqwest::Client,
     metadata: Mutex<Option<(Instant, CoreProviderMetadata)>>,
+    verdicts: Mutex<Verdicts>,
 }
 
 /// A provider still knows a user.
@@ -83,8 +85,6 @@ struct Trip {
     flow: Flow,
     nonce: Nonce,
     verifier: PkceCodeVerifier,
-    /// It asks for [`OFFLINE`], and can do without.
-    tries_offline: Added<bool, 6>,
 }
 
 pub fn buttons(visit: &Visit) -> Markup {
@@ -102,24 +102,14 @@ fn find<'a>(visit: &'a Visit, id: &str) -> Result<&'a Provider> {
 }
 
 pub async fn send_to(visit: &Visit, id: &str, flow: Flow) -> Result<Response> {
-    begin_trip(visit, id, flow, true).await
-}
-
-async fn begin_trip(visit: &Visit, id: &str, flow: Flow, is_first: bool) -> Result<Response> {
     let provider = find(visit, id)?;
     let metadata = provider.reporting(provider.metadata(METADATA_KEPT)).await?;
-    let is_listed = metadata.scopes_supported().into_iter().flatten().any(|it| **it == OFFLINE);
-    let tries = is_first && is_listed && provider.settings.offline_access.is_none();
-    let tries_offline = Added::if_allowed(visit.ctx.cluster.format(), tries);
-    let offline = provider.is_asked_offline(&tries_offline).then(|| Scope::new(OFFLINE.into()));
     let client = provider.client(metadata);
     let ((challenge, verifier), nonce) =
         (PkceCodeChallenge::new_random_sha256(), Nonce::new_random());
     let is_reauthentication = flow.is_reauthentication();
-    let state = visit.seal(
-        &format!("trip to {id}"),
-        &Trip { flow, nonce: nonce.clone(), verifier, tries_offline },
-    );
+    let state =
+        visit.seal(&format!("trip to {id}"), &Trip { flow, nonce: nonce.clone(), verifier });
     let mut request = client
         .authorize_url(
             CoreAuthenticationFlow::AuthorizationCode,
@@ -127,11 +117,10 @@ async fn begin_trip(visit: &Visit, id: &str, flow: Flow, is_first: bool) -> Resu
             || nonce,
         )
         .add_scope(Scope::new("profile".into()))
-        .add_scopes(offline)
         .set_pkce_challenge(challenge);
-    // The standard asks for this with that scope. Most providers do without, and so show no further page.
-    if provider.settings.offline_access == Some(true) {
-        request = request.add_prompt(CoreAuthPrompt::Consent);
+    if provider.needs_offline() {
+        // The standard asks for this prompt with that scope.
+        request = request.add_scope(Scope::new(OFFLINE.into())).add_prompt(CoreAuthPrompt::Consent);
     }
     if is_reauthentication {
         request = request.add_prompt(CoreAuthPrompt::Login);
@@ -148,14 +137,8 @@ pub async fn callback(visit: Visit) -> Result<Response> {
     }
     let (id, request) = (visit.provider.as_deref().unwrap_or_default(), visit.query::<Request>()?);
     let provider = find(&visit, id)?;
-    let Trip { flow, nonce, verifier, tries_offline } =
-        visit.unseal(&format!("trip to {id}"), &request.state)?;
+    let Trip { flow, nonce, verifier } = visit.unseal(&format!("trip to {id}"), &request.state)?;
     flow.check_age()?;
-    // A provider lists its own scopes, which need not all be allowed to us.
-    if request.error.as_deref() == Some("invalid_scope") && tries_offline.get() == Some(&true) {
-        return begin_trip(&visit, id, flow, false).await;
-    }
-    let is_offline = provider.is_asked_offline(&tries_offline);
     let settings::Provider { name: place, creates_accounts, .. } = &provider.settings;
     if let Some(error) = request.error.filter(|it| it != "access_denied") {
         tracing::warn!(
@@ -164,17 +147,9 @@ pub async fn callback(visit: Visit) -> Result<Response> {
         );
     }
     let code = request.code.ok_or_else(|| invalid(format!("{place} has not signed you in")))?;
-    let identified = provider
-        .reporting(provider.identify(
-            &visit.ctx,
-            code,
-            nonce,
-            verifier,
-            flow.is_reauthentication(),
-            is_offline,
-        ))
+    let (person, name) = provider
+        .reporting(provider.identify(&visit.ctx, code, nonce, verifier, flow.is_reauthentication()))
         .await?;
-    let Some((person, name)) = identified else { return begin_trip(&visit, id, flow, false).await };
     let creates = creates_accounts.unwrap_or(visit.ctx.settings.open_registration);
     match external::recognise(&visit.ctx, &person).await? {
         Some(proof) => flow.go_on_as(&visit, proof).await,
@@ -201,6 +176,7 @@ impl Provider {
             callback: RedirectUrl::new(callback)?,
             http,
             metadata: Mutex::default(),
+            verdicts: Mutex::default(),
         })
     }
 
@@ -247,11 +223,11 @@ impl Provider {
     }
 
     fn http(&self) -> Http {
-        Http(self.http.clone(), OnceLock::new())
+        Http { client: self.http.clone(), id_token: OnceLock::new(), refusal: OnceLock::new() }
     }
 
-    fn is_asked_offline(&self, tries_offline: &Added<bool, 6>) -> bool {
-        self.settings.offline_access.unwrap_or(tries_offline.get() == Some(&true))
+    fn needs_offline(&self) -> bool {
+        self.settings.offline_access == Some(true)
     }
 
     fn inquiry(&self, services: &Services, token: &RefreshToken, surely_lasts: bool) -> Inquiry {
@@ -281,14 +257,18 @@ impl Provider {
         let asking = async {
             let (client, http) = (self.client(self.metadata(METADATA_KEPT).await?), self.http());
             let token = RefreshToken::new(token);
-            let tokens = match client.exchange_refresh_token(&token)?.request_async(&http).await {
-                Err(RequestTokenError::ServerResponse(refusal))
-                    if *refusal.error() == CoreErrorResponseType::InvalidGrant =>
-                {
-                    return Ok(None);
-                }
-                tokens => tokens.context("it does not say whether it still knows a user")?,
-            };
+            let question = self.verdicts.lock().await.begin();
+            let tokens = client.exchange_refresh_token(&token)?.request_async(&http).await;
+            let mut verdicts = self.verdicts.lock().await;
+            if http
+                .refusal
+                .get()
+                .is_some_and(|it| verdicts.is_withdrawn(question, token.secret(), it))
+            {
+                return Ok(None);
+            }
+            let tokens = tokens.context("it does not say whether it still knows a user")?;
+            verdicts.note_renewed(question, token.secret());
             let trust = tokens.expires_in().map_or(LONGEST_TRUST, |it| it.min(LONGEST_TRUST));
             Ok(Some(Renewed {
                 inquiry: self.inquiry(
@@ -302,7 +282,7 @@ impl Provider {
         self.within(PATIENCE_WITH_RENEWAL, asking).await
     }
 
-    /// With the user name that they go by there. `None` if it refuses [`OFFLINE`], and we can do without.
+    /// With the user name that they go by there.
     async fn identify(
         &self,
         services: &Services,
@@ -310,23 +290,15 @@ impl Provider {
         nonce: Nonce,
         verifier: PkceCodeVerifier,
         must_be_fresh: bool,
-        is_offline: bool,
-    ) -> anyhow::Result<Option<(Person, Option<String>)>> {
+    ) -> anyhow::Result<(Person, Option<String>)> {
         let metadata = self.metadata(METADATA_KEPT).await?;
         let (client, http) = (self.client(metadata.clone()), self.http());
         let exchange =
             client.exchange_code(AuthorizationCode::new(code))?.set_pkce_verifier(verifier);
-        let tokens = exchange.request_async(&http).await;
-        if let Err(RequestTokenError::ServerResponse(refusal)) = &tokens
-            && matches!(refusal.error().as_ref(), "invalid_scope" | "not_allowed")
-            && is_offline
-            && self.settings.offline_access.is_none()
-        {
-            return Ok(None);
-        }
-        let tokens = tokens.context("the code, `client_id` or `client_secret_file` is refused")?;
+        let refused = "the code, `client_id`, `client_secret_file` or `offline_access` is refused";
+        let tokens = exchange.request_async(&http).await.context(refused)?;
         let (id_token, signed) =
-            tokens.id_token().zip(http.1.get()).context("it gave no ID token")?;
+            tokens.id_token().zip(http.id_token.get()).context("it gave no ID token")?;
         if signed.check(&metadata, self.secret.as_deref()).is_err() {
             // It may have a new key. Only the provider itself can send us here.
             signed.check(&self.metadata(Duration::ZERO).await?, self.secret.as_deref())?;
@@ -335,23 +307,13 @@ impl Provider {
         let verifier = client.id_token_verifier().set_other_audience_verifier_fn(|_| true);
         let claims = id_token.claims(&verifier.insecure_disable_signature_check(), &nonce)?;
         // Any other refresh token ends with the user's session at the provider.
-        let inquiry = match tokens.refresh_token().filter(|_| is_offline) {
+        let inquiry = if self.needs_offline() {
+            let token = tokens.refresh_token().context("it has not granted `offline_access`")?;
             // Some grant that scope, and never name it.
-            Some(token) => {
-                let is_named =
-                    tokens.scopes().is_none_or(|all| all.iter().any(|it| **it == OFFLINE));
-                self.inquiry(services, token, is_named)
-            }
-            None => {
-                let settings::Provider { id, offline_access, .. } = &self.settings;
-                ensure!(*offline_access != Some(true), "it has not granted `offline_access`");
-                if offline_access.is_none() {
-                    tracing::warn!(
-                        "{id:?} of [[sign_on.providers]] has not granted `offline_access`, so removing this user there will end no session"
-                    );
-                }
-                Inquiry::Impossible
-            }
+            let is_named = tokens.scopes().is_none_or(|all| all.iter().any(|it| **it == OFFLINE));
+            self.inquiry(services, token, is_named)
+        } else {
+            Inquiry::Impossible
         };
         let age_s =
             claims.auth_time().map_or(0, |it| claims.issue_time().timestamp() - it.timestamp());
@@ -379,16 +341,21 @@ impl Provider {
         }
         let id = ExternalId::new(&self.settings.id, claims.subject());
         let display_name = display_name.and_then(|it| Some(it.get(None)?.to_string()));
-        Ok(Some((Person { id, display_name, inquiry }, name.map(|it| it.to_string()))))
+        Ok((Person { id, display_name, inquiry }, name.map(|it| it.to_string())))
     }
 }
 
-/// `openidconnect` would bring a second release of `reqwest`. This keeps the first ID token that passes.
-struct Http(reqwest::Client, OnceLock<Signed>);
+/// `openidconnect` would bring a second release of `reqwest`. This keeps the first ID token and the
+/// first refusal that pass.
+struct Http {
+    client: reqwest::Client,
+    id_token: OnceLock<Signed>,
+    refusal: OnceLock<Refusal>,
+}
 
 impl Http {
     async fn fetch(&self, request: HttpRequest) -> anyhow::Result<HttpResponse> {
-        let mut answer = self.0.execute(request.try_into()?).await?;
+        let mut answer = self.client.execute(request.try_into()?).await?;
         let mut response = HttpResponse::default();
         (*response.status_mut(), *response.headers_mut()) =
             (answer.status(), answer.headers().clone());
@@ -396,10 +363,13 @@ impl Http {
             response.body_mut().extend(chunk);
             ensure!(response.body().len() <= LONGEST_ANSWER_BYTES, "its answer is too long");
         }
+        if let Some(refusal) = Refusal::of(response.status().as_u16(), response.body()) {
+            self.refusal.get_or_init(|| refusal);
+        }
         ensure!(!response.status().is_server_error(), "it answers {}", response.status());
         let mut body = serde_json::from_slice(response.body()).unwrap_or(Value::Null);
         if let Some(Value::String(token)) = body.get_mut("id_token") {
-            *token = self.1.get_or_init(|| Signed(token.clone())).trimmed()?;
+            *token = self.id_token.get_or_init(|| Signed(token.clone())).trimmed()?;
             *response.body_mut() = body.to_string().into();
         }
         Ok(response)

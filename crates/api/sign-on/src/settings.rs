@@ -31,7 +31,7 @@ pub struct Provider {
     pub client_secret_file: Option<PathBuf>,
     /// Unless it is set, it follows `open_registration`.
     pub creates_accounts: Option<bool>,
-    /// Whether a login needs that scope. Unless it is set, it is asked for if the provider lists it.
+    /// Whether a login needs that scope. It must be set: one value can refuse logins, and the other removals.
     pub offline_access: Option<bool>,
 }
 
@@ -114,6 +114,11 @@ impl Provider {
         let is_safe =
             |url: Url| url.scheme() == "https" || url.scheme() == "http" && is_loopback(&url);
         ensure!(Url::parse(&self.issuer).is_ok_and(is_safe), "`issuer` must start with https://");
+        ensure!(
+            self.offline_access.is_some(),
+            "`offline_access` must be set. With `true`, removing someone at the provider ends their sessions, \
+             and the provider must grant that scope. With `false`, you lock their account yourself"
+        );
         ensure!(!self.issuer.contains("/.well-known/"), "`issuer` must end before /.well-known/");
         Ok(())
     }

@@ -44,7 +44,9 @@ async fn two_workers(sign_on: &str) -> Result<Site> {
     for node in nodes {
         let mut config: toml::Table = fs::read_to_string(site.config(node))?.parse()?;
         let url = format!("http://{}", site.machine(node).for_clients());
-        let provider = format!("id = 'id', name = 'ID', issuer = '{url}', client_id = 'halyard'");
+        let provider = format!(
+            "id = 'id', name = 'ID', issuer = '{url}', client_id = 'halyard', offline_access = false"
+        );
         let sign_on = format!("oauth = true\nproviders = [{{ {provider} }}]\n{sign_on}");
         config.insert("sign_on".into(), sign_on.parse::<toml::Table>()?.into());
         let clients = config["clients"].as_table_mut().expect("a table");
