@@ -80,7 +80,7 @@ sending, but only in what it had heard of the log.
 | Ask the log before every transaction | One more round trip each, and that answer can be as old after a pause |
 | Send only within a second of asking, and otherwise ask again | Chosen. Storing the transaction counts as asking, so a healthy courier pays nothing |
 
-[The test](../tests/known_issues/fixed/paused_worker_repeats_an_old_transaction.py) failed three times of three before, and passed three after. It must also cut the
+[The test](../tests/known_issues/fixed/bridges/paused_worker_repeats_an_old_transaction.py) failed three times of three before, and passed three after. It must also cut the
 worker's link to the log, or the log's news waits in its socket and wins. A request that is on its way [cannot be called back](../docs/inherent-limits.md#requests-to-a-bridge).
 
 Twice the judge reported a dead worker. Each died of SIGHUP, and was paused just as the shell that had started the play ended. That was put down to the rig.

@@ -19,4 +19,4 @@ A server that is down for a room's hour every day never asks for it. Each minute
 
 ## Tests
 
-`tests/known_issues/fixed/missed_events_are_asked_for_while_we_stay.py`, and `an_old_errand_is_awake_for_one_hour_in_each_period_for_ever`.
+`tests/known_issues/fixed/history/missed_events_are_asked_for_while_we_stay.py`, and `an_old_errand_is_awake_for_one_hour_in_each_period_for_ever`.

@@ -6,7 +6,7 @@ Recovery's model has one group, and the fault check never takes a majority back 
 
 ## The check
 
-`tests/known_issues/fixed/random_repairs.py --seed N` plays one history on real processes: splits, grants, drains, full disks and restores. Any subset of nodes then goes back to any of its
+`tests/known_issues/fixed/recovery/random_repairs.py --seed N` plays one history on real processes: splits, grants, drains, full disks and restores. Any subset of nodes then goes back to any of its
 moments, and an operator follows the status. CI plays three seeds. A seed fixes the steps, and not their timing.
 
 | It judges | By |

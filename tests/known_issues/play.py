@@ -36,7 +36,7 @@ def listed() -> list[str]:
 def fixed(folder: str) -> list[str]:
     """Each script, and again for each of its lines such as `# Also: --ban`."""
     plays = []
-    for path in sorted(HERE.glob(f"{folder}/*.py")):
+    for path in sorted(HERE.glob(f"{folder}/**/*.py")):
         name = str(path.relative_to(HERE))
         plays += [name, *(f"{name} {it}" for it in re.findall("^# Also: (.+)", path.read_text(), re.MULTILINE))]
     return plays

@@ -16,4 +16,4 @@ That is stored apart from the round.
 
 ## Test
 
-`fixed/dead_partition_stops_all_removals.py`.
+`fixed/moderation/dead_partition_stops_all_removals.py`.

@@ -17,4 +17,4 @@ Microsoft's provider grants the scope and never names it. The finder's script al
 
 ## Test
 
-`fixed/declined_scope_signs_other_devices_out.py`.
+`fixed/accounts/declined_scope_signs_other_devices_out.py`.

@@ -18,4 +18,4 @@ An answer that a crash or the network loses still has that effect. To pass over 
 
 ## Test
 
-`fixed/orderly_restart_signs_users_out.py`. `access/lost_answer_of_a_provider_signs_a_user_out.py` shows the rest.
+`fixed/accounts/orderly_restart_signs_users_out.py`. `access/lost_answer_of_a_provider_signs_a_user_out.py` shows the rest.

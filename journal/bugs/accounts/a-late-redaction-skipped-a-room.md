@@ -22,4 +22,4 @@ The admin must repeat such a request.
 
 ## Test
 
-`tests/known_issues/fixed/late_redaction_skips_a_room.py`.
+`tests/known_issues/fixed/moderation/late_redaction_skips_a_room.py`.

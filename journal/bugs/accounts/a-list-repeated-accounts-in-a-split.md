@@ -16,4 +16,4 @@ The walk passes over the names that it has given. Cost: the command holds all na
 
 ## Test
 
-`fixed/accounts_list_repeats_in_a_split.py`, seen to fail without the fix.
+`fixed/moderation/accounts_list_repeats_in_a_split.py`, seen to fail without the fix.

@@ -26,4 +26,4 @@ can register. A name that the operator reopens without giving it back is free. A
 ## Test
 
 `the_name_of_a_lost_account_is_not_free_while_a_room_knows_it` in `crates/halyard/tests/operations/lost_history/forcing.rs`.
-`tests/known_issues/fixed/restore_frees_a_later_name.py`, and `crates/halyard/tests/operations/archive/amending.rs`.
+`tests/known_issues/fixed/restore/restore_frees_a_later_name.py`, and `crates/halyard/tests/operations/archive/amending.rs`.

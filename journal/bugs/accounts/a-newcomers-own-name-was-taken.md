@@ -16,4 +16,4 @@ The reads have changed places, so an account that exists is always judged by its
 
 ## Test
 
-`fixed/newcomer_is_told_her_name_is_taken.py`.
+`fixed/accounts/newcomer_is_told_her_name_is_taken.py`.

@@ -16,4 +16,4 @@ They ask about every active account that has a backing. So a provider is also as
 
 ## Test
 
-`fixed/removed_person_without_a_session_gets_in.py`.
+`fixed/accounts/removed_person_without_a_session_gets_in.py`.

@@ -16,4 +16,4 @@ It is, for each device.
 
 ## Test
 
-`fixed/abandoned_refresh_ends_the_newer_token.py`.
+`fixed/accounts/abandoned_refresh_ends_the_newer_token.py`.

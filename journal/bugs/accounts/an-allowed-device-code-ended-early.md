@@ -16,4 +16,4 @@ Its ticket lasts as long as the code. The same user may repeat the same answer.
 
 ## Test
 
-`fixed/allowed_device_code_ends_early.py`.
+`fixed/accounts/allowed_device_code_ends_early.py`.

@@ -28,4 +28,4 @@ say that the name is saved. The judge is unchanged.
 
 ## Test
 
-`fixed/sign_in_that_could_not_be_checked_answers_200.py`.
+`fixed/accounts/sign_in_that_could_not_be_checked_answers_200.py`.

@@ -16,4 +16,4 @@ It gives a proof as of the account's creation, which whatever ends proofs has en
 
 ## Test
 
-`fixed/name_page_logs_a_removed_person_in.py`.
+`fixed/accounts/name_page_logs_a_removed_person_in.py`.

@@ -16,4 +16,4 @@ A repeat must rest on the same password. The weaker token is kept as a spare, an
 
 ## Test
 
-`fixed/allow_page_confirms_a_dead_ticket.py` and `fixed/kept_token_ends_a_fresh_login.py`.
+`fixed/accounts/allow_page_confirms_a_dead_ticket.py` and `fixed/accounts/kept_token_ends_a_fresh_login.py`.

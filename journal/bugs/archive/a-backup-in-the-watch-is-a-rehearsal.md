@@ -16,4 +16,4 @@ A cluster that only watches is at that site, and its backup says so.
 
 ## Test
 
-`tests/known_issues/fixed/backup_in_the_watch_restores_as_a_rehearsal.py`.
+`tests/known_issues/fixed/archive/backup_in_the_watch_restores_as_a_rehearsal.py`.

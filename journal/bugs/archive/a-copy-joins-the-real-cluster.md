@@ -20,5 +20,5 @@ Snapshots of several nodes still pass for nodes that have moved. `docs/rehearsal
 
 ## Test
 
-`tests/known_issues/fixed/copy_of_three_joins_the_real_cluster.py`, and `a_copy_of_three_nodes_stays_apart_from_the_running_original` and
+`tests/known_issues/fixed/recovery/copy_of_three_joins_the_real_cluster.py`, and `a_copy_of_three_nodes_stays_apart_from_the_running_original` and
 `a_copy_with_nodes_outside_the_log_starts_only_once_the_original_is_gone` in `crates/halyard/tests/operations/twins.rs`.

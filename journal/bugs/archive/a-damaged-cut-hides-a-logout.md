@@ -8,4 +8,4 @@ Found by a model-run test of restores.
 
 **Fix.** The command names the last cut if that is not the one it read. The logout stays lost, since only that cut says where its slice is.
 
-**Test.** `tests/known_issues/fixed/damaged_cut_drops_a_logout_in_silence.py`.
+**Test.** `tests/known_issues/fixed/archive/damaged_cut_drops_a_logout_in_silence.py`.

@@ -16,4 +16,4 @@ Each store keeps a file `rehearsal` until it hears that the cluster is the serve
 
 ## Test
 
-`tests/known_issues/fixed/forced_rehearsal_becomes_the_server.py`.
+`tests/known_issues/fixed/archive/forced_rehearsal_becomes_the_server.py`.

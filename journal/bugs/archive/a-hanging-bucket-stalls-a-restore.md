@@ -8,4 +8,4 @@ Found by a model-run test of restores.
 
 **Fix.** The first silence ends the reading of later moments, with the usual warning.
 
-**Test.** `tests/known_issues/fixed/hanging_bucket_stalls_a_backups_restore.py`.
+**Test.** `tests/known_issues/fixed/archive/hanging_bucket_stalls_a_backups_restore.py`.

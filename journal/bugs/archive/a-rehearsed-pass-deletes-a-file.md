@@ -16,4 +16,4 @@ The one function that deletes files asks. Such a pass fails, and keeps its note 
 
 ## Test
 
-`tests/known_issues/fixed/rehearsed_pass_deletes_a_real_file.py`.
+`tests/known_issues/fixed/move/rehearsed_pass_deletes_a_real_file.py`.

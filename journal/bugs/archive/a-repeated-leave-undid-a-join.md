@@ -11,4 +11,4 @@ To let the join win would have kept someone in a closed room from which they had
 
 **Cost.** One more lookup for each member event of our users.
 
-**Test.** `tests/known_issues/fixed/repeated_leave_undoes_a_later_join.py`.
+**Test.** `tests/known_issues/fixed/rooms/repeated_leave_undoes_a_later_join.py`.

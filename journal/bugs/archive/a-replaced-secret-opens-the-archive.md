@@ -16,4 +16,4 @@ tries all. Each cut names the keys that it rests on, so a leader whose file has 
 
 **Cost.** A safe copy from before a change restores nothing after it. The file grows by a line with each change. Older objects take one failed decryption for each newer key.
 
-**Test.** `tests/known_issues/fixed/replaced_secret_opens_the_archive.py`.
+**Test.** `tests/known_issues/fixed/archive/replaced_secret_opens_the_archive.py`.

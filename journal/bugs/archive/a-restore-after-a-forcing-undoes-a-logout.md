@@ -13,4 +13,4 @@ if the later ones lack part of the moment, and may only end rights. Where it cha
 **Cost.** Those accounts need `accounts reset-password`, and the command names them. A mistaken takedown that a return to copies had undone is repeated, unless the restore has `--exactly`.
 Each such history is one more download.
 
-**Test.** `tests/known_issues/fixed/restore_after_a_forcing_undoes_a_logout.py`.
+**Test.** `tests/known_issues/fixed/restore/restore_after_a_forcing_undoes_a_logout.py`.

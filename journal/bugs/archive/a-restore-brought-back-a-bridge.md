@@ -19,4 +19,4 @@ built.
 
 ## Test
 
-`fixed/nearer_restore_brings_back_a_bridge.py`, seen to fail before.
+`fixed/restore/nearer_restore_brings_back_a_bridge.py`, seen to fail before.

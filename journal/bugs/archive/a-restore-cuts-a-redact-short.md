@@ -8,4 +8,4 @@ Found by a model-run test of restores.
 
 **Fix.** An order that was under way at the moment is given again too.
 
-**Test.** `tests/known_issues/fixed/restore_cuts_a_running_redact_short.py`.
+**Test.** `tests/known_issues/fixed/restore/restore_cuts_a_running_redact_short.py`.

@@ -8,4 +8,4 @@ Found by a model-run test of restores.
 
 **Fix.** The notes come too, each marked as incomplete, so the next pass sends that part again or removes it.
 
-**Test.** `tests/known_issues/fixed/restore_in_a_move_keeps_a_logged_out_device.py`.
+**Test.** `tests/known_issues/fixed/move/restore_in_a_move_keeps_a_logged_out_device.py`.

@@ -8,4 +8,4 @@ Found by a model-run test of restores.
 
 **Fix.** The end of an invite counts too, so the user declines it as the cluster starts.
 
-**Test.** `tests/known_issues/fixed/restore_lets_a_banned_invitee_in.py`.
+**Test.** `tests/known_issues/fixed/restore/restore_lets_a_banned_invitee_in.py`.

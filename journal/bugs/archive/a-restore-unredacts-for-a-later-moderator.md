@@ -8,4 +8,4 @@ Found by a model-run test of restores.
 
 **Fix.** If nobody may send the redaction, the event is erased under a stand-in that is stored as rejected and sent nowhere. Other servers have the first one. A device that synced in the seconds before that step is not told.
 
-**Test.** `tests/known_issues/fixed/restore_unredacts_for_a_later_moderator.py`.
+**Test.** `tests/known_issues/fixed/restore/restore_unredacts_for_a_later_moderator.py`.

@@ -16,4 +16,4 @@ It also takes it if its sender or its namespaces differ. A change that a forcing
 
 ## Test
 
-`fixed/restore_widens_a_narrowed_bridge.py`, seen to fail before.
+`fixed/restore/restore_widens_a_narrowed_bridge.py`, seen to fail before.

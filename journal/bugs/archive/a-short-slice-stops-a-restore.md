@@ -8,4 +8,4 @@ Found by a second model-run test of [amending](../../amending-a-restore.md), bef
 
 **Fix.** Every read of a range takes an object that is too short for damaged. Beside a single backup, any failure to read the later rows is a warning.
 
-**Test.** `tests/known_issues/fixed/short_later_slice_stops_a_restore.py`.
+**Test.** `tests/known_issues/fixed/archive/short_later_slice_stops_a_restore.py`.

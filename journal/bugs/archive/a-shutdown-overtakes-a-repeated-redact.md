@@ -8,4 +8,4 @@ Found by a model-run test of restores.
 
 **Fix.** A shutdown waits for its room's repeated orders.
 
-**Test.** `tests/known_issues/fixed/shutdown_undoes_a_redact.py`.
+**Test.** `tests/known_issues/fixed/moderation/shutdown_undoes_a_redact.py`.

@@ -16,4 +16,4 @@ That of [the copy that joined the real cluster](a-copy-joins-the-real-cluster.md
 
 ## Test
 
-`tests/known_issues/fixed/forcing_a_rehearsal_stops_a_real_node.py`.
+`tests/known_issues/fixed/archive/forcing_a_rehearsal_stops_a_real_node.py`.

@@ -10,4 +10,4 @@ Found by a second model-run test of [amending](../../amending-a-restore.md), bef
 
 **Cost.** An event stays whole if it has the same millisecond as one that was spared, or was purged later. The command counts those. Events outside the timeline stay whole too.
 
-**Test.** `tests/known_issues/fixed/two_orders_redact_innocent_messages.py`.
+**Test.** `tests/known_issues/fixed/moderation/two_orders_redact_innocent_messages.py`.

@@ -12,4 +12,4 @@ an intruder's purge that a return to copies had undone.
 
 **Cost.** If a forcing or a return to copies followed the moment and lost none of it, each store downloads every later partition, one at a time.
 
-**Test.** `tests/known_issues/fixed/stores_amend_a_restore_differently.py`.
+**Test.** `tests/known_issues/fixed/restore/stores_amend_a_restore_differently.py`.

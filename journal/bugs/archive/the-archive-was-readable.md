@@ -26,4 +26,4 @@ is encrypted, since 0.4.0 must be able to restore. The time that encrypting take
 
 ## Test
 
-`tests/known_issues/fixed/archive_is_readable.py`, and `the_archive_is_encrypted_and_opens_after_a_change_of_secret` in `crates/halyard/tests/operations/archive.rs`.
+`tests/known_issues/fixed/archive/archive_is_readable.py`, and `the_archive_is_encrypted_and_opens_after_a_change_of_secret` in `crates/halyard/tests/operations/archive.rs`.

@@ -8,4 +8,4 @@ Found by a model's reading of the manual.
 
 **Fix.** The status gives that distance from three hours on, and names nodes whose clocks are over an hour from the operator's. It is no fault, so `--wait` still ends.
 
-**Test.** `tests/known_issues/fixed/status_hides_why_expiry_waits.py`.
+**Test.** `tests/known_issues/fixed/archive/status_hides_why_expiry_waits.py`.

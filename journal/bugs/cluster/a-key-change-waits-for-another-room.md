@@ -19,4 +19,4 @@ The request still gets 503, since the dead room's members have not been told.
 
 ## Test
 `each_job_that_may_run_ahead_of_a_stuck_one_does_and_no_other` in `crates/store/partition/tests/replicated`, and
-`tests/known_issues/fixed/key_change_waits_for_another_room.py`.
+`tests/known_issues/fixed/accounts/key_change_waits_for_another_room.py`.

@@ -19,4 +19,4 @@ reads it (`Hub::receive_up`).
 | A store follows the feed while a reader asks for it | Built. When the last such reader has gone, the store opens its own line afresh. Stopping and starting the feed on one line could cross records in flight, and leave its tail stuck |
 
 ## Test
-`tests/known_issues/fixed/lone_worker_takes_no_detour.py`.
+`tests/known_issues/fixed/rooms/lone_worker_takes_no_detour.py`.

@@ -18,4 +18,4 @@ busy store still answers pings, and a congested one gets longer.
 
 ## Test
 
-`tests/known_issues/fixed/relay_without_stores_holds_large_bodies.py`.
+`tests/known_issues/fixed/limits/relay_without_stores_holds_large_bodies.py`.

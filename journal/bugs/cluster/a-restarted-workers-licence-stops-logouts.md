@@ -16,4 +16,4 @@ A worker that stays down, or returns after a reboot or elsewhere, still has to b
 Leaving out the rooms that the user has left would be unsound, since a stale worker could vouch for them again after a rejoin.
 
 ## Test
-`tests/known_issues/fixed/logout_fails_after_a_workers_crash.py`
+`tests/known_issues/fixed/accounts/logout_fails_after_a_workers_crash.py`

@@ -12,4 +12,4 @@ The lists were first consulted before the fence.
 Such a refusal is checked again behind the fence. So a denied server's request costs a fence, and its key is still not fetched.
 
 ## Test
-`tests/known_issues/fixed/resumed_worker_refuses_an_allowed_server.py`
+`tests/known_issues/fixed/federation/resumed_worker_refuses_an_allowed_server.py`

@@ -20,5 +20,5 @@ It costs availability: a write to a key now gets 503 if the log cannot be reache
 
 ## Test
 
-`tests/known_issues/fixed/stale_stamp_lets_a_delayed_event_land_late.py` is a race, which it tries eight times. It showed the fault in both runs without the fix,
+`tests/known_issues/fixed/delayed_events/stale_stamp_lets_a_delayed_event_land_late.py` is a race, which it tries eight times. It showed the fault in both runs without the fix,
 and in neither with it.

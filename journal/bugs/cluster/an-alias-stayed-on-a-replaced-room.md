@@ -12,4 +12,4 @@ Each upgrade leaves a job to move the aliases that it cannot reach. The later jo
 Just before an alias moves, the job follows the later tombstones. It passes one only if the next room names this as its predecessor, and the sender is ours and may publish that room.
 
 ## Test
-`tests/known_issues/fixed/alias_stays_on_a_replaced_room.py`
+`tests/known_issues/fixed/rooms/alias_stays_on_a_replaced_room.py`

@@ -14,4 +14,4 @@ The place is freed once the commit has its position. The wait for jobs ends afte
 pile up in a connection either. The leader forgets those that have ended.
 
 ## Test
-`tests/known_issues/fixed/retries_close_a_healthy_partition.py`
+`tests/known_issues/fixed/limits/retries_close_a_healthy_partition.py`

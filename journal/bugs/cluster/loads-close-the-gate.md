@@ -16,4 +16,4 @@ and that took over a second, its time is not counted. Shorter waits still close 
 Having every slow load step aside would have opened the gate under real overload too.
 
 ## Test
-`nor_do_those_for_which_another_task_waits` in `crates/base/cluster/src/route.rs`, and `tests/known_issues/fixed/loads_close_the_gate.py`.
+`nor_do_those_for_which_another_task_waits` in `crates/base/cluster/src/route.rs`, and `tests/known_issues/fixed/limits/loads_close_the_gate.py`.

@@ -19,4 +19,4 @@ The test also showed that the roster of a partition with no commit yet was taken
 A worker now gives such a roster the cluster's format.
 
 ## Test
-`tests/known_issues/fixed/mail_passes_a_dead_spool.py`, and `a_roster_shows_whether_a_keeper_holds_something_and_one_false_match_ends_nothing`.
+`tests/known_issues/fixed/federation/mail_passes_a_dead_spool.py`, and `a_roster_shows_whether_a_keeper_holds_something_and_one_false_match_ends_nothing`.

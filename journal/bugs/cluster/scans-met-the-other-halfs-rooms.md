@@ -29,5 +29,5 @@ Backups and the archive keep the messages that were not purged in time.
 
 ## Test
 
-`no_half_lists_an_owner_of_the_other_whom_its_own_rows_name_first`. In `tests/known_issues`: `fixed/rooms_list_fails_after_a_split.py`, `fixed/retention_stops_after_a_split.py`,
-`fixed/bridge_is_never_briefed_after_a_split.py` and `upgraded/migration_never_ends_after_a_split.py`.
+`no_half_lists_an_owner_of_the_other_whom_its_own_rows_name_first`. In `tests/known_issues`: `fixed/moderation/rooms_list_fails_after_a_split.py`, `fixed/moderation/retention_stops_after_a_split.py`,
+`fixed/bridges/bridge_is_never_briefed_after_a_split.py` and `upgraded/migration_never_ends_after_a_split.py`.

@@ -38,4 +38,4 @@ him our messages as the parents of its own.
 
 ## Test
 
-`tests/known_issues/fixed/backdated_joiner_reads_nothing.py`, and `crates/store/rooms/tests/rooms/dishonest/intruders.rs`.
+`tests/known_issues/fixed/history/backdated_joiner_reads_nothing.py`, and `crates/store/rooms/tests/rooms/dishonest/intruders.rs`.

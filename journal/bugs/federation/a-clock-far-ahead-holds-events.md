@@ -24,4 +24,4 @@ an event stores it, and shows it once its timestamp is within seven days.
 
 ## Test
 
-`tests/known_issues/federation/clock_far_ahead_holds_events.py` shows what is left, and `tests/known_issues/fixed/one_wrong_clock_holds_events.py` the fix.
+`tests/known_issues/federation/clock_far_ahead_holds_events.py` shows what is left, and `tests/known_issues/fixed/federation/one_wrong_clock_holds_events.py` the fix.

@@ -16,4 +16,4 @@ The canonical form is now written from the text without recursion, and a request
 
 ## Test
 
-`a_signature_can_be_checked_at_any_depth`, and `tests/known_issues/fixed/deep_event_spares_its_transaction.py`.
+`a_signature_can_be_checked_at_any_depth`, and `tests/known_issues/fixed/federation/deep_event_spares_its_transaction.py`.

@@ -20,4 +20,4 @@ Other software takes the copy that we give by id, or as a missing parent. To wit
 
 ## Test
 
-`tests/known_issues/fixed/denial_empties_messages_elsewhere.py`.
+`tests/known_issues/fixed/history/denial_empties_messages_elsewhere.py`.

@@ -18,4 +18,4 @@ A mention counts only if nothing that the request names is given.
 
 ## Test
 
-`fixed/denial_empties_a_message_at_the_first_reading.py`, seen to fail before.
+`fixed/history/denial_empties_a_message_at_the_first_reading.py`, seen to fail before.

@@ -17,4 +17,4 @@ server next writes, since a device may come in between. At first only a merge by
 
 ## Test
 
-`tests/known_issues/fixed/synapse_users_device_is_missed_after_an_undone_kick.py` and `device_is_missed_when_a_third_server_merges.py`.
+`tests/known_issues/fixed/federation/synapse_users_device_is_missed_after_an_undone_kick.py` and `device_is_missed_when_a_third_server_merges.py`.

@@ -21,4 +21,4 @@ does not answer within a second is passed over, or it would hold up other rooms.
 
 ## Test
 
-`fixed/resumed_worker_sends_redacted_text.py` and `fixed/briefly_paused_worker_sends_redacted_text.py`. The second used to guess when no request was under way, and now orders that.
+`fixed/bridges/resumed_worker_sends_redacted_text.py` and `fixed/bridges/briefly_paused_worker_sends_redacted_text.py`. The second used to guess when no request was under way, and now orders that.

@@ -17,4 +17,4 @@ Anyone can so make a node ask one dead server every 10 s. A fetch holds up the c
 
 ## Test
 
-`tests/known_issues/fixed/returning_server_gets_401.py`.
+`tests/known_issues/fixed/federation/returning_server_gets_401.py`.

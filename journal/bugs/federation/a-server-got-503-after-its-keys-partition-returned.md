@@ -16,4 +16,4 @@ They are fetched again as soon as that archiving has ended.
 
 ## Test
 
-`fixed/server_is_refused_after_its_keys_return.py`.
+`fixed/federation/server_is_refused_after_its_keys_return.py`.

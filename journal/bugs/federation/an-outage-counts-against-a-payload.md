@@ -16,4 +16,4 @@ The 30 s count only answers such as 500 in a row. The three minutes for other fa
 
 ## Test
 
-`an_outage_counts_against_no_payload`, and `tests/known_issues/fixed/outage_then_brief_500_shuffles_mail.py`.
+`an_outage_counts_against_no_payload`, and `tests/known_issues/fixed/federation/outage_then_brief_500_shuffles_mail.py`.

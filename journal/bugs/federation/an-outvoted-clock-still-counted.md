@@ -17,4 +17,4 @@ own clock.
 
 ## Test
 
-`fixed/outvoted_worker_still_goes_by_its_clock.py`, in both directions, seen to fail without the fix.
+`fixed/moderation/outvoted_worker_still_goes_by_its_clock.py`, in both directions, seen to fail without the fix.

@@ -18,4 +18,4 @@ Each worker still downloads it once an hour, and after a restart. That room lack
 
 ## Test
 
-`tests/known_issues/fixed/oversized_branch_is_fetched_again.py`.
+`tests/known_issues/fixed/history/oversized_branch_is_fetched_again.py`.

@@ -20,4 +20,4 @@ Each worker remembers only who has asked it, so a server may have to ask more th
 
 ## Test
 
-`tests/known_issues/fixed/denied_run_hides_earlier_history.py` and `upgraded/denied_message_hides_history_from_the_last_release.py`. None stages the hanging server, or a run of over 1,000.
+`tests/known_issues/fixed/history/denied_run_hides_earlier_history.py` and `upgraded/denied_message_hides_history_from_the_last_release.py`. None stages the hanging server, or a run of over 1,000.

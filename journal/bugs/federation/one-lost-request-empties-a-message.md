@@ -16,4 +16,4 @@ The request is made once more, within the same 5 s. A dead author costs one more
 
 ## Test
 
-`tests/known_issues/fixed/one_lost_request_empties_a_message.py`.
+`tests/known_issues/fixed/history/one_lost_request_empties_a_message.py`.

@@ -16,4 +16,4 @@ queue set aside: 24 of 25 events were never sent, and to-device messages changed
 **Cost.** The first such EDU holds up its server for 30 s or a little more. A failure of that kind that lasts longer, or comes while a payload is refused, can still reorder to-device messages.
 
 **Tests.** `a_payload_that_a_server_refuses_for_a_while_reaches_it_afterwards` and the test after it, in `crates/halyard/tests/federation/sending.rs`, and
-`tests/known_issues/fixed/one_key_request_stops_all_sending_to_synapse.py`. The new bug has `brief_500_keeps_messages_from_synapse.py` there.
+`tests/known_issues/fixed/federation/one_key_request_stops_all_sending_to_synapse.py`. The new bug has `brief_500_keeps_messages_from_synapse.py` there.

@@ -21,5 +21,5 @@ It holds from `finalize` on, for four former members and three servers at a time
 
 ## Test
 
-`our_last_user_comes_back_if_a_merge_that_we_missed_undid_her_kick`, `our_last_user_leaves_again_where_her_leave_was_dropped`, and `tests/known_issues/fixed/purged_rooms_member_returns_elsewhere.py`.
+`our_last_user_comes_back_if_a_merge_that_we_missed_undid_her_kick`, `our_last_user_leaves_again_where_her_leave_was_dropped`, and `tests/known_issues/fixed/moderation/purged_rooms_member_returns_elsewhere.py`.
 Seed 148's own graph was not played again, so the fetch of a borrower's parents has no test.

@@ -18,4 +18,4 @@ has as joined. Both are sent. It costs one such event for each Halyard that sees
 
 ## Test
 
-`tests/known_issues/fixed/joiner_stays_on_her_own_server_alone.py`.
+`tests/known_issues/fixed/federation/joiner_stays_on_her_own_server_alone.py`.

@@ -16,4 +16,4 @@ Without a count, as also before the finalize, `--keep-days` purges nothing. It p
 
 ## Test
 
-`tests/known_issues/fixed/fast_clock_purges_after_one_message.py`.
+`tests/known_issues/fixed/moderation/fast_clock_purges_after_one_message.py`.

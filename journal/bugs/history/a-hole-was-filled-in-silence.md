@@ -22,10 +22,10 @@ same, and that hole is still filled in silence.
 
 ## What is left
 
-The test of this fix found two rests. A page that ran out of time passed failed holes without noting them. It notes them now, and `fixed/many_holes_are_passed_unnoted.py` showed
+The test of this fix found two rests. A page that ran out of time passed failed holes without noting them. It notes them now, and `fixed/history/many_holes_are_passed_unnoted.py` showed
 the fault only on quick cores. And a notice leaves a first sync's timeline empty until someone speaks, as that of a late message did already. No fix was tried for that, and
 `sync/filled_hole_empties_a_first_sync.py` is expected to fail.
 
 ## Test
 
-`fixed/fetched_message_is_listed_late_in_silence.py`, seen to fail without the fix.
+`fixed/history/fetched_message_is_listed_late_in_silence.py`, seen to fail without the fix.

@@ -29,4 +29,4 @@ count would stay until someone spoke. That was not built.
 
 ## Test
 
-`tests/known_issues/fixed/late_message_tells_nobody.py`, `a_message_that_comes_after_its_reply_is_sent_to_the_bridges_that_may_see_it`, and the two `a_message_that_is_sent_after_its_child_*`, of which one asserts what is left.
+`tests/known_issues/fixed/history/late_message_tells_nobody.py`, `a_message_that_comes_after_its_reply_is_sent_to_the_bridges_that_may_see_it`, and the two `a_message_that_is_sent_after_its_child_*`, of which one asserts what is left.

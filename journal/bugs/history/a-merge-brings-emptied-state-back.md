@@ -19,4 +19,4 @@ Until the copy comes, which is at once if a server answers, clients have the emp
 
 ## Test
 
-`tests/known_issues/fixed/merge_brings_emptied_state_back.py`, also with `--hidden`.
+`tests/known_issues/fixed/history/merge_brings_emptied_state_back.py`, also with `--hidden`.

@@ -29,5 +29,5 @@ The model-run test of this fix found that a merge after the next join can make e
 
 ## Test
 
-`fixed/purged_room_keeps_its_state.py`, which failed before; `fixed/removed_text_stays_somewhere.py`, which now plants state there too; and
+`fixed/moderation/purged_room_keeps_its_state.py`, which failed before; `fixed/moderation/removed_text_stays_somewhere.py`, which now plants state there too; and
 `a_purged_rooms_state_has_no_text_until_a_join_brings_what_is_current`.

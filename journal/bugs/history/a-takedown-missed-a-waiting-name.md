@@ -16,4 +16,4 @@ It reads such an event whole.
 
 ## Test
 
-`tests/known_issues/fixed/redact_misses_a_waiting_member.py`.
+`tests/known_issues/fixed/moderation/redact_misses_a_waiting_member.py`.

@@ -18,4 +18,4 @@ put two rejected events in a row. It now passes up to 100.
 
 ## Test
 
-`tests/known_issues/fixed/history_behind_a_rejected_invite_is_never_fetched.py` and `history_behind_two_rejected_events_is_lost.py`.
+`tests/known_issues/fixed/history/history_behind_a_rejected_invite_is_never_fetched.py` and `history_behind_two_rejected_events_is_lost.py`.

@@ -18,4 +18,4 @@ Past state, lists of threads and bundles ask it too. A sync across such a stay i
 
 ## Test
 
-`tests/known_issues/fixed/middle_stays_lose_their_history.py`. `middle_stay_loses_its_threads.py`, beside it, covers the others.
+`tests/known_issues/fixed/history/middle_stays_lose_their_history.py`. `middle_stay_loses_its_threads.py`, beside it, covers the others.

@@ -19,4 +19,4 @@ Files that 0.4.0 took have no such id, and without an archive nothing says whose
 
 ## Test
 
-`tests/known_issues/fixed/restored_users_files_escape_takedown.py`.
+`tests/known_issues/fixed/restore/restored_users_files_escape_takedown.py`.

@@ -16,4 +16,4 @@ A pass notes with the account that a bridge's file named it, and such an account
 
 ## Test
 
-`tests/known_issues/fixed/move_deactivates_a_bridges_user.py`.
+`tests/known_issues/fixed/move/move_deactivates_a_bridges_user.py`.

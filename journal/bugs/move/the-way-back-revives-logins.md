@@ -18,4 +18,4 @@ All else that happened on Halyard is still lost, changes of password too. Only a
 
 ## Test
 
-`tests/known_issues/fixed/way_back_revives_logins_and_keys.py` runs the guide's SQL, on SQLite.
+`tests/known_issues/fixed/move/way_back_revives_logins_and_keys.py` runs the guide's SQL, on SQLite.

@@ -17,4 +17,4 @@ Every `set` is announced. Cost: one job for each.
 
 ## Test
 
-`fixed/new_pusher_waits_for_the_old_one.py --again`, which CI now plays.
+`fixed/push/new_pusher_waits_for_the_old_one.py --again`, which CI now plays.

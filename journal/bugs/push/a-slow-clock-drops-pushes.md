@@ -19,4 +19,4 @@ missed. Storing a time with each commit is a change of format, and has not been 
 
 ## Test
 
-`tests/known_issues/fixed/clock_jump_drops_pushes.py`.
+`tests/known_issues/fixed/push/clock_jump_drops_pushes.py`.

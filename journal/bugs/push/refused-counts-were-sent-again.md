@@ -16,4 +16,4 @@ Counts that the gateway refuses count as told.
 
 ## Test
 
-`fixed/refused_counts_are_sent_again.py`, seen to fail without the fix.
+`fixed/push/refused_counts_are_sent_again.py`, seen to fail without the fix.

@@ -18,5 +18,5 @@ other servers would then refuse our events from that time.
 
 ## Test
 
-`tests/known_issues/fixed/restore_extends_an_expired_key.py`, and `only_a_document_of_our_present_key_lowers_an_old_keys_expiry` in
+`tests/known_issues/fixed/restore/restore_extends_an_expired_key.py`, and `only_a_document_of_our_present_key_lowers_an_old_keys_expiry` in
 `crates/federation/peers/tests/signatures.rs`.

@@ -30,4 +30,4 @@ Then the operator has to supply it. [The docs](../../../docs/federation.md#keys)
 
 ## Test
 
-`tests/known_issues/fixed/restore_forgets_a_later_key.py` has the list. `tests/known_issues/fixed/restore_ignores_what_the_archive_knows.py` has an archive.
+`tests/known_issues/fixed/restore/restore_forgets_a_later_key.py` has the list. `tests/known_issues/fixed/restore/restore_ignores_what_the_archive_knows.py` has an archive.

@@ -23,4 +23,4 @@ without a filter would end the 400s, but a bot would then act on the rooms that 
 
 ## Test
 
-`tests/known_issues/fixed/restore_refuses_a_later_filter.py`, and `only_a_large_filter_is_unknown_to_a_server_that_has_not_stored_it`.
+`tests/known_issues/fixed/restore/restore_refuses_a_later_filter.py`, and `only_a_large_filter_is_unknown_to_a_server_that_has_not_stored_it`.

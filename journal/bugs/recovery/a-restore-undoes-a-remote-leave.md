@@ -1,7 +1,7 @@
 # A user who left another server's room after a backup is in it again after the restore
 
 Found by reading the code. It is fixed where an archive knows of the leave, which a restore then [repeats](../../amending-a-restore.md).
-`tests/known_issues/fixed/restore_ignores_what_the_archive_knows.py` shows that.
+`tests/known_issues/fixed/restore/restore_ignores_what_the_archive_knows.py` shows that.
 
 ## How it shows
 

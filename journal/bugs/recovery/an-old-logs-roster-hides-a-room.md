@@ -17,4 +17,4 @@ After a start on copies with a partition down, nobody can sync until that is bac
 like a power cut, and has [a fix of its own](an-old-log-hides-a-dead-partitions-room.md).
 
 ## Test
-`tests/known_issues/fixed/old_logs_roster_hides_a_room.py`
+`tests/known_issues/fixed/recovery/old_logs_roster_hides_a_room.py`

@@ -13,4 +13,4 @@ It reads all that it lacks at once, eight side by side. A partition of which no 
 since nothing that is running then knows who has a room there.
 
 ## Test
-`tests/known_issues/fixed/lost_partition_stops_all_after_a_forcing.py`
+`tests/known_issues/fixed/recovery/lost_partition_stops_all_after_a_forcing.py`

@@ -58,7 +58,7 @@ whose reign resets it. A jump of a second begins a reign, whose number also depe
 The rest is listed among the limits, with its price: it can be avoided, but only by state that grows with every position.
 
 **Test.** `a_log_that_returns_to_a_snapshot_of_its_memory_admits_a_lost_position` in `crates/base/model/src/frontier.rs` asserts what is left.
-`a_token_that_is_ahead_within_its_reign_shows_a_loss_and_is_never_accepted` and `tests/known_issues/fixed/set_clock_keeps_the_reign.py` play the two rules on real nodes. No test resumes a real snapshot of memory.
+`a_token_that_is_ahead_within_its_reign_shows_a_loss_and_is_never_accepted` and `tests/known_issues/fixed/recovery/set_clock_keeps_the_reign.py` play the two rules on real nodes. No test resumes a real snapshot of memory.
 
 ## A snapshot of disks, without an archive
 

@@ -17,4 +17,4 @@ A try whose client has gone takes no note.
 
 ## Test
 
-`fixed/hung_up_retry_throws_the_first_room_away.py`, seen to fail before.
+`fixed/rooms/hung_up_retry_throws_the_first_room_away.py`, seen to fail before.

@@ -17,4 +17,4 @@ rule out a late commit, and we put containment first. A request with an alias st
 
 ## Test
 
-`tests/known_issues/fixed/create_room_retry_waits_for_a_dead_partition.py`. `containment/retry_in_an_outage_creates_two_rooms.py` shows what stays.
+`tests/known_issues/fixed/rooms/create_room_retry_waits_for_a_dead_partition.py`. `containment/retry_in_an_outage_creates_two_rooms.py` shows what stays.

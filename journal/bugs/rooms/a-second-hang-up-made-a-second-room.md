@@ -16,4 +16,4 @@ A try whose client has gone takes no note. One that loses a note to another wait
 
 ## Test
 
-`tests/known_issues/fixed/second_hang_up_creates_two_rooms.py`.
+`tests/known_issues/fixed/rooms/second_hang_up_creates_two_rooms.py`.

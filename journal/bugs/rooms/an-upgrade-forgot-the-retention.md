@@ -8,4 +8,4 @@ Found by a model-run test of rooms and moderation. Fixed.
 
 **Fix.** It is now. A room that was upgraded by 0.4.0 needs the event set again: the server cannot know whether its members have dropped it on purpose since.
 
-**Test.** `tests/known_issues/fixed/upgrade_forgets_how_long_to_keep_messages.py`.
+**Test.** `tests/known_issues/fixed/moderation/upgrade_forgets_how_long_to_keep_messages.py`.

@@ -1,7 +1,7 @@
-"""As `fixed/restore_forgets_a_later_key.py`, but the list of used keys is lost too."""
+"""As `fixed/restore/restore_forgets_a_later_key.py`, but the list of used keys is lost too."""
 
 import runpy
 import sys
 
 sys.argv.append("--without-list")
-runpy.run_module("fixed.restore_forgets_a_later_key")
+runpy.run_module("fixed.restore.restore_forgets_a_later_key")

@@ -26,7 +26,7 @@ def play(move: Move) -> str | None:
     if CONTROL:
         move.finish()
 
-    guide = (Path(__file__).parents[3] / "docs/from-synapse.md").read_text().split("## The way back")[1].split("\n## ")[0]
+    guide = (Path(__file__).parents[4] / "docs/from-synapse.md").read_text().split("## The way back")[1].split("\n## ")[0]
     with closing(sqlite3.connect(move.folder / "synapse.db")) as database:
         database.executescript("".join(re.findall(r"```sql(.*?)```", guide, re.DOTALL)))
     move.start_synapse()
