@@ -16,8 +16,8 @@ treats the two alike, and either syncs the ancestor late or loses the honest mes
 A and C came in one commit, and B later. `/messages` had B, A, C, since history can only be [filed before a commit](../../filling-gaps-in-a-timeline.md).
 
 Events that are shallow enough to lie behind a branch's gap are now committed first, so each gap has a commit of its own. A client that syncs
-both at once gets `limited` and C, and pages back to B and A. A branch stays whole if its later part builds on an event of the earlier that is itself
-on a claim, since that event is judged by what is built on it.
+both at once gets `limited` and C, and pages back to B and A. A branch stayed whole if its later part built on an event of the earlier that was itself
+on a claim. [That exception is gone](../../no-news-around-a-hole.md).
 
 `an_event_that_comes_after_its_parent_and_child_is_listed_between_them` in `crates/halyard/tests/federation/backfill.rs` shows it.
 

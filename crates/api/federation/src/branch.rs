@@ -35,6 +35,8 @@ pub struct Branch {
     set_aside: HashMap<OwnedEventId, Pdu>,
     /// Events that have their place in the room, so that nothing is needed for them.
     placed: HashSet<OwnedEventId>,
+    /// Events that got no place in a part which was split off. They are offered again with the rest.
+    carried: HashSet<OwnedEventId>,
     /// The count and size of all that was ever added, which is what the limits are on.
     pub added: usize,
     pub bytes: usize,
@@ -284,34 +286,29 @@ impl Branch {
     /// Takes out the outliers and the older half of the events, which cites none of the rest.
     pub fn split_off_older(&mut self) -> Option<Self> {
         let mut order = self.parents_first();
-        order.truncate(order.len() / 2);
+        // Each part must have an event that was not offered before, or this would never end.
+        let untried = order.iter().positions(|id| !self.carried.contains(id)).collect_vec();
+        order.truncate(*untried.get(untried.len() / 2).filter(|_| untried.len() > 1)?);
         self.split_off(order)
     }
 
-    /// Takes out the outliers and the events that may lie behind the newest gap. Only what is missing
-    /// before a commit can be filed in its place later.
+    /// Takes out the outliers and the events that may lie behind the newest gap. In one commit with that
+    /// gap they would be listed as late, and so never be unread.
     pub fn split_off_before_gap(&mut self) -> Option<Self> {
         let depth = |event: &Pdu| event.signed.pdu.parse::<Moment>().map_or(0, |it| it.depth);
-        let is_bridged = |id: &OwnedEventId| self.state_before.contains_key(id);
         let bridged = self.state_before.keys().filter_map(|id| self.event(id));
         let gap =
             bridged.filter(|event| !self.is_history(event)).map(depth).max()?.checked_sub(1)?;
-        let (mut older, mut on_claim, mut newer) = (Vec::new(), HashSet::new(), HashSet::new());
+        let (mut older, mut newer) = (Vec::new(), HashSet::new());
         for id in self.parents_first() {
             let event = self.event(&id)?;
             let mut cited = event.prev_events.iter().chain(&event.auth_events);
-            let builds_on_claim = cited.clone().any(|id| on_claim.contains(id));
-            if depth(event) < gap && !cited.any(|id| newer.contains(id)) {
-                on_claim.extend((builds_on_claim || is_bridged(&id)).then(|| id.clone()));
-                older.push(id);
-            } else if builds_on_claim {
-                // An event on a claim is judged together with those that build on it.
-                return None;
-            } else {
-                newer.insert(id);
+            match depth(event) < gap && !cited.any(|id| newer.contains(id)) {
+                true => older.push(id),
+                false => _ = newer.insert(id),
             }
         }
-        older.retain(|id| !self.placed.contains(id));
+        older.retain(|id| !self.placed.contains(id) && !self.carried.contains(id));
         self.split_off(older)
     }
 
@@ -324,6 +321,7 @@ impl Branch {
             entry: self.entry,
             borrowers: self.borrowers.clone(),
             vouched: self.vouched.clone(),
+            carried: self.carried.clone(),
             ..Self::default()
         };
         older.add_outliers(std::mem::take(&mut self.outliers).into_values());
@@ -332,6 +330,16 @@ impl Branch {
             older.add(self.events.remove(&id)?.1);
         }
         Some(older)
+    }
+
+    /// Takes those events back from a committed part that failed on a claimed state and are `unplaced`. Such
+    /// an event keeps its place only in a commit that builds on it.
+    pub fn carry_over(&mut self, older: &mut Self, unplaced: Vec<OwnedEventId>) {
+        for id in unplaced {
+            self.state_before.extend(older.state_before.remove_entry(&id));
+            self.events.extend(older.events.remove_entry(&id));
+            self.carried.insert(id);
+        }
     }
 
     /// For a part that was split off and committed, since events may wait behind it too.

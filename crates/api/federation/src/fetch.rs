@@ -152,6 +152,8 @@ impl Fetch<'_> {
     async fn in_turn(&self, mut older: Branch, newer: &mut Branch) -> Result<Rejected> {
         let ids = older.ids();
         let mut rejected = self.rounds(&mut older, Source::Transaction).await?;
+        let unplaced = self.unknown(older.ids(), true).await?;
+        newer.carry_over(&mut older, unplaced);
         newer.note_placed(ids.into_iter().filter(|id| older.holds(id)));
         rejected.extend(self.rounds(newer, Source::Transaction).await?);
         newer.take_back(older);

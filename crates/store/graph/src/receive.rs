@@ -47,9 +47,11 @@ struct Intake<'b, 'r> {
     estimate: estimate::Estimate,
     /// The resolution work that has gone into checking the estimate.
     checking_work: usize,
-    /// An event has been shown live, and then one has been left waiting.
+    /// An event has been shown live, and then one has been left to be listed later.
     has_news: bool,
     has_waiting_after_news: bool,
+    /// That of the room's deepest hole when the request began.
+    missing_depth: OnceCell<u64>,
     /// The room's last event when it began, and how many revisits the turn had.
     began: (EventNo, usize),
     /// The tips then, until they are stored in an outset.
@@ -69,20 +71,21 @@ impl<'b, 'r> Intake<'b, 'r> {
             checking_work: 0,
             has_news: false,
             has_waiting_after_news: false,
+            missing_depth: OnceCell::new(),
             began: (graph.head.last_event, graph.revisits.len()),
             first_tips: Some(graph.head.tips.keys().copied().collect()),
         }
     }
 
     /// A late event can be listed before a commit, but not inside one. So no commit has news on both
-    /// sides of an event that waits.
-    fn note_listing(&mut self, event: &Node, shown: Option<Shown>) -> Result<()> {
-        self.has_waiting_after_news |= self.has_news && event.is_waiting();
-        self.has_news |= shown == Some(Shown::Live);
-        match shown == Some(Shown::Live) && self.has_waiting_after_news {
-            true => Err(Error::too_large("the events must be committed in several parts")),
-            false => Ok(()),
+    /// sides of an event that waits to be listed: this one, or a child of it that came earlier.
+    fn note_listing(&mut self, is_news: bool, waits: bool) -> Result<()> {
+        if is_news && self.has_waiting_after_news {
+            return Err(Error::too_large("the events must be committed in several parts"));
         }
+        self.has_news |= is_news;
+        self.has_waiting_after_news |= self.has_news && waits;
+        Ok(())
     }
 }
 
@@ -301,12 +304,25 @@ impl Graph<'_> {
         if node.is_waiting() && !self.still_waits(&node) {
             self.start_review(std::slice::from_ref(&node));
         }
-        self.link(&node, footing, intake)?;
+        let orphans = self.link(&node, footing, intake)?;
         self.show(&node, footing, intake);
         if !footing.is_past {
-            intake.note_listing(&node, self.placed.last().map(|it| it.shown))?;
+            let is_news = self.placed.last().is_some_and(|it| it.shown == Shown::Live);
+            let waits = !is_news && self.may_be_listed_later(&node)
+                || orphans.iter().any(|no| self.may_be_listed_later(&self.node(*no)));
+            intake.note_listing(is_news, waits)?;
         }
         Ok(node.verdict.clone())
+    }
+
+    /// Whether an event may be waiting: for a key, for the event that it redacts, or for a state that allows it.
+    fn may_be_listed_later(&self, event: &Node) -> bool {
+        let is_redaction = !event.is_message() && !event.is_state();
+        let lacks_target =
+            || event.pdu.redacts(&self.rules).is_none_or(|target| self.find(&target).is_none());
+        event.is_waiting()
+            || event.verdict == Verdict::Accepted && is_redaction && lacks_target()
+            || self.as_failed_sticky(event.no).is_some()
     }
 
     fn note_ground(&mut self, event: &Node, mut ground: Ground, footing: Footing, source: &Source) {
@@ -366,8 +382,8 @@ impl Graph<'_> {
         Ok(Some(reason))
     }
 
-    /// Works a placed event into the tips.
-    fn link(&mut self, event: &Node, footing: Footing, intake: &Intake) -> Result<()> {
+    /// Works a placed event into the tips. Returns the children that have lacked it.
+    fn link(&mut self, event: &Node, footing: Footing, intake: &Intake) -> Result<Vec<EventNo>> {
         let mut orphans = Vec::new();
         let is_join = matches!(intake.source, Source::RemoteJoin(_));
         self.has_rejoined |= is_join;
@@ -398,7 +414,7 @@ impl Graph<'_> {
                 self.end_loan(&self.node(*orphan))?;
             }
         }
-        self.confirm_claims(&orphans)
+        self.confirm_claims(&orphans).map(|()| orphans)
     }
 
     /// Works a placed event into the timeline, and into the estimate of current state.
@@ -444,7 +460,12 @@ impl Graph<'_> {
                 intake.released.push(redaction);
                 continue;
             }
-            let shown = if is_news { Shown::Live } else { Shown::Late(marks.precedes) };
+            // A hole may lead to it by now. No device needs it, unless it holds the target.
+            let holes = *intake.missing_depth.get_or_init(|| self.storage.missing_depth(None));
+            let is_live = is_news
+                && (redaction.pdu.fields.depth + 1 >= holes
+                    || self.erases_earlier_event(&redaction));
+            let shown = if is_live { Shown::Live } else { Shown::Late(marks.precedes) };
             self.list(&redaction, shown, !missing.is_empty(), intake);
         }
     }
@@ -465,8 +486,9 @@ impl Graph<'_> {
         let marks = self.marks(event.id());
         if shown != Shown::Never || marks.late || matches!(source, Source::Backfill) {
             let precedes = marks.precedes.or((shown != Shown::Never).then_some(event.no));
-            let mut missing = self.mark_late(self.ancestors_of(event), precedes, batch);
-            self.passes_gap |= shown == Shown::Live && !missing.is_empty();
+            let is_live = shown == Shown::Live;
+            let mut missing = self.mark_late(self.ancestors_of(event), precedes, is_live, batch);
+            self.passes_gap |= is_live && !missing.is_empty();
             missing.extend(if gap { self.missing_parents(event.id()) } else { Vec::new() });
             self.note_missing(missing, event);
         }

@@ -22,14 +22,17 @@
 //! history is only ever added before a hole, so a reader who has each hole filled before passing
 //! it misses nothing.
 //!
+//! The holes that a commit leaves count for its own late events too. Those include any news of it that
+//! such a hole may lead to, since nothing can be listed inside a commit.
+//!
 //! Depth is only its author's word. Where it disagrees with an event's listed parents or children,
 //! they decide. An event that no hole or descendant claims stays with the commit that brought it.
 //!
 //! A place also says who may read shared history: whoever was joined there or later. So no depth can
 //! put an event before a member event of our users that its own state has.
 //!
-//! That keeps later history out of the gap before a join. Any other gap has a *date*, when we saw it
-//! open, and none of its holes can lead to an event that was written after that, however deep it claims to be.
+//! That keeps later history out of the gap before a join. Any other gap has a *date*, when it
+//! opened, and none of its holes can lead to an event that was written after that, however deep it claims to be.
 //!
 //! [depth]: https://spec.matrix.org/v1.16/server-server-api/#pdus
 
@@ -40,7 +43,7 @@ mod slot;
 
 use std::collections::{HashMap, HashSet};
 
-use halyard_model::{CommitNo, GapChanges, LateEvent, MissingEvent, Tally, TimelineEvent};
+use halyard_model::{CommitNo, Event, GapChanges, LateEvent, MissingEvent, Tally, TimelineEvent};
 use halyard_partition::{Rows, THIS_COMMIT, Txn};
 use ruma::{EventId, OwnedEventId, RoomId, ServerName};
 
@@ -63,7 +66,7 @@ pub fn file(
 ) -> Vec<OwnedEventId> {
     let floor = (!late.is_empty()).then(|| purging::floor(txn, room)).flatten().map(|it| it.place);
     let mut dropped = Vec::new();
-    let slots = choose_slots(txn, room, timeline, &late);
+    let slots = choose_slots(txn, room, timeline, &late, &missing);
     for id in found.iter().chain(late.iter().map(|event| &event.id)) {
         holes::close(txn, room, id);
     }
@@ -90,11 +93,12 @@ pub fn file(
         holes::bound_unlisted(txn, room, &event.parents, slot);
     }
     let this_gap = (!timeline.is_empty()).then_some(Slot::end_of_gap(THIS_COMMIT));
+    let written_ms = live(timeline).map(|event| event.origin_server_ts).max().unwrap_or(0);
     for MissingEvent { id, cited_by, depth } in missing {
         if let Some(slot) = slots.get(&cited_by).copied().or(this_gap) {
             holes::open(txn, room, &id, slot, depth);
             if slot.commit == THIS_COMMIT && !is_join {
-                holes::date_this_gap(txn, room);
+                holes::date_this_gap(txn, room, written_ms);
             }
         }
     }
@@ -107,13 +111,18 @@ fn choose_slots<'a>(
     room: &RoomId,
     timeline: &[TimelineEvent],
     late: &'a [LateEvent],
+    missing: &[MissingEvent],
 ) -> Slots<'a> {
     if late.is_empty() {
         return Slots::new();
     }
-    let floors = floors(rows, room, timeline, late);
+    let live = HashSet::from_iter(live(timeline).map(|event| &event.id));
+    let floors = floors(rows, room, &live, late);
     let memberships = after_memberships(rows, room, late);
-    let (open, dates) = (holes::deepest_of_each_gap(rows, room), dates(late));
+    let (mut open, dates) = (holes::deepest_of_each_gap(rows, room), dates(late));
+    let depth = missing.iter().filter(|it| live.contains(&it.cited_by)).map(|it| it.depth).max();
+    let (slot, seen_ms) = (Slot::end_of_gap(THIS_COMMIT), u64::MAX);
+    open.extend(depth.map(|depth| holes::Deepest { slot, depth, seen_ms }));
     let (mut slots, mut earliest_children) = (Slots::new(), Slots::new());
     for event in late.iter().rev() {
         let descendant = event.descendant.as_ref().and_then(|id| listing(rows, room, id));
@@ -143,6 +152,10 @@ fn choose_slots<'a>(
     slots
 }
 
+fn live(timeline: &[TimelineEvent]) -> impl Iterator<Item = &Event> {
+    timeline.iter().filter(|shown| !shown.backfill).map(|shown| &*shown.event)
+}
+
 /// When each late event was written: no earlier than its ancestors, so a backdated one takes none along.
 fn dates(late: &[LateEvent]) -> HashMap<&OwnedEventId, u64> {
     let mut dates = HashMap::new();
@@ -157,11 +170,9 @@ fn dates(late: &[LateEvent]) -> HashMap<&OwnedEventId, u64> {
 fn floors<'a>(
     rows: &Rows,
     room: &RoomId,
-    timeline: &[TimelineEvent],
+    live: &HashSet<&OwnedEventId>,
     late: &'a [LateEvent],
 ) -> Slots<'a> {
-    let live = timeline.iter().filter(|shown| !shown.backfill).map(|shown| &shown.event.id);
-    let live = HashSet::<_>::from_iter(live);
     let mut floors = Slots::new();
     for event in late {
         let after = |parent: &OwnedEventId| match live.contains(parent) {

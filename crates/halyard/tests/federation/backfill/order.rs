@@ -1,14 +1,15 @@
 //! Parents are listed before their children, in whatever order they come.
 
 use anyhow::Result;
-use halyard_sim::{Draft, Topology};
+use halyard_sim::{Draft, Topology, escape};
+use serde_json::json;
 
 use super::{
     chat, history,
     keyless::{Outage, history_of},
     leave,
 };
-use crate::{FAY, Stage};
+use crate::{FAY, NED, Stage};
 
 /// `a <- b <- c`, where `c` also cites `a`. They come in the order `c`, `a`, `b`.
 #[tokio::test]
@@ -23,6 +24,41 @@ async fn fetched_history_follows_a_parent_that_was_sent_before_it() -> Result<()
         s.far.set_hidden(&s.room, &b, false)?;
         assert_eq!(history(&s.alice, &s.room, limit).await?, ["a", "b", "c"]);
     }
+    Ok(())
+}
+
+/// `a <- b <- c <- merge`, where the merge also cites `b`. Only those two can be had at first.
+#[tokio::test]
+async fn a_branch_with_two_holes_is_listed_in_order_and_counts_as_news() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let unread = async || -> Result<_> {
+        let answer = s.alice.get("/sync").await?;
+        Ok(answer["rooms"]["join"][&s.room]["unread_notifications"]["notification_count"].clone())
+    };
+    let a = s.withheld(Draft::message(FAY, "a"), &s.base).await?;
+    let b = s.withheld(Draft::message(FAY, "b"), &a).await?;
+    let c = s.withheld(Draft::message(FAY, "c"), &b).await?;
+    [&a, &c].into_iter().try_for_each(|id| s.far.set_hidden(&s.room, id, true))?;
+    s.far.send(&s.room, Draft::message(FAY, "merge").after([&c, &b])).await?;
+    assert_eq!(unread().await?, 2);
+    [&a, &c].into_iter().try_for_each(|id| s.far.set_hidden(&s.room, id, false))?;
+    assert_eq!(history(&s.alice, &s.room, 100).await?, ["a", "b", "c", "merge"]);
+    Ok(())
+}
+
+/// The same, but `b` is Ned's, who has been banned since. It keeps its place only because the merge
+/// builds on it, and as a hole it would be fetched and shown.
+#[tokio::test]
+async fn a_soft_failed_event_between_two_holes_stays_hidden() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let a = s.withheld(Draft::message(FAY, "a"), &s.base).await?;
+    let b = s.withheld(Draft::message(NED, "b"), &a).await?;
+    let c = s.withheld(Draft::message(FAY, "c"), &b).await?;
+    s.alice.post(&format!("/rooms/{}/ban", escape(&s.room)), json!({ "user_id": NED })).await?;
+    [&a, &c].into_iter().try_for_each(|id| s.far.set_hidden(&s.room, id, true))?;
+    s.far.send(&s.room, Draft::message(FAY, "merge").after([&c, &b])).await?;
+    [&a, &c].into_iter().try_for_each(|id| s.far.set_hidden(&s.room, id, false))?;
+    assert_eq!(history(&s.alice, &s.room, 100).await?, ["a", "c", "merge"]);
     Ok(())
 }
 

@@ -8,6 +8,7 @@ use std::{cell::OnceCell, collections::HashSet, sync::Arc};
 use halyard_model::{GapChanges, LateEvent, MissingEvent};
 use itertools::Itertools;
 use ruma::{EventId, OwnedEventId, events::TimelineEventType};
+use rustc_hash::FxHashSet;
 
 use crate::{
     EventNo, Graph, Marks, Node,
@@ -47,7 +48,7 @@ impl Graph<'_> {
                 self.mark(pdu.id(), |marks| marks.late = true);
             }
             if let Marks { late: true, precedes, .. } = self.marks(pdu.id()) {
-                self.mark_late(pdu.references().cloned().collect(), precedes, Some(batch));
+                self.mark_late(pdu.references().cloned().collect(), precedes, false, Some(batch));
             }
         }
     }
@@ -68,6 +69,31 @@ impl Graph<'_> {
         }
     }
 
+    /// What fills a hole can be listed before a commit, but not inside one. So news that may lie behind a
+    /// hole of its own commit is listed as late too. Sync would have left it behind that hole anyway.
+    pub(crate) fn keep_news_behind_holes(&mut self) {
+        let holes = self.gaps.missing.iter().filter(|it| self.state_after(&it.id).is_none());
+        let children = FxHashSet::from_iter(holes.filter_map(|it| self.number(&it.cited_by)));
+        if children.is_empty() {
+            return;
+        }
+        let (mut deepest, mut late_news) = (0, Vec::new());
+        for index in (0..self.placed.len()).rev() {
+            let Placement { event, shown: Shown::Live, .. } = self.placed[index] else { continue };
+            let event = self.node(event);
+            // The missing parent lies between the two.
+            if event.pdu.fields.depth + 1 < deepest {
+                self.placed[index].shown = Shown::Late(None);
+                if event.is_message() && self.entry_after(&event).is_none() {
+                    late_news.push(event.id().clone());
+                }
+            } else if children.contains(&event.no) {
+                deepest = deepest.max(event.pdu.fields.depth);
+            }
+        }
+        self.late_news.extend(late_news.into_iter().rev());
+    }
+
     /// Makes news of the late redactions among the placements from `first` on, if they erase anything.
     pub(crate) fn sync_late_redactions(&mut self, first: usize) {
         for index in first..self.placed.len() {
@@ -79,7 +105,7 @@ impl Graph<'_> {
     }
 
     /// A device may hold the target, and need never page to where this would be listed.
-    fn erases_earlier_event(&self, event: &Node) -> bool {
+    pub(super) fn erases_earlier_event(&self, event: &Node) -> bool {
         let target = event.pdu.redacts(&self.rules).and_then(|id| self.find(&id));
         target
             .is_some_and(|it| it.no <= self.last_event_at_start && it.redacted_by == Some(event.no))
@@ -103,11 +129,13 @@ impl Graph<'_> {
     }
 
     /// Marks these and all that they reference, through every event that may not be in the timeline.
+    /// An event that `is_live` in this turn is their latest descendant, however long it was hidden.
     /// Returns the missing parents that nothing had led to before.
     pub(crate) fn mark_late(
         &mut self,
         mut pending: Vec<OwnedEventId>,
         precedes: Option<EventNo>,
+        is_live: bool,
         batch: Option<&Batch>,
     ) -> Vec<OwnedEventId> {
         let (mut missing, mut cleared) = (Vec::new(), Vec::new());
@@ -119,7 +147,8 @@ impl Graph<'_> {
             let mut is_new = false;
             let has_changed = self.mark(&id, |marks| {
                 is_new = !std::mem::replace(&mut marks.late, true);
-                marks.precedes = marks.precedes.into_iter().chain(precedes).min();
+                let other = precedes.filter(|_| !is_live || marks.precedes.is_none());
+                marks.precedes = marks.precedes.into_iter().chain(other).min();
             });
             if has_changed {
                 cleared.extend(held.clone().filter(|it| self.is_failed_history(it)));
@@ -238,7 +267,7 @@ impl Graph<'_> {
     pub(crate) fn follow_hidden_parents(&mut self, event: &Node, parents: &[Arc<Node>]) {
         let hidden = parents.iter().filter(|parent| may_be_hidden(parent));
         let hidden = hidden.map(|parent| parent.id().clone()).collect();
-        let missing = self.mark_late(hidden, Some(event.no), None);
+        let missing = self.mark_late(hidden, Some(event.no), true, None);
         self.passes_gap |= !missing.is_empty();
         self.note_missing(missing, event);
     }

@@ -48,7 +48,7 @@ impl Graph<'_> {
         (left != stored).then_some(left)
     }
 
-    fn as_failed_sticky(&self, event: EventNo) -> Option<FailedSticky> {
+    pub(super) fn as_failed_sticky(&self, event: EventNo) -> Option<FailedSticky> {
         let node = Some(self.node(event)).filter(|it| {
             it.verdict == Verdict::SoftFailed && it.is_message() && !is_empty_event(it)
         })?;

@@ -19,12 +19,14 @@ type Holes = Table<(OwnedRoomId, CommitNo, i64, OwnedEventId), u64>;
 const HOLES: Holes = Table::new(TableNo::Holes).undoable();
 /// For a parent that is missing or hidden, its earliest child's slot.
 const BOUNDS: Table<(OwnedRoomId, OwnedEventId), Slot> = Table::new(TableNo::ParentBounds);
-/// When each gap opened, by our clock. The one before a join has no date.
+/// When each gap opened. The one before a join has no date.
 const DATES: Table<(OwnedRoomId, CommitNo), u64> = Table::new(TableNo::GapDates);
 
 /// Any server in a room can make holes, and those past this many order nothing but their own parents.
 const MAX_HOLES_READ: usize = 10_000;
 pub(super) const MAX_GAPS_COMPARED: usize = 1_000;
+/// A hole of a false depth and date can draw in what is written for so long after it.
+const MAX_CLOCK_LEAD_MS: u64 = 60_000;
 
 pub(super) fn bound_of(rows: &Rows, room: &RoomId, parent: &EventId) -> Option<Slot> {
     let (written, slot) = BOUNDS.stamped(rows, (room, parent))?;
@@ -79,8 +81,11 @@ fn table(slot: Slot) -> Holes {
     if slot.commit == THIS_COMMIT { HOLES.without_undo() } else { HOLES }
 }
 
-pub(super) fn date_this_gap(txn: &mut Txn, room: &RoomId) {
-    DATES.put(txn, (room, THIS_COMMIT), &now_ms());
+/// Our clock dates it, unless that of its commit's events is a little ahead: their ancestors are then
+/// dated ahead too.
+pub(super) fn date_this_gap(txn: &mut Txn, room: &RoomId, written_ms: u64) {
+    let now = now_ms();
+    DATES.put(txn, (room, THIS_COMMIT), &written_ms.clamp(now, now + MAX_CLOCK_LEAD_MS));
 }
 
 /// The deepest holes of one gap.

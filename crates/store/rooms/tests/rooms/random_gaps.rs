@@ -3,7 +3,7 @@
 
 use std::collections::{BinaryHeap, HashMap, HashSet};
 
-use halyard_model::{Cursor, Event};
+use halyard_model::{Cursor, Event, now_ms};
 use halyard_protocol::{
     gaps::{Hole, ReadHoles},
     history::{Entry, ReadTimeline},
@@ -113,13 +113,30 @@ impl Play {
                 page.push(id);
             }
         }
-        let mut request = ReceiveEvents { source, ..history.push(&Vec::from_iter(&page)) };
-        for id in &page {
+        self.give(&page, source);
+    }
+
+    /// With the state before each event whose parents are neither held nor in the page. A page that
+    /// the room wants in parts is halved.
+    fn give(&mut self, page: &[OwnedEventId], source: Source) {
+        let history = &self.scene.history;
+        let mut request = history.push(&Vec::from_iter(page));
+        request.source = source.clone();
+        for id in page {
             if history.parents(id).iter().any(|it| !page.contains(it) && self.lacks(it)) {
                 history.bridge_gap(&mut request, id);
             }
         }
-        self.scene.receive(request);
+        match self.scene.partition.write(request) {
+            Err(Error::Refused { status: 413, .. }) if page.len() > 1 => {
+                let mut page = page.to_vec();
+                page.sort_by_key(|id| history.signed(id).pdu.parse::<Moment>().unwrap().depth);
+                page.chunks(page.len().div_ceil(2))
+                    .for_each(|part| self.give(part, source.clone()));
+            }
+            received => assert!(matches!(received, Ok(Received::Done { .. })), "{received:?}"),
+        }
+        self.scene.commit();
     }
 
     fn end(&self) -> Cursor {
@@ -265,4 +282,81 @@ fn nothing_is_fetched_or_listed_below_a_purge_in_whatever_order_history_comes() 
         purged += gone.len() as u64;
     }
     assert!(purged > 10 * seeds);
+}
+
+impl Play {
+    /// Adds an event on one or two recent ones, dated `ts`. It may redact any earlier message.
+    fn write(&mut self, since: usize, ts: u64) {
+        let Self { scene: Scene { history, .. }, rng, .. } = self;
+        let recent = &history.events[since.max(history.events.len().saturating_sub(3))..];
+        let count = rng.random_range(1..=2);
+        let parents = Vec::from_iter(recent.sample(rng, count).cloned());
+        let target = history.events[since..].choose(rng).filter(|id| {
+            history.signed(id).pdu.parse::<Value>().unwrap()["type"] == "m.room.message"
+        });
+        let draft = match (rng.random_range(0..8), target) {
+            (0, Some(target)) => redaction(BOB, target),
+            (1, _) => setting(ADMIN, "topic", json!({ "topic": history.events.len() })),
+            _ => message(BOB, "hello"),
+        };
+        history.add_dated(&Vec::from_iter(&parents), draft, ts);
+    }
+
+    /// Sends some of what the room lacks in one transaction. It leaves out the ancestors of listed
+    /// events, which no server could tell from a side branch, unless they are known as holes.
+    fn send_some(&mut self) {
+        let (history, holes) = (&self.scene.history, self.scene.holes());
+        let (listed, mut behind) = (self.scene.all_listed(), HashSet::new());
+        for id in history.events.iter().rev() {
+            if listed.contains(id) || behind.contains(id) {
+                behind.extend(history.references(id));
+            }
+        }
+        let mut page = history.events.clone();
+        page.retain(|id| self.lacks(id) && (!behind.contains(id) || holes.contains(id)));
+        page.retain(|_| self.rng.random_bool(0.6));
+        self.give(&page, Source::Transaction);
+    }
+
+    fn fill_a_hole(&mut self) -> Option<()> {
+        let hole = self.scene.holes().choose(&mut self.rng)?.clone();
+        self.page_from(&hole, Source::Backfill);
+        Some(())
+    }
+}
+
+/// In odd seeds the other servers' clocks are half a minute fast.
+#[test]
+fn parents_precede_children_however_many_holes_a_transaction_leaves() {
+    let seeds = std::env::var("HALYARD_SEEDS").map_or(100, |seeds| seeds.parse().unwrap());
+    let mut faults = Vec::new();
+    for seed in 0..seeds {
+        let mut play = Play::new(seed);
+        let since = play.scene.history.events.len();
+        play.scene.enter();
+        let first_ts = now_ms() + seed % 2 * 30_000 - 1_000;
+        for _ in 0..5 {
+            for _ in 0..play.rng.random_range(1..10) {
+                play.write(since, first_ts + play.scene.history.events.len() as u64);
+            }
+            play.send_some();
+            if play.rng.random_bool(0.3) {
+                play.fill_a_hole();
+            }
+        }
+        while play.fill_a_hole().is_some() {}
+
+        let (history, listed) = (&play.scene.history, play.scene.all_listed());
+        let places = HashMap::<_, _>::from_iter(listed.iter().zip(1..));
+        let mut latest_ancestors = HashMap::new();
+        for id in &history.events {
+            let latest = history.references(id).map(|it| latest_ancestors[it]).max().unwrap_or(0);
+            let is_redaction = history.signed(id).pdu.as_str().contains("m.room.redaction");
+            assert!(places.contains_key(id) || play.lacks(id) || is_redaction, "seed {seed}: {id}");
+            faults.extend(places.get(id).filter(|place| **place <= latest).map(|_| seed));
+            latest_ancestors.insert(id, places.get(id).copied().unwrap_or(latest));
+        }
+    }
+    faults.dedup();
+    assert!(faults.is_empty(), "an event precedes its ancestor in the seeds {faults:?}");
 }
