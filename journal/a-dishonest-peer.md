@@ -98,7 +98,7 @@ It was reproduced, and a claim does the same as a rejoin.
 | **Seal it if our earlier state would not have led to the new one** | Chosen. The new events that can let someone in are tried on that state with their auth events, by depth |
 
 Sealed messages are left out rather than redacted, because an honest server would keep the empty copy. The price: an
-honest join that raced a change of rules, and reaches us across a gap, seals the room too.
+honest join that raced a change of rules, and reaches us across a gap, seals the room too. Leaving them out [stopped Synapse](bugs/federation/a-sealed-message-hid-our-join.md), so that now holds only for backfill.
 
 ### Finding 9, a wrong guess
 

@@ -2,6 +2,7 @@
 
 They are the faults that random honest use still meets. Each is played between a Halyard and a
 Synapse, and between two Synapses, and must end alike.
+Two others, which Halyard mends, are played first.
 """
 
 from __future__ import annotations
@@ -181,6 +182,47 @@ async def message_is_fetched_from_a_later_joiner(
     return not (await bob.has(room, said))["content"]
 
 
+async def rename_crosses_a_kick(ann: User, bob: User, third: Server, world: World) -> None:
+    """It brings Bob back. His server must then learn of Dan, who joined behind a message of Cat's
+    while Bob was out, although only Cat's server tells it."""
+    cat, dan = await User.register(third, "cat"), await User.register(third, "dan")
+    await bob.enter("join", room := await ann.create("11"), ann.server)
+    await cat.enter("join", room, ann.server)
+
+    async def knows_of(user: User) -> bool:
+        return user.id in await bob.members(room)
+
+    await eventually("Bob knows of Cat", partial(knows_of, cat))
+    world.links[-1].holds = SEND
+    await ann.say(room, "goodbye")
+    await ann.act_on("kick", room, bob)
+    await until_out(room, cat, bob)
+    for _ in range(3):
+        await cat.say(room, "he is gone")
+    await dan.enter("join", room, cat.server)
+    rename = await bob.set_state(room, "m.room.member", bob.id, membership="join", displayname="B")
+    await eventually("Bob is back", partial(cat.has, room, rename))
+    world.links[-1].holds = None
+    await cat.say(room, "welcome back")
+    await eventually("Bob knows of Dan", partial(knows_of, dan))
+
+
+async def one_fetch_fails_behind_a_join(ann: User, bob: User, third: Server, world: World) -> None:
+    """Bob's server drops Amy's join, and must get it again although nobody speaks."""
+    amy = await User.register(ann.server, "amy")
+    async with answer_to_an_unheard_question(ann, bob, third, world) as (room, answer, to_ann):
+        to_ann.holds, to_ann.refuses = None, (FETCH,)
+        await bob.server.verdict(answer)
+        to_ann.holds, to_ann.last_held = FETCH, 0.0
+        await amy.enter("join", room, ann.server)
+        join = (await ann.state(room))["m.room.member", amy.id]
+        await eventually("Bob's server asks for its parents", lambda: to_ann.last_held)
+        to_ann.holds = None
+        assert await bob.server.verdict(join) == "dropped"
+        to_ann.refuses = ()
+        await eventually("Bob knows of Amy", partial(bob.has, room, join))
+
+
 async def main() -> None:
     async with World(in_memory=True) as world:
         servers = halyard, synapse, other = Halyard(world), Synapse(world), Synapse(world)
@@ -193,6 +235,13 @@ async def main() -> None:
             synapse.start([halyard.name, other.name], world.authority),
             other.start([halyard.name, synapse.name], world.authority),
         )
+        for mended, first, third in (
+            (rename_crosses_a_kick, synapse, halyard),
+            (one_fetch_fails_behind_a_join, halyard, synapse),
+        ):
+            ann, bob = await User.register(first, "ann"), await User.register(other, "bob")
+            await mended(ann, bob, third, world)
+            print(f"ok     {mended.__name__} parts nobody")
         for crossing in (
             message_crosses_a_stay,
             change_crosses_a_closing,

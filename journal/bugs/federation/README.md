@@ -135,3 +135,4 @@
 | [A denied server's emptied message still notifies](a-denied-message-notifies.md) | Model's reading of that fix | Open |
 | [A denied server's message was served empty too soon](a-denied-message-was-served-empty-too-soon.md) | Independent test of the last fixes | Fixed |
 | [A flood stepped over a small disk's reserve](a-flood-stepped-over-the-reserve.md) | Project's own tests, on an optimized build | Fixed |
+| [A sealed message kept our later events from Synapse](a-sealed-message-hid-our-join.md) | Random honest use | Fixed |

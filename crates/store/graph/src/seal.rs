@@ -2,7 +2,7 @@
 //!
 //! A rejoin, a claim or an old branch can bring a way into the room that our own state would have refused, such as
 //! an invite that a banned user backdated. Whoever comes in by it can invite others, so the messages
-//! held until then are sealed against every server that was not in the room.
+//! held until then are sealed against every server that was not in the room: it gets only their place in the graph.
 
 use std::collections::BTreeMap;
 

@@ -119,14 +119,19 @@ impl Graph<'_> {
         };
         let last_sealed =
             if self.server.identity.is_ours(server) { 0 } else { self.last_sealed(&members) };
+        let is_sealed = |event: &Node| event.no <= last_sealed && !event.is_state();
+        // A sealed message is left out of history, which another server may have whole. But Synapse takes
+        // no new event without its parents, and asks only its sender for them.
+        let is_history = matches!(walk, Walk::Backfill { .. });
         let events = events.iter().filter(|event| event.no <= last_readable);
-        let events = events.filter(|event| event.no > last_sealed || event.is_state());
+        let events = events.filter(|event| !(is_history && is_sealed(event)));
         let own_side =
             is_only_placing.then(|| self.side_of(&members, self.storage.departure(server)));
         let is_foreign = |event: &Node| own_side.as_ref().is_some_and(|it| !it.contains(&event.no));
-        let events = events.map(|event| match is_foreign(event) {
-            true => self.as_placed_by(event, &members),
-            false => self.as_seen_by(event, &members),
+        let events = events.map(|event| match event {
+            _ if is_sealed(event) => self.as_placed_by(event, &[]),
+            _ if is_foreign(event) => self.as_placed_by(event, &members),
+            _ => self.as_seen_by(event, &members),
         });
         Ok(GraphEvents { events: events.collect(), auth_chain: Vec::new() })
     }
@@ -310,7 +315,7 @@ impl Graph<'_> {
         }
     }
 
-    /// For a server that is out of the room. Of a message that was not meant for it, it needs only the
+    /// For a server that is out of the room, or sealed out. Of a message that was not meant for it, it needs only the
     /// place in the graph. Before version 11, what is left of a redaction would not erase its target.
     pub(crate) fn as_placed_by(&self, event: &Node, members: &[SlotNo]) -> SignedEvent {
         let pruned = event.pdu.pruned(&self.rules);

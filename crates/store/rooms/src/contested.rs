@@ -5,7 +5,7 @@ pub mod lapses;
 
 use std::time::Duration;
 
-use halyard_graph::{Contested, EventNo, Head, Server};
+use halyard_graph::{Change, Contested, EventNo, Head, Server};
 use halyard_model::{Result, now_ms};
 use halyard_partition::{Builder, Job, Table, TableNo, Txn};
 use halyard_protocol::forks::CiteContested;
@@ -16,8 +16,10 @@ use crate::turn::Turn;
 
 /// Each has one job.
 const CONTESTED: Table<(OwnedRoomId,), Contested> = Table::new(TableNo::Contested);
-/// A forked room's last event when the wait began. Each has one job.
+/// A forked room's last event when the wait began, or [`NOT_FORKED`]. Each has one job.
 const FORKED: Table<(OwnedRoomId,), EventNo> = Table::new(TableNo::Forked);
+/// The wait is only for sending a change of ours again.
+const NOT_FORKED: EventNo = 0;
 /// Every Halyard in a room sees the same silence. About so many end it, whatever the room's size.
 const CITING_SERVERS: usize = 4;
 /// A room of more is seldom silent for long.
@@ -51,10 +53,28 @@ pub fn register(builder: &mut Builder) {
     });
 }
 
-pub fn note_fork(txn: &mut Txn, room: &RoomId, head: &Head) {
-    if head.awaits_merge() && !FORKED.contains(txn, (room,)) {
-        FORKED.put(txn, (room,), &head.last_event());
+/// Begins a wait if the room is forked, or if our users have changed its state and a server may drop that
+/// for want of a third server's event.
+pub fn note_turn(server: &Server, txn: &mut Txn, room: &RoomId, head: &Head, change: &Change) {
+    let mut new = change.deltas.iter().filter_map(|delta| delta.new.as_ref());
+    let may_be_dropped = change.is_ours
+        && head.has_remote_members()
+        && new.any(|event| server.identity.is_ours(event.sender.server_name()))
+        && (3..=MAX_SERVERS_REMINDED + 1).contains(&halyard_history::servers(txn, room).len());
+    if head.awaits_merge() || may_be_dropped {
+        await_silence(txn, room, head);
+    }
+}
+
+fn await_silence(txn: &mut Txn, room: &RoomId, head: &Head) {
+    let held = FORKED.get(txn, (room,));
+    if held.is_none() {
         txn.enqueue(&AwaitSilence(room.into()));
+    }
+    // A fork takes over the wait of a change, or its merge would come a whole wait later.
+    let since = if head.awaits_merge() { head.last_event() } else { NOT_FORKED };
+    if held.is_none_or(|held| held == NOT_FORKED && since != NOT_FORKED) {
+        FORKED.put(txn, (room,), &since);
     }
 }
 
@@ -89,11 +109,11 @@ fn merge_if_silent(server: &Server, txn: &mut Txn, room: &RoomId) -> Result<()> 
     if is_silent && now_ms().is_multiple_of(rounds as u64) {
         return turn.run(|graph| graph.merge_tips(now_ms()));
     }
-    note_fork(turn.txn, room, &head);
+    await_silence(turn.txn, room, &head);
     Ok(())
 }
 
-/// For a fork that was merged by itself. Synapse has dropped that merge if one fetch of its parents failed.
+/// Synapse has dropped our merge or our change of state if one fetch of its parents failed.
 fn repeat_own_tips(server: &Server, turn: &mut Turn, room: &RoomId) -> Result<()> {
     let mut others = halyard_history::servers(turn.txn, room);
     others.retain(|other| !server.identity.is_ours(other));

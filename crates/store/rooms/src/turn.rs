@@ -123,7 +123,7 @@ impl<'a> Turn<'a> {
                 background::note(self.txn, self.room, &change);
             }
             waiting::note(self.txn, self.room, &writes);
-            contested::note_fork(self.txn, self.room, &writes.head);
+            contested::note_turn(self.server, self.txn, self.room, &writes.head, &change);
             if let tips @ 2.. = writes.head.tip_count() {
                 metrics::histogram!("halyard_room_tips").record(tips as f64);
             }
@@ -282,12 +282,12 @@ impl<'a> Turn<'a> {
         self.pass_on(server, &ids)
     }
 
-    /// Sends a server these events as it could fetch them.
+    /// Sends a server these events as it could find them in our history.
     pub fn pass_on(&mut self, server: &ServerName, ids: &[OwnedEventId]) -> Result<()> {
         if !ids.is_empty() && !self.server.identity.is_ours(server) {
             let events = self.run(|graph| {
-                let served =
-                    ids.iter().flat_map(|id| graph.serve(server, &Walk::Event(id.clone())));
+                let alone = |id: &OwnedEventId| Walk::Backfill { from: vec![id.clone()], limit: 1 };
+                let served = ids.iter().flat_map(|id| graph.serve(server, &alone(id)));
                 Ok(served.flat_map(|served| served.events).collect())
             })?;
             unsent::pass_on(self.txn, self.room, server.to_owned(), events);

@@ -98,3 +98,20 @@ fn our_event_that_ended_a_fork_is_sent_once_more_if_nothing_follows_it() {
     let sent = scene.sent_to("b.test").into_iter();
     assert_eq!(sent.filter(|it| it["content"]["body"] == "merge").count(), 2);
 }
+
+#[test]
+fn our_change_of_state_is_sent_once_more_if_a_server_may_lack_its_parents() {
+    for (has_third_server, is_state, times) in [(true, true, 2), (true, false, 1), (false, true, 1)]
+    {
+        let (mut scene, _) = Scene::joined(V11);
+        if !has_third_server {
+            scene.remote(member(BOB, BOB, "leave"));
+        }
+        let renamed = json!({"membership": "join", "body": "news"});
+        let change = draft(ANN, "m.room.member", Some(ANN), renamed);
+        scene.send(if is_state { change } else { message(ANN, "news") }).unwrap();
+        assert!(!scene.cites_after(true) && !scene.cites_after(true));
+        let sent = scene.sent_to("a.test").into_iter();
+        assert_eq!(sent.filter(|it| it["content"]["body"] == "news").count(), times);
+    }
+}

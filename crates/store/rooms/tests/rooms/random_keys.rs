@@ -307,9 +307,18 @@ impl Scene {
             let content = |it: &SignedEvent| it.pdu.parse::<Value>().unwrap()["content"].take();
             let whole = content(&self.history.signed(id));
             let (mut servers, mut sealed) = (BTreeSet::new(), BTreeSet::new());
+            let in_history = |server| {
+                served(server, Walk::Backfill { from: vec![id.clone()], limit: 1 })
+                    .map(|it| it.len())
+            };
             for server in SERVERS {
                 match served(server, Walk::Event(id.clone())).as_deref() {
                     Some([]) => sealed.insert(server),
+                    Some(_)
+                        if in_history(server) == Some(0) && in_history(LOCAL_SERVER) == Some(1) =>
+                    {
+                        sealed.insert(server)
+                    }
                     Some([event]) if content(event) == whole => servers.insert(server),
                     _ => false,
                 };

@@ -314,3 +314,31 @@ fn missing_events_end_where_the_askers_tips_or_join_have_passed() {
     assert_eq!(missing(&scene, &newest), [lacked]);
     assert!(missing(&scene, &base).contains(&old));
 }
+
+/// `Ann joins <- {goodbye <- Bob is kicked <- secret <- Amy joins, Bob is renamed}`. The rename cites a join
+/// that we hold only as state, so what was said while he was out is sealed against his server.
+#[test]
+fn a_server_that_is_sealed_out_can_still_place_what_follows() {
+    let (mut scene, fork) = Scene::joined(V11);
+    scene.remote(message(ADMIN, "goodbye"));
+    let kick = scene.remote(member(ADMIN, BOB, "leave"));
+    let secret = scene.send(message(ANN, "secret")).unwrap();
+    scene.commit();
+    let amy = format!("@amy:{LOCAL_SERVER}");
+    let join = scene.send(member(&amy, &amy, "join")).unwrap();
+    scene.commit();
+    let renamed = json!({ "membership": "join", "displayname": "B" });
+    let rename = scene.history.add(&[&fork], draft(BOB, "m.room.member", Some(BOB), renamed));
+    scene.push(&[&rename]);
+
+    let (earliest, latest) = (vec![kick], vec![join]);
+    for walk in
+        [Walk::Missing { earliest, latest, limit: 10, min_depth: 0 }, Walk::Event(secret.clone())]
+    {
+        let served = scene.ask("b.test", walk).unwrap().events;
+        assert_eq!(Vec::from_iter(served.iter().map(|it| &it.id)), [&secret]);
+        assert!(!served[0].pdu.as_str().contains("secret"));
+    }
+    let history = scene.ask("b.test", Walk::Backfill { from: vec![secret], limit: 1 });
+    assert!(history.unwrap().events.is_empty());
+}

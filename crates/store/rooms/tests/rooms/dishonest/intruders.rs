@@ -37,8 +37,10 @@ fn merged(
     let commit = scene.push(&[&side[0], &side[1], &merge]).unwrap();
     let delta = commit.deltas.iter().find(|it| it.key.key == CARA).unwrap();
     let next = scene.send(message(ANN, "next")).unwrap();
-    let is_served = [secret, next]
-        .map(|it| scene.ask("c.test", Walk::Event(it)).is_ok_and(|it| !it.events.is_empty()));
+    let is_served = [secret, next].map(|it| {
+        let served = scene.ask("c.test", Walk::Event(it));
+        served.is_ok_and(|it| it.events.iter().any(|it| it.pdu.as_str().contains(r#""body""#)))
+    });
     (delta.new.as_ref().unwrap().membership, is_served)
 }
 
