@@ -176,6 +176,9 @@ pub async fn take(
     if snapshot.meta.last_log_id < least {
         return Ok(None);
     }
+    if !can_replace(snapshot.meta.last_log_id, replica.storage.log.last()) {
+        return Err(Refusal::Busy);
+    }
     ensure_no_rival(&replica, &raft, &vote, snapshot.meta.last_log_id.into_iter())?;
     replica.custodies.lock().clear();
     let response = raft.install_full_snapshot(vote, snapshot).await.map_err(failed)?;
@@ -184,6 +187,14 @@ pub async fn take(
         blocking(move || intake.clear()).await?;
     }
     ensure_not_shunned(&replica, &vote).map(|()| Some(response))
+}
+
+/// Whether openraft 0.10.2 can install a snapshot that ends at `end` over a log that ends at `own`.
+///
+/// It does not cut off a shorter tail of a later term, which a deposed leader left. But only a leader
+/// of a still later term can have committed that snapshot, and the next listing has its first entry.
+fn can_replace(end: Option<LogId>, own: Option<LogId>) -> bool {
+    end.zip(own).is_none_or(|(end, own)| own.index >= end.index || own < end)
 }
 
 impl Incoming {
@@ -234,4 +245,19 @@ where
 {
     let call = replica.network.call_unless_silent(&node.address, message, SILENCE);
     timeout(CALL_TIMEOUT, call).await.map_err(failed)?.map_err(failed)?
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_snapshot_waits_only_while_a_shorter_log_has_a_later_term() {
+        let id = |term, index| Some(LogId::new_term_index(term, index));
+        assert!(!can_replace(id(2, 6), id(3, 2)));
+        assert!(can_replace(id(4, 7), id(3, 2)));
+        for own in [None, id(1, 2), id(2, 5), id(2, 6), id(3, 6), id(3, 9)] {
+            assert!(can_replace(id(2, 6), own), "{own:?}");
+        }
+    }
 }
