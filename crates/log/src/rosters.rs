@@ -11,7 +11,7 @@
 //!
 //! In the last two cases the leader asks the partition, and orders its answer as a [`Seed`].
 
-use std::{io, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, io, sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream};
 use halyard_cluster::{Cluster, calls::GetRoster};
@@ -23,7 +23,7 @@ use halyard_protocol::{
     history::{ReadLaterNames, ReadRoster},
 };
 use halyard_replica::{Batch, View};
-use halyard_wire::{Network, WireError};
+use halyard_wire::Network;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
@@ -257,19 +257,18 @@ pub async fn answer(
 }
 
 /// No folder shows a return to a snapshot of its filesystem, so the partition's copies are asked too.
-/// `None` if none answers, in which case the log takes no writes either.
+/// `None` unless a majority answers, since any smaller part of them may lack an acknowledged commit.
 async fn later_names(network: &Network, log: &Frontier, id: PartitionId) -> Option<Vec<Hint>> {
-    let query = ReadLaterNames(id, log.partitions.get(usize::from(id.0))?.commit);
-    let holders = log.map.partitions[usize::from(id.0)].holders();
-    let stores = holders.filter_map(|name| log.map.nodes.get(name));
-    let calls = stores.map(|it| network.call_unless_silent(&it.address, query.clone(), SILENCE));
-    let answers = join_all(Vec::from_iter(calls)).await.into_iter().filter_map(|it| match it {
-        Ok(names) => names,
-        // Release 0.4.0 cannot say.
-        Err(WireError::Unhandled) => (log.map.format() < Format(6)).then(Vec::new),
-        Err(_) => None,
+    let query = &ReadLaterNames(id, log.partitions.get(usize::from(id.0))?.commit);
+    let placement = &log.map.partitions[usize::from(id.0)];
+    let stores = placement.holders().filter_map(|name| log.map.nodes.get_key_value(name));
+    let calls = stores.map(|(name, store)| async move {
+        let names = network.call_unless_silent(&store.address, query.clone(), SILENCE).await;
+        Some((name.as_str(), names.ok()??))
     });
-    answers.reduce(|all, more| [all, more].concat())
+    let answers = BTreeMap::from_iter(join_all(Vec::from_iter(calls)).await.into_iter().flatten());
+    let is_enough = placement.has_majority(|name| answers.contains_key(name));
+    is_enough.then(|| answers.into_values().flatten().collect())
 }
 
 pub async fn keep_seeded(leader: Arc<Leader>, cluster: Cluster) {

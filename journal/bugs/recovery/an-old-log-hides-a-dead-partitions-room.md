@@ -13,17 +13,14 @@ The log lends its roster of a partition that it cannot check, if its own folders
 
 ## Fix
 
-Such a log now also asks the partition's copies whom their later commits name, adds those, and lends nothing if no copy answers. So a partition that has only lost its majority
-still holds up nobody else.
-
-One case cannot show: the only copy that is up had not got that join either. It is a return to snapshots that nothing within reach contradicts, which the limits list.
+Such a log also asks the partition's copies whom their later commits name, and adds those. At first any one copy's answer was enough, so that a partition that had only lost
+its majority held up nobody else. But that copy may be the one that missed the join, and the sync then lacked the room all the same. Now the log lends nothing until a majority has
+answered, since only a majority must hold every acknowledged commit.
 
 ## Cost
 
-After a whole restart of the log with no copy of some partition up, a worker that starts serves no sync until it gets that roster from another worker. Such a cluster already refused
-every write, which a play of the script's control confirmed.
+After a whole restart of the log while some partition has no majority, a worker that starts serves no sync until it gets that roster from another worker.
 
 ## Test
 
-`tests/known_issues/fixed/old_log_hides_a_dead_partitions_room.py`, also with `--two-die`.
-The case in which the only copy lacks the join is shown by `tests/known_issues/keeping/old_log_and_old_copy_hide_a_room.py`, which is expected to fail.
+`old_log_hides_a_dead_partitions_room.py`, also with `--two-die`, and `old_log_and_old_copy_hide_a_room.py`.

@@ -2,7 +2,7 @@
 
 The log's disks are copied as a snapshot of the filesystem would be. Ann joins her first room on a partition, whose stores then die. The
 log returns to its snapshots, and the workers restart. Her sync must list that room, or fail. With --control the log only restarts.
-With --two-die the third store stays up, and Bob, who has no room there, must be served.
+With --two-die the third store stays up. It may have missed a join, so even Bob, who has no room there, waits until a second is back.
 """
 
 # Also: --two-die
@@ -51,8 +51,12 @@ async def main() -> tuple[bool, str]:
         async def is_bob_served() -> bool:
             return (await bob.call("GET", "/sync", patience=5)).status == 200
 
-        if TWO_DIE and not await eventually(is_bob_served, 120, 0.5):
-            return True, "Bob is not served"
+        if TWO_DIE:
+            if await eventually(is_bob_served, 20, 0.5):
+                return True, "Bob is served on the word of one copy"
+            stage.trio[0].start()
+            if not await eventually(is_bob_served, 120, 0.5):
+                return True, "Bob is not served"
         is_partial = await (lacks_room() if TWO_DIE else eventually(lacks_room, 40, 1))
         return bool(is_partial), "whether her sync lacks the room"
 
