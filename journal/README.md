@@ -66,6 +66,8 @@ became of each decision.
 | [Judging leaders by progress](judging-leaders-by-progress.md) | One figure for timer, links and disk, and a probation | Stands |
 | [The archive, and copies made of files](the-archive.md) | Raft entries after a daily base of files. Rebuilds copy files too | Stands, but for who may write to it |
 | [Which cluster is the server](which-cluster-is-the-server.md) | A restored or copied cluster at other addresses reaches nothing outside | Stands |
+| [A folder at a new address](a-folder-at-a-new-address.md) | The operator says whether a node has moved or is a copy | Stands |
+| [A snapshot over a shorter tail](a-snapshot-over-a-shorter-tail.md) | A snapshot that `openraft` 0.10.2 would install wrongly is declined | Stands |
 | [Quiet groups, and an idle node's wake-ups](quiet-groups.md) | Idle groups share one roll call for each pair of nodes | Stands |
 | [Leaders whose commands queue](leaders-whose-commands-queue.md) | Such a leader hands over to a peer that does better | Stands |
 | [Starved leaders](starved-leaders.md) | A leader that is short of CPU waits for late answers | Stands |

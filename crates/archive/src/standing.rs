@@ -118,11 +118,6 @@ pub async fn ask_for_shunned(
     None
 }
 
-/// Those of when this folder last ran, unless that was with release 0.4.0.
-pub fn last_log_addresses(data_dir: &Path) -> Result<Vec<String>> {
-    Ok(read_saved(data_dir)?.map_or(Vec::new(), |saved| saved.site.log))
-}
-
 fn read_saved(data_dir: &Path) -> Result<Option<Saved>> {
     Saved::read(data_dir).context("cannot read the file `standing`")
 }
@@ -136,8 +131,6 @@ pub struct Warden {
     pub(crate) site: Site,
     /// The log's addresses when this folder last ran.
     last_log: Vec<String>,
-    /// Whether it ran on this machine and under this path, where no original can be left.
-    pub is_in_place: bool,
     pub is_copy: bool,
     has_archive: bool,
     has_recalled: CancellationToken,
@@ -189,7 +182,6 @@ impl Warden {
             by_archive: Acting::Undecided,
         });
         let last_log = saved.iter().flat_map(|saved| saved.site.log.clone()).collect();
-        let is_in_place = saved.as_ref().is_some_and(|saved| saved.site.seat == site.seat);
         let (cluster, data_dir, saved) = (OnceLock::new(), data_dir.into(), Arc::new(saved.into()));
         let warden = Arc::new(Self {
             host,
@@ -198,7 +190,6 @@ impl Warden {
             data_dir,
             site,
             last_log,
-            is_in_place,
             is_copy,
             has_archive,
             has_recalled: CancellationToken::new(),

@@ -7,6 +7,7 @@ pub mod demo;
 pub mod local;
 mod media_folder;
 mod monitor;
+mod new_address;
 pub mod node;
 pub mod process;
 mod secret_file;

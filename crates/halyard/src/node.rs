@@ -29,6 +29,7 @@ use crate::{
     config::{Config, secrets},
     media_folder,
     monitor::{self, Vitals},
+    new_address::{Note, Purpose},
     process::stop_requested,
     secret_file, signing_key, twins, upgrades,
 };
@@ -79,6 +80,7 @@ pub struct Node {
     storage: Option<(Disk, Host)>,
     folder: Option<Folder>,
     warden: Option<Arc<Warden>>,
+    address: Note,
     vitals: Vitals,
     monitor: Monitor,
     draining: CancellationToken,
@@ -99,9 +101,10 @@ impl Node {
         upgrades::mark_disk(&network, disk.clone())?;
         crate::clocks::serve(&network);
         stores::serve(&network, &config.node.data_dir);
-        twins::notice_snapshot(&config, &network).await?;
+        let (address, purpose) = admit(&config, disk.as_ref()).await?;
         let origin = Origin::of(&config.node.data_dir);
-        let is_copy = origin.is_copy();
+        // A node that has moved stands for its original, also if its files were copied.
+        let is_copy = origin.is_copy() && purpose != Some(Purpose::Move);
         let folder = disk.as_ref().map(|disk| Folder::serve(origin, disk, &network));
         let storage = disk.map(|disk| (disk.clone(), Host::new(disk, network.clone())));
         let host = storage.as_ref().map(|(_, host)| host.clone());
@@ -140,6 +143,7 @@ impl Node {
             storage,
             folder,
             warden,
+            address,
             vitals,
             monitor,
             draining,
@@ -173,14 +177,18 @@ impl Node {
             let replace_after = Duration::from_secs(config.cluster.replace_after_s.into());
             log = Some(halyard_log::start(host, network, config.bootstrap(), replace_after).await?);
         }
+        let address = &mut self.address.clone();
         if let Some(warden) = &self.warden {
-            twins::recall(config, network, warden).await?;
+            twins::recall(config, network, warden, address).await?;
         }
 
         let mut entry = halyard_model::Node::new(node.address.to_string(), node.roles.clone());
         entry.client_url = node.client_url();
         let joining = Cluster::join(network.clone(), config.seeds(), node.name.clone(), entry);
-        let cluster = twins::join(config, network, joining).await?;
+        let cluster = twins::join(config, network, address, joining).await?;
+        if node.keeps_data() {
+            address.settle(config);
+        }
         upgrades::follow_map(&cluster)?;
         log.iter().for_each(|log| log.keep_rosters(&cluster));
         self.monitor.watch_cluster(cluster.clone());
@@ -371,6 +379,17 @@ async fn listen(address: impl ToString, whom: &str) -> Result<TcpListener> {
     let listener = bound.with_context(|| format!("cannot listen for {whom} on {address}"))?;
     socket2::SockRef::from(&listener).listen(BACKLOG)?;
     Ok(listener)
+}
+
+/// Only a folder that holds a replica is tied to its address.
+async fn admit(config: &Config, disk: Option<&Disk>) -> Result<(Note, Option<Purpose>)> {
+    let Some(disk) = disk else { return Ok((Note::default(), None)) };
+    let mut note = Note::read(config)?;
+    if disk.groups()?.is_empty() && disk.partitions()?.is_empty() {
+        note.settle(config);
+    }
+    let purpose = note.admit(config).await?;
+    Ok((note, purpose))
 }
 
 pub(crate) fn open_disk(config: &Config) -> Result<Disk> {

@@ -53,10 +53,6 @@ impl Origin {
         self.write(|_| MARKED.into())
     }
 
-    pub fn is_marked_as_copy(&self) -> bool {
-        fs::read(self.0.join(FILE)).is_ok_and(|noted| noted == MARKED.as_bytes())
-    }
-
     fn write(&self, text: impl FnOnce(&Path) -> String) -> io::Result<()> {
         let draft = self.0.join(FILE).with_extension("new");
         let mut file = File::create(&draft)?;

@@ -6,9 +6,6 @@ Found by a model-run test of rehearsals. [The fix for moves in turn](moving-in-t
 
 **Cause.** The first node of a move looks the same, and the node guessed.
 
-**Fix.** It refuses to start, and names the step for each purpose. That holds for snapshots too. It still joins if another node has moved before it, or if it runs in its
-original's own folder, or if its plan keeps an address of the server's. Folder and plan are then exactly those of a move, so no node can tell.
+**Fix.** The first refused only plans with none of the server's addresses, and left the rest open. [A folder at a new address](../../a-folder-at-a-new-address.md) replaced it.
 
-**Cost.** A move to new machines in turn takes two edits of the plan.
-
-**Test.** `tests/known_issues/fixed/copy_of_a_stopped_node_joins_the_server.py`. `keeping/copy_with_a_real_address_joins.py` shows the rest.
+**Test.** `copy_of_a_stopped_node_joins_the_server.py` and `copy_with_a_real_address_joins.py`.

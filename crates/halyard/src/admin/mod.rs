@@ -11,6 +11,7 @@ mod calls;
 mod closed_names;
 mod expiry;
 mod files;
+mod folders;
 mod force;
 mod former_keys;
 mod lost;
@@ -18,7 +19,6 @@ mod redact;
 mod remote;
 mod reports;
 mod reshaping;
-mod rolled_back;
 mod rooms;
 mod secret;
 mod servers;
@@ -46,7 +46,7 @@ pub(crate) use self::{
     backup::{end_restore, open_way_back},
     calls::{Inspect, serve},
 };
-use crate::{config::Config, local};
+use crate::{config::Config, local, new_address::Purpose};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -134,6 +134,8 @@ enum Command {
     AcceptArchive,
     /// Say that the data directories of stopped nodes have returned to a snapshot
     RolledBack,
+    /// Say why the data directories of stopped nodes are to start at new addresses
+    NewAddress { purpose: Purpose },
     /// Go on without nodes or history that are gone for good. Says what that risks
     ForceRecovery {
         /// Go ahead, although acknowledged writes may be lost and every client is reset
@@ -246,7 +248,8 @@ pub async fn run(Args { config, dir, command }: Args) -> Result<()> {
             remote()?.visit().await?.decide(Decision::AcceptArchive).await?;
             println!("`halyard admin status --wait 3600` ends once the archive can be restored.");
         }
-        Command::RolledBack => rolled_back::mark(&configs()?)?,
+        Command::RolledBack => folders::mark_rolled_back(&configs()?)?,
+        Command::NewAddress { purpose } => folders::tell_purpose(&configs()?, purpose).await?,
         Command::ForceRecovery { accept_lost_writes } => {
             force::run(&remote()?, accept_lost_writes).await?;
         }

@@ -212,6 +212,12 @@ pub async fn unpack<K: DeserializeOwned>(
         node.address = free_address()?.into();
         node.client_listen = node.client_listen.map(|_| free_address()).transpose()?;
         node.admin_listen = None;
+        // As `new-address move` would, which needs the files that only a start writes here.
+        let data = folder.join("data").join(&node.name);
+        if data.exists() {
+            let note = serde_json::json!({ "told": [node.address.to_string(), "Move"] });
+            fs::write(data.join("address"), note.to_string())?;
+        }
     }
     fs::write(folder.join("plan.toml"), toml::to_string(&plan)?)?;
     Ok((server, outside, read(archive, KEPT)?))

@@ -230,6 +230,7 @@ async fn a_cluster_can_be_forced_while_a_node_that_it_needs_has_a_new_address() 
     let said = load.said();
     site.kill(&all).await?;
     site.replan(&["node-2"], &[]).await?;
+    site.admin("new-address move").await?;
     site.start(&all[..2])?;
     site.until("status", "waiting for node-3: log").await?;
     site.until("force-recovery --accept-lost-writes", "new epoch").await?;
@@ -438,6 +439,7 @@ async fn so_does_a_machine_from_before_a_restore_on_others() -> Result<()> {
     site.start(&others)?;
     site.settle().await?;
     site.replan(&["node-3"], &[]).await?;
+    site.admin("new-address move").await?;
     site.start(&["node-3"])?;
     assert_eq!(site.ended("node-3").await?.code(), Some(DISK_FAILED));
     site.start(&["node-3"])?;

@@ -22,6 +22,7 @@ async fn a_cluster_whose_nodes_all_get_new_addresses_goes_on_with_its_tokens() -
     let mut load = Load::new(&site.homeserver).await?;
     site.kill(&all).await?;
     site.replan(&all, &[]).await?;
+    site.admin("new-address move").await?;
     site.start(&all)?;
     site.settle().await?;
     load.step().await
@@ -32,7 +33,22 @@ async fn readdress(site: &mut Site, moved: &[&str], uninformed: &[&str]) -> Resu
     let old = uninformed.iter().map(|node| fs::read(site.config(node)));
     let old = old.collect::<Result<Vec<_>, _>>()?;
     site.replan(moved, &[]).await?;
+    site.admin("new-address move").await?;
     Ok(uninformed.iter().zip(old).try_for_each(|(node, old)| fs::write(site.config(node), old))?)
+}
+
+#[tokio::test]
+async fn a_cluster_whose_files_are_copied_to_new_addresses_is_the_server_once_told() -> Result<()> {
+    let all = ["node-1", "node-2", "node-3"];
+    let mut site = Site::of(&all).await?;
+    site.homeserver.register("ann").await?;
+    copy_disks(&mut site, &all).await?;
+    site.kill(&all).await?;
+    exchange_disks(&site, &all)?;
+    readdress(&mut site, &all, &[]).await?;
+    site.start(&all)?;
+    site.until("status", "Everything is in order").await?;
+    site.homeserver.login("ann").await.map(drop)
 }
 
 const WITH_THREE_LOGS: [&str; 5] = ["log-1", "log-2", "log-3", "store-1", "sync-1"];

@@ -9,7 +9,7 @@ use serde_json::json;
 
 use crate::{
     archive::{ONE, archived, archiving, files_of, restore},
-    site::{LOGS, Site, assert_refused, copy_dir, eventually, node, output},
+    site::{LOGS, STORES, Site, assert_refused, copy_dir, eventually, node, output},
 };
 
 /// With the same keys and archive, at other addresses.
@@ -72,6 +72,7 @@ async fn with_copy(nodes: &[&str]) -> Result<(Site, Site)> {
 async fn a_copy_of_three_nodes_stays_apart_from_the_running_original() -> Result<()> {
     let nodes = ["node-1", "node-2", "node-3"];
     let (site, mut copy) = with_copy(&nodes).await?;
+    copy.admin("new-address rehearsal").await?;
     for user in ["bob", "cat"] {
         copy.start(&nodes)?;
         copy.homeserver.register(user).await?;
@@ -86,6 +87,7 @@ async fn a_copy_of_three_nodes_stays_apart_from_the_running_original() -> Result
 async fn a_copy_with_nodes_outside_the_log_starts_only_once_the_original_is_gone() -> Result<()> {
     let nodes = ["sync-1", "store-1", "log-1"];
     let (mut site, mut copy) = with_copy(&nodes).await?;
+    copy.admin("new-address rehearsal").await?;
     assert_refused(output(&mut copy.node_command("log-1"), "").await, "its original still runs");
     site.kill(&nodes).await?;
     copy.start(&nodes)?;
@@ -93,23 +95,50 @@ async fn a_copy_with_nodes_outside_the_log_starts_only_once_the_original_is_gone
     copy.homeserver.login("ann").await.map(drop)
 }
 
-/// Folders that pass for the original. Those of release 0.4.0 do not say where they ran.
+/// Folders that pass for the original. Those of earlier releases do not say where they ran.
 #[tokio::test]
 async fn snapshots_of_three_nodes_are_a_rehearsal_beside_the_running_original() -> Result<()> {
     let nodes = ["node-1", "node-2", "node-3"];
-    let (mut site, mut copy) = with_copy(&nodes).await?;
+    let (site, mut copy) = with_copy(&nodes).await?;
     nodes.iter().try_for_each(|node| fs::remove_file(copy.data(node).join("origin")))?;
     fs::remove_file(copy.data("node-3").join("standing"))?;
+    fs::remove_file(copy.data("node-3").join("address"))?;
+    for node in nodes {
+        assert_refused(output(&mut copy.node_command(node), "").await, "last ran at");
+    }
+    assert_refused(copy.admin("new-address move").await, "still runs at");
+    copy.admin("new-address rehearsal").await?;
     copy.start(&nodes)?;
-    assert!(!copy.ended("node-3").await?.success());
-    site.kill(&["node-3"]).await?;
-    copy.start(&["node-3"])?;
     copy.until("status", "is a rehearsal").await?;
     copy.homeserver.register("bob").await?;
-    site.start(&["node-3"])?;
     site.settle().await?;
     assert!(site.homeserver.login("bob").await.is_err());
     Ok(())
+}
+
+/// Its folder and its plan are just those of a node that has moved.
+#[tokio::test]
+async fn a_stopped_node_joins_from_a_new_address_only_if_it_is_said_to_have_moved() -> Result<()> {
+    let mut site = Site::of(&[&LOGS[..], &STORES, &["sync-1"]].concat()).await?;
+    site.homeserver.register("ann").await?;
+    assert_refused(site.admin("new-address move").await, "no stopped node");
+    // The last two are as an earlier release left them.
+    for (node, has_note) in
+        [("log-2", true), ("store-2", true), ("log-3", false), ("store-3", false)]
+    {
+        site.stop(node).await?;
+        if !has_note {
+            fs::remove_file(site.data(node).join("address"))?;
+        }
+        site.replan(&[node], &[]).await?;
+        assert_refused(output(&mut site.node_command(node), "").await, "last ran at");
+        assert_refused(site.admin("new-address rehearsal").await, "only new addresses");
+        assert_refused(output(&mut site.node_command(node), "").await, "last ran at");
+        assert_eq!(site.admin("new-address move").await?.lines().count(), 1);
+        site.start(&[node])?;
+        site.settle().await?;
+    }
+    site.homeserver.login("ann").await.map(drop)
 }
 
 #[tokio::test]
@@ -119,6 +148,7 @@ async fn nothing_of_a_copy_that_has_partly_started_calls_the_original() -> Resul
     let status = site.settle().await?;
     let address = node(&status, "store-3").and_then(|it| it["address"].as_str()).unwrap();
     site.kill(&nodes).await?;
+    copy.admin("new-address rehearsal").await?;
     // Its first start looks whether the original runs.
     copy.start(&nodes[..1])?;
     copy.until("status", "is a rehearsal").await?;

@@ -1,7 +1,7 @@
 """A cluster that moves to new machines one node at a time goes on serving, and stays the server.
 
 1. Three nodes. The plan is given three new addresses.
-2. In turn each node is stopped, its folder is copied to its new machine, and it starts there with its new file.
+2. In turn each node is stopped, its folder is copied to its new machine, and it starts there with its new file after `new-address move`.
 3. After each, the node must serve, and Ann must be able to speak. At the end the status must be in order.
 
 With --control the plan is edited for one node at a time. With --disks the folders are moved, not copied.
@@ -40,6 +40,7 @@ async def main() -> list[str]:
                 site.copy_disks(name)
                 site.roll_back(name)
             site.hand_out(name)
+            await site.must("new-address", "move", on=name)
             site.start(name)
             if not await can_speak(ann.at(site.nodes[name].url), room):
                 faults.append(f"{name} does not serve after its move")

@@ -1,7 +1,7 @@
 """Nothing that is done on a copy at other addresses reaches the server.
 
 Of three nodes one is stopped. A copy of its folder starts alone, from a plan with three new addresses, as in a move of one node at a time.
-Ann speaks there. With --control the operator first runs `rolled-back` on the copy.
+Ann speaks there. With --control the operator first runs `new-address rehearsal` on the copy.
 """
 
 from ops import CONTROL, bodies, in_room, run, sites
@@ -20,7 +20,7 @@ async def main() -> list[str]:
         twin_of(real, twin, "")
         (real.folder / "node-1" / "copy").rename(twin.data("node-1"))
         if CONTROL:
-            await twin.must("rolled-back", on="node-1")
+            await twin.must("new-address", "rehearsal", on="node-1")
         twin.start("node-1")
 
         async def arrives() -> bool:

@@ -35,6 +35,7 @@ async def main() -> list[str]:
         twin.hand_out()
         for name in NODES:
             (real.folder / name / "copy").rename(twin.data(name))
+            await twin.must("new-address", "rehearsal", on=name)
         twin.start()
         for url in twin.urls:
             assert await bodies(ann.at(url), room) == ["first"]
@@ -44,6 +45,8 @@ async def main() -> list[str]:
             twin.nodes[name].address = next_address() if CONTROL else real.nodes[name].address
         twin.plan()
         twin.hand_out()
+        for name in NODES:
+            await twin.must("new-address", "move", on=name)
         twin.start()
 
         async def takes_over() -> bool:

@@ -47,6 +47,7 @@ async def main() -> list[str]:
         twin.hand_out()
         for name in NODES:
             (real.folder / name / "copy").rename(twin.data(name))
+            await twin.must("new-address", "rehearsal", on=name)
         await real.stop()
         twin.start(*NODES[:2])
         await asyncio.sleep(10)

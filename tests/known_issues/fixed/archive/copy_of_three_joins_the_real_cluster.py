@@ -1,7 +1,7 @@
 """A copy of the data folders that starts at other addresses is a rehearsal: what is done there does not reach the server.
 
 1. Three nodes. Ann and Bob share a room, and Bob has a pusher. The nodes are stopped, copied with `cp -a` and started again.
-2. The copies start beside them, from a plan that has only three other addresses.
+2. The copies start beside them, from a plan that has only three other addresses, after `new-address rehearsal`.
 3. The status, with the copy's file, must say that it is a rehearsal.
 4. The real node-1 is stopped for 12 s, as for a reboot, and Ann says "only a test" on the copy.
    The real node must come back, and the message must not be on the server, or be pushed.
@@ -55,6 +55,7 @@ async def main() -> list[str]:
                 await twin.must("restore", real.folder / "backup", on=name)
             else:
                 (real.folder / name / "copy").rename(twin.data(name))
+                await twin.must("new-address", "rehearsal", on=name)
         twin.start()
         await asyncio.sleep(8)
         status = (await twin.admin("status"))[1]

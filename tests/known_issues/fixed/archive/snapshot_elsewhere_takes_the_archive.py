@@ -2,7 +2,7 @@
 
 1. One node with an archive. Ann uploads a one-time key. A snapshot is taken: as in the runbook, the folder whose copy runs on is one.
 2. Ann says "later". That is archived. The server is stopped.
-3. The snapshot starts at another address, as on a new machine, with the archive in reach. 30 s pass.
+3. The snapshot starts at another address, as a node that has moved to a new machine, with the archive in reach. 30 s pass.
 4. It must be held back, and must have dropped the key. It is stopped, and the server starts again on its own disk.
 5. The server must be in order, and the archive's latest moment must hold "later".
 
@@ -42,6 +42,8 @@ async def main() -> list[str]:
             old = twin
             twin_of(real, twin, real.settings)
         snapshot.rename(old.data("node-1"))
+        if not CONTROL:
+            await old.must("new-address", "move", on="node-1")
         old.start()
         await asyncio.sleep(30)
         status, faults = (await old.admin("status"))[1], []

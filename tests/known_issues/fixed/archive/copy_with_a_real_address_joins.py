@@ -29,7 +29,12 @@ async def main() -> list[str]:
             await there.call("PUT", path, {"msgtype": "m.text", "body": "only a test"})
             return "only a test" in await bodies(ann, room)
 
-        return ["the copy has spoken in the real room"] * await eventually(has_arrived, 20 if CONTROL else 120, 0.5)
+        async def has_ended() -> bool:
+            return await has_arrived() or not twin.is_running("node-1")
+
+        await eventually(has_ended, 120, 0.5)
+        faults = ["the copy has spoken in the real room"] * await has_arrived()
+        return faults + ["the copy does not ask why it is there"] * ("new-address" not in twin.log("node-1"))
 
 
 run(main)

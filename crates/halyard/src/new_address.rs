@@ -1,0 +1,158 @@
+//! Keeps a data folder from starting at a new address until the operator has said why it is there.
+//!
+//! A node that has moved and a copy that is being tried out have the same folder, and may have the
+//! same plan. The one must join the running cluster and the other must not, so neither is guessed.
+
+use std::{collections::BTreeSet, fs, io, path::PathBuf};
+
+use anyhow::{Context, Result, bail, ensure};
+use halyard_log::Origin;
+use halyard_model::ClusterMap;
+use serde::{Deserialize, Serialize};
+
+use crate::{admin::Inspect, config::Config};
+
+const FILE: &str = "address";
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize, clap::ValueEnum)]
+pub enum Purpose {
+    /// The node has moved, and will not run at its old address again
+    Move,
+    /// The folder is a copy, and must stay apart from the cluster that it came from
+    Rehearsal,
+}
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+struct Addresses {
+    own: String,
+    /// With its own.
+    cluster: BTreeSet<String>,
+}
+
+impl Addresses {
+    fn planned(config: &Config) -> Self {
+        let own = config.node.address.to_string();
+        let others = config.bootstrap().nodes.into_values().map(|node| node.address);
+        Self { cluster: others.chain([own.clone()]).collect(), own }
+    }
+}
+
+/// What a data folder remembers of where it ran.
+#[derive(Clone, Default, PartialEq, Serialize, Deserialize)]
+pub struct Note {
+    /// Releases before format 7 noted none.
+    last: Option<Addresses>,
+    /// The operator's word, with the address that it is for. It lasts until the node has joined.
+    told: Option<(String, Purpose)>,
+}
+
+impl Note {
+    pub fn read(config: &Config) -> Result<Self> {
+        match fs::read(path(config)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Self::default()),
+            // The map stands in for a note that a crash has damaged.
+            text => Ok(serde_json::from_slice(&text?).unwrap_or_default()),
+        }
+    }
+
+    /// For a node that runs at its planned address. One with a full disk must go on.
+    pub fn settle(&mut self, config: &Config) {
+        let settled = Self { last: Some(Addresses::planned(config)), told: None };
+        if std::mem::replace(self, settled) != *self
+            && let Err(error) = self.write(config)
+        {
+            tracing::warn!("cannot write the file `{FILE}`: {error:#}");
+        }
+    }
+
+    /// Fails unless the node may start. To be called before it listens or calls another.
+    pub async fn admit(&self, config: &Config) -> Result<Option<Purpose>> {
+        let origin = Origin::of(&config.node.data_dir);
+        let purpose = self.check(config, origin.is_copy()).await?;
+        if purpose == Some(Purpose::Rehearsal) {
+            origin.mark_as_copy()?;
+        }
+        Ok(purpose)
+    }
+
+    /// Whether only the cluster's map can say where the folder ran.
+    pub fn needs_map(&self) -> bool {
+        *self == Self::default()
+    }
+
+    /// [`Self::admit`] for such a folder, before its node joins.
+    pub async fn admit_by_map(&mut self, config: &Config, map: &ClusterMap) -> Result<()> {
+        let Some(own) = map.nodes.get(&config.node.name) else { return Ok(()) };
+        let cluster = map.nodes.values().map(|node| node.address.clone()).collect();
+        let recalled =
+            Self { last: Some(Addresses { own: own.address.clone(), cluster }), told: None };
+        if let Err(refusal) = recalled.admit(config).await {
+            return recalled.write(config).and(Err(refusal));
+        }
+        Ok(())
+    }
+
+    /// Returns false if the folder last ran at this very address.
+    pub async fn tell(mut self, config: &Config, purpose: Purpose) -> Result<bool> {
+        let address = config.node.address.to_string();
+        if self.last.as_ref().is_some_and(|last| last.own == address) {
+            return Ok(false);
+        }
+        self.told = Some((address, purpose));
+        self.check(config, false).await?;
+        self.write(config).map(|()| true)
+    }
+
+    async fn check(&self, config: &Config, is_copy: bool) -> Result<Option<Purpose>> {
+        let (name, now) = (&config.node.name, Addresses::planned(config));
+        let told = self.told.as_ref().filter(|(address, _)| *address == now.own).map(|it| it.1);
+        let Some(last) = self.last.as_ref().filter(|last| last.own != now.own) else {
+            return Ok(told);
+        };
+        match told {
+            // A lone node has no cluster to join, and its copy starts as a rehearsal.
+            None if is_copy && last.cluster.len() == 1 && now.cluster.len() == 1 => {}
+            None => bail!(
+                "{name} last ran at {}, and its file now says {}. If the node has moved, run \
+                 `halyard admin new-address move`. If this folder is a copy to try things on, run \
+                 `halyard admin new-address rehearsal`. Then start it again",
+                last.own,
+                now.own
+            ),
+            Some(Purpose::Move) => ensure!(
+                !runs_at(config, &last.own).await?,
+                "{name} still runs at {}. Stop it there before you move it",
+                last.own
+            ),
+            Some(Purpose::Rehearsal) => {
+                if let Some(shared) = now.cluster.intersection(&last.cluster).next() {
+                    bail!(
+                        "a rehearsal needs a plan with only new addresses, but {name}'s has \
+                         {shared}, which belongs to the cluster that it was copied from"
+                    );
+                }
+            }
+        }
+        Ok(told)
+    }
+
+    fn write(&self, config: &Config) -> Result<()> {
+        // Another user may have written the old one.
+        let draft = path(config).with_extension("new");
+        fs::write(&draft, serde_json::to_vec(self)?)
+            .and_then(|()| fs::rename(draft, path(config)))
+            .with_context(|| format!("cannot write in {}", config.node.data_dir.display()))
+    }
+}
+
+fn path(config: &Config) -> PathBuf {
+    config.node.data_dir.join(FILE)
+}
+
+/// Over a connection of its own, so that nothing of the other cluster's reaches this node.
+async fn runs_at(config: &Config, address: &str) -> Result<bool> {
+    let network = config.network("a node that has moved")?;
+    let answer = network.call(address, Inspect).await;
+    network.close();
+    Ok(answer.is_ok_and(|node| node.name == config.node.name))
+}
