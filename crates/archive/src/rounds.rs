@@ -9,7 +9,7 @@ use std::{
 
 use anyhow::{Result, ensure};
 use halyard_cluster::{Cluster, outlet::Acting};
-use halyard_model::{Format, ReignKind};
+use halyard_model::ReignKind;
 use halyard_replica::Generation;
 use itertools::Itertools;
 use parking_lot::Mutex;
@@ -145,8 +145,7 @@ impl Leader<'_> {
         let generation = generations.max().unwrap_or_default();
         tip.take_if(|_| is_copy);
         let mut keys = tip.as_ref().and_then(|tip| tip.keys.clone()).unwrap_or_default();
-        // Until then nothing is encrypted, and an old secret is not kept.
-        keys.extend(self.objects.cipher.key_id().filter(|_| frontier.map.format() >= Format(6)));
+        keys.extend(self.objects.cipher.key_id());
         let kept = self.warden.record().await?.kept;
         let mut draft = Draft {
             objects: self.objects.clone(),

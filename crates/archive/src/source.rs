@@ -15,7 +15,7 @@ use futures::{
     future::{BoxFuture, Shared, join_all},
     stream,
 };
-use halyard_model::{CommitNo, Format, PartitionId};
+use halyard_model::{CommitNo, PartitionId};
 use halyard_partition::archiving::{Link, hash_of, head};
 use halyard_replica::{Bookmark, GroupId, Host, Source, View};
 use halyard_wire::Network;
@@ -46,17 +46,12 @@ const IDLE_LIMIT: Duration = Duration::from_secs(120);
 #[derive(Clone)]
 struct Writer {
     objects: Objects,
-    network: Network,
 }
 
 impl Writer {
-    /// Release 0.4.0 must be able to restore what a cluster of its format has written.
     async fn seal(&self, name: &str, rows: Vec<Bytes>) -> Result<Vec<Bytes>> {
         fail::fail_point!("archive.unencrypted", |_| Ok(sealed(rows.clone())));
-        match self.network.terms().format() >= Format(6) {
-            true => self.objects.encrypted(name, rows).await,
-            false => Ok(sealed(rows)),
-        }
+        self.objects.encrypted(name, rows).await
     }
 }
 
@@ -84,7 +79,7 @@ pub(crate) fn group(partition: PartitionId) -> GroupId {
 pub fn serve(network: &Network, host: &Host, objects: Objects) {
     host.keep_entries([]);
     let turn = Arc::new(Semaphore::new(1));
-    let writer = Writer { objects, network: network.clone() };
+    let writer = Writer { objects };
     let store = Arc::new(Store { host: host.clone(), writer, uploads: Mutex::default(), turn });
     let (host, idling) = (host.clone(), store.clone());
     network.on(move |Keep(bookmarks)| {

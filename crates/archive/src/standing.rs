@@ -34,7 +34,7 @@ use halyard_cluster::{
 use halyard_model::ClusterMap;
 use halyard_protocol::Declined;
 use halyard_replica::{GroupId, Host};
-use halyard_wire::{Message, Network, WireError};
+use halyard_wire::{Message, Network};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
@@ -106,11 +106,7 @@ pub async fn ask_for_shunned(
     let ask = |it| timeout(RECALLED_WITHIN, asking.call_unless_silent(it, ReadShunned, SILENCE));
     let mut replies = FuturesUnordered::from_iter(logs.iter().map(String::as_str).map(ask));
     while let Some(reply) = replies.next().await {
-        let shunned = match reply {
-            Ok(Ok(Some(shunned))) => shunned,
-            Ok(Err(WireError::Unhandled)) => BTreeSet::new(),
-            _ => continue,
-        };
+        let Ok(Ok(Some(shunned))) = reply else { continue };
         let count = shunned.len();
         confined.confine(move |address| !shunned.contains(address));
         return Some(count);
@@ -163,7 +159,7 @@ pub fn is_at_servers_site(acting: &Acting) -> bool {
 }
 
 impl Warden {
-    /// To be called before the node listens, since a node that lacks these calls is of release 0.4.0.
+    /// To be called before the node listens.
     pub fn serve(
         network: &Network,
         host: Host,
@@ -384,11 +380,8 @@ impl Warden {
         }
         // The first exchange of a term hears every node, since one original outranks any copies.
         while let Some((name, reply)) = calls.next().await.transpose()? {
-            match reply {
-                Ok(Some(theirs)) => self.take_in(theirs).await,
-                Err(WireError::Unhandled) => {}
-                Ok(None) | Err(_) => continue,
-            }
+            let Ok(Some(theirs)) = reply else { continue };
+            self.take_in(theirs).await;
             heard.push(name);
             if self.state.lock().shared_in == Some(term) && has_majority(&map, &heard) {
                 break;

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use halyard_cluster::Cluster;
-use halyard_model::{Format, agreed_ms, note_outvoted, now_ms};
+use halyard_model::{agreed_ms, note_outvoted, now_ms};
 use halyard_wire::{Message, Network};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
@@ -45,9 +45,6 @@ pub async fn follow_majority(cluster: &Cluster) {
 }
 
 async fn compare(cluster: &Cluster) {
-    if cluster.format() < Format(6) {
-        return;
-    }
     let map = cluster.map();
     let others = map.nodes.iter().filter(|(name, node)| node.live && *name != cluster.name());
     let mut others = Vec::from_iter(others.map(|(name, node)| (name, node.address.as_str())));

@@ -19,7 +19,7 @@ use futures::{
 use halyard_cluster::{SharedTail, calls::ReportLoss};
 use halyard_exchange::{Partitions, Refused};
 use halyard_model::{
-    Epoch, Error, Format, Frontier, Grant, PartitionId, Position, Record, Reign, ReignKind,
+    Epoch, Error, Frontier, Grant, PartitionId, Position, Record, Reign, ReignKind,
 };
 use halyard_protocol::Declined;
 use halyard_replica::{Doubts, Group, Leadership, ProposeError};
@@ -285,7 +285,7 @@ impl Leader {
             return Err(Declined::Failed(Error::invalid_param("a renewal needs every partition")));
         }
         let renew = Renew { map_version: renew.map_version.max(version_by_clock()), ..renew };
-        let entry = match is_vouched_for && self.frontier().map.format() >= Format(6) {
+        let entry = match is_vouched_for {
             true => Entry::RenewVouchedFor,
             false => Entry::Renew,
         };

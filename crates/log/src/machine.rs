@@ -195,7 +195,7 @@ impl Machine for LogMachine {
             (Entry::Append(_) | Entry::Reorder(_), _) if is_sealed => return Ok(Err(Sealed)),
             (Entry::Append(records) | Entry::Reorder(records), Some(frontier)) => {
                 let before = (frontier.map.version, frontier.era());
-                let (earlier, format) = (frontier.partitions.len(), frontier.map.format());
+                let (earlier, format) = (frontier.partitions.len(), frontier.map.stored_format());
                 let (run, appended) = order(frontier, records);
                 let named =
                     appended.keys().copied().chain(frontier.map.partition_ids().skip(earlier));

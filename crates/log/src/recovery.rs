@@ -7,8 +7,8 @@
 use std::{io, sync::Arc, time::SystemTime};
 
 use halyard_model::{
-    ClusterMap, Epoch, Format, Frontier, MAP_VERSION_LEAP, Ordered, PartitionId, Placement,
-    Position, ReignKind,
+    ClusterMap, Epoch, Frontier, MAP_VERSION_LEAP, Ordered, PartitionId, Placement, Position,
+    ReignKind,
 };
 use halyard_protocol::Declined;
 use halyard_replica::{Disk, Generation, GroupId};
@@ -102,7 +102,7 @@ pub(crate) fn reshaped(
     map.set_parents(parents);
     map.edit_splits(|splits| splits.due.clear());
     map.version = map_version.max(map.version) + 1;
-    if new.map.partitions.len() < old.partitions.len() && new.map.format() >= Format(6) {
+    if new.map.partitions.len() < old.partitions.len() {
         new.whole_since = old.position.next();
         new.set_last_sign_of_loss(None);
     }
@@ -265,8 +265,7 @@ mod tests {
 
     #[test]
     fn a_forcing_is_a_sign_of_loss_only_if_the_disks_disagree_and_hides_no_other() {
-        let mut map = ClusterMap::default();
-        map.raise_format(Format(6));
+        let map = ClusterMap::default();
         let (position, whole_since) = (Position(9), Position(2));
         let partitions = vec![ordered((3, &[(3, 9)]))];
         let old =

@@ -35,11 +35,9 @@ pub fn register(network: &Network, leader: &Arc<Leader>, keeper: &Arc<Keeper>) {
         leader.propose(leader.leadership()?, Entry::Reshape(reshape)).await.map(drop)
     });
     serve(network, leader, async |leader, report: ReportLoss| leader.hear(report).await);
-    serve(
-        network,
-        &Arc::new((leader.clone(), keeper.clone(), network.clone())),
-        async |log, petition: Petition| grants::hear(&log.0, &log.1, &log.2, petition).await,
-    );
+    serve(network, leader, async |leader, petition: Petition| {
+        grants::hear(&leader, petition).await
+    });
     serve(network, &Arc::new((leader.clone(), network.clone())), async |log, wanted| {
         rosters::answer(&log.0, &log.1, wanted).await
     });

@@ -92,16 +92,9 @@ pub async fn import(
         "an earlier release of Halyard began the move into this cluster, and may have left what \
          Synapse has since removed. Start again with an empty cluster"
     );
-    let log = target.call(|cluster| async move {
-        let whole_since = cluster.frontier().await?.whole_since;
-        Ok((cluster.format() >= FORMAT, whole_since))
-    });
-    let (is_new_enough, whole_since) = log.await?;
-    ensure!(
-        is_new_enough,
-        "the cluster's upgrade is unfinished. Run `halyard admin finalize` first"
-    );
-    target.whole_since = whole_since;
+    let whole_since =
+        target.call(|cluster| async move { Ok(cluster.frontier().await?.whole_since) });
+    target.whole_since = whole_since.await?;
     target.pass = now_ms().max(notes.get(PASS).map_or(0, |last| *last as u64 + 1));
     let pass = Pass::open(settings, target, stage != Stage::Ahead).await?;
     let before =

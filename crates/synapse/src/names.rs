@@ -34,9 +34,8 @@ pub async fn copy_registration_tokens(pass: &Arc<Pass>) -> Result<()> {
     let rows: Vec<(Option<u64>, u32, Option<u64>, String)> = pass.database.rows(sql, &[]).await?;
     pass.report.brought("registration tokens", rows.len());
     // A dry run has no secret to seal them with, and gets none.
-    let seal =
-        |format| Vec::from_iter(rows.iter().map(|row| token_texts::seal(format, row.3.clone())));
-    let sealed = pass.target.call(|cluster| ready(Ok(seal(cluster.format())))).await?;
+    let seal = || Vec::from_iter(rows.iter().map(|row| token_texts::seal(row.3.clone())));
+    let sealed = pass.target.call(|_| ready(Ok(seal()))).await?;
     let tokens = rows.into_iter().zip(sealed).map(
         |((uses_allowed, completed, expiry_time, text), token)| {
             // SQLite takes any number that an admin typed for "no limit".

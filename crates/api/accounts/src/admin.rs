@@ -108,9 +108,6 @@ pub async fn end_sessions_of_bridge(
     id: &str,
     is_meant: impl Fn(&UserId) -> bool,
 ) -> Result<()> {
-    if cluster.format() < EndBridgedSessions::SINCE {
-        return Ok(());
-    }
     end_sessions(cluster, &GotBy::Bridge(Life::of_bridge(id)), is_meant).await
 }
 

@@ -5,7 +5,7 @@ use std::{collections::BTreeSet, time::Duration};
 use futures::future::{try_join, try_join_all};
 use halyard_cluster::Cluster;
 use halyard_http::Services;
-use halyard_model::{Error, Format, Result};
+use halyard_model::{Error, Result};
 use halyard_protocol::{
     accounts::{NoteRemoteKeys, NoteRemoteKeysAt, QueueRemoteKeys},
     spool::Progress,
@@ -53,9 +53,6 @@ async fn note_keys(
     Services { cluster, feed, .. }: &Services,
     user: OwnedUserId,
 ) -> Result<Progress> {
-    if cluster.format() < Format(6) {
-        return cluster.write(NoteRemoteKeys { user }).await.and(Ok(Progress::Applied));
-    }
     let is_stuck = || async {
         sleep(BRIEF_WAIT).await;
         let log = feed.current();

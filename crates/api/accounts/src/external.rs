@@ -6,8 +6,8 @@
 use halyard_http::{Services, sign_on::Person};
 use halyard_model::{Error, Result, now_ms};
 use halyard_protocol::{
-    accounts::{CheckedPassword, ReadCredentials, name_in_use},
-    backing::{self, Backing, NoteBacking},
+    accounts::{ReadCredentials, name_in_use},
+    backing::{Backing, NoteBacking},
     sign_on::{CreateAccountFor, Link, ReadLink},
 };
 use ruma::{OwnedUserId, UserId};
@@ -101,11 +101,6 @@ async fn prove(
         return Err(deactivated());
     }
     let is_first = when == Vouched::BeforeTheirAccount;
-    if services.cluster.format() < backing::FORMAT {
-        let checked =
-            CheckedPassword(credentials.password_hash.filter(|_| !is_first).unwrap_or_default());
-        return Ok(Proof { user, checked });
-    }
     let Person { id, inquiry, .. } = person.clone();
     let backing = Backing { id: id.clone(), inquiry, due_ts: now_ms() };
     let checked =

@@ -10,8 +10,7 @@ use halyard_http::{
 };
 use halyard_model::{AccessToken, Added, Life, Result, Session, now_ms};
 use halyard_protocol::sign_on::{
-    EndBridgedSessions, Lineage, Refresh, RefreshForeign, Renew, Revoke, SessionOf,
-    spent_refresh_token,
+    Lineage, Refresh, RefreshForeign, Renew, Revoke, SessionOf, spent_refresh_token,
 };
 use ruma::{OwnedDeviceId, UserId, api::client::session::refresh_token};
 use serde::{Deserialize, Serialize};
@@ -53,22 +52,17 @@ impl Tokens {
         mut token: String,
         client: Option<ClientTag>,
     ) -> Self {
-        if services.cluster.format() >= EndBridgedSessions::SINCE
-            && AccessToken::bridge_in(&token).is_none()
-        {
+        if AccessToken::bridge_in(&token).is_none() {
             token = crate::sessions::name_bridge(session, &token, Life::OF_NO_BRIDGE);
         }
         let Some(client) = client else {
             return Self { access: token, refresh: None, expires_in: None };
         };
-        let first =
-            RefreshToken::first(services, token, rand::random(), session.device.clone(), client);
+        let first = RefreshToken::first(token, rand::random(), session.device.clone(), client);
         let (ts, own) = (now_ms(), first.own().expect("we have just made it"));
-        let (secret, expires_ts) =
-            (first.root.get().map(|_| rand::random()), ts + lifetime_ms(services));
-        session.token_hash =
-            secret.map_or(own.hash, |it| Session::hash_in_turn(&own.hash, it, expires_ts));
-        first.next(services, &own.user, secret, ts..expires_ts)
+        let (secret, expires_ts) = (rand::random(), ts + lifetime_ms(services));
+        session.token_hash = Session::hash_in_turn(&own.hash, secret, expires_ts);
+        first.next(services, &own.user, Some(secret), ts..expires_ts)
     }
 }
 
@@ -78,17 +72,9 @@ fn lifetime_ms(services: &Services) -> u64 {
 
 impl RefreshToken {
     /// Its session's own token is one like `token` that follows from `root`, once the format allows.
-    fn first(
-        services: &Services,
-        token: String,
-        root: u128,
-        device: OwnedDeviceId,
-        client: ClientTag,
-    ) -> Self {
-        let root = Added::if_allowed(services.cluster.format(), root);
-        let rooted = root.get().map(|root| AccessToken::rooted_in(&token, *root));
-        let token = rooted.map_or(token, |it| it.expect("we have just made it"));
-        Self { token, device, client, lineage: Lineage::default(), root }
+    fn first(token: String, root: u128, device: OwnedDeviceId, client: ClientTag) -> Self {
+        let token = AccessToken::rooted_in(&token, root).expect("we have just made it");
+        Self { token, device, client, lineage: Lineage::default(), root: Added::new(root) }
     }
 
     fn open(services: &Services, text: &str) -> Option<Self> {
@@ -118,7 +104,7 @@ impl RefreshToken {
             token: self.token,
             expires_ts: lasts.end,
             is_of_oauth: self.client.is_some(),
-            secret: secret.map(|it| Added::if_allowed(Renew::SINCE, it)).unwrap_or_default(),
+            secret: secret.map(Added::new).unwrap_or_default(),
         };
         let expires_in = Some(Duration::from_millis(lasts.end - lasts.start));
         Tokens { access: envelope.close(seal, user), refresh, expires_in }
@@ -168,25 +154,16 @@ pub async fn refresh(
     let refresh = Refresh { user: user.clone(), device, token_hash, lineage };
     let (ts, lifetime_ms) = (now_ms(), lifetime_ms(services));
     let of_old_session = || services.sign_on.lasting_seal.digest(&given.token);
-    let key = (services.cluster.format() >= Renew::SINCE)
-        .then(|| given.root.get().copied().unwrap_or_else(of_old_session));
-    let noted = match key {
-        Some(key) => {
-            let renew = Renew { user: user.clone(), key, ts, lifetime_ms, refresh };
-            services.cluster.write(renew).await
-        }
-        None => services.cluster.write(refresh).await.map(|()| ts + lifetime_ms),
-    };
+    let key = given.root.get().copied().unwrap_or_else(of_old_session);
+    let renew = Renew { user: user.clone(), key, ts, lifetime_ms, refresh };
+    let noted = services.cluster.write(renew).await;
     if noted == Err(spent_refresh_token()) {
         let revoke = Revoke { user: user.clone(), session: SessionOf::Token { hash: token_hash } };
         end_replayed(services, revoke, connection).await?;
     }
     let expires_ts = noted?;
-    let secret = key.map(|key| Renew::secret(key, expires_ts));
-    if secret.is_some() {
-        drop(timeout(WORKERS_AWAITED_FOR, services.cluster.enforce_logouts(user.as_str())).await);
-    }
-    Ok(given.next(services, &user, secret, ts..expires_ts))
+    drop(timeout(WORKERS_AWAITED_FOR, services.cluster.enforce_logouts(user.as_str())).await);
+    Ok(given.next(services, &user, Some(Renew::secret(key, expires_ts)), ts..expires_ts))
 }
 
 /// Ends a session whose spent code or refresh token has come again, since two parties hold it.
@@ -209,8 +186,7 @@ async fn refresh_foreign(services: &Services, text: &str) -> Result<Tokens> {
         AccessToken::user_of_foreign(&text.replacen("syr_", "syt_", 1), &services.server_name);
     let user = user.ok_or_else(AccessToken::foreign)?;
     let (secret, ts) = (services.sign_on.lasting_seal.digest(text), now_ms());
-    let first =
-        RefreshToken::first(services, AccessToken::issue(&user, secret), secret, "".into(), None);
+    let first = RefreshToken::first(AccessToken::issue(&user, secret), secret, "".into(), None);
     let (refresh_hash, token_hash) = (AccessToken::hash(text), AccessToken::hash(&first.token));
     let command = RefreshForeign { user: user.clone(), refresh_hash, token_hash, ts };
     let device = services.cluster.write(command).await?;

@@ -217,7 +217,7 @@ async fn register_for_bridge(
         Default::default(),
         bridge.holder_for(&user),
     )?;
-    let login = crate::sessions::for_bridge(services, &bridge.id, login);
+    let login = crate::sessions::for_bridge(&bridge.id, login);
     let (login, response) =
         answer(services, &user, (!request.inhibit_login).then_some(login), request.refresh_token);
     let create = CreateAccount { user, password_hash: None, login };

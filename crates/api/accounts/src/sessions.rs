@@ -15,7 +15,7 @@ use halyard_protocol::{
     },
     bridges::StartSessionForBridge,
     moving,
-    sign_on::{EndBridgedSessions, RedeemTicket},
+    sign_on::RedeemTicket,
 };
 use ruma::{
     DeviceId, OwnedDeviceId, OwnedUserId, UserId,
@@ -59,15 +59,8 @@ pub fn new_login(
 }
 
 /// Makes it one that ends with the bridge's removal.
-pub fn for_bridge(
-    services: &Services,
-    id: &str,
-    (mut login, token): (Login, String),
-) -> (Login, String) {
-    let token = match services.cluster.format() >= EndBridgedSessions::SINCE {
-        true => name_bridge(&mut login.session, &token, Life::of_bridge(id)),
-        false => token,
-    };
+pub fn for_bridge(id: &str, (mut login, token): (Login, String)) -> (Login, String) {
+    let token = name_bridge(&mut login.session, &token, Life::of_bridge(id));
     (login, token)
 }
 
@@ -132,9 +125,6 @@ pub(crate) async fn with_capitals(
     services: &Services,
     user: &UserId,
 ) -> Result<Option<OwnedUserId>> {
-    if services.cluster.format() < moving::FORMAT {
-        return Ok(None);
-    }
     services.read(moving::ReadSpelling { user: user.to_owned() }).await
 }
 
@@ -293,7 +283,6 @@ async fn warrant_of_bridge(
     let outside =
         || Error::refused(403, "M_EXCLUSIVE", "The user is not in this bridge's namespaces");
     let user = UserId::parse(id).ok().filter(|user| bridge.has_user(user)).ok_or_else(outside)?;
-    // A worker of format 5 would give that token an admin's rights.
     let log = services.feed.current();
     let found = services.cluster.read_each(&log, vec![user.clone()], DescribeAccounts).await?;
     if user != bridge.sender && found.iter().flatten().any(|account| account.is_admin) {
@@ -340,7 +329,7 @@ pub async fn start_session(
     };
     let new = new_login(&owner, device, display_name, life, warrant.holder())?;
     let (mut login, token) = match &warrant {
-        Warrant::Bridge { id, .. } => for_bridge(ctx, id, new),
+        Warrant::Bridge { id, .. } => for_bridge(id, new),
         _ => new,
     };
     let tokens = Tokens::first(ctx, &mut login.session, token, client);

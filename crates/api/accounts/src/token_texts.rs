@@ -2,7 +2,6 @@
 //! secret, so that no disk, backup or archive admits anyone.
 
 use halyard_http::sign_on::opened_lasting_seal;
-use halyard_model::Format;
 use halyard_protocol::accounts::RegistrationToken;
 
 /// No token has a colon.
@@ -10,11 +9,8 @@ const SEALED: &str = "sealed:";
 const PURPOSE: &str = "registration token";
 
 /// As it is to be stored.
-pub fn seal(format: Format, text: String) -> String {
-    match format >= Format(6) {
-        true => format!("{SEALED}{}", opened_lasting_seal().close(PURPOSE, &text)),
-        false => text,
-    }
+pub fn seal(text: String) -> String {
+    format!("{SEALED}{}", opened_lasting_seal().close(PURPOSE, &text))
 }
 
 pub fn is_sealed(stored: &RegistrationToken) -> bool {

@@ -10,7 +10,7 @@ use halyard_cluster::Cluster;
 use halyard_http::{Connection, Services};
 use halyard_model::{Error, Result, Role};
 use halyard_protocol::unanswered::{
-    AnnounceTry, FindUnanswered, HasForsakenTry, LeaveUnanswered, Made, SINCE, TakeUnanswered,
+    AnnounceTry, FindUnanswered, HasForsakenTry, LeaveUnanswered, Made, TakeUnanswered,
 };
 use parking_lot::Mutex;
 use quick_cache::unsync::Cache;
@@ -86,9 +86,6 @@ impl Attempt {
 
     /// What an earlier try may have made.
     pub async fn earlier(&self, services: &Services) -> Result<Option<Made>> {
-        if self.cluster.format() < SINCE {
-            return Ok(None);
-        }
         let ask = HasForsakenTry { user: self.user.clone(), request: self.request.clone() };
         let settled = async {
             let mut others = self.saying_yes(self.announce().await, &ask, SILENCE).await;
@@ -196,9 +193,7 @@ impl Attempt {
     }
 
     fn leave(&mut self) {
-        let Some(id) = self.made.take().filter(|_| self.cluster.format() >= SINCE) else {
-            return;
-        };
+        let Some(id) = self.made.take() else { return };
         let made = Made { attempt: rand::random(), id };
         let note = LeaveUnanswered { user: self.user.clone(), request: self.request.clone(), made };
         let (cluster, listing) = (self.cluster.clone(), self.listing.clone());

@@ -27,7 +27,7 @@ mod upkeep;
 use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
 use halyard_cluster::stamped;
-use halyard_model::{Added, Cursor, Error, Format, Frontier, PartitionId, Position, Result};
+use halyard_model::{Added, Cursor, Error, Frontier, PartitionId, Position, Result};
 use halyard_protocol::{
     At, Command, Stamp,
     bridges::{
@@ -143,7 +143,7 @@ impl Bridges {
 /// A stored transaction. It is not fresh if another courier began it.
 type Begun = (At<Transaction>, Option<Fresh>);
 
-/// A moment before a transaction was stored, and from format 6 on its items as they then read.
+/// A moment before a transaction was stored, and its items as they then read.
 struct Fresh {
     at: Instant,
     gathered: Option<Gathered>,
@@ -224,7 +224,7 @@ impl Courier<'_> {
                 last.is_some_and(|(_, at)| Cursor::end_of(*at) > stored)
             };
             let mut down = log.map.partition_ids().filter(|id| cluster.is_down(*id));
-            if cluster.format() >= Format(6) && down.any(is_later) {
+            if down.any(is_later) {
                 return;
             }
         }
@@ -253,14 +253,10 @@ impl Courier<'_> {
         until: Option<Cursor>,
         typing: Vec<(OwnedRoomId, Vec<OwnedUserId>)>,
     ) -> Result<Begun> {
-        let (log, format) = (self.log(), self.bridges.cluster.format());
-        let mut fresh = Fresh { at: Instant::now(), gathered: None };
-        if format >= Format(6) {
-            let until = until.unwrap_or(Cursor::end_of(log.position));
-            fresh.gathered = Some(self.gather(after, until).await?);
-        }
-        let (until, names) = (fresh.gathered.as_ref().map(|it| it.end), fresh.gathered.iter());
-        let names = names.flat_map(|it| &it.names).map(|(_, name)| *name).collect();
+        let (log, at) = (self.log(), Instant::now());
+        let gathered = self.gather(after, until.unwrap_or(Cursor::end_of(log.position))).await?;
+        let (until, names) = (gathered.end, gathered.names.iter().map(|(_, name)| *name).collect());
+        let fresh = Fresh { at, gathered: Some(gathered) };
         self.heard.send_modify(|heard| heard.begun = None);
         let briefing = self.heard.borrow().briefing;
         // Random, so that neither a restore nor an earlier homeserver has used it.
@@ -272,10 +268,10 @@ impl Courier<'_> {
             epoch: log.epoch,
             after,
             typing,
-            until: until.map(|it| Added::if_allowed(format, it)).unwrap_or_default(),
-            home: Added::if_allowed(format, home.clone().unwrap_or_else(first_home)),
-            marks: Added::if_allowed(format, self.heard.borrow().marks(names)),
-            briefing: briefing.map(|it| Added::if_allowed(format, it)).unwrap_or_default(),
+            until: Added::new(until),
+            home: Added::new(home.clone().unwrap_or_else(first_home)),
+            marks: Added::new(self.heard.borrow().marks(names)),
+            briefing: briefing.map(Added::new).unwrap_or_default(),
         };
         let (owner, bridge) = (self.number.owner(), self.number);
         let begin = BeginTransaction { owner, bridge, follows, next: value.clone() };
@@ -334,10 +330,7 @@ impl Courier<'_> {
             };
             self.note_departures(&items);
             let (had_any, json) = (!items.is_empty(), body::render(&items, typing));
-            if !body::fits(json.as_deref())
-                && items.len() > 1
-                && self.bridges.cluster.format() >= Format(6)
-            {
+            if !body::fits(json.as_deref()) && items.len() > 1 {
                 return Ok(Delivery::FitsOnlyUntil(body::cut(&items, typing)));
             }
             let sent = names.into_iter().zip(items).map(|((partition, value), item)| {

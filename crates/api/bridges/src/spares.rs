@@ -3,7 +3,7 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, future::join_all, stream::FuturesUnordered};
-use halyard_model::{Era, Format, Frontier, Hint, Position, Result, Role};
+use halyard_model::{Era, Frontier, Hint, Position, Result, Role};
 use halyard_protocol::{
     bridges::{
         KeepSpareRegistry, REGISTRY, ReadRegistry, ReadSpareRegistry, Registry, SpareRegistry,
@@ -65,7 +65,6 @@ impl Bridges {
         if is_newest(0) {
             return Some(Arc::default());
         }
-        (self.cluster.format() >= Format(6)).then_some(())?;
         let log = &*self.feed.current();
         let read = |keeper| self.cluster.read(log, ReadSpareRegistry { keeper });
         let up = keepers().filter(|keeper| !self.is_down(keeper.as_str()));
@@ -83,7 +82,6 @@ impl Bridges {
 
     /// Returns as of when it was read, if every keeper now has it. A worker that finds none only waits.
     pub(crate) async fn spread_spares(&self) -> Option<(Era, Position)> {
-        (self.cluster.format() >= Format(6)).then_some(())?;
         let spreading = async {
             self.worker.pass_fence().await.ok()?;
             let spare = &self.dated_registry().await.ok()?;

@@ -11,7 +11,7 @@ use std::time::Duration;
 use halyard_cluster::stamped;
 use halyard_http::Ctx;
 use halyard_identity::rules_of;
-use halyard_model::{Format, Membership, Result};
+use halyard_model::{Membership, Result};
 use halyard_protocol::{
     errands::{NoteUnheard, ReadLocalMembers, Task},
     inbox::ReadHeldInvite,
@@ -75,13 +75,11 @@ pub async fn follow(
             _ => {}
         }
     }
-    if ctx.cluster.format() >= Format(6) {
-        let denied = match denials > 0 && denials == asked.len() {
-            true => denied_joins(question, &asked).await?.unwrap_or_default(),
-            false => Vec::new(),
-        };
-        ctx.cluster.write(NoteUnheard { room: room.into(), denied }).await?;
-    }
+    let denied = match denials > 0 && denials == asked.len() {
+        true => denied_joins(question, &asked).await?.unwrap_or_default(),
+        false => Vec::new(),
+    };
+    ctx.cluster.write(NoteUnheard { room: room.into(), denied }).await?;
     if let Some((server, tips)) = tips {
         unless_refused(take_tips(ctx, room, server, tips).await)?;
     }

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use halyard_http::Ctx;
 use halyard_identity::rules_of;
-use halyard_model::{Format, Membership, Result};
+use halyard_model::{Membership, Result};
 use halyard_peers::Pdu;
 use halyard_protocol::{
     errands::{ReadFormerMembers, ReadLocalMember},
@@ -57,7 +57,7 @@ pub async fn follow_or_settle(
 
 /// One attempt, `age` after our last user went.
 async fn settle(ctx: &Ctx, room: &RoomId, age: Duration) -> Result<()> {
-    if ctx.cluster.format() < Format(6) || age > ASKED_FOR {
+    if age > ASKED_FOR {
         return Ok(());
     }
     let is_blocked = ctx.read(ReadBlock { room: room.into() }).await?.is_some();

@@ -4,7 +4,7 @@
 //! device. It finds that user joined when it next comes in through a host, and does not make up for that.
 
 use halyard_http::Services;
-use halyard_model::{Format, Result};
+use halyard_model::Result;
 use halyard_protocol::{forks::ReadJoinedBefore, history::NoteKeyChange};
 use ruma::{OwnedEventId, RoomId};
 
@@ -14,7 +14,7 @@ pub async fn doubt_devices(
     room: &RoomId,
     joins: Vec<OwnedEventId>,
 ) -> Result<()> {
-    if joins.is_empty() || services.cluster.format() < Format(6) {
+    if joins.is_empty() {
         return Ok(());
     }
     for user in services.read(ReadJoinedBefore { room: room.into(), joins }).await? {

@@ -15,7 +15,7 @@ use std::{
 use futures::{StreamExt, TryStreamExt, stream};
 use halyard_cluster::{paid_by, stamped, unless};
 use halyard_http::Ctx;
-use halyard_model::{Error, Format, Frontier, PartitionId, Result};
+use halyard_model::{Error, Frontier, PartitionId, Result};
 use halyard_protocol::{
     Stamp,
     spool::{
@@ -50,9 +50,6 @@ pub async fn take_or_keep(
     load: Load,
 ) -> Result<(Verdicts, Progress)> {
     let cluster = &ctx.cluster;
-    if cluster.format() < Format(6) {
-        return take(ctx, origin, load).await;
-    }
     // Events and receipts find their own order, so only mail must be sure to see every spool.
     let has_mail = has_mail(&load);
     if has_mail {
@@ -124,7 +121,7 @@ impl Tasks for Spools {
     type Id = Spool;
 
     async fn list(&self, log: &Frontier, on: PartitionId, slots: &[Slot]) -> Result<Vec<Spool>> {
-        match slots.contains(&on.0) && log.map.format() >= Format(6) {
+        match slots.contains(&on.0) {
             true => self.ctx.cluster.read_partition(log, on, ListSpools).await,
             false => Ok(Vec::new()),
         }

@@ -325,7 +325,7 @@ impl<R: IncomingRequest + 'static> Client<R> {
         if is_suspended && !crate::suspension::allows::<R>(&incoming.path_args) {
             return Err(Error::suspended());
         }
-        services.quotas.admit_user::<R>(&services.cluster, &user, &incoming)?;
+        services.quotas.admit_user::<R>(&user, &incoming)?;
         let (headers, extensions) = (incoming.request.headers(), incoming.request.extensions());
         crate::limiter::familiar::note(
             &user,

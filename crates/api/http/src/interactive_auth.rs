@@ -11,7 +11,7 @@
 
 use std::any::TypeId;
 
-use halyard_model::{Error, Format, Result, Session};
+use halyard_model::{Error, Result, Session};
 use ruma::{
     api::client::{
         account::{change_password, deactivate, register},
@@ -77,15 +77,11 @@ pub struct AuthSession<'a> {
 
 impl<'a> AuthSession<'a> {
     /// Completes the request's body from the session that it names, if any.
-    pub fn resume<R: 'static>(
-        seal: &'a Seal,
-        format: Format,
-        incoming: &mut Incoming,
-    ) -> Result<Self> {
+    pub fn resume<R: 'static>(seal: &'a Seal, incoming: &mut Incoming) -> Result<Self> {
         let word = word_of::<R>().unwrap_or_default();
         let token = incoming.access_token().map(|token| token.hash).unwrap_or_default();
         // A refresh changes the rest of the hash.
-        let token = if format >= Format(6) { Session::name(&token) } else { &token };
+        let token = Session::name(&token);
         let purpose = json!([word, incoming.path_args, token]).to_string();
         let mut session = Self { seal, word, purpose, fields: None, id: None };
         if incoming.request.body().len() > MOST_READ_BYTES {

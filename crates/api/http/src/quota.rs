@@ -4,7 +4,7 @@ use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use halyard_cluster::{Cluster, name_payer, paid_by, payer};
 use halyard_model::{Error, PartitionId, Result};
-use halyard_protocol::{Command, Payer, Sender, Usage, accounts::OverQuota};
+use halyard_protocol::{Command, Payer, Usage, accounts::OverQuota};
 use http::Method;
 use parking_lot::RwLock;
 use ruma::{
@@ -95,7 +95,6 @@ impl Quotas {
 
     pub(crate) fn admit_user<R: IncomingRequest + 'static>(
         &self,
-        cluster: &Cluster,
         user: &UserId,
         incoming: &Incoming,
     ) -> Result<()> {
@@ -115,7 +114,7 @@ impl Quotas {
             }
             self.needs.check_many(user.as_str(), (bytes + ROWS_BYTES) as u32 >> 10)?;
         }
-        Self::bill(cluster, payer, || if is_free() { 0 } else { bytes + ROWS_BYTES });
+        name_payer(payer);
         Ok(())
     }
 
@@ -175,7 +174,7 @@ impl Quotas {
         commit: impl Future<Output = Result<()>>,
     ) -> Result<()> {
         let payer = |usage| Payer::account(user, usage);
-        if bytes < LARGE_BYTES || cluster.format() < Sender::PAYS {
+        if bytes < LARGE_BYTES {
             return paid_by(Some(payer(Usage::SmallJoins)), commit).await;
         }
         let (deposit, rows) = (payer(Usage::Deposit), (bytes * ROWS_PER_FETCHED) as i64);
@@ -234,16 +233,8 @@ impl Quotas {
             return Err(Error::Overloaded { retry_after_ms: SERVERS_RETRY_MS });
         }
         self.require_room(cluster, incoming.path_args.first().filter(|it| it.starts_with('!')))?;
-        Self::bill(cluster, payer, || incoming.request.body().len());
+        name_payer(payer);
         Ok(())
-    }
-
-    /// Until stores can be told of payers, a request costs its `estimate`.
-    fn bill(cluster: &Cluster, payer: Payer, estimate: impl FnOnce() -> usize) {
-        match cluster.format() >= Sender::PAYS {
-            true => name_payer(payer),
-            false => cluster.charge(&payer, payer.as_ref(), estimate() as i64),
-        }
     }
 }
 

@@ -120,13 +120,7 @@ impl Routes {
     {
         let method = MethodFilter::try_from(X::Request::METHOD).expect("a standard method");
         let handle = move |ctx: Ctx, mut incoming: Incoming| async move {
-            let resume = || {
-                AuthSession::resume::<X::Request>(
-                    ctx.brief_seal(),
-                    ctx.cluster.format(),
-                    &mut incoming,
-                )
-            };
+            let resume = || AuthSession::resume::<X::Request>(ctx.brief_seal(), &mut incoming);
             let session = interactive_auth::is_asked_by::<X::Request>().then(resume).transpose()?;
             let handle = |extracted| handler(ctx.clone(), extracted);
             let answer = match X::IS_ORDERED && X::Request::METHOD != http::Method::GET {

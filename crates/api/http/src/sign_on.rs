@@ -7,7 +7,7 @@
 use std::{sync::OnceLock, time::Duration};
 
 use futures::future::BoxFuture;
-use halyard_model::{AccessToken, Added, Format, Result, Session, Shard};
+use halyard_model::{AccessToken, Added, Result, Session, Shard};
 use halyard_protocol::{backing::Inquiry, sign_on::ExternalId};
 use ruma::UserId;
 use serde::{Deserialize, Serialize};
@@ -18,9 +18,8 @@ use crate::{Seal, Services};
 static LASTING_SEAL: OnceLock<Seal> = OnceLock::new();
 
 pub struct SignOn {
-    /// One of these is the [brief seal](Services::brief_seal).
+    /// The [brief seal](Services::brief_seal).
     pub seal_of_both_keys: Seal,
-    pub seal_of_signing_key: Seal,
     /// For what must outlast a change of keys. Nothing under it may be worth forging.
     pub lasting_seal: &'static Seal,
     pub token_lifetime: Duration,
@@ -33,12 +32,9 @@ pub struct SignOn {
 
 impl Services {
     /// For what proves who someone is. That lasts minutes, and ends with the signing key. Forging it
-    /// takes the founding secret too, but for as long as workers of format 5 must open it.
+    /// takes the founding secret too.
     pub fn brief_seal(&self) -> &Seal {
-        match self.cluster.format() >= Format(6) {
-            true => &self.sign_on.seal_of_both_keys,
-            false => &self.sign_on.seal_of_signing_key,
-        }
+        &self.sign_on.seal_of_both_keys
     }
 }
 
@@ -60,7 +56,7 @@ pub trait Directory: Send + Sync {
 pub struct Person {
     pub id: ExternalId,
     pub display_name: Option<String>,
-    /// The pages of format 5 carry a person without it.
+    /// A page carries it beside the person.
     #[serde(skip)]
     pub inquiry: Inquiry,
 }

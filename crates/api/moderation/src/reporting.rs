@@ -2,7 +2,7 @@
 
 use halyard_cluster::unless;
 use halyard_http::{ApiResult, Client, Ctx, Routes};
-use halyard_model::{Error, Format, Membership, Result};
+use halyard_model::{Error, Membership, Result};
 use halyard_protocol::{
     Viewer,
     history::{ReadEvent, RoomOf},
@@ -24,8 +24,7 @@ async fn file(ctx: &Ctx, report: Report) -> Result<()> {
         return Err(Error::too_large(format!("A reason has at most {LONGEST_REASON_BYTES} bytes")));
     }
     let (cluster, partition) = (&ctx.cluster, ctx.cluster.partition_of(REPORTS));
-    let has_other_way = || cluster.format() >= Format(6) && cluster.is_down(partition);
-    match unless(has_other_way, cluster.write(FileReport(report.clone()))).await {
+    match unless(|| cluster.is_down(partition), cluster.write(FileReport(report.clone()))).await {
         Some(filed) => filed,
         None => cluster.write(FileReportLater(report)).await.map_err(Error::in_doubt),
     }

@@ -7,7 +7,7 @@ use std::{sync::Arc, time::Duration};
 
 use futures::{FutureExt, StreamExt, future::join_all, stream::FuturesUnordered};
 use halyard_cluster::{Cluster, Feed};
-use halyard_model::{Format, Frontier, Hint, Result, Role};
+use halyard_model::{Frontier, Hint, Result, Role};
 use halyard_peers::Peers;
 use halyard_protocol::{
     server_policy::{
@@ -48,9 +48,7 @@ async fn spread(cluster: &Cluster) {
         let all = Vec::from_iter(keepers().filter(|_| edition > 0).map(give));
         Result::<_>::Ok(join_all(all).await)
     };
-    if cluster.format() >= Format(6) {
-        drop(Box::pin(timeout(COPIES_WAIT, spreading)).await);
-    }
+    drop(Box::pin(timeout(COPIES_WAIT, spreading)).await);
 }
 
 /// For an upgrade, a restore, and a change that was cut short.

@@ -2,7 +2,7 @@
 
 use halyard_account_api::{registration_token_hash, token_texts};
 use halyard_cluster::Cluster;
-use halyard_model::{Error, Format, Result};
+use halyard_model::{Error, Result};
 use halyard_protocol::accounts::{
     CreateRegistrationToken, DeleteRegistrationToken, ListRegistrationTokens,
     ReadRegistrationToken, RegistrationToken, SealRegistrationToken,
@@ -50,21 +50,17 @@ pub(crate) async fn create(cluster: &Cluster, token: RegistrationToken) -> Resul
         return Err(Error::invalid_param("A token cannot be named `new`"));
     }
     let token_hash = registration_token_hash(&token.token);
-    let token =
-        RegistrationToken { token: token_texts::seal(cluster.format(), token.token), ..token };
+    let token = RegistrationToken { token: token_texts::seal(token.token), ..token };
     cluster.write(CreateRegistrationToken { token_hash, token, replaces: false }).await
 }
 
-/// Seals those that were stored before the cluster's `format` allowed that.
-pub async fn seal_earlier(cluster: &Cluster, format: Format) -> Result<()> {
-    if format < Format(6) {
-        return Ok(());
-    }
+/// Seals those that a release before format 6 stored in the clear.
+pub async fn seal_earlier(cluster: &Cluster) -> Result<()> {
     let all = read_all(cluster, ListRegistrationTokens).await?.concat();
     let seals =
         all.into_iter().filter(|it| !token_texts::is_sealed(it)).map(|it| SealRegistrationToken {
             token_hash: registration_token_hash(&it.token),
-            sealed: token_texts::seal(format, it.token),
+            sealed: token_texts::seal(it.token),
         });
     write_all(cluster, seals.collect()).await.map(drop)
 }

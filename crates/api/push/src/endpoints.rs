@@ -3,7 +3,7 @@
 use futures::future::try_join_all;
 use halyard_cluster::unless;
 use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes, Services, check_choice};
-use halyard_model::{Error, Format, Json, Result};
+use halyard_model::{Error, Json, Result};
 use halyard_protocol::push::{
     FindPushers, ListPushers, Pusher, PusherId, SetPusher, SignPushKey, sign_of_key,
 };
@@ -50,10 +50,8 @@ async fn set(ctx: Ctx, request: Client<set::Request>) -> ApiResult<set::Response
     if settings.as_str().len() > SETTINGS_BYTES {
         return Err(Error::too_large(format!("A pusher has at most {SETTINGS_BYTES} bytes")).into());
     }
-    if ctx.cluster.format() >= Format(6) {
-        let sign = sign_of_key(&id.app, &id.key);
-        ctx.cluster.write(SignPushKey { user: id.user.clone(), sign }).await?;
-    }
+    let sign = sign_of_key(&id.app, &id.key);
+    ctx.cluster.write(SignPushKey { user: id.user.clone(), sign }).await?;
     let (log, set_ts) = (ctx.feed.current(), MilliSecondsSinceUnixEpoch::now().get().into());
     let (since, cursor) = (log.position, log.position);
     let pusher = Some((Pusher { device, settings, set_ts, since, cursor }, log.epoch));

@@ -6,10 +6,9 @@ use halyard_account_api::{claim_alias, unanswered::Attempt};
 use halyard_cluster::unless;
 use halyard_federation::{invite_or_keep_trying, member_event};
 use halyard_http::{ApiResult, Client, Ctx, Services};
-use halyard_model::{Cursor, Error, Event, Format, Membership, Result, SignedEvent, StateKey};
+use halyard_model::{Cursor, Error, Event, Membership, Result, SignedEvent, StateKey};
 use halyard_protocol::{
     accounts::DeleteAlias,
-    finding::SetListed,
     history::{ReadTimeline, RoomOf},
     rooms::{AbandonRoom, CreateListedRoom, CreateRoom, Draft},
 };
@@ -73,13 +72,7 @@ pub async fn create_room(ctx: Ctx, request: Client<Request>) -> ApiResult<Respon
     }
     let command = CreateRoom { room: room.clone(), version: new_room.version, create, drafts };
     let is_public = body.visibility == Visibility::Public;
-    let is_listed_at_once = is_public && ctx.cluster.format() >= Format(6);
-    attempt.make(room.as_str(), make(&ctx, &user, alias, command, is_listed_at_once)).await?;
-
-    if is_public && !is_listed_at_once {
-        let listing = SetListed { room: room.clone(), is_listed: true };
-        ctx.cluster.write(listing).await.map_err(Error::unavailable)?;
-    }
+    attempt.make(room.as_str(), make(&ctx, &user, alias, command, is_public)).await?;
     attempt.during(invite_remotes(&ctx, &room, remote_invites)).await?;
     Ok(attempt.answer(Response::new(room)))
 }

@@ -7,7 +7,7 @@ mod sending;
 use halyard_http::{
     ApiError, ApiResult, Client, Ctx, JsonReply, Repeatable, Routes, Sender, endpoint,
 };
-use halyard_model::{Added, Error, Format, Result, Transaction};
+use halyard_model::{Added, Error, Result, Transaction};
 use halyard_protocol::{
     delayed::{
         CancelDelayed, Claim, ClaimDelayed, DelayId, MAX_DELAY_MS, Outcome, Privileges,
@@ -94,10 +94,6 @@ pub async fn schedule(
     privileges: Privileges,
 ) -> ApiResult<JsonReply<Taken>> {
     check_delay(delay_ms)?;
-    if privileges.timestamp.is_some() && ctx.cluster.format() < Format(6) {
-        let message = "A delayed event cannot have `ts` until the server's upgrade is finalized";
-        return Err(Error::invalid_param(message).into());
-    }
     if invitee(&draft)?.is_some_and(|user| !ctx.is_local(user)) {
         return Err(Error::invalid_param("An invite to another server cannot be delayed").into());
     }
@@ -114,7 +110,7 @@ pub async fn schedule(
         let is_retry = error.is_refusal() && !ctx.read(earlier).await?.is_empty();
         return if is_retry { Ok(JsonReply(Taken::DelayId(name))) } else { Err(error.into()) };
     }
-    let privileges = Added::if_allowed(ctx.cluster.format(), privileges);
+    let privileges = Added::new(privileges);
     match ctx
         .cluster
         .write(ScheduleDelayed { id, room, draft, delay_ms, sticky_ms, privileges })
@@ -200,10 +196,9 @@ async fn send_now(ctx: &Ctx, id: DelayId) -> Result<()> {
         let draft = Draft { sender: id.user.clone(), kind, state_key, content };
         check_allowed(ctx, &delayed.room, draft).await?;
     }
-    let asked = ctx.feed.current().position;
     match ctx.cluster.write(ClaimDelayed { id: id.clone(), even_if_early: true }).await? {
         Claim::Granted(event) | Claim::GrantedFreely(event) => {
-            match sending::send_claimed(ctx, id, *event, asked).await? {
+            match sending::send_claimed(ctx, id, *event).await? {
                 Outcome::Failed(refusal) => Err(refusal),
                 _ => Ok(()),
             }

@@ -5,7 +5,7 @@ use std::cmp::Reverse;
 use futures::future::join_all;
 use halyard_account_api::{ask_server, moderates};
 use halyard_http::{ApiResult, Client, Ctx, Open, Routes, Services, check_choice};
-use halyard_model::{Error, Format, Result};
+use halyard_model::{Error, Result};
 use halyard_protocol::finding::{
     DescribeRoom, ListNetworks, Rank, ReadDirectory, SetListed, SetListedOnNetwork,
 };
@@ -52,12 +52,10 @@ pub async fn move_listings(services: &Services, old: &RoomId, new: &RoomId) -> R
             services.cluster.write(SetListed { room, is_listed }).await?;
         }
     }
-    if services.cluster.format() >= Format(6) {
-        for network in services.read(ListNetworks { room: old.to_owned() }).await? {
-            for (room, is_listed) in moves() {
-                let network = network.clone();
-                services.cluster.write(SetListedOnNetwork { room, network, is_listed }).await?;
-            }
+    for network in services.read(ListNetworks { room: old.to_owned() }).await? {
+        for (room, is_listed) in moves() {
+            let network = network.clone();
+            services.cluster.write(SetListedOnNetwork { room, network, is_listed }).await?;
         }
     }
     Ok(())

@@ -1,17 +1,15 @@
 //! Answers that list a room's state, however many keys it has.
 
 use futures::{Stream, StreamExt, TryStreamExt, stream};
-use halyard_http::{Listed, MaybeStreamed, unless_large, whole_or_deferred};
+use halyard_http::{Listed, MaybeStreamed, unless_large};
 use halyard_model::{Position, Result};
-use halyard_protocol::{deferred::PAGED_FROM, history::State};
+use halyard_protocol::history::State;
 
 use crate::reader::{Reader, Select};
 
 /// How an answer `R` is made of items `T`.
 pub struct Listing<T, R> {
     pub non_members: bool,
-    /// Its items have whole contents, so those can be deferred.
-    pub may_defer: bool,
     pub whole: fn(Vec<T>) -> R,
     /// What stands before and after the items of one that is paged.
     pub frame: [&'static str; 2],
@@ -25,18 +23,11 @@ impl<T: Send + 'static, R> Listing<T, R> {
         at: Option<Position>,
         items: impl Fn(&Reader, State) -> Vec<T> + Send + Sync + 'static,
     ) -> Result<Listed<R>> {
-        let Self { non_members, may_defer, whole, frame, write } = self;
-        let read = || {
-            reader.state_and_deleted(at, if non_members { Select::All } else { Select::Members })
-        };
-        let read = match reader.ctx.cluster.format() >= PAGED_FROM {
-            true => unless_large(read()).await?.map(|state| (state, None)),
-            false if may_defer => Some(whole_or_deferred(read).await?),
-            false => Some((read().await?, None)),
-        };
-        if let Some((state, tag)) = read {
+        let Self { non_members, whole, frame, write } = self;
+        let select = if non_members { Select::All } else { Select::Members };
+        if let Some(state) = unless_large(reader.state_and_deleted(at, select)).await? {
             let response = whole(items(&reader, state));
-            return Ok(Listed::Whole(MaybeStreamed(reader.ctx, tag, response)));
+            return Ok(Listed::Whole(MaybeStreamed(reader.ctx, None, response)));
         }
         let pages = reader.state_in_pages(at, [non_members, true], items).await?;
         Ok(paged(frame.map(String::from), pages, write))

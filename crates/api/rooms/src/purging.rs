@@ -66,9 +66,6 @@ pub fn apply_retention(cluster: Cluster, policy: Option<Policy>) {
 }
 
 async fn make_rounds(cluster: &Cluster, partition: PartitionId, policy: Option<Policy>) {
-    while cluster.format() < CountTime::SINCE {
-        sleep(SHORTEST_PAUSE).await;
-    }
     let usual = policy.map_or(LONGEST_PAUSE, |it| Duration::from_millis(it.min_ms / 24));
     // The first pauses are short, since one that a restart cuts short is not counted.
     let mut pause = if policy.is_some() { Duration::ZERO } else { LONGEST_PAUSE };

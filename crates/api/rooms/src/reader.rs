@@ -200,7 +200,7 @@ impl Reader {
         if let Some(ordering) = text.and_then(synapse_ordering) {
             let writers = text.into_iter().flat_map(synapse_writers).collect();
             let bearing = Bearing { writers, depth: text.and_then(synapse_depth), is_upper_bound };
-            let bearing = Added::if_allowed(self.ctx.cluster.format(), bearing);
+            let bearing = Added::new(bearing);
             let find = FindMoved { room: self.room.clone(), ordering, bearing };
             let next = self.ctx.cluster.read(&self.frontier, find).await?;
             return Ok(Some(next.map_or(

@@ -49,7 +49,6 @@ async fn all_state(ctx: Ctx, request: Client<all::Request>) -> ApiResult<Listed<
     let reader = Reader::open(ctx, body.room_id, user).await?;
     let listing = Listing {
         non_members: true,
-        may_defer: true,
         whole: all::Response::new,
         frame: ["[", "]"],
         write: |event| event.json().to_string(),
@@ -101,7 +100,6 @@ async fn members(
     };
     let listing = Listing {
         non_members: false,
-        may_defer: true,
         whole: members::Response::new,
         frame: [r#"{"chunk":["#, "]}"],
         write: |event| event.json().to_string(),
@@ -122,7 +120,6 @@ async fn joined_members(
     }
     let listing = Listing {
         non_members: false,
-        may_defer: false,
         whole: |profiles| joined::Response::new(profiles.into_iter().collect()),
         frame: [r#"{"joined":{"#, "}}"],
         write: |(user, profile)| format!("{}:{}", json!(user), json!(profile)),

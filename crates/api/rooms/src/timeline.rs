@@ -10,10 +10,7 @@ use halyard_http::{
     SpeltOut, unless_large, whole_or_deferred,
 };
 use halyard_model::{Cursor, Event, Json, Position, Result};
-use halyard_protocol::{
-    deferred::PAGED_FROM,
-    history::{Entry, RECURSION_DEPTH},
-};
+use halyard_protocol::history::{Entry, RECURSION_DEPTH};
 use ruma::{
     UInt,
     api::{
@@ -136,21 +133,17 @@ async fn context(
     let filter = EventFilter::from(body.filter.clone());
     let read = || page_state::read(&reader, &shown, extent);
     let (state, tag) = match page_state::position(&reader, &shown) {
-        Some(at) if reader.ctx.cluster.format() >= PAGED_FROM => {
-            match unless_large(read()).await? {
-                Some(state) => (state, None),
-                None => {
-                    let senders = match is_lazy {
-                        true => page_state::read(&reader, &shown, Extent::Senders).await?,
-                        false => Vec::new(),
-                    };
-                    return Ok(
-                        context_in_pages(reader, response, filter, at, is_lazy, senders).await?
-                    );
-                }
+        Some(at) => match unless_large(read()).await? {
+            Some(state) => (state, None),
+            None => {
+                let senders = match is_lazy {
+                    true => page_state::read(&reader, &shown, Extent::Senders).await?,
+                    false => Vec::new(),
+                };
+                return Ok(context_in_pages(reader, response, filter, at, is_lazy, senders).await?);
             }
-        }
-        _ => whole_or_deferred(read).await?,
+        },
+        None => whole_or_deferred(read).await?,
     };
     let mut sieve = filter.sieve();
     for event in &state {

@@ -7,7 +7,7 @@ use axum::response::Response;
 use halyard_account_api::proofs::{
     DEVICE_CODE_LIFETIME_MS as LIFETIME_MS, Decision, Ticket, Topic,
 };
-use halyard_model::{Format, Result, now_ms};
+use halyard_model::{Result, now_ms};
 use maud::html;
 use serde::{Deserialize, Serialize};
 use serde_json::json;
@@ -22,6 +22,8 @@ use crate::{
 
 /// The worker that made a code may be ahead of the one that checks it.
 const CLOCK_SLACK_MS: u64 = 5 * 60_000;
+/// How exactly a user code tells when it was made.
+const STEP_MS: u64 = 15_000;
 const INTERVAL_S: u64 = 2;
 /// They make no words, and none looks like another.
 const LETTERS: &[u8; 20] = b"BCDFGHJKLMNPQRSTVWXZ";
@@ -43,20 +45,14 @@ fn letters(number: u128, count: usize) -> String {
         .collect()
 }
 
-/// How exactly a user code tells when it was made.
-fn step_ms(visit: &Visit) -> u64 {
-    if visit.ctx.cluster.format() >= Format(6) { 15_000 } else { LIFETIME_MS }
-}
-
 fn is_current(visit: &Visit, user_code: &str) -> bool {
     let (random, now) = (user_code.get(..RANDOM_LETTERS).unwrap_or_default(), now_ms());
-    let mut times = (now - LIFETIME_MS..=now + CLOCK_SLACK_MS).step_by(step_ms(visit) as usize);
+    let mut times = (now - LIFETIME_MS..=now + CLOCK_SLACK_MS).step_by(STEP_MS as usize);
     times.any(|made_ts| with_check(visit, random, made_ts) == user_code)
 }
 
 fn with_check(visit: &Visit, random: &str, made_ts: u64) -> String {
-    let check =
-        visit.ctx.brief_seal().digest(&format!("check {random} {}", made_ts / step_ms(visit)));
+    let check = visit.ctx.brief_seal().digest(&format!("check {random} {}", made_ts / STEP_MS));
     format!("{random}{}", letters(check, CHECK_LETTERS))
 }
 

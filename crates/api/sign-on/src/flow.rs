@@ -10,7 +10,7 @@ use halyard_account_api::{
 };
 use halyard_http::sign_on::Person;
 use halyard_model::{Error, Result, now_ms};
-use halyard_protocol::backing::{self, Inquiry};
+use halyard_protocol::backing::Inquiry;
 use http::{StatusCode, header::HOST};
 use maud::{Markup, html};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -36,11 +36,11 @@ pub enum Purpose {
 #[derive(Clone, Serialize, Deserialize)]
 enum Who {
     Unknown,
-    /// A provider knows them, and they have yet to choose a name here.
-    Newcomer(Person),
+    /// No page has this any more. It keeps the numbers of those that follow.
+    Retired,
     Known(Proof),
-    /// A newcomer, from format 6 on.
-    Traceable(Person, Inquiry),
+    /// A provider knows them, and they have yet to choose a name here.
+    Newcomer(Person, Inquiry),
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -119,10 +119,7 @@ pub async fn step(visit: Visit) -> Result<Response> {
             proof.check(ctx).await?;
             return flow.serve(&visit, proof, &filled).await;
         }
-        (Who::Newcomer(person), ..) => {
-            (external::enrol_from_page(ctx, person.clone(), name).await, false)
-        }
-        (Who::Traceable(person, inquiry), ..) => {
+        (Who::Newcomer(person, inquiry), ..) => {
             let person = Person { inquiry: inquiry.clone(), ..person.clone() };
             (external::enrol_from_page(ctx, person, name).await, false)
         }
@@ -203,7 +200,7 @@ impl Flow {
             );
         let name = page::field("User name", "name", "username", name);
         let (title, fields, other_way) = match self.who {
-            Who::Newcomer(_) | Who::Traceable(..) => {
+            Who::Newcomer(..) => {
                 let fields =
                     html! { (page::alert(problem)) (name) button.main { "Create account" } };
                 return show("Choose a user name", self.form(visit, fields));
@@ -246,10 +243,7 @@ impl Flow {
         person: Person,
         name: Option<String>,
     ) -> Result<Response> {
-        self.who = match visit.ctx.cluster.format() >= backing::FORMAT {
-            true => Who::Traceable(person.clone(), person.inquiry.clone()),
-            false => Who::Newcomer(person.clone()),
-        };
+        self.who = Who::Newcomer(person.clone(), person.inquiry.clone());
         let Some(name) = name else { return self.greet(visit, false).await };
         match external::enrol(&visit.ctx, person, &name).await {
             Ok(proof) => self.go_on_as(visit, proof).await,

@@ -9,7 +9,7 @@ use futures::{StreamExt, stream};
 use halyard_http::{Ctx, Services, sign_on::Directory};
 use halyard_model::{Error, PartitionId, Result, now_ms};
 use halyard_protocol::{
-    backing::{self, Backing, Inquiry, ListBacked, SwapBacking},
+    backing::{Backing, Inquiry, ListBacked, SwapBacking},
     sign_on::ReadLink,
     tasks::Duty,
 };
@@ -54,11 +54,9 @@ pub fn keep_asking(ctx: &Ctx, site: Option<&Site>, unfinished: &TaskTracker) {
 impl Asked {
     async fn round(&self, ctx: &Ctx) {
         let began = Instant::now();
-        if ctx.cluster.format() >= backing::FORMAT {
-            for partition in Vec::from_iter(ctx.cluster.map().partition_ids()) {
-                if let Err(error) = self.go_through(ctx, partition).await {
-                    tracing::debug!(%error, "an inquiry will be tried again");
-                }
+        for partition in Vec::from_iter(ctx.cluster.map().partition_ids()) {
+            if let Err(error) = self.go_through(ctx, partition).await {
+                tracing::debug!(%error, "an inquiry will be tried again");
             }
         }
         sleep((4 * began.elapsed()).clamp(SHORTEST_REST, LONGEST_REST)).await;

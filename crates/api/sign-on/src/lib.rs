@@ -75,7 +75,6 @@ pub fn open(
     let directory = settings.ldap.as_ref().map(ldap::Ldap::open).transpose()?;
     let sign_on = SignOn {
         seal_of_both_keys: seal_of_signing_key.and(lasting_seal),
-        seal_of_signing_key,
         lasting_seal,
         token_lifetime: std::time::Duration::from_secs(settings.token_lifetime_s.get().into()),
         providers: settings.providers.iter().map(|it| (it.id.clone(), it.name.clone())).collect(),

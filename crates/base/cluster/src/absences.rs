@@ -1,6 +1,6 @@
 //! Takes the steps that make an [absence](halyard_protocol::absences).
 
-use halyard_model::{Error, Format, Result};
+use halyard_model::{Error, Result};
 use halyard_protocol::{
     absences::{Absence, AwaitTurns, KeepAbsence, NumberAbsence},
     history::{RoomOf, RoomsOf},
@@ -11,9 +11,6 @@ use crate::Cluster;
 impl Cluster {
     /// Does nothing if the user is in any room on that room's partition.
     pub async fn note_absence(&self, RoomOf { room, user }: RoomOf) -> Result<()> {
-        if self.format() < Format(6) {
-            return Ok(());
-        }
         let partition = self.partition_of(room.as_str());
         let read = || async {
             let (log, query) = (self.frontier().await?, RoomsOf::uncounted(vec![user.clone()]));

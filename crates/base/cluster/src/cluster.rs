@@ -167,7 +167,7 @@ impl Cluster {
         self.0.throttle.check(owning(), || command.claim())?;
         self.refuse_after_loss().await?;
         let (request, stamp) = (halyard_protocol::new_request_id(), stamps::current());
-        let sender = &Sender::new(payer().filter(|_| self.format() >= Sender::PAYS), voucher);
+        let sender = &Sender::new(payer(), voucher);
         let attempt = |settles| {
             let links = &self.0.links;
             self.across_splits(move || {

@@ -5,17 +5,16 @@
 
 use std::time::Duration;
 
-use futures::future::join_all;
-use halyard_model::{Error, Format, Result};
+use halyard_model::{Error, Result};
 use halyard_protocol::Declined;
-use halyard_wire::{Message, WireError};
+use halyard_wire::Message;
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::watch,
     time::{sleep, timeout},
 };
 
-use crate::{Cluster, route::SILENCE};
+use crate::Cluster;
 
 /// For the first answer after a start, which may wait for an archive that hangs.
 const KNOWN_WITHIN: Duration = Duration::from_secs(8);
@@ -106,20 +105,8 @@ impl Cluster {
         });
     }
 
-    /// Asks the log's leader. Release 0.4.0 cannot be asked, and always acts as the server.
+    /// Asks the log's leader.
     pub async fn acting(&self) -> Result<Acting> {
-        if self.format() < Format(6) {
-            let map = self.map();
-            let nodes = map.log.holders().filter_map(|name| map.nodes.get(name));
-            let call = |address| self.network().call_unless_silent(address, GetActing, SILENCE);
-            let replies = join_all(Vec::from_iter(nodes.map(|it| call(&it.address)))).await;
-            if let Some(acting) = replies.iter().flatten().flatten().next() {
-                return Ok(acting.clone());
-            }
-            if replies.iter().any(|reply| matches!(reply, Err(WireError::Unhandled))) {
-                return Ok(Acting::AsServer);
-            }
-        }
         self.links().ask_log_leader(GetActing).await
     }
 

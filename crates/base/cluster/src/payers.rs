@@ -16,8 +16,8 @@ use std::{
 use futures::future::join_all;
 use halyard_model::{PartitionId, Result, Role};
 use halyard_protocol::{
-    Payer, Sender,
-    accounts::{CountBytes, CountWrites, GetSpace, OverQuota, Space},
+    Payer,
+    accounts::{CountBytes, GetSpace, OverQuota, Space},
 };
 use tokio::{runtime::Handle, time::timeout};
 
@@ -84,11 +84,8 @@ impl Cluster {
     async fn settle(self, payer: Payer, partition: PartitionId, bytes: i64) {
         if self.count(&payer, partition, bytes).await == Ok(false) && bytes > 0 {
             let (map, news) = (self.map(), OverQuota(payer, partition));
-            let workers = map.nodes.iter().filter(|(name, node)| {
-                node.roles.contains(&Role::Sync)
-                    && (self.format() >= Sender::PAYS || *name == self.name())
-            });
-            join_all(workers.map(|(_, node)| self.call_node(&node.address, news.clone()))).await;
+            let workers = map.nodes.values().filter(|node| node.roles.contains(&Role::Sync));
+            join_all(workers.map(|node| self.call_node(&node.address, news.clone()))).await;
         }
     }
 
@@ -97,16 +94,14 @@ impl Cluster {
         let space = self.space(partition).await;
         if payer == Payer::all_others() {
             Ok(space.is_none_or(|space| space.open_to_others() > 0))
-        } else if self.format() >= Sender::PAYS {
-            self.write(CountBytes { payer: payer.clone(), bytes, space }).await
         } else {
-            self.write(CountWrites { user: payer.user.clone(), bytes: bytes.max(0) as u32 }).await
+            self.write(CountBytes { payer: payer.clone(), bytes, space }).await
         }
     }
 
     /// Of the [`tightest`] disk that takes what is written to `partition`.
     pub async fn space(&self, partition: PartitionId) -> Option<Space> {
-        let map = Some(self.map()).filter(|_| self.format() >= Sender::PAYS)?;
+        let map = self.map();
         let stores = map.partitions.get(usize::from(partition.0))?.replicas.iter();
         let stores = stores.filter_map(|name| map.nodes.get(name)).filter(|node| node.live);
         let asking =

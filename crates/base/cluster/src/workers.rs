@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use halyard_model::{Format, Frontier, PartitionId, Result, Role};
+use halyard_model::{Frontier, PartitionId, Result, Role};
 use halyard_protocol::{absences::IsAbsent, history::LocateMember};
 use halyard_wire::Message;
 use rand::seq::IteratorRandom;
@@ -36,7 +36,7 @@ impl Cluster {
     pub async fn partitions_of_present(&self, frontier: &Frontier, user: &str) -> Vec<PartitionId> {
         let partition_count = frontier.map.partition_count();
         let is_absent = |partition| async move {
-            (self.format() >= Format(6) && self.is_down(partition)).then_some(())?;
+            self.is_down(partition).then_some(())?;
             self.ask_worker(IsAbsent { user: user.try_into().ok()?, partition, partition_count })
                 .await
         };

@@ -119,6 +119,12 @@ impl ClusterMap {
         self.added.get().map_or(Format::OLDEST_WRITTEN, |it| it.format.max(Format::OLDEST_WRITTEN))
     }
 
+    /// That in which the log's entries so far were made. It is earlier than [`Self::format`] in a map
+    /// that an earlier release wrote, until this one changes it.
+    pub fn stored_format(&self) -> Format {
+        self.added.get().map_or(Format::OLDEST_READ, |it| it.format)
+    }
+
     pub fn raise_format(&mut self, format: Format) {
         self.edit_additions(|added| added.format = format.max(added.format));
     }

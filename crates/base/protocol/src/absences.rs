@@ -145,15 +145,14 @@ impl Message for IsAbsent {
 mod tests {
     use std::sync::Arc;
 
-    use halyard_model::{ClusterMap, Epoch, Format};
+    use halyard_model::{ClusterMap, Epoch};
 
     use super::*;
 
     /// Its last line is a known issue. That absence may well be true.
     #[test]
     fn an_absence_outlasts_a_forcing_that_lost_nothing_but_not_a_restore() {
-        let mut map = ClusterMap { partitions: vec![Default::default()], ..Default::default() };
-        map.raise_format(Format(6));
+        let map = ClusterMap { partitions: vec![Default::default()], ..Default::default() };
         let (old, partition) = (Frontier::new(Epoch(7 << 32), Arc::new(map)), PartitionId(0));
         let lasts = |position, inherited, last_sign_of_loss| {
             let (era, position, rooms) = (old.era(), Position(position), Vec::new());

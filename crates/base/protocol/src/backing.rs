@@ -3,13 +3,10 @@
 //! Workers keep asking whether that still holds. When it ends, all the account's sessions expire. Its
 //! devices keep their keys, so a mistake at the provider costs only a login.
 
-use halyard_model::Format;
 use ruma::OwnedUserId;
 use serde::{Deserialize, Serialize};
 
 use crate::{accounts::CheckedPassword, ordered, request, sign_on::ExternalId};
-
-pub const FORMAT: Format = Format(6);
 
 #[derive(Clone, PartialEq, Serialize, Deserialize)]
 pub struct Backing {

@@ -23,7 +23,7 @@ use crate::{
     rooms::Draft,
 };
 
-/// The importer sends nothing to a cluster of an earlier one.
+/// That of a move's notes. Those of an earlier one lack what must be taken back.
 pub const FORMAT: Format = Format(6);
 
 pub type Notes = BTreeMap<String, i64>;
@@ -92,7 +92,6 @@ pub struct SetSpelling {
 crate::ordered!(ByKey: SetSpelling);
 request!(Command SetSpelling by user -> ());
 
-/// Only for a cluster of [`FORMAT`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadSpelling {
     pub user: OwnedUserId,

@@ -70,14 +70,14 @@ ordered! { ByState:
     handshakes::EndHandshake, handshakes::PrepareUndoing, handshakes::TakeOverHandshake,
     history::SetLateReceipt, history::SetReceipt, inbox::DropStale, inbox::Unpark,
     notary::SaveKeyDocument, outgoing::ForgetMissed, outgoing::NoteMissed, outgoing::RedactMissed,
-    outgoing::SaveServerKeys, purging::ContinuePurge, purging::NoteTime, purging::PurgeHistory,
+    outgoing::SaveServerKeys, purging::ContinuePurge, purging::PurgeHistory,
     push::AdvancePusher, push::DropPusher, push::NotePushFailing, reports::CloseReport,
     rooms::AbandonRoom, rooms::RepeatLeave,
-    sign_on::LeaveDecision, sign_on::Refresh, unchecked::ContinueReview,
+    sign_on::LeaveDecision, unchecked::ContinueReview,
 }
 
 ordered! { Adds:
-    accounts::ClaimKeys, accounts::CountUpload, accounts::CountWrites, accounts::CreateAccount,
+    accounts::ClaimKeys, accounts::CountUpload, accounts::CreateAccount,
     accounts::CountBytes, accounts::DeliverToDevice, accounts::NoteCopy, accounts::NoteRemoteKeys,
     accounts::RefundRegistrationToken, accounts::RefundUpload, accounts::SpendRegistrationToken,
     accounts::StoreFilter, accounts::UploadSignatures, delayed::ScheduleDelayed,

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use halyard_model::{Added, Error, Event, Format};
+use halyard_model::{Added, Error, Event};
 use ruma::{OwnedRoomId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -122,10 +122,6 @@ request!(Command CountTime -> u64 {
 
 ordered!(ByState: CountTime, ExpireHistory);
 
-impl CountTime {
-    pub const SINCE: Format = Format(6);
-}
-
 impl Owned for CountTime {
     fn owner(&self) -> &str {
         PARTITION_ITSELF
@@ -140,19 +136,6 @@ pub struct ReadCountedTime {
     pub over_ms: u64,
 }
 request!(Query ReadCountedTime by room -> Option<u64>);
-
-/// What workers of format 5 send instead. It does nothing.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct NoteTime;
-request!(Command NoteTime -> () {
-    const GIVES_WAY: bool = true;
-});
-
-impl Owned for NoteTime {
-    fn owner(&self) -> &str {
-        PARTITION_ITSELF
-    }
-}
 
 /// Looks at a page of a partition's rooms, for history that has outlived its lifetime.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -3,7 +3,7 @@
 use std::sync::LazyLock;
 
 use halyard_budget::{Claim, Party, Share};
-use halyard_model::{Commit, CommitNo, Error, Format, Horizon, PartitionId, Position};
+use halyard_model::{Commit, CommitNo, Error, Horizon, PartitionId, Position};
 use halyard_wire::{Lane, Message};
 use ruma::{OwnedUserId, ServerName, UserId, owned_user_id, user_id};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -206,9 +206,6 @@ pub enum Sender {
 }
 
 impl Sender {
-    /// The first format with [`Self::Paying`].
-    pub const PAYS: Format = Format(6);
-
     pub fn new(payer: Option<Payer>, voucher: Option<Voucher>) -> Self {
         match payer {
             Some(payer) => Self::Paying(payer, voucher),

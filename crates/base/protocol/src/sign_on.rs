@@ -1,6 +1,6 @@
 //! What sign-on keeps in the stores. Nothing here is written for someone who has not logged in.
 
-use halyard_model::{Error, Format, Life, Session};
+use halyard_model::{Error, Life, Session};
 use ruma::{OwnedDeviceId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 
@@ -29,7 +29,7 @@ impl Lineage {
     }
 }
 
-/// Notes the use of a refresh token, or refuses it. From format 6 on it comes in a [`Renew`].
+/// Notes the use of a refresh token, or refuses it. It comes in a [`Renew`].
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Refresh {
     pub user: OwnedUserId,
@@ -37,7 +37,6 @@ pub struct Refresh {
     pub token_hash: [u8; 32],
     pub lineage: Lineage,
 }
-request!(Command Refresh by user -> ());
 
 /// Also replaces the session's access token by [the next](halyard_model::Session::hash_in_turn). The reply
 /// is that one's date. One that a refresh has only just given is given again: a client's requests each
@@ -55,8 +54,6 @@ request!(Command Renew by user -> u64);
 crate::ordered!(ByKey: Renew);
 
 impl Renew {
-    pub const SINCE: Format = Format(6);
-
     /// That of the access token with this date.
     pub fn secret(key: u128, expires_ts: u64) -> u128 {
         let hash = blake3::hash(&[&key.to_le_bytes()[..], &expires_ts.to_le_bytes()].concat());
@@ -141,10 +138,6 @@ request!(Command EndBridgedSessions by user -> () {
     }
 });
 crate::ordered!(ByKey: EndBridgedSessions);
-
-impl EndBridgedSessions {
-    pub const SINCE: Format = Format(6);
-}
 
 /// Refused unless a session could start now.
 #[derive(Clone, Serialize, Deserialize)]

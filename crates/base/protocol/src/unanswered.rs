@@ -1,13 +1,10 @@
 //! What a request without a transaction id has made, if its client was never told. Since format 6.
 
-use halyard_model::Format;
 use halyard_wire::Message;
 use ruma::OwnedUserId;
 use serde::{Deserialize, Serialize};
 
 use crate::{ordered, request};
-
-pub const SINCE: Format = Format(6);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Made {

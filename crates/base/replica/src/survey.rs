@@ -3,7 +3,7 @@
 use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use futures::future::join_all;
-use halyard_model::{Format, Ground};
+use halyard_model::Ground;
 use halyard_wire::{Message, Network, WireError};
 use tokio::{sync::OnceCell, time::timeout};
 
@@ -195,7 +195,7 @@ impl<'a> Survey<'a> {
         other: Place<'_>,
         range: Range<u64>,
     ) -> Option<bool> {
-        if range.is_empty() || self.network.terms().format() < Format(6) {
+        if range.is_empty() {
             return Some(false);
         }
         let theirs = self.digests(other, range.clone()).await?;

@@ -14,7 +14,7 @@ use futures::{
     future::{join_all, try_join_all},
     stream::FuturesUnordered,
 };
-use halyard_model::{CommitNo, Error, Format, Frontier, PartitionId, Result};
+use halyard_model::{CommitNo, Error, Frontier, PartitionId, Result};
 use halyard_peers::{Receipt, now_ms};
 use halyard_protocol::{
     errands::ReadIfRedacted,
@@ -269,9 +269,6 @@ impl Destination {
 
     /// Word of one may still be on its way. A partition that does not answer stops no other's events.
     async fn learn_of_redactions(&self, sender: &Sender, log: &Frontier, of: &Transaction) {
-        if log.map.format() < Format(6) {
-            return;
-        }
         let rows = self.backlog().rows_of(of);
         let reads = rows.into_iter().map(|(partition, rows)| async move {
             let read = sender.cluster.read_partition(log, partition, ReadRedactedRows(rows));

@@ -23,7 +23,6 @@ use halyard_protocol::{
         DeactivateAsOperator, ListAccounts, ListedAccount, ReadCredentials, SetAdmin, SetLocked,
         SetSuspended,
     },
-    backing,
     sign_on::{ExternalId, Link, ReadLink},
 };
 use itertools::Itertools;
@@ -151,7 +150,7 @@ pub async fn run(
                 .with_context(|| format!("{user} has no account"))?;
             let id = ExternalId::new(&provider, &subject);
             let former = linked(&cluster, &id).await?.filter(|former| *former != user);
-            if let Some(former) = former.filter(|_| cluster.format() >= backing::FORMAT) {
+            if let Some(former) = former {
                 admin::unlink(&cluster, id.clone(), former.clone()).await?;
                 println!("The sessions of {former}, who had that link, have ended.");
             }
@@ -162,7 +161,6 @@ pub async fn run(
             let (user, id) = (remote.local_user(&name)?, ExternalId::new(&provider, &subject));
             let is_linked = linked(&cluster, &id).await?.as_ref() == Some(&user);
             ensure!(is_linked, "{subject} of {provider} is not linked to {user}");
-            ensure!(cluster.format() >= backing::FORMAT, "run `halyard admin finalize` first");
             admin::unlink(&cluster, id, user.clone()).await?;
             println!(
                 "{subject} of {provider} no longer logs in as {user}, whose sessions have ended."

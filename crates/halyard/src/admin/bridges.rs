@@ -8,7 +8,6 @@ use halyard_cluster::Cluster;
 use halyard_protocol::{
     accounts::{ListDevices, ReadCredentials},
     bridges::{AddBridge, BridgeNo, ReadRegistry, Registration, RemoveBridge},
-    sign_on::EndBridgedSessions,
 };
 use tokio::time::{sleep, timeout};
 
@@ -58,10 +57,6 @@ pub async fn run(remote: &Remote, command: Command) -> Result<()> {
                 &remote.config.server_name,
             )?;
             let cluster = remote.cluster().await?;
-            ensure!(
-                cluster.format() >= EndBridgedSessions::SINCE,
-                "run `halyard admin finalize` first"
-            );
             end_old_sessions(&cluster, |user| bridge.has_user(user)).await?;
             println!("The old logins of {}'s users have ended.", bridge.id);
         }
@@ -77,10 +72,6 @@ async fn remove(cluster: &Cluster, id: &str) -> Result<()> {
     let ended = end_sessions_of_bridge(cluster, id, |_| true).await;
     let spared = match registry.all().find(|it| it.id == id) {
         None => Ok(0),
-        Some(_) if cluster.format() < EndBridgedSessions::SINCE => {
-            eprintln!("Its logins cannot end before the finalize. Afterwards run {REMEDY}.");
-            Ok(0)
-        }
         Some(bridge) => end_old_logins(cluster, bridge, None).await,
     };
     let unfinished =
@@ -132,12 +123,11 @@ async fn end_dropped_logins(cluster: &Cluster, new: &Registration) -> Result<()>
     let registry = cluster.read(&*cluster.frontier().await?, ReadRegistry).await?;
     registry.admit(new)?;
     if let Some(old) = registry.all().find(|it| it.id == new.id && users(it) != users(new))
-        && (cluster.format() < EndBridgedSessions::SINCE
-            || end_old_logins(cluster, old, Some(new)).await != Ok(0))
+        && end_old_logins(cluster, old, Some(new)).await != Ok(0)
     {
         eprintln!(
             "{} may keep old logins of users that it no longer has. To end them, run `halyard admin \
-             bridges end-old-logins` with its earlier file, after any finalize.",
+             bridges end-old-logins` with its earlier file.",
             new.id
         );
     }

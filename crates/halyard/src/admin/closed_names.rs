@@ -18,22 +18,15 @@ pub async fn reopen(remote: &Remote) -> Result<()> {
     // The child of a split gets the next id, so none is missed.
     while next < cluster.frontier().await?.map.partition_count() {
         let reopened = cluster.write_partition(PartitionId(next), ReopenNames).await;
-        reopened.context("every partition needs a leader that runs a later release than 0.4.0")?;
+        reopened.context("every partition needs a leader")?;
         next += 1;
     }
     println!("Free names are given out again.");
     Ok(())
 }
 
-/// A store of release 0.4.0 cannot say, and closes none.
 pub async fn are_closed(cluster: &Cluster, log: &Frontier) -> Result<bool> {
-    let read = cluster.read_all(log, AreNamesClosed);
-    let replies = match log.map.format() >= AreNamesClosed::SINCE {
-        _ if log.replaced.is_empty() => Vec::new(),
-        true => read.await?,
-        false => timeout(PATIENCE, read).await.into_iter().flatten().flatten().collect(),
-    };
-    Ok(replies.contains(&true))
+    Ok(!log.replaced.is_empty() && cluster.read_all(log, AreNamesClosed).await?.contains(&true))
 }
 
 pub async fn pending(remote: &Remote, survey: &Survey) -> Option<String> {

@@ -5,7 +5,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use halyard_archive::ReadExpiryLag;
 use halyard_model::now_ms;
-use halyard_protocol::purging::{CountTime, ReadCountedTime};
+use halyard_protocol::purging::ReadCountedTime;
 use halyard_replica::GroupId;
 use ruma::owned_room_id;
 use tokio::time::timeout;
@@ -47,8 +47,7 @@ async fn clocks(remote: &Remote, survey: &Survey) -> Vec<String> {
 }
 
 async fn lag_of_purges_ms(remote: &Remote, survey: &Survey) -> Option<u64> {
-    let policy = remote.config.retention.filter(|_| survey.map.format() >= CountTime::SINCE)?;
-    let policy = policy.policy();
+    let policy = remote.config.retention?.policy();
     let over_ms = policy.max_ms.or(policy.default_ms).unwrap_or(policy.min_ms);
     // The room only names a partition, and all are asked.
     let query = ReadCountedTime { room: owned_room_id!("!any:room"), over_ms };

@@ -25,7 +25,7 @@ use futures::{
 };
 use halyard_cluster::admin::SeedHalf;
 use halyard_log::recovery::{Renew, Reshape, Suspend, SuspendAgain};
-use halyard_model::{ClusterMap, Epoch, Format, Ordered, PartitionId, Role};
+use halyard_model::{ClusterMap, Epoch, Ordered, PartitionId, Role};
 use halyard_partition::{GiveUpChild, OpenChild, SaveUnshed, SplitAgain};
 use halyard_replica::{Generation, GroupId, Phase};
 use itertools::Itertools;
@@ -46,8 +46,6 @@ const STEP_DOWN_TIME: Duration = Duration::from_secs(2);
 /// Long enough for a node to restart.
 const WAIT_FOR_MAJORITY: Duration = Duration::from_secs(15);
 const RETRY_INTERVAL: Duration = Duration::from_millis(250);
-/// A store whose build knows this answers [`SplitAgain`] and its like, whatever the cluster's format.
-const RESHAPES_SINCE: Format = Format(6);
 
 pub async fn run(remote: &Remote, is_accepted: bool) -> Result<()> {
     let mut survey = remote.survey().await?;
@@ -189,7 +187,7 @@ fn newest_map(survey: &Survey) -> u64 {
 fn reshaping_stores(survey: &Survey) -> impl Iterator<Item = (&str, &Inspected)> {
     survey.answering().filter(|(name, node)| {
         let is_store = survey.map.nodes[*name].roles.contains(&Role::Store);
-        is_store && node.is_started && node.format >= RESHAPES_SINCE
+        is_store && node.is_started
     })
 }
 
@@ -230,16 +228,6 @@ async fn ensure_feasible(finder: Finder<'_>, left_out: &BTreeSet<GroupId>) -> Re
     finder.majority(GroupId::LOG).await?;
     let plan = finder.plan().await?;
     ensure_unblocked(&plan, left_out)?;
-    let mut stores = finder.survey.answering().filter(|(_, node)| !node.partitions.is_empty());
-    if let Some(split) = plan.next_split()
-        && let Some((name, _)) = stores.find(|(_, node)| node.format < RESHAPES_SINCE)
-    {
-        bail!(
-            "partition-{} must be split again, which the release on {name} cannot do. Upgrade the \
-             stores first",
-            split.parent
-        );
-    }
     let rivals = rivals_of_majorities(&finder, &plan).await?;
     if !rivals.is_empty() {
         rivals_of_majorities(&finder.without(&rivals), &plan).await.with_context(|| {

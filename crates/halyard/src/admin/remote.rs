@@ -143,6 +143,11 @@ impl Remote {
 }
 
 impl Survey {
+    /// Whether any log node that answers has history. Until then the cluster has no format.
+    pub fn has_log(&self) -> bool {
+        self.map.version > 0
+    }
+
     /// The log, then each partition, with the role that holds it and its place in the map.
     pub fn groups(&self) -> impl Iterator<Item = (GroupId, Role, &Placement)> {
         let partitions = (0..).map(GroupId).zip(&self.map.partitions);

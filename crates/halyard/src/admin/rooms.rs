@@ -9,7 +9,7 @@ use halyard_protocol::{
     accounts::{ListAliases, ResolveAlias},
     listing::Window,
     oversight::{RankRooms, RoomFact},
-    purging::{Block, CountTime, Progress, PurgeHistory, ReadCountedTime, SetBlock, ShutRoom},
+    purging::{Block, Progress, PurgeHistory, ReadCountedTime, SetBlock, ShutRoom},
     rooms::ReadRoomVersion,
 };
 use halyard_room_api::{purge_history, shut_room};
@@ -83,7 +83,6 @@ async fn days_ago(cluster: &Cluster, room: &RoomId, days: u32) -> Result<u64> {
     let query = ReadCountedTime { room: room.into(), over_ms };
     let counted = match days {
         0 => Some(now),
-        _ if cluster.format() < CountTime::SINCE => None,
         _ => cluster.read(&*cluster.frontier().await?, query).await?,
     };
     let by_clock = now.saturating_sub(over_ms);

@@ -6,7 +6,7 @@
 use anyhow::{Context, Result, ensure};
 use futures::{StreamExt, TryStreamExt, stream};
 use halyard_account_api::import::{Importer, sessions_of};
-use halyard_model::{Format, Life};
+use halyard_model::Life;
 use halyard_protocol::sign_on::{Revoke, SessionOf};
 use itertools::Itertools;
 
@@ -51,10 +51,7 @@ pub async fn run(remote: &Remote, command: Command) -> Result<()> {
             let ending = log_out_imported(remote, &key, |salt| salt == Life::default());
             ending.await.context("cannot look for tokens that the old secret would give")?;
             let old = key.admitting.split_off(1).into_iter().filter(|it| *it != key.founding);
-            // Until then nothing is encrypted.
-            if survey.map.format() >= Format(6) {
-                key.retired.splice(..0, old);
-            }
+            key.retired.splice(..0, old);
             "A node refuses the old secret and password from the moment that it has read the file."
         }
         Command::LogOutImported => {

@@ -33,7 +33,7 @@ struct Report {
     /// In hexadecimal, because many JSON readers round large numbers.
     epoch: String,
     position: u64,
-    format: u32,
+    format: Option<u32>,
     nodes: Vec<NodeReport>,
     groups: Vec<GroupReport>,
     zones: Vec<ZoneReport>,
@@ -148,7 +148,9 @@ async fn advise(remote: &Remote, survey: &Survey, report: &Report, admin: &str) 
              on an old or empty disk, stop it and give it its newest one."
         )?;
     }
-    if !survey.is_sealed
+    if !survey.has_log() && survey.answering().all(|(_, node)| node.partitions.is_empty()) {
+        writeln!(out, "\nA new cluster begins once all of its first nodes run. Start the others.")?;
+    } else if !survey.is_sealed
         && let Some(why) = force::refusal(remote, survey).await
     {
         writeln!(out, "\nForcing would be refused: {why:#}.")?;
@@ -225,7 +227,7 @@ impl Report {
             ZoneReport { name: name.into(), can_be_lost: why_not.is_empty(), why_not }
         });
         let zones = zones.collect();
-        let (format, pending) = (survey.map.format().0, Vec::new());
+        let (format, pending) = (survey.has_log().then(|| survey.map.format().0), Vec::new());
         Self {
             epoch: format!("{epoch:016x}"),
             position,
@@ -240,7 +242,10 @@ impl Report {
 
     fn write(&self, mut out: impl Write) -> io::Result<()> {
         writeln!(out, "The log is at position {} of epoch {}.", self.position, self.epoch)?;
-        writeln!(out, "The cluster has format {}.\n", self.format)?;
+        match self.format {
+            Some(format) => writeln!(out, "The cluster has format {format}.\n")?,
+            None => writeln!(out, "No log node that answers has any history.\n")?,
+        }
         writeln!(out, "NODE\tROLES\tSTATE\tADDRESS\tVERSION\tREPLICAS\tLEADS")?;
         for node in &self.nodes {
             let NodeReport { name, roles, address, version, state, replicas, leads, .. } = node;

@@ -5,8 +5,6 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use halyard_cluster::admin::Request;
 use halyard_model::Error;
-use halyard_model::Format;
-use halyard_protocol::purging::CountTime;
 use itertools::Itertools;
 use tokio::time::{Instant, sleep};
 
@@ -22,7 +20,7 @@ pub async fn finalize(remote: &Remote) -> Result<()> {
     let newest = survey.answering().map(|(_, node)| node.format).max();
     let Some(format) = newest.filter(|newest| *newest > present) else {
         println!("The cluster has format {present}, and no running node knows a later one.");
-        return seal_tokens(remote, present).await;
+        return seal_tokens(remote).await;
     };
     let deadline = Instant::now() + ALL_HEARD_WITHIN;
     let map = loop {
@@ -37,29 +35,27 @@ pub async fn finalize(remote: &Remote) -> Result<()> {
     for (name, _) in map.nodes.iter().filter(|(_, node)| !node.live) {
         println!("{name} is down, and can return only with the new release.");
     }
-    seal_tokens(remote, format).await
+    seal_tokens(remote).await
 }
 
 /// No migration can do this, since it takes a secret that partitions do not have.
-async fn seal_tokens(remote: &Remote, format: Format) -> Result<()> {
-    let sealed = halyard_moderation::tokens::seal_earlier(&remote.visit().await?, format).await;
+async fn seal_tokens(remote: &Remote) -> Result<()> {
+    let sealed = halyard_moderation::tokens::seal_earlier(&remote.visit().await?).await;
     sealed.context("registration tokens may still be stored in the clear. Run this again")
 }
 
 /// What is left to do, if a node knows a later format than the cluster's.
 pub fn pending(survey: &Survey) -> Option<String> {
     let newest = survey.answering().map(|(_, node)| node.format).max();
-    let newest = newest.filter(|newest| *newest > survey.map.format())?;
+    let newest = newest.filter(|newest| survey.has_log() && *newest > survey.map.format())?;
     let behind = survey.answering().filter(|(_, node)| node.format < newest);
-    let step = match behind.map(|(name, _)| name).join(", ") {
+    Some(match behind.map(|(name, _)| name).join(", ") {
         none if none.is_empty() => format!(
             "Every running node knows format {newest}. `halyard admin finalize` ends the upgrade, \
              and with it the way back."
         ),
         behind => format!("An upgrade to format {newest} has yet to reach {behind}."),
-    };
-    let is_counting = survey.map.format() >= CountTime::SINCE;
-    Some(if is_counting { step } else { step + " A retention policy waits for the upgrade's end." })
+    })
 }
 
 #[cfg(next_release)]

@@ -15,7 +15,7 @@ use halyard_cluster::{
     next_tick,
     shards::ShardMap,
 };
-use halyard_model::{ClusterMap, Error, Format, Licence, MapChange, Record, Role};
+use halyard_model::{ClusterMap, Error, Licence, MapChange, Record, Role};
 use halyard_protocol::Declined;
 use halyard_replica::Leadership;
 use halyard_wire::Network;
@@ -89,11 +89,6 @@ impl Keeper {
             liveness.hear(&map, report);
         }
         Ok(Heard::since(heartbeat.map_version, &self.leader.tail.borrow()))
-    }
-
-    /// Whether the node runs, and has said that its release knows this format.
-    pub fn knows(&self, node: &str, format: Format) -> bool {
-        self.liveness.lock().format_of(node) >= Some(format)
     }
 
     pub fn shards_or_newer(&self, known: Arc<ShardMap>) -> Result<Arc<ShardMap>, Declined> {

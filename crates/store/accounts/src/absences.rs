@@ -1,6 +1,6 @@
 //! Keeps each account's [absences](halyard_protocol::absences).
 
-use halyard_model::{Error, Format, Result};
+use halyard_model::Result;
 use halyard_partition::{Builder, Table, TableNo, Txn};
 use halyard_protocol::absences::{Absence, KeepAbsence, ReadAbsences};
 use ruma::OwnedUserId;
@@ -20,9 +20,6 @@ pub fn register(builder: &mut Builder) {
 }
 
 fn keep(txn: &mut Txn, KeepAbsence { user, absence }: KeepAbsence) -> Result<()> {
-    if txn.format() < Format(6) {
-        return Err(Error::unavailable("the upgrade is being finalized"));
-    }
     let key = (&user, u64::from(absence.partition.0));
     let is_newer = ABSENCES.get(txn, key).is_none_or(|held| held.position < absence.position);
     if is_newer && ACCOUNTS.contains(txn, &user) {

@@ -106,14 +106,9 @@ fn schedule(txn: &mut Txn, command: ScheduleDelayed) -> Result<Scheduling> {
     for (_, name) in finals.iter().rev().skip(FINAL_KEPT) {
         DELAYED.delete(txn, (&id.user, name));
         CONTENTS.delete(txn, (&id.user, name));
-        if txn.format() >= Format(6) {
-            SPENT.put(txn, (&id.user, name), &());
-        }
+        SPENT.put(txn, (&id.user, name), &());
     }
     if let Some(privileges) = privileges.get().filter(|it| **it != Privileges::default()) {
-        if txn.format() < Format(6) {
-            return Err(Error::unavailable("the upgrade is being finalized"));
-        }
         PRIVILEGES.put(txn, key, privileges);
     }
     let stage = Stage::Scheduled;
@@ -166,7 +161,7 @@ fn claim(txn: &mut Txn, ClaimDelayed { id, even_if_early }: ClaimDelayed) -> Res
         Stage::Final { outcome, .. } => return Ok(Claim::Over(outcome)),
         Stage::Scheduled if by_ms > 0 && !even_if_early => {
             let is_news = !DOUBTED.contains(txn, key) && require_no_loss(txn, &id).is_err();
-            if is_news && txn.format() >= Format(6) {
+            if is_news {
                 DOUBTED.put(txn, key, &());
             }
             return Ok(Claim::Early { by_ms });
@@ -231,7 +226,7 @@ fn first_in_line(rows: &Rows, user: &UserId, room: &RoomId) -> Option<DelayId> {
 fn set_aside(txn: &mut Txn, SetInviteAside { id }: SetInviteAside) -> Result<()> {
     let key = (&id.user, &id.name);
     let is_news = find(txn, &id)?.stage == Stage::Claimed && !INVITES_ASIDE.contains(txn, key);
-    if is_news && txn.format() >= Format(6) {
+    if is_news {
         INVITES_ASIDE.put(txn, key, &());
     }
     Ok(())

@@ -1,6 +1,6 @@
 //! A device exists exactly as long as it has a session. Its keys and inbox go when it does.
 
-use halyard_model::{AccountChange, Added, Error, Format, Life, Result, Session};
+use halyard_model::{AccountChange, Added, Error, Life, Result, Session};
 use halyard_partition::{Builder, Rows, Txn};
 use halyard_protocol::{
     accounts::{DeleteDevices, DeviceInfo, Devices, ListDevices, Login, ReadLife, RenameDevice},
@@ -98,7 +98,7 @@ pub fn log_in(txn: &mut Txn, user: &UserId, login: Login) {
 }
 
 pub fn import(txn: &mut Txn, user: &UserId, login: Login) {
-    start(txn, user, login, Added::if_allowed(txn.format(), true));
+    start(txn, user, login, Added::new(true));
 }
 
 fn start(txn: &mut Txn, user: &UserId, login: Login, imported: Added<bool, 6>) {
@@ -160,7 +160,7 @@ pub fn delete(txn: &mut Txn, user: &UserId, which: Devices) -> Result<()> {
     if !devices.is_empty() || is_of_all {
         list(txn, user, kept);
     }
-    if is_of_all && txn.format() >= Format(6) {
+    if is_of_all {
         LOGOUTS_OF_ALL.put(txn, user, &());
     }
     let mut had_keys = Vec::new();

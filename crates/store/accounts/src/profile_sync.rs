@@ -11,8 +11,7 @@ use std::{
 
 use halyard_cluster::{Cluster, stamped};
 use halyard_model::{
-    Delta, Error, Extra, Format, Frontier, Json, MEMBER, Membership, Position, Result,
-    TimelineEvent,
+    Delta, Error, Extra, Frontier, Json, MEMBER, Membership, Position, Result, TimelineEvent,
 };
 use halyard_partition::{Builder, Job, Txn};
 use halyard_protocol::{
@@ -98,7 +97,7 @@ pub fn note_newcomers(
     if !shown.is_empty() {
         txn.enqueue(&CheckNewcomers { room: room.to_owned(), shown });
     }
-    if !revived.is_empty() && txn.format() >= Format(6) {
+    if !revived.is_empty() {
         txn.enqueue(&CheckRevived { room: room.to_owned(), shown: revived });
     }
     let returned = deltas.iter().filter_map(|delta| {

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use halyard_model::{AccountChange, Error, Format, Hint, Result};
+use halyard_model::{AccountChange, Error, Hint, Result};
 use halyard_partition::{Builder, Job, Table, TableNo, Txn, View};
 use halyard_protocol::push::{
     AdvancePusher, DropPusher, FindPushers, ListPushers, NotePushFailing, Pusher, PusherId,
@@ -73,9 +73,6 @@ pub fn register(builder: &mut Builder) {
 }
 
 fn sign(txn: &mut Txn, SignPushKey { user, sign }: SignPushKey) -> Result<()> {
-    if txn.format() < Format(6) {
-        return Err(Error::unavailable("the upgrade is being finalized"));
-    }
     let mut signs = SIGNS.get(txn, user.as_str()).unwrap_or_default();
     if !signs.contains(&sign) {
         signs.insert(0, sign);
@@ -109,9 +106,7 @@ fn set(txn: &mut Txn, SetPusher { id, pusher }: SetPusher) -> Result<()> {
     CURSOR_EPOCHS.put(txn, key, &epoch);
     PUSH_KEYS.put(txn, (&id.app, &id.key, &id.user), &());
     let sign = sign_of_key(&id.app, &id.key);
-    if txn.format() >= Format(6)
-        && !SIGNS.get(txn, id.user.as_str()).is_some_and(|it| it.contains(&sign))
-    {
+    if !SIGNS.get(txn, id.user.as_str()).is_some_and(|it| it.contains(&sign)) {
         txn.enqueue(&SignLate(SignPushKey { user: id.user.clone(), sign }));
     }
     txn.enqueue(&AnnouncePusher(id));

@@ -7,8 +7,8 @@
 use halyard_model::now_ms;
 use halyard_partition::{Builder, Table, TableNo, Txn};
 use halyard_protocol::{
-    Payer, Sender, Usage,
-    accounts::{CountBytes, CountWrites, Space},
+    Payer, Usage,
+    accounts::{CountBytes, Space},
 };
 use ruma::OwnedUserId;
 use serde::{Deserialize, Serialize};
@@ -46,10 +46,6 @@ pub fn register(
     builder: &mut Builder,
     own_space: impl Fn() -> Space + Clone + Send + Sync + 'static,
 ) {
-    let space = own_space.clone();
-    builder.command(move |txn, CountWrites { user, bytes }| {
-        Ok(count(txn, &Payer { user, usage: Usage::Writes }, bytes.into(), space()))
-    });
     builder.command(move |txn, CountBytes { payer, bytes, space }| {
         Ok(count(txn, &payer, bytes, space.unwrap_or_else(&own_space)))
     });
@@ -78,7 +74,6 @@ fn count(txn: &mut Txn, payer: &Payer, bytes: i64, space: Space) -> bool {
         _ if bytes == 0 => {}
         Usage::Writes => WRITTEN.put(txn, &payer.user, &written),
         Usage::Deposit if !fits && bytes > 0 => {}
-        _ if txn.format() < Sender::PAYS => {}
         _ => FETCHED.put(txn, key, &written),
     }
     fits

@@ -1,6 +1,6 @@
 //! The open reports. One holds no copy of its event, so a redaction leaves nothing here.
 
-use halyard_model::{Error, Format, Result, now_ms};
+use halyard_model::{Error, Result, now_ms};
 use halyard_partition::{Builder, Job, Table, TableNo, Txn, View};
 use halyard_protocol::reports::{
     CloseReport, FileLeftReport, FileReport, FileReportLater, Filed, ListReports, REPORTS,
@@ -54,9 +54,6 @@ fn file(txn: &mut Txn, report: Report, most: usize) -> Result<()> {
 }
 
 fn leave(txn: &mut Txn, FileReportLater(report): FileReportLater) -> Result<()> {
-    if txn.format() < Format(6) {
-        return Err(Error::unavailable("the upgrade is being finalized"));
-    }
     count(txn, (report.reporter.as_str(), &report.reporter), now_ms(), 0, MOST_A_DAY)?;
     txn.enqueue(&HandInReport(FileLeftReport(report)));
     Ok(())

@@ -63,7 +63,6 @@ impl Refreshes {
 
 pub fn register(builder: &mut Builder) {
     builder
-        .command(refresh)
         .command(renew)
         .command(refresh_foreign)
         .command(revoke)

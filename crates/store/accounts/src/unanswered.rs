@@ -1,8 +1,8 @@
 //! Keeps what each account's [unanswered requests](halyard_protocol::unanswered) have made.
 
-use halyard_model::{Error, Result, now_ms};
+use halyard_model::{Result, now_ms};
 use halyard_partition::{Builder, Table, TableNo, Txn};
-use halyard_protocol::unanswered::{FindUnanswered, LeaveUnanswered, Made, SINCE, TakeUnanswered};
+use halyard_protocol::unanswered::{FindUnanswered, LeaveUnanswered, Made, TakeUnanswered};
 use ruma::OwnedUserId;
 use serde::{Deserialize, Serialize};
 
@@ -46,9 +46,6 @@ pub fn register(builder: &mut Builder) {
 }
 
 fn leave(txn: &mut Txn, LeaveUnanswered { user, request, made }: LeaveUnanswered) -> Result<()> {
-    if txn.format() < SINCE {
-        return Err(Error::unavailable("the upgrade is being finalized"));
-    }
     let now = now_ms();
     let (kept, over): (Vec<_>, _) =
         UNANSWERED.scan(txn, (&user,)).partition(|it| it.value.until_ms > now);

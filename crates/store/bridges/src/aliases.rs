@@ -78,9 +78,7 @@ pub fn review(txn: &mut Txn, registry: &Registry, alias: OwnedRoomAliasId) {
     let named = room_and_maker(txn, &alias).and_then(|(room, maker)| match &told {
         // Whoever upgrades a room becomes the maker of its aliases, without having chosen them.
         Some((_, sponsor)) => Some((room, sponsor.clone())),
-        None => {
-            is_bridged(registry, &alias).then(|| (room, Added::if_allowed(txn.format(), maker)))
-        }
+        None => is_bridged(registry, &alias).then(|| (room, Added::new(maker))),
     });
     if named == told {
         return;

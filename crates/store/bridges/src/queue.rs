@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use halyard_model::{CommitNo, Cursor, Error, Format, Json, Result};
+use halyard_model::{CommitNo, Cursor, Error, Json, Result};
 use halyard_partition::{Builder, Job, Row, Rows, THIS_COMMIT, Table, TableNo, Txn, View};
 use halyard_protocol::{
     At,
@@ -41,7 +41,7 @@ impl Job for DeleteForBridge {
     const RUNS_APART: bool = true;
 }
 
-/// What format 5 has instead. It deletes every message up to that number.
+/// What format 5 may have left in a queue. It deletes every message up to that number.
 #[derive(Clone, Serialize, Deserialize)]
 struct AcknowledgeForBridge(OwnedUserId, OwnedDeviceId, u64);
 
@@ -253,14 +253,7 @@ fn delete_oldest(
         }
     }
     for ((user, device), numbers) in inboxes {
-        if txn.format() >= Format(6) {
-            txn.enqueue(&DeleteForBridge(DeleteTakenMail { user, device, numbers }));
-            continue;
-        }
-        let waiting = halyard_accounts::waiting_mail(txn, &user, &device);
-        if let Some(upto) = waiting.take_while(|it| numbers.contains(it)).last() {
-            txn.enqueue(&AcknowledgeForBridge(user, device, upto));
-        }
+        txn.enqueue(&DeleteForBridge(DeleteTakenMail { user, device, numbers }));
     }
     Ok(has_more)
 }
@@ -277,9 +270,6 @@ fn begin_at_home(
     txn: &mut Txn,
     BeginTransactionAt { home, begin }: BeginTransactionAt,
 ) -> Result<bool> {
-    if txn.format() < Format(6) {
-        return Err(Error::unavailable("the upgrade is being finalized"));
-    }
     let key = (&home.account, home.after);
     let is_next = follows(txn, &begin, Some(AT_HOME.get(txn, key).map_or(home.after, |it| it.id)))?;
     if is_next {

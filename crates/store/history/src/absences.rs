@@ -1,6 +1,6 @@
 //! A partition's part in [absences](halyard_protocol::absences): it numbers them, and names their ends.
 
-use halyard_model::{Error, Format, Hint, Membership, Result};
+use halyard_model::{Hint, Membership, Result};
 use halyard_partition::{Builder, Job, Rows, Table, TableNo, Txn};
 use halyard_protocol::{
     absences::{AwaitTurns, NumberAbsence, end_of, is_outside},
@@ -40,9 +40,6 @@ fn has_ended(rows: &Rows, user: &str, number: u64) -> bool {
 }
 
 fn number(txn: &mut Txn, user: &str) -> Result<u64> {
-    if txn.format() < Format(6) {
-        return Err(Error::unavailable("the upgrade is being finalized"));
-    }
     let next = match NUMBERS.get(txn, user) {
         Some(newest) if !has_ended(txn, user, newest) => return Ok(newest),
         newest => newest.unwrap_or(0) + 1,
@@ -55,7 +52,7 @@ fn number(txn: &mut Txn, user: &str) -> Result<u64> {
 pub fn follow(txn: &mut Txn, room: &RoomId, moves: &[Move]) -> Vec<Hint> {
     let changes = || moves.iter().filter(|it| Membership::is_change(it.from, it.to));
     let leavers = || changes().filter(|it| is_outside(it.to));
-    if txn.format() >= Format(6) && leavers().count() <= MOST_LEAVERS {
+    if leavers().count() <= MOST_LEAVERS {
         for Move { user, .. } in leavers() {
             txn.enqueue(&NoteAbsence(RoomOf { room: room.into(), user: user.clone() }));
         }

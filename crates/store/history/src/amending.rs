@@ -5,7 +5,7 @@
 
 use std::io;
 
-use halyard_model::{Error, Format, MEMBER, Result};
+use halyard_model::{Error, MEMBER, Result};
 use halyard_partition::{Builder, Job, Rows, Table, TableNo, Txn, amending::Later};
 use halyard_protocol::{
     outgoing::{QueueEdu, fetch_keys_again},
@@ -64,9 +64,6 @@ pub fn take_due_leave(txn: &mut Txn, room: &RoomId, user: &UserId) -> bool {
 
 /// If it is made twice, the second job does no harm.
 pub fn amend(later: &Later, us: &ServerName) -> io::Result<()> {
-    if later.restored().format() < Format(6) {
-        return Ok(());
-    }
     members::later_turns(later, us).try_for_each(|(user, room, is_joined)| match is_joined {
         false => later.amend("departures from rooms", room.clone(), |txn| {
             DUE_LEAVES.put(txn, (&room, &user), &());

@@ -307,10 +307,10 @@ impl Migrations {
 
     /// What a partition's first commit carries. Its command saw this format.
     pub fn founding_rows(&self, format: Format) -> Vec<Change> {
-        let reached = || PROGRESS.change(&*row_of(format), Some(&Progress::Done));
+        let reached = PROGRESS.change(&*row_of(format), Some(&Progress::Done));
         self.allowed(format)
             .map(|it| PROGRESS.change(it.name, Some(&Progress::NotNeeded)))
-            .chain((format > Format::OLDEST_WRITTEN).then(reached))
+            .chain([reached])
             .collect()
     }
 }
@@ -388,15 +388,12 @@ mod tests {
     fn one_of_a_later_format_is_neither_run_nor_waived_before_the_cluster_has_that() {
         let (mut builder, mut partition) = (Builder::default(), MemoryPartition::new(|_| {}));
         let nothing = |name| Migration::of_partition(name, |_, _| Ok(None::<()>));
-        builder.migration(nothing("later").in_background(Format(6))).migration(nothing("first"));
+        builder.migration(nothing("later").in_background(Format(7))).migration(nothing("first"));
         partition.transact("anyone", |txn| visit(txn, "anyone")).unwrap();
         let (rows, migrations) = (partition.view_at(partition.position()), builder.migrations);
-        for (cluster, due) in [(Format(5), &["first"][..]), (Format(6), &["first", "later"])] {
+        for (cluster, due) in [(Format(6), &["first"][..]), (Format(7), &["first", "later"])] {
             assert_eq!(Vec::from_iter(migrations.due(&rows, cluster).map(|it| it.name)), due);
-            assert_eq!(
-                migrations.founding_rows(cluster).len(),
-                due.len() + usize::from(cluster == Format(6))
-            );
+            assert_eq!(migrations.founding_rows(cluster).len(), due.len() + 1);
         }
     }
 }

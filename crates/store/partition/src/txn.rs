@@ -181,9 +181,7 @@ impl Txn {
 
     /// Takes bytes that another server has paid for, and that this command deletes, off its count.
     pub fn refund(&mut self, server: &ServerName, bytes: usize) {
-        if self.format() >= Sender::PAYS {
-            self.refunds.push((Payer::server(server), bytes));
-        }
+        self.refunds.push((Payer::server(server), bytes));
     }
 
     /// One that it writes, and that [`owner_of`] gives to another.
@@ -278,7 +276,7 @@ impl Txn {
     /// Has `job` run at least once after this commit is ordered, and after the earlier jobs of
     /// its queue have succeeded. An owner's own queue bears its name.
     pub fn enqueue<J: Job>(&mut self, job: &J) {
-        let payer = Added::if_allowed(self.format(), self.charged_to.clone());
+        let payer = Added::new(self.charged_to.clone());
         let queued = QueuedJob { name: J::NAME.to_owned(), job: encode(job), payer };
         let queue = self.queue_of::<J>();
         JOBS.put(self, (&*queue, THIS_COMMIT, self.jobs), &queued);

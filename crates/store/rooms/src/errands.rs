@@ -4,7 +4,7 @@ pub mod unheard;
 
 use std::time::Duration;
 
-use halyard_model::{Error, Format, Hint, Json, Result, now_ms};
+use halyard_model::{Error, Hint, Json, Result, now_ms};
 use halyard_partition::{Builder, Job, Rows, Table, TableNo, Txn, View};
 use halyard_protocol::{
     accounts::FollowRoom,
@@ -68,7 +68,7 @@ pub fn follow_anew(txn: &mut Txn, room: &RoomId) {
 pub fn follow_from_outside(txn: &mut Txn, room: &RoomId, us: &ServerName, is_news: bool) {
     let errand = Errand::new(room, Task::Follow, "");
     let is_due = is_news || load(txn, &errand).is_none_or(|load| age(load) > YOUNG);
-    if is_due && txn.format() >= Format(6) {
+    if is_due {
         add(txn, errand, &[Json::of(&us)]);
     }
 }

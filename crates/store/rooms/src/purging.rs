@@ -18,13 +18,13 @@ use std::{collections::HashSet, sync::Arc, time::Duration};
 
 use halyard_graph::{Change, EventNo, Head, Node, Server, Writes};
 use halyard_history::{Place, PurgeStep};
-use halyard_model::{Added, Commit, CommitNo, Format, Json, Result, now_ms};
+use halyard_model::{Added, Commit, CommitNo, Json, Result, now_ms};
 use halyard_partition::{Builder, Job, Rows, Table, TableNo, Txn, View};
 use halyard_protocol::erased_users::erased_copy;
 use halyard_protocol::errands::{Errand, Task};
 use halyard_protocol::purging::{
-    ContinuePurge, ExpireHistory, Expired, FindExpired, NoteTime, Policy, Progress, PurgeHistory,
-    REST, ReadCountedTime, ReadPurge,
+    ContinuePurge, ExpireHistory, Expired, FindExpired, Policy, Progress, PurgeHistory, REST,
+    ReadCountedTime, ReadPurge,
 };
 use ruma::{EventId, OwnedEventId, OwnedRoomId, RoomId};
 use serde::{Deserialize, Serialize};
@@ -86,7 +86,6 @@ pub fn register(builder: &mut Builder, server: &Arc<Server>) {
         .slow_command(command(server, go_on))
         .slow_command(command(server, expire))
         .command(|txn, count| age::count_time(txn, count, now_ms()))
-        .command(|_, NoteTime| Ok(()))
         .quick_query(|view, ReadPurge { room }| Ok(progress(view, &room)))
         .migration(remnants::migration(server))
         .query(find_expired)
@@ -107,7 +106,7 @@ fn find_expired(view: &View, FindExpired { policy, after }: FindExpired) -> Resu
         has_expired(view, room, policy).is_some_and(|is_old| PurgeStep::is_due(view, room, is_old))
     };
     let next = rooms.get(ROOMS_A_PAGE - 1).cloned();
-    let rooms = Added::if_allowed(view.format(), rooms.into_iter().filter(is_due).collect());
+    let rooms = Added::new(rooms.into_iter().filter(is_due).collect());
     Ok(Expired { purges: Vec::new(), next, rooms })
 }
 
@@ -162,7 +161,7 @@ pub fn takes_all_upto(rows: &Rows, room: &RoomId, commit: CommitNo) -> bool {
 
 /// Leaves even the first step to the job.
 pub fn shut_soon(txn: &mut Txn, room: &RoomId, before_ms: u64) -> Result<()> {
-    let purge = raised(txn, PURGES.get(txn, room).unwrap_or_default(), before_ms, true);
+    let purge = raised(PURGES.get(txn, room).unwrap_or_default(), before_ms, true);
     go_on_soon(txn, room, purge);
     Ok(())
 }
@@ -173,11 +172,11 @@ fn go_on_soon(txn: &mut Txn, room: &RoomId, mut purge: Purge) {
     txn.enqueue(&GoOnPurging(room.into()));
 }
 
-fn raised(rows: &Rows, was: Purge, before_ms: u64, evicts: bool) -> Purge {
+fn raised(was: Purge, before_ms: u64, evicts: bool) -> Purge {
     let mut purge =
         Purge { before_ms: before_ms.max(was.before_ms), evicts: evicts || was.evicts, ..was };
     if before_ms == u64::MAX {
-        purge.emptied_ms = Added::if_allowed(rows.format(), now_ms());
+        purge.emptied_ms = Added::new(now_ms());
     }
     purge
 }
@@ -191,7 +190,7 @@ pub fn step(
     evicts: bool,
 ) -> Result<()> {
     let was = PURGES.get(txn, room).unwrap_or_default();
-    let mut purge = raised(txn, was, before_ms, evicts);
+    let mut purge = raised(was, before_ms, evicts);
     let mut turn = Turn::new(server, txn, room);
     let head = turn.head().cloned().ok_or_else(unknown_room)?;
     let has_evicted = purge.evicts && evict(&mut turn, room)?;
@@ -286,7 +285,7 @@ fn blank_state(
             (done + 1..=last).for_each(|event| graph.blank_if(event, is_due));
             Ok(())
         })?;
-        purge.blanked = Added::if_allowed(txn.format(), last);
+        purge.blanked = Added::new(last);
     }
     Ok(true)
 }
@@ -295,7 +294,7 @@ fn blank_state(
 pub fn refill_state(txn: &mut Txn, room: &RoomId, come_back: bool, change: &Change) {
     let mut values = change.deltas.iter().filter_map(|it| it.new.as_ref());
     let is_due = come_back && PURGES.get(txn, room).is_some() || values.any(|it| it.is_emptied());
-    if is_due && txn.format() >= Format(6) {
+    if is_due {
         errands::add(txn, Errand::new(room, Task::Refill, ""), &[Json::of(&())]);
     }
 }

@@ -3,7 +3,7 @@
 use std::{io, sync::Arc};
 
 use halyard_graph::{Change, Server};
-use halyard_model::{Delta, Error, Format, Json, MEMBER, Membership, Result, now_ms};
+use halyard_model::{Delta, Error, Json, MEMBER, Membership, Result, now_ms};
 use halyard_partition::{Builder, Job, Rows, Table, TableNo, Txn, View, amending::Later};
 use halyard_protocol::{
     finding::SetListed,
@@ -58,7 +58,7 @@ pub fn is_blocked(txn: &Txn, room: &RoomId) -> bool {
 }
 
 fn shut(server: &Server, txn: &mut Txn, command: ShutRoom) -> Result<()> {
-    if command.purges && txn.format() >= Format(6) {
+    if command.purges {
         WHOLE_PURGES.put(txn, &command.room, &now_ms());
     }
     shut_by(txn, command, |txn, room, before_ms| purging::step(server, txn, room, before_ms, true))
@@ -82,7 +82,7 @@ pub fn amend(later: &Later) -> io::Result<()> {
             let order = WHOLE_PURGES.stamped(later, &room).filter(|(written, date)| {
                 later.is_new(*written) && WHOLE_PURGES.get(txn, &room) != Some(*date)
             });
-            if let Some((_, date)) = order.filter(|_| txn.format() >= Format(6)) {
+            if let Some((_, date)) = order {
                 WHOLE_PURGES.put(txn, &room, &date);
             }
             // Format 5 notes no order, but such a purge also takes the leaves that it began with.

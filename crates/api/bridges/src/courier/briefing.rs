@@ -2,7 +2,7 @@
 //! for them, and those that a loss of history brings. A device gets the same from its next sync.
 
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
-use halyard_model::{Format, Frontier, PartitionId, Result};
+use halyard_model::{Frontier, PartitionId, Result};
 use halyard_protocol::bridges::{BriefBridge, Briefing, FindUnbriefed};
 use halyard_runner::persist;
 
@@ -18,9 +18,7 @@ impl Courier<'_> {
             |log: &Frontier| Briefing { changed_in: self.changed_in, last_loss: log.last_loss() };
         loop {
             self.until(|heard| {
-                self.bridges.cluster.format() >= Format(6)
-                    && !heard.log.is_provisional()
-                    && heard.briefing != Some(due(&heard.log))
+                !heard.log.is_provisional() && heard.briefing != Some(due(&heard.log))
             })
             .await;
             let log = self.log();

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use futures::future::try_join_all;
-use halyard_model::{Cursor, Format, PartitionId, Result};
+use halyard_model::{Cursor, PartitionId, Result};
 use halyard_protocol::{
     At,
     bridges::{ItemName, Queued, ReadBridgeQueue, ReadNamedQueue, Transaction},
@@ -19,7 +19,7 @@ const BYTES_A_TRANSACTION: u32 = 850_000;
 /// The items of a transaction.
 pub struct Gathered {
     pub items: Vec<Queued>,
-    /// Of each item, from format 6 on.
+    /// Of each item.
     pub names: Vec<(PartitionId, ItemName)>,
     pub end: Cursor,
 }
@@ -32,9 +32,6 @@ impl Courier<'_> {
         let (cluster, names) = (&self.bridges.cluster, &Mutex::new(BTreeMap::new()));
         let read = |partition, after, bytes| async move {
             let query = ReadBridgeQueue { bridge: self.number, after, upto: until.position, bytes };
-            if cluster.format() < Format(6) {
-                return cluster.read_partition(log, partition, query).await;
-            }
             let page = cluster.read_partition(log, partition, ReadNamedQueue(query)).await?;
             names.lock().extend(page.iter().map(|(name, item)| (item.cursor, (partition, *name))));
             Ok(page.into_iter().map(|(_, item)| item).collect())

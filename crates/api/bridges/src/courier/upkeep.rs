@@ -7,7 +7,7 @@ use futures::{
     future::{join_all, try_join_all},
     stream,
 };
-use halyard_model::{Cursor, Error, Format, Frontier, PartitionId, Position, Result};
+use halyard_model::{Cursor, Error, Frontier, PartitionId, Position, Result};
 use halyard_protocol::{
     accounts::CreateAccount,
     bridges::{
@@ -102,10 +102,7 @@ impl Courier<'_> {
         loop {
             drop(refused.wait_for(Option::is_some).await);
             let has_lasted = timeout(pause, refused.changed()).await.is_err();
-            let end = refused.borrow().filter(|_| has_lasted);
-            let Some(end) = end.filter(|_| self.bridges.cluster.format() >= Format(6)) else {
-                continue;
-            };
+            let Some(end) = refused.borrow().filter(|_| has_lasted) else { continue };
             let (log, mut worked) = (self.log(), Duration::ZERO);
             for partition in log.map.partition_ids() {
                 let began = Instant::now();

@@ -3,7 +3,7 @@
 use std::{sync::LazyLock, time::Duration};
 
 use halyard_http::Ctx;
-use halyard_model::{Format, Hint};
+use halyard_model::Hint;
 use halyard_peers::Outage;
 use halyard_protocol::inbox::NotePutOff;
 use quick_cache::sync::Cache;
@@ -47,9 +47,6 @@ impl Patience<'_> {
     }
 
     async fn stored_wait(&self) -> Option<Duration> {
-        if self.ctx.cluster.format() < Format(6) {
-            return None;
-        }
         let (origin, room) = self.key.clone();
         let note = NotePutOff { room, origin, first_event: Hint::of(self.first_event) };
         timeout(STORED_WITHIN, self.ctx.cluster.write(note)).await.ok()?.ok()

@@ -58,7 +58,7 @@ impl Services {
 
     /// A login has no token, so the balancer need not have sent it to the user's worker.
     async fn ask_worker_of(&self, user: &UserId, address: IpAddr) -> Option<bool> {
-        let cluster = Some(&self.cluster).filter(|it| it.format() >= IsFamiliar::SINCE)?;
+        let cluster = &self.cluster;
         let shards = match self.guess_limiter.may_read_shards() {
             true => cluster.shards().await.ok()?,
             false => cluster.last_shards(),

@@ -4,7 +4,7 @@ use std::{sync::Arc, time::Duration};
 
 use halyard_cluster::stamped;
 use halyard_http::{Ctx, Services};
-use halyard_model::{Error, Format, Frontier, PartitionId, Position, Result, Transaction};
+use halyard_model::{Error, Frontier, PartitionId, Result, Transaction};
 use halyard_protocol::{
     Disorder, Stamp,
     delayed::{
@@ -37,9 +37,9 @@ impl Tasks for Timers {
     }
 
     async fn run(&self, id: &DelayId, changed: &Notify) {
-        let (mut due, mut granted) = (Instant::now(), None);
+        let mut due = Instant::now();
         loop {
-            let wait = match self.send_if_due(id, &mut granted).await {
+            let wait = match self.send_if_due(id).await {
                 Ok(None) => return,
                 Ok(Some(wait)) => {
                     due = Instant::now() + wait;
@@ -56,12 +56,8 @@ impl Tasks for Timers {
 }
 
 impl Timers {
-    /// Returns how long it has still to wait, unless it is over. `granted` keeps where the log stood at the first grant.
-    async fn send_if_due(
-        &self,
-        id: &DelayId,
-        granted: &mut Option<Position>,
-    ) -> Result<Option<Duration>> {
+    /// Returns how long it has still to wait, unless it is over.
+    async fn send_if_due(&self, id: &DelayId) -> Result<Option<Duration>> {
         let Self(ctx) = self;
         let (log, claim) =
             (ctx.feed.current(), ClaimDelayed { id: id.clone(), even_if_early: false });
@@ -78,27 +74,17 @@ impl Timers {
             Ok(Claim::Over(_)) | Err(Error::Refused { status: 404, .. }) => return Ok(None),
             Err(error) => return Err(error),
         };
-        // No position from before the grant is sure to follow the events that were ahead in the line.
-        if granted.is_none() && ctx.cluster.format() < Format(6) {
-            *granted = Some(ctx.feed.fresh().await?.position);
-        }
         if is_limited {
             ctx.write_limiter.check(id.user.as_str())?;
         }
-        send_claimed(ctx, id.clone(), *event, granted.unwrap_or(log.position)).await.map(|_| None)
+        send_claimed(ctx, id.clone(), *event).await.map(|_| None)
     }
 }
 
-/// Before format 6, `near_claim` stands in for the claim's position.
-pub async fn send_claimed(
-    ctx: &Services,
-    id: DelayId,
-    event: SendEvent,
-    near_claim: Position,
-) -> Result<Outcome> {
+pub async fn send_claimed(ctx: &Services, id: DelayId, event: SendEvent) -> Result<Outcome> {
     let transaction = Some(Transaction::of_delayed(id.name.clone()));
     let event = SendEvent { transaction, ..event };
-    let outcome = match send_in_order(ctx, &id, event, near_claim).await {
+    let outcome = match send_in_order(ctx, &id, event).await {
         Ok(event) => Outcome::Sent(event),
         Err(error) if Disorder::of(&error).is_some() => {
             Outcome::Failed(Error::refused(409, "M_UNKNOWN", "You have set this state since"))
@@ -111,31 +97,22 @@ pub async fn send_claimed(
     Ok(outcome)
 }
 
-async fn send_in_order(
-    ctx: &Services,
-    id: &DelayId,
-    event: SendEvent,
-    near_claim: Position,
-) -> Result<OwnedEventId> {
+async fn send_in_order(ctx: &Services, id: &DelayId, event: SendEvent) -> Result<OwnedEventId> {
     let invitable = check_invitee(ctx, &event.draft).await;
-    if invitable.as_ref().is_err_and(|it| !it.is_refusal()) && ctx.cluster.format() >= Format(6) {
+    if invitable.as_ref().is_err_and(|it| !it.is_refusal()) {
         ctx.read(ReadRoomVersion { room: event.room.clone() }).await?;
         ctx.cluster.write(SetInviteAside { id: id.clone() }).await?;
     }
     invitable?;
     let stamp = match event.draft.state_key {
-        Some(_) => Some(stamp_of_claim(ctx, id, near_claim).await?),
+        Some(_) => Some(stamp_of_claim(ctx, id).await?),
         None => None,
     };
     stamped(stamp, send_as_member(ctx, event)).await
 }
 
-/// Before format 6 no store tells where an event was claimed, so a worker that takes over stamps it too late.
-async fn stamp_of_claim(ctx: &Services, id: &DelayId, near_claim: Position) -> Result<Stamp> {
+async fn stamp_of_claim(ctx: &Services, id: &DelayId) -> Result<Stamp> {
     let log = ctx.feed.fresh().await?;
-    if ctx.cluster.format() < Format(6) {
-        return Ok(Stamp::of_job(near_claim, &log));
-    }
     // If it is final by now, the room need only tell what became of it.
     let claim = ctx.cluster.read(&log, ReadDelayClaim { id: id.clone() }).await?;
     Ok(claim.map_or(Stamp::ABANDONED, |claim| Stamp::of_job(claim.position, &log)))

@@ -1,7 +1,7 @@
 //! After a restore, any free name may be that of a lost account, whose rooms on other servers would
 //! let in whoever took it. So names are *closed* until the operator reopens them.
 
-use halyard_model::{Error, Format};
+use halyard_model::Error;
 use ruma::UserId;
 use serde::{Deserialize, Serialize};
 
@@ -16,8 +16,7 @@ pub fn name_is_closed(user: &UserId) -> Error {
     Error::forbidden(message)
 }
 
-/// For a name that is known to go to its owner. It is sent only after [`name_is_closed`], which
-/// release 0.4.0 never says.
+/// For a name that is known to go to its owner. It is sent only after [`name_is_closed`].
 #[derive(Clone, Serialize, Deserialize)]
 pub struct CreateForOwner(pub CreateAccount);
 request!(Command CreateForOwner -> ());
@@ -43,7 +42,3 @@ impl Owned for ReopenNames {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct AreNamesClosed;
 request!(Query AreNamesClosed -> bool);
-
-impl AreNamesClosed {
-    pub const SINCE: Format = Format(6);
-}

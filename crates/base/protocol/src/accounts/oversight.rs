@@ -178,14 +178,6 @@ pub struct RefundUpload {
 }
 request!(Command RefundUpload by user -> ());
 
-/// What [`CountBytes`] is before format 6.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct CountWrites {
-    pub user: OwnedUserId,
-    pub bytes: u32,
-}
-request!(Command CountWrites by user -> bool);
-
 /// Adds to what the payer has lately stored, and says whether that is within its quota. A deposit
 /// is added only if it fits.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -238,10 +230,6 @@ impl halyard_wire::Message for OverQuota {
 pub struct IsFamiliar {
     pub user: OwnedUserId,
     pub address: std::net::IpAddr,
-}
-
-impl IsFamiliar {
-    pub const SINCE: halyard_model::Format = halyard_model::Format(6);
 }
 
 impl halyard_wire::Message for IsFamiliar {

@@ -1,7 +1,6 @@
 //! Puts a giver's motions to the [arbiters](crate::recovery::arbiters) of its pledges.
 
 use futures::future::join_all;
-use halyard_model::Format;
 
 use crate::{
     recovery::{
@@ -26,9 +25,6 @@ async fn carries(replica: &Replica, rider: &Rider, motion: Motion) -> bool {
 
 /// For a new pledge, unless no arbiter answers.
 pub async fn file(replica: &Replica) -> Option<Rider> {
-    if replica.network.terms().format() < Format(6) {
-        return None;
-    }
     let arbiters = replica.arbiters.lock().clone();
     let mut rider = Rider { serial: rand::random(), arbiters, is_spare: false };
     let mut votes = votes(replica, &rider, Motion::File).await.into_iter();

@@ -8,7 +8,6 @@ use std::{
 };
 
 use futures::{StreamExt, stream::FuturesUnordered};
-use halyard_model::Format;
 use tokio::time::{Instant, sleep};
 
 use super::{arbitration, enter, setting_aside::set_rows_aside};
@@ -188,10 +187,8 @@ fn judge_doubt(replica: &Replica, reports: &Reports) {
     let has_no_witness = replica.pledges() && replica.allegiance.lock().invited_to.is_none();
     match unaware_of_doubt(replica.name(), reports).filter(|_| has_no_witness) {
         None if reports.values().any(Report::vouches) => replica.doubts.set_vouched_for(true),
-        Some(unaware) if replica.network.terms().format() >= Format(6) => {
-            *replica.unwarned.lock() = unaware;
-        }
-        _ => {}
+        Some(unaware) => *replica.unwarned.lock() = unaware,
+        None => {}
     }
 }
 

@@ -156,8 +156,7 @@ async fn leave(
     rider: Option<Rider>,
 ) -> io::Result<()> {
     let pledge = replica.storage.history()?.map(|now| Pledge::new(bond, &now));
-    let format = replica.network.terms().format();
-    let rider = rider.map(|rider| Added::if_allowed(format, rider)).unwrap_or_default();
+    let rider = rider.map(Added::new).unwrap_or_default();
     let deposit = Custody { ticket, pledge, rider };
     if Survey::by(replica).deposit(keeper, bond.giver, deposit).await.is_some() {
         tracing::info!("this replica of the log left a pledge with {}", keeper.name);

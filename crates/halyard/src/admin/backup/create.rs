@@ -22,7 +22,6 @@ use halyard_archive::{
 use halyard_cluster::admin::Request;
 use halyard_model::{Frontier, PartitionId};
 use halyard_replica::{Generation, GroupId};
-use halyard_wire::WireError;
 use tokio::{
     fs::File,
     io::AsyncWriteExt,
@@ -108,10 +107,7 @@ impl<'a> Cut<'a> {
         let generation = replicas.map(|replica| Generation::of(replica.term)).max();
         let (backup, leaders) = (rand::random(), BTreeMap::new());
         let log = survey.address(log.context("the log has no leader")?);
-        let seat = match remote.call(log, ReadSeat).await {
-            Err(error) if error.downcast_ref() == Some(&WireError::Unhandled) => None,
-            seat => seat?,
-        };
+        let seat = remote.call(log, ReadSeat).await?;
         let mut cut = Self { remote, backup, leaders, is_log_full, seat, generation };
         for partition in frontier.map.partition_ids() {
             let leader = survey.leader(GroupId(partition.0.into()));

@@ -24,7 +24,7 @@ use halyard_cluster::{
     calls::Petition,
 };
 use halyard_model::{
-    Added, CommitHash, CommitNo, Epoch, Era, Error, Format, Frontier, Ground, Horizon, Ordered,
+    Added, CommitHash, CommitNo, Epoch, Era, Error, Frontier, Ground, Horizon, Ordered,
     PartitionId, Position, ReignKind, Result,
 };
 use halyard_protocol::{Declined, Stamp};
@@ -226,7 +226,7 @@ impl Hosted {
         self.group.read_barrier().await.ok()?;
         let (own, log) = (self.group.status(), witness(cluster.clone(), self.id).await?);
         let generation = Generation::of(own.term);
-        if generation <= log.newest() || cluster.format() < Format(6) {
+        if generation <= log.newest() {
             return Some(());
         }
         let reminder = Grant { generation, base: (own.term, own.last_index) };
@@ -379,7 +379,7 @@ async fn petition(
     let (Grant { generation: Generation(generation), base }, ordered) = (grant, witness.ordered);
     let (commit, hash) = (CommitNo(ordered.number), CommitHash(ordered.hash));
     let grant = halyard_model::Grant { generation, base, commit, hash };
-    let ground = Added::if_allowed(cluster.format(), ground);
+    let ground = Added::new(ground);
     let petition = Petition { partition, epoch: Epoch(witness.epoch), grant, ground };
     if let Err(error) = cluster.petition(petition).await {
         tracing::debug!(%partition, %error, "the log grants no generation");

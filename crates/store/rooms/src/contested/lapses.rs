@@ -5,7 +5,6 @@
 use std::{collections::BTreeSet, time::Duration};
 
 use halyard_graph::{Change, Head};
-use halyard_model::Format;
 use halyard_partition::{Builder, Job, Table, TableNo, Txn};
 use halyard_protocol::history::NoteKeyChange;
 use ruma::{OwnedRoomId, OwnedServerName, OwnedUserId, RoomId};
@@ -59,10 +58,7 @@ pub fn follow(
             }
         }
     }
-    if !change.lapsed.is_empty()
-        && txn.format() >= Format(6)
-        && halyard_history::empty_body(txn, room).totals.encrypted
-    {
+    if !change.lapsed.is_empty() && halyard_history::empty_body(txn, room).totals.encrypted {
         change
             .lapsed
             .iter()

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use halyard_graph::Server;
-use halyard_model::{Error, Format, Result, now_ms};
+use halyard_model::{Error, Result, now_ms};
 use halyard_partition::{Builder, Rows, Table, TableNo, Txn, View};
 use halyard_protocol::errands::{Errand, NoteUnheard, ReadFormerMembers, ReadLocalMembers, Task};
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId, RoomId};
@@ -44,7 +44,7 @@ fn read_members(server: &Server, view: &View, query: ReadLocalMembers) -> Result
 
 fn note(server: &Server, txn: &mut Txn, command: NoteUnheard) -> Result<()> {
     let NoteUnheard { room, denied } = command;
-    if denied.is_empty() || txn.format() < Format(6) {
+    if denied.is_empty() {
         forget(txn, &room);
         return Ok(());
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use halyard_model::{Format, Hint, Result, now_ms};
+use halyard_model::{Hint, Result, now_ms};
 use halyard_partition::{Table, TableNo, Txn};
 use halyard_protocol::inbox::NotePutOff;
 use ruma::{OwnedRoomId, OwnedServerName};
@@ -25,7 +25,7 @@ pub fn note(
     txn: &mut Txn,
     NotePutOff { room, origin, first_event }: NotePutOff,
 ) -> Result<Duration> {
-    if txn.format() < Format(6) || !HEADS.contains(txn, (&room,)) {
+    if !HEADS.contains(txn, (&room,)) {
         return Ok(Duration::ZERO);
     }
     let last_ms = now_ms();

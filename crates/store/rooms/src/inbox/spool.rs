@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use halyard_model::{Error, Format, Hint, Result};
+use halyard_model::{Error, Hint, Result};
 use halyard_partition::{Builder, Job, Table, TableNo, Txn};
 use halyard_protocol::spool::{
     AddToSpool, FindSpools, ListSpools, ReadSpool, ReadSpooledServers, Spool, Spooled,
@@ -79,9 +79,6 @@ fn bytes_of((Spooled::Pdu(json) | Spooled::Edu(json)): &Spooled) -> usize {
 }
 
 fn add(txn: &mut Txn, AddToSpool { spool, items }: AddToSpool) -> Result<()> {
-    if txn.format() < Format(6) {
-        return Err(Error::unavailable("the upgrade is being finalized"));
-    }
     let (keeper, origin, addressee) = key(&spool);
     let mut total = TOTALS.get(txn, keeper).unwrap_or_default();
     let (load, held) = (LOADS.get(txn, (keeper, origin)), SPOOLS.get(txn, key(&spool)));
@@ -165,7 +162,6 @@ mod tests {
     fn a_repeat_adds_nothing_a_late_removal_takes_nothing_newer_and_one_server_cannot_fill_a_keeper()
     -> Result<()> {
         let (mut store, keeper) = (MemoryPartition::new(register), keepers().next().unwrap());
-        store.finalize();
         let spool = |origin: &str, nth: usize| Spool {
             keeper: keeper.clone(),
             origin: origin.try_into().unwrap(),

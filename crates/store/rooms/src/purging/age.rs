@@ -5,7 +5,7 @@
 //! its notes. That never runs faster than real time, and stands still while the partition does.
 
 use halyard_history::Place;
-use halyard_model::{CommitNo, Error, Result};
+use halyard_model::{CommitNo, Result};
 use halyard_partition::{Rows, Table, TableNo, Txn};
 use halyard_protocol::purging::CountTime;
 
@@ -28,9 +28,6 @@ fn running_ms(rows: &Rows) -> Option<u64> {
 }
 
 pub fn count_time(txn: &mut Txn, count: CountTime, now_ms: u64) -> Result<u64> {
-    if txn.format() < CountTime::SINCE {
-        return Err(Error::unavailable("the partition has yet to reach the cluster's format"));
-    }
     let last = NOTES.scan(txn, ()).next_back();
     let (last_ms, latest_ms) = last.map_or((0, 0), |row| (row.key.0, row.value));
     // A wait that began before another's note would be counted twice.
@@ -109,9 +106,7 @@ mod tests {
     }
 
     fn partition() -> MemoryPartition {
-        let mut partition = MemoryPartition::new(|_| {});
-        partition.finalize();
-        partition
+        MemoryPartition::new(|_| {})
     }
 
     /// Returns the running time, and the note's commit.

@@ -11,7 +11,6 @@ use halyard_model::{AccountData, Error, Frontier, KeyCounts, Position, Result, T
 use halyard_protocol::{
     At,
     accounts::{AcknowledgeToDevice, ReadToDevice},
-    deferred::PAGED_FROM,
 };
 use ruma::{DeviceId, OwnedDeviceId};
 
@@ -149,7 +148,7 @@ impl<B: Backend> Poll<'_, B> {
             None => Box::pin(self.look_up_filter(user, &frontier)).await?,
         };
         let may_defer = filter.filter.keeps_events_whole();
-        budget::may_stream(may_defer || frontier.map.format() >= PAGED_FROM);
+        budget::may_stream(true);
         if let Some(sliding) = &self.sliding {
             return Box::pin(self.slide(sliding, user, &frontier, own, messages)).await;
         }
