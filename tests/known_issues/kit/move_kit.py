@@ -18,9 +18,11 @@ from hmac import new as hmac
 from pathlib import Path
 from typing import Any
 
+from promises.cluster import next_address
+
 NAME, PASSWORD, SECRET = "move.test", "a long password", "for tests only"
 CONTROL = "--control" in sys.argv
-PORT = int(os.environ.get("PROMISES_PORT", "20000"))
+SYNAPSE_PORT, HALYARD_PORT, MOCK_PORT = (int(next_address().split(":")[1]) for _ in range(3))
 FREE = {"per_second": 1e6, "burst_count": 1000000}
 
 
@@ -45,7 +47,7 @@ class Move:
     """Requests go to Synapse, and after `finish` to Halyard."""
 
     def __init__(self, stack: Any) -> None:
-        self.stack, self.port = stack, PORT
+        self.stack, self.port = stack, SYNAPSE_PORT
         self.folder = Path(stack.enter_context(tempfile.TemporaryDirectory(prefix="move-")))
         self.config, self.data = self.folder / "homeserver.yaml", self.folder / "halyard"
         env = {k: v for k, v in os.environ.items() if k != "PYTHONPATH" and "proxy" not in k.lower()}
@@ -70,7 +72,7 @@ class Move:
         resources = [{"names": ["client"], "compress": False}]
         settings = {
             "server_name": NAME,
-            "listeners": [{"port": PORT, "bind_addresses": ["127.0.0.1"], "type": "http", "resources": resources}],
+            "listeners": [{"port": SYNAPSE_PORT, "bind_addresses": ["127.0.0.1"], "type": "http", "resources": resources}],
             "database": {"name": "sqlite3", "args": {"database": str(self.folder / "synapse.db")}},
             "signing_key": "ed25519 a_1 " + "A" * 43,
             "media_store_path": str(self.folder / "media"),
@@ -91,11 +93,11 @@ class Move:
         self.start_halyard(*flags)
 
     def start_halyard(self, *flags: str) -> None:
-        where = ["--data", self.data, "--server-name", NAME, "--listen", f"127.0.0.1:{PORT + 1}"]
-        self.halyard = self.spawn([os.environ["HALYARD"], "serve", *where, *flags], PORT + 1)
+        where = ["--data", self.data, "--server-name", NAME, "--listen", f"127.0.0.1:{HALYARD_PORT}"]
+        self.halyard = self.spawn([os.environ["HALYARD"], "serve", *where, *flags], HALYARD_PORT)
 
     def start_synapse(self) -> None:
-        self.synapse = self.spawn([sys.executable, "-m", "synapse.app.homeserver", "-c", self.config], PORT)
+        self.synapse = self.spawn([sys.executable, "-m", "synapse.app.homeserver", "-c", self.config], SYNAPSE_PORT)
 
     def stop_synapse(self) -> None:
         self.synapse.terminate()
@@ -114,7 +116,7 @@ class Move:
         self.stop_synapse()
         said = self.copy("--last")
         assert "The move has ended" in said, said
-        self.port = PORT + 1
+        self.port = HALYARD_PORT
         return said
 
     def ask(self, user: dict[str, Any] | None, method: str, path: str, body: Any = None) -> tuple[int, Any]:

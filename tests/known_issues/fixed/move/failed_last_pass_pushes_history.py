@@ -12,7 +12,7 @@ import threading
 import time
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
-from move_kit import CONTROL, PORT, Move, judge
+from move_kit import CONTROL, MOCK_PORT, Move, judge
 
 PUSHED: list[str] = []
 
@@ -31,8 +31,8 @@ class Gateway(BaseHTTPRequestHandler):
 
 
 def play(move: Move) -> str | None:
-    address = f"127.0.0.1:{PORT + 2}"
-    threading.Thread(target=HTTPServer(("127.0.0.1", PORT + 2), Gateway).serve_forever, daemon=True).start()
+    address = f"127.0.0.1:{MOCK_PORT}"
+    threading.Thread(target=HTTPServer(("127.0.0.1", MOCK_PORT), Gateway).serve_forever, daemon=True).start()
     move.start(flags=["--peer", f"{address}=http://{address}"])
     ann, bob = map(move.register, ["ann", "bob"])
     move.do(bob, "POST", f"/join/{(room := move.room(ann))}")

@@ -6,7 +6,7 @@ and runs `--last` again. Both must then be at Halyard. With --control the pass b
 
 import time
 
-from move_kit import CONTROL, PORT, Move, judge
+from move_kit import CONTROL, HALYARD_PORT, Move, judge
 
 
 def play(move: Move) -> object:
@@ -20,7 +20,7 @@ def play(move: Move) -> object:
     move.do(phone, "POST", "/logout")
     move.stop_synapse()
     print(move.copy("--last", code=None))
-    move.port = PORT + 1
+    move.port = HALYARD_PORT
     move.do(ann, "GET", "/account/whoami")
     got = move.texts(ann, room), move.ask(phone, "GET", "/account/whoami")[0]
     return got != (["confirmed"], 401) and f"the move ended while Synapse ran: messages {got[0]}, a logged-out token gets {got[1]}"

@@ -10,7 +10,7 @@ With --control the first pass is a dry run.
 import sqlite3
 from contextlib import closing
 
-from move_kit import CONTROL, PORT, Move, judge
+from move_kit import CONTROL, HALYARD_PORT, Move, judge
 
 
 def set_session_data(move: Move, text: str) -> None:
@@ -36,7 +36,7 @@ def play(move: Move) -> str | None:
     has_ended = "The move has ended" in move.copy("--last", code=None)
     if not has_ended:
         move.copy("--last", "--accept-damage")
-    move.port = PORT + 1
+    move.port = HALYARD_PORT
     wrong = []
     if has_ended and move.ask(ann, "GET", f"{data}/im.ponies.user_emotes")[0] != 200:
         wrong.append("the move ended with no damage, but Ann's account data is missing")

@@ -6,7 +6,7 @@ pass her text must stay gone, or the pass must fail. With --control nothing is p
 
 import time
 
-from move_kit import CONTROL, PORT, Move, judge
+from move_kit import CONTROL, HALYARD_PORT, Move, judge
 
 
 def play(move: Move) -> object:
@@ -31,7 +31,7 @@ def play(move: Move) -> object:
     if "The move has ended" not in said:
         assert room in said
         return None
-    move.port = PORT + 1
+    move.port = HALYARD_PORT
     seen = move.texts(bob, room)
     assert "latest" in seen
     return "a pasted password" in seen and f"a message that was redacted on Synapse is read again: {seen}"

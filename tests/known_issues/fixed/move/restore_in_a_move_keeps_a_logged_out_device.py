@@ -10,7 +10,7 @@ With --control the restore is given --exactly.
 import time
 from typing import Any
 
-from move_kit import CONTROL, PORT, Move, judge
+from move_kit import CONTROL, HALYARD_PORT, Move, judge
 
 
 def play(move: Move) -> object:
@@ -44,7 +44,7 @@ def play(move: Move) -> object:
     has_ended = any("The move has ended" in move.copy("--last", code=None) for _ in range(2))
     if not has_ended:
         print(move.copy("--last", "--accept-damage", code=None))
-    move.port = PORT + 1
+    move.port = HALYARD_PORT
     is_in = move.ask(phone, "GET", "/account/whoami")[0] == 200
     return "; ".join(["the move ends only with --accept-damage"] * (not has_ended) + ["the phone is logged in"] * is_in)
 

@@ -6,7 +6,7 @@ deleted, an alias is deleted, a pusher is removed and a room is unblocked. The f
 ends the move. With --control the failed pass is an ordinary one, without --last.
 """
 
-from move_kit import CONTROL, NAME, PORT, Move, judge
+from move_kit import CONTROL, HALYARD_PORT, MOCK_PORT, NAME, Move, judge
 
 TOKENS = "/_synapse/admin/v1/registration_tokens"
 
@@ -18,7 +18,7 @@ def play(move: Move) -> object:
     move.do(ann, "PUT", f"/_synapse/admin/v1/rooms/{blocked}/block", {"block": True})
     move.do(ann, "POST", f"{TOKENS}/new", {"token": "leaked"})
     pusher = dict.fromkeys(["app_id", "app_display_name", "device_display_name", "lang", "pushkey"], "x")
-    gateway = {"url": f"http://127.0.0.1:{PORT + 2}/_matrix/push/v1/notify"}
+    gateway = {"url": f"http://127.0.0.1:{MOCK_PORT}/_matrix/push/v1/notify"}
     move.do(bob, "POST", "/pushers/set", pusher | {"kind": "http", "data": gateway})
     move.do(ann, "POST", "/_matrix/media/v3/upload", b"a file")
     [file] = [it for it in (move.folder / "media/local_content").rglob("*") if it.is_file()]
@@ -37,7 +37,7 @@ def play(move: Move) -> object:
     print(said)
     if "The move has ended" not in said:
         return None
-    move.port = PORT + 1
+    move.port = HALYARD_PORT
 
     wish = {"username": "stranger", "password": "another long password"}
     session = move.ask(None, "POST", "/register", wish)[1].get("session")

@@ -11,7 +11,7 @@ import sqlite3
 from contextlib import closing
 from pathlib import Path
 
-from move_kit import CONTROL, PORT, Move, judge
+from move_kit import CONTROL, SYNAPSE_PORT, Move, judge
 
 
 def play(move: Move) -> str | None:
@@ -30,7 +30,7 @@ def play(move: Move) -> str | None:
     with closing(sqlite3.connect(move.folder / "synapse.db")) as database:
         database.executescript("".join(re.findall(r"```sql(.*?)```", guide, re.DOTALL)))
     move.start_synapse()
-    move.port = PORT
+    move.port = SYNAPSE_PORT
     if move.ask(bob, "GET", "/account/whoami")[0] == 200:
         return "Bob's session is back"
     status, answer = move.ask(ann, "GET", "/account/whoami")

@@ -7,21 +7,23 @@ import shutil
 import signal
 import subprocess
 import tempfile
-from collections.abc import AsyncIterator, Iterator, Mapping
+from collections.abc import AsyncIterator, Mapping
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
-from itertools import count
 from pathlib import Path
 from typing import Any
 
 import xxhash
+from rigs.launch import Port
 
 PARTITIONS = 16
-_ports: Iterator[int] = count(int(os.environ.get("PROMISES_PORT", "21000")))
+_ports: list[Port] = []
 
 
 def next_address() -> str:
-    return f"127.0.0.1:{next(_ports)}"
+    """It stays reserved until the script ends."""
+    _ports.append(Port())
+    return _ports[-1].address
 
 
 def binary() -> str:

@@ -16,9 +16,9 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from typing import Any
 from urllib.parse import parse_qsl, urlencode, urljoin, urlsplit
 
-from move_kit import CONTROL, PORT, Move, fetch, judge
+from move_kit import CONTROL, HALYARD_PORT, MOCK_PORT, Move, fetch, judge
 
-HALYARD, ISSUER, KEY = f"http://127.0.0.1:{PORT + 1}", f"http://127.0.0.1:{PORT + 2}", "k" * 32
+HALYARD, ISSUER, KEY = f"http://127.0.0.1:{HALYARD_PORT}", f"http://127.0.0.1:{MOCK_PORT}", "k" * 32
 CLAIMS = {"iss": ISSUER, "aud": "halyard", "name": "N", "preferred_username": "n"}
 
 
@@ -73,7 +73,7 @@ def play(move: Move) -> object:
             move.copy()
     move.finish()
 
-    threading.Thread(target=ThreadingHTTPServer(("127.0.0.1", PORT + 2), Provider).serve_forever, daemon=True).start()
+    threading.Thread(target=ThreadingHTTPServer(("127.0.0.1", MOCK_PORT), Provider).serve_forever, daemon=True).start()
     move.halyard.terminate()
     move.halyard.wait()
     [file] = move.data.glob("*.toml")

@@ -1,0 +1,156 @@
+"""The builds, and the stages with the tests that each consists of."""
+
+import json
+import os
+import re
+import subprocess
+from collections.abc import Callable, Iterator
+from dataclasses import dataclass, replace
+from functools import partial
+from pathlib import Path
+
+from jobs import ROOT, TARGET, Command, Cost, Job
+
+TESTS = ROOT / "tests"
+SCRIPTS = TESTS / "known_issues"
+PYTHON = TESTS / ".venv/bin/python"
+PYTEST = [PYTHON, "-B", "-m", "pytest", "-p", "no:cacheprovider"]
+LAST_RELEASE = Path(os.environ.get("LAST_RELEASE", TARGET / "last-release/halyard"))
+
+# Builds book no cores. All but the first take only the time that tests leave.
+SOON, WHEN_IDLE = ["nice", "-n", "19"], ["chrt", "--idle", "0"]
+# Each step of tests/prepare, with its priority and the steps that it needs.
+BUILDS: dict[str, tuple[list[str], list[str]]] = {
+    "tools": ([], []),
+    "python": ([], []),
+    "node": ([], []),
+    "binary": ([], []),
+    "drivers": (SOON, []),
+    "lint_rust": (WHEN_IDLE, []),
+    "lint_scripts": (WHEN_IDLE, ["python", "node"]),
+    # It reads the folder that the builds below write to.
+    "dependencies_of_last_release": ([], ["binary"]),
+    "last_release": (WHEN_IDLE, ["dependencies_of_last_release"]),
+    "test_binaries": (SOON, ["dependencies_of_last_release", "tools"]),
+    "doc_tests": (SOON, ["test_binaries"]),
+    "next_release": (SOON, ["test_binaries"]),
+}
+
+
+def output_of(command: Command, folder: Path = ROOT) -> str:
+    run = subprocess.run(command, cwd=folder, capture_output=True, text=True, check=False)
+    if run.returncode != 0:
+        raise RuntimeError(f"{command} failed:\n{run.stdout}{run.stderr}")
+    return run.stdout
+
+
+def rust_tests(stage: str, *selection: str) -> Iterator[Job]:
+    """`selection` is options of `cargo nextest list`."""
+    built = ["--binaries-metadata", TARGET / "test-binaries.json"]
+    listed = output_of(["cargo", "nextest", "list", *built, "--message-format=json", *selection])
+    for binary, suite in json.loads(listed)["rust-suites"].items():
+        starts_servers = binary.startswith("halyard::")
+        for name, case in suite["testcases"].items():
+            if case["filter-match"]["status"] != "matches":
+                continue
+            yield Job(
+                stage,
+                f"{binary} {name}",
+                [suite["binary-path"], "--exact", name, "--include-ignored", "--nocapture"],
+                Path(suite["cwd"]),
+                {"LAST_RELEASE": str(LAST_RELEASE)},
+                prints=r"^test result: ok\. 1 passed",
+                on_disk=binary.startswith(("halyard-replica", "halyard::damage")),
+                cost=Cost(4, 4) if starts_servers else Cost(1, 0.8),
+                # These offer load even if their cluster lags, and starved nodes hold elections.
+                least_cores=3 if binary in ("halyard::faults", "halyard::upgrade") else 0.25,
+            )
+
+
+def script(stage: str, play: str, *, holds: bool) -> Job:
+    """A script exits with 1 and prints `BUG: ...` while its fault shows, with 0 and `HOLDS` when it
+    does not, and with 2 when it cannot tell."""
+    paths = f"{SCRIPTS / 'kit'}:{SCRIPTS}:{TESTS}"
+    environment = {"PYTHONPATH": paths, "LAST_RELEASE": str(LAST_RELEASE)}
+    command = [PYTHON, "-B", *play.split()]
+    job = Job(stage, play, command, SCRIPTS, environment, patience_s=600, cost=Cost(20, 5))
+    if holds:
+        return replace(job, prints="^HOLDS.*")
+    advice = "If it is fixed, move it to fixed/ and delete its known issue."
+    return replace(job, code=1, prints="^BUG: .*", chances=3, advice=advice)
+
+
+def scripts(stage: str, *, of_upgrade: bool = False, control: bool = False) -> Iterator[Job]:
+    """The open issues that the manual links to, and each fixed one, again for each `# Also: ...`.
+    Those in `not_upgraded/` and `upgraded/` are the same two kinds, begun on the last release."""
+    pages = "".join(page.read_text() for page in sorted(ROOT.glob("docs/*.md")))
+    links = re.findall(r'\]\(\.\./tests/known_issues/(\w+/\w+\.py)(?: "(.+?)")?\)', pages)
+    holds = {" ".join(link).strip(): False for link in links}
+    for path in sorted([*SCRIPTS.glob("fixed/**/*.py"), *SCRIPTS.glob("upgraded/*.py")]):
+        for options in ["", *re.findall("^# Also: (.+)", path.read_text(), re.MULTILINE)]:
+            holds[f"{path.relative_to(SCRIPTS)} {options}".strip()] = True
+    for play, is_fixed in holds.items():
+        if ("upgraded/" in play) == of_upgrade:
+            yield script(stage, play + " --control" * control, holds=is_fixed or control)
+
+
+def last_release(stage: str) -> Iterator[Job]:
+    if not LAST_RELEASE.exists():
+        print("Not played: this checkout lacks the history that holds the last release.")
+        return
+    yield from rust_tests(stage, "-E", "binary(upgrade) & test(last_release)")
+    yield from scripts(stage, of_upgrade=True)
+
+
+def interop(stage: str) -> Iterator[Job]:
+    plays = ["handshakes", "pictures", "bucket", "irc_bridge", "splits", "verdicts", "crossings"]
+    plays += [
+        "honest --gentle --rooms 4",
+        "honest --rooms 4",
+        "mesh --servers 4 --rounds 1 --rate 10",
+    ]
+    for play in plays:
+        name, *options = play.split()
+        command = [PYTHON, "-B", "-u", f"{name}.py", *options]
+        yield Job(stage, play, command, TESTS / "interop", cost=Cost(120, 120), least_cores=1)
+
+
+def pytests(stage: str) -> Iterator[Job]:
+    """A job for each test function, but one for a whole file whose tests share a set-up."""
+    folder = TESTS / stage
+    listed = output_of([*PYTEST, "--collect-only", "-q", "--rootdir=."], folder)
+    names = {}
+    for file, function in re.findall(r"^(\w+\.py)::(\w+)", listed, re.MULTILINE):
+        is_whole = 'scope="module"' in (folder / file).read_text()
+        names[file if is_whole else f"{file}::{function}"] = None
+    for name in names:
+        command = [*PYTEST, "-q", name]
+        yield Job(stage, name, command, folder, cost=Cost(60, 60), least_cores=1)
+
+
+@dataclass(frozen=True)
+class Stage:
+    needs: list[str]
+    jobs: Callable[[str], Iterator[Job]]
+
+
+def rust_stage(needs: list[str], selection: str) -> Stage:
+    return Stage(needs, lambda stage: rust_tests(stage, "-E", selection))
+
+
+SERVERS = ["binary", "python", "tools"]
+STAGES = {
+    "known_issues": Stage(SERVERS, scripts),
+    "interop": Stage(SERVERS, interop),
+    "chart": Stage(SERVERS, pytests),
+    "clients": Stage([*SERVERS, "node", "drivers"], pytests),
+    "tests": rust_stage(["test_binaries"], "not binary(upgrade)"),
+    "upgrade": rust_stage(["next_release"], "binary(upgrade) - test(last_release)"),
+    "last_release": Stage([*SERVERS, "test_binaries", "last_release"], last_release),
+    "checks": Stage(["lint_rust", "lint_scripts", "doc_tests"], lambda _: iter(())),
+}
+# These run only when they are named.
+OTHER_STAGES = {
+    "controls": Stage(SERVERS, partial(scripts, control=True)),
+    "upgraded": Stage([*SERVERS, "last_release"], partial(scripts, of_upgrade=True)),
+}
