@@ -39,7 +39,7 @@ sync:
     requests: { cpu: 1, memory: 2Gi }
 proxy:
   replicas: 3
-  image: haproxy:2.6
+  image: haproxy:3.2
   # For each proxy. A polling device holds one or two.
   maxConnections: 50000
   resources:

@@ -33,6 +33,7 @@ use tokio::{
 };
 
 const PATIENCE: Duration = Duration::from_secs(120);
+const PROMPT: Duration = Duration::from_secs(2);
 
 const CONFIG: &str = include_str!("../../../deploy/haproxy.cfg");
 const SCRIPT: &str = include_str!("../../../deploy/haproxy-shards.lua");
@@ -150,7 +151,9 @@ impl Stage {
             Ok(failed_at)
         };
         let (_, failed_at) = tokio::try_join!(polls, fault)?;
-        println!("{signal}: every device had the next message after {:?}", failed_at.elapsed());
+        let took = failed_at.elapsed();
+        println!("{signal}: every device had the next message after {took:?}");
+        ensure!(took < PROMPT, "it took {took:?}");
         Ok(())
     }
 }
