@@ -3,7 +3,7 @@
 
 use std::path::{Path, PathBuf};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use toml_edit::{DocumentMut, Item, value};
 
 use super::config_file;
@@ -36,6 +36,15 @@ impl PlanFile {
         }
         let plan = Plan::load(&path)?;
         let document: DocumentMut = read_text(&path)?.parse()?;
+        for (nth, Node { name, data_dir, .. }) in plan.nodes.iter().enumerate() {
+            // The default lies outside the folder, and an earlier start may have put data there.
+            ensure!(
+                document["nodes"][nth].get("data_dir").is_some(),
+                "node {name} in {} has no `data_dir`. Add `data_dir = \"../data/{name}\"` to keep its \
+                 data in this folder, or `data_dir = {data_dir:?}` if it has run with this plan before",
+                path.display()
+            );
+        }
         let mut file = Self { path, saved: document.to_string(), document };
         if let Some(last_run) = Config::of_first_release(&config_file(folder, &plan.nodes[0])) {
             file.drop_saved_flags(&plan, &last_run.clients, &last_run.federation);

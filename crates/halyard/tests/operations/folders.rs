@@ -54,6 +54,21 @@ async fn a_flag_lasts_for_its_run_and_an_edit_of_the_plan_stays() -> Result<()> 
 }
 
 #[tokio::test]
+async fn a_plan_that_does_not_say_where_the_data_is_kept_is_refused() -> Result<()> {
+    let dir = tempfile::tempdir()?;
+    fs::write(dir.path().join("plan.toml"), include_str!("../../../../deploy/plan.toml"))?;
+    // A server that went on would keep its data here, and find its address taken.
+    let taken = std::net::TcpListener::bind("127.0.0.1:0")?;
+    let flags = ["--server-name", "example.org", "--listen", &taken.local_addr()?.to_string()];
+    for command in [&["serve", "--data", "."][..], &["cluster", "up", "--dir", "."]] {
+        let mut start = halyard();
+        start.current_dir(&dir).env("HALYARD__NODE__DATA_DIR", dir.path().join("elsewhere"));
+        assert_refused(output(start.args(command).args(flags), "").await, "has no `data_dir`");
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_flag_that_the_first_release_saved_in_the_plan_is_not_taken_for_an_edit() -> Result<()> {
     let dir = tempfile::tempdir()?;
     let dir = dir.path();
