@@ -32,9 +32,11 @@ async fn versions(_: Ctx, _: Open<get_supported_versions::Request>) -> ApiResult
     let versions: Vec<_> = ["r0.6.1".to_owned()].into_iter().chain(stable).collect();
     let unstable = json!({
         "org.matrix.msc4140": true,
+        "org.matrix.msc4140.stable": true,
         "org.matrix.msc4143": true,
         "org.matrix.msc4222": true,
         "org.matrix.msc4354": true,
+        "org.matrix.msc4380.stable": true,
         "org.matrix.msc4508.stable": true,
         "org.matrix.msc4538.stable": true,
         "org.matrix.msc4543.stable": true,

@@ -254,6 +254,8 @@ async fn no_upgrade_opens_a_blocked_rooms_alias() -> Result<()> {
 async fn a_user_who_blocks_invites_gets_none_and_is_shown_none() -> Result<()> {
     let stage = Stage::new().await?;
     let Stage { ann, bob, far, .. } = &stage;
+    let served = stage.open(Method::GET, "/versions", None).await?.body;
+    assert_eq!(served["unstable_features"]["org.matrix.msc4380.stable"], true);
     let earlier = ann.create_room(json!({ "invite": [bob.user_id] })).await?;
     let setting = format!("/user/{}/account_data/m.invite_permission_config", bob.user_id);
     bob.put(&setting, json!({ "default_action": "block" })).await?;
