@@ -14,10 +14,10 @@ A job deletes the aliases. So that an unrelated partition cannot hold up a purge
 
 The command then asks each partition. It names the aliases that stay and exits with 1. If a partition has no copy up, it says so and exits with 0, since nothing there resolves.
 
-## What is left
+The admin API's deletion stays `active` while the job is queued, and the request that waits for it gets 503. That needs no new row: the queue is the record. Members leave meanwhile.
 
-The admin API's deletion still answers as if all were done. Nothing was tried there: its answer has no place for what is owed, and it needs a stage that lasts until the job has run.
+The same step takes the room out of each bridge's directory. It had left only the server's own, so a room that was unblocked and joined again came back in the others.
 
 ## Test
 
-`purge_is_silent_on_aliases_that_stay.py`. `deleted_room_keeps_an_alias.py` shows what is left.
+`purge_is_silent_on_aliases_that_stay.py`, `deleted_room_keeps_an_alias.py` and `a_shut_room_leaves_the_directories_of_bridges_too`.

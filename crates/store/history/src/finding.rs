@@ -53,6 +53,16 @@ pub fn set_listed_on_network(txn: &mut Txn, command: SetListedOnNetwork) -> Resu
     Ok(())
 }
 
+/// Takes a room out of the server's directory, and out of those of all bridges.
+pub fn unlist(txn: &mut Txn, room: &RoomId) -> Result<()> {
+    for row in Vec::from_iter(ON_NETWORKS.scan(txn, (room.as_str(),))) {
+        let command =
+            SetListedOnNetwork { room: room.into(), network: row.key.1, is_listed: false };
+        set_listed_on_network(txn, command)?;
+    }
+    set_listed(txn, SetListed { room: room.into(), is_listed: false })
+}
+
 pub fn list_networks(view: &View, ListNetworks { room }: ListNetworks) -> Result<Vec<String>> {
     Ok(ON_NETWORKS.scan(view, (room.as_str(),)).map(|row| row.key.1).collect())
 }

@@ -31,6 +31,14 @@ pub(crate) const OUTLINES: Table<(CommitNo, u32), Bytes> = Table::new(TableNo::C
 pub(crate) const REPLIES: Table<u128, Result<Reply>> = Table::new(TableNo::CommandReplies);
 pub(crate) const JOBS: Table<(String, CommitNo, u32), QueuedJob> = Table::new(TableNo::Jobs);
 
+impl Rows {
+    /// Whether `owner` has a job of this kind that has yet to succeed.
+    pub fn has_jobs<J: crate::Job>(&self, owner: &str) -> bool {
+        const { assert!(J::RUNS_APART) };
+        JOBS.scan(self, (crate::rows::queue_apart(J::NAME, owner),)).next().is_some()
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Head {
     pub entry: u64,

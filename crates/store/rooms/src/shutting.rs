@@ -6,7 +6,6 @@ use halyard_graph::{Change, Server};
 use halyard_model::{Delta, Error, Json, MEMBER, Membership, Result, now_ms};
 use halyard_partition::{Builder, Job, Rows, Table, TableNo, Txn, View, amending::Later};
 use halyard_protocol::{
-    finding::SetListed,
     purging::{Block, ReadBlock, ReadShutdown, SetBlock, ShutRoom, Shutdown},
     rooms::Draft,
 };
@@ -118,7 +117,7 @@ fn shut_by(
         set_block(txn, SetBlock { room: room.clone(), block })?;
     }
     SHUTDOWNS.put(txn, &room, &notice);
-    halyard_history::set_listed(txn, SetListed { room: room.clone(), is_listed: false })?;
+    halyard_history::unlist(txn, &room)?;
     txn.enqueue(&DeleteAliases(room));
     txn.await_queue_of::<DeleteAliases>();
     Ok(())
@@ -139,7 +138,8 @@ fn set_block(txn: &mut Txn, SetBlock { room, block }: SetBlock) -> Result<()> {
 fn shutdown(view: &View, room: &RoomId) -> Option<Shutdown> {
     let notice = SHUTDOWNS.get(view, room)?;
     let evicted = EVICTED.scan(view, (room,)).flat_map(|row| row.value).collect();
-    Some(Shutdown { is_under_way: is_being_shut(view, room), evicted, notice })
+    let is_under_way = is_being_shut(view, room) || view.has_jobs::<DeleteAliases>(room.as_str());
+    Some(Shutdown { is_under_way, evicted, notice })
 }
 
 /// Refuses a change that lets a user of ours into a room that is blocked or being shut.

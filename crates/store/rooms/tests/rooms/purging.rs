@@ -4,6 +4,7 @@ use std::collections::HashSet;
 
 use halyard_model::{Cursor, Transaction, now_ms};
 use halyard_protocol::{
+    finding::{ListNetworks, SetListedOnNetwork},
     history::{Entry, ReadEvent, ReadTimeline},
     purging::{
         ContinuePurge, CountTime, ExpireHistory, FindExpired, Policy, PurgeHistory, ReadPurge,
@@ -238,4 +239,18 @@ fn a_purged_room_loses_our_users_and_lets_none_in_until_it_is_unblocked() {
     scene.partition.write(SetBlock { room, block: None }).unwrap();
     scene.partition.write(scene.history.join(&join)).unwrap();
     assert!(scene.listed_ids().contains(&join));
+}
+
+#[test]
+fn a_shut_room_leaves_the_directories_of_bridges_too() {
+    let (mut scene, _) = Scene::joined(V12);
+    let room = scene.history.room.clone();
+    for network in ["irc|one", "irc|two"].map(String::from) {
+        let listing = SetListedOnNetwork { room: room.clone(), network, is_listed: true };
+        scene.partition.write(listing).unwrap();
+    }
+    let networks = ListNetworks { room: room.clone() };
+    assert_eq!(scene.partition.read(networks.clone()).unwrap().len(), 2);
+    scene.partition.write(ShutRoom::for_good(room)).unwrap();
+    assert_eq!(scene.partition.read(networks).unwrap(), [""; 0]);
 }

@@ -74,7 +74,13 @@ pub async fn shut(call: Call) -> Answer {
 
 pub async fn shut_and_wait(call: Call) -> Answer {
     until_purged(call.cluster(), &begin(&call).await?).await;
-    answer(status(call).await?.0["shutdown_room"].take())
+    let mut task = status(call).await?.0;
+    if task["status"] == stage(true) {
+        let why = "The room is shut, but a partition that may hold its aliases does not answer. \
+                   They go once it is back";
+        return Err(Error::unavailable(why));
+    }
+    answer(task["shutdown_room"].take())
 }
 
 async fn task(call: &Call) -> Result<Option<Value>> {
