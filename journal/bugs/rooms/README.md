@@ -45,6 +45,6 @@
 | [A retry during a stall took effect twice](a-retry-during-a-stall-took-effect-twice.md) | Model-run test of the fixes to writes and sync | Fixed, with a rest |
 | [A clock that is ahead sends delayed events early](a-fast-clock-sends-a-delayed-event.md) | Model's reading of every use of the clock | Open |
 | [An immediate retry of `createRoom` makes a second room](an-immediate-retry-creates-two-rooms.md) | Model-run test of the fixes to delivery | Open |
-| [A retried `createRoom` waited for the partition that its first try drew](a-retry-waited-for-a-dead-partition.md) | Model-run test of the latest fixes | Fixed, with a rest |
+| [A retried `createRoom` waited for the partition that its first try drew](a-retry-waited-for-a-dead-partition.md) | Model-run test of the latest fixes | **Undone.** It waits |
 | [After two hang-ups, a retried `createRoom` made a second room](a-second-hang-up-made-a-second-room.md) | Model-run test of the latest fixes | Fixed |
 | [A retry that had hung up threw the first room away](a-hung-up-retry-threw-a-room-away.md) | Independent test of the last fixes | Fixed |

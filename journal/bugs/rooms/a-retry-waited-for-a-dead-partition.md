@@ -15,6 +15,10 @@ The retry wrote to the first room's partition, to learn whether that room exists
 After 2 s, a retry passes over a room whose partition is down, and makes another. If the first was made, the user has two once that partition is back. Only that partition's majority can
 rule out a late commit, and we put containment first. A request with an alias still waits, since the first room may hold it.
 
+## Undone
+
+That traded a wait for a wrong answer. The retry needs that partition's word, so it gets 503 again, for five minutes at most. A request for any other room is served.
+
 ## Test
 
-`tests/known_issues/fixed/rooms/create_room_retry_waits_for_a_dead_partition.py`. `containment/retry_in_an_outage_creates_two_rooms.py` shows what stays.
+`retry_in_an_outage_creates_two_rooms.py`.

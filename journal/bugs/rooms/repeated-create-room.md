@@ -14,7 +14,7 @@ The request has no transaction id. Two equal requests are also how a client asks
 
 A worker knows when it answered with an error, or when its client hung up. It then notes the room in the user's partition, in format 6. For five minutes, one equal
 request from that device gets that room, if the user is still in it, and its remaining invites go out. The cost is one more read in each `createRoom`.
-While that room's partition is down, the retry [makes another](a-retry-waited-for-a-dead-partition.md).
+While that room's partition is down, the retry [gets 503](a-retry-waited-for-a-dead-partition.md).
 
 A retry could still come before the note, or before the room's commit. So a worker lists its tries that are under way, and a retry waits up to 5 s for
 an equal one whose client has gone. It then gets 503.

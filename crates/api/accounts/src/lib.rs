@@ -38,7 +38,7 @@ use halyard_http::{Routes, Services};
 use halyard_model::{Error, Result};
 use halyard_protocol::Command;
 pub use passwords::hash as hash_password;
-pub use profiles::checked as checked_profile_field;
+pub use profiles::{checked as checked_profile_field, of_invitee as profile_of_invitee};
 pub use reauthentication::require_password;
 pub use registration::{
     check_registration_possible, free_user_id, has_ever_joined, sign_up,

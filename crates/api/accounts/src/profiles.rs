@@ -1,8 +1,10 @@
 //! Display names and avatars, ours and other servers'.
 
+use std::time::Duration;
+
 use halyard_http::{ApiResult, Client, Ctx, JsonReply, Open, Routes, Services, Signed};
 use halyard_model::{Error, Result};
-use halyard_protocol::accounts::{ProfileField, ReadProfile, SetProfile};
+use halyard_protocol::accounts::{Profile, ProfileField, ReadProfile, SetProfile};
 use ruma::{
     OwnedUserId,
     api::{
@@ -14,12 +16,14 @@ use ruma::{
     },
     serde::JsonObject,
 };
+use tokio::time::timeout;
 
 use crate::{check_own, remote};
 
 const DISPLAY_NAME: &str = "displayname";
 const AVATAR_URL: &str = "avatar_url";
 const MAX_FIELD_BYTES: usize = 1024;
+const PATIENCE_OF_AN_INVITE: Duration = Duration::from_secs(2);
 
 type Fields = JsonReply<JsonObject>;
 
@@ -59,6 +63,18 @@ async fn read(services: &Services, user: OwnedUserId) -> Result<JsonObject> {
     fields
         .retain(|name, value| value.is_string() || ![DISPLAY_NAME, AVATAR_URL].contains(&&**name));
     Ok(fields)
+}
+
+/// What an invite shows of another server's user. It does without whatever that server is slow to
+/// give, or gives too much of.
+pub async fn of_invitee(services: &Services, user: OwnedUserId) -> Profile {
+    let answer = timeout(PATIENCE_OF_AN_INVITE, read(services, user)).await;
+    let fields = answer.ok().and_then(Result::ok).unwrap_or_default();
+    let field = |name| {
+        let text = fields.get(name)?.as_str()?;
+        (text.len() <= MAX_FIELD_BYTES).then(|| text.to_owned())
+    };
+    Profile { displayname: field(DISPLAY_NAME), avatar_url: field(AVATAR_URL) }
 }
 
 /// All of them, or only the one named.

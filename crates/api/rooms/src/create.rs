@@ -1,9 +1,9 @@
 //! `createRoom`.
 
-use std::{collections::BTreeSet, time::Duration};
+use std::collections::BTreeSet;
 
+use futures::{StreamExt, TryStreamExt, stream};
 use halyard_account_api::{claim_alias, unanswered::Attempt};
-use halyard_cluster::unless;
 use halyard_federation::{invite_or_keep_trying, member_event};
 use halyard_http::{ApiResult, Client, Ctx, Services};
 use halyard_model::{Cursor, Error, Event, Membership, Result, SignedEvent, StateKey};
@@ -20,7 +20,6 @@ use ruma::{
     },
 };
 use serde_json::json;
-use tokio::time::Instant;
 
 use crate::{
     membership::MemberChange,
@@ -33,8 +32,8 @@ use crate::{
 const REDRAWS: usize = 32;
 /// How many unanswered tries a request goes through, for one whose room it can be given.
 const EARLIER_TRIES: usize = 8;
-/// How long it waits for such a room's partition that seems to be down, since that may just have returned.
-const GRACE: Duration = Duration::from_secs(2);
+/// Of invitees, whose servers may be slow.
+const PROFILES_AT_ONCE: usize = 32;
 
 pub async fn create_room(ctx: Ctx, request: Client<Request>) -> ApiResult<Response> {
     let Client { user, device, bridge, body, .. } = request;
@@ -51,18 +50,16 @@ pub async fn create_room(ctx: Ctx, request: Client<Request>) -> ApiResult<Respon
     for draft in &drafts {
         check_invitee(&ctx, draft).await?;
     }
-    for target in &body.invite {
-        let invite = MemberChange {
-            target,
-            is_direct: body.is_direct,
-            ..MemberChange::own(&user, Membership::Invite, None)
-        };
-        let queue = if ctx.is_local(target) { &mut drafts } else { &mut remote_invites };
-        queue.push(invite.draft(&ctx).await?);
-    }
+    let invite = |target| {
+        let own = MemberChange::own(&user, Membership::Invite, None);
+        MemberChange { target, is_direct: body.is_direct, ..own }.draft(&ctx)
+    };
+    let invites = stream::iter(Vec::from_iter(body.invite.iter().map(|it| invite(it))));
+    let mut invites: Vec<_> = invites.buffered(PROFILES_AT_ONCE).try_collect().await?;
+    remote_invites.extend(invites.extract_if(.., invites_remote));
+    drafts.extend(invites);
 
-    let earlier = adopt_earlier(&ctx, &user, &body.invite, alias.is_some(), &mut attempt);
-    if let Some(room) = earlier.await? {
+    if let Some(room) = adopt_earlier(&ctx, &user, &body.invite, &mut attempt).await? {
         attempt.during(invite_remotes(&ctx, &room, remote_invites)).await?;
         return Ok(attempt.answer(Response::new(room)));
     }
@@ -107,30 +104,21 @@ async fn make(
     created
 }
 
-/// The room of an equal request that got no answer. One whose partition is down is passed over,
-/// unless it may hold the alias that is asked for.
+/// The room of an equal request that got no answer. Only its partition can say whether it was made,
+/// so this fails while that is down.
 async fn adopt_earlier(
     services: &Services,
     user: &UserId,
     invited: &[OwnedUserId],
-    has_alias: bool,
     attempt: &mut Attempt,
 ) -> Result<Option<OwnedRoomId>> {
     for _ in 0..EARLIER_TRIES {
         let Some(made) = attempt.earlier(services).await? else { break };
         let room = RoomId::parse(&made.id).map_err(Error::invalid_param)?;
-        let (cluster, began) = (&services.cluster, Instant::now());
-        let is_usable = async {
-            // Its commit could otherwise land after ours.
-            let is_unmade = cluster.write(AbandonRoom { room: room.clone(), alias: None }).await?;
-            Ok::<_, Error>(!is_unmade && is_as_made(services, &room, user, invited).await?)
-        };
-        let is_in_vain = || {
-            !has_alias
-                && began.elapsed() > GRACE
-                && cluster.is_down(cluster.partition_of(room.as_str()))
-        };
-        if !unless(is_in_vain, is_usable).await.unwrap_or(Ok(false))? {
+        // Its commit could otherwise land after ours.
+        let abandon = AbandonRoom { room: room.clone(), alias: None };
+        let is_unmade = services.cluster.write(abandon).await?;
+        if is_unmade || !is_as_made(services, &room, user, invited).await? {
             attempt.take(&made).await?;
         } else if attempt.adopt(made).await? {
             return Ok(Some(room));

@@ -47,13 +47,15 @@ impl<'a> MemberChange<'a> {
 
     pub async fn draft(self, services: &Services) -> Result<Draft> {
         let arriving = !matches!(self.membership, Membership::Leave | Membership::Ban);
-        let profile = if arriving && services.is_local(self.target) {
+        let profile = if !arriving {
+            Profile::default()
+        } else if services.is_local(self.target) {
             if self.membership == Membership::Invite {
                 services.require_invitable(self.target).await?;
             }
             profile_of(services, self.target).await?
         } else {
-            Profile::default()
+            halyard_account_api::profile_of_invitee(services, self.target.into()).await
         };
         Ok(self.draft_with(profile))
     }

@@ -182,6 +182,27 @@ async fn a_deactivated_account_rejects_remote_invites_and_gets_no_more() -> Resu
 }
 
 #[tokio::test]
+async fn an_invite_to_another_server_shows_as_much_of_its_invitee_as_is_fit() -> Result<()> {
+    let Stage { ann, far, server: _server, _remotes, .. } = Stage::new().await?;
+    let whole = json!({ "displayname": "Cara", "avatar_url": "mxc://far.test/face" });
+    for (answer, mut shown) in [
+        (whole.clone(), whole),
+        (json!({ "displayname": "x".repeat(70_000), "avatar_url": 7 }), json!({})),
+        (json!("no profile"), json!({})),
+    ] {
+        far.answer("/v1/query/profile", answer);
+        let made_with_her = ann.create_room(json!({ "invite": [CARA] })).await?;
+        let later = ann.create_room(json!({})).await?;
+        ann.post(&format!("/rooms/{later}/invite"), json!({ "user_id": CARA })).await?;
+        shown["membership"] = "invite".into();
+        for room in [made_with_her, later] {
+            assert_eq!(ann.get(&format!("/rooms/{room}/state/m.room.member/{CARA}")).await?, shown);
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn one_request_cannot_address_any_number_of_servers() -> Result<()> {
     let Stage { ann, server: _server, .. } = Stage::new().await?;
     let messages: Value = (0..1001).map(|n| (format!("@cara:{n}.invalid"), json!({}))).collect();
