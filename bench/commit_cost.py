@@ -31,7 +31,7 @@ COUNTERS = {
 
 
 def counters(stores: list[Node]) -> Counter[str]:
-    lines = [line for store in stores for line in store.for_admin.get("/metrics").splitlines()]
+    lines = [line for store in stores for line in store.metrics().splitlines()]
     return Counter(
         {
             name: sum(int(line.split()[-1]) for line in lines if line.startswith(metric))
@@ -55,7 +55,7 @@ def measure(server: Path, simulator: Path, scale: float, folder: Path, stack: Ex
     settings += "clients = { open_registration = true, rate_limits = false }"
     processes = start_planned(stack, server, folder, nodes, settings)
     stores, pids = nodes[:STORES], [process.pid for process in processes[:STORES]]
-    urls = [f"--url={node.for_clients.url}" for node in nodes if node.roles == ["sync"]]
+    urls = [f"--url={node.url}" for node in nodes if node.roles == ["sync"]]
     command = [*pinned(cores[NODE_CORES[-1].stop :]), simulator, "sim", "run", WORKLOAD]
     command += [f"--server-name={SERVER_NAME}", f"--scale={scale}", *urls]
     playing = Process(stack, command, folder / "simulator.log")

@@ -21,7 +21,7 @@ from pathlib import Path
 
 from commit_cost import nanoseconds_by_thread
 from cores import all_cores, pinned
-from rigs.launch import Node, Process, start_planned
+from rigs.launch import Node, start_planned
 from sliding import V3, Connection
 
 STORES, PARTITIONS, ROOMS = 3, 3, 64
@@ -35,7 +35,7 @@ clients = {{ open_registration = true, rate_limits = false }}
 
 class Site:
     def __init__(self, binary: Path, folder: Path, stack: ExitStack) -> None:
-        self.binary, self.folder, self.stack = binary, folder, stack
+        self.binary, self.folder = binary, folder
         cores = all_cores()
         self.nodes = [Node(f"store-{n}", ["store"], pinned([cores[n]])) for n in range(STORES)]
         self.nodes.append(Node("front", ["log", "sync"], pinned(cores[STORES:])))
@@ -50,22 +50,19 @@ class Site:
         self.processes[number].wait()
 
     def wipe(self, number: int) -> None:
-        shutil.rmtree(self.folder / f"{self.nodes[number].name}.data")
+        self.nodes[number].wipe()
 
     def start(self, number: int, **environment: str) -> None:
-        node = self.nodes[number]
-        command = [*node.wrapper, self.binary, "node", "--config", node.config(self.folder)]
-        log = self.folder / f"{node.name}.log"
-        self.processes[number] = Process(self.stack, command, log, **environment)
+        self.processes[number] = self.nodes[number].start(**environment)
 
     async def admin(self, *arguments: str | Path) -> None:
-        config = self.nodes[0].config(self.folder)
+        config = self.nodes[0].config
         command = [self.binary, "admin", "--config", config, *arguments]
         process = await asyncio.create_subprocess_exec(*command, stdout=asyncio.subprocess.DEVNULL)
         assert await process.wait() == 0, arguments
 
     async def call(self, method: str, path: str, **body: object) -> dict:
-        url = self.nodes[-1].for_clients.url
+        url = self.nodes[-1].url
         connection = self.idle.pop() if self.idle else Connection(url)
         connection.token = self.token
         answer = await connection.call(method, V3 + path, body)
@@ -111,7 +108,7 @@ class Site:
         print(f"the stores' CPU {used.total() / len(times) / 1000:.0f} µs a write", flush=True)
 
     async def until_healthy(self, number: int) -> None:
-        while not await asyncio.to_thread(self.nodes[number].for_admin.is_healthy):
+        while not await asyncio.to_thread(self.nodes[number].is_healthy):
             await asyncio.sleep(0.25)
 
 

@@ -75,7 +75,7 @@ class Site(Halyard):
         self.workers = [Node(f"sync-{nth}", ["sync"], self.trusting) for nth in range(3)]
         self.nodes = [*self.workers, Node("data", ["log", "store"])]
         self.processes = start_planned(running, self.binary, folder, self.nodes, self.settings)
-        urls = [worker.for_clients.url for worker in self.workers]
+        urls = [worker.url for worker in self.workers]
         node, script = HERE / "node_modules/.bin/node", HERE / "drivers/sign-on.js"
         self.browser = Program(node, script, self.url, issuer, self.app, pem, SECRET, *urls)
         running.callback(self.browser.stop)

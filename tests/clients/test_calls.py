@@ -36,10 +36,10 @@ class Site(Halyard):
         self.nodes = [Node(f"sync-{nth}", ["sync"]) for nth in range(2)]
         self.nodes += [Node(f"data-{nth}", ["log", "store"]) for nth in range(3)]
         self.processes = start_planned(running, self.binary, folder, self.nodes, settings)
-        self.url = self.nodes[0].for_clients.url
+        self.url = self.nodes[0].url
 
     def admin(self, *words: str) -> None:
-        config = self.nodes[0].config(self.folder)
+        config = self.nodes[0].config
         subprocess.run([self.binary, "admin", "--config", config, *words], check=True)
 
 
@@ -119,7 +119,7 @@ def test_an_openid_token_names_its_user_and_does_nothing_else(site: Site) -> Non
     ann, bob = site.register("ann"), site.register("bob")
     path = f"/user/{ann.id}/openid/request_token"
     token = ann.call("POST", path, {})["access_token"]
-    url = f"{site.nodes[1].for_clients.url}/_matrix/federation/v1/openid/userinfo?access_token="
+    url = f"{site.nodes[1].url}/_matrix/federation/v1/openid/userinfo?access_token="
     assert fetch("GET", url + token)["sub"] == ann.id
     assert attempt(bob, "POST", f"/v3{path}")["status"] == 403
     assert attempt(User(site, ann.id, token), "GET", "/v3/account/whoami")["status"] == 401

@@ -84,7 +84,7 @@ def start_site(
     threading.Thread(target=provider.serve_forever).start()
     running.callback(provider.shutdown)
     node = Node("all", ["log", "store", "sync"])
-    url, issuer = node.for_clients.url, f"http://127.0.0.1:{provider.server_port}"
+    url, issuer = node.url, f"http://127.0.0.1:{provider.server_port}"
     (secret := folder / "secret").write_text(SECRET)
     settings = f'server_name = "{server_name}"\npartitions = 1\n[clients]\npublic_url = "{url}"\n'
     settings += more
@@ -99,7 +99,7 @@ def start_site(
             {creates and "creates_accounts = " + creates}
         """
     start_planned(running, Halyard(server_name).binary, folder, [node], settings)
-    return SimpleNamespace(url=url, issuer=issuer, config=node.config(folder))
+    return SimpleNamespace(url=url, issuer=issuer, config=node.config)
 
 
 @pytest.fixture(scope="module")

@@ -33,7 +33,7 @@ def site(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Site]:
 
 
 def admin(site: Site, *words: str) -> None:
-    config = site.nodes[-1].config(site.folder)
+    config = site.nodes[-1].config
     subprocess.run([site.binary, "admin", "--config", config, *words], check=True)
 
 
@@ -86,7 +86,7 @@ def test_a_request_that_a_paused_worker_held_ends_no_session(site: Site) -> None
     held = {"client_id": app.id, "redirect_uri": app.redirect, "code_verifier": app.verifier}
 
     def post(to: Node, timeout_s: float | None = None, **fields: str) -> dict:
-        url, form = f"{to.for_clients.url}/_matrix/sign-on/token", urlencode(held | fields)
+        url, form = f"{to.url}/_matrix/sign-on/token", urlencode(held | fields)
         return urllib3.request("POST", url, body=form, timeout=timeout_s, retries=False).json()
 
     def retried(**fields: str) -> dict:
@@ -110,11 +110,11 @@ def test_a_request_that_a_paused_worker_held_ends_no_session(site: Site) -> None
 def test_a_refresh_leaves_messages_as_cheap_as_they_were(site: Site) -> None:
     ann, worker = site.register("ann"), site.workers[0]
     room, tokens = ann.create_room(False), site.log_in(ann.id, refresh_token=True)
-    url = f"{worker.for_clients.url}/_matrix/client/v3/rooms/{room}/send/m.room.message/"
+    url = f"{worker.url}/_matrix/client/v3/rooms/{room}/send/m.room.message/"
 
     def is_checked_from_memory() -> bool:
         counter = r"^halyard_messages_fenced_total.*"
-        fenced = lambda: re.findall(counter, worker.for_admin.get("/metrics"), re.MULTILINE)
+        fenced = lambda: re.findall(counter, worker.metrics(), re.MULTILINE)
         before, headers = fenced(), {"Authorization": f"Bearer {tokens['access_token']}"}
         assert fetch("PUT", url + uuid.uuid4().hex, json={}, headers=headers)["status"] == 200
         return fenced() == before
@@ -263,7 +263,7 @@ def test_an_older_client_logs_in_and_confirms_through_the_provider(site: Site) -
     legacy_login(site, "5:other")
     for subject, status in ("5:other", 401), ("4:old", 200):
         # At another address than the public one, as a client may know it.
-        worker = site.workers[0].for_clients.url
+        worker = site.workers[0].url
         site.open(f"{worker}/_matrix/client/v3/auth/m.login.sso/fallback/web", **auth)
         assert "sign some of your devices out" in site.press("Go", {"Subject": subject})["text"]
         assert "authDone" in site.press("Allow")["text"]

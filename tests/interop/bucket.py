@@ -61,7 +61,7 @@ class Seaweed(Server):
             region = "us-east-1"
             endpoint = "{self.url}"
             access_key_id = "{access_key_id}"
-            secret_key_file = "s3.key"
+            secret_key_file = "../s3.key"
             """
 
 
@@ -71,7 +71,7 @@ class Site:
     def __init__(self, world: World) -> None:
         self.world, self.nodes = world, [Server(world), Server(world)]
         self.planned = [
-            Node(f"node-{it.port}", roles, for_clients=it.listen)
+            Node(f"node-{it.port}", roles, client_listen=it.listen.address)
             for it, roles in zip(self.nodes, (["log", "store", "sync"], ["sync"]), strict=True)
         ]
 
@@ -83,7 +83,7 @@ class Site:
         )
 
     async def admin(self, *arguments: str) -> str:
-        command = [HALYARD, "admin", "--config", self.planned[0].config(self.world.directory)]
+        command = [HALYARD, "admin", "--config", self.planned[0].config]
         return await asyncio.to_thread(subprocess.check_output, [*command, *arguments], text=True)
 
     def kill(self) -> None:

@@ -13,7 +13,8 @@ import aiohttp
 from aiohttp import web
 from forkcheck.common import escape
 from promises.client import Device, Reply, eventually, open_session, request
-from promises.cluster import Cluster, next_address, running
+from promises.cluster import running
+from rigs.launch import Cluster, next_address
 
 CONTROL = "--control" in sys.argv
 GATEWAY_HOST = "push.test"

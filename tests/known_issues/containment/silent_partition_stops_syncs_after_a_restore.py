@@ -9,7 +9,7 @@ import asyncio
 from cases import CONTROL, verdict
 from outage import staged
 from promises.client import eventually
-from promises.cluster import binary
+from rigs.launch import binary
 
 
 async def main() -> tuple[bool, str]:

@@ -16,8 +16,9 @@ from forkcheck.graph import Event
 from ops import in_room, patiently
 from outage import staged
 from promises.client import eventually, open_session
-from promises.cluster import next_address, partition_of
+from promises.cluster import partition_of
 from promises.peer import Peer, listening
+from rigs.launch import next_address
 
 
 async def case() -> str | None:

@@ -2,14 +2,12 @@
 
 import asyncio
 import json
-import subprocess
 import time
 from typing import Any
 
 from fed import Net
 from forkcheck.common import escape
 from promises.client import Device, Reply, eventually, request
-from promises.cluster import binary
 
 NEAR, FAR = "near.test", "far.test"
 
@@ -23,9 +21,8 @@ async def operate(net: Net, *words: Any) -> str:
 
 async def add_to_plan(net: Net, text: str, server: str = NEAR) -> None:
     cluster = net.servers[server]
-    plan, [node] = cluster.folder / "plan.toml", cluster.nodes.values()
-    plan.write_text(plan.read_text() + text)
-    subprocess.run([binary(), "cluster", "plan", plan, "--out", node.config.parent], check=True, stdout=subprocess.DEVNULL)
+    [node] = cluster.nodes.values()
+    cluster.change_plan(lambda plan: plan + text)
     node.stop()
     node.start()
     await cluster.in_order()

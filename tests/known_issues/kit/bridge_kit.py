@@ -7,7 +7,7 @@ from typing import Any
 
 from aiohttp import ClientSession, web
 from promises.client import Device, eventually
-from promises.cluster import Cluster, next_address
+from rigs.launch import Cluster, next_address
 
 NEAR, FAR = "near.test", "far.test"
 

@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable
 
 from aiohttp import ClientSession
 from promises.client import Device, eventually, request
-from promises.cluster import Cluster, Node
+from rigs.launch import Cluster, Node
 
 CONTROL = "--control" in sys.argv
 

@@ -12,7 +12,7 @@ from unittest.mock import patch
 
 from ops import Site, sites
 from promises.client import PASSWORD, Device, Reply
-from promises.cluster import next_address
+from rigs.launch import next_address
 from sign_on_kit import PAGES
 
 BASE, ROOT = "dc=tern,dc=test", "cn=root,dc=tern,dc=test"
@@ -23,8 +23,7 @@ async def node(ldap: bool = False, clock: bool = False) -> AsyncIterator[tuple[S
     async with sites() as (site,):
         site.add("node-1")
         site.plan()
-        plan, slapd, faked = site.folder / "plan.toml", None, {}
-        text = plan.read_text().replace("[clients]\n", '[clients]\npublic_url = "https://tern.test"\n')
+        slapd, faked, text = None, {}, ""
         try:
             if ldap:
                 site.ldap, config = f"ldap://{next_address()}", site.folder / "slapd.conf"
@@ -38,9 +37,7 @@ async def node(ldap: bool = False, clock: bool = False) -> AsyncIterator[tuple[S
                 put_clock_forward(site, 0)
                 faked = {"LD_PRELOAD": glob.glob("/usr/lib/*/faketime/libfaketimeMT.so.1")[0], "FAKETIME_CACHE_DURATION": "1"}
                 faked |= {"FAKETIME_TIMESTAMP_FILE": str(site.folder / "clock"), "FAKETIME_DONT_FAKE_MONOTONIC": "1"}
-            plan.write_text(text)
-            subprocess.run([site.program, "cluster", "plan", plan, "--out", site.folder / "config"], check=True, stdout=subprocess.DEVNULL)
-            site.hand_out()
+            site.change_plan(lambda plan: plan.replace("[clients]\n", '[clients]\npublic_url = "https://tern.test"\n') + text)
             with patch.dict(os.environ, faked):
                 site.start()
             await site.in_order()

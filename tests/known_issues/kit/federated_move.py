@@ -21,7 +21,7 @@ from beside_synapse import LOOPBACK, UNLIMITED, certificate
 from fed import Call, Net
 from ops import sites
 from promises.client import Device, eventually, request
-from promises.cluster import next_address
+from rigs.launch import next_address
 
 
 def port_of(address: str) -> int:

@@ -4,14 +4,14 @@ import asyncio
 import os
 import re
 import subprocess
-import tempfile
 from collections.abc import AsyncIterator, Iterable, Iterator
-from contextlib import asynccontextmanager, suppress
+from contextlib import ExitStack, asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
-from promises.cluster import PARTITIONS, Cluster, Node, binary, next_address
+from promises.cluster import launched, planned
+from rigs.launch import Cluster, Node, next_address
 
 Link = frozenset[str]
 
@@ -66,28 +66,12 @@ async def copy(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> No
 @asynccontextmanager
 async def proxied(peer: str | None = None, **counts: int) -> AsyncIterator[tuple[Cluster, Links]]:
     """Takes the address of another server, and the number of nodes of each role."""
-    with tempfile.TemporaryDirectory(prefix="links-") as scratch:
-        folder = Path(scratch)
-        nodes = [Node(f"{role}-{n + 1}", [role], folder) for role, many in counts.items() for n in range(many)]
-        cluster, links = Cluster("tern.test", folder, {node.name: node for node in nodes}), Links(nodes)
-        for node in cluster.with_role("sync"):
-            node.client_listen = next_address()
-        plan = f'server_name = "{cluster.name}"\npartitions = {PARTITIONS}\n[clients]\nopen_registration = true\nrate_limits = false\n'
-        plan += f'[federation.peers]\n"{peer}" = "http://{peer}"\n' if peer else ""
-        proxies = []
-        for node in nodes:
-            plan += node.plan_entry() + f'listen = "{(behind := next_address())}"\n'
-            proxies.append(await asyncio.start_server(partial(links.carry, node, behind), *node.address.split(":")))
-        (folder / "plan.toml").write_text(plan)
-        command = [binary(), "cluster", "plan", str(folder / "plan.toml"), "--out", str(folder / "config")]
-        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
-        try:
-            for node in nodes:
-                node.start()
-            await cluster.in_order()
+    cluster = planned(counts, peers={peer: f"http://{peer}"} if peer else {})
+    links = Links(list(cluster.nodes.values()))
+    with ExitStack() as proxies:
+        for node in links.nodes:
+            node.listen = next_address()
+            proxy = await asyncio.start_server(partial(links.carry, node, node.listen), *node.address.split(":"))
+            proxies.callback(proxy.close)
+        async with launched(cluster):
             yield cluster, links
-        finally:
-            for node in nodes:
-                node.kill()
-            for proxy in proxies:
-                proxy.close()

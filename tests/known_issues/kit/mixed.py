@@ -21,7 +21,8 @@ from aiohttp import web
 from beside_synapse import LOOPBACK, UNLIMITED, certificate
 from fed import Call, Net
 from promises.client import Device, Json, Reply, eventually, open_session, request
-from promises.cluster import next_address, running
+from promises.cluster import running
+from rigs.launch import next_address
 
 SINGLE = {"single": True, "log": 0, "store": 0, "sync": 0}
 

@@ -18,7 +18,7 @@ from hmac import new as hmac
 from pathlib import Path
 from typing import Any
 
-from promises.cluster import next_address
+from rigs.launch import next_address
 
 NAME, PASSWORD, SECRET = "move.test", "a long password", "for tests only"
 CONTROL = "--control" in sys.argv

@@ -12,8 +12,9 @@ from aiohttp import ClientSession, web
 from forkcheck import pdu
 from forkcheck.common import escape
 from promises.client import Device, eventually, open_session
-from promises.cluster import Cluster, partition_of, running
+from promises.cluster import partition_of, running
 from promises.peer import Peer
+from rigs.launch import Cluster
 
 _numbers = count()
 

@@ -3,13 +3,13 @@
 import mmap
 import struct
 import subprocess
-import tempfile
 from collections.abc import AsyncIterator, Sequence
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 from pathlib import Path
 
-from promises.cluster import PARTITIONS, Cluster, Node, binary, next_address
+from promises.cluster import launched, planned
+from rigs.launch import Cluster, Node, Process, next_address
 
 HOLD, CLOSE = -1, -2
 
@@ -38,59 +38,24 @@ class Links:
 
 @dataclass(eq=False)
 class ProxiedNode(Node):
-    listen: str = ""
     rank: int = 0
     links: Links | None = None
-    __hash__ = object.__hash__
-    __eq__ = object.__eq__
 
-    def start(self) -> None:
-        super().start()
-        struct.pack_into("i", self.links.memory, 4 * self.rank, self.process.pid)
-
-    def plan_entry(self) -> str:
-        return super().plan_entry() + f'listen = "{self.listen}"\n'
+    def start(self, **environment: str) -> Process:
+        process = super().start(**environment)
+        struct.pack_into("i", self.links.memory, 4 * self.rank, process.pid)
+        return process
 
 
 @asynccontextmanager
-async def proxied(
-    *,
-    log: int = 3,
-    store: int = 3,
-    relay: int = 0,
-    sync: int = 2,
-    mixed: int = 0,
-    name: str = "tern.test",
-    peers: dict[str, str] | None = None,
-) -> AsyncIterator[tuple[Cluster, Links]]:
-    """Yields the cluster and its links. `mixed` nodes are log, store and sync at once."""
-    with tempfile.TemporaryDirectory(prefix="record-") as scratch:
-        folder = Path(scratch)
-        links = Links(folder)
-        counts = {"log": log, "store": store, "relay": relay, "sync": sync}
-        wanted = [(f"{role}-{n + 1}", [role]) for role, many in counts.items() for n in range(many)]
-        wanted += [(f"node-{n + 1}", ["log", "store", "sync"]) for n in range(mixed)]
-        nodes = [ProxiedNode(it, roles, folder, listen=next_address(), rank=rank, links=links) for rank, (it, roles) in enumerate(wanted)]
-        cluster = Cluster(name, folder, {node.name: node for node in nodes})
-        for node in cluster.with_role("sync"):
-            node.client_listen = next_address()
-        plan = f'server_name = "{name}"\npartitions = {PARTITIONS}\n'
-        plan += "[clients]\nopen_registration = true\nrate_limits = false\n[federation.peers]\n"
-        plan += "".join(f'"{peer}" = "{url}"\n' for peer, url in (peers or {}).items())
-        (folder / "plan.toml").write_text(plan + "".join(node.plan_entry() for node in nodes))
-        command = [binary(), "cluster", "plan", str(folder / "plan.toml"), "--out", str(folder / "config")]
-        subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
-        source = Path(__file__).with_name("links.c")
-        subprocess.run(["cc", "-O2", "-w", "-pthread", source, "-o", folder / "links"], check=True)
-        pairs = [f"{node.address.split(':')[1]}:{node.listen.split(':')[1]}" for node in nodes]
-        proxy = subprocess.Popen([folder / "links", links.path, *pairs])
-        try:
-            for node in nodes:
-                node.start()
-            await cluster.in_order()
+async def proxied(*, log: int = 3, store: int = 3, relay: int = 0, sync: int = 2) -> AsyncIterator[tuple[Cluster, Links]]:
+    cluster = planned({"log": log, "store": store, "relay": relay, "sync": sync})
+    links, program = Links(cluster.folder), cluster.folder / "links"
+    for rank, node in enumerate(list(cluster.nodes.values())):
+        cluster.add(ProxiedNode(node.name, node.roles, listen=next_address(), rank=rank, links=links))
+    subprocess.run(["cc", "-O2", "-w", "-pthread", Path(__file__).with_name("links.c"), "-o", program], check=True)
+    pairs = [f"{node.address.split(':')[1]}:{node.listen.split(':')[1]}" for node in cluster.nodes.values()]
+    with cluster.cleanup:
+        Process(cluster.cleanup, [program, links.path, *pairs], cluster.folder / "links.log")
+        async with launched(cluster):
             yield cluster, links
-        finally:
-            for node in nodes:
-                node.kill()
-            proxy.kill()
-            proxy.wait()

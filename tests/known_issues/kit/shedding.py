@@ -12,7 +12,8 @@ from typing import Any
 
 import promises.cluster
 from cases import CONTROL
-from promises.cluster import Cluster, running
+from promises.cluster import running
+from rigs.launch import Cluster
 
 CPUS, WORKERS = sorted(os.sched_getaffinity(0)), 4
 promises.cluster.PARTITIONS = 2

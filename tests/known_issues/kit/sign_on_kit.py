@@ -9,7 +9,6 @@ import json
 import re
 import secrets
 import signal
-import subprocess
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
@@ -19,7 +18,7 @@ from urllib.parse import parse_qsl, urlencode, urlsplit
 from aiohttp import web
 from ops import CONTROL, Site, sites
 from promises.client import PASSWORD, Device, eventually
-from promises.cluster import next_address
+from rigs.launch import next_address
 
 PAGES, BACK, SECRET = "/_matrix/sign-on/", "https://app.test/back", "s" * 40
 
@@ -119,13 +118,10 @@ async def cluster(
             site.add(*nodes.split())
             site.plan()
             (site.folder / "secret").write_text(SECRET)
-            plan = site.folder / "plan.toml"
-            text = plan.read_text().replace("[clients]\n", '[clients]\npublic_url = "https://tern.test"\n')
-            text += f'{settings}[[sign_on.providers]]\nid = "oidc"\nname = "ID"\nissuer = "{issuer}"\nclient_id = "halyard"\n'
+            text = f'{settings}[[sign_on.providers]]\nid = "oidc"\nname = "ID"\nissuer = "{issuer}"\nclient_id = "halyard"\n'
             text += f"offline_access = {json.dumps(bool(offline) if needs_offline is None else needs_offline)}\n"
-            plan.write_text(text + f'client_secret_file = "{site.folder / "secret"}"\n')
-            subprocess.run([site.program, "cluster", "plan", plan, "--out", site.folder / "config"], check=True, stdout=subprocess.DEVNULL)
-            site.hand_out()
+            text += f'client_secret_file = "{site.folder / "secret"}"\n'
+            site.change_plan(lambda plan: plan.replace("[clients]\n", '[clients]\npublic_url = "https://tern.test"\n') + text)
             site.start()
             await site.in_order()
             yield site, site.urls[0]

@@ -9,7 +9,7 @@ from aiohttp import web
 from bridge_kit import listening
 from outage import Stage, staged
 from promises.client import Device, Json, eventually
-from promises.cluster import next_address
+from rigs.launch import next_address
 
 
 class Slow:

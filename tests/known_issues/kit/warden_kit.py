@@ -3,7 +3,6 @@
 import asyncio
 import json
 import signal
-import subprocess
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from typing import Any, Self
@@ -11,19 +10,7 @@ from typing import Any, Self
 from aiohttp import web
 from ops import CONTROL, Site
 from promises.client import Device, Reply, eventually, request
-from promises.cluster import next_address
-
-
-async def launch(site: Site, *names: str, edit: Callable[..., Any] = lambda plan: plan) -> None:
-    """`edit` changes the text of the plan."""
-    site.add(*names)
-    site.plan()
-    plan = site.folder / "plan.toml"
-    plan.write_text(edit(plan.read_text()))
-    subprocess.run([site.program, "cluster", "plan", plan, "--out", site.folder / "config"], check=True, stdout=subprocess.DEVNULL)
-    site.hand_out()
-    site.start()
-    await site.in_order()
+from rigs.launch import next_address
 
 
 async def new_admin(site: Site, name: str = "warden") -> Device:

@@ -20,7 +20,7 @@ async def main() -> tuple[bool, str]:
         await stage.divide(cluster, stage.session, stage.name(doomed=True))
         room = await stage.room(ann := await stage.user(), bob := await stage.user())
         event = await say(bob, room)
-        os.environ["HALYARD"] = new
+        stage.cluster.program = new
         for node in cluster.nodes.values():
             node.restart()
         await cluster.in_order()

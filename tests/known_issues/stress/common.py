@@ -10,7 +10,7 @@ from typing import Any
 
 from promises import cluster as clusters
 from promises.client import eventually, open_session, request
-from promises.cluster import Cluster
+from rigs.launch import Cluster
 
 CONTROL = "--control" in sys.argv
 

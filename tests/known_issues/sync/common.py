@@ -18,8 +18,9 @@ from forkcheck.common import escape
 from forkcheck.graph import Event
 from forkcheck.listener import _Handlers
 from promises.client import Device, Json, eventually, open_session, request
-from promises.cluster import Cluster, next_address, running
+from promises.cluster import running
 from promises.peer import Peer, listening
+from rigs.launch import Cluster, next_address
 
 CONTROL = "--control" in sys.argv[1:]
 _transactions = count()

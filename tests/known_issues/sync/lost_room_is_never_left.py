@@ -4,8 +4,6 @@ The disk of `serve` is copied, Ann joins a room for the first time, and the copy
 must list the room in `leave`. With `--control` she had joined and left it before the copy.
 """
 
-import shutil
-
 from common import CONTROL, CannotTell, run, section, sync
 from promises.client import Device
 from promises.cluster import running
@@ -27,7 +25,7 @@ async def case(session) -> str | None:
         if CONTROL:
             await ann.must("POST", f"/join/{room}", {})
             await ann.must("POST", f"/rooms/{room}/leave", {})
-        await restart(lambda: shutil.copytree(node.data, node.data.with_suffix(".old")))
+        await restart(node.copy_disk)
         await ann.must("POST", f"/join/{room}", {})
         token = (await sync(ann))["next_batch"]
         await restart(node.roll_back)

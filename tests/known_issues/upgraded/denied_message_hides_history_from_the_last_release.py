@@ -16,7 +16,8 @@ NAMES = ["a.test", "b.test", "c.test", "d.test"]
 async def case() -> str | None:
     new, os.environ["HALYARD"] = os.environ["HALYARD"], os.environ["LAST_RELEASE"]
     async with network(*NAMES) as net:
-        os.environ["HALYARD"], ours = new, net.servers["b.test"]
+        ours = net.servers["b.test"]
+        ours.program = new
         ours.nodes["node-1"].restart()
         await ours.in_order()
         await ours.listening()

@@ -29,7 +29,8 @@ async def main() -> list[str]:
         await set_pusher(bob)
         await real.must("backup", real.folder / "backup")
         await real.stop()
-        twin.name, twin.peers, twin.nodes = real.name, real.peers, {"node-1": replace(real.nodes["node-1"])}
+        twin.name, twin.peers = real.name, real.peers
+        twin.add(replace(real.nodes["node-1"]))
         shutil.copytree(real.folder / "config", twin.folder / "config")
         twin.hand_out()
         if "--copy" in sys.argv:

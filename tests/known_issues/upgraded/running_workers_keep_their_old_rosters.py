@@ -21,7 +21,7 @@ async def main() -> tuple[bool, str]:
     os.environ["HALYARD"] = new if CONTROL else os.environ["LAST_RELEASE"]
     async with staged() as stage:
         cluster, ann, bob = stage.cluster, await stage.user(), await stage.user(doomed=True)
-        os.environ |= {"HALYARD": new, "HALYARD__MEDIA__FOLDER": str(cluster.folder / "media")}
+        cluster.program, os.environ["HALYARD__MEDIA__FOLDER"] = new, str(cluster.folder / "media")
         (cluster.folder / "media").mkdir()
         for node in cluster.nodes.values():
             await asyncio.to_thread(node.stop)

@@ -14,14 +14,14 @@ import sys
 
 from forkcheck.common import escape
 from ops import run, sites
-from warden_kit import api, given_up_at_paused_worker, launch, log_in, new_admin
+from warden_kit import api, given_up_at_paused_worker, log_in, new_admin
 
 TEMPORARY, LATER = "temporary password", "the later password"
 
 
 async def main() -> list[str]:
     async with sites() as (site,):
-        await launch(site, "node-1", "sync-1")
+        await site.launch("node-1", "sync-1")
         admin, ann = await new_admin(site), await site.user("ann")
         path = f"/v1/reset_password/{escape(ann.user)}"
         reset = {"new_password": TEMPORARY} | ({} if "--twice" in sys.argv else {"logout_devices": False})

@@ -8,12 +8,12 @@ The token's one use is spent, and the admin deletes it. Then the first worker go
 
 from ops import run, sites
 from promises.client import PASSWORD, Device, Reply
-from warden_kit import api, given_up_at_paused_worker, launch, log_in
+from warden_kit import api, given_up_at_paused_worker, log_in
 
 
 async def main() -> list[str]:
     async with sites() as (site,):
-        await launch(site, "node-1", "sync-1", edit=lambda it: it.replace("open_registration = true", "open_registration = false"))
+        await site.launch("node-1", "sync-1", edit=lambda it: it.replace("open_registration = true", "open_registration = false"))
         await site.must("accounts", "create", "warden", stdin=PASSWORD.encode())
         await site.must("accounts", "make-admin", "warden")
         admin = Device(site.session, site.urls[0], "", "", (await log_in(site, "warden", PASSWORD)).body["access_token"])

@@ -13,7 +13,7 @@ from admin_kit import NEAR, add_to_plan
 from aiohttp import web
 from fed import CONTROL, main, network
 from nacl.signing import SigningKey
-from promises.cluster import next_address
+from rigs.launch import next_address
 from yarl import URL
 
 

@@ -4,21 +4,18 @@ Registration is closed, as by default. All three stores of some partitions are k
 logs in by OAuth. Its pages must give her a code within 3 s, as `/login` gives a token. With `--control` registration is open.
 """
 
-import subprocess
 import time
 
 from cases import CONTROL, verdict
 from outage import staged
-from promises.cluster import binary
 from sign_on_kit import authorize
 
 
 async def main() -> tuple[bool, str]:
     async with staged(spared="@bridges:halyard.invalid", log=1, sync=1) as stage:
-        ann, folder = await stage.user(), stage.cluster.folder
-        plan, settings = folder / "plan.toml", f'open_registration = {str(CONTROL).lower()}\npublic_url = "https://tern.test"'
-        plan.write_text(plan.read_text().replace("open_registration = true", settings))
-        subprocess.run([binary(), "cluster", "plan", plan, "--out", folder / "config"], check=True, stdout=subprocess.DEVNULL)
+        ann = await stage.user()
+        settings = f'open_registration = {str(CONTROL).lower()}\npublic_url = "https://tern.test"'
+        stage.cluster.change_plan(lambda plan: plan.replace("open_registration = true", settings))
         await stage.restart_workers()
         await stage.strike(3)
         began = time.monotonic()

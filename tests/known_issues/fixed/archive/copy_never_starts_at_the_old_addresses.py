@@ -12,7 +12,7 @@ import shutil
 
 from ops import CONTROL, bodies, run, say, sites
 from promises.client import eventually
-from promises.cluster import next_address
+from rigs.launch import next_address
 
 NODES = ["node-1", "node-2", "node-3"]
 

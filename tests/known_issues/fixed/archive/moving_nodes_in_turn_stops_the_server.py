@@ -12,7 +12,7 @@ import sys
 
 from ops import CONTROL, in_room, run, sites
 from promises.client import Device, eventually
-from promises.cluster import next_address
+from rigs.launch import next_address
 
 NODES = ["node-1", "node-2", "node-3"]
 

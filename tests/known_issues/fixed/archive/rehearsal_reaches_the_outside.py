@@ -13,9 +13,9 @@ import json
 from aiohttp import web
 from keeping_kit import with_archive
 from ops import CONTROL, bodies, federate, gateway, join_path, run, say, set_pusher, sites
-from promises.cluster import next_address
 from rehearsing import fill_rehearsal, start_rehearsal
 from restoring import new_bridge
+from rigs.launch import next_address
 
 TEXT = "only a test"
 

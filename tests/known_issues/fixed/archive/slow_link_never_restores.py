@@ -21,7 +21,7 @@ from forkcheck.common import escape
 from keeping_kit import restore_archive
 from mock_bucket import mock_bucket
 from ops import CONTROL, patiently, run, sites
-from promises.cluster import next_address
+from rigs.launch import next_address
 
 UPLOAD = "--upload" in sys.argv
 

@@ -6,14 +6,14 @@ A bridge sends a message with `ts` and `org.matrix.msc4140.delay`. That must be 
 """
 
 from ops import CONTROL, in_room, run, sites
-from warden_kit import Bridge, launch, soon
+from warden_kit import Bridge, soon
 
 DATE = 1_700_000_000_000
 
 
 async def main() -> list[str]:
     async with sites() as (site,), Bridge() as bridge:
-        await launch(site, "node-1")
+        await site.launch("node-1")
         bot = await bridge.add(site)
         path = f"send/m.room.message/1?ts={DATE}" + ("" if CONTROL else "&org.matrix.msc4140.delay=200")
         reply = await bot.call("PUT", in_room(await bot.create_room(), path), {"msgtype": "m.text", "body": "hello"})

@@ -10,12 +10,12 @@ import asyncio
 
 from ops import CONTROL, in_room, run, sites
 from promises.client import request
-from warden_kit import Bridge, launch, soon
+from warden_kit import Bridge, soon
 
 
 async def main() -> list[str]:
     async with sites() as (site,), Bridge() as bridge:
-        await launch(site, "node-1", edit=lambda plan: plan if CONTROL else plan.replace("rate_limits = false", "rate_limits = true"))
+        await site.launch("node-1", edit=lambda plan: plan if CONTROL else plan.replace("rate_limits = false", "rate_limits = true"))
         bot = await bridge.add(site, {"rate_limited": False})
         login = {"type": "m.login.application_service", "identifier": {"type": "m.id.user", "user": bot.user}}
         token = (await bot.must("POST", "/login", login))["access_token"]

@@ -19,8 +19,8 @@ from aiohttp import web
 from forkcheck.common import escape
 from ops import CONTROL, in_room, patiently, run, say, sites
 from promises.client import eventually
-from promises.cluster import next_address
 from promises.peer import Peer, listening
+from rigs.launch import next_address
 
 PAUSE, REST = 0.25, 0.1
 

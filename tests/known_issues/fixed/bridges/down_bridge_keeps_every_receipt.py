@@ -9,12 +9,12 @@ import asyncio
 
 from forkcheck.common import escape
 from ops import CONTROL, in_room, run, say, sites
-from warden_kit import Bridge, launch
+from warden_kit import Bridge
 
 
 async def main() -> list[str]:
     async with sites() as (site,), Bridge() as bridge:
-        await launch(site, "node-1")
+        await site.launch("node-1")
         bot, ann = await bridge.add(site, {"receive_ephemeral": True}), await site.user("ann")
         room = await ann.create_room()
         await bot.must("POST", in_room(room, "join"), {})

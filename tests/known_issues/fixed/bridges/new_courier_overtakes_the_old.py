@@ -9,7 +9,7 @@ import time
 
 from aiohttp import web
 from ops import CONTROL, in_room, run, say, sites
-from warden_kit import Bridge, launch, soon
+from warden_kit import Bridge, soon
 
 
 async def main() -> list[str]:
@@ -22,7 +22,7 @@ async def main() -> list[str]:
     refused: dict[str, float] = {}
     came: dict[str, float] = {}
     async with sites() as (site,), Timed() as bridge:
-        await launch(site, "log-1", "store-1", "sync-1")
+        await site.launch("log-1", "store-1", "sync-1")
         bot, ann = await bridge.add(site), await site.user("ann")
         room = await ann.create_room()
         await bot.must("POST", in_room(room, "join"), {})

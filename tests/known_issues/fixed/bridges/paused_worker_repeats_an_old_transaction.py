@@ -13,7 +13,7 @@ from aiohttp import web
 from cases import CONTROL, first_user, run, send
 from links import proxied
 from promises.client import eventually, open_session
-from promises.cluster import next_address
+from rigs.launch import next_address
 
 
 async def case() -> str | None:

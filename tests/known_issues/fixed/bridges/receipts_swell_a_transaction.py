@@ -17,9 +17,9 @@ from typing import Any
 from forkcheck.common import escape
 from ops import CONTROL, in_room, run, say, sites
 from promises.client import Device
-from promises.cluster import next_address
 from promises.peer import Peer, listening
-from warden_kit import Bridge, launch, soon
+from rigs.launch import next_address
+from warden_kit import Bridge, soon
 
 
 async def send_receipts(peer: Peer, room: str, user: Device) -> None:
@@ -42,7 +42,7 @@ async def main() -> list[str]:
     async with sites() as (site,), Bridge() as bridge:
         name = next_address()
         site.peers[name] = f"http://{name}"
-        await launch(site, "node-1")
+        await site.launch("node-1")
         bot = await bridge.add(site, {"receive_ephemeral": True})
         ann, eve = await site.user("ann"), await site.user("eve")
         room, other = await ann.create_room(), await ann.create_room()

@@ -14,8 +14,8 @@ from contextlib import AsyncExitStack
 from aiohttp import web
 from forkcheck.common import escape
 from ops import CONTROL, in_room, patiently, run, say, sites
-from promises.cluster import next_address
 from promises.peer import Peer, listening
+from rigs.launch import next_address
 
 DENY = "--deny" in sys.argv
 

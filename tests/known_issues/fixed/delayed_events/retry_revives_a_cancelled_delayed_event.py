@@ -10,12 +10,11 @@ import asyncio
 
 from ops import CONTROL, in_room, run, sites
 from promises.client import Reply, request
-from warden_kit import launch
 
 
 async def main() -> list[str]:
     async with sites() as (site,):
-        await launch(site, "node-1")
+        await site.launch("node-1")
         ann = await site.user("ann")
         room = await ann.create_room()
 

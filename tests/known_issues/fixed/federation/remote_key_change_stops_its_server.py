@@ -12,7 +12,8 @@ from cases import CONTROL, verdict
 from forkcheck.common import escape
 from outage import say, staged
 from promises.client import Device, sync_path
-from promises.cluster import next_address, running
+from promises.cluster import running
+from rigs.launch import next_address
 
 
 async def arrival(reader: Device, since: str, event: str, seconds: float) -> str | None:

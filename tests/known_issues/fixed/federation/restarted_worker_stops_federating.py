@@ -13,8 +13,8 @@ import sys
 from cases import CONTROL, verdict
 from forkcheck.common import Refused
 from outage import Neighbour, say, soon, staged
-from promises.cluster import next_address
 from promises.peer import listening
+from rigs.launch import next_address
 
 LISTS = "--lists" in sys.argv
 

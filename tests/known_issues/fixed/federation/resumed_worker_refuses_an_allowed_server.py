@@ -10,8 +10,8 @@ import sys
 
 from forkcheck.common import Refused, escape
 from ops import CONTROL, run, sites
-from promises.cluster import next_address
 from promises.peer import Peer, listening
+from rigs.launch import next_address
 
 FIRST, THEN, STALE = ("undeny", "deny", 200) if "--deny" in sys.argv else ("deny", "undeny", 403)
 

@@ -12,8 +12,9 @@ from aiohttp import web
 from cases import CONTROL, verdict
 from forkcheck.common import Json, Refused
 from promises.client import open_session
-from promises.cluster import next_address, running
+from promises.cluster import running
 from promises.peer import Peer, listening
+from rigs.launch import next_address
 
 
 @dataclass

@@ -5,8 +5,9 @@ import asyncio
 from cases import CONTROL, verdict
 from forkcheck.common import Refused
 from promises.client import eventually, open_session
-from promises.cluster import next_address, partition_of, running
+from promises.cluster import partition_of, running
 from promises.peer import Peer, listening
+from rigs.launch import next_address
 
 
 async def main() -> tuple[bool, str]:

@@ -12,8 +12,8 @@ from cases import CONTROL, verdict
 from forkcheck.common import Refused, escape
 from outage import Neighbour, staged
 from promises.client import Device, eventually
-from promises.cluster import next_address
 from promises.peer import listening
+from rigs.launch import next_address
 
 
 async def main() -> tuple[bool, str]:

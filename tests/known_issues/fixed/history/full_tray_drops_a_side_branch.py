@@ -12,8 +12,9 @@ from forkcheck.common import member
 from forkcheck.graph import Event
 from forkcheck.listener import _Handlers
 from promises.client import Device, eventually, open_session
-from promises.cluster import next_address, running
+from promises.cluster import running
 from promises.peer import Peer, listening
+from rigs.launch import next_address
 
 refusing = set()
 

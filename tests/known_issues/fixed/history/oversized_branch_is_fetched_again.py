@@ -6,7 +6,7 @@ she speaks in another room too. With `--control` Cat writes little.
 
 from bridge_kit import soon
 from fed import CONTROL, arrives, join, main, must_arrive, network, say
-from promises.cluster import Cluster
+from rigs.launch import Cluster
 
 MESSAGES, BYTES_EACH = 200, 60_000
 

@@ -8,7 +8,8 @@ With `--control` she sends only one message.
 from cases import CONTROL, verdict
 from forkcheck.common import escape
 from promises.client import Device, open_session, request
-from promises.cluster import next_address, running
+from promises.cluster import running
+from rigs.launch import next_address
 
 
 async def main() -> tuple[bool, str]:

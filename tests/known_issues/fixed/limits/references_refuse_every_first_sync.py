@@ -10,8 +10,8 @@ import asyncio
 
 from forkcheck.graph import Event
 from promises.client import Device, open_session
-from promises.cluster import next_address
 from promises.peer import Peer, listening
+from rigs.launch import next_address
 
 from stress.common import CONTROL, dead, healthy, last_words, resident_mib, run, running
 

@@ -7,8 +7,9 @@ With `--control` the replaced value is short.
 
 from fed import CONTROL, main
 from promises.client import Device, open_session
-from promises.cluster import next_address, running
+from promises.cluster import running
 from promises.peer import Peer, listening
+from rigs.launch import next_address
 
 ROOMS, TARGETS, REFERENCES, KEY = 28, 5, 100, ("org.example", "")
 

@@ -12,7 +12,6 @@ from typing import Any
 
 from ops import CONTROL, run, sites
 from promises.client import Device
-from warden_kit import launch
 
 
 def png(width: int, height: int) -> bytes:
@@ -26,7 +25,7 @@ def png(width: int, height: int) -> bytes:
 
 async def main() -> list[str]:
     async with sites() as (site,):
-        await launch(site, "node-1", edit=lambda plan: plan + f'[media]\nfolder = "{site.folder / "media"}"\n')
+        await site.launch("node-1", edit=lambda plan: plan + f'[media]\nfolder = "{site.folder / "media"}"\n')
         ann, eve = await site.user("ann"), await site.user("eve")
 
         def call(user: Device, method: str, path: str, data: bytes | None = None) -> Any:

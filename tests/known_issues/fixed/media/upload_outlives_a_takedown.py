@@ -12,12 +12,12 @@ import re
 from forkcheck.common import escape
 from ops import CONTROL, run, sites
 from promises.client import request
-from warden_kit import api, launch, new_admin
+from warden_kit import api, new_admin
 
 
 async def main() -> list[str]:
     async with sites() as (site,):
-        await launch(site, "node-1", edit=lambda plan: plan + f'[media]\nfolder = "{site.folder / "media"}"\n')
+        await site.launch("node-1", edit=lambda plan: plan + f'[media]\nfolder = "{site.folder / "media"}"\n')
         admin, eve = await new_admin(site), await site.user("eve")
         head = f"POST /_matrix/media/v3/upload HTTP/1.1\r\nHost: {site.name}\r\nAuthorization: Bearer {eve.token}\r\n"
         head = f"{head}Connection: close\r\nContent-Length: 4\r\n\r\n".encode()

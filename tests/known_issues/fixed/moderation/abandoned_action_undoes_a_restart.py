@@ -11,12 +11,11 @@ import signal
 from fed import main
 from ops import CONTROL, in_room, sites
 from promises.client import request
-from warden_kit import launch
 
 
 async def case() -> str | None:
     async with sites() as (site,):
-        await launch(site, "node-1", "sync-1")
+        await site.launch("node-1", "sync-1")
         ann, worker = await site.user("ann"), site.nodes["sync-1"]
         room, ids = await ann.create_room(), {}
         for action in ("send", "cancel"):

@@ -9,12 +9,12 @@ where it completes. Ann, who has her account back, writes a message. Then the fi
 from forkcheck.common import escape
 from ops import in_room, run, say, sites
 from promises.client import eventually
-from warden_kit import api, given_up_at_paused_worker, launch, new_admin
+from warden_kit import api, given_up_at_paused_worker, new_admin
 
 
 async def main() -> list[str]:
     async with sites() as (site,):
-        await launch(site, "node-1", "sync-1")
+        await site.launch("node-1", "sync-1")
         admin, ann = await new_admin(site), await site.user("ann")
         room, path = await ann.create_room(), f"/v1/user/{escape(ann.user)}/redact"
         await say(ann, room, "spam")

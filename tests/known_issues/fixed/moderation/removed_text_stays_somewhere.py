@@ -21,7 +21,8 @@ from forkcheck.common import escape
 from keeping_kit import DAY, clock
 from promises import peer
 from promises.client import Device, Json, eventually, open_session, request
-from promises.cluster import Cluster, next_address, running
+from promises.cluster import running
+from rigs.launch import Cluster, next_address
 
 KEPT, REDACTIONS, PURGES = "kept", ("redaction", "redact"), ("purge-history", "purge", "policy")
 

@@ -8,12 +8,12 @@ There must be one room of notice, and the status must name the one that Ann was 
 
 from forkcheck.common import escape
 from ops import CONTROL, run, sites
-from warden_kit import api, launch, new_admin, try_api
+from warden_kit import api, new_admin, try_api
 
 
 async def main() -> list[str]:
     async with sites() as (site,):
-        await launch(site, "node-1")
+        await site.launch("node-1")
         admin, ann = await new_admin(site), await site.user("ann")
         room, order = escape(await ann.create_room()), {"new_room_user_id": admin.user, "block": True}
         await api(admin, "DELETE", f"/v1/rooms/{room}", order)

@@ -10,8 +10,8 @@ import os
 from cases import CONTROL, verdict
 from forkcheck.common import Refused
 from outage import staged
-from promises.cluster import next_address
 from promises.peer import Peer, listening
+from rigs.launch import next_address
 
 
 async def main() -> tuple[bool, str]:

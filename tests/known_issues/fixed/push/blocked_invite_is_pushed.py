@@ -10,12 +10,12 @@ import asyncio
 from fed import main
 from forkcheck.common import escape
 from ops import CONTROL, in_room, say, set_pusher, sites
-from warden_kit import Gateway, launch, soon
+from warden_kit import Gateway, soon
 
 
 async def case() -> str | None:
     async with sites() as (site,), Gateway(site) as gateway:
-        await launch(site, "node-1")
+        await site.launch("node-1")
         ann, bob, cat, eve = [await site.user(it) for it in ("ann", "bob", "cat", "eve")]
         hall, den = await cat.create_room(), await eve.create_room()
         for user, room in ((ann, hall), (bob, hall), (bob, den)):

@@ -7,7 +7,7 @@ One with the key of a user on a dead partition must not be, until that is back. 
 from cases import CONTROL, verdict
 from outage import staged
 from promises.client import Device, eventually
-from promises.cluster import next_address
+from rigs.launch import next_address
 
 
 async def is_set(device: Device, key: str, patience: float = 10) -> bool:

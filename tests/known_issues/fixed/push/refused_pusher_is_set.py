@@ -9,7 +9,7 @@ from typing import Any
 
 from cases import verdict
 from crowd import enrol, several
-from promises.cluster import next_address
+from rigs.launch import next_address
 from shedding import WORKERS, each_once, two_partitions
 
 

@@ -11,7 +11,7 @@ from collections import Counter
 from aiohttp import web
 from lost_log import force_over_empty_log
 from ops import in_room, run, say, sites
-from warden_kit import Bridge, launch, soon
+from warden_kit import Bridge, soon
 
 
 async def play(splits: bool) -> list[str]:
@@ -29,7 +29,7 @@ async def play(splits: bool) -> list[str]:
             return await super().take(call)
 
     async with sites() as (site,), Fatal() as bridge:
-        await launch(site, "log-1", "store-1", "sync-1")
+        await site.launch("log-1", "store-1", "sync-1")
         bot, ann = await bridge.add(site), await site.user("ann")
         rooms = [await ann.create_room() for _ in range(8)]
         for room in rooms:

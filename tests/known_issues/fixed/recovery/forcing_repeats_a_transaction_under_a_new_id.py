@@ -12,7 +12,7 @@ from typing import Any
 from aiohttp import web
 from lost_log import force_over_empty_log
 from ops import in_room, run, say, sites
-from warden_kit import Bridge, launch, soon
+from warden_kit import Bridge, soon
 
 
 async def main() -> list[str]:
@@ -26,7 +26,7 @@ async def main() -> list[str]:
         return [it for it in bridge.listed() if it["content"].get("body") == "only once"]
 
     async with sites() as (site,), Fatal() as bridge:
-        await launch(site, "log-1", "store-1", "sync-1")
+        await site.launch("log-1", "store-1", "sync-1")
         bot, ann = await bridge.add(site), await site.user("ann")
         room = await ann.create_room()
         await bot.must("POST", in_room(room, "join"), {})

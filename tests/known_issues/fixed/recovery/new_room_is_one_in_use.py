@@ -10,7 +10,7 @@ import socket
 
 from ops import CONTROL, bodies, in_room, patiently, run, say, sites
 from promises.client import eventually
-from promises.cluster import next_address
+from rigs.launch import next_address
 
 PRIVATE = {"preset": "private_chat", "invite": ["@sam:slow.test"]}
 

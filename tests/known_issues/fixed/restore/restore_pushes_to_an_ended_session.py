@@ -12,7 +12,7 @@ import asyncio
 from keeping_kit import restore_archive, stamp, with_archive
 from ops import CONTROL, gateway, in_room, run, say, set_pusher, sites
 from promises.client import eventually
-from promises.cluster import next_address
+from rigs.launch import next_address
 
 
 async def main() -> list[str]:

@@ -10,16 +10,16 @@ from dataclasses import replace
 
 from ops import CONTROL, in_room, run, say, sites
 from promises.client import eventually
-from promises.cluster import next_address
 from promises.peer import Peer, listening
-from warden_kit import Bridge, launch
+from rigs.launch import next_address
+from warden_kit import Bridge
 
 
 async def main() -> list[str]:
     async with sites() as (site,), Bridge() as bridge:
         name = next_address()
         site.peers[name] = f"http://{name}"
-        await launch(site, "node-1")
+        await site.launch("node-1")
         bot, ann, bob = await bridge.add(site), await site.user("ann"), f"@bob:{name}"
         room = await ann.create_room(power_level_content_override={"users": {ann.user: 100, bob: 100}})
         await bot.must("POST", in_room(room, "join"), {})

@@ -9,7 +9,7 @@ import socket
 
 from ops import CONTROL, in_room, patiently, run, sites
 from promises.client import eventually
-from promises.cluster import next_address
+from rigs.launch import next_address
 
 
 async def main() -> list[str]:

@@ -11,12 +11,11 @@ from dataclasses import replace
 
 from ops import CONTROL, run, say, sites
 from promises.client import Reply
-from warden_kit import launch
 
 
 async def main() -> list[str]:
     async with sites() as (site,):
-        await launch(site, "node-1", edit=lambda plan: plan + "[sign_on]\ntoken_lifetime_s = 60\n")
+        await site.launch("node-1", edit=lambda plan: plan + "[sign_on]\ntoken_lifetime_s = 60\n")
         ann = await site.user("ann")
         room = await ann.create_room()
         login = await replace(ann, token="").must("POST", "/login", ann.password_auth() | {"refresh_token": True})

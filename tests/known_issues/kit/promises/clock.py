@@ -4,7 +4,7 @@ import os
 import subprocess
 from unittest import mock
 
-from .cluster import Node
+from rigs.launch import Node
 
 SOURCE = """
 #include <sys/syscall.h>
@@ -21,7 +21,7 @@ int clock_gettime(clockid_t clock, struct timespec *now) {
 
 def restart_later(node: Node, hours: float) -> None:
     """Stops the node, and starts it as if so much time had passed since the script began."""
-    library = node.folder / f"clock{hours}.so"
+    library = node.cluster.folder / f"clock{hours}.so"
     subprocess.run(
         ["cc", "-shared", "-fPIC", f"-DOFFSET={round(hours * 3600)}", "-xc", "-", "-o", library], input=SOURCE.encode(), check=True
     )

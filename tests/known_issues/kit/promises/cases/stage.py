@@ -5,9 +5,10 @@ from itertools import count
 from typing import Self
 
 import aiohttp
+from rigs.launch import Cluster, Group, Node
 
 from ..client import Device
-from ..cluster import Cluster, Group, Node, partition_of
+from ..cluster import partition_of
 
 Session = aiohttp.ClientSession
 _names = (f"n{number}" for number in count())
