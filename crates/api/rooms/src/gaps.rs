@@ -3,8 +3,10 @@
 //! Missing history goes somewhere before its hole, in the same gap. So a reader who goes back may
 //! come as far as a hole, and one who goes forwards only to the start of a gap that has any. One
 //! request fetches a few pages. If more are needed, its answer ends there, with a token to go on
-//! from. Only a hole that no server fills is passed, and the room notes that first, so that sync
-//! tells of it when it is filled after all.
+//! from.
+//!
+//! No page goes past a hole unless the room has it as *passable*, which it is made once no server
+//! fills it. The room can then tell by itself whether a late event lands where anyone may have read.
 //!
 //! What fills a hole may show that later events have other readers. So a page that hides any waits for
 //! the room's review.
@@ -17,7 +19,7 @@ use halyard_http::Quotas;
 use halyard_model::{Cursor, Error, Format, Result};
 use halyard_protocol::{
     Payer, Usage,
-    gaps::{Hole, PassHoles, ReadHoles},
+    gaps::{Hole, PassHoles, ReadHoles, ReadPassable},
     history::Entry,
     unchecked::{ContinueReview, IsUnderReview},
 };
@@ -34,8 +36,8 @@ const MAX_FETCHES: usize = 10;
 const MAX_FETCHING_TIME: Duration = Duration::from_secs(5);
 /// Nor a further turn of a review after this.
 const MAX_REVIEW_TIME: Duration = Duration::from_secs(10);
-/// A partition that takes no writes is still read.
-const MAX_NOTING_TIME: Duration = Duration::from_secs(1);
+/// A partition that takes no writes is still read, as far as its first hole that is not passable.
+const MAX_WRITING_TIME: Duration = Duration::from_secs(3);
 const MAX_HOLES_READ: usize = 1_000;
 
 impl Reader {
@@ -53,13 +55,20 @@ impl Reader {
         held
     }
 
-    /// Whether any has been noted.
-    async fn note_passing(&self, holes: Vec<OwnedEventId>) -> bool {
-        if holes.is_empty() || self.ctx.cluster.format() < Format(6) {
-            return false;
+    /// Leaves those that are not passable as of the reader's position.
+    async fn drop_passable(&self, holes: &mut Vec<Hole>) -> Result<()> {
+        if !holes.is_empty() && self.ctx.cluster.format() >= Format(7) {
+            let query = ReadPassable { room: self.room.clone(), holes: events_of(holes) };
+            let passable = HashSet::<_>::from_iter(self.read(query).await?);
+            holes.retain(|hole| !passable.contains(&hole.event));
         }
-        let noting = self.ctx.cluster.write(PassHoles { room: self.room.clone(), holes });
-        matches!(timeout(MAX_NOTING_TIME, noting).await, Ok(Ok(())))
+        Ok(())
+    }
+
+    async fn make_passable(&self, holes: &[Hole]) -> Result<()> {
+        let command = PassHoles { room: self.room.clone(), holes: events_of(holes) };
+        let written = timeout(MAX_WRITING_TIME, self.ctx.cluster.write(command)).await;
+        written.map_err(|_| Error::unavailable("the room takes no writes"))?
     }
 
     fn paying<F: Future>(&self, fetching: F) -> impl Future<Output = F::Output> {
@@ -67,21 +76,39 @@ impl Reader {
     }
 }
 
+fn events_of(holes: &[Hole]) -> Vec<OwnedEventId> {
+    holes.iter().map(|hole| hole.event.clone()).collect()
+}
+
 impl Walk<'_> {
     /// As [`Self::run`], with the missing history. `reader` moves on to the commits that bring it.
     ///
-    /// Without room to fetch, it ends before the hole, and is refused only if it gets nowhere.
+    /// Without room to fetch, or while the room takes no writes, it ends before the hole, and is refused
+    /// only if it gets nowhere. The walk can be run again, and then goes no further.
     pub async fn run_filling(&mut self, reader: &mut Reader) -> Result<Walked> {
+        let (walked, obstacle) = self.run_to_obstacle(reader).await?;
+        self.pause = walked.more.then_some(walked.end);
+        match obstacle.filter(|_| walked.entries.is_empty() && walked.end == self.from) {
+            Some(obstacle) => Err(obstacle),
+            None => Ok(walked),
+        }
+    }
+
+    /// As [`Self::run_filling`], for a side of a context. That is worth an answer even if it is empty.
+    pub async fn run_beside(&mut self, reader: &mut Reader) -> Result<Walked> {
+        Ok(self.run_to_obstacle(reader).await?.0)
+    }
+
+    async fn run_to_obstacle(&mut self, reader: &mut Reader) -> Result<(Walked, Option<Error>)> {
         if !reader.is_joined() || self.limit == 0 {
-            return self.run(reader).await;
+            return Ok((self.run(reader).await?, None));
         }
         let (began, mut round) = (Instant::now(), Round::new(&reader.room));
-        let mut noted = HashSet::new();
+        let (mut made_passable, mut lack_of_room) = (HashSet::new(), None);
         loop {
             let (mut walked, mut holes) = futures::try_join!(self.run(reader), self.holes(reader))?;
             if holes.len() == MAX_HOLES_READ {
-                self.pause = Some(self.last_point_knowing(&holes));
-                walked = self.run(reader).await?;
+                walked = self.run_upto(reader, self.last_point_knowing(&holes)).await?;
             }
             let room = || reader.room.clone();
             if walked.unreadable.iter().any(|it| it.is_hidden)
@@ -92,59 +119,45 @@ impl Walk<'_> {
                 reader.refresh().await?;
                 continue;
             }
+            holes.retain(|hole| self.passes(&walked, hole));
+
             // Paging back meets a hole once, but every other kind of page would wait for it again.
             let is_patient = self.backwards && self.relation.is_none();
-            holes.retain(|hole| self.passes(&walked, hole));
-            let passed = Vec::from_iter(holes.iter().map(|hole| hole.event.clone()));
-            holes.retain(|hole| !round.has_tried(hole) && (is_patient || !round.is_slow(hole)));
+            let mut due = holes.clone();
+            due.retain(|hole| !round.has_tried(hole) && (is_patient || !round.is_slow(hole)));
             let fetches = round.pages + round.failures;
             let is_spent =
                 fetches == MAX_FETCHES || fetches > 0 && began.elapsed() > MAX_FETCHING_TIME;
-            let is_in_vain = round.pages == 0 && holes.iter().all(|hole| round.has_failed(hole));
-            let Some(nearest) = holes.first().filter(|_| !(is_spent && is_in_vain)) else {
-                let holes =
-                    Vec::from_iter(passed.into_iter().filter(|it| noted.insert(it.clone())));
-                if self.relation.is_none() && reader.note_passing(holes).await {
-                    // One may have been filled just before.
-                    reader.refresh().await?;
-                    continue;
-                }
-                return Ok(walked);
-            };
-            // A page that ends before `nearest` still passes those that were tried.
-            let mut tried = passed;
-            tried
-                .retain(|it| self.relation.is_none() && holes.iter().all(|hole| hole.event != *it));
-            if is_spent {
-                reader.note_passing(tried).await;
-                self.pause = Some(self.last_point_before(nearest));
-                return self.run(reader).await;
+            if !due.is_empty() && !is_spent && lack_of_room.is_none() {
+                lack_of_room = reader.paying(round.fetch(&reader.ctx, due)).await.err();
+                // Another request may have filled a hole meanwhile, even if this one did not.
+                reader.refresh().await?;
+                continue;
             }
-            let pause = self.last_point_before(nearest);
-            if let Err(lack_of_room) = reader.paying(round.fetch(&reader.ctx, holes)).await {
-                reader.note_passing(tried).await;
-                self.pause = Some(pause);
-                let held = self.run(reader).await?;
-                return if held.entries.is_empty() && held.end == self.from {
-                    Err(lack_of_room)
-                } else {
-                    Ok(held)
-                };
+            // The next request asks for these, unless there is no sign that it would fare better.
+            let is_in_vain = |hole| is_spent && round.pages == 0 && round.has_failed(hole);
+            if let Some(next) = due.iter().find(|hole| !is_in_vain(hole)) {
+                walked = self.run_upto(reader, self.last_point_before(next)).await?;
             }
-            // Another request may have filled a hole meanwhile, even if this one did not.
+
+            holes.retain(|hole| self.passes(&walked, hole) && !made_passable.contains(&hole.event));
+            reader.drop_passable(&mut holes).await?;
+            let Some(nearest) = holes.first() else { return Ok((walked, lack_of_room)) };
+            if let Err(error) = reader.make_passable(&holes).await {
+                let held = self.run_upto(reader, self.last_point_before(nearest)).await?;
+                return Ok((held, Some(error)));
+            }
+            made_passable.extend(events_of(&holes));
+            // One may have been filled just before.
             reader.refresh().await?;
         }
     }
 
-    /// As [`Self::run_filling`], for a side of a context. That is worth an answer even if it is empty.
-    pub async fn run_beside(&mut self, reader: &mut Reader) -> Result<Walked> {
-        match self.run_filling(reader).await {
-            Err(error) if Quotas::is_lack_of_room(&error) => {
-                self.pause = Some(self.from);
-                self.run(reader).await
-            }
-            walked => walked,
-        }
+    /// From now on the walk ends at `point`, if not before.
+    async fn run_upto(&mut self, reader: &Reader, point: PageToken) -> Result<Walked> {
+        let nearer = if self.backwards { PageToken::max } else { PageToken::min };
+        self.pause = Some(self.pause.map_or(point, |pause| nearer(pause, point)));
+        self.run(reader).await
     }
 
     /// The holes ahead, nearest first.
@@ -176,6 +189,10 @@ impl Walk<'_> {
 
     fn passes(&self, walked: &Walked, hole: &Hole) -> bool {
         let point = self.last_point_before(hole);
-        !walked.more || if self.backwards { walked.end < point } else { walked.end > point }
+        match self.backwards {
+            _ if !walked.more => true,
+            true => walked.end < point,
+            false => walked.end > point.max(self.from),
+        }
     }
 }

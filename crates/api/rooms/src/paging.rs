@@ -72,8 +72,7 @@ impl Walk<'_> {
             let size = limit.max(scanned).min(LARGEST_PAGE as usize) as u32;
             let page = self.page(reader, walked.end, Cursor::end_of(reach), size).await?;
             walked.more = page.more;
-            let has_place = |event: &Event| !event.is_purged() || event.is_late_notice();
-            for entry in page.entries.into_iter().filter(|it| has_place(&it.event.event)) {
+            for entry in page.entries {
                 if is_full(&walked, bytes_kept) || recalled == MOST_EVENTS_RECALLED {
                     walked.more = true;
                     break;
@@ -83,7 +82,7 @@ impl Walk<'_> {
                 walked.end = past(entry.cursor);
                 let event = &entry.event.event;
                 bytes_scanned += event.bytes();
-                if event.is_late_notice() {
+                if event.is_purged() {
                     continue;
                 }
                 recalled += usize::from(reader.viewer().may_have_forgotten(entry.cursor.position));

@@ -77,7 +77,9 @@ async fn messages(
         .filter(|from| !from.is_empty())
         .unwrap_or_else(|| reader.print_token(walk.from));
     response.chunk = render(&reader, &mut walked).await?;
-    response.end = walked.more.then(|| reader.print_token(walked.end));
+    // Some clients page until they get no events, and start again if such a page has no `end`.
+    let has_end = walked.more || !walked.entries.is_empty();
+    response.end = has_end.then(|| reader.print_token(walked.end));
     if !body.filter.lazy_load_options.is_disabled() {
         let members = page_state::read(&reader, &walked.entries, Extent::Senders).await?;
         response.state = members.iter().map(|member| reader.render(member)).collect();

@@ -79,7 +79,7 @@ pub struct RoomCommit {
     pub room: OwnedRoomId,
     /// Parents before children. An event's place here is its cursor's index.
     pub timeline: Vec<TimelineEvent>,
-    /// History is missing just before this commit's timeline.
+    /// History is missing just before this commit's timeline, or has just been listed somewhere before it.
     pub gap: bool,
     /// The change to current state: at most one delta for each key.
     pub deltas: Vec<Delta>,
@@ -160,6 +160,9 @@ pub struct RoomTotals {
     pub tally: Tally,
     /// None of its events is [sticky](crate::Sticky) after this.
     pub sticky_until_ts: u64,
+    /// How many commits have listed events where a client may have read past. A sync is `limited` if
+    /// its two tokens differ in this.
+    pub late_listings: u32,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -170,15 +173,26 @@ struct EncodedTotals(u32, u32, Traits, Tally);
 enum Traits {
     Plain,
     Encrypted,
-    Sticky { encrypted: bool, until_ts: u64 },
+    Sticky {
+        encrypted: bool,
+        until_ts: u64,
+    },
+    /// Since format 7.
+    Late {
+        encrypted: bool,
+        sticky_until_ts: u64,
+        late_listings: u32,
+    },
 }
 
 impl From<RoomTotals> for EncodedTotals {
     fn from(totals: RoomTotals) -> Self {
-        let traits = match (totals.encrypted, totals.sticky_until_ts) {
-            (false, 0) => Traits::Plain,
-            (true, 0) => Traits::Encrypted,
-            (encrypted, until_ts) => Traits::Sticky { encrypted, until_ts },
+        let RoomTotals { encrypted, sticky_until_ts, late_listings, .. } = totals;
+        let traits = match (encrypted, sticky_until_ts, late_listings) {
+            (false, 0, 0) => Traits::Plain,
+            (true, 0, 0) => Traits::Encrypted,
+            (_, until_ts, 0) => Traits::Sticky { encrypted, until_ts },
+            _ => Traits::Late { encrypted, sticky_until_ts, late_listings },
         };
         Self(totals.joined, totals.invited, traits, totals.tally)
     }
@@ -186,12 +200,15 @@ impl From<RoomTotals> for EncodedTotals {
 
 impl From<EncodedTotals> for RoomTotals {
     fn from(EncodedTotals(joined, invited, traits, tally): EncodedTotals) -> Self {
-        let (encrypted, sticky_until_ts) = match traits {
-            Traits::Plain => (false, 0),
-            Traits::Encrypted => (true, 0),
-            Traits::Sticky { encrypted, until_ts } => (encrypted, until_ts),
+        let (encrypted, sticky_until_ts, late_listings) = match traits {
+            Traits::Plain => (false, 0, 0),
+            Traits::Encrypted => (true, 0, 0),
+            Traits::Sticky { encrypted, until_ts } => (encrypted, until_ts, 0),
+            Traits::Late { encrypted, sticky_until_ts, late_listings } => {
+                (encrypted, sticky_until_ts, late_listings)
+            }
         };
-        Self { joined, invited, encrypted, tally, sticky_until_ts }
+        Self { joined, invited, encrypted, tally, sticky_until_ts, late_listings }
     }
 }
 

@@ -1,15 +1,18 @@
 //! What stands for a room's purged history, for whoever reads back to it.
 //!
 //! It is an event that nobody can see, with a gap before it. So every timeline that would have held a
-//! purged event is `limited`, by the same rule as for any other gap. A notice of late messages is such an event too.
+//! purged event is `limited`, by the same rule as for any other gap.
+//!
+//! A *notice* is such an event too. It names late messages to pushers, and format 6 kept it in the timeline.
 
-use std::sync::Arc;
+use std::{fmt::Display, sync::Arc};
 
-use ruma::{OwnedEventId, owned_event_id, owned_user_id};
+use ruma::{EventId, OwnedEventId, owned_event_id, owned_user_id};
 
-use crate::{Audience, Event, Hint, Json, TimelineEvent, Unsigned};
+use crate::{Audience, Event, Json, TimelineEvent, Unsigned};
 
 const LATE_NOTICE: &str = "late";
+const NOTICE_PREFIX: &str = "$late-";
 
 impl TimelineEvent {
     pub fn stub() -> Self {
@@ -18,9 +21,9 @@ impl TimelineEvent {
     }
 
     /// Names messages that were listed in an earlier gap.
-    pub fn late_notice(cause: &ruma::EventId, messages: &[OwnedEventId], now_ms: u64) -> Self {
+    pub fn late_notice(messages: &[OwnedEventId], unique: impl Display) -> Self {
         let content = Json::of(&serde_json::json!({ "messages": messages }));
-        let id = format!("$late-{now_ms}-{}", Hint::of(cause.as_str()).0);
+        let id = format!("{NOTICE_PREFIX}{unique}");
         let unseen = Arc::unwrap_or_clone(Event::purged(id.try_into().expect("it is an id")));
         Self {
             event: Arc::new(Event { kind: LATE_NOTICE.into(), content, ..unseen }),
@@ -52,6 +55,11 @@ impl Event {
 
     pub fn is_late_notice(&self) -> bool {
         self.is_purged() && self.kind == LATE_NOTICE
+    }
+
+    /// Whether an id is worth looking up to ask that. A real one can begin alike.
+    pub fn may_be_late_notice(id: &EventId) -> bool {
+        id.as_str().starts_with(NOTICE_PREFIX)
     }
 
     /// Those that it names, if it is a [notice](TimelineEvent::late_notice).

@@ -49,7 +49,7 @@ pub struct AdoptSides {
 }
 request!(Command AdoptSides by room -> ());
 
-/// A client is about to page past these, which no server fills now. Since format 6.
+/// Makes holes passable, since no server fills them now.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PassHoles {
     pub room: OwnedRoomId,
@@ -57,6 +57,14 @@ pub struct PassHoles {
 }
 request!(Command PassHoles by room -> ());
 ordered!(ByState: PassHoles);
+
+/// Those of `holes` that are passable. Since format 7.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReadPassable {
+    pub room: OwnedRoomId,
+    pub holes: Vec<OwnedEventId>,
+}
+request!(Query ReadPassable by room -> Vec<OwnedEventId>);
 
 /// What `event` must precede to be missing history from before our join. The reply is `None` if
 /// we hold it, or all of that history.

@@ -4,6 +4,8 @@ mod background;
 mod keyless;
 mod lies;
 mod order;
+mod passing;
+mod random;
 mod reading;
 
 use std::time::Duration;
@@ -113,6 +115,7 @@ async fn a_limited_sync_is_made_whole_between_its_two_tokens() -> Result<()> {
     };
     let limited = timeline().await?;
     assert_eq!(limited["limited"], true);
+    syncer.sync().await?;
     let from = limited["prev_batch"].as_str().map(String::from);
     let between = async || page_back(&s.alice, &s.room, &format!("to={since}"), from.clone()).await;
     assert_eq!(between().await?, [""; 0]);
@@ -120,8 +123,9 @@ async fn a_limited_sync_is_made_whole_between_its_two_tokens() -> Result<()> {
 
     s.far.set_hidden(&s.room, &lost, false)?;
     assert_eq!(between().await?, ["lost"]);
-    // She had passed that hole, so sync has a new gap, and still shows nothing that is in one.
-    let anew = timeline().await?;
+    // Sync still shows nothing that is in a gap. But she had passed that hole, so it tells her to page again.
+    assert_eq!(timeline().await?, limited);
+    let anew = syncer.sync().await?["rooms"]["join"][&s.room]["timeline"].take();
     assert_eq!((&anew["limited"], &anew["events"]), (&json!(true), &json!([])));
     let from = anew["prev_batch"].as_str().map(String::from);
     assert_eq!(

@@ -1,6 +1,6 @@
 //! Messages that arrive after a reply to them. A device is told to page back, which a bridge cannot be.
 
-use halyard_history::{event_if_held, if_shown_to_any, present_from};
+use halyard_history::{event_if_held, if_shown_to_any, late_news, present_from};
 use halyard_model::{Result, RoomCommit};
 use halyard_partition::Txn;
 use halyard_protocol::bridges::Registration;
@@ -17,7 +17,7 @@ pub fn of_room(
     Interest { before, sight, .. }: &Interest,
     commit: &RoomCommit,
 ) -> Result<Vec<Owed>> {
-    let late = Vec::from_iter(commit.timeline.iter().flat_map(|it| it.event.late_messages()));
+    let late = late_news(txn, commit);
     if late.is_empty() || !before {
         return Ok(Vec::new());
     }

@@ -28,8 +28,6 @@ pub struct Change {
     pub gap: bool,
     /// Messages of our stay that were sent to us, and are listed where devices have synced past.
     pub late_news: Vec<OwnedEventId>,
-    /// An event that is now listed where devices may have paged past, as one that had waited for a key.
-    pub late_history: Option<OwnedEventId>,
     /// The difference from the state that earlier changes add up to.
     pub deltas: Vec<Delta>,
     /// Events that were redacted or got their content back, as they now read.
@@ -101,7 +99,6 @@ impl Graph<'_> {
         }
         change.gap &= change.timeline.iter().any(|entry| !entry.backfill);
         change.late_news = self.late_news.clone();
-        change.late_history = self.late_history.clone();
         let redacted = self.redacted.iter().unique();
         // Clients may hold an outlier already, as state.
         let is_known = |event: &&EventNo| **event <= self.last_event_at_start;

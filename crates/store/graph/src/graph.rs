@@ -106,7 +106,6 @@ pub struct Graph<'a> {
     pub(crate) passes_gap: bool,
     /// As in [`Change`].
     pub(crate) late_news: Vec<OwnedEventId>,
-    pub(crate) late_history: Option<OwnedEventId>,
     /// How much the audiences of this turn's events may take.
     pub(crate) audience_bytes: usize,
     nodes: RefCell<FxHashMap<EventNo, Arc<Node>>>,
@@ -159,7 +158,6 @@ impl<'a> Graph<'a> {
             adopted: BTreeSet::new(),
             passes_gap: false,
             late_news: Vec::new(),
-            late_history: None,
             audience_bytes: MAX_AUDIENCE_BYTES,
             head,
             nodes: RefCell::default(),

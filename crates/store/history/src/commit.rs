@@ -14,7 +14,8 @@ use crate::{
     HistoryMemo, absences,
     counter::Counter,
     events::{self, Place, Stored},
-    gaps,
+    gaps::{self, Filed},
+    late,
     members::{self, Move},
     people,
     previews::{self, RedactedKeys},
@@ -29,6 +30,8 @@ pub struct RoomChange {
     pub gaps: GapChanges,
     /// History is missing just before `timeline`.
     pub gap: bool,
+    /// The late messages that were sent to us. `None` if nobody is to be told of late events.
+    pub late_news: Option<Vec<OwnedEventId>>,
     pub deltas: Vec<Delta>,
     /// Earlier events that are now redacted, already pruned. One without `redacted_because` had come
     /// pruned, and is now whole. Unknown ones are skipped.
@@ -48,7 +51,7 @@ pub fn commit(
     memo: &mut HistoryMemo,
 ) -> Vec<OwnedEventId> {
     let redacted_keys = RedactedKeys::of(&change);
-    let RoomChange { mut timeline, gaps, gap, deltas, redacted, restated } = change;
+    let RoomChange { mut timeline, gaps, gap, late_news, deltas, redacted, restated } = change;
     let before = memo.totals.unwrap_or_else(|| totals::at(txn, room, THIS_COMMIT));
     let mut body = RoomCommit { gap, ..body_with(room, before) };
     let is_local = |user: &UserId| user.server_name() == server_name;
@@ -66,7 +69,11 @@ pub fn commit(
     body.deltas = state::apply(txn, room, deltas);
     previews::follow(txn, server_name, room, &body.deltas);
     // Their audiences are differences from the state that the deltas lead to.
-    let dropped = gaps::file(txn, server_name, room, &mut timeline, gaps);
+    let Filed { dropped, is_behind_readers } =
+        gaps::file(txn, server_name, room, &mut timeline, gaps);
+    if let Some(news) = late_news.filter(|news| !news.is_empty() || is_behind_readers && !gap) {
+        late::announce(txn, &mut body, &mut timeline, news);
+    }
     let encryption = totals::encryption();
     body.totals.encrypted |= body.deltas.iter().any(|delta| delta.key == encryption);
     let mut moves: Vec<_> = body.deltas.iter().filter_map(Move::of).collect();
@@ -102,7 +109,7 @@ pub fn commit(
             counter.count(txn, &shown);
         }
         let place = Place { commit: THIS_COMMIT, index: index as i64 };
-        let gap = gap && (index == 0 || Some(index) == first_in_sync);
+        let gap = body.gap && (index == 0 || Some(index) == first_in_sync);
         Stored { shown, place, in_timeline: true, gap, tally: counter.tally }
     });
     let placed = placed.collect();
@@ -124,7 +131,8 @@ pub fn commit(
     hide_erased_in(txn, &mut body);
     body.sender = lone_sender(&body)
         .and_then(|user| memo.member_event(user, || member_event(txn, room, user, THIS_COMMIT)));
-    if !(body.timeline.is_empty() && body.deltas.is_empty() && body.redacted.is_empty()) {
+    let is_empty = body.timeline.is_empty() && body.deltas.is_empty() && body.redacted.is_empty();
+    if !is_empty || body.totals.late_listings != before.late_listings {
         // Workers' rosters then hold these users, and the room.
         if !newcomers.is_empty() {
             newcomers.push(Hint::of(room.as_str()));

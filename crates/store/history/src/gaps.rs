@@ -38,6 +38,7 @@
 
 pub mod holes;
 pub mod migration;
+pub mod passing;
 pub mod readers;
 mod slot;
 
@@ -55,20 +56,30 @@ use crate::{
 
 type Slots<'a> = HashMap<&'a OwnedEventId, Slot>;
 
+pub struct Filed {
+    /// The late events whose place is purged.
+    pub dropped: Vec<OwnedEventId>,
+    /// A client may have [read past](passing) the place of one.
+    pub is_behind_readers: bool,
+}
+
 /// Moves the late events of `timeline` into earlier gaps, and records what is still missing.
-/// Returns those that it drops, since their place is purged.
 pub fn file(
     txn: &mut Txn,
     server_name: &ServerName,
     room: &RoomId,
     timeline: &mut Vec<TimelineEvent>,
     GapChanges { late, missing, found, is_join }: GapChanges,
-) -> Vec<OwnedEventId> {
+) -> Filed {
     let floor = (!late.is_empty()).then(|| purging::floor(txn, room)).flatten().map(|it| it.place);
     let mut dropped = Vec::new();
     let slots = choose_slots(txn, room, timeline, &late, &missing);
+    let is_behind_readers =
+        !late.is_empty() && passing::is_behind_readers(txn, room, timeline, &missing, &slots);
     for id in found.iter().chain(late.iter().map(|event| &event.id)) {
-        holes::close(txn, room, id);
+        if holes::close(txn, room, id).is_some() {
+            passing::forget(txn, room, id);
+        }
     }
     let mut rebases = HashMap::<CommitNo, Rebase>::new();
     let has_slot =
@@ -102,7 +113,7 @@ pub fn file(
             }
         }
     }
-    dropped
+    Filed { dropped, is_behind_readers }
 }
 
 /// The rule. A hidden event gets a slot too, so that its parents and children are kept apart.

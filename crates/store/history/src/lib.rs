@@ -17,6 +17,7 @@ mod events;
 mod finding;
 mod gaps;
 mod labels;
+mod late;
 mod marks;
 mod members;
 mod memo;
@@ -52,6 +53,7 @@ pub use gaps::{
     migration::{Refiling, first_live_event, record_hole},
 };
 use halyard_partition::Builder;
+pub use late::late_news;
 pub use members::{count_joined, joined_from, present_from, servers};
 pub use memo::HistoryMemo;
 pub use people::SweepPeople;
@@ -115,6 +117,8 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
         .quick_query(move |view, query| Ok(finding::describe(view, &describing, query)))
         .quick_query(relations::read_bundles)
         .quick_query(read_holes)
+        .command(gaps::passing::allow)
+        .quick_query(gaps::passing::read)
         .quick_query(members::rooms_of)
         .quick_query(members::room_of)
         .quick_query(members::read_heroes)

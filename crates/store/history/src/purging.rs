@@ -22,7 +22,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     Remnant, alerts, commit,
     events::{self, Place, Stored},
-    state, timeline,
+    late, state, timeline,
 };
 
 const FLOORS: Table<OwnedRoomId, Floor> = Table::new(TableNo::Floors);
@@ -144,6 +144,8 @@ impl PurgeStep {
         self.0.iter().for_each(|stored| timeline::unlist(txn, room, stored));
         self.messages().for_each(|message| events::delete(txn, room, &message.id));
         timeline::delete_runs(txn, room, from, floor.place);
+        let begun = earlier.map_or(CommitNo(0), |it| it.place.commit);
+        late::purge(txn, room, [begun, floor.place.commit]);
         FLOORS.put(txn, room, &floor);
 
         let mut body = commit::empty_body(txn, room);

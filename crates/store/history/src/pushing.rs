@@ -7,14 +7,15 @@ use halyard_protocol::{
     push::{ReadSurroundings, ReadToPush, Surroundings},
 };
 
-use crate::{hide_erased, state, timeline, totals};
+use crate::{hide_erased, late, state, timeline, totals};
 
 const KINDS: [&str; 4] =
     ["m.room.create", "m.room.power_levels", "m.room.name", "m.room.canonical_alias"];
 
 pub fn read(view: &View, ReadToPush(query): ReadToPush) -> Result<(Page, Vec<Surroundings>)> {
     let room = query.room.clone();
-    let page = timeline::read_timeline(view, query)?;
+    let mut page = timeline::read_timeline(view, query.clone())?;
+    late::add_notices(view, &query, &mut page);
     let around = page.entries.iter().take_while(|_| view.has_time()).map(|entry| {
         let (at, sender) = (entry.cursor.position, entry.event.event.sender.clone());
         read_surroundings(view, ReadSurroundings { room: room.clone(), at, sender })

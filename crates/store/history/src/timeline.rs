@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 use crate::{
     annotations, erased_users,
     events::{self, Place, Stored},
+    late::is_old_notice,
     purging::{self, purged_upto},
     state,
 };
@@ -188,9 +189,11 @@ pub fn of_commit(rows: &Rows, room: &RoomId, commit: CommitNo) -> Vec<TimelineEv
 
 pub fn read_activity(view: &View, ReadActivity { room, at }: ReadActivity) -> Result<Position> {
     let (room, at) = (&*room, view.commit_at(at));
-    let last = last_upto(view, room, at)
-        .map(|(commit, _)| commit)
-        .filter(|_| purged_upto(view, room) <= at)
+    let floor = purging::floor(view, room).map(|it| it.place.commit);
+    let mut runs = TIMELINE.range(view, (room, floor.unwrap_or_default().min(at))..=(room, at));
+    let last = runs.rfind(|run| run.value.ids.iter().any(|id| !is_old_notice(view, room, id)));
+    let last = (last.map(|run| run.key.1).or(floor))
+        .filter(|_| floor <= Some(at))
         .max(crate::state::last_changed(view, room, at));
     Ok(last.and_then(|commit| view.position_of(commit)).unwrap_or_default())
 }
@@ -272,7 +275,9 @@ pub fn read_timeline(view: &View, query: ReadTimeline) -> Result<Page> {
         .range(view, first_run..(room, before.commit, before.index))
         .filter(|run| run.commit <= view.upto())
         .flat_map(places)
-        .filter_map(|(place, id)| (after < place && place < before).then_some(id));
+        .filter_map(|(place, id)| (after < place && place < before).then_some(id))
+        // Only a reader who goes on from a token has anything to learn from one.
+        .filter(|id| query.after != Cursor::START || !is_old_notice(view, room, id));
     let mut page = page(view, room, ids, query.backwards, query.limit);
     if let Some(floor) = floor.filter(|_| query.backwards && !page.more) {
         page.more = page.entries.len() >= query.limit as usize;

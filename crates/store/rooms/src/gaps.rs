@@ -1,7 +1,6 @@
 //! Says what a gap in a room's timeline has left unsettled.
 
 pub mod background;
-pub mod late_news;
 pub mod migration;
 
 use std::sync::Arc;

@@ -90,7 +90,6 @@ pub fn register(builder: &mut Builder, server: Server) {
         .query(query(&server, queries::read_graph))
         .query(query(&server, queries::read_outline))
         .slow_command(command(&server, gaps::background::adopt_sides))
-        .command(gaps::late_news::pass_holes)
         .query(query(&server, gaps::background::read_due))
         .query(query(&server, gaps::read_if_missing))
         .query(query(&server, gaps::is_owed))

@@ -361,7 +361,6 @@ pub fn withhold_passed_over(
     let swept: HashSet<_> = swept.map(|it| it.id()).collect();
     change.timeline.retain(|it| !swept.contains(&it.event.id));
     change.late_news.retain(|id| !swept.contains(id));
-    change.late_history.take_if(|id| swept.contains(&*id));
     change.gap &= change.timeline.iter().any(|it| !it.backfill);
 }
 

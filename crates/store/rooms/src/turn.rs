@@ -12,7 +12,7 @@ use crate::{
     cache::{CachedRows, RoomCache},
     contested::{self, lapses},
     errands::{self, unheard},
-    gaps::{background, late_news},
+    gaps::background,
     hosted,
     inbox::{self, invites, receipts},
     nodes, pending, purging, shutting,
@@ -166,12 +166,14 @@ impl<'a> Turn<'a> {
             }
             let farewell = if is_last_out { change.outgoing.clone() } else { Vec::new() };
             if is_federated {
-                if has_local_members {
-                    late_news::announce(self.txn, self.room, &mut change);
-                }
                 lapses::follow(self.txn, self.room, &mut cache.has_lapsed, &writes.head, &change);
             }
-            dropped.extend(self.publish(change, is_federated, &mut cache.history));
+            dropped.extend(self.publish(
+                change,
+                is_federated,
+                has_local_members,
+                &mut cache.history,
+            ));
             purging::cut_down_late(self.txn, self.room, &mut writes, &dropped, known);
             let rows = RoomRows { rows: self.txn, room: self.room };
             debug_assert!(nodes::read_back(&rows, &writes.nodes));
@@ -205,7 +207,8 @@ impl<'a> Turn<'a> {
             tables::write(self.txn, self.room, &cache.head, &writes);
             nodes::write(self.txn, self.room, cache, &writes.nodes, &change);
             let Change { timeline, gaps, gap, deltas, redacted, restated, .. } = change;
-            let change = RoomChange { timeline, gaps, gap, deltas, redacted, restated };
+            let change =
+                RoomChange { timeline, gaps, gap, late_news: None, deltas, redacted, restated };
             let (ours, cache) =
                 (&self.server.identity.server_name, self.cache.get_or_insert(unkept.into()));
             halyard_history::commit(self.txn, ours, self.room, change, &mut cache.history);
@@ -300,6 +303,7 @@ impl<'a> Turn<'a> {
         &mut self,
         change: Change,
         is_federated: bool,
+        has_local_members: bool,
         memo: &mut HistoryMemo,
     ) -> Vec<OwnedEventId> {
         let Change {
@@ -316,8 +320,7 @@ impl<'a> Turn<'a> {
             contested,
             lapsed: _,
             is_ours: _,
-            late_news: _,
-            late_history: _,
+            late_news,
         } = change;
         contested.into_iter().for_each(|it| contested::note(self.txn, self.room, it));
         if is_federated {
@@ -329,7 +332,8 @@ impl<'a> Turn<'a> {
         halyard_accounts::note_newcomers(self.txn, ours, self.room, &timeline, &deltas);
         upgrades::note_links(self.txn, ours, self.room, &deltas);
         metrics::counter!("halyard_room_events_total").increment(timeline.len() as u64);
-        let change = RoomChange { timeline, gaps, gap, deltas, redacted, restated };
+        let late_news = has_local_members.then_some(late_news);
+        let change = RoomChange { timeline, gaps, gap, late_news, deltas, redacted, restated };
         let (keys, events) = (RedactedKeys::of(&change), change.redacted.clone());
         let dropped = halyard_history::commit(self.txn, ours, self.room, change, memo);
         invites::erase_redacted(self.txn, self.room, &keys, &events);

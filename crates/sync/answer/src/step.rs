@@ -124,6 +124,8 @@ pub struct Prepared {
     pub step: Arc<Step>,
     pub totals: RoomTotals,
     pub timeline: Few<Arc<Placed>>,
+    /// It makes a sync `limited`, even if it has no timeline.
+    pub gap: bool,
     /// The member event of the timeline's sender, if the commit brought it.
     pub sender: Option<Arc<Shown>>,
     pub receipts: Vec<Receipt>,
@@ -152,6 +154,7 @@ impl Prepared {
             step: Arc::new(step),
             totals: *totals,
             timeline,
+            gap: commit.gap,
             sender,
             receipts: commit.receipts.clone(),
             withdraws: commit.unread.amends(),

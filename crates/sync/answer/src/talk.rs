@@ -72,7 +72,7 @@ impl<'a> Talk<'a> {
             Self { id: room.id(), terms, events, senders, typing: None, receipts, unread };
         (!terms.by_thread || unread.lists_newest_threads()).then_some(())?;
         for commit in room.commits() {
-            (!(commit.withdraws || commit.has_late_sticky)).then_some(())?;
+            (!(commit.gap || commit.withdraws || commit.has_late_sticky)).then_some(())?;
             for placed in &commit.timeline {
                 talk.add_event(question, room, commit, placed)?;
             }
@@ -110,7 +110,7 @@ impl<'a> Talk<'a> {
     ) -> Option<()> {
         let (entry, event) = (&placed.entry, &placed.shown.event);
         let is_plain = self.events.len() < self.terms.limit
-            && !(entry.gap || entry.event.backfill || entry.erased.is_some())
+            && !(entry.event.backfill || entry.erased.is_some())
             && event.state_key.is_none()
             && !question.settings.ignores(&event.sender)
             && room.viewer().can_see(entry);

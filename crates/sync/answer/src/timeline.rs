@@ -106,8 +106,18 @@ impl Timeline {
                 older => break older.is_some(),
             }
         };
+        let limited = limited || has_late_listings(room, after, upto).await?;
         events.reverse();
         let end = PageToken::after(Cursor::end_of(upto));
         Ok(Self { events, limited, end, hidden, parents_of_hidden, upto, bytes: bytes_kept })
     }
+}
+
+/// Whether the range has listed events in what the device may have read before it.
+async fn has_late_listings(room: &impl RoomSource, after: Cursor, upto: Position) -> Result<bool> {
+    if after == Cursor::START {
+        return Ok(false);
+    }
+    let count = room.totals(upto).await?.late_listings;
+    Ok(count > 0 && count != room.totals(after.position).await?.late_listings)
 }

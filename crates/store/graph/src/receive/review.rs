@@ -26,7 +26,6 @@ use super::{Basis, Footing, Intake, gist};
 use crate::{
     Doubt, EventNo, Graph, Node, Outset, Revisit,
     batch::Batch,
-    change::{Placement, Shown},
     status::Verdict,
     storage::{Ground, State, States},
     trie::Trie,
@@ -463,10 +462,6 @@ impl Graph<'_> {
         let event = self.store(Node { verdict, ..event.clone() });
         intake.has_replays |= footing.is_past;
         self.show(&event, footing, intake);
-        let is_late = |it: &Placement| it.event == event.no && matches!(it.shown, Shown::Late(_));
-        if event.is_message() && self.placed.last().is_some_and(is_late) {
-            self.late_history = Some(event.id().clone());
-        }
         intake.present = self.head.current;
     }
 }

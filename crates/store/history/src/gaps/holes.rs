@@ -76,6 +76,23 @@ pub(super) fn close(txn: &mut Txn, room: &RoomId, parent: &EventId) -> Option<u6
     HOLES.get(txn, key).inspect(|_| table(slot).delete(txn, key))
 }
 
+pub(super) fn is_open(rows: &Rows, room: &RoomId, parent: &EventId) -> bool {
+    bound_of(rows, room, parent)
+        .is_some_and(|slot| HOLES.contains(rows, (room, slot.commit, slot.start, parent)))
+}
+
+/// The holes that come first after a slot's events in its gap. They share a place.
+pub(super) fn next_in_gap(
+    rows: &Rows,
+    room: &RoomId,
+    slot: Slot,
+) -> impl Iterator<Item = OwnedEventId> {
+    let later = (room, slot.commit, slot.start + 1)..=(room, slot.commit, Cursor::END_OF_GAP);
+    let mut holes = HOLES.range(rows, later).take(MAX_HOLES_READ).map(|row| row.key).peekable();
+    let first = holes.peek().map(|key| key.2);
+    holes.take_while(move |key| Some(key.2) == first).map(|key| key.3)
+}
+
 /// No earlier horizon reaches the gap of this commit.
 fn table(slot: Slot) -> Holes {
     if slot.commit == THIS_COMMIT { HOLES.without_undo() } else { HOLES }

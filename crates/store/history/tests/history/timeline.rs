@@ -1,6 +1,8 @@
 use halyard_history::RoomChange;
 use halyard_model::{Cursor, Event, GapChanges, LateEvent, Position, TimelineEvent};
-use halyard_protocol::history::{ReadChanges, ReadEvent, ReadRelations, ReadTimeline};
+use halyard_protocol::history::{
+    ReadActivity, ReadChanges, ReadEvent, ReadRelations, ReadTimeline,
+};
 use serde_json::json;
 
 use crate::room::{Room, id, member, message, names, room_id, shown, state, whole_timeline};
@@ -51,6 +53,23 @@ fn paging_either_way_meets_each_event_once_through_backfill_and_gaps() {
     let later = room.0.read(ReadTimeline { after: between_commits, ..whole_timeline() });
     assert_eq!(names(&later.unwrap()), ["w", "x", "y", "f", "g"]);
     assert_eq!(room.0.read_at(first, ReadEvent { room: room_id(), event: id("f") }), Ok(None));
+}
+
+#[test]
+fn a_notice_that_format_6_stored_reaches_only_a_reader_who_goes_on_from_before_it() {
+    let mut room = Room::with(&[]);
+    let spoken = room.send([say("last")]);
+    let mut at = spoken;
+    for number in 0..10 {
+        let timeline = vec![TimelineEvent::late_notice(&[], number)];
+        at = room.commit(RoomChange { timeline, gap: true, ..RoomChange::default() });
+    }
+
+    let newest = ReadTimeline { backwards: true, limit: 1, ..whole_timeline() };
+    assert_eq!(names(&room.0.read(newest.clone()).unwrap()), ["last"]);
+    assert_eq!(room.0.read(ReadActivity { room: room_id(), at }), Ok(spoken));
+    let since = room.0.read(ReadTimeline { after: Cursor::end_of(spoken), ..newest }).unwrap();
+    assert!(since.entries[0].gap);
 }
 
 #[test]

@@ -43,7 +43,7 @@ impl TableNo {
             PresentMembers | Heroes | ReadMarks | Mentions | Receipts | ReceiptsByCommit | Arrivals
             | HasStandings | ThreadReplies | StickyEvents | ThreadMarks | AlertExceptions |
             NewestAlerts | Floors | UntalliedAlerts | HiddenAlerts | AlertWithdrawals | Holes |
-            ParentBounds | RekeyedByUser | RekeyedByCommit | ErasedUsers | ServersAtErasures |
+            ParentBounds | LateNews | RekeyedByUser | RekeyedByCommit | ErasedUsers | ServersAtErasures |
             Annotations | OpenRooms | Alerts | AmendedAlerts | AlertLabels | RepliesRead |
             RoomWatches | OpenPreviews | RoomHeads | MovedOrderings | MovedMemberChanges |
             WaitingState | EventNumbers | StatePages | EventMarks | StateSlots | Transactions |

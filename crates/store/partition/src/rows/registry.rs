@@ -246,6 +246,7 @@ pub enum TableNo {
     SpareRegistries = 1171,
     PushKeySigns = 1172,
     PassedHoles = 1190,
+    LateNews = 1291,
 
     // No longer used
     JoinLeases = 180,

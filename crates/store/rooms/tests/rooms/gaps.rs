@@ -5,6 +5,7 @@ use halyard_model::Cursor;
 use halyard_protocol::{
     gaps::{AdoptSides, ReadHoles},
     history::ReadTimeline,
+    push::ReadToPush,
     rooms::Source,
 };
 use ruma::RoomVersionId::V11;
@@ -238,16 +239,29 @@ fn a_redaction_in_a_gap_acts_although_its_sender_has_been_demoted_or_banned() {
 
 #[test]
 fn a_message_that_is_sent_after_its_child_makes_the_timeline_limited_at_once() {
-    let (mut scene, _) = Scene::joined(RoomVersionId::V11);
-    scene.partition.finalize();
-    scene.commit();
-    let [late, child] = ["late", "child"].map(|body| scene.history.append(message(BOB, body)));
-    scene.receive(scene.claiming(&child, &child));
-    let notice = scene.push(&[&late]).unwrap();
-    assert!(notice.gap);
-    assert_eq!(notice.timeline[0].event.late_messages(), [late]);
-    let next = scene.history.append(message(BOB, "next"));
-    assert!(!scene.push(&[&next]).unwrap().gap);
+    for is_finalized in [false, true] {
+        let (mut scene, _) = Scene::joined(RoomVersionId::V11);
+        if is_finalized {
+            scene.partition.finalize();
+            scene.commit();
+        }
+        let [late, child] = ["late", "child"].map(|body| scene.history.append(message(BOB, body)));
+        scene.receive(scene.claiming(&child, &child));
+        let (room, after) =
+            (scene.history.room.clone(), Cursor::end_of(scene.partition.position()));
+        let told = scene.push(&[&late]).unwrap();
+        assert!(told.gap);
+        // The release before knows only a notice in the timeline.
+        let expected = if is_finalized { (0, 1) } else { (1, 0) };
+        assert_eq!((told.timeline.len(), told.totals.late_listings), expected);
+
+        let next = scene.history.append(message(BOB, "next"));
+        assert!(!scene.push(&[&next]).unwrap().gap);
+        let before = Cursor::end_of(scene.partition.position());
+        let query = ReadToPush(ReadTimeline { room, after, before, backwards: false, limit: 1 });
+        let (page, _) = scene.partition.read(query).unwrap();
+        assert_eq!((page.entries[0].event.event.late_messages(), page.more), (vec![late], true));
+    }
 }
 
 /// A known issue. This fails once it is fixed.

@@ -34,6 +34,8 @@ struct Pager {
 impl Play {
     fn new(seed: u64) -> Self {
         let mut scene = Scene::outside(V11);
+        scene.partition.finalize();
+        scene.commit();
         let tips = vec![scene.history.append(member(CARA, CARA, "join"))];
         Self { scene, rng: StdRng::seed_from_u64(seed), tips, hidden: HashSet::new() }
     }

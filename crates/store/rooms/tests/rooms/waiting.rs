@@ -158,7 +158,7 @@ fn what_waited_behind_another_waiting_event_is_listed_in_its_place() {
     let later = scene.history.append(message(BOB, "later"));
     scene.push_behind(&[&first, &second, &later], Credit::Unknown);
     let room = scene.history.room.clone();
-    assert_eq!([&first, &second].map(|id| scene.push(&[id])), [None, None]);
+    assert!([&first, &second].iter().all(|id| timeline(&scene.push(&[id]).unwrap()).is_empty()));
     let place = |event| scene.partition.read(ReadEvent { room: room.clone(), event }).unwrap();
     assert!([first, second, later].map(|id| place(id).unwrap().cursor).is_sorted());
 }
@@ -216,7 +216,7 @@ fn a_redaction_that_was_passed_over_is_synced_if_it_erases_what_devices_hold() {
     scene.push_behind(&[&erasing, &sorry, &later], Credit::Unknown);
     let room = scene.history.room.clone();
     assert_eq!(timeline(&scene.push(&[&erasing]).unwrap()), [&erasing]);
-    assert_eq!(scene.push(&[&sorry]), None);
+    assert!(timeline(&scene.push(&[&sorry]).unwrap()).is_empty());
     let place = |event| scene.partition.read(ReadEvent { room: room.clone(), event }).unwrap();
     assert!([secret, sorry, later].map(|id| place(id).unwrap().cursor).is_sorted());
 }

@@ -28,10 +28,12 @@ pub enum News {
 impl Arrival {
     pub fn news(&self) -> News {
         match self {
-            Self::Room(_, commit) if commit.step.is_empty() => match commit.timeline.is_empty() {
-                true => News::Signals,
-                false => News::Events,
-            },
+            Self::Room(_, commit) if commit.step.is_empty() => {
+                match commit.timeline.is_empty() && !commit.gap {
+                    true => News::Signals,
+                    false => News::Events,
+                }
+            }
             _ => News::State,
         }
     }

@@ -259,6 +259,7 @@ impl World {
             encrypted,
             tally,
             sticky_until_ts,
+            late_listings: 0,
         };
         let audience = Audience { visibility: change.visibility, exceptions: Vec::new() };
         let place = |event| TimelineEvent { event, audience: audience.clone(), backfill: false };

@@ -1,0 +1,68 @@
+//! Says whether a client may have read past the place of a late event.
+//!
+//! No reader goes past a hole, unless that has been made *passable* because no server filled it. So
+//! nobody has been at a place while the next hole of its gap is not passable. That covers all ordinary
+//! backfill. Anywhere else a late event must be [announced](crate::late), whatever has delayed it.
+//!
+//! ```text
+//! a (b) c d     fetching `b` tells nobody, since no reader has come further than `c`
+//! a [b] c d     `b` is passable, so readers may have come to `a`
+//! a     c d     `b` waited for a key, and left no hole
+//! ```
+
+use halyard_model::{MissingEvent, Result, TimelineEvent};
+use halyard_partition::{Rows, THIS_COMMIT, Table, TableNo, Txn, View};
+use halyard_protocol::gaps::{PassHoles, ReadPassable};
+use ruma::{EventId, OwnedEventId, OwnedRoomId, RoomId};
+
+use super::{Slots, holes, listing, slot::Slot};
+use crate::{events::Place, purging};
+
+const PASSABLE: Table<(OwnedRoomId, OwnedEventId), ()> = Table::new(TableNo::PassedHoles);
+
+pub fn allow(txn: &mut Txn, PassHoles { room, holes }: PassHoles) -> Result<()> {
+    for hole in holes {
+        if holes::is_open(txn, &room, &hole) && !PASSABLE.contains(txn, (&room, &hole)) {
+            PASSABLE.put(txn, (&room, &hole), &());
+        }
+    }
+    Ok(())
+}
+
+/// One that has been filled since the horizon is left out, which only makes its reader look again.
+pub fn read(view: &View, query: ReadPassable) -> Result<Vec<OwnedEventId>> {
+    let ReadPassable { room, mut holes } = query;
+    holes.retain(|hole| PASSABLE.stamp(view, (&room, hole)).is_some_and(|at| at <= view.upto()));
+    Ok(holes)
+}
+
+pub(super) fn forget(txn: &mut Txn, room: &RoomId, filled: &EventId) {
+    if PASSABLE.contains(txn, (room, filled)) {
+        PASSABLE.delete(txn, (room, filled));
+    }
+}
+
+/// Whether a commit puts an event, or a new hole, where a client may have been. Ask before it closes any hole.
+pub(super) fn is_behind_readers(
+    rows: &Rows,
+    room: &RoomId,
+    timeline: &[TimelineEvent],
+    missing: &[MissingEvent],
+    slots: &Slots,
+) -> bool {
+    // A redaction that erases what a client may hold is never late. The others wait for their
+    // targets, so ordinary backfill lists them behind its reader, who sees the target redacted.
+    let listed = timeline.iter().filter(|it| it.backfill && it.event.redacts.is_none());
+    let listed = listed.map(|it| &it.event.id).filter(|id| listing(rows, room, id).is_none());
+    let orphans = missing.iter().map(|it| &it.cited_by).filter(|id| slots.contains_key(id));
+    let floor = purging::floor(rows, room).map(|floor| floor.place);
+    // One without a slot stays in this commit, where sync passes over it.
+    listed.chain(orphans).any(|id| {
+        slots.get(id).is_none_or(|&slot @ Slot { commit, start: index }| {
+            commit != THIS_COMMIT
+                && Some(Place { commit, index }) >= floor
+                && holes::next_in_gap(rows, room, slot)
+                    .all(|it| PASSABLE.contains(rows, (room, &it)))
+        })
+    })
+}
