@@ -8,7 +8,6 @@ import io
 import itertools
 import json
 import secrets
-import shutil
 import signal
 import subprocess
 import time
@@ -133,7 +132,7 @@ async def archive(site: Site, seaweed: Seaweed, ann: User, settings: str) -> Non
     writing.cancel()
     site.kill()
     destroyed = time.monotonic()
-    shutil.rmtree(site.world.directory / f"{site.planned[0].name}.data")
+    site.planned[0].wipe()
     await site.admin("verify", "--archive")
     await site.admin("restore", "--archive")
     await site.start(settings)

@@ -25,6 +25,7 @@ BUILDS: dict[str, tuple[list[str], list[str]]] = {
     "python": ([], []),
     "node": ([], []),
     "binary": ([], []),
+    "optimized": ([], []),
     "drivers": (SOON, []),
     "lint_rust": (WHEN_IDLE, []),
     "lint_scripts": (WHEN_IDLE, ["python", "node"]),
@@ -44,12 +45,20 @@ def output_of(command: Command, folder: Path = ROOT) -> str:
     return run.stdout
 
 
+def guess(binary: str) -> Cost:
+    """What a Rust test costs that has no recorded time."""
+    package, _, name = binary.partition("::")
+    if package != "halyard" or not name:
+        return Cost(1, 0.8)
+    is_long = name in ("damage", "faults", "fleet", "random_histories", "simulator", "steady_costs")
+    return Cost(100, 100) if is_long else Cost(20, 15) if name == "operations" else Cost(3, 3)
+
+
 def rust_tests(stage: str, *selection: str) -> Iterator[Job]:
     """`selection` is options of `cargo nextest list`."""
     built = ["--binaries-metadata", TARGET / "test-binaries.json"]
     listed = output_of(["cargo", "nextest", "list", *built, "--message-format=json", *selection])
     for binary, suite in json.loads(listed)["rust-suites"].items():
-        starts_servers = binary.startswith("halyard::")
         for name, case in suite["testcases"].items():
             if case["filter-match"]["status"] != "matches":
                 continue
@@ -61,7 +70,7 @@ def rust_tests(stage: str, *selection: str) -> Iterator[Job]:
                 {"LAST_RELEASE": str(LAST_RELEASE)},
                 prints=r"^test result: ok\. 1 passed",
                 on_disk=binary.startswith(("halyard-replica", "halyard::damage")),
-                cost=Cost(4, 4) if starts_servers else Cost(1, 0.8),
+                cost=guess(binary),
                 # These offer load even if their cluster lags, and starved nodes hold elections.
                 least_cores=3 if binary in ("halyard::faults", "halyard::upgrade") else 0.25,
             )
@@ -80,6 +89,10 @@ def script(stage: str, play: str, *, holds: bool) -> Job:
     return replace(job, code=1, prints="^BUG: .*", chances=3, advice=advice)
 
 
+def lines_of(path: Path, word: str) -> list[str]:
+    return re.findall(f"^# {word}: (.+)", path.read_text(), re.MULTILINE)
+
+
 def scripts(stage: str, *, of_upgrade: bool = False, control: bool = False) -> Iterator[Job]:
     """The open issues that the manual links to, and each fixed one, again for each `# Also: ...`.
     Those in `not_upgraded/` and `upgraded/` are the same two kinds, begun on the last release."""
@@ -87,7 +100,7 @@ def scripts(stage: str, *, of_upgrade: bool = False, control: bool = False) -> I
     links = re.findall(r'\]\(\.\./tests/known_issues/(\w+/\w+\.py)(?: "(.+?)")?\)', pages)
     holds = {" ".join(link).strip(): False for link in links}
     for path in sorted([*SCRIPTS.glob("fixed/**/*.py"), *SCRIPTS.glob("upgraded/*.py")]):
-        for options in ["", *re.findall("^# Also: (.+)", path.read_text(), re.MULTILINE)]:
+        for options in ["", *lines_of(path, "Also")]:
             holds[f"{path.relative_to(SCRIPTS)} {options}".strip()] = True
     for play, is_fixed in holds.items():
         if ("upgraded/" in play) == of_upgrade:
@@ -128,6 +141,43 @@ def pytests(stage: str) -> Iterator[Job]:
         yield Job(stage, name, command, folder, cost=Cost(60, 60), least_cores=1)
 
 
+def time_bounds(stage: str) -> Iterator[Job]:
+    """Each ordeal of the fault check, judged by every promise, and each script's `# Timed: ...`."""
+    halyard, check = TARGET / "release/halyard", TARGET / "release/examples/check"
+    ordeals = re.findall(r"^ +- ([a-z-]+): ", output_of([check, "seeds", "--help"]), re.MULTILINE)
+    if os.geteuid() != 0:
+        print("Not played: no-space needs root.")
+        ordeals.remove("no-space")
+    # These seeds choose a procedure.
+    seeds = {"faults": 14, "drill": 4, "meddled": 4, "staggered": 4, "one-dead": 2}
+    plays = [f"{seed} --ordeal {it}" for it in ordeals for seed in range(seeds.get(it, 1))]
+    plays += [f"1 --ordeal {it} --side" for it in ("hangs", "archive")]
+    faketime = next(Path("/usr/lib").glob("*/faketime/libfaketimeMT.so.1"))
+    for play in plays:
+        command = [check, "seeds", *play.split(), "--halyard", halyard, "--previous", halyard]
+        command += ["--faketime", faketime]
+        # Its output goes to the job's own folder.
+        command = ["sh", "-c", 'exec "$@" --out "$TMPDIR"', "sh", *command]
+        yield Job(stage, play, command, patience_s=1800, least_cores=8)
+    for path in sorted(SCRIPTS.glob("fixed/**/*.py")):
+        for options in lines_of(path, "Timed"):
+            job = script(stage, f"{path.relative_to(SCRIPTS)} {options}", holds=True)
+            yield replace(
+                job, environment={**job.environment, "HALYARD": str(halyard)}, least_cores=8
+            )
+
+
+def searches(stage: str) -> Iterator[Job]:
+    """The tests that are ignored for their length."""
+    for job in rust_tests(stage, "--run-ignored", "only"):
+        job = replace(job, patience_s=4 * 3600, cost=Cost(600, 600), least_cores=4)
+        if "random_faults" not in job.name:
+            yield job
+            continue
+        for seed in map(str, range(4)):
+            yield replace(job, name=f"{job.name} SEED={seed}", environment={"SEED": seed})
+
+
 @dataclass(frozen=True)
 class Stage:
     needs: list[str]
@@ -152,5 +202,7 @@ STAGES = {
 # These run only when they are named.
 OTHER_STAGES = {
     "controls": Stage(SERVERS, partial(scripts, control=True)),
+    "time_bounds": Stage(["python", "tools", "optimized"], time_bounds),
+    "searches": Stage(["test_binaries"], searches),
     "upgraded": Stage([*SERVERS, "last_release"], partial(scripts, of_upgrade=True)),
 }

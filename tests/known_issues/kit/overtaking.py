@@ -2,6 +2,7 @@
 
 import asyncio
 import signal
+import sys
 from contextlib import suppress
 
 from ops import CONTROL, sites
@@ -20,8 +21,9 @@ async def retry_at(worker: int) -> list[str]:
     async with sites() as (site,):
         await site.launch("log-1", "store-1", "store-2", "store-3", "sync-1", "sync-2")
         ann = await site.user("ann")
-        await ann.create_room()
-        await ann.at(site.urls[1]).create_room()
+        warm = site.urls[: 1 if "--cold" in sys.argv else 2]
+        for url in warm:
+            await ann.at(url).create_room()
         tell_two(signal.SIGSTOP)
         if not CONTROL:
             with suppress(TimeoutError):
@@ -34,5 +36,5 @@ async def retry_at(worker: int) -> list[str]:
             await asyncio.sleep(1)
             status = await create()
         await asyncio.sleep(3)
-        made = len((await ann.must("GET", "/joined_rooms"))["joined_rooms"]) - 2
+        made = len((await ann.must("GET", "/joined_rooms"))["joined_rooms"]) - len(warm)
         return [f"there are {made} rooms"] * (made != 1)

@@ -5,12 +5,15 @@ too briefly to lose its shift. Meanwhile Ann redacts the message at the other wo
 back, and the worker resumes. No transaction that is dated after that may have the text, in six rounds. The control pauses nobody.
 
 A request that is under way cannot be recalled. So only that worker's transactions count, and only if its pause began within the 0.1 s
-for which a sender rests after a failure.
+for which a sender rests after a failure. With --both the other worker's count too, which needs a machine that does not starve it.
 """
+
+# Timed: --both
 
 import asyncio
 import os
 import signal
+import sys
 import time
 from contextlib import AsyncExitStack, suppress
 from pathlib import Path
@@ -35,7 +38,7 @@ class Server(Peer):
             self.waiting.add(self.name)
             await self.fail.wait()
             return web.json_response({"errcode": "M_UNKNOWN"}, status=503)
-        if has_port(self.pid, request.get_extra_info("peername")[1]):
+        if "--both" in sys.argv or has_port(self.pid, request.get_extra_info("peername")[1]):
             self.dates.append((await request.json())["origin_server_ts"] / 1000)
         return web.json_response({"pdus": {}})
 

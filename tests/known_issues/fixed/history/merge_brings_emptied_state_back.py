@@ -2,10 +2,11 @@
 
 The topic is "first". Near purges the room, and unblocks it. A moderator on a third server sets the topic to "second", and crosses his own
 demotion. Ann joins again through that server. The merge brings "first" back. With --control Ann only leaves, and nothing is purged.
-With --hidden the room hides its history, so that the topic is given only as state.
+With --hidden the room hides its history, so that the topic is given only as state. With --early the room is created with its topic.
 """
 
 # Also: --hidden
+# Also: --early
 
 import sys
 
@@ -19,10 +20,12 @@ THIRD = "third.test"
 async def case() -> str | None:
     async with network(NEAR, FAR, THIRD) as net:
         ann, owner, mod = await net.user(NEAR, "ann"), await net.user(FAR, "owner"), await net.user(THIRD, "mod")
-        room = await owner.create_room(power_level_content_override={"users": {owner.user: 100, mod.user: 50}})
+        early = {"topic": "first"} if "--early" in sys.argv else {}
+        room = await owner.create_room(**early, power_level_content_override={"users": {owner.user: 100, mod.user: 50}})
         if "--hidden" in sys.argv:
             await put(owner, room, "m.room.history_visibility", {"history_visibility": "joined"})
-        await put(owner, room, "m.room.topic", {"topic": "first"})
+        if not early:
+            await put(owner, room, "m.room.topic", {"topic": "first"})
         await join(mod, room, FAR)
         await join(ann, room, FAR)
         if CONTROL:

@@ -2,8 +2,11 @@
 
 Two of three stores are paused meanwhile, so reads are answered and commits wait.
 
+--cold: the other worker has not served her before.
 --control: there is no first try.
 """
+
+# Also: --cold
 
 from ops import run
 from overtaking import retry_at

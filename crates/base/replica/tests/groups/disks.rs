@@ -40,6 +40,15 @@ fn a_write_on_two_replicas_survives_one_being_rolled_back_while_the_other_is_dow
 /// Raft would take node 0 back as it is, with rows that the others do not have.
 #[test]
 fn a_leader_that_was_only_asleep_during_a_forced_recovery_gives_up_its_disk() {
+    wake_a_leader_after_a_forced_recovery(true);
+}
+
+#[test]
+fn a_leader_that_wakes_while_the_others_still_catch_up_gives_up_its_disk() {
+    wake_a_leader_after_a_forced_recovery(false);
+}
+
+fn wake_a_leader_after_a_forced_recovery(once_both_are_ready: bool) {
     let mut cluster = Cluster::started(3, 0);
     cluster.copy_disk(1);
     let behind = cluster.pause(2);
@@ -53,14 +62,18 @@ fn a_leader_that_was_only_asleep_during_a_forced_recovery_gives_up_its_disk() {
     cluster.write_through(&[1, 2], 10, 100);
     // Until then its disk may be needed, and it would stop only to end its reads.
     let is_ready = |node| cluster.status(node).phase == Phase::Ready;
-    eventually("the others are a majority", || (is_ready(1) && is_ready(2)).then_some(()));
+    let are_ready = || is_ready(1) && is_ready(2);
+    if once_both_are_ready {
+        eventually("the others are a majority", || are_ready().then_some(()));
+    }
+    let is_early = !are_ready();
 
     let woke = Instant::now();
     drop(asleep);
     let cause = eventually("node 0 stops", || cluster.node(0).host.disk().failed().now_or_never());
     assert!(cause.contains("without this node"), "{cause}");
     // It does the same if they take half a second to say so, as on a starved machine.
-    let mut may_stop_again = woke.elapsed() >= Duration::from_millis(500);
+    let mut may_stop_again = is_early || woke.elapsed() >= Duration::from_millis(500);
     cluster.restart(0);
     eventually("node 0 has the group's rows", || {
         if let Some(cause) = cluster.node(0).host.disk().failed().now_or_never() {
