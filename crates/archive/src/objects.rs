@@ -99,21 +99,8 @@ impl fmt::Display for Missing {
     }
 }
 
-#[derive(Debug)]
-struct Silent(String);
-
-impl fmt::Display for Silent {
-    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        write!(f, "{} does not answer", self.0)
-    }
-}
-
-pub(crate) fn is_silence(error: &anyhow::Error) -> bool {
-    error.is::<Silent>()
-}
-
 /// No further attempt would read it.
-pub(crate) fn is_lost(error: &anyhow::Error) -> bool {
+fn is_lost(error: &anyhow::Error) -> bool {
     error.is::<Damaged>() || error.is::<Missing>()
 }
 
@@ -243,7 +230,7 @@ impl Objects {
                 }
             }
         }
-        bail!(Silent(self.to_string()))
+        bail!("{self} does not answer")
     }
 
     pub(crate) async fn require_room(&self, Reserve(mib): Reserve) -> Result<()> {

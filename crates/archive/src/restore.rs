@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, fmt, ops::Range, sync::Arc};
 use anyhow::{Context, Result, ensure};
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt, stream};
-use halyard_model::{CommitNo, Frontier, PartitionId};
+use halyard_model::{CommitNo, Era, Frontier, PartitionId};
 use halyard_partition::archiving::{Link, hash_of, head, machine};
 use halyard_replica::{Disk, Generation, Listing, Part, Seed};
 use itertools::Itertools;
@@ -125,6 +125,11 @@ impl Moment {
             return Ok(None);
         }
         Sequel::find(self.objects.clone(), self.cut.frontier.clone(), self.cut.history).await
+    }
+
+    /// See [`history_of`](crate::history_of).
+    pub fn history(&self) -> Option<Era> {
+        self.cut.history
     }
 
     /// For the cuts of a cluster that is restored from it, with no sequel.

@@ -89,13 +89,7 @@ fn mark(txn: &mut Txn, MarkFile { file, marking }: MarkFile) -> Result<Option<Ma
     Ok(had)
 }
 
-/// A restore leaves the files themselves alone, so they must still be found by their uploader.
-pub fn follow_uploads(later: &Later, txn: &mut Txn, user: &UserId) -> Result<()> {
-    later.follow_all(txn, &UPLOADS, (user,));
-    later.follow(txn, &UPLOADED_BYTES, user);
-    Ok(())
-}
-
+/// A restore lifts no takedown.
 pub fn amend(later: &Later) -> io::Result<()> {
     MARKS.scan(later, ()).filter(|row| row.value.hides()).try_for_each(|row| {
         later.amend("files taken down", &row.key, |txn| {

@@ -39,7 +39,7 @@ pub fn register(builder: &mut Builder) {
     );
 }
 
-fn tokens_got(rows: &Rows, user: &UserId, bridge: &GotBy) -> Vec<[u8; 32]> {
+pub fn tokens_got(rows: &Rows, user: &UserId, bridge: &GotBy) -> Vec<[u8; 32]> {
     let got = |device: OwnedDeviceId| {
         let hash = SESSIONS.get(rows, (user, &device)).filter(|hash| bridge.covers(hash))?;
         DEVICES.get(rows, (user, &device))?.imported.get().is_none().then_some(hash)

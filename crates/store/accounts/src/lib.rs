@@ -48,8 +48,9 @@ mod watches;
 mod whereabouts;
 
 pub use aliases::delete_all as delete_aliases;
-pub use amending::amend;
+pub use amending::{amend, end_bridged_sessions};
 pub use announcements::{AnnounceKeys, AnnounceProfile, LeaveRooms};
+pub use files::amend as amend_files;
 pub use for_bridges::{
     all_aliases, has_token, key_counts, room_and_maker, to_device_message, users_after,
     waiting_mail,

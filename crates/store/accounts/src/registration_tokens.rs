@@ -1,9 +1,12 @@
 //! Registration tokens. A token is its own owner, so it is never spent more often than allowed.
 
-use std::io;
+use std::{collections::BTreeSet, io};
 
 use halyard_model::{Error, Result};
-use halyard_partition::{Builder, Rows, Table, TableNo, Txn, amending::Later};
+use halyard_partition::{
+    Builder, Rows, Table, TableNo, Txn,
+    amending::{Later, Say, are_same},
+};
 use halyard_protocol::accounts::{
     CreateRegistrationToken, DeleteRegistrationToken, FindRegistrationToken, IsAdmitted,
     LimitRegistrationToken, ListRegistrationTokens, ReadRegistrationToken, RefundRegistrationToken,
@@ -17,6 +20,9 @@ const TERMS: Table<String, RegistrationToken> = Table::new(TableNo::TokenTerms).
 
 /// Orders whatever makes, changes or deletes a token.
 const TERMS_KEY: &str = "limits";
+
+const DELETED: &str =
+    "The registration tokens on which two histories of the cluster disagree are deleted.";
 
 pub fn register(builder: &mut Builder) {
     builder
@@ -72,23 +78,36 @@ fn delete(txn: &mut Txn, hash: &str) -> Result<()> {
     Ok(())
 }
 
-/// A restore gives back no token, and no use of one.
+/// A token on whose uses or date two histories disagree is deleted.
 pub fn amend(later: &Later) -> io::Result<()> {
-    REGISTRATION_TOKENS.scan(&later.restored(), ()).map(|row| row.key).try_for_each(|hash| {
-        later.amend("registration tokens' limits", &hash, |txn| {
-            if later.change(txn, |rows| REGISTRATION_TOKENS.stamped(rows, &hash)).is_none() {
-                return Ok(());
+    let hashes = |rows: &Rows| Vec::from_iter(REGISTRATION_TOKENS.scan(rows, ()).map(|it| it.key));
+    let uses = |rows: &Rows, hash: &str| {
+        (
+            REGISTRATION_TOKENS.get(rows, hash),
+            Vec::from_iter(ADMITTED.scan(rows, (hash,)).map(|it| it.key)),
+        )
+    };
+    for hash in &BTreeSet::from_iter([hashes(&later.restored()), hashes(later)].concat()) {
+        later.amend("registration tokens", hash, |txn| {
+            let (theirs, say) = (uses(later, hash), later.say_of(&REGISTRATION_TOKENS, hash));
+            if say.is_some() && !are_same(&uses(txn, hash), &theirs) {
+                if say == Some(Say::Close) && REGISTRATION_TOKENS.contains(txn, hash) {
+                    later.tell(DELETED.into());
+                }
+                delete(txn, hash)?;
             }
-            let Some((old, new)) =
-                terms(txn, &hash).filter(|_| !later.is_doubtful()).zip(terms(later, &hash))
-            else {
-                return delete(txn, &hash);
-            };
-            ADMITTED.scan(later, (&hash,)).for_each(|row| ADMITTED.put(txn, row.key, &()));
-            set_terms(txn, &hash, &RegistrationToken { token: old.token, ..new });
+            if say == Some(Say::Copy) {
+                later.copy(txn, &REGISTRATION_TOKENS, hash);
+                later.copy(txn, &TERMS, hash);
+                for key in &theirs.1 {
+                    later.copy(txn, &ADMITTED, key);
+                    later.copy(txn, &SHARERS, key);
+                }
+            }
             Ok(())
-        })
-    })
+        })?;
+    }
+    Ok(())
 }
 
 fn uses_here(rows: &Rows, hash: &str) -> u32 {

@@ -3,7 +3,10 @@
 use std::{io, sync::Arc};
 
 use halyard_model::{Error, Format, Hint, Result};
-use halyard_partition::{Builder, Rows, Table, TableNo, Txn, amending::Later};
+use halyard_partition::{
+    Builder, Rows, Table, TableNo, Txn,
+    amending::{Later, Say, are_same},
+};
 use halyard_protocol::server_policy::{
     ChangePolicy, KeepPolicyCopy, PolicyCopy, ReadEdition, ReadPolicy, ReadPolicyCopy,
     SERVER_POLICY, ServerPolicy, sign_of_edition,
@@ -77,23 +80,29 @@ fn change(txn: &mut Txn, change: ChangePolicy) -> Result<()> {
     Ok(())
 }
 
+/// Where two histories disagree, a server must be admitted by both.
 pub fn amend(later: &Later) -> io::Result<()> {
     later.amend("lists of servers", SERVER_POLICY, |txn| {
-        if !later.is_doubtful() {
-            later.follow(txn, &POLICY, SERVER_POLICY);
-        } else if let Some(Some(new)) =
-            later.change(later.original(), |it| POLICY.stamped(it, SERVER_POLICY))
-        {
-            let old = POLICY.get(later.original(), SERVER_POLICY).unwrap_or_default();
-            let mut policy = POLICY.get(txn, SERVER_POLICY).unwrap_or_default();
-            policy.denied.extend(new.denied.difference(&old.denied).cloned());
-            let is_stricter = policy.allowed.is_empty()
-                || (!new.allowed.is_empty() && new.allowed.is_subset(&policy.allowed));
-            if is_stricter && new.allowed != old.allowed {
-                policy.allowed = new.allowed;
-            }
+        let [ours, theirs] =
+            [txn as &Rows, later].map(|rows| POLICY.get(rows, SERVER_POLICY).unwrap_or_default());
+        let policy = match later.say_of(&POLICY, SERVER_POLICY) {
+            None => return Ok(()),
+            Some(Say::Copy) => theirs,
+            Some(Say::Close) => stricter(ours.clone(), theirs),
+        };
+        if !are_same(&policy, &ours) {
             POLICY.put(txn, SERVER_POLICY, &policy);
         }
         Ok(())
     })
+}
+
+fn stricter(one: ServerPolicy, other: ServerPolicy) -> ServerPolicy {
+    let allowed = match &one.allowed & &other.allowed {
+        _ if one.allowed.is_empty() || other.allowed.is_empty() => &one.allowed | &other.allowed,
+        // An empty list would allow all.
+        both if both.is_empty() => ["nobody.invalid".parse().expect("it is a name")].into(),
+        both => both,
+    };
+    ServerPolicy { allowed, denied: &one.denied | &other.denied }
 }

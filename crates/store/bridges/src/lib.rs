@@ -19,7 +19,7 @@ use halyard_model::{Commit, Result};
 use halyard_partition::{Builder, Txn};
 
 use crate::registry::Copies;
-pub use crate::registry::amend;
+pub use crate::registry::{amend, spread};
 
 pub fn register(builder: &mut Builder) {
     let copies = Arc::<Copies>::default();

@@ -1,9 +1,12 @@
 //! The registry, which one partition owns, and the copy that every partition decides its commits by.
 
-use std::{io, sync::Arc};
+use std::{collections::BTreeSet, io, sync::Arc};
 
 use halyard_model::{AccountChange, Epoch, Error, Format, Hint, Result};
-use halyard_partition::{Builder, Job, Rows, Table, TableNo, Txn, amending::Later};
+use halyard_partition::{
+    Builder, Job, Rows, Table, TableNo, Txn,
+    amending::{Later, Restoring, Say, are_same},
+};
 use halyard_protocol::bridges::{
     AddBridge, Bridge, BridgeNo, CopyRegistry, KeepSpareRegistry, NoteFormerBridges, REGISTRY,
     ReadRegistry, ReadSpareRegistry, Registration, Registry, RemoveBridge, SettleBridge,
@@ -11,6 +14,8 @@ use halyard_protocol::bridges::{
 };
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+
+use crate::aliases;
 
 const ORIGINAL: Table<String, Registry> = Table::new(TableNo::BridgeRegistry).undoable();
 /// Only the bridges that have a URL. Neither table has a row while there never was one.
@@ -118,36 +123,55 @@ fn remove(txn: &mut Txn, RemoveBridge(id): RemoveBridge) -> Result<()> {
     Ok(())
 }
 
-fn reach(bridge: &Registration) -> impl PartialEq {
-    let patterns = [&bridge.users, &bridge.aliases, &bridge.rooms]
-        .map(|all| Vec::from_iter(all.0.iter().map(|it| String::from(it.regex.clone()))));
-    (bridge.sender.clone(), patterns)
+/// A bridge on whose registration two histories disagree is removed. Returns the ids that either has.
+pub fn amend(later: &Later) -> io::Result<BTreeSet<String>> {
+    let both = [read(&later.restored()), read(later)];
+    let ids = BTreeSet::from_iter(both.iter().flat_map(Registry::all).map(|it| it.id.clone()));
+    for id in &ids {
+        later.amend("bridges", REGISTRY, |txn| {
+            let [ours, theirs] = both.each_ref().map(|all| all.all().find(|it| it.id == *id));
+            // All bridges share a row, which every new epoch writes again.
+            let say = later.say(|_| None, |rows| rows.last_in_order(REGISTRY, &["bridge", id]));
+            let Some(say) = say.filter(|_| !are_same(&ours, &theirs)) else { return Ok(()) };
+            if say == Say::Close {
+                later.tell(format!(
+                    "The bridge {id:?} is not registered, since two histories of the cluster \
+                     disagree on it. `halyard admin bridges add` brings it back."
+                ));
+            }
+            let (registry, new) = (read(txn), theirs.filter(|_| say == Say::Copy).cloned());
+            if ours.is_some() || new.is_some() {
+                let number = number_of(&registry, id).unwrap_or(BridgeNo(registry.version + 1));
+                set(txn, registry, number, new);
+            }
+            Ok(())
+        })?;
+    }
+    Ok(ids)
 }
 
-/// A restore brings back no bridge's token that has ended, and no namespace that it has lost.
-pub fn amend(later: &Later) -> io::Result<()> {
-    later.amend("lists of bridges", REGISTRY, |txn| {
-        let base: &Rows = if later.is_doubtful() { later.original() } else { txn };
-        let before = read(base);
-        let Some(Some(new)) = later.change(base, |rows| ORIGINAL.stamped(rows, REGISTRY)) else {
-            return Ok(());
-        };
-        for (number, old) in read(txn).numbered() {
-            if before.all().all(|it| it.as_token_hash != old.as_token_hash) {
-                continue;
-            }
-            // One that the later history never had goes too, since nothing tells it from a removed one.
-            let new = new.all().find(|it| it.id == old.id).cloned();
-            let is_redrawn = |it| !later.is_doubtful() && reach(it) != reach(old);
-            if new
-                .as_deref()
-                .is_none_or(|it| it.as_token_hash != old.as_token_hash || is_redrawn(it))
-            {
-                set(txn, read(txn), number, new.filter(|_| !later.is_doubtful()));
-            }
-        }
-        Ok(())
-    })
+/// Has a restored partition decide its first commit by the registry that `owner` has been amended to.
+/// The bridges with these `ids` also lose the logins that they got for users whom they now lack.
+pub fn spread(
+    owner: &Restoring,
+    ids: &BTreeSet<String>,
+    epoch: Epoch,
+    to: &Restoring,
+) -> io::Result<()> {
+    let registry = Arc::new(read(&owner.rows()));
+    if registry.version == 0 {
+        return Ok(());
+    }
+    let has_user = |id: &str, user: &_| registry.all().any(|it| it.id == id && it.has_user(user));
+    halyard_accounts::end_bridged_sessions(to, ids, has_user)?;
+    to.amend(REGISTRY, |txn| keep_copy(txn, epoch, registry.clone()))?;
+    for alias in halyard_accounts::all_aliases(&to.rows()) {
+        to.amend(alias.as_str(), |txn| {
+            aliases::review(txn, &registry, alias.clone());
+            Ok(())
+        })?;
+    }
+    Ok(())
 }
 
 fn set(
@@ -180,8 +204,12 @@ fn settle(txn: &mut Txn, SettleBridge { bridge, changed_in, epoch }: SettleBridg
     Ok(())
 }
 
-fn copy(txn: &mut Txn, CopyRegistry { epoch, mut registry, .. }: CopyRegistry) -> Result<()> {
+fn copy(txn: &mut Txn, CopyRegistry { epoch, registry, .. }: CopyRegistry) -> Result<()> {
     txn.check_era()?;
+    keep_copy(txn, epoch, registry)
+}
+
+fn keep_copy(txn: &mut Txn, epoch: Epoch, mut registry: Arc<Registry>) -> Result<()> {
     let edition = (epoch, registry.version);
     if EDITION.get(txn, ()).is_none_or(|held| held.0 != epoch || held.1 < registry.version) {
         let has_url = |it: &Bridge| it.registration.as_ref().is_some_and(|it| it.url.is_some());

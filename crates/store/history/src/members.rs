@@ -64,7 +64,7 @@ pub fn later_turns(
     let ours = STANDINGS.users_first(later).filter(move |user| user.server_name() == us);
     ours.flat_map(|user| STANDINGS.scan(later, (user,))).filter_map(move |row| {
         let was = STANDINGS.get(&restored, &row.key).and_then(last);
-        let is = last(later.change(&restored, |rows| STANDINGS.stamped(rows, &row.key))??);
+        let is = last(later.is_new(row.commit).then_some(row.value)?);
         let [was_joined, is_joined] = [was, is].map(|it| it == Some(Membership::Join));
         let has_turned = was_joined != is_joined || (is_present(was) && !is_present(is));
         has_turned.then_some((row.key.0, row.key.1, is_joined))

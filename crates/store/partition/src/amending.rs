@@ -1,23 +1,36 @@
 //! Changes the rows of a restore before they serve, so that going back in time lets nobody back in.
 //!
-//! An *amendment* is decided like a command, from the rows that a later moment had. It makes no commit:
-//! its rows and jobs are added to the last one. Nobody can tell, since a restore resets every reader.
-//! Each must do no harm if it is made again.
+//! An *amendment* is decided like a command, from the rows of a *witness*: the end of a history that
+//! the archive has after the restored moment. It makes no commit: its rows and jobs are added to the
+//! last one. Nobody can tell, since a restore resets every reader.
+//!
+//! One rule, [`Later::say`], decides every row that gives or denies access.
+//!
+//! 1. Access is copied whole from the latest witness. So each restore carries all of it forward.
+//! 2. A history that the latest does not hold, as after a forced recovery, closes whatever it has
+//!    otherwise. That may be an earlier witness, or the restored moment itself.
+//! 3. Where two histories have parted, the one that has not touched a row since has no say on it.
 
-use std::{cell::RefCell, collections::BTreeMap, io, ops::Deref};
+mod hearing;
+mod tables;
 
-use halyard_model::{CommitHash, CommitNo, Format, Ordered, Result};
-use halyard_protocol::{
-    PARTITION_ITSELF,
-    accounts::{AreNamesClosed, ReopenNames},
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    io,
+    ops::Deref,
 };
-use halyard_replica::{Seed, View};
+
+use halyard_model::{CommitNo, Result};
+use halyard_protocol::accounts::{AreNamesClosed, ReopenNames};
+use halyard_replica::View;
 use serde::{Serialize, de::DeserializeOwned};
 
+use self::hearing::{Parting, Role};
+pub use self::hearing::{Point, Restoring, Witness, has_commit};
 use crate::{
-    AsKey, Builder, Key, Rows, StartsWith, THIS_COMMIT, Table, TableNo, Txn,
+    AsKey, Builder, Key, Rows, THIS_COMMIT, Table, TableNo, Txn,
     engine::rows,
-    hashes,
     ledger::{HEAD, JOBS},
     memo::Memo,
     migration::set_note,
@@ -28,47 +41,39 @@ use crate::{
 const NAMES_CLOSED: &str = "names are closed";
 const UNDO: Table<(), ()> = Table::new(TableNo::Undo);
 
-/// How many amendments of each kind changed something.
-pub type Tally = RefCell<BTreeMap<&'static str, u64>>;
-/// Counts the rows that both histories have changed.
-pub const CONFLICTS: &str = "conflicts";
 /// Counts the events that a later order may have redacted, and that stay whole.
 pub const UNREDACTED: &str = "unredacted";
 
-/// How far a later history is believed.
-#[derive(Clone, Copy, PartialEq)]
+pub fn rows_of(view: View) -> Rows {
+    rows(view, THIS_COMMIT)
+}
+
+/// What the operator is told.
+#[derive(Default)]
+pub struct Report {
+    /// How many amendments of each kind changed something.
+    pub counts: RefCell<BTreeMap<&'static str, u64>>,
+    /// A sentence for each right that only the operator can give back.
+    pub closed: RefCell<BTreeSet<String>>,
+}
+
+/// What a witness does to one row of access.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Say {
-    /// Its changes are the first to be taken.
-    First,
-    /// It began with the same amendments that the restored rows have just had. So what it has written
-    /// since is newer than both, and a row that they added and it lacks was deleted.
-    Heir,
-    /// It was lost, or given up for a reason that nobody noted, which may have been an intruder. So it
-    /// speaks last, and only ends rights.
-    Doubtful,
-    /// The same, but it began as a heir. So what it has written since is newer than the restored rows.
-    DoubtfulHeir,
+    /// Its row, or its lack of one, replaces the restored row.
+    Copy,
+    /// If the two differ, neither may work.
+    Close,
 }
 
-impl Say {
-    pub fn is_doubtful(self) -> bool {
-        matches!(self, Self::Doubtful | Self::DoubtfulHeir)
-    }
-}
-
-/// One partition of a later moment, beside a restored one that has some of its owners.
+/// One partition of a witness, beside a restored one that has some of its owners.
 pub struct Later<'a> {
     rows: Rows,
-    seed: &'a Seed,
-    /// The restored cluster's, which a partition without commits has not noted.
-    format: Format,
-    /// The restored rows before any amendment.
-    original: Rows,
-    /// The last commit that both have.
-    parted: CommitNo,
-    say: Say,
+    restoring: &'a Restoring,
+    parting: Parting,
+    role: Role,
     is_of_both: &'a dyn Fn(&str) -> bool,
-    tally: &'a Tally,
+    report: &'a Report,
 }
 
 impl Deref for Later<'_> {
@@ -79,77 +84,63 @@ impl Deref for Later<'_> {
     }
 }
 
-impl<'a> Later<'a> {
-    /// They parted at `at_most` or before. That counts only where their commits' hashes have expired.
-    pub fn new(
-        view: View,
-        (seed, original): (&'a Seed, View),
-        format: Format,
-        at_most: CommitNo,
-        is_of_both: &'a dyn Fn(&str) -> bool,
-        tally: &'a Tally,
-    ) -> Self {
-        let [rows, original] = [view, original].map(|it| rows(it, THIS_COMMIT));
-        let (mut low, mut high) = (0, at_most.min(last_commit(&rows)).0);
-        while low < high {
-            let middle = low.midpoint(high + 1);
-            let [ours, theirs] = [&original, &rows].map(|it| hashes::of(it, CommitNo(middle)));
-            match ours.zip(theirs).is_none_or(|(ours, theirs)| ours == theirs) {
-                true => low = middle,
-                false => high = middle - 1,
-            }
-        }
-        Self {
-            rows,
-            seed,
-            format,
-            original,
-            parted: CommitNo(low),
-            say: Say::First,
-            is_of_both,
-            tally,
+impl Later<'_> {
+    /// `written` gives the commit that wrote the row. For rows that lack it, `removed` gives the last
+    /// commit that may have deleted it. `None` leaves the restored row as it is.
+    pub fn say(
+        &self,
+        written: impl Fn(&Rows) -> Option<CommitNo>,
+        removed: impl Fn(&Rows) -> Option<CommitNo>,
+    ) -> Option<Say> {
+        let Parting { first_own, are_amended, is_heir, .. } = self.parting;
+        let sides = [&self.restoring.original, &self.rows];
+        let stamps = sides.map(written);
+        let has_touched = |side: usize| match (stamps[side], stamps[1 - side]) {
+            (Some(written), _) => written >= first_own,
+            (None, Some(others)) if others < first_own => true,
+            (None, _) => are_amended[side] || removed(sides[side]) >= Some(first_own),
+        };
+        match self.role {
+            Role::Held => None,
+            Role::Latest if is_heir => Some(Say::Copy),
+            _ if !has_touched(1) => None,
+            Role::Latest if !has_touched(0) => Some(Say::Copy),
+            Role::Latest | Role::Rival => Some(Say::Close),
         }
     }
 
-    pub fn with_say(self, say: Say) -> Self {
-        Self { say, ..self }
+    /// The same for a row that commands delete only [in order](Txn::in_order).
+    pub fn say_of<K: Key, V: Serialize + DeserializeOwned>(
+        &self,
+        table: &Table<K, V>,
+        owner: impl AsRef<str> + AsKey<Key = K>,
+    ) -> Option<Say> {
+        self.say(|rows| table.stamp(rows, &owner), |rows| rows.last_in_order(owner.as_ref(), &[]))
     }
 
-    pub fn is_heir(&self) -> bool {
-        self.say == Say::Heir
-    }
-
-    pub fn is_doubtful(&self) -> bool {
-        self.say.is_doubtful()
-    }
-
-    pub fn began_as_heir(&self) -> bool {
-        matches!(self.say, Say::Heir | Say::DoubtfulHeir)
-    }
-
-    /// The restored rows before any amendment. A doubtful history's [change](Self::change) to a row that
-    /// holds a list is taken against these and merged, since others may have changed other entries.
-    pub fn original(&self) -> &Rows {
-        &self.original
+    /// Whether it has no say on any row, since a later witness holds all of it.
+    pub fn is_held(&self) -> bool {
+        self.role == Role::Held
     }
 
     /// Whether the later history has that restored commit too.
     pub fn has(&self, restored: CommitNo) -> bool {
-        restored <= self.parted
+        restored <= self.parting.last_common
     }
 
     pub fn has_lost_nothing(&self) -> bool {
-        self.has(last_commit(&self.original))
+        self.has(last_commit(&self.restoring.original))
     }
 
     /// Whether a later row may have been written after the two parted.
     pub fn is_new(&self, written: CommitNo) -> bool {
+        let parted = self.parting.last_common;
         // An earlier restore of this moment added its amendments to that very commit.
-        written > self.parted || (written == self.parted && self.has_lost_nothing())
+        written > parted || (written == parted && self.has_lost_nothing())
     }
 
     pub fn restored(&self) -> Rows {
-        rows(self.seed.view(), THIS_COMMIT).of_format(self.format)
+        self.restoring.rows()
     }
 
     /// It passes over an owner who is another partition's at either moment.
@@ -159,110 +150,103 @@ impl<'a> Later<'a> {
         owner: impl AsRef<str>,
         decide: impl FnOnce(&mut Txn) -> Result<()>,
     ) -> io::Result<()> {
-        if (self.is_of_both)(owner.as_ref())
-            && amend(self.seed, self.restored(), owner.as_ref(), decide)?
-        {
+        let owner = owner.as_ref();
+        if (self.is_of_both)(owner) && self.restoring.amend(owner, decide)? {
             self.count(kind, 1);
         }
         Ok(())
     }
 
     pub fn count(&self, kind: &'static str, more: u64) {
-        *self.tally.borrow_mut().entry(kind).or_default() += more;
+        *self.report.counts.borrow_mut().entry(kind).or_default() += more;
     }
 
-    /// What a row has become, if only the later history has changed it since the two parted. Otherwise
-    /// either may hold the newer value. A row is amended once, by the latest moment that has changed it.
-    pub fn change<V: Serialize>(
+    pub fn tell(&self, closed: String) {
+        self.report.closed.borrow_mut().insert(closed);
+    }
+
+    /// Gives the restored rows this one's row, or its lack of one.
+    pub fn copy<K: Key, V: Serialize + DeserializeOwned>(
+        &self,
+        txn: &mut Txn,
+        table: &Table<K, V>,
+        key: impl AsKey<Key = K>,
+    ) {
+        match table.get(self, &key) {
+            _ if self.agrees(txn, table, &key) => {}
+            Some(value) => table.put(txn, key, &value),
+            None => table.delete(txn, key),
+        }
+    }
+
+    pub fn agrees<K: Key, V: Serialize + DeserializeOwned>(
         &self,
         restored: &Rows,
-        read: impl Fn(&Rows) -> Option<(CommitNo, V)>,
-    ) -> Option<Option<V>> {
-        let (old, new) = (read(&self.original), read(self));
-        let bytes = |row: &Option<(_, V)>| row.as_ref().map(|it| encode(&it.1));
-        if self.is_heir() {
-            let is_its_own = match &new {
-                Some((written, _)) => self.is_new(*written),
-                None => old.is_none_or(|it| self.has(it.0)),
-            };
-            let differs = bytes(&new) != bytes(&read(restored));
-            return (is_its_own && differs).then(|| new.map(|it| it.1));
-        }
-        let is_changed =
-            new.as_ref().is_none_or(|it| self.is_new(it.0)) && bytes(&new) != bytes(&old);
-        let outranks = self.is_doubtful() && new.is_none();
-        if !is_changed || (!outranks && bytes(&read(restored)) != bytes(&old)) {
-            return None;
-        }
-        if old.is_none_or(|it| self.has(it.0)) || (self.began_as_heir() && new.is_some()) {
-            return Some(new.map(|it| it.1));
-        }
-        self.count(CONFLICTS, (new.is_some() && !self.is_doubtful()).into());
-        None
+        table: &Table<K, V>,
+        key: impl AsKey<Key = K>,
+    ) -> bool {
+        are_same(&table.get(restored, &key), &table.get(self, &key))
     }
 
-    /// Takes over that [change](Self::change). The value must be one that the restored format allows.
+    /// For what gives no access, and is only ever added. Copies a row that is [newer](Self::is_newer).
     pub fn follow<K: Key, V: Serialize + DeserializeOwned>(
         &self,
         txn: &mut Txn,
         table: &Table<K, V>,
         key: impl AsKey<Key = K>,
     ) {
-        match self.change(txn, |rows| table.stamped(rows, &key)) {
-            Some(Some(value)) => table.put(txn, key, &value),
-            Some(None) => table.delete(txn, key),
-            None => {}
+        if self.is_newer(txn, |rows| table.stamped(rows, &key)) {
+            self.copy(txn, table, key);
         }
     }
 
-    /// The same for each later row whose key starts with `prefix`.
-    pub fn follow_all<K: Key + StartsWith<P::Key>, V: Serialize + DeserializeOwned, P: AsKey>(
+    /// Whether it has a row that follows the restored one, which no later witness has changed.
+    fn is_newer<V: Serialize>(
         &self,
-        txn: &mut Txn,
-        table: &Table<K, V>,
-        prefix: P,
-    ) {
-        table.scan(self, prefix).for_each(|row| self.follow(txn, table, row.key));
+        restored: &Rows,
+        read: impl Fn(&Rows) -> Option<(CommitNo, V)>,
+    ) -> bool {
+        let [(old, was), (new, _), (_, is)] =
+            [&self.restoring.original, &self.rows, restored].map(|rows| read(rows).unzip());
+        new.is_some_and(|it| self.is_new(it) || it >= self.parting.first_own)
+            && old.is_none_or(|it| self.has(it) || self.parting.is_heir)
+            && are_same(&was, &is)
     }
 }
 
-/// Whether a later partition shows that it has lost a commit, to one who has only the frontier with it.
-pub fn lacks(later: View, ordered: &Ordered) -> bool {
-    let later = rows(later, THIS_COMMIT);
-    let hash = hashes::of(&later, ordered.commit).filter(|_| ordered.hash != CommitHash::NONE);
-    last_commit(&later) < ordered.commit || hash.is_some_and(|it| it != ordered.hash)
+/// For stored values that cannot be compared otherwise.
+pub fn are_same<V: Serialize>(one: &V, other: &V) -> bool {
+    encode(one) == encode(other)
 }
 
 fn last_commit(rows: &Rows) -> CommitNo {
     HEAD.get(rows, ()).unwrap_or_default().commit
 }
 
-fn amend(
-    seed: &Seed,
-    stored: Rows,
-    owner: &str,
-    decide: impl FnOnce(&mut Txn) -> Result<()>,
-) -> io::Result<bool> {
-    let mut changes =
-        match Txn::run(stored.afresh(), owner.into(), Pace::Slow, Memo::default(), decide).0 {
-            Verdict::Commit(draft, ()) => draft.changes,
-            Verdict::Reply(reply) => return reply.map(|()| false).map_err(io::Error::other),
-            Verdict::NeedsTime(_) => unreachable!("it had time"),
-        };
-    let commit = last_commit(&stored);
-    changes.retain(|change| table_of(&change.key) != Some(UNDO.id().0));
-    for change in changes.iter_mut().filter(|it| table_of(&it.key) == Some(JOBS.id().0)) {
-        let (queue, _, place): (String, CommitNo, u32) = decode_key(&change.key);
-        let taken = JOBS.scan(&stored, (&queue, commit)).next_back().map_or(0, |it| it.key.2 + 1);
-        change.key = JOBS.change((queue, THIS_COMMIT, taken + place), None).key;
+impl Restoring {
+    /// Returns whether it has changed anything.
+    pub fn amend(
+        &self,
+        owner: &str,
+        decide: impl FnOnce(&mut Txn) -> Result<()>,
+    ) -> io::Result<bool> {
+        let mut changes =
+            match Txn::run(self.rows(), owner.into(), Pace::Slow, Memo::default(), decide).0 {
+                Verdict::Commit(draft, ()) => draft.changes,
+                Verdict::Reply(reply) => return reply.map(|()| false).map_err(io::Error::other),
+                Verdict::NeedsTime(_) => unreachable!("it had time"),
+            };
+        let (stored, commit) = (self.rows(), last_commit(&self.original));
+        changes.retain(|change| table_of(&change.key) != Some(UNDO.id().0));
+        for change in changes.iter_mut().filter(|it| table_of(&it.key) == Some(JOBS.id().0)) {
+            let (queue, _, place): (String, CommitNo, u32) = decode_key(&change.key);
+            let taken =
+                JOBS.scan(&stored, (&queue, commit)).next_back().map_or(0, |it| it.key.2 + 1);
+            change.key = JOBS.change((queue, THIS_COMMIT, taken + place), None).key;
+        }
+        self.amendments.borrow_mut().extend(Packed::new(&changes, commit).rows());
+        Ok(true)
     }
-    seed.amend(Packed::new(&changes, commit).rows().collect()).map(|()| true)
-}
-
-/// No restore can know every account that was made after its moment.
-pub fn close_names(seed: &Seed) -> io::Result<()> {
-    let stored = rows(seed.view(), THIS_COMMIT);
-    amend(seed, stored, PARTITION_ITSELF, |txn| set_note(txn, NAMES_CLOSED, true)).map(drop)
 }
 
 impl Rows {

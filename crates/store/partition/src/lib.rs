@@ -37,8 +37,8 @@ pub use engine::{
 pub use migration::Migration;
 pub use order::Stamping;
 pub use rows::{
-    AsKey, Holds, Key, Recent, Row, Rows, StartsWith, THIS_COMMIT, Table, TableId, TableNo,
-    Versioned,
+    AsKey, Holds, Key, Recent, Restored, Row, Rows, StartsWith, THIS_COMMIT, Table, TableId,
+    TableNo, Versioned,
 };
 pub use shard_index::KeysByShard;
 pub use txn::Txn;

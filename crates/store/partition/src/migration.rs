@@ -266,6 +266,12 @@ impl Rows {
         reached.unwrap_or(self.least_format)
     }
 
+    /// Those whose names start with `kind`, each with the commit that set it.
+    pub(crate) fn notes(&self, kind: &str) -> impl Iterator<Item = (String, CommitNo)> {
+        let all = PROGRESS.scan(self, ()).map(|row| (row.key, row.commit));
+        all.filter(move |(name, _)| name.starts_with(kind))
+    }
+
     pub(crate) fn has_note(&self, name: &str) -> bool {
         PROGRESS.contains(self, name)
     }

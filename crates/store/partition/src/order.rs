@@ -33,6 +33,16 @@ impl Stamping {
     }
 }
 
+impl Rows {
+    /// The last commit that named `key` [in order](Txn::in_order), or any of the owner's if it is empty.
+    pub fn last_in_order(&self, owner: &str, key: &[&str]) -> Option<CommitNo> {
+        match key {
+            [] => STAMPS.scan(self, (owner,)).map(|row| row.commit).max(),
+            _ => STAMPS.stamp(self, (owner, &key.join("\0"))),
+        }
+    }
+}
+
 impl Txn {
     /// Refuses the command unless it comes after the last one that named `key`. Call it with `?`
     /// wherever a value is replaced or deleted, even if this command turns out to change nothing.

@@ -224,11 +224,15 @@ impl MemoryPartition {
         Ok(())
     }
 
+    /// As a backup or a snapshot of its disk would have it.
+    pub fn copy(&self, register: impl FnOnce(&mut Builder)) -> Self {
+        Self { applied: self.applied.clone(), head: self.head, ..Self::new(register) }
+    }
+
     /// Splits the only root, or one of its halves, and returns the child.
     pub fn split(&mut self, register: impl FnOnce(&mut Builder)) -> Self {
         self.apply(Draft::silent(Vec::new()));
-        let mut child =
-            Self { applied: self.applied.clone(), head: self.head, ..Self::new(register) };
+        let mut child = self.copy(register);
         let split = Split { parent: PartitionId(0), child: PartitionId(1) };
         let halving = Halving { roots: 1, split, known_side: None };
         halving.apply(false, self.head.commit, &mut self.applied);
@@ -273,6 +277,15 @@ impl MemoryPartition {
     pub fn contains(&self, text: &str) -> bool {
         let mut rows = self.applied.values().flatten();
         rows.any(|row| row.windows(text.len()).any(|it| it == text.as_bytes()))
+    }
+
+    pub fn newest_rows(&self) -> Rows {
+        self.rows(THIS_COMMIT)
+    }
+
+    /// With the rows of a [finished](crate::amending::Restoring::finish) restore.
+    pub fn amend(&mut self, rows: Vec<(Bytes, Option<Bytes>)>) {
+        self.applied.extend(rows);
     }
 
     /// What a change of leader does.

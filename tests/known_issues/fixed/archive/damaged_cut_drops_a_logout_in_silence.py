@@ -1,9 +1,9 @@
-"""If a later object is damaged, a restore "says so and goes on" (archive.md).
+"""If a later object is damaged, a restore is refused, and undoes no logout (archive.md).
 
 1. A backup is taken beside an archive. Ann's stolen phone is logged out, which makes the archive's last cut.
 2. One bit of that cut flips.
 3. The backup is restored, or with --moment the archive's moment of that time.
-   The phone must stay out, or the command must warn.
+   The phone must stay out, or the command must fail and name the damage.
 
 With --control nothing is damaged.
 """
@@ -35,11 +35,12 @@ async def main() -> list[str]:
             cut.write_bytes(data)
         site.wipe("node-1")
         source = ["--archive", "--at", moment] if "--moment" in sys.argv else [site.folder / "backup"]
-        print(output := await site.must("restore", *source, "--take-over", on="node-1"))
+        code, output = await site.admin("restore", *source, "--take-over", on="node-1")
+        if code != 0:
+            return [f"the restore fails for another reason: {output}"] * (CONTROL or "is damaged" not in output)
         site.start()
         await site.in_order()
-        is_told = any(words in output for words in ("not kept", "may be undone", "Repeat", "damaged"))
-        return ["the phone is logged in, and the restore warned of nothing"] * (await status_of(site, phone.token) == 200 and not is_told)
+        return ["the phone is logged in"] * (await status_of(site, phone.token) == 200)
 
 
 run(main)

@@ -2,7 +2,7 @@
 
 1. One node archives to a folder. Ann sends a message, a moment is noted, and she sends more over some seconds.
 2. The node's disk is lost. One byte of the archive's newest cut is changed.
-3. `restore --archive --at` the earlier moment must work, and have her first message.
+3. `restore --archive --at` the earlier moment must name `--exactly`, work with that, and have her first message.
 
 With --control the byte is changed in the cut before the newest, which is also later than the moment.
 """
@@ -31,6 +31,9 @@ async def main() -> list[str]:
         held[len(held) // 2] ^= 1
         cut.write_bytes(held)
         code, output = await restore_archive(site, "--at", moment)
+        if code == 0 or "add --exactly" not in output:
+            return [f"the restore passes over the damage: {output.strip()}"]
+        code, output = await restore_archive(site, "--at", moment, "--exactly")
         if code != 0:
             return [f"a moment from before the damaged object cannot be restored: {output.strip()}"]
         site.start()

@@ -1,8 +1,9 @@
-"""If "the archive cannot be reached beside a single backup", a restore "says so and goes on" (archive.md).
+"""A restore that cannot read its archive is refused in good time, and names `--exactly`, which needs none (archive.md).
 
 1. A server of 16 partitions is backed up beside an archive in a bucket. Its users then log out.
 2. The bucket still gives its lists and cuts, and hangs on every other object.
-3. The backup must be restored within 240 s. It takes 70 s to give up on a bucket that hangs on everything.
+3. The restore must fail within 240 s. It takes 70 s to give up on a bucket that hangs on everything.
+4. With `--exactly` the backup must be restored.
 
 With --control the bucket hangs on everything.
 """
@@ -32,12 +33,15 @@ async def main() -> list[str]:
                 await asyncio.Event().wait()
 
         bucket.before = hang
-        restore = await site.spawn_admin("restore", site.folder / "backup", "--take-over", on="node-1")
+        command = "restore", site.folder / "backup", "--take-over"
         try:
-            assert await asyncio.wait_for(restore.wait(), 240) == 0
+            code, output = await asyncio.wait_for(site.admin(*command, on="node-1"), 240)
         except TimeoutError:
-            restore.kill()
             return [f"after 240 s the restore is still waiting, for the base of partition {len(asked)} of 16"]
+        if code == 0 or "--exactly" not in output:
+            return [f"the restore undoes 40 logouts, or does not say how to go on: {output}"]
+        site.wipe("node-1")
+        await asyncio.wait_for(site.must(*command, "--exactly", on="node-1"), 60)
         return []
 
 

@@ -1,8 +1,8 @@
-"""A restore goes on if a later object of the archive is damaged, also if that was cut short.
+"""If a later object of the archive is damaged or cut short, a restore is refused, and succeeds with `--exactly`.
 
 1. A backup is taken, which is also the moment to restore. Ann then writes, and the node is stopped.
 2. The slices that were written after the moment are cut to no bytes.
-3. The backup is restored, and then the moment. Both are whole, so both must succeed.
+3. The backup is restored, and then the moment. Both are whole, so `--exactly` must be offered, and succeed.
 
 With --control the slices keep their length, and are filled with zeros.
 With --unreadable they cannot be opened, which must not stop the backup's restore.
@@ -42,6 +42,9 @@ async def main() -> list[str]:
             await site.must("verify", *source)
             site.wipe("node-1")
             code, output = await site.admin("restore", *source, on="node-1")
+            faults += [f"the {name} is not refused: {output}"] * (code == 0 or "add --exactly" not in output)
+            site.wipe("node-1")
+            code, output = await site.admin("restore", *source, "--exactly", on="node-1")
             faults += [f"the {name} is whole, and its restore says: {output.splitlines()[-1]}"] * bool(code)
         return faults
 

@@ -2,7 +2,8 @@
 
 1. The stopped node's folder is copied. Ann changes her leaked password, and a backup is taken.
 2. The operator goes back to the copy. Ann changes her display name there.
-3. The operator restores the backup, which is newer than the copy. Only her new password may work.
+3. The operator restores the backup, which is newer than the copy. The leaked password must not work.
+   Both histories have written her account, so the new one may be closed, if the command says so.
 
 With --control she leaves her display name alone.
 """
@@ -40,11 +41,12 @@ async def main() -> list[str]:
         await asyncio.sleep(7)
         await site.stop()
         site.wipe("node-1")
-        print(await site.must("restore", site.folder / "backup", "--take-over", on="node-1"))
+        print(said := await site.must("restore", site.folder / "backup", "--take-over", on="node-1"))
         site.start()
         await site.in_order()
         old, new = [(await log_in(site, "ann", it)).status for it in (PASSWORD, NEW)]
-        return [f"the leaked password gets {old}, and the backup's own {new}"] * ((old, new) != (403, 200))
+        is_closed = not CONTROL and "@ann:tern.test needs `halyard admin accounts reset-password`" in said
+        return [f"the leaked password gets {old}, and the backup's own {new}"] * ((old, new) != (403, 403 if is_closed else 200))
 
 
 run(main)

@@ -1,67 +1,121 @@
 //! Keeps a restore from undoing the logouts and takedowns that the archive knows of.
 
-use std::{cell::RefCell, collections::BTreeSet, fs, path::Path};
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    fs,
+    path::Path,
+};
 
 use anyhow::{Context, Result};
 use halyard_archive::{Amender, Sequel};
 use halyard_model::PartitionId;
-use halyard_partition::amending::{CONFLICTS, Later, Tally, UNREDACTED};
-use halyard_replica::Disk;
+use halyard_partition::amending::{Later, Report, Restoring, UNREDACTED, rows_of};
+use halyard_protocol::bridges::REGISTRY;
+use halyard_replica::{Disk, GroupId, Seed};
 use itertools::Itertools;
 use ruma::OwnedRoomId;
 
+use super::Source;
 use crate::{config::Config, node::open_disk};
 
 /// In the data directory. It holds one later partition at a time.
 const SCRATCH_FOLDER: &str = "later";
+/// The same for the restored partition that owns the registry of bridges, on a node that does not hold it.
+const REGISTRY_FOLDER: &str = "registry";
+
+pub const UNREADABLE: &str = "cannot read what the archive has of later times, so the restore would \
+    undo later logouts and takedowns. Mend the archive and run it again. To go back without them, \
+    empty the data directories and add --exactly on every node";
 
 /// The orders to redact that the restored cluster has yet to carry out, each with its room.
 pub type OpenOrders = BTreeSet<(String, OwnedRoomId)>;
+
+/// Every partition has a copy of the registry of bridges, so every store works out what that becomes.
+pub fn partitions_read(source: &Source, held: &[PartitionId]) -> BTreeSet<PartitionId> {
+    let registry = source.log().0.map.partition_of(REGISTRY);
+    held.iter().flat_map(|it| [*it, registry]).collect()
+}
 
 pub async fn amend(
     config: &Config,
     disk: &Disk,
     held: &[PartitionId],
-    by: &Sequel,
+    source: &Source,
+    sequel: Option<&Sequel>,
 ) -> Result<OpenOrders> {
-    let orders = RefCell::new(OpenOrders::new());
-    let mut apart = config.clone();
-    apart.node.data_dir.push(SCRATCH_FOLDER);
-    let scratch = &|| remove(&apart.node.data_dir).and_then(|()| open_disk(&apart));
-    let amend = &|later: &Later| {
-        for user in halyard_accounts::amend(later)? {
+    let folder = |name: &str| config.node.data_dir.join(name);
+    let empty_disk = |name: &str| {
+        let mut apart = config.clone();
+        apart.node.data_dir = folder(name);
+        remove(&apart.node.data_dir).and_then(|()| open_disk(&apart))
+    };
+    let seed = |disk: &Disk, id: PartitionId| {
+        anyhow::Ok((id, disk.seed(GroupId(id.0.into()))?.context("the restored rows are gone")?))
+    };
+    let (log, point) = (source.log().0, source.point());
+    let registry = log.map.partition_of(REGISTRY);
+    let restoring = |seed: &Seed| Restoring::new(rows_of(seed.view()), log.map.format(), point);
+    let seeds: BTreeMap<_, _> = held.iter().map(|id| seed(disk, *id)).try_collect()?;
+    let mut all = BTreeMap::from_iter(seeds.iter().map(|(id, seed)| (*id, restoring(seed))));
+    all.retain(|_, it| !it.is_finished());
+    let (held, sequel) = (all.keys().copied().collect_vec(), sequel.filter(|_| !all.is_empty()));
+    let borrows = sequel.is_some() && !held.contains(&registry);
+    let apart = borrows.then(|| empty_disk(REGISTRY_FOLDER)).transpose()?;
+    if let Some(apart) = &apart {
+        source.seed(apart, &[registry]).await?;
+        all.insert(registry, restoring(&seed(apart, registry)?.1));
+    }
+    if let Some(sequel) = sequel {
+        let (report, bridges) = (&Report::default(), RefCell::new(BTreeSet::new()));
+        let amend = &|id, later: &Later, with_takedowns: bool| {
+            if id == registry {
+                bridges.borrow_mut().extend(halyard_bridge_queues::amend(later)?);
+            }
+            if held.contains(&id) {
+                halyard_accounts::amend(later)?;
+                halyard_outgoing::amend(later, &config.server_name)?;
+            }
+            if held.contains(&id) && with_takedowns {
+                halyard_accounts::amend_files(later)?;
+                halyard_history::amend(later, &config.server_name)?;
+                halyard_rooms::amend(later)?;
+            }
+            Ok(())
+        };
+        let scratch = &|| empty_disk(SCRATCH_FOLDER);
+        let is_whole = sequel.amend(Amender { held: &mut all, scratch, amend, report }).await;
+        remove(&folder(SCRATCH_FOLDER))?;
+        if !is_whole.context(UNREADABLE)? {
             println!(
-                "{user} needs `halyard admin accounts reset-password`. The password was changed in \
-                 a history that the cluster has left, so neither the old nor the new one works."
+                "Some later logouts and takedowns may be undone, since the cluster stopped before \
+                 the archive had a moment of every partition."
             );
         }
-        halyard_bridge_queues::amend(later)?;
-        halyard_history::amend(later, &config.server_name)?;
-        halyard_outgoing::amend(later, &config.server_name)?;
-        halyard_rooms::amend(later)?;
-        orders.borrow_mut().extend(halyard_rooms::open_redactions(&later.restored()));
-        Ok(())
-    };
-    let tally = &Tally::default();
-    let gaps = by.amend(&Amender { disk, held, scratch, amend, tally }).await;
-    remove(&apart.node.data_dir)?;
-    for gap in gaps.context("cannot read what came later")? {
-        println!("Some later logouts and takedowns may be undone: {gap:#}.");
+        for id in &held {
+            halyard_bridge_queues::spread(&all[&registry], &bridges.borrow(), log.epoch, &all[id])?;
+        }
+        print(&config.node.name, report);
     }
-    if let Some(count @ 1..) = tally.borrow_mut().remove(CONFLICTS) {
-        println!(
-            "{count} later changes, as of passwords, are not kept, since they were made on a history \
-             that had lost part of this one. Repeat any that mattered."
-        );
+    for (id, restoring) in all.into_iter().filter(|(id, _)| held.contains(id)) {
+        seeds[&id].amend(restoring.finish()?).and_then(|()| seeds[&id].flush())?;
+        fail::fail_point!("restore.step");
     }
-    if let Some(count @ 1..) = tally.borrow_mut().remove(UNREDACTED) {
+    drop(apart);
+    remove(&folder(REGISTRY_FOLDER))?;
+    let rows = seeds.values().map(|seed| rows_of(seed.view())).collect_vec();
+    Ok(rows.iter().flat_map(halyard_rooms::open_redactions).collect())
+}
+
+fn print(node: &str, Report { counts, closed }: &Report) {
+    closed.borrow().iter().for_each(|line| println!("{line}"));
+    if let Some(count @ 1..) = counts.borrow_mut().remove(UNREDACTED) {
         println!("{count} events that a later `redact` may have taken stay whole. Repeat it.");
     }
-    let kept = tally.take().iter().map(|(kind, count)| format!("{kind} ({count})")).join(", ");
+    let kept = counts.take().iter().map(|(kind, count)| format!("{kind} ({count})")).join(", ");
     if !kept.is_empty() {
-        println!("{} keeps these from later on: {kept}. --exactly keeps none.", config.node.name);
+        println!("{node} keeps these from later on: {kept}. --exactly keeps none.");
     }
-    Ok(orders.take())
 }
 
 fn remove(folder: &Path) -> Result<()> {

@@ -22,14 +22,14 @@ use halyard_archive::{
 use halyard_cluster::Cluster;
 use halyard_log::Bootstrap;
 use halyard_model::{ClusterMap, Format, Frontier, PartitionId};
-use halyard_partition::amending::close_names;
+use halyard_partition::amending::Point;
 use halyard_protocol::redacting::ReadRedactions;
 use halyard_replica::{Disk, Generation, GroupId};
 use itertools::Itertools;
 
 use super::{
     Backup, Purpose,
-    amending::{OpenOrders, amend},
+    amending::{OpenOrders, UNREADABLE, amend, partitions_read},
     rows_file,
 };
 use crate::{
@@ -73,7 +73,7 @@ impl Source {
         }
     }
 
-    fn log(&self) -> (Frontier, Generation) {
+    pub(super) fn log(&self) -> (Frontier, Generation) {
         match self {
             Self::Backup(Backup { contents, .. }) => (
                 Frontier { replaced: contents.replaced[..].into(), ..contents.frontier.clone() },
@@ -89,6 +89,14 @@ impl Source {
             Self::Backup(backup) => Format(backup.version),
             Self::Archive(moment) => moment.frontier.map.format(),
         }
+    }
+
+    pub(super) fn point(&self) -> Point {
+        let (log, history) = match self {
+            Self::Backup(Backup { contents, .. }) => (&contents.frontier, contents.history),
+            Self::Archive(moment) => (&moment.frontier, moment.history()),
+        };
+        Point::new(log.epoch, history, log.position)
     }
 
     /// Tells it from any other.
@@ -141,20 +149,19 @@ impl Source {
             Self::Archive(moment) => return moment.sequel().await,
             Self::Backup(backup) => &backup.contents,
         };
-        let find = async {
-            let archive = config.archive.as_ref().context("there is no archive")?;
+        let mut found = None;
+        if let Some(archive) = &config.archive {
             ensure!(self.format() >= OLDEST_AMENDED, "the backup is from before release 0.4.0");
             let objects = archive.open()?.with_cipher(config.cluster_key()?.cipher());
-            let found = Sequel::find(objects, contents.frontier.clone(), contents.history).await?;
-            found.map(Sequel::optional).context("the archive knows nothing of them")
-        };
-        // A single backup is also for when the archive is lost.
-        let warn = |why: &anyhow::Error| {
+            found = Sequel::find(objects, contents.frontier.clone(), contents.history).await?;
+        }
+        if found.is_none() {
             println!(
-                "Repeat the logouts, changes of password and takedowns since the backup: {why:#}."
+                "Repeat the logouts, changes of password and takedowns since the backup: no \
+                 archive knows of them."
             );
-        };
-        Ok(find.await.inspect_err(warn).ok())
+        }
+        Ok(found)
     }
 
     /// Without a sequel.
@@ -167,7 +174,7 @@ impl Source {
         }
     }
 
-    async fn seed(&self, disk: &Disk, partitions: &[PartitionId]) -> Result<()> {
+    pub(super) async fn seed(&self, disk: &Disk, partitions: &[PartitionId]) -> Result<()> {
         let folder = match self {
             Self::Backup(backup) => &backup.folder,
             Self::Archive(moment) => return moment.restore(disk, partitions).await,
@@ -211,9 +218,11 @@ pub async fn restore(configs: &[Config], source: Source, purpose: &Purpose) -> R
     };
     let shares: Vec<_> = configs.iter().map(share).collect::<Result<_>>()?;
     if let Source::Backup(backup) = source {
-        backup.verify(shares.iter().flat_map(|(held, _)| held).copied().unique())?;
+        backup
+            .verify(shares.iter().flat_map(|(held, _)| partitions_read(source, held)).unique())?;
     }
-    let sequel = if purpose.exactly { None } else { source.sequel(configs[0]).await? };
+    let sequel =
+        if purpose.exactly { None } else { source.sequel(configs[0]).await.context(UNREADABLE)? };
     let kept = sequel.as_ref().map(Sequel::kept).or_else(|| source.kept(purpose.exactly));
     let dirs = || configs.iter().map(|config| &config.node.data_dir);
     dirs().try_for_each(|dir| secrets::write_private(&dir.join(UNFINISHED_FILE), &name))?;
@@ -237,14 +246,7 @@ pub async fn restore(configs: &[Config], source: Source, purpose: &Purpose) -> R
                 fail::fail_point!("restore.step");
             }
             source.seed(&disk, &held).await?;
-            for partition in &held {
-                let seed = disk.seed(GroupId(partition.0.into()))?.context("its rows are gone")?;
-                close_names(&seed).and_then(|()| seed.flush())?;
-            }
-            match &sequel {
-                Some(sequel) => amend(config, &disk, &held, sequel).await,
-                None => Ok(OpenOrders::new()),
-            }
+            amend(config, &disk, &held, source, sequel.as_ref()).await
         };
         let orders = fill.await.with_context(|| format!("cannot restore {name}"))?;
         open_orders.push(Some(orders).filter(|it| !it.is_empty() && map.format() < Format(6)));

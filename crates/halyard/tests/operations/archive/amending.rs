@@ -124,12 +124,14 @@ async fn a_backup_is_amended_by_what_was_done_later_and_not_by_what_was_lost() -
         .put("/profile/@bob:halyard.test/displayname", json!({"displayname": "B"}))
         .await?;
     site.homeserver.login("bob").await?;
+    site.homeserver.register("cy").await?;
     site.stop("store-1").await?;
     crate::site::copy_dir(&site.data("store-1"), &site.path("old")).await?;
     site.start(&["store-1"])?;
     site.settle().await?;
     site.admin_with_input("accounts reset-password bob", "a new password\n").await?;
     let phone = site.homeserver.login("ann").await?;
+    let tablet = site.homeserver.login("cy").await?;
     site.admin("backup backup").await?;
     archived(&site).await?;
 
@@ -144,7 +146,10 @@ async fn a_backup_is_amended_by_what_was_done_later_and_not_by_what_was_lost() -
     archived(&site).await?;
 
     restore(&mut site, &nodes, "backup").await?;
-    assert_eq!([is_in(&ann).await?, is_in(&phone).await?], [false, true]);
+    assert_eq!([is_in(&ann).await?, is_in(&tablet).await?], [false, true]);
+    // Her logout may have been one of all devices, so the phone must log in again, and keeps its keys.
+    let refusal = phone.request(Method::GET, "/account/whoami", None).await?;
+    assert_eq!((refusal.status, &refusal.body["soft_logout"]), (401, &json!(true)));
     assert!(opens(&site, "bob", "a new password").await?);
     restore(&mut site, &nodes, "backup --exactly").await?;
     assert!(is_in(&ann).await?);

@@ -9,6 +9,7 @@ mod key;
 mod merge;
 mod owners;
 mod registry;
+pub(crate) mod restores;
 mod table;
 mod versioned;
 
@@ -28,6 +29,7 @@ pub use key::{AsKey, Key, StartsWith, THIS_COMMIT};
 pub(crate) use key::{KEY_BYTES_MAX, TableName, decode_key, table_of, user_and_table};
 pub(crate) use owners::{owner_of, queue_apart};
 pub use registry::TableNo;
+pub use restores::Restored;
 use serde::{Serialize, de::DeserializeOwned};
 pub use table::{Row, Table, TableId};
 pub use versioned::{Recent, Versioned};
@@ -145,8 +147,12 @@ impl Rows {
 
     /// As they were before this command wrote any.
     pub(crate) fn afresh(&self) -> Self {
-        Self::new(self.applied.clone(), self.pending.clone(), self.upto)
-            .of_format(self.least_format)
+        self.under(self.pending.clone())
+    }
+
+    /// The applied rows, under other pending ones.
+    pub(crate) fn under(&self, pending: Overlay) -> Self {
+        Self::new(self.applied.clone(), pending, self.upto).of_format(self.least_format)
     }
 
     pub(crate) fn of_format(self, least_format: Format) -> Self {

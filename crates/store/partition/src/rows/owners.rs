@@ -112,7 +112,7 @@ const LISTED: &[(Whose, &[TableNo])] = {
     ]
 };
 
-const NUMBERS: usize = 1 << 14;
+pub(super) const NUMBERS: usize = 1 << 14;
 
 static BY_NUMBER: [Option<Whose>; NUMBERS] = {
     let (mut all, mut line) = ([None; NUMBERS], 0);

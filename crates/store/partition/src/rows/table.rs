@@ -15,7 +15,7 @@ use super::{
     key::{
         Encoded, KeyBytes, OF_USERS, TableName, after_owner, decode_key, of_owners, owner_prefix,
     },
-    owners,
+    owners, restores,
 };
 use crate::{Txn, undo};
 
@@ -55,6 +55,7 @@ impl<K: Key, V> Table<K, V> {
             K::STARTS_WITH_OWNER || owners::is_listed(no),
             "say in rows/owners.rs whose rows this table holds"
         );
+        assert!(restores::is_listed(no), "say in rows/restores.rs what a restore does with it");
         Self { name: no.name(part), is_undoable: false, types: PhantomData }
     }
 }
@@ -294,6 +295,15 @@ impl Rows {
             self.next_owner(b'!', Some(id))
         });
         ids.filter_map(|id| id.try_into().ok())
+    }
+
+    /// The stored keys of `tables`, in order. None of them may start with a room.
+    pub(crate) fn keys_in(&self, tables: &[TableName]) -> impl Iterator<Item = Bytes> {
+        let of_table = |name: &TableName| {
+            let all = Encoded::new::<String>(*name, &());
+            self.range(&all.bytes.clone(), &all.successor()).map(|(key, _)| key)
+        };
+        itertools::kmerge(tables.iter().map(of_table)).chain(self.keys_of_users(tables))
     }
 
     /// The stored keys of all users' rows in `tables`.

@@ -1,0 +1,359 @@
+//! One partition with accounts and bridges, what can be done to its access, and what then works.
+
+use std::{
+    cell::RefCell,
+    collections::{BTreeMap, BTreeSet},
+    sync::Arc,
+};
+
+use halyard_model::{Life, Session};
+use halyard_partition::{Builder, testing::MemoryPartition};
+use halyard_protocol::{
+    Command,
+    accounts::*,
+    backing::{EndBacking, RemoveLink},
+    bridges::*,
+    server_policy::{ChangePolicy, ReadPolicy},
+    sign_on::{EndBridgedSessions, ExternalId, GotBy, Link, ReadLink},
+};
+use rand::prelude::*;
+use ruma::{OwnedUserId, server_name};
+
+pub const USERS: [&str; 3] = ["ann", "bob", "cy"];
+const NAMES: [&str; 2] = ["one", "two"];
+
+/// Something that lets somebody in. A number is the time at which it was made.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Right {
+    Password(&'static str, u64),
+    /// The last is the bridge that got it.
+    Token(&'static str, u64, Option<&'static str>),
+    Admin(&'static str),
+    Unlocked(&'static str),
+    Link(&'static str, &'static str),
+    /// The nth use of a registration token.
+    Use(u64, u32),
+    Bridge(&'static str, u64),
+    Server(&'static str),
+}
+
+#[derive(Clone, Copy, Debug)]
+pub enum Deed {
+    Register,
+    LogIn,
+    LogInAgain,
+    LogOut,
+    LogOutAll,
+    SetPassword,
+    Rename,
+    Unlink,
+    Deactivate,
+    SetAdmin(bool),
+    SetLocked(bool),
+    SetLink(bool),
+    MakeToken,
+    SpendToken,
+    LimitToken,
+    DeleteToken,
+    AddBridge,
+    LogInByBridge,
+    RemoveBridge,
+    Deny(bool),
+    AllowOnly,
+    Finalize,
+}
+
+#[rustfmt::skip]
+pub const DEEDS: [Deed; 30] = {
+    use Deed::*;
+    [
+        Register, Register, Register, LogIn, LogIn, LogIn, LogInAgain, LogOut, LogOutAll, SetPassword,
+        Rename, Unlink, Deactivate, SetAdmin(true), SetAdmin(false), SetLocked(true), SetLocked(false),
+        SetLink(true), SetLink(false), MakeToken, SpendToken, LimitToken, DeleteToken, AddBridge,
+        LogInByBridge, RemoveBridge, Deny(true), Deny(false), AllowOnly, Finalize,
+    ]
+};
+
+/// What all histories share.
+#[derive(Default)]
+pub struct World {
+    pub now: u64,
+    /// All that ever worked.
+    pub rights: BTreeSet<Right>,
+    /// The devices that somebody has logged out, in whichever history.
+    pub logged_out: BTreeSet<String>,
+    devices: BTreeSet<String>,
+}
+
+pub struct Server {
+    pub rows: RefCell<MemoryPartition>,
+    /// The time of each commit.
+    pub commits: Vec<u64>,
+    /// When each right was last granted or ended on purpose, and whether it was granted.
+    pub fates: BTreeMap<Right, (u64, bool)>,
+}
+
+fn register(builder: &mut Builder) {
+    halyard_accounts::register(builder, server_name!("hs.test"));
+    halyard_bridge_queues::register(builder);
+}
+
+fn id_of(name: &str) -> OwnedUserId {
+    format!("@{name}:hs.test").try_into().unwrap()
+}
+
+fn token_hash(made: u64, bridge: Option<&str>) -> [u8; 32] {
+    let last = bridge.map_or(made, |id| Life::of_bridge(id).0);
+    [made, made, made, last].map(u64::to_le_bytes).concat().try_into().unwrap()
+}
+
+/// Its namespaces hold every user, and one room that no other registration has.
+fn bridge(id: &str, made: u64) -> Arc<Registration> {
+    let holding = |text: String| {
+        Namespaces(vec![Namespace { regex: text.try_into().unwrap(), exclusive: false }])
+    };
+    Arc::new(Registration {
+        id: id.into(),
+        url: Some("http://bridge.test".into()),
+        as_token_hash: token_hash(0, Some(id)),
+        hs_token: made.to_string(),
+        sender: id_of(id),
+        users: holding("@".into()),
+        aliases: Namespaces::default(),
+        rooms: holding(format!("!{made}:")),
+        protocols: Vec::new(),
+        is_rate_limited: false,
+        wants_ephemeral: false,
+        wants_keys: false,
+    })
+}
+
+impl Clone for Server {
+    fn clone(&self) -> Self {
+        let rows = self.rows.borrow().copy(register).into();
+        Self { rows, commits: self.commits.clone(), fates: self.fates.clone() }
+    }
+}
+
+impl Server {
+    pub fn new() -> Self {
+        Self { rows: MemoryPartition::new(register).into(), commits: vec![], fates: [].into() }
+    }
+
+    fn write<C: Command>(&self, now: u64, command: C) -> bool {
+        self.rows.borrow_mut().write_as_of(now, command).is_ok()
+    }
+
+    fn read<Q: halyard_protocol::Query>(&self, query: Q) -> Q::Reply {
+        self.rows.borrow().read(query).unwrap()
+    }
+
+    fn password(&self, user: &str) -> Option<String> {
+        self.read(ReadCredentials { user: id_of(user) })?.password_hash
+    }
+
+    fn account(&self, user: &str) -> Option<Account> {
+        self.read(LoadAccounts { users: vec![id_of(user)] }).remove(0)
+    }
+
+    fn sessions(&self, user: &str) -> Vec<Session> {
+        self.account(user).into_iter().flat_map(|it| it.devices).map(|it| it.session).collect()
+    }
+
+    pub fn devices(&self) -> BTreeSet<String> {
+        USERS.iter().flat_map(|it| self.sessions(it)).map(|it| it.device.into()).collect()
+    }
+
+    pub fn working(&self) -> BTreeSet<Right> {
+        let mut all = BTreeSet::new();
+        for name in USERS {
+            let Some(account) = self.account(name) else { continue };
+            all.extend(
+                self.password(name).and_then(|it| Some(Right::Password(name, it.parse().ok()?))),
+            );
+            for hash in
+                self.sessions(name).into_iter().map(|it| it.token_hash).filter(Session::is_open)
+            {
+                let by =
+                    NAMES.into_iter().find(|it| Session::was_got_by(&hash, Life::of_bridge(it)));
+                all.insert(Right::Token(
+                    name,
+                    u64::from_le_bytes(*hash.first_chunk().unwrap()),
+                    by,
+                ));
+            }
+            let facts = self.read(DescribeAccounts(vec![id_of(name)])).remove(0).unwrap();
+            all.extend(facts.is_admin.then_some(Right::Admin(name)));
+            all.extend(
+                (!account.is_locked && !facts.is_deactivated()).then_some(Right::Unlocked(name)),
+            );
+        }
+        for token in self.read(ListRegistrationTokens) {
+            let left = token.completed..token.uses_allowed.unwrap();
+            all.extend(left.map(|nth| Right::Use(token.token.parse().unwrap(), nth)));
+        }
+        let (registry, policy) = (self.read(ReadRegistry), self.read(ReadPolicy));
+        for name in NAMES {
+            let linked = self.read(ReadLink { id: ExternalId::new("idp", name) });
+            let user = USERS.into_iter().find(|it| Some(id_of(it)) == linked);
+            all.extend(user.map(|user| Right::Link(name, user)));
+            let bridge = registry.all().find(|it| it.id == name);
+            all.extend(bridge.map(|it| Right::Bridge(name, it.hs_token.parse().unwrap())));
+            all.extend(policy.admit(name.try_into().unwrap()).ok().map(|()| Right::Server(name)));
+        }
+        all
+    }
+
+    /// The registrations by which the partition decides what bridges are sent.
+    pub fn followed(&self, world: &World) -> BTreeSet<Right> {
+        let numbers = 1..=self.read(ReadRegistry).version;
+        let is_followed = |right: &&Right| {
+            let Right::Bridge(_, made) = right else { return false };
+            let rooms = vec![format!("!{made}:hs.test").try_into().unwrap()];
+            let query = |it| ReadFollowed { bridge: BridgeNo(it), rooms: Vec::clone(&rooms) };
+            numbers.clone().any(|it| self.read(query(it))[0])
+        };
+        world.rights.iter().filter(is_followed).cloned().collect()
+    }
+
+    /// Does nothing if the server refuses it.
+    pub fn perform(&mut self, world: &mut World, deed: Deed, who: &'static str, rng: &mut StdRng) {
+        world.now += 1;
+        let before = self.working();
+        let also_ends = self.send(world, deed, who, rng).unwrap_or_default();
+        let after = self.working();
+        let ended = before.difference(&after).chain(&also_ends).filter(|it| !after.contains(it));
+        self.fates.extend(ended.map(|it| (it.clone(), (world.now, false))));
+        self.fates.extend(after.difference(&before).map(|it| (it.clone(), (world.now, true))));
+        world.rights.extend(after);
+        world.devices.extend(self.devices());
+        let commits = self.rows.borrow().position().0 / 10;
+        self.commits.resize(commits as usize, world.now);
+    }
+
+    /// Returns what the deed is meant to end even if this history has never had it.
+    fn send(
+        &self,
+        world: &mut World,
+        deed: Deed,
+        who: &'static str,
+        rng: &mut StdRng,
+    ) -> Option<Vec<Right>> {
+        let (now, user, name) = (world.now, id_of(who), *NAMES.choose(rng)?);
+        let login = |device: String, by| Login {
+            session: Session { device: device.into(), token_hash: token_hash(now, by) },
+            display_name: None,
+            ts: now,
+            life: Life::default(),
+        };
+        let (new_device, device) =
+            (format!("{who} {now}"), self.sessions(who).choose(rng).cloned());
+        let token_hash = self.read(ListRegistrationTokens).choose(rng).map(|it| it.token.clone());
+        let (id, server) = (ExternalId::new("idp", name), vec![name.parse().unwrap()]);
+        let is_done = match deed {
+            Deed::Register => {
+                let password_hash = Some(now.to_string());
+                self.write(now, CreateForOwner(CreateAccount { user, password_hash, login: None }))
+            }
+            Deed::LogIn | Deed::LogInAgain => {
+                let device =
+                    if matches!(deed, Deed::LogIn) { new_device } else { device?.device.into() };
+                let checked = CheckedPassword(self.password(who)?);
+                self.write(now, StartSession { user, checked, login: login(device, None) })
+            }
+            Deed::LogOut => {
+                let device = device?.device;
+                world.logged_out.insert(device.to_string());
+                self.write(
+                    now,
+                    DeleteDevices { user, checked: None, devices: Devices::These(vec![device]) },
+                )
+            }
+            Deed::LogOutAll => {
+                self.account(who)?;
+                self.write(now, DeleteDevices { user, checked: None, devices: Devices::All })
+            }
+            Deed::SetPassword => {
+                let (password_hash, log_out) = (now.to_string(), Devices::These(Vec::new()));
+                self.write(now, SetPassword { user, checked: None, password_hash, log_out })
+            }
+            Deed::Rename => self.write(
+                now,
+                SetProfile { user, field: ProfileField::DisplayName(Some(new_device)) },
+            ),
+            Deed::Unlink => self.account(who).is_some() && self.write(now, EndBacking { user }),
+            Deed::Deactivate => {
+                rng.random_bool(0.2)
+                    && self.write(now, DeactivateAsOperator { user, erases: false })
+            }
+            Deed::SetAdmin(is_admin) => self.write(now, SetAdmin { user, is_admin }),
+            Deed::SetLocked(is_locked) => self.write(now, SetLocked { user, is_locked }),
+            Deed::SetLink(true) => self.write(now, Link { id, user, replaces: true }),
+            Deed::SetLink(false) => self.write(now, RemoveLink { id, user }),
+            Deed::MakeToken => {
+                let (token_hash, uses_allowed) = (now.to_string(), Some(3));
+                let token = RegistrationToken {
+                    token: token_hash.clone(),
+                    uses_allowed,
+                    completed: 0,
+                    expiry_time: None,
+                };
+                self.write(now, CreateRegistrationToken { token_hash, token, replaces: false })
+            }
+            Deed::SpendToken => {
+                let user = id_of(&now.to_string());
+                self.write(now, SpendRegistrationToken { token_hash: token_hash?, user, now_ts: 0 })
+            }
+            Deed::LimitToken => {
+                let uses_allowed = Some(Some(rng.random_range(0..4)));
+                self.write(
+                    now,
+                    LimitRegistrationToken {
+                        token_hash: token_hash?,
+                        uses_allowed,
+                        expiry_time: None,
+                    },
+                )
+            }
+            Deed::DeleteToken => {
+                self.write(now, DeleteRegistrationToken { token_hash: token_hash? })
+            }
+            Deed::AddBridge => self.write(now, AddBridge(bridge(name, now))),
+            Deed::LogInByBridge => {
+                self.read(ReadRegistry).all().any(|it| it.id == name)
+                    && self.write(
+                        now,
+                        StartSessionForBridge { user, login: login(new_device, Some(name)) },
+                    )
+            }
+            Deed::RemoveBridge => {
+                let bridge = || GotBy::Bridge(Life::of_bridge(name));
+                let end = |user| EndBridgedSessions { user: id_of(user), bridge: bridge() };
+                self.write(now, RemoveBridge(name.into()))
+                    && USERS.iter().all(|it| self.write(now, end(it)))
+            }
+            Deed::Deny(true) => self.write(now, ChangePolicy::Deny(server)),
+            Deed::Deny(false) => self.write(now, ChangePolicy::Undeny(server)),
+            Deed::AllowOnly => {
+                self.write(now, ChangePolicy::AllowOnly(server[..rng.random_range(0..2)].into()))
+            }
+            Deed::Finalize => {
+                self.rows.borrow_mut().finalize();
+                true
+            }
+        };
+        is_done.then_some(())?;
+        if matches!(deed, Deed::LogOutAll | Deed::Deactivate) {
+            world.logged_out.extend(world.devices.iter().filter(|it| it.starts_with(who)).cloned());
+        }
+        let is_meant = |right: &&Right| match (deed, right) {
+            (Deed::LogOutAll | Deed::Unlink | Deed::Deactivate, Right::Token(of, ..))
+            | (Deed::SetPassword | Deed::Deactivate, Right::Password(of, _))
+            | (Deed::SetAdmin(false), Right::Admin(of)) => *of == who,
+            (Deed::AddBridge | Deed::RemoveBridge, Right::Bridge(of, _))
+            | (Deed::RemoveBridge, Right::Token(_, _, Some(of))) => *of == name,
+            _ => false,
+        };
+        Some(world.rights.iter().filter(is_meant).cloned().collect())
+    }
+}
