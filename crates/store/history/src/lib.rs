@@ -18,6 +18,7 @@ mod finding;
 mod gaps;
 mod labels;
 mod late;
+mod lost_state;
 mod marks;
 mod members;
 mod memo;
@@ -54,6 +55,7 @@ pub use gaps::{
 };
 use halyard_partition::Builder;
 pub use late::late_news;
+pub use lost_state::amend as amend_lost_state;
 pub use members::{count_joined, joined_from, present_from, servers};
 pub use memo::HistoryMemo;
 pub use people::SweepPeople;
@@ -79,6 +81,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     absences::register(builder);
     amending::register(builder);
     annotations::register(builder);
+    lost_state::register(builder, &ours);
     deferring::register(builder);
     #[cfg(next_release)]
     next_release::register(builder);

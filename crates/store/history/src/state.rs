@@ -59,6 +59,17 @@ pub fn was_ever_set(rows: &Rows, room: &RoomId, key: &StateKey, at: CommitNo) ->
     STATE.stamped_at(rows, row_key(room, key), at).is_some()
 }
 
+/// Every key that was ever set, with its last event.
+pub fn slots<'a>(rows: &'a Rows, room: &'a RoomId) -> impl Iterator<Item = (StateKey, Replaced)> {
+    let all = STATE.scan_at(rows, (room,), rows.upto());
+    all.map(|row| (StateKey::new(row.key.2, row.key.3), row.value.event))
+}
+
+/// Gives a key an event that is not stored. The same commit must delete it.
+pub fn presume(txn: &mut Txn, room: &RoomId, key: &StateKey, event: Replaced) {
+    STATE.put(txn, row_key(room, key), Slot { event, deleted: false });
+}
+
 pub fn event_at(rows: &Rows, room: &RoomId, key: &StateKey, at: CommitNo) -> Option<Arc<Event>> {
     Some(events::event(rows, room, &holder(rows, room, key, at)?.id))
 }

@@ -69,6 +69,7 @@ async def main() -> list[str]:
         async def restore(backups: int) -> set[str]:
             await restore_in_place(site, str(play.rng.randrange(backups)))
             await patiently(watcher, "GET", "/devices")
+            await site.must("reopen-names")
             return await play.working()
 
         for nth in range(RESTORES):

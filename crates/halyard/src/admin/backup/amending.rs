@@ -74,6 +74,7 @@ pub async fn amend(
             }
             if held.contains(&id) {
                 halyard_accounts::amend(later)?;
+                halyard_history::amend_lost_state(later, &config.server_name)?;
                 halyard_outgoing::amend(later, &config.server_name)?;
             }
             if held.contains(&id) && with_takedowns {

@@ -157,6 +157,49 @@ async fn a_backup_is_amended_by_what_was_done_later_and_not_by_what_was_lost() -
 }
 
 #[tokio::test]
+async fn a_client_that_merges_its_reset_keeps_no_room_member_or_state_of_the_lost_time()
+-> Result<()> {
+    let mut site = archiving(&ONE).await?;
+    let (ann, bob) =
+        (site.homeserver.register("ann").await?, site.homeserver.register("bob").await?);
+    let hall = ann.create_room(json!({"preset": "public_chat"})).await?;
+    let moment = archived(&site).await?;
+    bob.join(&hall).await?;
+    ann.put(&format!("/rooms/{hall}/state/m.room.topic"), json!({"topic": "later"})).await?;
+    let den = ann.create_room(json!({"invite": ["@bob:halyard.test"]})).await?;
+    let mut tokens = Vec::new();
+    for device in [&ann, &bob] {
+        tokens.push(device.get("/sync").await?["next_batch"].as_str().unwrap().to_owned());
+    }
+    archived(&site).await?;
+
+    restore(&mut site, &ONE, &format!("--archive --at {moment}")).await?;
+    let reset = async |device: &Device, token: &str| {
+        anyhow::Ok(device.get(&format!("/sync?since={token}")).await?["rooms"].clone())
+    };
+    let is_told = async || {
+        let (anns, bobs) = (reset(&ann, &tokens[0]).await?, reset(&bob, &tokens[1]).await?);
+        let state = anns["join"][hall.as_str()]["state"]["events"].as_array().cloned();
+        let deleted =
+            state.iter().flatten().filter(|it| it["unsigned"]["org.halyard.deleted"] == true);
+        let mut deleted = Vec::from_iter(deleted.map(|it| it["type"].to_string()));
+        deleted.sort();
+        let left = [(&anns, &den), (&bobs, &den), (&bobs, &hall)];
+        Ok(deleted == ["\"m.room.member\"", "\"m.room.topic\""]
+            && left.iter().all(|(rooms, room)| rooms["leave"][room.as_str()].is_object()))
+    };
+    eventually("both are told of what is lost", is_told).await?;
+
+    assert!(bob.join(&den).await.is_err());
+    assert_eq!(bob.get("/sync").await?["rooms"]["leave"].as_object().map_or(0, |it| it.len()), 0);
+    assert_eq!(bob.request(Method::GET, &format!("/rooms/{hall}/state"), None).await?.status, 403);
+    bob.join(&hall).await?;
+    let rooms = &ann.get("/sync").await?["rooms"];
+    assert_eq!(rooms["join"][hall.as_str()]["summary"]["m.joined_member_count"], 2);
+    Ok(())
+}
+
+#[tokio::test]
 async fn no_way_gives_out_a_name_that_the_archive_missed_until_the_operator_says_so() -> Result<()>
 {
     let mut site = archiving(&ONE).await?;
