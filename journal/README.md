@@ -71,7 +71,8 @@ became of each decision.
 | [Quiet groups, and an idle node's wake-ups](quiet-groups.md) | Idle groups share one roll call for each pair of nodes | Stands |
 | [Leaders whose commands queue](leaders-whose-commands-queue.md) | Such a leader hands over to a peer that does better | Stands |
 | [Starved leaders](starved-leaders.md) | A leader that is short of CPU waits for late answers | Stands |
-| [Amending a restore](amending-a-restore.md) | What a restore keeps of later times |
+| [Amending a restore](amending-a-restore.md) | What a restore keeps of later times | Replaced for access by the next |
+| [One rule for restores](one-rule-for-restores.md) | A restore copies access whole, and closes what histories disagree on | Stands |
 
 ## Writes and stores
 

@@ -1,5 +1,7 @@
 # Amending a restore
 
+[One rule for restores](one-rule-for-restores.md) has replaced the last two sections, as far as they concern access.
+
 A restore to an earlier moment brought back every token, password and file that had been ended since, although the archive held the later rows.
 
 ## Where the later facts come from

@@ -201,7 +201,6 @@ impl Node {
         }
         if node.has(Role::Store) {
             network.spawn(stores::follow(cluster.clone(), node.data_dir.clone()));
-            network.spawn(admin::open_way_back(cluster.clone(), node.data_dir.clone()));
         }
         halyard_archive::report(None);
         self.warden.iter().for_each(|it| network.spawn(it.clone().keep_shared(cluster.clone())));

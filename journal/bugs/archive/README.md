@@ -51,7 +51,7 @@
 | [Two repeated orders redacted too much](repeated-orders-redact-too-much.md) | Model-run test of restores | Fixed |
 | [A later slice that was cut short stopped a restore](a-short-slice-stops-a-restore.md) | Model-run test of restores | Fixed |
 | [Stores amended a restore differently](stores-amended-a-restore-differently.md) | Model-run test of the fixes to restores | Fixed |
-| [Longer chains of restores and forcings undid logouts](longer-chains-undid-logouts.md) | Model-run test of the fixes to restores | Fixed, with a rest |
-| [A chain of restores deletes a device](a-chain-of-restores-deletes-a-device.md) | Model-run test of the fixes to restores | Open |
+| [Longer chains of restores and forcings undid logouts](longer-chains-undid-logouts.md) | Model-run test of the fixes to restores | [Fixed](../../one-rule-for-restores.md) |
+| [A chain of restores deletes a device](a-chain-of-restores-deletes-a-device.md) | Model-run test of the fixes to restores | [Fixed](../../one-rule-for-restores.md) |
 | [A nearer restore brought back a removed bridge](a-restore-brought-back-a-bridge.md) | Independent test of the last fixes | Fixed |
 | [A restore gives a narrowed bridge its users back](a-restore-widens-a-bridge.md) | Independent test of the last fixes | Fixed |

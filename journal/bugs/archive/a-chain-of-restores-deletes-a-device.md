@@ -7,7 +7,6 @@ Found by a model-run test of the fixes to restores.
 **Cause.** A history that was given an account with its devices keeps no trace of one that it has logged out. So `may_have_ended_unknown` takes any change to that account's list
 of devices for a logout, and a login changes it too.
 
-**Why it stays.** To tell them apart, a history would have to note which devices it was given, or each logout. That was not tried. Without the rule, tokens that were logged out
-work again, whereas this fault costs a login and that device's keys.
+**Fix.** [A restore copies access whole](../../one-rule-for-restores.md), so it no longer guesses at logouts.
 
-**Test.** `tests/known_issues/keeping/chain_of_restores_deletes_a_device.py`.
+**Test.** `tests/known_issues/fixed/restore/chain_of_restores_deletes_a_device.py`.

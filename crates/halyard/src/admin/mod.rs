@@ -43,7 +43,7 @@ use halyard_media::Media;
 
 use self::remote::Remote;
 pub(crate) use self::{
-    backup::{end_restore, open_way_back},
+    backup::end_restore,
     calls::{Inspect, serve},
 };
 use crate::{config::Config, local, new_address::Purpose};

@@ -37,7 +37,6 @@ use std::sync::Arc;
 pub use halyard_graph::{Resolver, Server};
 use halyard_model::Result;
 use halyard_partition::{Builder, Migration, Txn, View, amending::Later};
-pub use redacting::open_redactions;
 
 /// `Server::new(identity)` resolves state as the spec says.
 pub fn register(builder: &mut Builder, server: Server) {

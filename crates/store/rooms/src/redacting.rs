@@ -141,11 +141,6 @@ pub fn being_repeated(rows: &Rows, room: &RoomId) -> impl Iterator<Item = Order>
     repeats.filter(|row| row.value.outcome.is_under_way).map(|row| row.value.order)
 }
 
-/// Each order that is under way, with its room.
-pub fn open_redactions(rows: &Rows) -> impl Iterator<Item = (String, OwnedRoomId)> {
-    TASKS.scan(rows, ()).filter(|row| row.value.outcome.is_under_way).map(|row| row.key)
-}
-
 /// A restore repeats departures too, and whoever has left can redact nothing.
 pub fn let_leave(rows: &Rows, room: &RoomId, draft: &Draft) -> Result<()> {
     if draft.kind != MEMBER {

@@ -14,7 +14,6 @@ use halyard_partition::amending::{Later, Report, Restoring, UNREDACTED, rows_of}
 use halyard_protocol::bridges::REGISTRY;
 use halyard_replica::{Disk, GroupId, Seed};
 use itertools::Itertools;
-use ruma::OwnedRoomId;
 
 use super::Source;
 use crate::{config::Config, node::open_disk};
@@ -28,9 +27,6 @@ pub const UNREADABLE: &str = "cannot read what the archive has of later times, s
     undo later logouts and takedowns. Mend the archive and run it again. To go back without them, \
     empty the data directories and add --exactly on every node";
 
-/// The orders to redact that the restored cluster has yet to carry out, each with its room.
-pub type OpenOrders = BTreeSet<(String, OwnedRoomId)>;
-
 /// Every partition has a copy of the registry of bridges, so every store works out what that becomes.
 pub fn partitions_read(source: &Source, held: &[PartitionId]) -> BTreeSet<PartitionId> {
     let registry = source.log().0.map.partition_of(REGISTRY);
@@ -43,7 +39,7 @@ pub async fn amend(
     held: &[PartitionId],
     source: &Source,
     sequel: Option<&Sequel>,
-) -> Result<OpenOrders> {
+) -> Result<()> {
     let folder = |name: &str| config.node.data_dir.join(name);
     let empty_disk = |name: &str| {
         let mut apart = config.clone();
@@ -103,9 +99,7 @@ pub async fn amend(
         fail::fail_point!("restore.step");
     }
     drop(apart);
-    remove(&folder(REGISTRY_FOLDER))?;
-    let rows = seeds.values().map(|seed| rows_of(seed.view())).collect_vec();
-    Ok(rows.iter().flat_map(halyard_rooms::open_redactions).collect())
+    remove(&folder(REGISTRY_FOLDER))
 }
 
 fn print(node: &str, Report { counts, closed }: &Report) {

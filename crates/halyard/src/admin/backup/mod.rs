@@ -29,7 +29,7 @@ pub use self::{
     condition::archive_problems,
     create::create,
     purpose::Purpose,
-    restore::{Source, end_restore, open_way_back, restore},
+    restore::{Source, end_restore, restore},
     source::serve,
 };
 use crate::config::secrets;

@@ -9,8 +9,7 @@ use std::{
     fmt,
     fs::{self, File},
     io::{self, BufReader},
-    path::{Path, PathBuf},
-    time::Duration,
+    path::Path,
 };
 
 use anyhow::{Context, Result, ensure};
@@ -19,17 +18,15 @@ use halyard_archive::{
     standing::{Site, Standing, note_restore, stores},
     time_text,
 };
-use halyard_cluster::Cluster;
 use halyard_log::Bootstrap;
 use halyard_model::{ClusterMap, Format, Frontier, PartitionId};
 use halyard_partition::amending::Point;
-use halyard_protocol::redacting::ReadRedactions;
 use halyard_replica::{Disk, Generation, GroupId};
 use itertools::Itertools;
 
 use super::{
     Backup, Purpose,
-    amending::{OpenOrders, UNREADABLE, amend, partitions_read},
+    amending::{UNREADABLE, amend, partitions_read},
     rows_file,
 };
 use crate::{
@@ -38,15 +35,11 @@ use crate::{
 };
 
 /// In a data directory until all of its groups are in place. It names what is being restored.
-///
-/// Release 0.4.0 lets the senders of [`OpenOrders`] leave first, and then fails them. So on data that it
-/// could open, the file lists those until they are done. That stops only that release.
 const UNFINISHED_FILE: &str = "restoring";
 /// The same file from then until the node starts.
 const FINISHED_FILE: &str = "restored";
 /// Earlier rows cannot be read until they have been migrated.
 const OLDEST_AMENDED: Format = Format(5);
-const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
 
 pub enum Source {
     Backup(Backup),
@@ -228,7 +221,6 @@ pub async fn restore(configs: &[Config], source: Source, purpose: &Purpose) -> R
     dirs().try_for_each(|dir| secrets::write_private(&dir.join(UNFINISHED_FILE), &name))?;
     fail::fail_point!("restore.step");
     let standing = purpose.standing(&configs, source.site());
-    let mut open_orders = Vec::new();
     for (config, (held, map)) in configs.iter().zip(shares) {
         let (name, has_log) = (&config.node.name, map.log.replicas.contains(&config.node.name));
         let fill = async {
@@ -248,23 +240,11 @@ pub async fn restore(configs: &[Config], source: Source, purpose: &Purpose) -> R
             source.seed(&disk, &held).await?;
             amend(config, &disk, &held, source, sequel.as_ref()).await
         };
-        let orders = fill.await.with_context(|| format!("cannot restore {name}"))?;
-        open_orders.push(Some(orders).filter(|it| !it.is_empty() && map.format() < Format(6)));
+        fill.await.with_context(|| format!("cannot restore {name}"))?;
         println!("{name} has {} of the groups.", held.len() + usize::from(has_log));
     }
-    for (dir, orders) in dirs().zip(open_orders) {
-        let [unfinished, finished] = [UNFINISHED_FILE, FINISHED_FILE].map(|file| dir.join(file));
-        if let Some(orders) = orders {
-            secrets::write_private(&finished, &name)?;
-            secrets::write_private(&unfinished, &serde_json::to_string(&orders)?)?;
-            println!(
-                "Release 0.4.0 will not start here until this one has run, carried out the later \
-                 redactions, and deleted {}.",
-                unfinished.display()
-            );
-        } else {
-            fs::rename(unfinished, finished)?;
-        }
+    for dir in dirs() {
+        fs::rename(dir.join(UNFINISHED_FILE), dir.join(FINISHED_FILE))?;
         File::open(dir)?.sync_all()?;
         fail::fail_point!("restore.step");
     }
@@ -290,35 +270,13 @@ fn partitions_of(node: &String, map: &ClusterMap) -> Vec<PartitionId> {
 /// For a node that starts. A group that was not yet imported would be founded empty.
 pub fn end_restore(data_dir: &Path) -> Result<()> {
     ensure!(
-        !data_dir.join(UNFINISHED_FILE).exists() || open_orders(data_dir).is_some(),
+        !data_dir.join(UNFINISHED_FILE).exists(),
         "a restore into {} did not finish. Run it again",
         data_dir.display()
     );
     match fs::remove_file(data_dir.join(FINISHED_FILE)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
         removed => Ok(removed.and_then(|()| File::open(data_dir)?.sync_all())?),
-    }
-}
-
-fn open_orders(data_dir: &Path) -> Option<OpenOrders> {
-    serde_json::from_slice(&fs::read(data_dir.join(UNFINISHED_FILE)).ok()?).ok()
-}
-
-/// Lets release 0.4.0 start on a restore once its [`OpenOrders`] are done.
-pub async fn open_way_back(cluster: Cluster, data_dir: PathBuf) {
-    let Some(orders) = open_orders(&data_dir) else { return };
-    for (task, room) in orders {
-        let read = || async {
-            let (log, query) = (cluster.frontier().await?, ReadRedactions { task: task.clone() });
-            cluster.read_partition(&log, log.map.partition_of(room.as_str()), query).await
-        };
-        while !read().await.is_ok_and(|all| all.iter().all(|it| !it.is_under_way)) {
-            tokio::time::sleep(LOOK_AGAIN_AFTER).await;
-        }
-    }
-    match fs::remove_file(data_dir.join(UNFINISHED_FILE)) {
-        Ok(()) => tracing::info!("the restore's redactions are done"),
-        Err(error) => tracing::warn!(%error, "cannot delete `{UNFINISHED_FILE}`"),
     }
 }
 
@@ -342,8 +300,7 @@ fn check(config: &Config, source: &Source, name: &str) -> Result<()> {
     );
     let dir = &config.node.data_dir;
     let marks = [UNFINISHED_FILE, FINISHED_FILE].map(|file| fs::read_to_string(dir.join(file)));
-    if let Some(begun) = marks.into_iter().skip(open_orders(dir).is_some().into()).flatten().next()
-    {
+    if let Some(begun) = marks.into_iter().flatten().next() {
         ensure!(
             begun == name,
             "{} is not empty: it holds a restore of another backup or moment. Give the same one \

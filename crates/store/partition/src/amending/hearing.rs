@@ -92,7 +92,12 @@ impl Restoring {
     /// The format is the restored cluster's, which a partition without commits has not noted.
     pub fn new(original: Rows, format: Format, moment: Point) -> Self {
         let (amendments, heard) = Default::default();
-        Self { original: original.of_format(format), amendments, moment, heard }
+        Self {
+            original: original.of_format(format.max(Format::OLDEST_WRITTEN)),
+            amendments,
+            moment,
+            heard,
+        }
     }
 
     /// By an earlier run of this restore.
