@@ -70,4 +70,4 @@
 | [`redact` missed a member event that waited for its key](a-takedown-missed-a-waiting-name.md) | Model-run test of clients | Fixed |
 | [A spent quota for fetching withheld messages that the server held](a-spent-quota-withheld-held-messages.md) | Model-run test of clients | Fixed |
 | [A purge ended while the room's aliases still resolved](a-purge-ends-before-its-aliases.md) | Model-run test of recorded requests | Fixed |
-| [A hole that a client had passed was filled in silence](a-hole-was-filled-in-silence.md) | Independent test of clients, as a lead from random use, which the test of the fixes to delivery then settled | Fixed |
+| [A hole that a client had passed was filled in silence](a-hole-was-filled-in-silence.md) | Independent test of clients, as a lead from random use, which the test of the fixes to delivery then settled | Fixed, by [another rule](../../passing-holes.md) |

@@ -14,6 +14,8 @@ filled later, nothing knew that anyone had passed it.
 
 ## Fix
 
+[Another rule](../../passing-holes.md) has replaced this, and ended what was left.
+
 A reader notes the holes that it passes, in the room. The commit that fills one adds a notice, so sync is `limited`. So does the listing of a fetched message that was
 held for its key: that was the first attempt, which did not mend this case and has no test of its own. Both hold from `finalize` on.
 
@@ -24,7 +26,7 @@ same, and that hole is still filled in silence.
 
 The test of this fix found two rests. A page that ran out of time passed failed holes without noting them. It notes them now, and `fixed/history/many_holes_are_passed_unnoted.py` showed
 the fault only on quick cores. And a notice leaves a first sync's timeline empty until someone speaks, as that of a late message did already. No fix was tried for that, and
-`sync/filled_hole_empties_a_first_sync.py` is expected to fail.
+`filled_hole_empties_a_first_sync.py` was expected to fail.
 
 ## Test
 

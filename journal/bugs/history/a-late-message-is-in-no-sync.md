@@ -12,6 +12,8 @@ Sync may not show an event after one that cites it, and listing it in a gap publ
 
 ## Fix
 
+The notice has since [left the timeline](../../passing-holes.md).
+
 The commit that lists such a message also adds a *notice* to the timeline: an event that nobody can see, with a gap before it, like the stub of a purge. So sync is `limited` at once, and clients page back again.
 That holds from `finalize` on. It is not done for history that is fetched, since each page that a client asked for would then reset its timeline, nor for messages from before our join.
 
