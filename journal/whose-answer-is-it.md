@@ -29,6 +29,11 @@ The first guess was that every refusal has an `errcode`. The sources say otherwi
 A transaction's answer must have `pdus`. A gateway's may be any JSON object, and a bridge's any JSON, as with Synapse: many are home-made, and to refuse
 their `{"ok":true}` would stop them for good. So a proxy that answers 200 in JSON can still cost a push or a bridge's transaction.
 
+## Keys
+
+At first the rule held for fetches of keys too. An older test then failed: an outage there puts off the transactions of whoever passes that server's events on, for two minutes, and
+the name of a server that is gone often leads to a web page. A refusal there loses nothing, since the events wait in the inbox and the key is asked for again. So such a reply ends that wait at once, as before.
+
 ## The price
 
 A server whose answers to a fetch are malformed for good used to cost a gap. Its events now wait in the inbox, as with a server that answers 500.

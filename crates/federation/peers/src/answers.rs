@@ -3,7 +3,7 @@
 //! A call has succeeded, or is refused for good, only if the reply has the form that the spec gives
 //! it. Anything else is an outage, whatever its status, and whoever owes the call makes it again.
 
-use std::collections::HashMap;
+use std::{collections::HashMap, fmt::Display};
 
 use bytes::Bytes;
 use halyard_model::{Error, Result};
@@ -14,9 +14,25 @@ use serde::{
     de::{DeserializeOwned, IgnoredAny},
 };
 
+const OUT_OF_FORM: &str = "did not answer as the spec says";
+
 /// For a reply that `server` itself would not have given.
-pub fn not_from(server: &ServerName, what: impl std::fmt::Display) -> Error {
-    Error::unavailable(format!("{server} did not answer as the spec says: {what}"))
+pub fn not_from(server: impl Display, what: impl Display) -> Error {
+    Error::unavailable(format!("{server} {OUT_OF_FORM}: {what}"))
+}
+
+/// For a call whose refusal loses nothing, and whose outage holds others up. That is a fetch of keys: the
+/// name of a server that is gone often leads to a web page, and its events come through other servers.
+pub fn without_waiting(error: Error) -> Error {
+    match error {
+        Error::Unavailable(cause) if cause.contains(OUT_OF_FORM) => bad_answer(cause),
+        error => error,
+    }
+}
+
+/// A 401 usually means that the server could not fetch our key just now.
+fn may_pass(status: u16) -> bool {
+    matches!(status, 401 | 408 | 429 | 500 | 502..=599)
 }
 
 /// Another server gave a well-formed answer that we cannot use.
@@ -60,6 +76,7 @@ pub fn failure(server: &ServerName, reply: &Response<Bytes>) -> Error {
         return match (status, reply.body().trim_ascii()) {
             // Synapse says the first of an event that it lacks, and older Dendrites say the second.
             (404, br#""""# | b"null") => Error::not_found(format!("{server} answered 404")),
+            _ if may_pass(status) => Error::unavailable(format!("{server} answered {status}")),
             _ => not_from(server, format!("{} came without an `errcode`", reply.status())),
         };
     };
@@ -82,8 +99,7 @@ pub fn failure(server: &ServerName, reply: &Response<Bytes>) -> Error {
         _ => "M_UNKNOWN",
     };
     match status {
-        // A 401 usually means that the server could not fetch our key just now.
-        401 | 408 | 429 | 500 | 502..=599 => Error::Unavailable(message),
+        _ if may_pass(status) => Error::Unavailable(message),
         400 | 403 | 404 | 413 => Error::refused(status, code, message),
         _ => bad_answer(message),
     }

@@ -31,7 +31,9 @@ use tokio::{
 };
 
 use crate::{
-    Limits, Peers, SERVERS_REMEMBERED, entry,
+    Limits, Peers, SERVERS_REMEMBERED,
+    answers::without_waiting,
+    entry,
     keys::{self, Need, all_met},
     now_ms,
     outage::Outage,
@@ -391,7 +393,8 @@ impl Peers {
     }
 
     async fn ask_server(&self, server: &ServerName) -> Result<Vec<ServerKey>> {
-        let answer = self.send_within(server, get_server_keys::v2::Request::new(), FETCH).await?;
+        let answer = self.send_within(server, get_server_keys::v2::Request::new(), FETCH).await;
+        let answer = answer.map_err(without_waiting)?;
         let published = keys::published(server, &answer.server_key, now_ms())?;
         self.keep_document(server, &answer.server_key).await;
         Ok(published)

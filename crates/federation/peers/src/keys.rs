@@ -10,7 +10,7 @@ use ruma::{
     signatures::{PublicKeyMap, verify_json},
 };
 
-use crate::answers::{bad_answer, not_from};
+use crate::bad_answer;
 
 /// The spec's limit on how far ahead a key may be trusted.
 const LONGEST_TRUST_MS: u64 = 7 * 24 * 3600 * 1000;
@@ -110,7 +110,7 @@ pub fn published(
     now_ms: u64,
 ) -> Result<Vec<ServerKey>> {
     let invalid = |why: &str| bad_answer(format!("{server}'s key document {why}"));
-    let listed = document.deserialize().map_err(|_| not_from(server, "it is no key document"))?;
+    let listed = document.deserialize().map_err(|_| invalid("is malformed"))?;
     let current = listed.verify_keys.iter().map(|(id, key)| (id.to_string(), key.key.clone()));
     if listed.server_name != server || !is_signed(document, server, current) {
         return Err(invalid("is not signed as its own"));

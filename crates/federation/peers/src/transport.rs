@@ -19,7 +19,7 @@ use ruma::{OwnedServerName, ServerName};
 use crate::{
     PeerSettings, SetupError,
     address::{Guard, permits},
-    answers::{self, bad_answer, begins_as_object},
+    answers::{self, bad_answer, begins_as_object, not_from},
     discovery::Discovery,
     dns::{Dns, FEDERATION_PORT, Resolver},
     requests::authorization,
@@ -207,7 +207,7 @@ pub async fn read_body(response: reqwest::Response, limit: usize) -> Result<http
                 return Err(if is_answer {
                     bad_answer(message)
                 } else {
-                    Error::unavailable(message)
+                    not_from("a remote server", "its reply is too long, and is no JSON object")
                 });
             }
             let parsed = budget::parsed_size(&data);

@@ -71,3 +71,17 @@ async fn it_leaves_no_gap_where_parents_are_fetched() -> Result<()> {
     assert!(asked.load(SeqCst) > ANSWERS.len());
     s.ann.get(&format!("/rooms/{}/event/{}", escape(&s.room), escape(&first))).await.map(drop)
 }
+
+#[tokio::test]
+async fn a_web_page_in_place_of_a_servers_keys_holds_up_no_other_server() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    s.join().await?;
+    s.third.put_behind(|_, _| Some((200, PAGE.repeat(10_000))));
+    let join = s.third.build(&s.room, Draft::join(CAROL)).await?;
+    let said = s.host.build(&s.room, Draft::message(MOD, "welcome")).await?;
+    let events = s.host.built(&s.room, &[join, said])?;
+    let transaction = json!({ "origin": "host.test", "origin_server_ts": 0, "pdus": events });
+    s.host.request(Method::PUT, "/v1/send/once", Some(&transaction)).await?.ok()?;
+    s.third.put_behind(|_, _| None);
+    s.until_joined(CAROL).await
+}
