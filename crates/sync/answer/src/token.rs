@@ -55,9 +55,9 @@ impl SyncToken {
 /// How far one of Synapse's sync or pagination tokens had come in its stream of events.
 ///
 /// It has a field for each stream. That of events is first: `s<n>`, `t<depth>-<n>`, or with several
-/// writers `m<n>~…`.
+/// writers `m<n>~…`. In a sliding sync's `pos`, such a token follows a slash.
 pub fn synapse_ordering(text: &str) -> Option<i64> {
-    let (events, others) = text.split_once('_')?;
+    let (events, others) = text.split_once('/').map_or(text, |(_, token)| token).split_once('_')?;
     let is_plain = others.bytes().all(|byte| byte.is_ascii_digit() || b"_m~.".contains(&byte));
     let ordering = match events.split_at_checked(1)? {
         ("s", ordering) => ordering,
@@ -150,11 +150,16 @@ impl Tokens {
         self.write(out, SYNC, fields, &token.typing);
     }
 
+    /// Reads a sync token, or a sliding sync's `pos` as the one that it extends. Either may be Synapse's.
     pub fn parse_sync(&self, text: &str) -> Result<SyncToken> {
-        let ([era, position, to_device, device], typing) = match self.parse(SYNC, text) {
-            Err(error) => return synapse_ordering(text).map(SyncToken::of_synapse).ok_or(error),
-            Ok(parsed) => parsed,
-        };
+        self.parse_plain(text).or_else(|error| {
+            let extended = self.parse_extended(text).map(|(token, _)| token);
+            extended.or_else(|| synapse_ordering(text).map(SyncToken::of_synapse)).ok_or(error)
+        })
+    }
+
+    fn parse_plain(&self, text: &str) -> Result<SyncToken> {
+        let ([era, position, to_device, device], typing) = self.parse(SYNC, text)?;
         let (era, position, device) = (Era(era), Position(position), DeviceTag(device));
         Ok(SyncToken { era, position, to_device, device, typing })
     }
@@ -177,7 +182,7 @@ impl Tokens {
             return None;
         }
         rest.truncate(length - CHECKSUM_BYTES);
-        Some((self.parse_sync(token).ok()?, rest))
+        Some((self.parse_plain(token).ok()?, rest))
     }
 
     pub fn print_page(&self, token: PageToken, frontier: &Frontier) -> String {
@@ -193,7 +198,7 @@ impl Tokens {
     /// Reads a pagination token, or a sync token as the point after all that it covers.
     pub fn parse_page(&self, text: &str, frontier: &Frontier) -> Result<PageToken> {
         let (era, cursor) = if text.starts_with(SYNC) {
-            let token = self.parse_sync(text.split_once(EXTENSION).map_or(text, |it| it.0))?;
+            let token = self.parse_sync(text)?;
             (token.era, Cursor::end_of(token.position))
         } else {
             let ([era, position, index, _], _) = self.parse(PAGE, text)?;
@@ -311,6 +316,17 @@ mod tests {
         let page = tokens.parse_page(&text, &log(7)).unwrap();
         assert_eq!(page.lower_bound(), Cursor::end_of(Position(41)));
         assert_eq!(page.position(), Position(41));
+    }
+
+    #[test]
+    fn a_pos_is_read_as_the_token_that_it_extends_unless_it_is_altered() {
+        let tokens = Tokens::new(&[1; 32]);
+        let pos =
+            text_of(|out| tokens.write_extended(out, &token(), Extension::from_slice(b"abc")));
+        assert_eq!(tokens.parse_sync(&pos), Ok(token()));
+        assert_eq!(tokens.parse_page(&pos, &log(7)).unwrap().position(), Position(41));
+        assert!(tokens.parse_sync(&pos.replace(".Y", ".Z")).is_err());
+        assert_eq!(tokens.parse_sync("5/s72_1_0_1_1_1_1_1_0_1"), Ok(SyncToken::of_synapse(72)));
     }
 
     #[test]

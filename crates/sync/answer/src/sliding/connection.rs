@@ -102,10 +102,8 @@ impl Connection {
         let unreadable = || unknown_pos("This server did not issue that pos");
         let Some((token, rest)) = tokens.parse_extended(pos) else {
             // A client that only started again would never hear of the rooms that it has left.
-            let ordering = pos
-                .split_once('/')
-                .and_then(|(_, token)| synapse_ordering(token))
-                .ok_or_else(unreadable)?;
+            let ordering =
+                synapse_ordering(pos).filter(|_| pos.contains('/')).ok_or_else(unreadable)?;
             return Ok((SyncToken::of_synapse(ordering), Self::default()));
         };
         let connection: Self = postcard::from_bytes(&rest).map_err(|_| unreadable())?;
