@@ -1,7 +1,7 @@
 //! Read receipts. Each user has one for each kind and thread, and a newer one replaces it.
 
 use halyard_model::{CommitNo, Error, Json, Membership, Receipt, Result};
-use halyard_partition::{Recent, THIS_COMMIT, Table, TableNo, Txn, View};
+use halyard_partition::{Recent, Rows, THIS_COMMIT, Table, TableNo, Txn, View};
 use halyard_protocol::{
     At,
     history::{ReadReceipts, SetLateReceipt, SetReceipt},
@@ -13,9 +13,10 @@ use serde_json::json;
 
 use crate::{
     commit,
-    events::{self, Stored},
+    events::{self, Place, Stored},
     marks::Marks,
-    members, state, timeline,
+    members, state,
+    timeline::{self, REPLIES, THREAD},
 };
 
 /// The event and the time, by whether the receipt is private, and by thread.
@@ -23,6 +24,10 @@ const RECEIPTS: Recent<(OwnedRoomId, OwnedUserId, bool, String), (OwnedEventId, 
     Recent::new(TableNo::Receipts);
 /// Each key's newest receipt, under the commit that wrote it.
 const BY_COMMIT: Table<(OwnedRoomId, CommitNo), Receipt> = Table::new(TableNo::ReceiptsByCommit);
+
+const MAIN: &str = "main";
+/// The spec finds an event's thread in at most so many steps.
+const RELATIONS_FOLLOWED: usize = 3;
 
 fn key<'a>(room: &'a RoomId, receipt: &'a Receipt) -> (&'a RoomId, &'a UserId, bool, &'a str) {
     (room, &receipt.user, receipt.private, receipt.thread.as_deref().unwrap_or_default())
@@ -33,7 +38,38 @@ pub fn set(txn: &mut Txn, server_name: &ServerName, command: SetReceipt) -> Resu
     if state::membership(txn, &room, &receipt.user) != Some(Membership::Join) {
         return Err(Error::forbidden("Only a joined member can send a receipt"));
     }
+    let is_local = receipt.user.server_name() == server_name;
+    if is_local
+        && receipt.thread.as_ref().is_some_and(|it| !may_be_in(txn, &room, &receipt.event, it))
+    {
+        return Err(Error::invalid_param("The event is not in the thread that `thread_id` names"));
+    }
     keep(txn, server_name, room, receipt, true)
+}
+
+/// Whether an event is in `thread`, which is a root or `main`. It is where the event that it relates
+/// to or redacts is. A root is in both its thread and the main timeline, and so is a redacted reply,
+/// which some clients move. Where the room cannot tell, the client is believed.
+fn may_be_in(rows: &Rows, room: &RoomId, event: &EventId, thread: &str) -> bool {
+    let mut id = event.to_owned();
+    for _ in 0..RELATIONS_FOLLOWED {
+        let Some(stored) = events::find(rows, room, &id).filter(|_| id != thread) else {
+            return true;
+        };
+        let event = &stored.shown.event;
+        id = match (timeline::relation(event), &event.redacts) {
+            (Some(link), _) if link.rel_type == THREAD => return link.event_id == thread,
+            (Some(link), _) => link.event_id,
+            (None, Some(target)) if thread != MAIN => target.clone(),
+            (None, _) if event.unsigned.redacted_because.is_some() || event.is_blank() => {
+                let Place { commit, index } = stored.place;
+                let root = REPLIES.get(rows, (room, commit, index));
+                return thread == MAIN || root.is_none_or(|root| root == thread);
+            }
+            (None, _) => break,
+        };
+    }
+    thread == MAIN || id == thread
 }
 
 /// For one that the homeserver before us took, and has told other servers of.
@@ -60,7 +96,7 @@ fn keep(
         return Err(Error::not_found("The room has no such event"));
     }
     // Every member is sent each thread's receipt, so threads are not to be made up.
-    let root = receipt.thread.as_deref().filter(|thread| *thread != "main");
+    let root = receipt.thread.as_deref().filter(|thread| *thread != MAIN);
     let is_known = |root: &str| {
         <&EventId>::try_from(root).is_ok_and(|id| {
             !is_local
@@ -89,7 +125,12 @@ fn keep(
     BY_COMMIT.put(txn, (&room, THIS_COMMIT), &receipt);
 
     let mut body = commit::empty_body(txn, &room);
-    if let Some(Stored { tally, .. }) = target.filter(|_| is_local) {
+    if let Some(Stored { tally, place, .. }) = target.filter(|_| is_local) {
+        // An event in a gap is stored with no tally, and is listed after all that precedes that gap.
+        let tally = match place.index < 0 {
+            true => timeline::tally_at(txn, &room, CommitNo(place.commit.0 - 1)),
+            false => tally,
+        };
         let (mut marks, user) = (Marks::new(&room), &receipt.user);
         match receipt.thread.as_deref().map(<&EventId>::try_from) {
             None => marks.read_all(txn, user, tally),

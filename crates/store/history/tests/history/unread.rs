@@ -205,6 +205,44 @@ fn a_thread_can_be_marked_read_without_its_root_but_not_without_a_reply() {
 }
 
 #[test]
+fn a_receipt_is_taken_only_for_a_thread_that_its_event_is_in() {
+    let mut room = Room::with(&["ann", "bob"]);
+    let child = |name, rel_type, parent| {
+        message(
+            name,
+            "ann",
+            json!({ "m.relates_to": { "rel_type": rel_type, "event_id": id(parent) } }),
+        )
+    };
+    room.send(["one", "two", "plain"].map(|name| message(name, "ann", json!({ "body": name }))));
+    room.send([
+        child("other", "m.thread", "two"),
+        child("reply", "m.thread", "one"),
+        child("gone", "m.thread", "one"),
+        child("edit", "m.replace", "reply"),
+        child("of_edit", "m.annotation", "edit"),
+        child("of_root", "m.annotation", "one"),
+        child("of_unknown", "m.annotation", "unknown"),
+    ]);
+    room.redact(child("gone", "m.thread", "one"));
+    for (event, taken) in [
+        ("plain", &["main"][..]),
+        ("one", &["main", "$one"]),
+        ("reply", &["$one"]),
+        ("gone", &["main", "$one"]),
+        ("edit", &["$one"]),
+        ("of_edit", &["$one"]),
+        ("of_root", &["main", "$one"]),
+        ("of_unknown", &["main", "$one", "$two"]),
+    ] {
+        for thread in ["main", "$one", "$two"] {
+            let result = room.receipt_in(Some(thread.into()), "bob", event);
+            assert_eq!(result.is_ok(), taken.contains(&thread), "{event} in {thread}: {result:?}");
+        }
+    }
+}
+
+#[test]
 fn a_worker_leaves_it_to_the_store_when_an_unlisted_thread_may_come_up() {
     let mut room = Room::with(&["ann", "bob"]);
     let roots = Vec::from_iter((0..=THREADS_LISTED).map(|number| format!("root{number}")));
