@@ -5,12 +5,12 @@ use std::sync::Arc;
 
 use futures::{Stream, TryStreamExt};
 use halyard_answer::{
-    PageToken, Viewer, render_event, synapse_depth, synapse_ordering, synapse_writers,
+    PageToken, Reading, Viewer, render_event, synapse_depth, synapse_ordering, synapse_writers,
 };
 use halyard_http::{Ctx, not_in, state_pages};
 use halyard_model::{
     Added, Cursor, Error, Event, Frontier, HISTORY_VISIBILITY, Life, Membership, Position, Result,
-    StateKey, Visibility,
+    StateKey, Visibility, agreed_ms,
 };
 use halyard_protocol::{
     Owned, Query,
@@ -179,13 +179,23 @@ impl Reader {
     }
 
     async fn membership_by_state(&self, at: Position) -> Result<Option<Membership>> {
+        Ok(self.own_event(at).await?.and_then(|own| own.membership))
+    }
+
+    /// The user's member event at `at`.
+    pub async fn own_event(&self, at: Position) -> Result<Option<Arc<Event>>> {
         let own = Select::Keys(vec![StateKey::member(&self.user)]);
-        Ok(self.read_state(at, &own).await?.events.first().and_then(|it| it.membership))
+        Ok(self.read_state(at, &own).await?.events.pop())
     }
 
     pub fn render<T>(&self, event: &Event) -> Raw<T> {
-        let reader = self.device.as_deref().map(|device| (&*self.user, device));
-        Raw::from_json(render_event(event, Some(&self.room), reader))
+        self.render_as(event, None)
+    }
+
+    /// With the user's membership after the event.
+    pub fn render_as<T>(&self, event: &Event, membership: Option<Membership>) -> Raw<T> {
+        let reading = Reading::new(event, &self.user, self.device.as_deref(), agreed_ms());
+        Raw::from_json(render_event(event, Some(&self.room), Some(reading.by(membership))))
     }
 
     /// Some clients send a token empty instead of leaving it out. It `is_upper_bound` if what precedes

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use halyard_answer::{MOST_TIMELINE_BYTES, PageToken, render_bundled};
 use halyard_http::{ApiResult, Client, Ctx, Repeatable, check_choice};
-use halyard_model::{Added, Cursor, Error, Ignored, Result};
+use halyard_model::{Added, Cursor, Error, Ignored, Membership, Position, Result};
 use halyard_protocol::{
     history::Entry,
     relations::{Bundle, ReadBundles, ReadThreads},
@@ -68,6 +68,8 @@ pub struct Bundles<'a> {
     reader: &'a Reader,
     ignored: Ignored,
     by_event: HashMap<OwnedEventId, Bundle>,
+    /// For each gap before which the user was invited or had knocked: the date of that.
+    asked_ts: HashMap<Position, u64>,
 }
 
 impl<'a> Bundles<'a> {
@@ -89,7 +91,19 @@ impl<'a> Bundles<'a> {
 
     /// It may lack the bundles of entries that no page has room for.
     pub async fn read(reader: &'a Reader, entries: &[Entry]) -> Result<Self> {
-        let mut bundles = Self { reader, ignored: Ignored::new(), by_event: HashMap::new() };
+        let (ignored, by_event, asked_ts) = Default::default();
+        let mut bundles = Self { reader, ignored, by_event, asked_ts };
+        for entry in entries.iter().filter(|entry| entry.cursor.index < 0) {
+            let gap = entry.cursor.position;
+            if matches!(
+                reader.viewer().membership_at(gap.previous()),
+                Some(Membership::Invite | Membership::Knock)
+            ) && !bundles.asked_ts.contains_key(&gap)
+                && let Some(own) = reader.own_event(gap.previous()).await?
+            {
+                bundles.asked_ts.insert(gap, own.origin_server_ts);
+            }
+        }
         let events = entries.iter().map(|entry| &entry.event.event);
         let events: Vec<_> =
             events.filter(|event| event.state_key.is_none()).map(|it| it.id.clone()).collect();
@@ -103,7 +117,7 @@ impl<'a> Bundles<'a> {
         };
         bundles.ignored = ignored_users(reader).await?.into_iter().collect();
         let (room, ignored) = (reader.room.clone(), bundles.ignored.clone());
-        let most_bytes = Added::if_allowed(reader.ctx.cluster.format(), MOST_TIMELINE_BYTES);
+        let most_bytes = Added::new(MOST_TIMELINE_BYTES);
         let query =
             ReadBundles { room, events, at, reader: reader.viewer().into(), ignored, most_bytes };
         bundles.by_event.extend(reader.read(query).await?);
@@ -113,7 +127,7 @@ impl<'a> Bundles<'a> {
     pub fn render<T>(&self, entry: &Entry) -> Raw<T> {
         match self.by_event.contains_key(&entry.event.event.id) {
             true => raw(&self.value(entry)),
-            false => self.reader.render(&self.reader.viewer().copy_of(entry)),
+            false => self.render_alone(entry),
         }
     }
 
@@ -121,11 +135,25 @@ impl<'a> Bundles<'a> {
         entries.iter().map(|entry| self.render(entry)).collect()
     }
 
+    fn render_alone<T>(&self, entry: &Entry) -> Raw<T> {
+        let viewer = self.reader.viewer();
+        let membership = viewer.membership_after(entry).or_else(|| self.membership_by_date(entry));
+        self.reader.render_as(&viewer.copy_of(entry), membership)
+    }
+
+    /// An invite from another server is listed before the history that the user's join then brings.
+    /// Only its date tells which of that history came first.
+    fn membership_by_date(&self, entry: &Entry) -> Option<Membership> {
+        let Cursor { position: gap, index } = entry.cursor;
+        let asked_ts = self.asked_ts.get(&gap).filter(|_| index < 0)?;
+        let mut earlier = self.reader.viewer().upto(gap.previous()).memberships.iter().rev();
+        let change = earlier.nth(usize::from(entry.event.event.origin_server_ts < *asked_ts));
+        Some(change.and_then(|change| change.value).unwrap_or(Membership::Leave))
+    }
+
     fn value(&self, entry: &Entry) -> Value {
-        let render = |entry: &Entry| {
-            let rendered = self.reader.render::<Value>(&self.reader.viewer().copy_of(entry));
-            rendered.deserialize().unwrap_or_default()
-        };
+        let render =
+            |entry: &Entry| self.render_alone::<Value>(entry).deserialize().unwrap_or_default();
         let bundle = self.by_event.get(&entry.event.event.id);
         render_bundled(entry, bundle.unwrap_or(&Bundle::default()), &render)
     }

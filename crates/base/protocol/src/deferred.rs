@@ -7,7 +7,7 @@
 //! A room may have any number of keys. So from format 6 on, the answer is worked out from the few that bear on it,
 //! and the others are [read in pages](ReadStatePage) too.
 
-use halyard_model::{CommitNo, Format, Json, Position, StateKey};
+use halyard_model::{CommitNo, Json, Position, StateKey};
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -93,9 +93,6 @@ pub struct ReadContents {
     pub wanted: Vec<Content>,
 }
 request!(Query ReadContents by room -> Vec<Json>);
-
-/// Every store then serves the three queries that take a [`StateRange`].
-pub const PAGED_FROM: Format = Format(6);
 
 /// Some keys of a room's state, each with its value at `at`.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -247,6 +247,33 @@ pub struct ReadActivity {
 }
 request!(Query ReadActivity by room -> Position);
 
+/// Whether an event moves its room up a client's list (MSC4186).
+pub fn bumps(event: &Event) -> bool {
+    const BUMPING: [&str; 7] = [
+        "m.room.encrypted",
+        "m.room.message",
+        "m.room.create",
+        "m.sticker",
+        "m.call.invite",
+        "m.poll.start",
+        "m.beacon_info",
+    ];
+    BUMPING.contains(&event.kind.as_str())
+}
+
+/// A cursor from which on no event [`bumps`] until `before`, or else
+/// `before` itself. History in gaps does not count. It is served from [`Self::SINCE`] on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SkipLull {
+    pub room: OwnedRoomId,
+    pub before: Cursor,
+}
+request!(Query SkipLull by room -> Cursor);
+
+impl SkipLull {
+    pub const SINCE: halyard_model::Format = halyard_model::Format(7);
+}
+
 /// Every delta in a range, oldest first and not folded, for an operator to look at.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadDeltas {

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use halyard_model::{Event, MEMBER, Membership, Position, Visibility};
+use halyard_model::{Cursor, Event, MEMBER, Membership, Position, TimelineEvent, Visibility};
 use ruma::{OwnedUserId, UserId};
 
 use crate::{
@@ -30,6 +30,34 @@ impl Viewer<'_> {
 
     pub fn membership_at(self, position: Position) -> Option<Membership> {
         self.upto(position).memberships.last()?.value
+    }
+
+    /// The user's membership just after an event, for its `unsigned.membership`. `None` unless it is known.
+    #[inline]
+    pub fn membership_after(self, entry: &Entry) -> Option<Membership> {
+        let (TimelineEvent { event, audience, .. }, Cursor { position, index }) =
+            (&entry.event, entry.cursor);
+        if event.membership.is_some() && event.state_key.as_deref() == Some(self.user.as_str()) {
+            return event.membership;
+        }
+        let last = self.upto(position).memberships.last();
+        let after_commit = last.and_then(|change| change.value);
+        let at_event = audience.at_event(self.user, after_commit);
+        let is_recorded = at_event != after_commit
+            || (audience.visibility == Visibility::Joined && at_event == Some(Membership::Join));
+        let membership = match last {
+            _ if self.may_have_forgotten(position) => return None,
+            _ if is_recorded => at_event,
+            // History that an outsider's server lacked may lie on either side of their invite.
+            _ if index < 0 => match self.membership_at(position.previous()) {
+                Some(Membership::Invite | Membership::Knock) => return None,
+                before_gap => before_gap,
+            },
+            // The list does not say where in its commit a change lies.
+            Some(change) if change.position == position => return None,
+            _ => after_commit,
+        };
+        Some(membership.unwrap_or(Membership::Leave))
     }
 
     /// The change that says where the room goes. An ignored user's invite counts as not having

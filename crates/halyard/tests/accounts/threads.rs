@@ -9,6 +9,15 @@ async fn relate(device: &Device, room: &str, rel_type: &str, parent: &str) -> Re
     device.send(room, "m.room.message", content).await
 }
 
+/// Two answers differ in events' ages.
+fn ageless(mut value: Value) -> Value {
+    value.get_mut("unsigned").and_then(Value::as_object_mut).map(|it| it.remove("age"));
+    for member in value.as_object_mut().into_iter().flat_map(|it| it.values_mut()) {
+        *member = ageless(member.take());
+    }
+    value
+}
+
 async fn threads(device: &Device, room: &str, query: &str) -> Result<Value> {
     device.get(&format!("/_matrix/client/v1/rooms/{room}/threads?{query}")).await
 }
@@ -37,16 +46,18 @@ async fn threads_are_listed_by_their_last_reply_and_bundled_for_each_reader() ->
     let own = threads(bob, room, "include=participated").await?;
     assert_eq!(column(&own["chunk"], "event_id"), [old]);
 
-    let bundled = bundle(bob, room, old).await?;
-    assert_eq!(bundled, page["chunk"][0]["unsigned"]["m.relations"]);
+    let bundled = ageless(bundle(bob, room, old).await?);
+    let bundle_of = |event: &Value| ageless(event["unsigned"]["m.relations"].clone());
+    assert_eq!(bundled, bundle_of(&page["chunk"][0]));
+    assert_eq!(bundled["m.thread"]["latest_event"]["unsigned"]["membership"], "join");
     assert_eq!(bundled["m.reference"], json!({ "chunk": [{ "event_id": reference }] }));
     let (thread, latest) = (&bundled["m.thread"], &bundled["m.thread"]["latest_event"]);
     assert_eq!((&thread["count"], &latest["event_id"]), (&json!(2), &json!(reply)));
     assert_eq!(latest["unsigned"]["m.relations"]["m.replace"]["event_id"], edit);
     let history = bob.get(&format!("/rooms/{room}/messages?dir=b&limit=8")).await?;
-    assert_eq!(history["chunk"][7]["unsigned"]["m.relations"], bundled);
+    assert_eq!(bundle_of(&history["chunk"][7]), bundled);
     let context = bob.get(&format!("/rooms/{room}/context/{old}")).await?;
-    assert_eq!(context["event"]["unsigned"]["m.relations"], bundled);
+    assert_eq!(bundle_of(&context["event"]), bundled);
 
     let ignore = json!({ "ignored_users": { &bob.user_id: {} } });
     ann.put(&format!("/user/{}/account_data/m.ignored_user_list", ann.user_id), ignore).await?;

@@ -74,6 +74,7 @@ pub fn commit(
     if let Some(news) = late_news.filter(|news| !news.is_empty() || is_behind_readers && !gap) {
         late::announce(txn, &mut body, &mut timeline, news);
     }
+    crate::lulls::follow(txn, room, &timeline, memo);
     let encryption = totals::encryption();
     body.totals.encrypted |= body.deltas.iter().any(|delta| delta.key == encryption);
     let mut moves: Vec<_> = body.deltas.iter().filter_map(Move::of).collect();

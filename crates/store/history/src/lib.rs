@@ -19,6 +19,7 @@ mod gaps;
 mod labels;
 mod late;
 mod lost_state;
+mod lulls;
 mod marks;
 mod members;
 mod memo;
@@ -85,6 +86,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     deferring::register(builder);
     #[cfg(next_release)]
     next_release::register(builder);
+    lulls::register(builder);
     oversight::register(builder, &ours);
     people::register(builder, &ours);
     old_alerts::register(builder, &ours);

@@ -20,6 +20,8 @@ pub struct HistoryMemo {
     speakers: HashMap<OwnedUserId, Arc<Event>>,
     speakers_bytes: usize,
     pub(crate) watchlist: Option<Watchlist>,
+    /// How many more events that do not bump may come before a [lull](crate::lulls) is noted.
+    pub(crate) events_before_lull: usize,
 }
 
 impl HistoryMemo {

@@ -12,7 +12,7 @@ use std::{
 use bytes::Bytes;
 use crc32fast::Hasher;
 use flate2::{Compression, write::DeflateEncoder};
-use halyard_model::Era;
+use halyard_model::{Era, agreed_ms};
 
 use crate::{Few, Gaps, PageReader, Question, UnreadState, json::JsonText};
 
@@ -75,6 +75,7 @@ pub(crate) struct Writer {
     gaps: Vec<(usize, UnreadState)>,
     /// How much of `spliced` precedes the last gap.
     counted: usize,
+    now_ms: Option<u64>,
 }
 
 impl JsonText for Writer {
@@ -86,7 +87,13 @@ impl JsonText for Writer {
 impl Writer {
     pub fn with_capacity(bytes: usize) -> Self {
         let text = Vec::with_capacity(bytes.min(PIECE_CAPACITY));
-        Self { spliced: Vec::new(), text, gaps: Vec::new(), counted: 0 }
+        Self { spliced: Vec::new(), text, gaps: Vec::new(), counted: 0, now_ms: None }
+    }
+
+    /// The time at which the response gives its events' ages. The clock is read once, if there are any.
+    #[inline]
+    pub fn now_ms(&mut self) -> u64 {
+        *self.now_ms.get_or_insert_with(agreed_ms)
     }
 
     pub fn splice(&mut self, block: &Arc<Block>) {

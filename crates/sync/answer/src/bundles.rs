@@ -10,7 +10,7 @@ use std::{
     sync::Arc,
 };
 
-use halyard_model::{Added, Event, Json, Result};
+use halyard_model::{Added, Event, Json, Result, agreed_ms};
 use halyard_protocol::{
     history::Entry,
     relations::{Bundle, ReadBundles},
@@ -20,7 +20,7 @@ use serde::Deserialize;
 use serde_json::{Map, Value, json};
 
 use crate::{
-    MOST_TIMELINE_BYTES, Placed, Question, RoomSource, Shown, Timeline, render_event,
+    MOST_TIMELINE_BYTES, Placed, Question, Reading, RoomSource, Shown, Timeline, render_event,
     timeline::share_of_bytes,
 };
 
@@ -65,8 +65,10 @@ pub(crate) async fn attach(
     let query = ReadBundles { room: room.id().into(), events, at, reader, ignored, most_bytes };
     let bundles = BTreeMap::from_iter(room.bundles(query, most).await?);
     let render = |entry: &Entry| {
-        let reader = Some((question.user, question.device));
-        serde_json::from_str(render_event(&viewer.copy_of(entry), Some(room.id()), reader).get())
+        let event = viewer.copy_of(entry);
+        let reading = Reading::new(&event, question.user, Some(question.device), agreed_ms());
+        let reading = reading.by(viewer.membership_after(entry));
+        serde_json::from_str(render_event(&event, Some(room.id()), Some(reading)).get())
             .unwrap_or_default()
     };
     let mut kept = 0;

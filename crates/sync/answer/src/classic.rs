@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use halyard_model::{
-    AccountData, Count, Cursor, Frontier, Json, KeyCounts, Receipt, Sticky, Transaction,
+    AccountData, Count, Cursor, Frontier, Json, KeyCounts, Membership, Receipt, Sticky,
 };
 use ruma::{OwnedEventId, RoomId};
 use serde::Serialize;
@@ -11,12 +11,8 @@ use serde_json::{Value, value::RawValue};
 
 use crate::{
     Body, Contents, DeviceLists, Few, Filter, Joined, Merged, PageToken, Placed, Preview, Question,
-    RoomUpdate, Section, Several, Shown, Since, SyncToken, Talk, Tokens, Update,
-    body::Writer,
-    event::{own_transaction, write_stripped},
-    json::JsonText,
-    list::Item,
-    sticky,
+    Reading, RoomUpdate, Section, Several, Shown, Since, SyncToken, Talk, Tokens, Update, Viewer,
+    body::Writer, event::write_stripped, json::JsonText, list::Item, sticky,
 };
 
 /// Room for an ordinary message and its sender.
@@ -82,19 +78,20 @@ impl Response<'_> {
         rooms.sort_by_key(name);
         for rooms in rooms.chunk_by_mut(|a, b| name(a) == name(b)) {
             out.field(name(&rooms[0])).object(|out| {
-                for RoomUpdate { id, section } in rooms {
+                for RoomUpdate { id, memberships, section } in rooms {
+                    let viewer = Viewer { user: self.question.user, memberships };
                     out.key(id.as_str()).object(|out| match section {
                         Section::Join(contents, extras) => {
-                            self.contents(out, id, contents);
+                            self.contents(out, id, viewer, contents);
                             joined(out, extras, self.question.filter.ephemeral.limit);
                         }
                         Section::Invite(preview) => {
-                            events(out, "invite_state", |out| stripped(out, preview))
+                            events(out, "invite_state", |out| stripped(out, self.question, preview))
                         }
                         Section::Knock(preview) => {
-                            events(out, "knock_state", |out| stripped(out, preview))
+                            events(out, "knock_state", |out| stripped(out, self.question, preview))
                         }
-                        Section::Leave(contents) => self.contents(out, id, contents),
+                        Section::Leave(contents) => self.contents(out, id, viewer, contents),
                     });
                     out.break_if_long();
                 }
@@ -104,7 +101,7 @@ impl Response<'_> {
 
     /// A client without `state_after` applies `state` and then the timeline's state events, so
     /// those that would leave it with a wrong value are kept out of its timeline.
-    fn contents(&self, out: &mut Writer, room: &RoomId, contents: &mut Contents) {
+    fn contents(&self, out: &mut Writer, room: &RoomId, viewer: Viewer, contents: &mut Contents) {
         let Contents {
             timeline,
             state,
@@ -121,6 +118,7 @@ impl Response<'_> {
         self.timeline(
             out,
             room,
+            viewer,
             shown.clone().map(|placed| &**placed),
             timeline.limited,
             timeline.end,
@@ -145,10 +143,17 @@ impl Response<'_> {
         let Talk { id, unread, .. } = *talk;
         out.key(id.as_str()).object(|out| {
             let end = PageToken::after(Cursor::end_of(self.question.upto));
-            self.timeline(out, id, talk.events.iter().copied(), false, end);
+            self.timeline(
+                out,
+                id,
+                self.question.staying(),
+                talk.events.iter().copied(),
+                false,
+                end,
+            );
             self.under_each_name(out, |out| {
                 out.array(|out| {
-                    talk.senders.iter().for_each(|it| self.event(out.element(), id, it))
+                    talk.senders.iter().for_each(|it| self.event(out.element(), id, it, None))
                 });
             });
             let threads = unread.threads.iter().map(|(root, thread)| (root, thread.count));
@@ -165,6 +170,7 @@ impl Response<'_> {
         &self,
         out: &mut Writer,
         room: &RoomId,
+        viewer: Viewer,
         events: impl Iterator<Item = &'e Placed>,
         limited: bool,
         end: PageToken,
@@ -172,8 +178,11 @@ impl Response<'_> {
         let mut events = events.peekable();
         let start = events.peek().map_or(end, |first| PageToken::before(first.entry.cursor));
         out.field("timeline").object(|out| {
-            out.field("events")
-                .array(|out| events.for_each(|it| self.event(out.element(), room, &it.shown)));
+            out.field("events").array(|out| {
+                for Placed { entry, shown } in events {
+                    self.event(out.element(), room, shown, viewer.membership_after(entry));
+                }
+            });
             out.field("limited").value(&limited);
             out.field("prev_batch").quoted(|out| self.tokens.write_page(out, start, self.frontier));
         });
@@ -198,16 +207,22 @@ impl Response<'_> {
                 true => Shown::write(shown, out, filter.wants_room_ids().then_some(room), None),
                 false => write_filtered(out, filter, room, shown, None),
             };
-        let alone = |out: &mut Writer, shown: &Arc<Shown>| self.event(out, room, shown);
+        let alone = |out: &mut Writer, shown: &Arc<Shown>| self.event(out, room, shown, None);
         state.write_in(out, filter.styles(), shared, alone);
     }
 
-    fn event(&self, out: &mut Writer, room: &RoomId, shown: &Shown) {
-        let Question { user, device, filter, .. } = self.question;
-        match (own_transaction(&shown.event, user, device), filter.keeps_events_whole()) {
-            (None, true) => shown.share(out),
-            (Some(transaction), true) => shown.write_for_sender(out.text(), transaction),
-            (transaction, false) => write_filtered(out.text(), filter, room, shown, transaction),
+    /// `membership` is the user's after the event, if that is known.
+    fn event(
+        &self,
+        out: &mut Writer,
+        room: &RoomId,
+        shown: &Shown,
+        membership: Option<Membership>,
+    ) {
+        let reading = self.question.reading(out, &shown.event).by(membership);
+        match self.question.filter {
+            filter if filter.keeps_events_whole() => shown.share(out, reading),
+            filter => write_filtered(out.text(), filter, room, shown, Some(reading)),
         }
     }
 }
@@ -217,10 +232,10 @@ pub(crate) fn write_filtered(
     filter: &Filter,
     room: &RoomId,
     shown: &Shown,
-    transaction: Option<&Transaction>,
+    reading: Option<Reading>,
 ) {
     let start = out.len();
-    shown.write(out, filter.wants_room_ids().then_some(room), transaction);
+    shown.write(out, filter.wants_room_ids().then_some(room), reading);
     // One that is nested too deeply stays whole. The spec allows more fields than asked for.
     if !filter.keeps_events_whole()
         && let Ok(event) = serde_json::from_slice::<Value>(&out[start..])
@@ -278,12 +293,14 @@ fn account_data(out: &mut Writer, data: &[AccountData]) {
     }
 }
 
-pub(crate) fn stripped(out: &mut Writer, preview: &Preview) {
+pub(crate) fn stripped(out: &mut Writer, question: &Question, preview: &Preview) {
     let brought = preview.own_member.event.unsigned.stripped_state();
     let brought: Option<Vec<&RawValue>> = brought.map(Json::parse).and_then(Result::ok);
     brought.iter().flatten().for_each(|event| out.element().raw(event.get()));
     preview.state.iter().for_each(|shown| write_stripped(out.element().text(), &shown.event));
-    preview.own_member.share(out.element());
+    let own = &preview.own_member;
+    let reading = question.reading(out, &own.event).by(own.event.membership);
+    own.share(out.element(), reading);
 }
 
 /// `limit` is the most ephemeral events.

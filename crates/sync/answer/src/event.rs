@@ -1,4 +1,7 @@
 //! Events in the client format, and the tombstones that stand for deleted state.
+//!
+//! An event ends with `unsigned`, and that with what differs from one [`Reading`] to the next. So
+//! all readers share the rendering of its head, and each adds a few bytes.
 
 use std::sync::{Arc, OnceLock};
 
@@ -29,12 +32,35 @@ pub struct Shown {
     json: OnceLock<Rendered>,
 }
 
+/// The head of an event, up to the value of its `age`.
 #[derive(Debug)]
 enum Rendered {
     Short(Box<[u8]>),
     Long(Arc<Block>),
-    /// A sticky event says how long it has left, so each reader gets a rendering of their own.
+    /// A sticky event says how long it has left, and a tombstone has no age. Each is written whole.
     Never,
+}
+
+/// What an event's `unsigned` tells one reader, in one answer.
+#[derive(Clone, Copy, Debug)]
+pub struct Reading<'a> {
+    /// By the clock that dates events.
+    now_ms: u64,
+    membership: Option<Membership>,
+    transaction: Option<&'a Transaction>,
+}
+
+impl<'a> Reading<'a> {
+    /// The reader's `device` is shown the transaction ids of what it has sent.
+    pub fn new(event: &'a Event, user: &UserId, device: Option<&DeviceId>, now_ms: u64) -> Self {
+        let transaction = device.and_then(|device| own_transaction(event, user, device));
+        Self { now_ms, membership: None, transaction }
+    }
+
+    /// With the reader's [membership after the event](halyard_protocol::Viewer::membership_after).
+    pub fn by(self, membership: Option<Membership>) -> Self {
+        Self { membership, ..self }
+    }
 }
 
 impl Shown {
@@ -99,22 +125,25 @@ impl Shown {
         900 + 3 * (self.event.content.as_str().len() + before)
     }
 
-    /// Writes the event as every device but its sender's is shown it, and by reference if it is long.
-    pub(crate) fn share(&self, out: &mut Writer) {
+    /// Writes the event for one reader. Its head is rendered only once, and goes by reference if it is long.
+    #[inline]
+    pub(crate) fn share(&self, out: &mut Writer, reading: Reading) {
         match self.rendered() {
-            Rendered::Short(json) => out.raw(json),
-            Rendered::Long(block) => out.splice(block),
-            Rendered::Never => self.write(out.text(), None, None),
+            Rendered::Short(head) => out.raw(head),
+            Rendered::Long(head) => out.splice(head),
+            Rendered::Never => return self.write(out.text(), None, Some(reading)),
         }
+        write_tail(out.text(), &self.event, reading);
     }
 
     fn rendered(&self) -> &Rendered {
         self.json.get_or_init(|| {
-            if self.event.is_still_sticky() {
+            if self.deleted || self.event.is_still_sticky() {
                 return Rendered::Never;
             }
             let mut out = Vec::with_capacity(self.event.bytes());
-            self.write(&mut out, None, None);
+            write_head(&mut out, &self.event, None, self.bundle.as_ref(), now_ms);
+            out.field("age");
             match out.into_boxed_slice() {
                 json if json.len() < SHORTEST_SHARED => Rendered::Short(json),
                 json => Rendered::Long(Block::shared(json.into())),
@@ -122,45 +151,26 @@ impl Shown {
         })
     }
 
-    /// The same with a transaction id in `unsigned`, which is its last member.
-    pub(crate) fn write_for_sender(&self, out: &mut Vec<u8>, transaction: &Transaction) {
-        let json: &[u8] = match self.rendered() {
-            Rendered::Short(json) => json,
-            Rendered::Long(block) => &block.text,
-            Rendered::Never => return self.write(out, None, Some(transaction)),
-        };
-        out.raw(json.strip_suffix(b"}}").expect("an event ends with `unsigned`"));
-        write_transaction(out, transaction);
-        out.raw("}}");
-    }
-
-    pub(crate) fn write(
-        &self,
-        out: &mut Vec<u8>,
-        room: Option<&RoomId>,
-        transaction: Option<&Transaction>,
-    ) {
-        write_event(
-            out,
-            &self.event,
-            room,
-            transaction,
-            self.bundle.as_ref(),
-            self.deleted,
-            now_ms,
-        );
+    /// Without a `reading`, the bytes suit any reader at any time.
+    pub(crate) fn write(&self, out: &mut Vec<u8>, room: Option<&RoomId>, reading: Option<Reading>) {
+        write_head(out, &self.event, room, self.bundle.as_ref(), now_ms);
+        if self.deleted {
+            out.field("org.halyard.deleted").raw("true");
+        }
+        // A tombstone was never sent, and so has no age.
+        write_rest(out, &self.event, reading.filter(|_| !self.deleted));
     }
 }
 
-/// `event` in the client format. Sync leaves `room` out; `reader` is who it is for.
+/// `event` in the client format. Without a `reading`, the bytes suit any reader at any time.
 pub fn render_event(
     event: &Event,
     room: Option<&RoomId>,
-    reader: Option<(&UserId, &DeviceId)>,
+    reading: Option<Reading>,
 ) -> Box<RawValue> {
-    let transaction = reader.and_then(|(user, device)| own_transaction(event, user, device));
     let mut out = Vec::new();
-    write_event(&mut out, event, room, transaction, None, false, now_ms);
+    write_head(&mut out, event, room, None, now_ms);
+    write_rest(&mut out, event, reading);
     into_raw(&out)
 }
 
@@ -169,10 +179,11 @@ pub(crate) fn write_at(
     out: &mut Vec<u8>,
     event: &Event,
     room: Option<&RoomId>,
-    transaction: Option<&Transaction>,
+    reading: Reading,
     now_ts: u64,
 ) {
-    write_event(out, event, room, transaction, None, false, || now_ts);
+    write_head(out, event, room, None, || now_ts);
+    write_rest(out, event, Some(reading));
 }
 
 fn into_raw(event: &[u8]) -> Box<RawValue> {
@@ -180,7 +191,7 @@ fn into_raw(event: &[u8]) -> Box<RawValue> {
 }
 
 /// The event's transaction id, if this very device sent it, or its user had it sent after a delay.
-pub(crate) fn own_transaction<'a>(
+fn own_transaction<'a>(
     event: &'a Event,
     user: &UserId,
     device: &DeviceId,
@@ -213,57 +224,72 @@ fn write_core(out: &mut Vec<u8>, event: &Event) {
     out.field("content").raw(event.content.as_str());
 }
 
-fn write_event(
+/// Leaves the event and its `unsigned` open.
+fn write_head(
     out: &mut Vec<u8>,
     event: &Event,
     room: Option<&RoomId>,
-    transaction: Option<&Transaction>,
     bundle: Option<&Json>,
-    deleted: bool,
     now_ts: impl FnOnce() -> u64,
 ) {
-    out.object(|out| {
-        write_core(out, event);
-        out.field("event_id").value(&event.id);
-        out.field("origin_server_ts").value(&event.origin_server_ts);
-        if let Some(room) = room {
-            out.field("room_id").value(room);
+    out.raw("{");
+    write_core(out, event);
+    out.field("event_id").value(&event.id);
+    out.field("origin_server_ts").value(&event.origin_server_ts);
+    if let Some(room) = room {
+        out.field("room_id").value(room);
+    }
+    if let Some(target) = &event.redacts {
+        out.field("redacts").value(target);
+    }
+    if let Some(Sticky { duration_ms, .. }) = event.sticky() {
+        for name in Sticky::NAMES {
+            out.field(name).object(|out| out.field("duration_ms").value(&duration_ms));
         }
-        if let Some(target) = &event.redacts {
-            out.field("redacts").value(target);
-        }
-        if let Some(Sticky { duration_ms, .. }) = event.sticky() {
-            for name in Sticky::NAMES {
-                out.field(name).object(|out| out.field("duration_ms").value(&duration_ms));
-            }
-        }
-        out.field("unsigned").object(|out| {
-            if let Some(left_ms) = event.sticky().and_then(|it| it.remaining_ms(now_ts())) {
-                out.field("sticky_duration_remaining_ms").value(&left_ms);
-                out.field("msc4354_sticky_duration_ttl_ms").value(&left_ms);
-            }
-            let unsigned = &event.unsigned;
-            if let Some(id) = &unsigned.replaces_state {
-                out.field("replaces_state").value(id);
-            }
-            if let Some(content) = &unsigned.prev_content {
-                out.field("prev_content").raw(content.as_str());
-            }
-            if let Extra::PrevSender(sender) = &unsigned.extra {
-                out.field("prev_sender").value(sender);
-            }
-            if let Some(redaction) = &unsigned.redacted_because {
-                out.field("redacted_because").raw(redaction.as_str());
-            }
-            if let Some(bundle) = bundle {
-                out.field("m.relations").raw(bundle.as_str());
-            }
-            if let Some(transaction) = transaction {
-                write_transaction(out, transaction);
-            }
-            if deleted {
-                out.field("org.halyard.deleted").raw("true");
-            }
-        });
-    });
+    }
+    out.field("unsigned").raw("{");
+    if let Some(left_ms) = event.sticky().and_then(|it| it.remaining_ms(now_ts())) {
+        out.field("sticky_duration_remaining_ms").value(&left_ms);
+        out.field("msc4354_sticky_duration_ttl_ms").value(&left_ms);
+    }
+    let unsigned = &event.unsigned;
+    if let Some(id) = &unsigned.replaces_state {
+        out.field("replaces_state").value(id);
+    }
+    if let Some(content) = &unsigned.prev_content {
+        out.field("prev_content").raw(content.as_str());
+    }
+    if let Extra::PrevSender(sender) = &unsigned.extra {
+        out.field("prev_sender").value(sender);
+    }
+    if let Some(redaction) = &unsigned.redacted_because {
+        out.field("redacted_because").raw(redaction.as_str());
+    }
+    if let Some(bundle) = bundle {
+        out.field("m.relations").raw(bundle.as_str());
+    }
+}
+
+/// Closes what [`write_head`] has left open.
+fn write_rest(out: &mut Vec<u8>, event: &Event, reading: Option<Reading>) {
+    match reading {
+        Some(reading) => write_tail(out.field("age"), event, reading),
+        None => out.raw("}}"),
+    }
+}
+
+/// All that follows the name of `age`. Every event of every answer comes through here.
+#[inline]
+fn write_tail(out: &mut Vec<u8>, event: &Event, reading: Reading) {
+    // Another server's clock may be ahead of ours.
+    out.value(&reading.now_ms.saturating_sub(event.origin_server_ts));
+    match reading.membership {
+        Some(Membership::Join) => out.raw(r#","membership":"join""#),
+        Some(other) => out.field("membership").value(&other),
+        None => {}
+    }
+    if let Some(transaction) = reading.transaction {
+        write_transaction(out, transaction);
+    }
+    out.raw("}}");
 }

@@ -38,7 +38,7 @@ pub use body::Body;
 pub use bundles::render_bundled;
 pub use classic::{Dialect, Response};
 pub use device_lists::{DeviceLists, KeyNews, may_be_named};
-pub use event::{Shown, render_event};
+pub use event::{Reading, Shown, render_event};
 pub use filter::Filter;
 pub use filter_id::{pack_filter, unpack_filter};
 pub use halyard_protocol::Viewer;

@@ -6,14 +6,13 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use bytes::Bytes;
-use halyard_model::{Era, Position, Result, StateKey};
+use halyard_model::{Era, Position, Result, StateKey, agreed_ms};
 use halyard_protocol::{deferred::StateRange, history::State};
 use ruma::{OwnedDeviceId, OwnedUserId};
 
 use crate::{
-    Few, Filter, Merged, Question, RoomSource, Selection, Shown, StateList, Step,
+    Few, Filter, Merged, Question, Reading, RoomSource, Selection, Shown, StateList, Step,
     classic::write_filtered,
-    event::own_transaction,
     list::Item,
     sliding::{Wants, stub},
 };
@@ -69,6 +68,7 @@ impl PageReader {
     pub async fn render(&self, unread: &mut UnreadState, page: State) -> Bytes {
         let (room, mut sieve, mut out) =
             (&unread.range.room, self.filter.state.sieve(), Vec::new());
+        let now_ms = agreed_ms();
         for shown in Shown::all_of(page) {
             let is_wanted = |wants: &Wants| wants.allows_with_own(shown.key(), &self.user);
             if shown.event.slot().is_some_and(|key| unread.settled.contains(&key))
@@ -78,10 +78,10 @@ impl PageReader {
                 continue;
             }
             out.extend((!std::mem::take(&mut unread.is_first)).then_some(b','));
-            let transaction = own_transaction(&shown.event, &self.user, &self.device);
+            let reading = Reading::new(&shown.event, &self.user, Some(&self.device), now_ms);
             match unread.has_stubs && shown.is_tombstone() {
                 true => stub(&mut out, &shown),
-                false => write_filtered(&mut out, &self.filter, room, &shown, transaction),
+                false => write_filtered(&mut out, &self.filter, room, &shown, Some(reading)),
             }
         }
         out.into()

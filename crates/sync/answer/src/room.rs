@@ -27,6 +27,8 @@ use crate::{
 #[derive(Debug)]
 pub struct RoomUpdate<'a> {
     pub id: &'a RoomId,
+    /// As [`RoomSource::memberships`].
+    pub memberships: &'a [At<Option<Membership>>],
     pub section: Section,
 }
 
@@ -88,7 +90,11 @@ pub(crate) async fn room_update<'a>(
         }
         _ => None,
     };
-    Ok(section.map(|section| RoomUpdate { id: room.id(), section }))
+    Ok(section.map(|section| RoomUpdate {
+        id: room.id(),
+        memberships: room.memberships(),
+        section,
+    }))
 }
 
 /// The section of a user who is not joined. With `is_retold` it is given even if it is no news.

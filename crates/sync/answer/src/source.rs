@@ -92,6 +92,9 @@ pub trait RoomSource: Sync {
         limit: usize,
     ) -> impl Future<Output = Result<Stretch>> + Send;
 
+    /// As [`SkipLull`](halyard_protocol::history::SkipLull).
+    fn skip_lull(&self, before: Cursor) -> impl Future<Output = Result<Cursor>> + Send;
+
     /// An event that the room has at `at`, or perhaps gains later.
     fn event(
         &self,
@@ -99,7 +102,7 @@ pub trait RoomSource: Sync {
         id: &EventId,
     ) -> impl Future<Output = Result<Option<Arc<Placed>>>> + Send;
 
-    /// It gives the query `most_bytes`, if the cluster's format has that.
+    /// It gives the query `most_bytes`.
     fn bundles(
         &self,
         query: ReadBundles,

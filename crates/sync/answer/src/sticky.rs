@@ -6,10 +6,7 @@ use halyard_model::{Event, Result, now_ms};
 use ruma::RoomId;
 
 use crate::{
-    Question, RoomSource, SettingsChange, Timeline,
-    body::Writer,
-    event::{own_transaction, write_at},
-    json::JsonText,
+    Question, RoomSource, SettingsChange, Timeline, body::Writer, event::write_at, json::JsonText,
 };
 
 /// Neither a filter nor history visibility applies to them.
@@ -40,8 +37,8 @@ pub(crate) fn write(out: &mut Writer, question: &Question, room: &RoomId, events
     out.object(|out| {
         out.field("events").array(|out| {
             for event in live {
-                let transaction = own_transaction(event, question.user, question.device);
-                write_at(out.element().text(), event, room, transaction, now);
+                let reading = question.reading(out, event);
+                write_at(out.element().text(), event, room, reading, now);
                 out.break_if_long();
             }
         });

@@ -2,12 +2,13 @@
 
 use std::collections::BTreeMap;
 
-use halyard_model::{AccountData, Json, Position, Result, ToDeviceMessage};
+use halyard_model::{AccountData, Event, Json, Membership, Position, Result, ToDeviceMessage};
+use halyard_protocol::At;
 use ruma::{DeviceId, OwnedRoomId, UserId};
 
 use crate::{
-    DeviceLists, Filter, KeyNews, RoomSource, RoomUpdate, Section, SentTyping, Settings,
-    SettingsChange, TypingRooms, Viewer, room::room_update, source::read_each,
+    DeviceLists, Filter, KeyNews, Reading, RoomSource, RoomUpdate, Section, SentTyping, Settings,
+    SettingsChange, TypingRooms, Viewer, body::Writer, room::room_update, source::read_each,
 };
 
 /// What the device holds already.
@@ -50,6 +51,19 @@ impl Question<'_> {
     /// Whether the device has yet to learn of what happened at `position`.
     pub(crate) fn is_news(&self, position: Position) -> bool {
         self.since.position().is_none_or(|since| position > since)
+    }
+
+    /// How the device reads `event` in the response that `out` holds.
+    #[inline]
+    pub(crate) fn reading<'e>(&self, out: &mut Writer, event: &'e Event) -> Reading<'e> {
+        Reading::new(event, self.user, Some(self.device), out.now_ms())
+    }
+
+    /// The user in a room that has only [talk](crate::Talk) to tell.
+    pub(crate) fn staying(&self) -> Viewer<'_> {
+        const ALWAYS: At<Option<Membership>> =
+            At { position: Position(0), value: Some(Membership::Join) };
+        Viewer { user: self.user, memberships: &[ALWAYS] }
     }
 
     pub(crate) fn viewer<'a>(&'a self, room: &'a impl RoomSource) -> Viewer<'a> {
@@ -116,7 +130,7 @@ impl<'a> Update<'a> {
     }
 
     pub fn sent_typing(&self) -> impl SentTyping<'a> {
-        self.rooms.iter().filter_map(|RoomUpdate { id, section }| {
+        self.rooms.iter().filter_map(|RoomUpdate { id, section, .. }| {
             let Section::Join(_, joined) = section else { return None };
             Some((*id, joined.typing.as_ref()?.is_empty()))
         })

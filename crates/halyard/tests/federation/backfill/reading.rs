@@ -25,6 +25,41 @@ pub async fn all_pages(device: &Device, path: &str, field: &str) -> Result<Vec<S
     }
 }
 
+/// Clients tell by this that an encrypted message was never meant for them.
+#[tokio::test]
+async fn fetched_history_says_what_the_reader_was_at_each_event() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    for (join_rule, waiting) in [("public", "leave"), ("invite", "invite")] {
+        let room = s.far.create_room(FAY, "12", join_rule)?;
+        let early = s.far.build(&room, Draft::message(FAY, "early")).await?;
+        if join_rule == "invite" {
+            // So that their dates differ.
+            tokio::time::sleep(std::time::Duration::from_millis(2)).await;
+            s.far.invite(&room, FAY, &s.alice.user_id).await?;
+        }
+        let between = s.far.build(&room, Draft::message(FAY, "between")).await?;
+        s.alice.join_via(&room, s.far.name()).await?;
+        let late = s.far.send(&room, Draft::message(FAY, "late")).await?;
+
+        let read =
+            async |path: String| s.alice.get(&format!("/rooms/{}/{path}", escape(&room))).await;
+        let page = read("messages?dir=b&limit=50".into()).await?;
+        for (id, membership) in [(early, "leave"), (between, waiting), (late, "join")] {
+            let mut listed = page["chunk"].as_array().into_iter().flatten();
+            for event in [
+                listed.find(|event| event["event_id"] == id).unwrap_or(&Value::Null),
+                &read(format!("event/{}", escape(&id))).await?,
+                &read(format!("context/{}", escape(&id))).await?["event"],
+            ] {
+                assert_eq!(event["unsigned"]["membership"], membership, "{event}");
+                assert!(event["unsigned"]["age"].is_u64(), "{event}");
+            }
+        }
+        assert!(read("state".into()).await?[0]["unsigned"]["age"].is_u64());
+    }
+    Ok(())
+}
+
 /// More is missing than one request fetches.
 #[tokio::test]
 async fn paging_forwards_begins_at_the_rooms_start() -> Result<()> {

@@ -41,6 +41,7 @@ impl TableNo {
             MoveNotes | Successors | Timeline | GapDates | Relations | State | Deltas | KeyChanges |
             NewestTotals | ChangedTotals | Standings | Forgotten | JoinedByServer | RoomServers |
             PresentMembers | Heroes | ReadMarks | Mentions | Receipts | ReceiptsByCommit | Arrivals
+            | Lulls
             | HasStandings | ThreadReplies | StickyEvents | ThreadMarks | AlertExceptions |
             NewestAlerts | Floors | UntalliedAlerts | HiddenAlerts | AlertWithdrawals | Holes |
             ParentBounds | LateNews | RekeyedByUser | RekeyedByCommit | ErasedUsers | ServersAtErasures |

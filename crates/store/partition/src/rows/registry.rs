@@ -55,6 +55,7 @@ pub enum TableNo {
     Mentions = 32,
     Receipts = 33,
     ReceiptsByCommit = 34,
+    Lulls = 1340,
     Arrivals = 35,
     AbsenceNumbers = 1084,
     Absences = 1085,

@@ -1,9 +1,9 @@
 //! One room's entry: `/sync`'s update, for all that the room's lists and subscription want.
 
-use std::sync::Arc;
+use std::{collections::HashSet, ops::RangeInclusive, sync::Arc};
 
-use halyard_model::{Cursor, MEMBER, Membership, Position, Result};
-use halyard_protocol::At;
+use halyard_model::{Cursor, MEMBER, Membership, Position, Receipt, Result};
+use halyard_protocol::{At, history};
 
 use super::{Claims, Dialect, ListSet, Wants, is_listed, wants::RoomExtensions};
 use crate::{
@@ -14,20 +14,12 @@ use crate::{
     source::read_each,
 };
 
-/// The events that move a room up a client's list.
-const BUMPING: [&str; 7] = [
-    "m.room.encrypted",
-    "m.room.message",
-    "m.room.create",
-    "m.sticker",
-    "m.call.invite",
-    "m.poll.start",
-    "m.beacon_info",
-];
 const NAME: (&str, &str) = ("m.room.name", "");
 const AVATAR: (&str, &str) = ("m.room.avatar", "");
-const EVENTS_PER_BUMP_READ: usize = 16;
-const MOST_BUMP_READS: usize = 8;
+/// The search for a bumping event reads so many at first, and then twice as many each time.
+const EVENTS_PER_BUMP_READ: RangeInclusive<usize> = 16..=256;
+/// After so many bumping events that the user ignores or may not see, the next one counts.
+const MOST_BUMPS_PASSED: usize = 10_000;
 
 /// What sliding sync says of a room besides its [`RoomUpdate`].
 #[derive(Debug, Default)]
@@ -156,6 +148,12 @@ impl Occasion<'_> {
                 if entry.is_whole {
                     Box::pin(self.complete(room, claims, contents)).await?;
                 }
+                let is_new = since.position().is_none_or(|it| !viewer.has_stayed_since(it));
+                if is_new && since != Since::LostEpoch && !joined.receipts.is_empty() {
+                    let all = std::mem::take(&mut joined.receipts);
+                    joined.receipts =
+                        Box::pin(self.first_receipts(room, claims, contents, all)).await?;
+                }
                 let mut named = Vec::new();
                 if entry.is_whole || full_state {
                     named.extend(claims.wants().flat_map(|wants| wants.named_members()));
@@ -229,6 +227,31 @@ impl Occasion<'_> {
         Ok(())
     }
 
+    /// Of all a room's receipts, those that it brings when it comes into scope (MSC4551): the user's own,
+    /// and those on its timeline. The connection may hold it already, and so is also told what has changed.
+    async fn first_receipts(
+        &self,
+        room: &impl RoomSource,
+        claims: &Claims<'_>,
+        Contents { timeline, .. }: &Contents,
+        mut all: Vec<Receipt>,
+    ) -> Result<Vec<Receipt>> {
+        let last = self.question;
+        let held = [claims.held(), claims.last_held(), last.since.position()];
+        let changed = match held.into_iter().flatten().min() {
+            Some(after) => room.receipts(after, last.upto).await?,
+            None => Vec::new(),
+        };
+        let shown = timeline.events.iter().map(|placed| &placed.shown.event.id);
+        let shown = HashSet::<_>::from_iter(shown);
+        // By key, or one that a later receipt has replaced would pass for the newest.
+        let key = |it: &Receipt| (it.user.clone(), it.private, it.thread.clone());
+        let wanted = all.iter().filter(|it| it.user == last.user || shown.contains(&it.event));
+        let wanted = HashSet::<_>::from_iter(wanted.chain(&changed).map(key));
+        all.retain(|receipt| wanted.contains(&key(receipt)));
+        Ok(all)
+    }
+
     /// Clients take a room for joined unless its entry has their own member event.
     fn keep_wanted(&self, claims: &Claims, contents: &mut Contents, entry: &mut Entry, left: bool) {
         let (user, state) = (self.question.user, &mut contents.state);
@@ -252,40 +275,49 @@ impl Occasion<'_> {
     }
 }
 
-pub(super) fn is_bumping(placed: &Placed) -> bool {
-    BUMPING.contains(&placed.shown.event.kind.as_str())
-}
-
-/// The position of the newest bumping event, unless the client has been told it. If that lies far
-/// back, it is where the search ended.
+/// The position of the newest bumping event, unless the client has been told it. A room in which the
+/// user can see none has that of their join.
 async fn bump(
     question: &Question<'_>,
     room: &impl RoomSource,
     Contents { timeline, .. }: &Contents,
 ) -> Result<Option<Position>> {
-    let viewer = question.viewer(room);
-    let bumps = |placed: &&Arc<Placed>| {
-        let event = &placed.shown.event;
-        is_bumping(placed)
-            && !question.settings.ignores(&event.sender)
-            && viewer.can_see(&placed.entry)
+    let (viewer, since) = (question.viewer(room), question.since.position());
+    // History that fills a gap is no news.
+    let bumps = |it: &&Arc<Placed>| it.entry.cursor.index >= 0 && history::bumps(&it.shown.event);
+    let is_shown = |placed: &Placed| {
+        !question.settings.ignores(&placed.shown.event.sender) && viewer.can_see(&placed.entry)
     };
-    if let Some(newest) = timeline.events.iter().rfind(bumps) {
+    if let Some(newest) = timeline.events.iter().filter(bumps).rfind(|it| is_shown(it)) {
         return Ok(Some(newest.entry.cursor.position));
     }
-    let since = question.since.position();
+    let joined_at = viewer.memberships.last().map(|own| own.position).filter(|_| since.is_none());
+    let arrived = viewer.memberships.first().map(|first| first.position);
     let after = since.map_or(Cursor::START, Cursor::end_of);
     let first = timeline.events.first().map(|first| first.entry.cursor);
     let mut before =
         Some(first.unwrap_or(Cursor::end_of(question.upto))).filter(|_| timeline.limited);
-    for _ in 0..MOST_BUMP_READS {
-        let Some(cursor) = before else { break };
-        let stretch = Box::pin(room.timeline(after, cursor, EVENTS_PER_BUMP_READ)).await?;
-        if let Some(newest) = stretch.events.iter().find(bumps) {
-            return Ok(Some(newest.entry.cursor.position));
+    let (mut count, mut passed) = (*EVENTS_PER_BUMP_READ.start(), 0);
+    while let Some(cursor) = before {
+        let stretch = Box::pin(room.timeline(after, cursor, count)).await?;
+        for placed in stretch.events.iter().filter(bumps) {
+            let position = Some(placed.entry.cursor.position);
+            if is_shown(placed) || passed == MOST_BUMPS_PASSED {
+                return Ok(position);
+            }
+            if position < arrived && !viewer.can_see(&placed.entry) {
+                return Ok(joined_at);
+            }
+            passed += 1;
         }
-        before = stretch.older;
+        before = match stretch.older {
+            Some(older) if older.index < 0 => Some(Cursor::start_of(older.position)),
+            older => older,
+        };
+        if let Some(older) = before.filter(|_| stretch.events.len() == count) {
+            count = (2 * count).min(*EVENTS_PER_BUMP_READ.end());
+            before = Some(Box::pin(room.skip_lull(older)).await?);
+        }
     }
-    let joined_at = viewer.memberships.last().map(|own| own.position);
-    Ok(before.map(|cursor| cursor.position).or(joined_at.filter(|_| since.is_none())))
+    Ok(joined_at)
 }

@@ -3,19 +3,20 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use halyard_model::{AccountData, Cursor, Frontier, KeyCounts, Membership};
+use halyard_protocol::history::bumps;
 use ruma::{OwnedRoomId, OwnedUserId, RoomId};
 use serde_json::Value;
 
-use super::{Connection, Entry, Labels, ListSet, ListState, Request, entry::is_bumping};
+use super::{Connection, Entry, Labels, ListSet, ListState, Request};
 use crate::{
     Body, Contents, Few, Joined, PageToken, Placed, Question, RoomUpdate, Section, Several, Shown,
-    SyncToken, Talk, Tokens, Update,
+    SyncToken, Talk, Tokens, Update, Viewer,
     body::Writer,
     classic::{
         ROOM_BYTES, count_fields, device_lists, key_counts, mark_reset, receipt_sets, receipts,
         stripped, typed, typists,
     },
-    event::{own_transaction, write_stripped},
+    event::write_stripped,
     json::JsonText,
     list::{Item, Style, Styles},
     sticky,
@@ -103,16 +104,17 @@ impl Answer<'_> {
                 Some(entry.lists).filter(|it| !entry.is_initial || *it != ListSet::default());
             self.standing(out, room.id, membership, lists);
         }
+        let viewer = Viewer { user: self.question.user, memberships: room.memberships };
         match &room.section {
             Section::Join(contents, extras) => {
-                self.contents(out, contents, entry);
+                self.contents(out, viewer, contents, entry);
                 if !self.is_stable() {
                     count_fields(out, extras.unread);
                 }
                 summary(out, extras);
             }
             Section::Leave(contents) => {
-                self.contents(out, contents, entry);
+                self.contents(out, viewer, contents, entry);
                 if self.is_stable() && !entry.has_joined {
                     let own = contents.state.iter().filter(|own| !own.is_tombstone());
                     out.field("stripped_state").array(|out| {
@@ -122,7 +124,7 @@ impl Answer<'_> {
             }
             Section::Invite(preview) | Section::Knock(preview) => {
                 let name = if self.is_stable() { "stripped_state" } else { "invite_state" };
-                out.field(name).array(|out| stripped(out, preview));
+                out.field(name).array(|out| stripped(out, self.question, preview));
             }
         }
     }
@@ -160,16 +162,17 @@ impl Answer<'_> {
             return;
         }
         out.key(talk.id.as_str()).object(|out| {
-            if let Some(newest) = talk.events.iter().rfind(|placed| is_bumping(placed)) {
+            if let Some(newest) = talk.events.iter().rfind(|placed| bumps(&placed.shown.event)) {
                 out.field("bump_stamp").value(&newest.entry.cursor.position.0);
             }
             if self.is_stable() {
                 self.standing(out, talk.id, Membership::Join, Some(self.placing.of_talk[place]));
             }
-            out.field("required_state")
-                .array(|out| talk.senders.iter().for_each(|it| self.event(out.element(), it)));
+            out.field("required_state").array(|out| {
+                talk.senders.iter().for_each(|it| self.event(out.element(), it, None))
+            });
             let end = PageToken::after(Cursor::end_of(self.question.upto));
-            self.timeline(out, talk.events.iter().copied(), false, end);
+            self.timeline(out, self.question.staying(), talk.events.iter().copied(), false, end);
             if !self.is_stable() {
                 count_fields(out, talk.unread.total());
             }
@@ -179,6 +182,7 @@ impl Answer<'_> {
     fn contents(
         &self,
         out: &mut Writer,
+        viewer: Viewer,
         Contents { timeline, state, unread, .. }: &Contents,
         entry: &Entry,
     ) {
@@ -191,7 +195,7 @@ impl Answer<'_> {
             },
             |out, shown| match self.is_stable() && shown.is_tombstone() {
                 true => stub(out.text(), shown),
-                false => self.event(out, shown),
+                false => self.event(out, shown, None),
             },
         );
         if let Some(mut unread) = unread.clone() {
@@ -200,7 +204,7 @@ impl Answer<'_> {
             out.leave_gap(*unread);
         }
         let events = timeline.events.iter().map(|placed| &**placed);
-        self.timeline(out, events, timeline.limited, timeline.end);
+        self.timeline(out, viewer, events, timeline.limited, timeline.end);
         if self.is_stable()
             && (!entry.is_initial || self.placing.may_repeat)
             && let Some(first) = timeline.events.first()
@@ -210,17 +214,17 @@ impl Answer<'_> {
         }
     }
 
-    fn event(&self, out: &mut Writer, shown: &Shown) {
-        match own_transaction(&shown.event, self.question.user, self.question.device) {
-            Some(transaction) => shown.write_for_sender(out.text(), transaction),
-            None => shown.share(out),
-        }
+    /// `membership` is the user's after the event, if that is known.
+    fn event(&self, out: &mut Writer, shown: &Shown, membership: Option<Membership>) {
+        let reading = self.question.reading(out, &shown.event).by(membership);
+        shown.share(out, reading);
     }
 
     /// Paging starts at `end` if there are no events.
     fn timeline<'e>(
         &self,
         out: &mut Writer,
+        viewer: Viewer,
         events: impl ExactSizeIterator<Item = &'e Placed> + Clone,
         limited: bool,
         end: PageToken,
@@ -228,8 +232,11 @@ impl Answer<'_> {
         if events.len() == 0 && !limited {
             return;
         }
-        out.field("timeline")
-            .array(|out| events.clone().for_each(|it| self.event(out.element(), &it.shown)));
+        out.field("timeline").array(|out| {
+            for Placed { entry, shown } in events.clone() {
+                self.event(out.element(), shown, viewer.membership_after(entry));
+            }
+        });
         out.field("limited").value(&limited);
         let (cursors, since) = (events.map(|placed| placed.entry.cursor), self.question.since);
         let start = cursors.clone().next().map_or(end, PageToken::before);

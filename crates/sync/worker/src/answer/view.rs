@@ -16,12 +16,11 @@ use halyard_model::{
 use halyard_protocol::{
     At, Owned, Query,
     deferred::{
-        Deferrable, Deferring, PAGED_FROM, ReadMoves, ReadStateAmong, ReadStatePage, StateCursor,
-        StateRange,
+        Deferrable, Deferring, ReadMoves, ReadStateAmong, ReadStatePage, StateCursor, StateRange,
     },
     history::{
         CountUnread, HEROES_KEPT, ReadActivity, ReadChanges, ReadEvent, ReadHeroes, ReadPresent,
-        ReadReceipts, ReadState, ReadSticky, ReadTimeline, RoomOf,
+        ReadReceipts, ReadState, ReadSticky, ReadTimeline, RoomOf, SkipLull,
     },
     moving::{MemberChanges, ReadMemberChanges},
     relations::{Bundle, ReadBundles},
@@ -402,6 +401,17 @@ impl<B: Backend> RoomSource for View<'_, B> {
         })
     }
 
+    async fn skip_lull(&self, before: Cursor) -> Result<Cursor> {
+        let is_in_memory = self.recent().is_some_and(|recent| before.position > recent.from);
+        if is_in_memory || self.frontier.map.format() < SkipLull::SINCE {
+            return Ok(before);
+        }
+        let read = || async move {
+            Ok((Arc::new(self.read(SkipLull { room: self.room(), before }).await?), 0))
+        };
+        Ok(*self.remembered(Fact::Lull(before), read).await?)
+    }
+
     async fn event(&self, at: Position, id: &EventId) -> Result<Option<Arc<Placed>>> {
         let read = || async move {
             let entry = self.read(ReadEvent { room: self.room(), event: id.to_owned() }).await?;
@@ -417,7 +427,7 @@ impl<B: Backend> RoomSource for View<'_, B> {
         query: ReadBundles,
         most_bytes: usize,
     ) -> Result<Vec<(OwnedEventId, Bundle)>> {
-        let most_bytes = Added::if_allowed(self.frontier.map.format(), most_bytes);
+        let most_bytes = Added::new(most_bytes);
         self.read(ReadBundles { most_bytes, ..query }).await
     }
 
@@ -496,7 +506,7 @@ impl<B: Backend> RoomSource for View<'_, B> {
     }
 
     fn is_paged(&self) -> bool {
-        deferring_tag().is_some() && self.frontier.map.format() >= PAGED_FROM
+        deferring_tag().is_some()
     }
 
     async fn among(

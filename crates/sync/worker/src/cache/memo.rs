@@ -98,6 +98,7 @@ pub enum Fact {
     /// No fact, but the heroes that were last found, with the position that they are of.
     LastHeroes,
     Activity(Position),
+    Lull(Cursor),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

@@ -107,7 +107,22 @@ impl Client {
     }
 }
 
+/// Without events' ages, in which two answers to one question differ.
 pub fn parse(body: &Body) -> Value {
+    fn drop_ages(value: &mut Value) {
+        value.get_mut("unsigned").and_then(Value::as_object_mut).map(|it| it.remove("age"));
+        match value {
+            Value::Object(members) => members.values_mut().for_each(drop_ages),
+            Value::Array(elements) => elements.iter_mut().for_each(drop_ages),
+            _ => {}
+        }
+    }
+    let mut response = parse_with_ages(body);
+    drop_ages(&mut response);
+    response
+}
+
+pub fn parse_with_ages(body: &Body) -> Value {
     let mut text = body.pieces.concat();
     if body.gzip {
         let packed = std::mem::take(&mut text);

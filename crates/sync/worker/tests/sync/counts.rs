@@ -75,11 +75,13 @@ async fn receipts_for_two_threads_at_one_event_both_come() {
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_room_that_is_new_to_a_sliding_client_has_all_its_receipts() {
+async fn a_room_that_is_new_to_a_sliding_client_has_all_the_receipts_on_its_timeline() {
     let (world, worker, _) = ann_and_bob().await;
-    let receipts = (0..600).map(|number| receipt(&format!("m{number}"), "$old", None));
+    let last = message("bob", "last");
+    world.send("r", [last.clone()]);
+    let receipts = (0..600).map(|number| receipt(&format!("m{number}"), last.id.as_str(), None));
     world.commit("r", Change::default(), |it| it.receipts.extend(receipts));
     let response = Slider::new(&world, "ann").sync(&worker, &with_signals()).await;
     let receipts = &response["extensions"]["receipts"]["rooms"][room("r").as_str()];
-    assert_eq!(entries(&receipts["content"]["$old"]["m.read"]).count(), 600);
+    assert_eq!(entries(&receipts["content"][last.id.as_str()]["m.read"]).count(), 600);
 }

@@ -121,6 +121,11 @@ impl History {
                 let last = commits.rfind(|(_, it)| !it.timeline.is_empty() || !it.deltas.is_empty());
                 last.map(|(position, _)| position).unwrap_or_default()
             },
+            SkipLull: |query| {
+                let mut earlier = self.entries(&query.room, now).filter(|it| it.cursor < query.before);
+                let last = earlier.rfind(|it| bumps(&it.event.event));
+                last.map_or(Cursor::START, |it| Cursor { index: it.cursor.index + 1, ..it.cursor })
+            },
             ReadDataOf: |query| {
                 let data = self.data(&query.user, now).map(|data| data.value);
                 data.filter(|data| query.rooms.contains(&data.room)).collect()

@@ -2,6 +2,7 @@
 //! and hold back any body. Time is paused, so waits cost nothing and never depend on the machine.
 
 mod accounts;
+mod bumps;
 mod client;
 mod company;
 mod costs;
@@ -17,6 +18,7 @@ mod loads;
 mod model;
 mod neighbours;
 mod racing;
+mod readings;
 mod returns;
 mod rooms;
 mod slider;

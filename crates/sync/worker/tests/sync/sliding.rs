@@ -1,6 +1,8 @@
 //! Sliding sync: parking, the extensions, what `pos` is refused, and what an answer reads.
 
-use std::{cell::Cell, future::poll_fn, pin::pin, sync::Arc, time::Duration};
+use std::{
+    cell::Cell, collections::BTreeSet, future::poll_fn, pin::pin, sync::Arc, time::Duration,
+};
 
 use futures::{StreamExt, stream::FuturesUnordered};
 use halyard_cluster::Update;
@@ -125,6 +127,51 @@ async fn receipts_neither_reorder_rooms_nor_show_a_private_one() {
     let receipts = &response["extensions"]["receipts"]["rooms"][room("2").as_str()];
     assert_eq!(receipts["content"], json!({"$read": {"m.read": {"@bob:here": {"ts": 1}}}}));
     assert_eq!(count_rooms(&response), 0);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_room_comes_into_scope_with_the_users_receipts_and_those_on_its_timeline() {
+    for is_stable in [false, true] {
+        let (world, ann) = with_rooms(1);
+        let (worker, mut ann) = (world.worker(), if is_stable { ann.stable() } else { ann });
+        let [old, new] = [message("bob", "old"), message("bob", "new")];
+        world.send("0", [old.clone(), new.clone()]);
+        let read = |name, event: &str| {
+            let (user, event) = (user(name), event.try_into().unwrap());
+            let receipt = Receipt { user, event, private: false, thread: None, ts: 1 };
+            world.commit("0", Change::default(), |commit| commit.receipts.push(receipt));
+        };
+        let readers = |response: Value| {
+            let room = &response["extensions"]["receipts"]["rooms"][room("0").as_str()];
+            let by_event = entries(if is_stable { room } else { &room["content"] });
+            BTreeSet::from_iter(
+                by_event.flat_map(|it| entries(&it.1["m.read"])).map(|it| it.0.clone()),
+            )
+        };
+        let users =
+            |names: &[&str]| BTreeSet::from_iter(names.iter().map(|it| user(it).to_string()));
+        for (name, event) in [("ann", &old), ("bob", &new), ("cara", &old), ("dan", &old)] {
+            read(name, event.id.as_str());
+        }
+        assert_eq!(readers(ann.sync(&worker, &room_list(0)).await), users(&["ann", "bob"]));
+
+        // A list that asks for something else is sent the room whole, and must miss no change.
+        read("cara", "$elsewhere");
+        let mut other = room_list(0);
+        other["lists"]["all"]["required_state"] = json!([]);
+        assert_eq!(readers(ann.sync(&worker, &other).await), users(&["ann", "bob", "cara"]));
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn key_changes_are_told_between_two_pos() {
+    let (world, mut ann) = with_rooms(1);
+    let (worker, body) = (world.worker(), encryption_only(&Value::Null));
+    let from = ann.sync(&worker, &body).await;
+    world.commit("0", Change::default(), |commit| commit.key_changes.push(user("bob")));
+    let to = ann.sync(&worker, &body).await;
+    let [from, to] = [&from, &to].map(|it| it["pos"].as_str().unwrap());
+    assert_eq!(worker.key_changes(&user("ann"), from, to).await, Ok((vec![user("bob")], vec![])));
 }
 
 #[tokio::test(start_paused = true)]

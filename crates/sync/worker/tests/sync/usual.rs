@@ -275,7 +275,10 @@ impl Scene {
         let ask = async |worker| {
             let began = Instant::now();
             let body = client.ask(worker).await.unwrap();
-            (String::from_utf8(body.pieces.concat()).unwrap(), began.elapsed() >= PATIENCE)
+            let text = String::from_utf8(body.pieces.concat()).unwrap();
+            // The wall clock goes on between the two answers.
+            let parts = text.split(r#""age":"#).map(|it| it.trim_start_matches(char::is_numeric));
+            (Vec::from_iter(parts).join(r#""age":0"#), began.elapsed() >= PATIENCE)
         };
         let (short, long) = futures::join!(ask(&self.workers[0]), ask(&self.workers[1]));
         assert_eq!(short, long, "{:?}", client.params);
