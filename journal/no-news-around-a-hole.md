@@ -10,7 +10,7 @@ A model-run load forked rooms and withheld parts of their history. It reported r
 | `a <- b <- c <- merge`, where the merge cites `b` too, and `a` and `c` are withheld. `c` was listed before `b` | `b` and the merge were one commit, and `c` can only go before a commit | A bug |
 | An old event that was sent after a rejoin went into the wrong gap, with two reports | The other server's clock was 80 ms ahead. So the event seemed written after the right gap had opened | A bug |
 | Three messages followed their descendants | They came as news for a side branch, while a withheld event hid that they also led to a shown one | [A limit of Matrix](bugs/history/an-ancestor-comes-late.md#it-is-synced-after-a-descendant). The checker excuses it only if a device synced them, and none had |
-| A sync lacked two messages that `/messages` later had | They rested on a claimed state, and the fast clock dated them after the reader's leave. Paging asked their author, who confirmed the state | A limit of Matrix: until then only the date speaks against [a false claim](claimed-state.md) |
+| A sync lacked two messages that `/messages` later had | They rested on a claimed state, and were dated some milliseconds after the reader's leave, which they had crossed. Paging asked their author, who confirmed the state | A limit of Matrix: until then only the date speaks against [a false claim](claimed-state.md) |
 
 ## The rule
 

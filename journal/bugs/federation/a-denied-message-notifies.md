@@ -8,12 +8,12 @@ A message that came through a third server had no content, and counted as unread
 
 ## Cause
 
-Not traced. It keeps its type, which is all that the default rule asks for.
+It kept its type, which is all that the default rule asks for.
 
 ## Fix
 
-None was tried.
+Such a message is now [stored whole and hidden](../../hiding-shut-out-messages.md).
 
 ## Test
 
-`tests/known_issues/federation/denied_message_notifies.py`.
+`tests/known_issues/fixed/federation/denied_message_notifies.py`.

@@ -14,6 +14,8 @@ copy.
 
 ## Fix
 
+This was [replaced](../../hiding-shut-out-messages.md).
+
 A mention counts only if nothing that the request names is given.
 
 ## Test

@@ -13,6 +13,8 @@ Synapse got an empty page at every try. By its calls, 0.4.0 takes only what a ho
 
 ## Fix
 
+This was [replaced](../../hiding-shut-out-messages.md).
+
 Where a page would be empty, backfill looks up to 1,000 events deep for what lies behind. If that finds nothing, or a server asks a second time to start at a denied message, it gets the
 pruned copies. A Halyard takes its last resort after 20 s, as it does a pruned page.
 

@@ -1,10 +1,8 @@
 """Nothing that a server writes after it was shut out reaches our users.
 
 Near denies bad.test. Mal of that server sets the topic, redacts a message of his, and speaks. Then the owner, on a third server, speaks.
-With `--allow-only` Near allows only that third server instead. With `--control` the room's ACL denies bad.test too.
+With `--control` the room's ACL denies bad.test too.
 """
-
-import sys
 
 from admin_kit import FAR, NEAR, operate
 from fed import CONTROL, history, in_room, join, main, must_arrive, network, put, say
@@ -20,7 +18,7 @@ async def case() -> str | None:
         await join(ann, room, FAR)
         await join(mal, room, FAR)
         await must_arrive(ann, room, early := await say(mal, room, "early"))
-        await operate(net, "servers", *(["allow-only", FAR] if "--allow-only" in sys.argv else ["deny", BAD]))
+        await operate(net, "servers", "deny", BAD)
         if CONTROL:
             net.cut(FAR, BAD)
             await put(owner, room, "m.room.server_acl", {"allow": ["*"], "deny": [BAD]})
@@ -33,8 +31,6 @@ async def case() -> str | None:
         contents = [it["content"] for it in await history(ann, room)]
         bodies = [it.get("body") for it in contents]
         came = {"topic": {"topic": "spam"} in contents, "redaction": "early" not in bodies, "message": "spam" in bodies}
-        if "--allow-only" in sys.argv:
-            return "his message came" if came["message"] else None
         return f"what came of his: {[it for it in came if came[it]]}" if any(came.values()) else None
 
 

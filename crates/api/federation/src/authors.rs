@@ -24,6 +24,7 @@ use crate::{
     originals::{ONE_EVENT, offer_copies},
     refusals::unless_refused,
     room::admit,
+    shut_out::show_admitted,
 };
 
 /// For all of a page's questions, since a client waits.
@@ -44,6 +45,8 @@ pub async fn ask_authors(
     user: &UserId,
     events: Vec<Unreadable>,
 ) -> Result<bool> {
+    let hidden = events.iter().filter(|it| it.is_hidden).map(|it| it.event.clone());
+    let has_shown = show_admitted(services, room, hidden.collect()).await?;
     let questions =
         services.read(ReadQuestions { room: room.into(), user: user.into(), events }).await?;
     let by_server = questions.into_iter().into_group_map_by(|it| it.server.clone());
@@ -60,7 +63,7 @@ pub async fn ask_authors(
         answers.map(|it| (it.admission, it.original)).unzip();
     let events = Vec::from_iter(admissions.into_iter().flatten());
     let outliers = Vec::from_iter(originals.into_iter().flatten().unique_by(|it| it.id.clone()));
-    let has_news = !(events.is_empty() && outliers.is_empty());
+    let has_news = has_shown || !(events.is_empty() && outliers.is_empty());
     offer_copies(services, room, outliers).await?;
     if !events.is_empty() {
         services

@@ -411,7 +411,6 @@ impl Branch {
     pub fn command(&self, room: &RoomId, source: Source) -> ReceiveEvents {
         let events = self.events.values().sorted_unstable_by_key(|(place, _)| *place);
         ReceiveEvents {
-            room: room.into(),
             events: events.map(|(_, event)| event.signed.clone()).collect(),
             outliers: self.outliers.values().map(|event| event.signed.clone()).collect(),
             state_before: self.state_before.clone().into_iter().collect(),
@@ -424,7 +423,7 @@ impl Branch {
                     Some(Unchecked { event, key, credit })
                 })
                 .collect(),
-            source,
+            ..ReceiveEvents::new(room.into(), source)
         }
     }
 }

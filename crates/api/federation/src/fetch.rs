@@ -33,6 +33,7 @@ use crate::{
     pages::MAX_MISSING_EVENTS,
     refusals::unless_refused,
     room::{current_state, servers},
+    shut_out,
     vouching::seek_vouchers,
 };
 
@@ -111,6 +112,7 @@ impl Fetch<'_> {
                 return Box::pin(self.in_turn(older, branch)).await;
             }
             let command = branch.command(&self.room, source.clone());
+            let command = shut_out::mark(self.services, command).await?;
             let Services { cluster, quotas, .. } = self.services;
             let received = quotas.write_fetched(cluster, &self.server, branch.bytes, command);
             let (parents, outliers, tips) = match received.await {

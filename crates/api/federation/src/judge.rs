@@ -29,6 +29,7 @@ use crate::{
     refusals::unless_refused,
     rejoiners::doubt_devices,
     room::{admit, is_resident, not_resident, servers},
+    shut_out,
 };
 
 const MAX_ABSENCE_PAGES: usize = 10;
@@ -141,6 +142,7 @@ async fn commit(
         return Ok(Vec::new());
     }
     let receive = Branch::new(events.clone()).command(&room, Source::Transaction);
+    let receive = shut_out::mark(ctx, receive).await?;
     let command = ReceiveFrom { server: origin.clone(), version: version.clone(), receive };
     let first_try = ctx.cluster.write(command).await;
     if let Some(Received::Done { rejected }) = unless_refused(first_try)? {

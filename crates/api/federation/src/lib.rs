@@ -29,6 +29,7 @@ mod refusals;
 mod rejoiners;
 mod room;
 mod send;
+mod shut_out;
 mod spool;
 mod standing;
 mod transaction;

@@ -21,7 +21,7 @@ use ruma::{
 use serde_json::value::RawValue;
 use tokio::time::timeout;
 
-use crate::refusals::unless_refused;
+use crate::{refusals::unless_refused, shut_out};
 
 pub const ONE_EVENT: Limits = Limits { time: Duration::from_secs(5), response_bytes: 128 << 10 };
 const AUTHORS_AT_ONCE: usize = 4;
@@ -89,17 +89,9 @@ pub async fn offer_copies(
     outliers: Vec<SignedEvent>,
 ) -> Result<()> {
     if !outliers.is_empty() {
-        let (events, state_before, source) = (Vec::new(), Vec::new(), Source::Transaction);
-        let copies = ReceiveEvents {
-            room: room.into(),
-            events,
-            outliers,
-            state_before,
-            borrowers: Vec::new(),
-            unchecked: Vec::new(),
-            source,
-        };
-        services.cluster.write(copies).await?;
+        let copies =
+            ReceiveEvents { outliers, ..ReceiveEvents::new(room.into(), Source::Transaction) };
+        services.cluster.write(shut_out::mark(services, copies).await?).await?;
     }
     Ok(())
 }

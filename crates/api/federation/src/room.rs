@@ -115,15 +115,8 @@ pub async fn check_order(services: &Services, room: &RoomId, draft: &Draft) -> R
 
 /// Adds the event that a handshake produced, and sends it to the room's other servers.
 pub async fn add_handshake(services: &Services, room: &RoomId, event: SignedEvent) -> Result<()> {
-    let command = ReceiveEvents {
-        room: room.into(),
-        events: vec![event],
-        outliers: Vec::new(),
-        state_before: Vec::new(),
-        borrowers: Vec::new(),
-        unchecked: Vec::new(),
-        source: Source::Handshake,
-    };
+    let command =
+        ReceiveEvents { events: vec![event], ..ReceiveEvents::new(room.into(), Source::Handshake) };
     match services.cluster.write(command).await? {
         Received::Done { mut rejected } => {
             rejected.pop().map_or(Ok(()), |(_, why)| Err(Error::forbidden(why)))

@@ -23,6 +23,7 @@ use serde::Deserialize;
 use crate::{
     originals::{ONE_EVENT, offer_copies, restore_originals},
     room::servers,
+    shut_out,
 };
 
 /// For how many events at once a copy with other signatures is sought. An attempt ends when none is found.
@@ -112,18 +113,9 @@ impl Room<'_> {
             }
         }
         if !keys.is_empty() {
-            let (room, events, state_before) = (self.id.into(), Vec::new(), Vec::new());
-            let (borrowers, source) = (Vec::new(), Source::Transaction);
-            let copies = ReceiveEvents {
-                room,
-                events,
-                outliers,
-                state_before,
-                borrowers,
-                unchecked,
-                source,
-            };
-            self.services.cluster.write(copies).await?;
+            let nothing = ReceiveEvents::new(self.id.into(), Source::Transaction);
+            let copies = ReceiveEvents { outliers, unchecked, ..nothing };
+            services.cluster.write(shut_out::mark(services, copies).await?).await?;
         }
         Ok(keys)
     }

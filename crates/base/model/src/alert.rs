@@ -96,6 +96,7 @@ impl Alert {
     /// The alert that a message has if nothing about it is special. A commit need not spell it out.
     pub fn plain(number: u64, event: &Event, joined: u32) -> Option<Self> {
         let kind = match event.kind.as_str() {
+            _ if event.is_hidden() => return None,
             "m.room.message" => Traits::MESSAGE,
             "m.room.encrypted" => Traits::ENCRYPTED,
             _ => return None,

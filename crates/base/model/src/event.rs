@@ -104,6 +104,12 @@ impl Event {
         self
     }
 
+    /// It is a message of a server that was shut out when it came. It has its place in the timeline, and
+    /// other servers get it, but no user or bridge of ours does.
+    pub fn is_hidden(&self) -> bool {
+        self.unsigned.extra == Extra::ShutOut
+    }
+
     /// Even if it has expired.
     pub fn sticky(&self) -> Option<Sticky> {
         let Extra::Sticky(sticky) = self.unsigned.extra else { return None };
@@ -142,6 +148,8 @@ pub enum Extra {
     /// The sender of the event that it replaces.
     PrevSender(OwnedUserId),
     Sticky(Sticky),
+    /// Since format 7. See [`Event::is_hidden`].
+    ShutOut,
 }
 
 impl Unsigned {

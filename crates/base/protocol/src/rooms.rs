@@ -1,6 +1,8 @@
 //! Writes to a room's event graph, and what other homeservers may ask about it.
 
-use halyard_model::{CommitNo, Json, Membership, SignedEvent, Transaction};
+use std::collections::BTreeSet;
+
+use halyard_model::{Added, CommitNo, Json, Membership, SignedEvent, Transaction};
 use ruma::{
     OwnedEventId, OwnedRoomAliasId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomVersionId,
 };
@@ -179,8 +181,36 @@ pub struct ReceiveEvents {
     /// Those of the events and outliers whose signatures lack a key.
     pub unchecked: Vec<Unchecked>,
     pub source: Source,
+    /// The servers of its senders that the operator has shut out. Their messages are
+    /// [hidden](halyard_model::Event::is_hidden).
+    pub shut_out: Added<BTreeSet<OwnedServerName>, 7>,
 }
 request!(Command ReceiveEvents in Bulk by room -> Received);
+
+impl ReceiveEvents {
+    /// One that brings nothing yet.
+    pub fn new(room: OwnedRoomId, source: Source) -> Self {
+        let (events, outliers, state_before, borrowers, unchecked, shut_out) = Default::default();
+        Self { room, events, outliers, state_before, borrowers, unchecked, source, shut_out }
+    }
+}
+
+/// Those of `events` that are [hidden](halyard_model::Event::is_hidden), each with its sender's server.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindHidden {
+    pub room: OwnedRoomId,
+    pub events: Vec<OwnedEventId>,
+}
+request!(Query FindHidden by room -> Vec<(OwnedServerName, OwnedEventId)>);
+
+/// For hidden messages whose servers are no longer shut out.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ShowHidden {
+    pub room: OwnedRoomId,
+    pub events: Vec<OwnedEventId>,
+}
+request!(Command ShowHidden in Bulk by room -> ());
+crate::ordered!(ByState: ShowHidden);
 
 /// The same, unless the room's ACL denies the server that sent them, or its version is another.
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -56,6 +56,10 @@ impl Pattern {
 }
 
 impl ServerPolicy {
+    pub fn admits_all(&self) -> bool {
+        self.allowed.is_empty() && self.denied.is_empty()
+    }
+
     /// By name, and not just for want of being on the list of allowed ones.
     pub fn denies(&self, server: &ServerName) -> bool {
         let host = plain_host(server);

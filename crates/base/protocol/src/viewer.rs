@@ -159,7 +159,7 @@ impl Viewer<'_> {
                 && event.kind == MEMBER
                 && event.state_key.as_deref() == Some(self.user.as_str())
         };
-        !event.is_purged()
+        !(event.is_purged() || event.is_hidden())
             && entry.audience.includes(self.user, after_commit, later.iter().any(is_join))
             || own_departure()
             || (sticks && self.memberships.last().is_some_and(is_join))

@@ -1,7 +1,7 @@
 //! The first checks on a received event: its form, its signatures and its content hash.
 //!
 //! An event that fails the first two is dropped, and one with a wrong hash or too deep a content
-//! is redacted, as is a denied server's message. The auth rules are the room's business.
+//! is redacted. The auth rules are the room's business.
 //! Large batches are checked on every core, off the async threads.
 
 use std::{
@@ -10,18 +10,13 @@ use std::{
     sync::Arc,
 };
 
-use futures::{
-    StreamExt,
-    future::{OptionFuture, join_all},
-    stream,
-};
+use futures::{StreamExt, future::join_all, stream};
 use halyard_budget::{check_tree_of_event, contain};
 use halyard_identity::{Object, cited_ids, named, nests_too_deeply, pruned};
 use halyard_model::{Error, MEMBER, Membership, Result, SignedEvent};
 use halyard_protocol::outgoing::ServerKey;
 use ruma::{
-    OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, ServerName,
-    SigningKeyAlgorithm, UserId,
+    OwnedEventId, OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, SigningKeyAlgorithm, UserId,
     room_version_rules::RoomVersionRules,
     serde::{Base64, base64::Standard},
     signatures::verify_canonical_json_bytes,
@@ -51,7 +46,7 @@ pub struct Pdu {
     pub state_key: Option<String>,
     pub prev_events: Vec<OwnedEventId>,
     pub auth_events: Vec<OwnedEventId>,
-    /// Its content is not what was signed, or is a denied server's message, so it is redacted.
+    /// Its content is not what was signed, so it is redacted.
     pub fails_hash: bool,
     /// A signer and its keys, if none of those could be had. The event is then [unchecked](Checked::unchecked).
     pub awaits: Option<String>,
@@ -149,10 +144,7 @@ impl Peers {
         let mut checked = Checked::default();
         let (room, its_rules) = (room.to_owned(), rules.clone());
         let mut sound = Vec::new();
-        let is_denied = self.denials().await;
-        for outcome in
-            self.on_cores(events, move |raw| parse(&raw, &room, &its_rules, &is_denied)).await
-        {
+        for outcome in self.on_cores(events, move |raw| parse(&raw, &room, &its_rules)).await {
             match outcome {
                 Ok(event) => sound.push(event),
                 Err(dropped) => checked.dropped.push(dropped),
@@ -183,18 +175,6 @@ impl Peers {
     ) -> Result<Pdu> {
         let mut checked = self.check_events(room, rules, vec![event]).await.settled()?;
         checked.passed.pop().ok_or_else(|| checked.dropped.remove(0).1)
-    }
-
-    /// Which servers the operator has denied by name.
-    pub async fn denials(&self) -> impl Fn(&ServerName) -> bool + use<> {
-        let policy = OptionFuture::from(self.0.policy.get().map(|read| read())).await;
-        let policy = policy.and_then(Result::ok).filter(|it| !it.denied.is_empty());
-        let peers = self.clone();
-        move |server| {
-            policy
-                .as_ref()
-                .is_some_and(|it| it.denies(server) && server != peers.identity().server_name)
-        }
     }
 
     async fn keys_for(&self, events: &[Unverified], checked: &mut Checked) -> Keys {
@@ -243,12 +223,7 @@ impl Peers {
     }
 }
 
-fn parse(
-    raw: &RawValue,
-    room: &RoomId,
-    rules: &RoomVersionRules,
-    is_denied: impl Fn(&ServerName) -> bool,
-) -> Result<Unverified, Dropped> {
+fn parse(raw: &RawValue, room: &RoomId, rules: &RoomVersionRules) -> Result<Unverified, Dropped> {
     check_tree_of_event(raw.get()).map_err(|error| (None, error))?;
     let mut object = Object::parse(raw.get()).map_err(|error| (None, error))?;
     // Nothing vouches for it, so it is neither kept nor passed on.
@@ -267,9 +242,7 @@ fn parse(
     let signers_of = |event: &Object| event.signers(rules).map_err(|it| malformed(it.to_string()));
     let mut signers = signers_of(&object)?;
     let is_whole = object.is_whole().ok_or_else(|| malformed("the event has no hash".into()))?;
-    // State and redactions must act here as they do elsewhere.
-    let is_message = fields.state_key.is_none() && fields.kind != "m.room.redaction";
-    let fails_hash = !is_whole || is_message && is_denied(fields.sender.server_name());
+    let fails_hash = !is_whole;
     if fails_hash || is_too_deep(&object) {
         let pruned = pruned(&object, rules).filter(|it| !is_too_deep(it));
         let pruned = pruned.ok_or_else(|| {

@@ -135,8 +135,12 @@ impl Peers {
     }
 
     pub async fn admit(&self, server: &ServerName) -> Result<()> {
-        let Some(read) = self.0.policy.get() else { return Ok(()) };
-        read().await?.admit(server)
+        self.policy().await?.admit(server)
+    }
+
+    pub async fn policy(&self) -> Result<Arc<ServerPolicy>> {
+        let Some(read) = self.0.policy.get() else { return Ok(Arc::default()) };
+        read().await
     }
 
     pub fn identity(&self) -> &Identity {

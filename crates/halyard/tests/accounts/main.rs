@@ -46,7 +46,7 @@ impl Stage {
     }
 
     async fn launch(launch: Launch) -> Result<Self> {
-        let remotes = Remotes::start(&["far.test"]).await?;
+        let remotes = Remotes::start(&["far.test", "near.test"]).await?;
         let server = launch.start(&remotes).await?;
         let ann = server.homeserver.register("ann").await?;
         let bob = server.homeserver.register("bob").await?;

@@ -670,6 +670,25 @@ async fn many_accounts_with_slow_rules_hold_up_nobody_elses_push() -> Result<()>
 }
 
 #[tokio::test]
+async fn a_denied_servers_message_is_not_pushed_as_news_or_when_it_comes_late() -> Result<()> {
+    let (mut gateway, stage) = Gateway::with_stage(Topology::Serve).await?;
+    let (far, near, room) = (&stage.far, stage._remotes.get("near.test")?, &stage.room().await?);
+    let (fay, ned) = (&far.user("fay"), &near.user("ned"));
+    far.join(room, fay).await?;
+    near.join(room, ned).await?;
+    stage.bob.post("/pushers/set", pusher("phone")).await?;
+    stage.server.admin(&["servers", "deny", "near.test"]).await?;
+    for is_late in [false, true, false] {
+        let spam = near.build(room, Draft::message(ned, "spam")).await?;
+        far.set_hidden(room, &spam, is_late)?;
+        let reply = far.send(room, Draft::message(fay, "reply")).await?;
+        far.deliver(room, &[spam]).await?;
+        assert_eq!(gateway.next().await?["event_id"], reply);
+    }
+    Ok(())
+}
+
+#[tokio::test]
 async fn an_invite_from_another_server_is_pushed_with_its_names_and_its_membership() -> Result<()> {
     let (mut gateway, stage) = Gateway::with_stage(Topology::Serve).await?;
     let (far, fay) = (&stage.far, &stage.far.user("fay"));

@@ -14,6 +14,7 @@ mod receiving;
 mod removals;
 mod sending;
 mod serving;
+mod shut_out;
 mod sticky;
 mod taking_over;
 mod undone;

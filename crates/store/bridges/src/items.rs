@@ -96,7 +96,7 @@ impl Owed {
         let extra = match &unsigned.extra {
             Extra::PrevSender(sender) => json_bytes(sender),
             Extra::Sticky(_) => ENVELOPE_BYTES,
-            Extra::None | Extra::StrippedState(_) => 0,
+            Extra::None | Extra::StrippedState(_) | Extra::ShutOut => 0,
         };
         let bytes = event.bytes() - ENVELOPE_BYTES + names + extra;
         Self::new(Item::Event(room.to_owned(), id.clone()), bytes)
@@ -148,7 +148,7 @@ pub fn of_room(
 
     // The keys whose current event comes later in the timeline, and those for which it is sent.
     let (mut owed, mut passed, mut reached) = (Vec::new(), HashSet::new(), HashSet::new());
-    for shown in commit.timeline.iter().rev().filter(|shown| !shown.backfill) {
+    for shown in commit.timeline.iter().rev().filter(|it| !it.backfill && !it.event.is_hidden()) {
         let is_seen = follows && interest.sees(bridge, &shown.audience, &is_joined);
         let is_sent = shown.event.slot().map_or(is_seen, |key| {
             let is_seen = is_seen || is_own(&key);

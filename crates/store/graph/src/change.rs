@@ -99,6 +99,7 @@ impl Graph<'_> {
         }
         change.gap &= change.timeline.iter().any(|entry| !entry.backfill);
         change.late_news = self.late_news.clone();
+        change.late_news.retain(|id| self.author_if_hidden(id).is_none());
         let redacted = self.redacted.iter().unique();
         // Clients may hold an outlier already, as state.
         let is_known = |event: &&EventNo| **event <= self.last_event_at_start;
@@ -255,6 +256,7 @@ impl Graph<'_> {
             (_, Some(previous)) if pdu.membership.is_some() => {
                 Extra::PrevSender(previous.pdu.fields.sender.clone())
             }
+            _ if self.is_hidden(node) => Extra::ShutOut,
             _ => pdu.sticky().map_or(Extra::None, Extra::Sticky),
         };
         Event {

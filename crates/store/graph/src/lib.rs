@@ -37,6 +37,7 @@ mod restrictions;
 mod rules;
 mod seal;
 mod serve;
+mod shut_out;
 mod sides;
 mod status;
 mod storage;

@@ -146,6 +146,7 @@ impl Graph<'_> {
         if matches!(source, Source::Transaction) && request.events.len() > 1 {
             self.audience_bytes = MAX_BRANCH_AUDIENCE_BYTES;
         }
+        let unshown = self.unshown(request);
         // First, since the batch's other events may rest on these.
         let mut due = self.take_copies(&batch, source);
         due.extend(impostors.iter().filter_map(|it| self.disown(it)));
@@ -172,6 +173,7 @@ impl Graph<'_> {
             self.restore_original(copy, &mut intake);
         }
         self.end_intake(&mut intake);
+        self.hide_shut_out(request, unshown);
         if is_join || matches!(source, Source::Handshake) {
             request.events.iter().try_for_each(|event| self.require_accepted(event, &rejected))?;
         }

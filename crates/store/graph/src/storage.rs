@@ -230,6 +230,8 @@ pub struct Caveats {
     pub(crate) is_past: bool,
     /// It is a redaction whose sender lacked the power in current state when it came.
     pub(crate) is_powerless: bool,
+    /// It is a message of a server that was [shut out](crate::shut_out) when it came.
+    pub(crate) is_hidden: Added<(), 7>,
 }
 
 /// Kept for an event whose state is a claim, comes from one, or was loosened later. That state does not say who may read it.

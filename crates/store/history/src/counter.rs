@@ -54,6 +54,9 @@ impl<'a> Counter<'a> {
     }
 
     pub fn count(&mut self, txn: &mut Txn, TimelineEvent { event, audience, .. }: &TimelineEvent) {
+        if event.is_hidden() {
+            return;
+        }
         let (mut alert, may_notify) = self.describe(txn, event);
         let (sender, is_local) = (&event.sender, event.sender.server_name() == self.server_name);
         // A new name or avatar goes to all of a user's rooms, which they have not thereby read.
@@ -146,6 +149,9 @@ impl<'a> Counter<'a> {
     /// Counts an event that came pruned as it now reads, under the number that it has. It stays in the
     /// main timeline, whose marks are the ones that may have passed it.
     pub fn recount(&mut self, txn: &mut Txn, stored: &Stored, whole: &Event) {
+        if whole.is_hidden() {
+            return self.withdraw(txn, stored);
+        }
         let Some(was) = alert_of(txn, self.room, stored) else { return };
         let (Alert { traits, named, watches, .. }, _) = self.describe(txn, whole);
         self.amend(txn, was.clone(), Alert { traits, named, watches, ..was });

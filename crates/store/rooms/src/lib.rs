@@ -22,6 +22,7 @@ mod purging;
 mod queries;
 mod redacted_state;
 mod redacting;
+mod shut_out;
 mod shutting;
 mod tables;
 mod traffic;
@@ -97,6 +98,8 @@ pub fn register(builder: &mut Builder, server: Server) {
         .query(query(&server, gaps::read_questions))
         .query(query(&server, absence::read_absence))
         .query(query(&server, unsent::read_if_redacted))
+        .query(query(&server, shut_out::find))
+        .slow_command(command(&server, shut_out::show))
         .query(query(&server, queries::find_unknown));
 }
 

@@ -73,13 +73,10 @@ impl Graph<'_> {
             }
         });
         let request = ReceiveEvents {
-            room: self.room.into(),
-            borrowers: Vec::new(),
             unchecked: unchecked.collect(),
             events: events.into_iter().map(|event| event.signed).collect(),
             outliers: outliers.into_iter().map(|event| event.signed).collect(),
-            state_before: Vec::new(),
-            source: Source::Transaction,
+            ..ReceiveEvents::new(self.room.into(), Source::Transaction)
         };
         let batch = Batch::new(self, &request);
         let mut intake = Intake::new(self, &batch, &request.source);

@@ -232,15 +232,8 @@ impl History {
 
     /// These events, as a transaction brings them.
     pub fn push(&self, events: &[&OwnedEventId]) -> ReceiveEvents {
-        ReceiveEvents {
-            room: self.room.clone(),
-            events: events.iter().map(|event| self.signed(event)).collect(),
-            outliers: Vec::new(),
-            state_before: Vec::new(),
-            borrowers: Vec::new(),
-            unchecked: Vec::new(),
-            source: Source::Transaction,
-        }
+        let events = events.iter().map(|event| self.signed(event)).collect();
+        ReceiveEvents { events, ..ReceiveEvents::new(self.room.clone(), Source::Transaction) }
     }
 
     /// Adds the state before `event` to a request, as if its parents could not be fetched.

@@ -1,6 +1,6 @@
 """Nothing that a server writes after it was denied notifies our users.
 
-Near denies bad.test. Mal of that server speaks, and the owner, on a third server, replies. Mal's message is stored without content, and
+Near denies bad.test. Mal of that server speaks, and the owner, on a third server, replies. The fault is that Mal's message
 counts as unread for Ann beside the reply. With `--control` he says nothing.
 """
 

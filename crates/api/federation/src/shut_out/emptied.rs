@@ -1,0 +1,123 @@
+//! The denied servers' messages that are stored without their content, as they were before format 7.
+//!
+//! A server that fetched such a copy from us would keep it for good. So we first get a whole one from
+//! another server of the room.
+
+use std::{collections::BTreeSet, sync::LazyLock, time::Duration};
+
+use futures::{StreamExt, future::ready, stream};
+use halyard_http::Services;
+use halyard_identity::{pruned, rules_of};
+use halyard_model::{Error, Result, SignedEvent};
+use halyard_peers::Pdu;
+use halyard_protocol::rooms::{FindStripped, ReadRoomVersion, ReceiveEvents};
+use quick_cache::sync::Cache;
+use ruma::{
+    OwnedEventId, OwnedServerName, RoomId, ServerName, api::federation::event::get_event,
+    room_version_rules::RoomVersionRules,
+};
+use tokio::time::Instant;
+
+use super::{HIDDEN_FROM, author_of_message};
+use crate::{
+    originals::{ONE_EVENT, offer_copies},
+    room::{not_resident, servers},
+};
+
+const SERVERS_ASKED: usize = 4;
+const EVENTS_AT_ONCE: usize = 16;
+/// No further event is asked for after this, since a server waits.
+const MAX_ASKING_TIME: Duration = Duration::from_secs(5);
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(30);
+
+/// When each event was asked for, unless it was found. Servers that have all emptied it would otherwise
+/// ask each other in a circle.
+static ASKED: LazyLock<Cache<OwnedEventId, Instant>> = LazyLock::new(|| Cache::new(4096));
+
+/// Until a room can store the mark, this is how the messages of these servers are kept from our users.
+pub async fn empty(
+    services: &Services,
+    request: &mut ReceiveEvents,
+    denied: &BTreeSet<OwnedServerName>,
+) -> Result<()> {
+    if denied.is_empty() {
+        return Ok(());
+    }
+    let rules = rules(services, &request.room).await?;
+    for event in request.events.iter_mut().chain(&mut request.outliers) {
+        if author_of_message(event).is_some_and(|server| denied.contains(&server)) {
+            let copy = event.pdu.parse().ok().and_then(|whole| pruned(&whole, &rules));
+            event.pdu = copy.ok_or_else(|| Error::bad_json("an event cannot be pruned"))?.to_json();
+        }
+    }
+    Ok(())
+}
+
+async fn rules(services: &Services, room: &RoomId) -> Result<RoomVersionRules> {
+    let version = services.read(ReadRoomVersion { room: room.into() }).await?;
+    rules_of(&version.ok_or_else(|| not_resident(room))?)
+}
+
+#[derive(Default)]
+pub struct Refilled {
+    /// The room has more content than before.
+    pub has_changed: bool,
+    /// Another server has, or may have, content that the room still lacks.
+    pub is_unfinished: bool,
+}
+
+/// Seeks the content of those emptied messages that are about to be served to `asker`.
+pub async fn refill(
+    services: &Services,
+    room: &RoomId,
+    asker: &ServerName,
+    served: &[SignedEvent],
+) -> Result<Refilled> {
+    let policy = services.peers.policy().await?;
+    let is_emptied = |event: &&SignedEvent| {
+        !policy.denied.is_empty()
+            && author_of_message(event).is_some_and(|server| policy.denies(&server))
+            && Pdu::is_pruned(&event.pdu.to_raw())
+            && ASKED.get(&event.id).is_none_or(|then| then.elapsed() > ASK_AGAIN_AFTER)
+    };
+    let events = Vec::from_iter(served.iter().filter(is_emptied).map(|event| event.id.clone()));
+    if events.is_empty() {
+        return Ok(Refilled::default());
+    }
+    let events = services.read(FindStripped { room: room.into(), events }).await?;
+    let (mut others, rules) = (servers(services, room).await?, rules(services, room).await?);
+    others.retain(|it| it != asker && *it != services.server_name && policy.admit(it).is_ok());
+    others.truncate(SERVERS_ASKED);
+
+    let (began, due) = (Instant::now(), events.len());
+    let asking = stream::iter(events).take_while(|_| ready(began.elapsed() < MAX_ASKING_TIME));
+    let asking = asking.map(|event| whole_copy(services, room, &rules, &others, event));
+    let answers: Vec<_> = asking.buffer_unordered(EVENTS_AT_ONCE).collect().await;
+    let is_cut_short = answers.len() < due;
+    let copies = Vec::from_iter(answers.into_iter().flatten());
+    let has_copies = !copies.is_empty();
+    if services.cluster.format() < HIDDEN_FROM {
+        return Ok(Refilled { has_changed: false, is_unfinished: is_cut_short || has_copies });
+    }
+    offer_copies(services, room, copies).await?;
+    Ok(Refilled { has_changed: has_copies, is_unfinished: is_cut_short })
+}
+
+/// The first that any of `servers` gives.
+async fn whole_copy(
+    services: &Services,
+    room: &RoomId,
+    rules: &RoomVersionRules,
+    servers: &[OwnedServerName],
+    event: OwnedEventId,
+) -> Option<SignedEvent> {
+    ASKED.insert(event.clone(), Instant::now());
+    let ask = async |server: OwnedServerName| {
+        let request = get_event::v1::Request::new(event.clone());
+        let copy = services.peers.send_within(&server, request, ONE_EVENT).await.ok()?.pdu;
+        let copy = services.peers.check_event(room, rules, copy).await.ok()?;
+        (copy.signed.id == event && !copy.fails_hash).then_some(copy.signed)
+    };
+    let answers = stream::FuturesUnordered::from_iter(servers.iter().cloned().map(ask));
+    answers.filter_map(ready).next().await.inspect(|_| _ = ASKED.remove(&event))
+}
