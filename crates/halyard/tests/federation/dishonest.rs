@@ -192,3 +192,23 @@ async fn the_version_that_an_inviter_claimed_does_not_outlast_the_join() -> Resu
     assert_eq!(s.alice.state_id(&room, "m.room.power_levels", "").await?, levels);
     Ok(())
 }
+
+/// `base <- {closing, Sam joins <- Sam renames} <- merge`
+#[tokio::test]
+async fn a_kick_in_a_members_name_is_reported_to_the_operator() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let rule = json!({ "join_rule": "invite" });
+    let closing = s.alice.set_state(&s.room, "m.room.join_rules", "", rule).await?;
+    let sam = s.far.user("sam");
+    let join = s.withheld(Draft::join(&sam), &s.base).await?;
+    let renamed = json!({ "membership": "join", "displayname": "Sam" });
+    let again = s.withheld(Draft::state(&sam, "m.room.member", &sam, renamed), &join).await?;
+    s.far.send(&s.room, Draft::message(FAY, "merge").after([&closing, &again])).await?;
+
+    let reports = async || s.server.admin(&["reports", "list"]).await;
+    crate::until(async || Ok(!reports().await?.is_empty())).await?;
+    let report: serde_json::Value = serde_json::from_str(&reports().await?)?;
+    assert_eq!(report["room"], s.room);
+    assert!(report["reason"].to_string().contains(&s.alice.user_id), "{report}");
+    Ok(())
+}

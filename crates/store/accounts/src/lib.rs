@@ -60,6 +60,7 @@ use halyard_partition::Builder;
 pub use introductions::{IntroduceDevices, ResendDevices};
 pub use profile_sync::{note_newcomers, note_returned};
 pub use quota::register as register_quota;
+pub use reports::report_to_operator;
 pub use room_settings::FollowUpgrade;
 use ruma::ServerName;
 

@@ -6,7 +6,7 @@ use halyard_protocol::reports::{
     CloseReport, FileLeftReport, FileReport, FileReportLater, Filed, ListReports, REPORTS,
     ReadReport, Report,
 };
-use ruma::{OwnedUserId, UserId};
+use ruma::{OwnedUserId, RoomId, UserId, owned_user_id};
 use serde::{Deserialize, Serialize};
 
 const OPEN: Table<(String, u64), Filed> = Table::new(TableNo::Reports).undoable();
@@ -57,6 +57,14 @@ fn leave(txn: &mut Txn, FileReportLater(report): FileReportLater) -> Result<()> 
     count(txn, (report.reporter.as_str(), &report.reporter), now_ms(), 0, MOST_A_DAY)?;
     txn.enqueue(&HandInReport(FileLeftReport(report)));
     Ok(())
+}
+
+/// Tells the operator of what the server has done by itself in a room. An open report is not repeated for a day.
+pub fn report_to_operator(txn: &mut Txn, room: &RoomId, reason: String) {
+    let reporter = owned_user_id!("@halyard:halyard.invalid");
+    let (reason, room) = (Some(reason), Some(room.to_owned()));
+    let report = Report { reporter, reason, event: None, room, user: None };
+    txn.enqueue(&HandInReport(FileLeftReport(report)));
 }
 
 fn of_the_day(txn: &Txn, key: (&str, &UserId), ts: u64) -> Vec<(u64, u64)> {

@@ -43,6 +43,8 @@ pub struct Change {
     pub contested: Option<Contested>,
     /// Members whom their own server may have taken to be out of the room, while we did not.
     pub lapsed: BTreeSet<OwnedUserId>,
+    /// The [intruders](crate::intruders) that it has kicked, each after the member in whose name it did so.
+    pub kicked: Vec<(OwnedUserId, OwnedUserId)>,
     /// It began here, so no other server has known of it for longer.
     pub is_ours: bool,
 }
@@ -86,6 +88,8 @@ impl Graph<'_> {
             if ours {
                 outgoing.push(node.clone());
                 change.departing.extend(self.departing_server(&node));
+                let kicked = node.pdu.member().filter(|_| shown == Shown::Never);
+                change.kicked.extend(kicked.map(|it| (node.pdu.fields.sender.clone(), it.into())));
             }
             if shown == Shown::Never || node.is_purged() {
                 continue;

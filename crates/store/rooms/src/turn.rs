@@ -1,12 +1,14 @@
 //! One command's turn at a room: opens its graph, and commits what was added to it.
 
+use std::collections::BTreeSet;
+
 use halyard_accounts::{IntroduceDevices, ResendDevices};
 use halyard_graph::{Change, EventNo, Graph, Head, Server};
 use halyard_history::{HistoryMemo, RedactedKeys, RoomChange};
 use halyard_model::{Delta, Error, Membership, Result, TimelineEvent, now_ms};
 use halyard_partition::Txn;
 use halyard_protocol::{push::SetWatches, rooms::Walk};
-use ruma::{OwnedEventId, RoomId, RoomVersionId, ServerName, UserId};
+use ruma::{OwnedEventId, OwnedUserId, RoomId, RoomVersionId, ServerName, UserId};
 
 use crate::{
     cache::{CachedRows, RoomCache},
@@ -319,9 +321,11 @@ impl<'a> Turn<'a> {
             addressed,
             contested,
             lapsed: _,
+            kicked,
             is_ours: _,
             late_news,
         } = change;
+        self.report_kicks(kicked);
         contested.into_iter().for_each(|it| contested::note(self.txn, self.room, it));
         if is_federated {
             invites::forget_arrived(self.txn, self.room, &deltas);
@@ -350,6 +354,22 @@ impl<'a> Turn<'a> {
             halyard_outgoing::send_pdus(self.txn, vec![server], events);
         }
         dropped
+    }
+
+    /// No timeline of ours shows such a kick, and its sender has not asked for it. The report names no intruder,
+    /// so that a flood of them makes only one.
+    fn report_kicks(&mut self, kicked: Vec<(OwnedUserId, OwnedUserId)>) {
+        let mut senders = BTreeSet::new();
+        for (sender, intruder) in kicked {
+            tracing::warn!(room = %self.room, %intruder, %sender, "kicked an intruder in a member's name");
+            senders.insert(sender);
+        }
+        for sender in senders {
+            let reason = format!(
+                "Someone joined under rules that no longer applied, and was kicked in the name of {sender}"
+            );
+            halyard_accounts::report_to_operator(self.txn, self.room, reason);
+        }
     }
 
     /// An invite counts too, unless we have just made it: others encrypt for the invitee before it
