@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use halyard_model::PartitionId;
-use halyard_sim::{Dialect, Method, Topology, kill};
+use halyard_sim::{Dialect, Draft, Method, Topology, kill};
 use nix::{sys::signal::Signal, unistd::Pid};
 use serde_json::{Value, json};
 use tokio::time::timeout;
@@ -63,30 +63,64 @@ async fn they_are_announced_although_their_server_does_not_repeat_them() -> Resu
     new_keys_in_an_outage(false).await
 }
 
+/// Synapse never repeats what got 202, so the spool is the only copy.
+#[tokio::test]
+async fn what_got_202_survives_a_crash_of_every_node() -> Result<()> {
+    let mut stage = Stage::start(Topology::Cluster { log: 1, store: 6, relay: 0, sync: 1 }).await?;
+    let encryption = json!({ "algorithm": "m.megolm.v1.aes-sha2" });
+    let tip = stage.alice.set_state(&stage.room, "m.room.encryption", "", encryption).await?;
+    let said = stage.withheld(Draft::message(FAY, "spooled"), &tip).await?;
+    let mut body = new_keys(&stage);
+    body["pdus"] = json!([stage.json(&said).await?]);
+    let mut syncer = stage.alice.syncer(Dialect::StateAfter, false);
+    syncer.sync().await?;
+
+    let stores = stores_of_room(&stage).await?;
+    stores.iter().try_for_each(|pid| kill(*pid, Signal::SIGSTOP))?;
+    assert_eq!(send_once(&stage, &body).await?, 202);
+    stage.server.restart().await?;
+
+    let arrived = async {
+        let (mut has_message, mut has_keys) = (false, false);
+        while !(has_message && has_keys) {
+            let answer = syncer.poll(Duration::from_secs(1)).await?;
+            has_message |= answer["rooms"].to_string().contains(&said);
+            has_keys |= answer["device_lists"]["changed"] == json!([FAY]);
+        }
+        Ok(())
+    };
+    timeout(PATIENCE, arrived).await?
+}
+
+async fn stores_of_room(stage: &Stage) -> Result<Vec<Pid>> {
+    let (nodes, placement) = (stage.server.nodes()?, placement(stage).await?);
+    let stores = nodes.iter().filter(|it| stores_of(&placement, &stage.room).contains(&it.name));
+    Ok(stores.map(|it| Pid::from_raw(it.pid as i32)).collect())
+}
+
+/// Returns the status.
+async fn send_once(stage: &Stage, body: &Value) -> Result<u16> {
+    let path = "/_matrix/federation/v1/send/keys";
+    let signed = stage.far.authorization(&Method::PUT, path, Some(body))?;
+    let url = format!("{}{path}", stage.server.homeserver.urls()[0].trim_end_matches('/'));
+    let client = reqwest::Client::builder().no_proxy().build()?;
+    let once = client.put(url).header("authorization", signed).body(body.to_string());
+    Ok(timeout(PATIENCE, once.send()).await??.status().as_u16())
+}
+
 async fn new_keys_in_an_outage(is_repeated: bool) -> Result<()> {
     let stage = Stage::start(Topology::Cluster { log: 1, store: 6, relay: 0, sync: 1 }).await?;
     let encryption = json!({ "algorithm": "m.megolm.v1.aes-sha2" });
     stage.alice.set_state(&stage.room, "m.room.encryption", "", encryption).await?;
     let mut syncer = stage.alice.syncer(Dialect::StateAfter, false);
     syncer.sync().await?;
-    let nodes = stage.server.nodes()?;
-    let placement = placement(&stage).await?;
-    let stores =
-        nodes.iter().filter(|node| stores_of(&placement, &stage.room).contains(&node.name));
-    let signal_all =
-        |signal| stores.clone().try_for_each(|it| kill(Pid::from_raw(it.pid as i32), signal));
-
-    let body = new_keys(&stage);
-    let path = "/_matrix/federation/v1/send/keys";
-    let signed = stage.far.authorization(&Method::PUT, path, Some(&body))?;
-    let url = format!("{}{path}", stage.server.homeserver.urls()[0].trim_end_matches('/'));
-    let client = reqwest::Client::builder().no_proxy().build()?;
-    let once = client.put(url).header("authorization", signed).body(body.to_string());
+    let (stores, body) = (stores_of_room(&stage).await?, new_keys(&stage));
+    let signal_all = |signal| stores.iter().try_for_each(|pid| kill(*pid, signal));
 
     signal_all(Signal::SIGSTOP)?;
-    let stored = timeout(PATIENCE, once.send()).await;
+    let stored = send_once(&stage, &body).await;
     signal_all(Signal::SIGCONT)?;
-    assert_eq!(stored??.status(), 202);
+    assert_eq!(stored?, 202);
 
     if !is_repeated {
         let announced = async {
