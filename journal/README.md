@@ -152,6 +152,7 @@ became of each decision.
 | [Filling gaps in a timeline](filling-gaps-in-a-timeline.md) | Paging back fetches into any gap | Gaps stand. Their order and fetching are [replaced](placing-late-events.md) |
 | [Placing late events](placing-late-events.md) | A late event goes before the earliest deeper hole, and an errand fills holes | Stands |
 | [Passing holes](passing-holes.md) | A hole is a barrier until it is made passable, and a count in the totals tells sync of late events | Stands |
+| [Hiding a shut-out server's messages](hiding-shut-out-messages.md) | They are stored whole, with one mark that every reader obeys | Stands |
 | [No news around a hole](no-news-around-a-hole.md) | What a hole may lead to is never listed in that hole's commit | Stands |
 | [Invites that overtake](invites-that-overtake.md) | An early invite is held | Stands |
 | [An inbox without clocks](an-inbox-without-clocks.md) | What gets 200 is stored with what it awaits, and a handshake is a numbered row | Stands |

@@ -12,6 +12,8 @@ A model-run load forked rooms and withheld parts of their history. It reported r
 | Three messages followed their descendants | They came as news for a side branch, while a withheld event hid that they also led to a shown one | [A limit of Matrix](bugs/history/an-ancestor-comes-late.md#it-is-synced-after-a-descendant). The checker excuses it only if a device synced them, and none had |
 | A sync lacked two messages that `/messages` later had | They rested on a claimed state, and were dated some milliseconds after the reader's leave, which they had crossed. Paging asked their author, who confirmed the state | A limit of Matrix: until then only the date speaks against [a false claim](claimed-state.md) |
 
+The limit also covers history from before our join that is sent again, if a fast clock has dated it after that join. It then looks like a message that crossed the join, which must be synced.
+
 ## The rule
 
 Nothing can be listed inside a commit, since a token may name any place in it. So **no commit has news on both sides of something that may be listed later.**

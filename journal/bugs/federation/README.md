@@ -132,7 +132,7 @@
 | [An outvoted clock still dated rooms and judged keys](an-outvoted-clock-still-counted.md) | Independent test of clients and connectors | Fixed |
 | [An outvoted clock came back once another node was down](an-outvoted-clock-came-back.md) | Independent test of clients and connectors | Fixed |
 | [Denied messages hid earlier history from other servers](denied-messages-hid-earlier-history.md) | Model-run test of the latest fixes | Fixed |
-| [A denied server's emptied message still notifies](a-denied-message-notifies.md) | Model's reading of that fix | Open |
+| [A denied server's emptied message still notifies](a-denied-message-notifies.md) | Model's reading of that fix | Fixed |
 | [A denied server's message was served empty too soon](a-denied-message-was-served-empty-too-soon.md) | Independent test of the last fixes | Fixed |
 | [A flood stepped over a small disk's reserve](a-flood-stepped-over-the-reserve.md) | Project's own tests, on an optimized build | Fixed |
 | [A sealed message kept our later events from Synapse](a-sealed-message-hid-our-join.md) | Random honest use | Fixed |
