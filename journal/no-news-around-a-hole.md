@@ -33,6 +33,9 @@ Listing such news as late takes nothing from sync, which is `limited` at that ho
 The split had an exception: an event that fails on a claimed state keeps its place only in a commit that builds on it. Now the sync node always splits, and
 offers what got no place again with the rest. Otherwise that event would be a hole, and backfill would show what had soft-failed.
 
+The load then found a fault of any split, in two rooms of about 330. The store knows that an event is late by the hole that it leads to, and the older part came without that hole. So its
+events were synced after their descendants. Now all that leads to a known hole goes first, in one part. It is still halved if the store refuses it as too large.
+
 A hidden event that may be listed later leaves no gap in sync, so the news around it must stay news. There the store refuses the commit, as it did for an event without its key.
 
 ## What the random test found next

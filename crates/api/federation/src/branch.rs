@@ -283,36 +283,64 @@ impl Branch {
         }
     }
 
-    /// Takes out the outliers and the older half of the events, which cites none of the rest.
-    pub fn split_off_older(&mut self) -> Option<Self> {
+    /// The older half of the events, which cites none of the rest.
+    pub fn older_half(&self) -> Vec<OwnedEventId> {
         let mut order = self.parents_first();
         // Each part must have an event that was not offered before, or this would never end.
         let untried = order.iter().positions(|id| !self.carried.contains(id)).collect_vec();
-        order.truncate(*untried.get(untried.len() / 2).filter(|_| untried.len() > 1)?);
-        self.split_off(order)
+        order.truncate(if untried.len() > 1 { untried[untried.len() / 2] } else { 0 });
+        order
     }
 
-    /// Takes out the outliers and the events that may lie behind the newest gap. In one commit with that
-    /// gap they would be listed as late, and so never be unread.
-    pub fn split_off_before_gap(&mut self) -> Option<Self> {
+    /// The events that may lie behind the newest gap. In one commit with that gap they would be listed as
+    /// late, and so never be unread.
+    pub fn before_gap(&self) -> Vec<OwnedEventId> {
         let depth = |event: &Pdu| event.signed.pdu.parse::<Moment>().map_or(0, |it| it.depth);
         let bridged = self.state_before.keys().filter_map(|id| self.event(id));
-        let gap =
-            bridged.filter(|event| !self.is_history(event)).map(depth).max()?.checked_sub(1)?;
+        let Some(gap) = bridged.filter(|event| !self.is_history(event)).map(depth).max() else {
+            return Vec::new();
+        };
         let (mut older, mut newer) = (Vec::new(), HashSet::new());
         for id in self.parents_first() {
-            let event = self.event(&id)?;
+            let (_, event) = &self.events[&id];
             let mut cited = event.prev_events.iter().chain(&event.auth_events);
-            match depth(event) < gap && !cited.any(|id| newer.contains(id)) {
+            match depth(event) < gap.saturating_sub(1) && !cited.any(|id| newer.contains(id)) {
                 true => older.push(id),
                 false => _ = newer.insert(id),
             }
         }
-        older.retain(|id| !self.placed.contains(id) && !self.carried.contains(id));
-        self.split_off(older)
+        older.retain(|id| self.is_untried(id));
+        older
     }
 
-    fn split_off(&mut self, order: Vec<OwnedEventId>) -> Option<Self> {
+    fn is_untried(&self, id: &EventId) -> bool {
+        !self.placed.contains(id) && !self.carried.contains(id)
+    }
+
+    /// The room knows that an event is late only if it comes together with the hole that it leads to. So if
+    /// `older` has such an event, all that leads to one of these `holes` goes first instead. `None` if that
+    /// is everything.
+    pub fn keeping_late_together(
+        &self,
+        older: Vec<OwnedEventId>,
+        mut holes: Vec<OwnedEventId>,
+    ) -> Option<Vec<OwnedEventId>> {
+        let mut late = HashSet::new();
+        while let Some(id) = holes.pop() {
+            if let Some(event) = self.event(&id).filter(|_| late.insert(id.clone())) {
+                holes.extend(event.prev_events.iter().chain(&event.auth_events).cloned());
+            }
+        }
+        late.retain(|id| self.is_untried(id));
+        if !older.iter().any(|id| late.contains(id)) {
+            return Some(older);
+        }
+        let has_rest = self.events.keys().any(|id| self.is_untried(id) && !late.contains(id));
+        has_rest.then(|| self.parents_first().into_iter().filter(|id| late.contains(id)).collect())
+    }
+
+    /// Takes out the outliers and these events, which cite none of the rest.
+    pub fn split_off(&mut self, order: Vec<OwnedEventId>) -> Option<Self> {
         if order.is_empty() {
             return None;
         }

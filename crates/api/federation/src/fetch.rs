@@ -15,9 +15,12 @@ use std::{collections::HashSet, time::Duration};
 
 use futures::{StreamExt, TryStreamExt, future::join_all, stream};
 use halyard_http::{Quotas, Services};
-use halyard_model::{Error, Membership, Result};
+use halyard_model::{Cursor, Error, Membership, Position, Result};
 use halyard_peers::{Checked, Limits, Pdu};
-use halyard_protocol::rooms::{FindUnknown, Received, Source};
+use halyard_protocol::{
+    gaps::ReadHoles,
+    rooms::{FindUnknown, Received, Source},
+};
 use itertools::Itertools;
 use ruma::{
     EventId, OwnedEventId, OwnedRoomId, OwnedServerName, UserId,
@@ -45,6 +48,7 @@ const MAX_STEP_TIME: Duration = Duration::from_secs(5);
 const MAX_BRANCH_BYTES: usize = 112 << 20;
 const MAX_FETCH_TIME: Duration = Duration::from_secs(300);
 const MAX_GAPS: usize = 50;
+const MAX_HOLES_COMPARED: u32 = 1000;
 const MAX_LATE_REMOVALS: usize = 50;
 /// Giving up on one event can open a gap before another, which takes a further round.
 const MAX_ROUNDS: usize = 6;
@@ -107,7 +111,8 @@ impl Fetch<'_> {
                 return Ok(Vec::new());
             }
             if self.is_news
-                && let Some(older) = branch.split_off_before_gap()
+                && let Some(older) = self.first_part(branch, branch.before_gap()).await?
+                && let Some(older) = branch.split_off(older)
             {
                 return Box::pin(self.in_turn(older, branch)).await;
             }
@@ -122,7 +127,9 @@ impl Fetch<'_> {
                     (parents, outliers, tips)
                 }
                 Err(error @ Error::Refused { status: 413, .. }) if self.is_news => {
-                    let older = branch.split_off_older().ok_or(error)?;
+                    let older = self.first_part(branch, branch.older_half()).await?;
+                    let older = older.unwrap_or_else(|| branch.older_half());
+                    let older = branch.split_off(older).ok_or(error)?;
                     return Box::pin(self.in_turn(older, branch)).await;
                 }
                 Err(error) => {
@@ -148,6 +155,27 @@ impl Fetch<'_> {
             }
         }
         Err(Error::invalid_param("The events' history cannot be completed"))
+    }
+
+    /// What to commit first, where that would be `older` if the room had no holes.
+    async fn first_part(
+        &self,
+        branch: &Branch,
+        older: Vec<OwnedEventId>,
+    ) -> Result<Option<Vec<OwnedEventId>>> {
+        if older.is_empty() {
+            return Ok(None);
+        }
+        let holes = self.services.read(ReadHoles {
+            room: self.room.clone(),
+            after: Cursor::START,
+            before: Cursor::end_of(Position(u64::MAX)),
+            backwards: true,
+            limit: MAX_HOLES_COMPARED,
+            also_purged: true,
+        });
+        let holes = holes.await?.into_iter().map(|hole| hole.event).collect();
+        Ok(branch.keeping_late_together(older, holes))
     }
 
     /// Commits the two parts of a branch that cannot be one commit.

@@ -62,6 +62,23 @@ async fn a_soft_failed_event_between_two_holes_stays_hidden() -> Result<()> {
     Ok(())
 }
 
+/// `a <- b <- c <- d`, where `c` also cites `a`. Once `d` is shown, `a` and `c` come together.
+#[tokio::test]
+async fn what_comes_with_a_hole_and_leads_to_it_is_late_although_another_hole_lies_between()
+-> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let a = s.withheld(Draft::message(FAY, "a"), &s.base).await?;
+    let b = s.withheld(Draft::message(FAY, "b"), &a).await?;
+    let c = s.far.build(&s.room, Draft::message(FAY, "c").after([&a, &b])).await?;
+    [&a, &b, &c].into_iter().try_for_each(|id| s.far.set_hidden(&s.room, id, true))?;
+    s.far.send(&s.room, Draft::message(FAY, "d").after([&c])).await?;
+    let e = s.withheld(Draft::message(FAY, "e"), &c).await?;
+    s.far.deliver(&s.room, &[&a, &c, &e]).await?;
+    s.far.set_hidden(&s.room, &b, false)?;
+    assert_eq!(history(&s.alice, &s.room, 100).await?, ["a", "b", "c", "d", "e"]);
+    Ok(())
+}
+
 /// `early <- {aside, 250 messages <- join <- stay <- leave} <- merged <- rejoin`
 #[tokio::test]
 async fn a_first_stay_follows_the_history_that_a_long_split_leads_round_it_to() -> Result<()> {
