@@ -210,7 +210,8 @@ became of each decision.
 | [Splitting from Synapse](splitting-from-synapse.md) | Netsplits against other software | Stands. [Agreeing with Synapse](agreeing-with-synapse.md) found what they missed |
 | [Fuzzing by damaging valid input](fuzzing-by-damaging-valid-input.md) | Edits to valid input, not random bytes | Stands |
 | [What no server can avoid](what-no-server-can-avoid.md) | Which faults are limits of Matrix or of backups, and why | Stands |
-| [CI side by side](ci-side-by-side.md) | Stages and tests run in parallel, weighted by the cores that they need | Stands |
+| [CI side by side](ci-side-by-side.md) | Stages and tests run in parallel, weighted by the cores that they need | Replaced by the next |
+| [One pool for all tests](one-pool-for-all-tests.md) | Each test books the cores that it used before, and builds take what is left | Stands |
 | [A lived-in workload, zones, and simulators that fail](a-lived-in-workload.md) | Three million rooms, zones that are cut off, and simulators that are late or lost | Stands |
 | [An independent check of 0.4.0](an-independent-check.md) | Records of clients under faults, judged against each promise | Stands |
 | [Checking repairs at random](checking-repairs-at-random.md) | Seeded splits, rollbacks and forcing, on real processes |

@@ -1,5 +1,7 @@
 # CI side by side
 
+Replaced by [one pool for all tests](one-pool-for-all-tests.md).
+
 `.ci/run` took 43 minutes: four builds and over 60 test binaries in turn, and nine fault schedules in one test. Yet the 1,509 Rust tests
 need only 57 minutes of CPU between them, and the longest mostly wait.
 

@@ -111,6 +111,20 @@ Three later changes had no second reader. `a_limited_sync_is_made_whole_between_
 `test_a_refresh_leaves_messages_as_cheap_as_they_were` failed once because a refresh cost no fence at all. That a read of its shard came just then is inferred. It now allows that,
 and requires that the replaced token gets 401.
 
+## After 0.5.0
+
+| Test | Now |
+|---|---|
+| `retry_elsewhere_creates_two_rooms.py` | Is also played at a worker that has not served the user, and holds |
+| `merge_brings_emptied_state_back.py` | Is also played with the topic from the room's creation, and holds |
+| `briefly_paused_worker_sends_redacted_text.py` | Counts both workers before a release, where no worker is starved. It held in its one play |
+| The sleeping leader | A second test wakes it at once. That may stop twice only if a peer was still catching up |
+| `a_grant_and_a_change_with_a_silent_log` | Was run to its end, optimized: 16,012,411 states in 281 s, all safe. It runs before a release, with the other ignored tests |
+| The time bounds, Keeps polls and Contained | Are judged before a release, in every ordeal |
+
+These are still looser: the two tests that assert a missed time, the dealer's third check, the fault check's repeat of a change of keys after 202, the stalls
+that several slices excuse, a fleet's lost `origin`, and two comparisons with Synapse.
+
 ## CI's own load
 
 CI refused `77c87710` for two tests that had passed on a quicker machine. Its record kept neither's error.
