@@ -62,17 +62,22 @@ archives! {
     serve_of_0_2_0: Serve "0.2.0",
     serve_of_0_3_0: Serve "0.3.0",
     serve_of_0_4_0: Serve "0.4.0",
+    serve_of_0_5_0: Serve "0.5.0",
     killed_cluster_of_0_1_0: Cluster "0.1.0",
     killed_cluster_of_0_2_0: Cluster "0.2.0",
     killed_cluster_of_0_3_0: Cluster "0.3.0",
     killed_cluster_of_0_4_0: Cluster "0.4.0",
+    killed_cluster_of_0_5_0: Cluster "0.5.0",
     backup_of_0_1_0: Backup "0.1.0",
     backup_of_0_2_0: Backup "0.2.0",
     backup_of_0_3_0: Backup "0.3.0",
     backup_of_0_4_0: Backup "0.4.0",
+    backup_of_0_5_0: Backup "0.5.0",
     archive_of_0_4_0: Archive "0.4.0",
+    archive_of_0_5_0: Archive "0.5.0",
     unfinished_business_of_0_3_0: Unfinished "0.3.0",
     unfinished_business_of_0_4_0: Unfinished "0.4.0",
+    unfinished_business_of_0_5_0: Unfinished "0.5.0",
 }
 
 #[tokio::test]
@@ -83,6 +88,11 @@ async fn unfinished_business_in_a_backup_of_0_3_0() -> Result<()> {
 #[tokio::test]
 async fn unfinished_business_in_a_backup_of_0_4_0() -> Result<()> {
     finish_business(Kind::Backup, "0.4.0").await
+}
+
+#[tokio::test]
+async fn unfinished_business_in_a_backup_of_0_5_0() -> Result<()> {
+    finish_business(Kind::Backup, "0.5.0").await
 }
 
 #[tokio::test]
