@@ -116,13 +116,12 @@ pub fn affinity(node: &str, key: &str) -> u64 {
 impl ClusterMap {
     /// No node may write or send anything of a later format. It never falls.
     pub fn format(&self) -> Format {
-        self.added.get().map_or(Format::OLDEST_WRITTEN, |it| it.format.max(Format::OLDEST_WRITTEN))
+        self.stored_format().max(Format::OLDEST_WRITTEN)
     }
 
-    /// That in which the log's entries so far were made. It is earlier than [`Self::format`] in a map
-    /// that an earlier release wrote, until this one changes it.
+    /// That of the last finalize, or else 5, when maps began to note it. Replayed entries may be this old.
     pub fn stored_format(&self) -> Format {
-        self.added.get().map_or(Format::OLDEST_READ, |it| it.format)
+        self.added.get().map_or(Format(5), |it| it.format)
     }
 
     pub fn raise_format(&mut self, format: Format) {
@@ -130,10 +129,10 @@ impl ClusterMap {
     }
 
     pub(crate) fn edit_additions(&mut self, edit: impl FnOnce(&mut MapAdditions)) {
-        let format = self.format();
+        let format = self.stored_format();
         let (splits, last_sign_of_loss) = Default::default();
         let none = MapAdditions { format, splits, last_sign_of_loss };
-        let mut added = MapAdditions { format, ..self.added.get().cloned().unwrap_or(none) };
+        let mut added = self.added.get().cloned().unwrap_or(none);
         edit(&mut added);
         self.added = Added::new(added);
     }
