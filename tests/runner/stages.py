@@ -95,7 +95,7 @@ def lines_of(path: Path, word: str) -> list[str]:
 
 def scripts(stage: str, *, of_upgrade: bool = False, control: bool = False) -> Iterator[Job]:
     """The open issues that the manual links to, and each fixed one, again for each `# Also: ...`.
-    Those in `not_upgraded/` and `upgraded/` are the same two kinds, begun on the last release."""
+    Those in `upgraded/` begin on the last release."""
     pages = "".join(page.read_text() for page in sorted(ROOT.glob("docs/*.md")))
     links = re.findall(r'\]\(\.\./tests/known_issues/(\w+/\w+\.py)(?: "(.+?)")?\)', pages)
     holds = {" ".join(link).strip(): False for link in links}
@@ -105,6 +105,13 @@ def scripts(stage: str, *, of_upgrade: bool = False, control: bool = False) -> I
     for play, is_fixed in holds.items():
         if ("upgraded/" in play) == of_upgrade:
             yield script(stage, play + " --control" * control, holds=is_fixed or control)
+
+
+def older_release(stage: str) -> Iterator[Job]:
+    """The scripts about data of 0.4.0, which opens directly once its nodes have stopped."""
+    for path in sorted(SCRIPTS.glob("upgraded/**/*.py")):
+        if path.parent.name == "from_0_4_0" or "# Begins on 0.4.0 too." in path.read_text():
+            yield script(stage, str(path.relative_to(SCRIPTS)), holds=True)
 
 
 def last_release(stage: str) -> Iterator[Job]:
@@ -204,5 +211,6 @@ OTHER_STAGES = {
     "controls": Stage(SERVERS, partial(scripts, control=True)),
     "time_bounds": Stage(["python", "tools", "optimized"], time_bounds),
     "searches": Stage(["test_binaries"], searches),
+    "from_0_4_0": Stage([*SERVERS, "last_release"], older_release),
     "upgraded": Stage([*SERVERS, "last_release"], partial(scripts, of_upgrade=True)),
 }

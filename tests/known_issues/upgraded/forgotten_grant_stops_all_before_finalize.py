@@ -1,6 +1,6 @@
 """With every node up and every commit on a store, the cluster must serve again, at the latest after `force-recovery`.
 
-1. Release 0.4.0 (LAST_RELEASE) founds a cluster. All nodes are upgraded, and the upgrade is not finalized.
+1. The last release (LAST_RELEASE) founds a cluster. All nodes are upgraded, and the upgrade is not finalized.
 2. store-3 dies. The folders of the log nodes and of store-2 are copied. store-2 restarts, which takes a grant.
 3. All stop. The log nodes and store-2 return to the copies, and all start. Nothing was written since the copies.
 

@@ -1,8 +1,8 @@
-"""The way back after a finalize keeps later logouts, and release 0.4.0 runs on it.
+"""The way back after a finalize keeps later logouts, and the last release runs on it.
 
-1. One node of release 0.4.0 (LAST_RELEASE) has an archive. It is upgraded and finalized.
+1. One node of the last release (LAST_RELEASE) has an archive. It is upgraded and finalized.
 2. Ann logs her phone out, Bob is deactivated and Cat registers.
-3. This build restores a moment from before the upgrade, and 0.4.0 starts on it. All three must hold.
+3. This build restores a moment from before the upgrade, and that release starts on it. All three must hold.
 
 With --control this build starts on it.
 """

@@ -1,11 +1,13 @@
 """The migrations that follow a finalize end (upgrades.md), also in a cluster that has split.
 
-1. One node of release 0.4.0 (LAST_RELEASE) has 24 rooms, each with an alias. Its partition is split.
+1. One node of the last release (LAST_RELEASE) has 24 rooms, each with an alias. Its partition is split.
 2. Each room's first message is edited, and then purged, which leaves a migration something to do.
 3. The node is upgraded and finalized. The status must come to show no migration, and another split must succeed.
 
 With --control the rooms have no alias.
 """
+
+# Begins on 0.4.0 too.
 
 import asyncio
 import os

@@ -5,6 +5,8 @@ the bridge is removed. Its token must end. With --control nothing is narrowed.
 LAST_RELEASE names the last release.
 """
 
+# Begins on 0.4.0 too.
+
 import os
 
 from door_kit import status_of

@@ -1,11 +1,13 @@
-"""On loopback, a restore or a copy in another data folder is a rehearsal, also if release 0.4.0 wrote it.
+"""On loopback, a restore or a copy in another data folder is a rehearsal, also if the last release wrote it.
 
-1. One node of 0.4.0 (LAST_RELEASE) runs on loopback, as `serve` does. Bob has a pusher. A backup is taken, and the node is stopped.
+1. One node of the last release (LAST_RELEASE) runs on loopback, as `serve` does. Bob has a pusher. It is backed up and stopped.
 2. To try the upgrade, this build restores the backup in another folder, with the same plan, and starts there.
 3. Ann says "only a test" there. It must not be pushed.
 
 With --copy the folder is copied instead. With --control this build wrote the data.
 """
+
+# Begins on 0.4.0 too.
 
 # Also: --copy
 

@@ -1,4 +1,4 @@
-"""A refreshable session passes between the last release and this build, and after the finalize a refresh ends its old token.
+"""A refreshable session passes between the last release and this build, and its first refresh ends the login's token, finalized or not.
 
 With --control it is the same. LAST_RELEASE names the last release.
 """
@@ -17,6 +17,7 @@ async def main() -> list[str]:
         await site.launch("node-1")
         ann = await site.user("ann")
         tokens = await ann.must("POST", "/login", {"type": "m.login.password", "user": "ann", "password": PASSWORD, "refresh_token": True})
+        first, statuses = tokens, []
         for program in new, old, new:
             await site.stop()
             site.program = program
@@ -24,10 +25,11 @@ async def main() -> list[str]:
             await site.in_order()
             assert await status_of(site, tokens["access_token"]) == 200
             tokens = await ann.must("POST", "/refresh", tokens)
+            statuses.append(await status_of(site, first["access_token"]))
         await site.must("finalize")
         last = await ann.must("POST", "/refresh", tokens)
-        statuses = [await status_of(site, it["access_token"]) for it in (tokens, last)]
-        return [f"the old and the new token get {statuses}"] * (statuses != [401, 200])
+        statuses += [await status_of(site, it["access_token"]) for it in (first, last)]
+        return [f"the login's token, and then the newest, get {statuses}"] * (statuses != [401] * 4 + [200])
 
 
 run(main)

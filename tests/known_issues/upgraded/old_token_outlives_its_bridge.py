@@ -5,6 +5,8 @@ With --many its namespace holds 100 more accounts with old logins, so the remova
 With --control it logs in after the finalize. LAST_RELEASE names the last release.
 """
 
+# Begins on 0.4.0 too.
+
 # Also: --many
 
 import os

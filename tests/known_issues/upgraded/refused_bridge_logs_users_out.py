@@ -7,6 +7,8 @@
 With --control the refused file keeps the namespace.
 """
 
+# Begins on 0.4.0 too.
+
 import json
 import os
 

@@ -7,6 +7,8 @@
 With --control the bridge stays. LAST_RELEASE names the last release.
 """
 
+# Begins on 0.4.0 too.
+
 import os
 
 from door_kit import log_in

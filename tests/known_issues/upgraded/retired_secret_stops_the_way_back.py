@@ -1,4 +1,4 @@
-"""Release 0.4.0 (LAST_RELEASE) starts with a cluster.key in which this build has retired a secret.
+"""The last release (LAST_RELEASE) starts with a cluster.key in which this build has retired a secret.
 
 With --control the secret is changed only once, which retires none.
 """
@@ -21,7 +21,7 @@ async def main() -> list[str]:
         site.program = os.environ["LAST_RELEASE"]
         site.start()
         code, output = await site.admin("status", "--wait", 90)
-        return [f"0.4.0 says: {output}"] * (code != 0)
+        return [f"the last release says: {output}"] * (code != 0)
 
 
 run(main)

@@ -1,11 +1,13 @@
 """After the archive is moved to a copy that lacks an object, a status that is in order means that it can be restored.
 
-1. One node of release 0.4.0 (LAST_RELEASE) has an archive. That is copied, and the copy lacks one object.
+1. One node of the last release (LAST_RELEASE) has an archive. That is copied, and the copy lacks one object.
 2. The plan names the copy, and the node restarts once, with this build. Ann speaks. The status is in order.
 3. `verify --archive` must pass.
 
 With --control the node has run this build before.
 """
+
+# Begins on 0.4.0 too.
 
 import asyncio
 import os

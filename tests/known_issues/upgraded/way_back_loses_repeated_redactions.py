@@ -1,10 +1,10 @@
-"""A restore carries out a later `redact` again (archive.md), also on the way back to release 0.4.0 (LAST_RELEASE).
+"""A restore carries out a later `redact` again (archive.md), also on the way back to the last release (LAST_RELEASE).
 
-1. One node of 0.4.0 has an archive. Bob sends 100 messages, and it is backed up, upgraded and finalized.
+1. One node of the last release has an archive. Bob sends 100 messages, and it is backed up, upgraded and finalized.
 2. The operator redacts all that Bob sent, and deactivates him.
-3. This build restores the backup, twice, and 0.4.0 is started at once.
+3. This build restores the backup, twice, and that release is started at once.
    If it refuses, this build first runs until `restoring` is gone (upgrades.md).
-4. Under 0.4.0 Bob's messages must be redacted.
+4. Under that release Bob's messages must be redacted.
 
 With --control Bob is not deactivated.
 """
@@ -63,7 +63,7 @@ async def main() -> list[str]:
         if not await start(old):
             assert await start(new)
             if not await eventually(is_finished, 60) or not await start(old):
-                return ["0.4.0 never starts"]
+                return ["the last release never starts"]
         return [] if await eventually(are_redacted, 15) else [f"{len(await bodies(ann, room))} of 100 messages are whole"]
 
 

@@ -1,6 +1,6 @@
 """The way back after a finalize keeps later refreshes, as any restore does.
 
-1. Ann logs in on release 0.4.0 (LAST_RELEASE), with a refresh token. That is the moment to restore.
+1. Ann logs in on the last release (LAST_RELEASE), with a refresh token. That is the moment to restore.
 2. The node is upgraded and finalized. She refreshes three times, so her first tokens are spent.
 3. This build restores the moment, and runs on it. Her first refresh token must be refused.
 

@@ -83,6 +83,19 @@ async fn a_log_leader_that_keeps_running_finds_the_two_others_at_their_new_addre
 }
 
 #[tokio::test]
+async fn the_status_of_a_cluster_that_has_not_begun_only_asks_for_the_other_nodes() -> Result<()> {
+    let mut site = Site::planned(&["node-1", "node-2", "node-3"]).await?;
+    site.start(&["node-1"])?;
+    site.until("status", "Start the others").await?;
+    let status = site.admin("status").await?;
+    assert!(
+        !["finalize", "restore", "has format"].iter().any(|it| status.contains(it)),
+        "{status}"
+    );
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_first_plan_with_four_log_nodes_has_a_spare() -> Result<()> {
     let site = Site::of(&[&LOGS[..], &["log-4", "store-1", "sync-1"]].concat()).await?;
     let status = site.settle().await?;

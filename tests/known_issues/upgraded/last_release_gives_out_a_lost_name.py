@@ -1,6 +1,6 @@
 """After a restore, nobody gets a lost account's name.
 
-Release 0.4.0 (LAST_RELEASE) takes a backup, and then Bob registers. This build restores it, and 0.4.0 runs on that.
+The last release (LAST_RELEASE) takes a backup, and then Bob registers. This build restores it, and that release runs on that.
 A stranger asks for Bob's name.
 With --control this build runs on it.
 """

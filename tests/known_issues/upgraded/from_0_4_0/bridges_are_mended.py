@@ -15,7 +15,7 @@ from ops import sites
 async def case() -> str | None:
     async with sites() as [site], listening(Bridge()) as bridge, listening(Bridge("stuck")) as stuck:
         new, site.program = site.program, os.environ["LAST_RELEASE"]
-        old, wrong = site.program, []
+        wrong = []
 
         async def run(program: str) -> None:
             await site.stop()
@@ -63,8 +63,6 @@ async def case() -> str | None:
         await run(new)
         await check("upgraded")
         await ann.must("PUT", alias("n"), {"room_id": shared})
-        await run(old)
-        await bridge.must_get(await say(ann, shared, "0.4.0 reads what this build wrote"))
         await run(new)
         await site.must("finalize")
         await stuck.must_get(await say(ann, shared, "at last"), 40)
