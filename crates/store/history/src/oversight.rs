@@ -29,9 +29,9 @@ pub fn register(builder: &mut Builder, ours: &ServerName) {
     );
 }
 
-/// An invite from another server is enough.
+/// An invite from another server is enough, but not the tombstones of a room that a restore has lost.
 fn has_state(view: &View, room: &RoomId) -> bool {
-    state::last_changed(view, room, view.upto()).is_some()
+    state::has_keys(view, room)
 }
 
 fn fact(view: &View, ours: &ServerName, room: &RoomId, fact: RoomFact) -> Value {

@@ -74,6 +74,10 @@ pub fn event_at(rows: &Rows, room: &RoomId, key: &StateKey, at: CommitNo) -> Opt
     Some(events::event(rows, room, &holder(rows, room, key, at)?.id))
 }
 
+pub fn has_keys(rows: &Rows, room: &RoomId) -> bool {
+    STATE.scan_at(rows, (room,), rows.upto()).any(|row| !row.value.deleted)
+}
+
 pub fn count_keys(rows: &Rows, room: &RoomId) -> usize {
     STATE.scan_at(rows, (room,), rows.upto()).filter(|row| !row.value.deleted).count()
 }

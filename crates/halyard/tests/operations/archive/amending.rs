@@ -191,6 +191,7 @@ async fn a_client_that_merges_its_reset_keeps_no_room_member_or_state_of_the_los
     eventually("both are told of what is lost", is_told).await?;
 
     assert!(bob.join(&den).await.is_err());
+    assert!(!site.admin("rooms list").await?.contains(den.as_str()));
     assert_eq!(bob.get("/sync").await?["rooms"]["leave"].as_object().map_or(0, |it| it.len()), 0);
     assert_eq!(bob.request(Method::GET, &format!("/rooms/{hall}/state"), None).await?.status, 403);
     bob.join(&hall).await?;
