@@ -135,6 +135,7 @@ impl<B: Backend> Poll<'_, B> {
         let is_usual = self.check_pos(own).is_ok()
             && own.filter.is_some()
             && connection.is_repeated_by(request)
+            && (!request.dialect.is_stable() || rooms.last_forget <= since)
             && (!(request.wants_rooms() || request.account_data) || has_no_data())
             && (!request.e2ee || own.keys_changed <= since);
         let lists = is_usual.then(|| outset.lists(sliding))??;

@@ -26,6 +26,17 @@ pub struct Standing {
     pub memberships: Few<At<Option<Membership>>>,
     /// The sender of each invite that was open when the user was loaded, has come since, or was asked for.
     pub inviters: Vec<At<OwnedUserId>>,
+    /// Whether the change of membership at that position was another's doing, if that has been asked.
+    pub removal: Option<At<bool>>,
+    /// By then the user had forgotten the room, and their membership has not changed since.
+    pub forgotten: Option<Position>,
+}
+
+impl Standing {
+    fn new(room: OwnedRoomId) -> Self {
+        let (memberships, inviters) = Default::default();
+        Self { room, memberships, inviters, removal: None, forgotten: None }
+    }
 }
 
 #[derive(Clone)]
@@ -59,6 +70,8 @@ pub struct Memberships {
     pub heard_after: Position,
     /// By place. Empty until a sliding sync has had to rank the rooms.
     pub activity: Vec<Activity>,
+    /// The user has forgotten no room after this.
+    pub last_forget: Position,
 }
 
 impl Memberships {
@@ -70,8 +83,12 @@ impl Memberships {
         rooms.sort_by_cached_key(|own| Hint::of(own.value.room.as_str()));
         let mut all = Self { rooms: Vec::with_capacity(rooms.len()), ..Self::default() };
         for At { position: as_of, value } in rooms {
-            let MemberRoom { room, memberships, inviters, unread, latest, .. } = value;
-            let place = all.add(Standing { room, memberships: memberships.into(), inviters });
+            let MemberRoom { room, memberships, inviters, unread, latest, forgotten } = value;
+            let (memberships, forgotten) =
+                (memberships.into(), forgotten.then_some(latest.position));
+            all.last_forget = all.last_forget.max(forgotten.unwrap_or_default());
+            let place =
+                all.add(Standing { memberships, inviters, forgotten, ..Standing::new(room) });
             let known = Known { as_of, latest, unread };
             all.follow_if_joined(user, directory, place, known);
         }
@@ -90,18 +107,13 @@ impl Memberships {
         let own = step.state.as_ref().and_then(|state| state.get((MEMBER, &user.name)));
         let Some(own) = own else { return };
         let value = own.event.membership.filter(|_| !own.is_tombstone());
-        let place = self.find(room).unwrap_or_else(|| {
-            self.add(Standing {
-                room: room.to_owned(),
-                memberships: Few::new(),
-                inviters: Vec::new(),
-            })
-        });
+        let place = self.find(room).unwrap_or_else(|| self.add(Standing::new(room.to_owned())));
         let standing = &mut self.rooms[place as usize].standing;
         if standing.memberships.last().is_none_or(|last| Membership::is_change(last.value, value)) {
             let position = step.position;
             let standing = Arc::make_mut(standing);
             standing.memberships.push(At { position, value });
+            standing.forgotten = None;
             if value == Some(Membership::Invite) {
                 standing.inviters.push(At { position, value: own.event.sender.clone() });
             }
@@ -118,6 +130,17 @@ impl Memberships {
         if let Err(place) = known.binary_search_by_key(&inviter.position, |it| it.position) {
             known.insert(place, inviter);
         }
+    }
+
+    pub fn note_removal(&mut self, room: &RoomId, removal: At<bool>) {
+        let Some(place) = self.find(room) else { return };
+        Arc::make_mut(&mut self.rooms[place as usize].standing).removal = Some(removal);
+    }
+
+    pub fn note_forget(&mut self, room: &RoomId, position: Position) {
+        let Some(place) = self.find(room) else { return };
+        Arc::make_mut(&mut self.rooms[place as usize].standing).forgotten.get_or_insert(position);
+        self.last_forget = self.last_forget.max(position);
     }
 
     pub fn note_change(&mut self, place: u32, position: Position) {

@@ -203,10 +203,13 @@ impl User {
                     .for_each(|change| account.take_in(&self.id, position, change));
             }
         }
-        while let Some((rooms, _, arrival)) = state.rooms.next() {
+        while let Some((rooms, position, arrival)) = state.rooms.next() {
             lost |= matches!(arrival, Arrival::Lost);
             if let Arrival::Room(commit, prepared) = arrival {
                 rooms.take_in(self, directory, &commit.room, &prepared);
+                if commit.forgotten_by.as_ref() == Some(&self.id) {
+                    rooms.note_forget(&commit.room, position);
+                }
             }
         }
         if lost {

@@ -185,7 +185,10 @@ impl History {
         let (position, last) = self.of_room(room, now).last()?;
         let latest = At { position, value: last.totals };
         let unread = Some(self.unread(room, user, None, now));
-        let (room, forgotten) = (room.to_owned(), false);
+        let forgets = |it: &RoomCommit| it.forgotten_by.as_deref() == Some(user);
+        let forgot = self.of_room(room, now).rfind(|(_, it)| forgets(it)).map(|(at, _)| at);
+        let (room, forgotten) =
+            (room.to_owned(), forgot > memberships.last().map(|it| it.position));
         Some(MemberRoom { room, memberships, inviters, forgotten, unread, latest })
     }
 

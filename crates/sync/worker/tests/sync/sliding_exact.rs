@@ -236,6 +236,33 @@ impl Case<'_> {
         filter: Option<(Name, bool)>,
         now: Position,
     ) -> Vec<Name> {
+        let is_in = |_, membership, _| !matches!(membership, Membership::Leave | Membership::Ban);
+        self.rooms_where(is_in, ignores_eve, filter, now)
+    }
+
+    /// The stable dialect also counts the rooms that Ann was once in, and was last kicked or banned from.
+    fn count_removals(&self, filter: Option<(Name, bool)>) -> usize {
+        let is_removed = |name, membership, since| {
+            let standing = self.history.member_room(&room(name), &user("ann"), self.now).unwrap();
+            let own = self.history.state(&room(name), since).remove(&StateKey::member(user("ann")));
+            let is_kick = |own: &halyard_model::Event| {
+                own.membership == Some(Membership::Leave) && own.sender != user("ann")
+            };
+            self.slider.dialect.is_stable()
+                && standing.memberships.iter().any(|it| it.value == Some(Membership::Join))
+                && (membership == Membership::Ban || own.is_some_and(|own| is_kick(&own)))
+        };
+        self.rooms_where(is_removed, self.truth.ignores_eve(self.now), filter, self.now).len()
+    }
+
+    /// `is_in` is given Ann's membership in a room, and when it began.
+    fn rooms_where(
+        &self,
+        is_in: impl Fn(Name, Membership, Position) -> bool,
+        ignores_eve: bool,
+        filter: Option<(Name, bool)>,
+        now: Position,
+    ) -> Vec<Name> {
         let active = |name: Name| {
             let (membership, since) = self.standing_if(ignores_eve, name, now)?;
             let id = room(name);
@@ -247,9 +274,9 @@ impl Case<'_> {
             };
             let mut commits = self.history.of_room(&id, at);
             let last = commits.rfind(|(_, it)| it.timeline.len() + it.deltas.len() > 0)?.0;
-            let is_in = !matches!(membership, Membership::Leave | Membership::Ban);
-            (is_in && filter.is_none_or(|(what, wanted)| is(what) == wanted))
-                .then_some((Reverse(last), name))
+            (is_in(name, membership, since)
+                && filter.is_none_or(|(what, wanted)| is(what) == wanted))
+            .then_some((Reverse(last), name))
         };
         BTreeSet::from_iter(ROOMS.into_iter().filter_map(active)).iter().map(|it| it.1).collect()
     }
@@ -261,7 +288,8 @@ impl Case<'_> {
         let (mut fallen_out, mut in_range) = (Vec::new(), Vec::new());
         for (list, filter, last, asked) in main.into_iter().chain(second) {
             let listed = self.listed(filter, self.now);
-            assert_eq!(self.response["lists"][list]["count"], listed.len(), "the count of {list}");
+            let count = listed.len() + self.count_removals(filter);
+            assert_eq!(self.response["lists"][list]["count"], count, "the count of {list}");
             let before = self.last.into_iter().flat_map(|last| self.listed(filter, last));
             fallen_out.extend(before.filter(|name| !listed.contains(name)));
             // A room that only `m.direct` or the ignore list moves has nothing new to show.

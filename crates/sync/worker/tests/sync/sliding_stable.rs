@@ -121,14 +121,39 @@ async fn a_new_connection_is_told_of_kicks_and_bans_once_as_its_range_reaches_th
     assert_eq!(held, ["leave", "ban"]);
 }
 
-/// A known issue. This fails once it is fixed.
 #[tokio::test(start_paused = true)]
-async fn a_kick_is_sent_and_not_counted() {
-    let (world, ann) = with_rooms(2);
-    world.send("0", [removal_by_bob("leave")]);
-    let response = ann.stable().sync(&world.worker(), &room_list(9)).await;
-    assert_eq!(names(&response), [0, 1]);
-    assert_eq!(response["lists"]["all"]["count"], 1);
+async fn a_kick_or_a_ban_is_counted_until_the_room_is_forgotten() {
+    let (world, ann) = with_rooms(5);
+    let (warm, mut ann) = (world.worker(), ann.stable());
+    let (count, fresh) =
+        (|response: &Value| response["lists"]["all"]["count"].clone(), ann.clone());
+    assert_eq!(count(&ann.sync(&warm, &room_list(9)).await), 5);
+    let forget =
+        |name| world.commit(name, Change::default(), |it| it.forgotten_by = Some(user("ann")));
+    let steps: [(&dyn Fn(), _); 7] = [
+        (&|| world.send("0", [removal_by_bob("leave")]), 5),
+        (&|| world.send("1", [removal_by_bob("ban")]), 5),
+        (&|| world.send("2", [member("ann", "leave")]), 4),
+        (&|| forget("0"), 3),
+        (&|| world.send("0", [member("ann", "join")]), 4),
+        (&|| world.send("0", [removal_by_bob("leave")]), 4),
+        (&|| world.send("0", [member("ann", "join")]), 4),
+    ];
+    for (step, expected) in steps {
+        let (poll, behind) = (ann.client.park(&warm).await, ann.clone());
+        step();
+        let response = woken(poll).await;
+        assert_eq!(count(&response), expected);
+        ann.apply(&response);
+        for mut other in [behind, fresh.clone()] {
+            assert_eq!(count(&other.sync(&world.worker(), &room_list(9)).await), expected);
+        }
+    }
+    // A list that is shorter than the account is drawn afresh for each answer.
+    ann.sync(&warm, &room_list(0)).await;
+    world.lock().reads.clear();
+    assert_eq!(count(&ann.sync(&warm, &room_list(0)).await), 4);
+    assert_eq!(world.lock().reads, [""; 0]);
 }
 
 #[tokio::test(start_paused = true)]

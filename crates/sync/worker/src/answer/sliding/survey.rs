@@ -91,10 +91,16 @@ impl<'a, B: Backend> Survey<'a, B> {
                     &request.subscriptions
                 };
                 let new = checked.iter().filter(|it| !connection.has(it)).map(|it| &*it.room);
-                rooms.changed_since(last, with_data.chain(new))
+                (rooms.changed_since(last, with_data.chain(new)), rooms.last_forget)
             });
-            let rooms = changed.await?;
-            if let Some(claims) = self.among_changed(&rooms, &mut lists, last).await? {
+            let (rooms, last_forget) = changed.await?;
+            // Kicks and bans are counted only among all rooms.
+            let moves_out = |room| self.stay_ended(room, last) != self.stay_ended(room, upto);
+            let must_recount =
+                request.dialect.is_stable() && (last_forget > last || rooms.iter().any(moves_out));
+            if !must_recount
+                && let Some(claims) = self.among_changed(&rooms, &mut lists, last).await?
+            {
                 return Ok((self.wanted(rooms, claims), lists));
             }
             lists = states().collect();
@@ -174,11 +180,13 @@ impl<'a, B: Backend> Survey<'a, B> {
         let upto = self.frontier.position;
         let all = self.user.with_rooms(upto, |all| (all.all().to_vec(), all.activity.clone()));
         let (rooms, known) = all.await?;
+        let removals = self.removals(&rooms).await?;
         let mut ranking = Ranking::new(self, &rooms, known);
         let mut claims = vec![Claims::default(); rooms.len()];
         for (number, (list, state)) in self.request.lists.iter().zip(&mut lists).enumerate() {
             let mut unplaced = self.held_by(list, &rooms, 0..rooms.len(), upto).await?;
-            state.count = unplaced.len();
+            let removals = self.passing(list, &rooms, removals.iter().copied(), upto).await?;
+            state.count = unplaced.len() + removals.len();
             let mut departed = self.departed(list, state, &rooms, &unplaced).await?;
             if list.filter.reads_tags() && state.windows.is_empty() {
                 departed.extend(
@@ -190,8 +198,9 @@ impl<'a, B: Backend> Survey<'a, B> {
                 Some(widest) => Some(widest.cutoff),
                 None => ranking.keep_most_active(&mut unplaced, list.size).await?,
             };
-            if let Some(cutoff) = cutoff.filter(|_| self.request.dialect.is_stable()) {
-                departed.extend(self.expelled(list, state, &rooms, cutoff).await?);
+            if let Some(cutoff) = cutoff {
+                let is_due = |place: &usize| self.newly_reaches(state, cutoff, &rooms[*place]);
+                departed.extend(removals.into_iter().filter(is_due));
             }
             let left = self.left_in(list, &rooms, &departed).await?;
             unplaced.iter().chain(&left).for_each(|place| claims[*place].lists.insert(number));
@@ -301,39 +310,57 @@ impl<'a, B: Backend> Survey<'a, B> {
         Ok(())
     }
 
-    /// The rooms from which the user was kicked or banned in the time that the list has only now
-    /// come to reach, down to `cutoff`. Telling a kick from a leave takes a read, so they are not counted.
-    async fn expelled(
-        &self,
-        list: &ListRequest,
-        state: &ListState,
-        rooms: &[OwnRoom],
-        cutoff: Position,
-    ) -> Result<Few<usize>> {
+    /// When the user left or was banned, if that is how they stand at `at` in a room that they once joined.
+    fn stay_ended(&self, room: &OwnRoom, at: Position) -> Option<Position> {
+        let own = self.heeded(room, at)?;
+        let is_out = matches!(own.value, Some(Membership::Leave | Membership::Ban));
+        (is_out && self.viewer(room, at).first_join().is_some()).then_some(own.position)
+    }
+
+    /// The rooms from which the user was kicked or banned, and which they have not forgotten. Only the
+    /// stable dialect lists those. Telling a kick from a leave takes one read, and is then remembered.
+    async fn removals(&self, rooms: &[OwnRoom]) -> Result<Few<usize>, Halt> {
+        let (upto, mut removals, mut unknown) = (self.frontier.position, Few::new(), Vec::new());
+        if !self.request.dialect.is_stable() || self.request.lists.is_empty() {
+            return Ok(removals);
+        }
+        for (place, room) in rooms.iter().enumerate() {
+            let is_kept = room.standing.forgotten.is_none_or(|at| at > upto);
+            let Some(position) = self.stay_ended(room, upto).filter(|_| is_kept) else { continue };
+            match &room.standing.removal {
+                _ if self.membership(room, upto) == Some(Membership::Ban) => removals.push(place),
+                Some(known) if known.position == position => {
+                    removals.extend(known.value.then_some(place));
+                }
+                _ => unknown.push((place, position)),
+            }
+        }
+        let read = |(place, position): (usize, Position)| async move {
+            let own =
+                self.open(&rooms[place]).await.members(position, &[self.user.id.as_str()]).await?;
+            let value = own.iter().any(|own| own.event.sender != self.user.id);
+            let id = &rooms[place].standing.room;
+            self.user.with_rooms(upto, |all| all.note_removal(id, At { position, value })).await?;
+            Result::<_, Halt>::Ok(value.then_some(place))
+        };
+        let read: Vec<_> =
+            stream::iter(unknown).map(read).buffered(READS_AT_ONCE).try_collect().await?;
+        removals.extend(read.into_iter().flatten());
+        Ok(removals)
+    }
+
+    /// Whether a kick or a ban lies in the time that a list has only now come to reach, down to `cutoff`.
+    fn newly_reaches(&self, state: &ListState, cutoff: Position, room: &OwnRoom) -> bool {
         let upto = self.frontier.position;
         // Any later departure is told anyway.
         let told_after = match self.since {
             Since::Nothing => upto,
             Since::Position(last) => last,
-            Since::LostEpoch => return Ok(Few::new()),
+            Since::LostEpoch => return false,
         };
         let reached = state.windows.last().map_or(Position(u64::MAX), |widest| widest.cutoff);
-        let is_newly_reached = |place: &usize| {
-            self.heeded(&rooms[*place], upto).is_some_and(|own| {
-                matches!(own.value, Some(Membership::Leave | Membership::Ban))
-                    && (cutoff..reached).contains(&own.position)
-                    && own.position <= told_after
-                    && self.viewer(&rooms[*place], upto).first_join().is_some()
-            })
-        };
-        let places =
-            self.passing(list, rooms, (0..rooms.len()).filter(is_newly_reached), upto).await?;
-        sift(places, |place| async move {
-            let at = self.heeded(&rooms[place], upto).map_or(upto, |own| own.position);
-            let own = self.open(&rooms[place]).await.members(at, &[self.user.id.as_str()]).await?;
-            Ok(own.iter().any(|own| own.event.sender != self.user.id))
-        })
-        .await
+        self.stay_ended(room, upto)
+            .is_some_and(|at| (cutoff..reached).contains(&at) && at <= told_after)
     }
 
     /// Those of `departed` that the user is out of, and that the stable dialect still names the list for.
