@@ -54,5 +54,5 @@
 | [An invite kept a stale `is_dm` and stale lists](an-invite-kept-stale-labels.md) | Reading | Fixed |
 | [A restore loses a large filter](a-restore-loses-a-large-filter.md) | Reading | Open |
 | [562 alarms on `device_lists.left` were the checker's own](alarms-on-those-who-left.md) | Model-run test of clients | No bug |
-| [`/v4/sync` does not count kicks and bans](a-kick-is-not-counted.md) | Reading | Open |
+| [`/v4/sync` does not count kicks and bans](a-kick-is-not-counted.md) | Reading | Fixed |
 | [Unread counts leave out rules beyond a quota, and some old events](rules-beyond-a-quota-are-not-counted.md) | Reading | Open |

@@ -1,24 +1,16 @@
-# `/v4/sync` does not count kicks and bans
+# Kicks and bans were sent and not counted
 
-Found by reading the proposal, which keeps those rooms in every list.
-
-## How it shows
-
-Such a room is sent once a range reaches back to it. But it takes no place in the range, and `count` is lower than the number of rooms that come.
+Found by reading MSC4186, which keeps those rooms in a list until they are forgotten.
 
 ## Cause
-
-A worker holds each membership, and neither who ended it nor whether the room is forgotten.
+A worker's list of memberships says `leave`, and not who sent that.
 
 ## Fix
+The plan was a flag in the membership row. That needed a migration, and a new form of a released reply in every user's load, for the sake of one dialect.
+Instead the worker reads the member event of each room that the user has left, when a stable list first needs it, and keeps the answer while the user is loaded.
+A ban needs no read. Loads and `/sync` read nothing more, but that first request reads all left rooms, where it used to read those that its range reached.
 
-None. These were weighed against the code, and none was built.
-
-| Option | Why not |
-|---|---|
-| Read the member event of each room that was left, at each count | A room whose partition is down would stop its former members' lists |
-| Have each load bring the sender, and count from memory | It costs every user's load a read for each room ever left. The rooms would still take no place, since forgetting has no past from which to redraw a window |
+A departure, a return or a forget has the lists counted among all rooms, so the count of changed rooms need not know of kicks.
 
 ## Test
-
-`a_kick_is_sent_and_not_counted`, which asserts the fault.
+`a_kick_or_a_ban_is_counted_until_the_room_is_forgotten`, and the random histories of `sliding_exact.rs`.

@@ -15,6 +15,9 @@ thread at its root has read nothing of that thread. An unthreaded receipt covers
 
 The bound is gone. A sliding client's first answer for a room now has all its receipts, as that of `/sync` has, at about 60 bytes each.
 
+**Replaced.** That grows with the room's members, and MSC4551 forbids it. A whole room now brings the user's own receipts and those on its timeline.
+It also brings those that changed since `pos`, because a list that asks for something else is sent its rooms whole, and would miss them.
+
 ## Test
-`receipts_for_two_threads_at_one_event_both_come` and `a_room_that_is_new_to_a_sliding_client_has_all_its_receipts` in
+`receipts_for_two_threads_at_one_event_both_come` and `a_room_that_is_new_to_a_sliding_client_has_all_the_receipts_on_its_timeline` in
 `crates/sync/worker/tests/sync/counts.rs`.

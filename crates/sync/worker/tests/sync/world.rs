@@ -283,7 +283,9 @@ impl World {
         };
         adjust(&mut body);
         let members = body.deltas.iter().filter(|delta| delta.key.is_member());
-        let users = members.map(|delta| Hint::of(&delta.key.key)).collect();
+        let users = members.map(|delta| delta.key.key.as_str());
+        let users =
+            users.chain(body.forgotten_by.iter().map(|it| it.as_str())).map(Hint::of).collect();
         if let Some(counter) = &mut inner.history.counter {
             counter.count(&mut body, now.next());
         }
