@@ -73,6 +73,11 @@ impl Window {
 }
 
 impl ListState {
+    /// Has the next request count the list again.
+    pub fn doubt_count(&mut self) {
+        self.fingerprint ^= 1;
+    }
+
     /// Drops the windows that `newest` covers. Of too many, the widest is worth the most.
     pub fn advance(&mut self, newest: Window) {
         self.windows.retain(|older| older.cutoff < newest.cutoff);

@@ -157,6 +157,28 @@ async fn a_kick_or_a_ban_is_counted_until_the_room_is_forgotten() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_kick_on_a_partition_that_is_down_holds_up_no_list_and_is_counted_later() {
+    let (world, ann) = with_rooms(1);
+    let partition = |name: &str| world.partition_of(room(name).as_str());
+    let needed = [partition("0"), world.partition_of(user("ann").as_str())];
+    let far = (1..).map(|it| it.to_string()).find(|it| !needed.contains(&partition(it))).unwrap();
+    world.send(&far, [member("ann", "join")]);
+    world.send(&far, [removal_by_bob("leave")]);
+    let near = (1..).map(|it| format!("n{it}")).find(|it| needed.contains(&partition(it))).unwrap();
+    ["0", &near].into_iter().for_each(|name| world.send(name, [member("ann", "join")]));
+    let (worker, mut stable) = (world.worker(), ann.clone().stable());
+    ann.clone().sync(&worker, &room_list(0)).await;
+
+    let down = partition(&far);
+    world.lock().down.insert(down);
+    let began = tokio::time::Instant::now();
+    assert_eq!(stable.sync(&worker, &room_list(0)).await["lists"]["all"]["count"], 2);
+    assert!(began.elapsed() < Duration::from_secs(1));
+    world.lock().down.clear();
+    assert_eq!(stable.sync(&worker, &room_list(0)).await["lists"]["all"]["count"], 3);
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_invite_and_its_rejection_have_stripped_state() {
     let (world, ann) = with_rooms(0);
     let (worker, mut ann) = (world.worker(), ann.stable());

@@ -2,7 +2,7 @@
 //!
 //! A connection that holds all of its lists looks only at the rooms that changed, as `/sync` does.
 
-use std::collections::BTreeSet;
+use std::{collections::BTreeSet, time::Duration};
 
 use futures::{StreamExt, TryFutureExt, TryStreamExt, stream};
 use halyard_answer::{
@@ -26,6 +26,8 @@ use crate::{
 };
 
 const JOINED: Option<Membership> = Some(Membership::Join);
+/// A count is not worth waiting longer for a room that the user is out of, whose partition may be down.
+const PATIENCE_FOR_COUNTS: Duration = Duration::from_millis(250);
 
 pub struct Survey<'a, B> {
     pub shared: &'a Shared<B>,
@@ -180,13 +182,16 @@ impl<'a, B: Backend> Survey<'a, B> {
         let upto = self.frontier.position;
         let all = self.user.with_rooms(upto, |all| (all.all().to_vec(), all.activity.clone()));
         let (rooms, known) = all.await?;
-        let removals = self.removals(&rooms).await?;
+        let removals = self.removals_by_list(&rooms).await?;
         let mut ranking = Ranking::new(self, &rooms, known);
         let mut claims = vec![Claims::default(); rooms.len()];
         for (number, (list, state)) in self.request.lists.iter().zip(&mut lists).enumerate() {
             let mut unplaced = self.held_by(list, &rooms, 0..rooms.len(), upto).await?;
-            let removals = self.passing(list, &rooms, removals.iter().copied(), upto).await?;
-            state.count = unplaced.len() + removals.len();
+            let removals = removals.as_ref().map(|by_list| &by_list[number]);
+            state.count = unplaced.len() + removals.map_or(0, |rooms| rooms.len());
+            if removals.is_none() {
+                state.doubt_count();
+            }
             let mut departed = self.departed(list, state, &rooms, &unplaced).await?;
             if list.filter.reads_tags() && state.windows.is_empty() {
                 departed.extend(
@@ -200,7 +205,15 @@ impl<'a, B: Backend> Survey<'a, B> {
             };
             if let Some(cutoff) = cutoff {
                 let is_due = |place: &usize| self.newly_reaches(state, cutoff, &rooms[*place]);
-                departed.extend(removals.into_iter().filter(is_due));
+                match removals {
+                    Some(known) => departed.extend(known.iter().copied().filter(is_due)),
+                    None => {
+                        let due = self
+                            .removals(&rooms, (0..rooms.len()).filter(is_due).collect())
+                            .await?;
+                        departed.extend(self.passing(list, &rooms, due.into_iter(), upto).await?);
+                    }
+                }
             }
             let left = self.left_in(list, &rooms, &departed).await?;
             unplaced.iter().chain(&left).for_each(|place| claims[*place].lists.insert(number));
@@ -317,14 +330,33 @@ impl<'a, B: Backend> Survey<'a, B> {
         (is_out && self.viewer(room, at).first_join().is_some()).then_some(own.position)
     }
 
-    /// The rooms from which the user was kicked or banned, and which they have not forgotten. Only the
-    /// stable dialect lists those. Telling a kick from a leave takes one read, and is then remembered.
-    async fn removals(&self, rooms: &[OwnRoom]) -> Result<Few<usize>, Halt> {
-        let (upto, mut removals, mut unknown) = (self.frontier.position, Few::new(), Vec::new());
-        if !self.request.dialect.is_stable() || self.request.lists.is_empty() {
-            return Ok(removals);
+    /// The [removals](Self::removals) that pass each list's filter, unless they cannot be read soon.
+    /// Only the stable dialect lists any.
+    async fn removals_by_list(&self, rooms: &[OwnRoom]) -> Result<Option<Vec<Few<usize>>>, Halt> {
+        let (lists, upto) = (&self.request.lists, self.frontier.position);
+        if !self.request.dialect.is_stable() || lists.is_empty() {
+            return Ok(Some(vec![Few::new(); lists.len()]));
         }
-        for (place, room) in rooms.iter().enumerate() {
+        let read = async {
+            let (all, mut by_list) =
+                (self.removals(rooms, (0..rooms.len()).collect()).await?, Vec::new());
+            for list in lists {
+                by_list.push(self.passing(list, rooms, all.iter().copied(), upto).await?);
+            }
+            Ok(by_list)
+        };
+        match tokio::time::timeout(PATIENCE_FOR_COUNTS, read).await {
+            Ok(Err(Halt::Failed(_))) | Err(_) => Ok(None),
+            Ok(read) => read.map(Some),
+        }
+    }
+
+    /// Those of `places` from which the user was kicked or banned, and which they have not forgotten.
+    /// Telling a kick from a leave takes one read, and is then remembered.
+    async fn removals(&self, rooms: &[OwnRoom], places: Few<usize>) -> Result<Few<usize>, Halt> {
+        let (upto, mut removals, mut unknown) = (self.frontier.position, Few::new(), Vec::new());
+        for place in places {
+            let room = &rooms[place];
             let is_kept = room.standing.forgotten.is_none_or(|at| at > upto);
             let Some(position) = self.stay_ended(room, upto).filter(|_| is_kept) else { continue };
             match &room.standing.removal {
