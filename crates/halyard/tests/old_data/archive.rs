@@ -1,7 +1,8 @@
 //! Writes the archives, and unpacks one in place of a server's folder.
 
 use std::{
-    fs,
+    env, fs,
+    os::unix::fs::symlink,
     path::{Path, PathBuf},
     process::Command,
 };
@@ -13,7 +14,7 @@ use halyard_sim::{Launch, Launched, Remotes, SavedRemotes, Topology, free_addres
 use serde::{Serialize, de::DeserializeOwned};
 use serde_json::Value;
 
-use crate::{crashes::Failpoints, gateway::Gateway, story, unfinished, writers::Writers};
+use crate::{access, crashes::Failpoints, gateway::Gateway, story, unfinished, writers::Writers};
 
 pub const THIS_RELEASE: &str = env!("CARGO_BIN_EXE_halyard");
 const FOLDER: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/old_data");
@@ -37,9 +38,23 @@ pub enum Kind {
     Unfinished,
     /// A cluster's folder, with its continuous backup instead of its data.
     Archive,
+    /// A folder of `serve` on which [`access`] was given and ended, and a backup of that.
+    Access,
+    /// A cluster that the release before founded, and that was upgraded but never finalized.
+    Unfinalized,
 }
 
 impl Kind {
+    const ALL: [Self; 7] = [
+        Self::Serve,
+        Self::Cluster,
+        Self::Backup,
+        Self::Unfinished,
+        Self::Archive,
+        Self::Access,
+        Self::Unfinalized,
+    ];
+
     pub fn is_restored(self) -> bool {
         matches!(self, Self::Backup | Self::Archive)
     }
@@ -51,6 +66,8 @@ impl Kind {
             Self::Backup => "-backup.tgz",
             Self::Unfinished => "-unfinished.tgz",
             Self::Archive => "-archive.tgz",
+            Self::Access => "-access.tgz",
+            Self::Unfinalized => "-unfinalized.tgz",
         }
     }
 
@@ -69,8 +86,8 @@ impl Kind {
 
     async fn launch(self, binary: &Path, remotes: Remotes) -> Result<(Launched, Outside)> {
         let topology = match self {
-            Self::Serve | Self::Unfinished => Topology::Serve,
-            Self::Cluster | Self::Backup | Self::Archive => Topology::CLUSTER,
+            Self::Serve | Self::Unfinished | Self::Access => Topology::Serve,
+            Self::Cluster | Self::Backup | Self::Archive | Self::Unfinalized => Topology::CLUSTER,
         };
         let (mut launch, gateway) = (Launch::new(binary, topology), Gateway::start().await?);
         launch.flags.push(gateway.flag());
@@ -109,12 +126,27 @@ pub fn admin(binary: &Path, server: &Launched, action: &str) -> Result<()> {
 pub async fn keep(binary: &Path) -> Result<()> {
     let version = run(Command::new(binary).arg("--version"))?;
     let version = version.split_whitespace().last().context("no version")?;
-    for kind in [Kind::Serve, Kind::Cluster, Kind::Backup, Kind::Unfinished, Kind::Archive] {
+    for kind in Kind::ALL {
         let archive = kind.archive(version);
         if archive.exists() {
             continue;
         }
-        let (mut server, outside) = kind.launch(binary, kind.new_remotes().await?).await?;
+        let links = tempfile::tempdir()?;
+        let installed = links.path().join("halyard");
+        let founder = match kind {
+            Kind::Unfinalized => {
+                env::var("HALYARD_RELEASE_BEFORE").context("HALYARD_RELEASE_BEFORE")?.into()
+            }
+            _ => binary.to_owned(),
+        };
+        symlink(fs::canonicalize(&founder)?, &installed)?;
+        let (mut server, outside) = kind.launch(&installed, kind.new_remotes().await?).await?;
+        if founder != binary {
+            fs::remove_file(&installed)?;
+            symlink(fs::canonicalize(binary)?, &installed)?;
+            server.restart().await?;
+            server.settle().await?;
+        }
         let folder = server.data_dir();
         tell_story(kind, binary, &mut server, &outside.remotes).await?;
         run(tar("--create", &archive, &folder).args(["--sparse", "--exclude=cluster.json", "."]))?;
@@ -134,6 +166,10 @@ async fn tell_story(
     if kind == Kind::Unfinished {
         write(&folder.join(KEPT), &unfinished::tell(server, remotes, back_up).await?)?;
         return write(&folder.join(REMOTES), &remotes.save());
+    }
+    if kind == Kind::Access {
+        write(&folder.join(KEPT), &access::tell(server).await?)?;
+        return back_up(server);
     }
     if kind == Kind::Archive {
         begin_archiving(server).await?;

@@ -4,9 +4,10 @@
 //! are for this test alone. To write the archives that a released binary does not have yet:
 //!
 //! ```text
-//! HALYARD_KEEP_DATA=/usr/bin/halyard cargo test --test old_data keep
+//! HALYARD_KEEP_DATA=halyard-0.5.0 HALYARD_RELEASE_BEFORE=halyard-0.4.0 cargo test --test old_data keep
 //! ```
 
+mod access;
 mod archive;
 mod crashes;
 mod encodings;
@@ -21,10 +22,11 @@ use std::{env, fs, path::Path};
 use anyhow::{Context, Result, ensure};
 use halyard_replica::FORMAT_VERSION;
 use halyard_sim::{Device, Launched, Method};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::Value;
 
 use crate::{
+    access::Access,
     archive::{Kind, Outside},
     unfinished::Unfinished,
     writers::Writers,
@@ -78,6 +80,8 @@ archives! {
     unfinished_business_of_0_3_0: Unfinished "0.3.0",
     unfinished_business_of_0_4_0: Unfinished "0.4.0",
     unfinished_business_of_0_5_0: Unfinished "0.5.0",
+    access_of_0_5_0: Access "0.5.0",
+    unfinalized_cluster_of_0_5_0: Unfinalized "0.5.0",
 }
 
 #[tokio::test]
@@ -93,6 +97,11 @@ async fn unfinished_business_in_a_backup_of_0_4_0() -> Result<()> {
 #[tokio::test]
 async fn unfinished_business_in_a_backup_of_0_5_0() -> Result<()> {
     finish_business(Kind::Backup, "0.5.0").await
+}
+
+#[tokio::test]
+async fn access_in_a_backup_of_0_5_0() -> Result<()> {
+    check_access(Kind::Backup, "0.5.0").await
 }
 
 #[tokio::test]
@@ -134,13 +143,27 @@ async fn upgrade(
     Ok(())
 }
 
-async fn finish_business(from: Kind, release: &str) -> Result<()> {
-    let (mut server, outside, kept) =
-        archive::unpack::<Unfinished>(Kind::Unfinished, release).await?;
+/// The archive of `kind` holds both data and a backup, and `from` says which to begin with.
+async fn upgraded<K: DeserializeOwned>(
+    kind: Kind,
+    from: Kind,
+    release: &str,
+) -> Result<(Launched, Outside, K)> {
+    let (mut server, outside, kept) = archive::unpack(kind, release).await?;
     if from.is_restored() {
         fs::remove_dir_all(server.data_dir().join("data"))?;
     }
     upgrade(&mut server, &outside, from, release).await?;
+    Ok((server, outside, kept))
+}
+
+async fn check_access(from: Kind, release: &str) -> Result<()> {
+    let (server, _outside, kept) = upgraded::<Access>(Kind::Access, from, release).await?;
+    kept.check(&server).await
+}
+
+async fn finish_business(from: Kind, release: &str) -> Result<()> {
+    let (server, outside, kept) = upgraded::<Unfinished>(Kind::Unfinished, from, release).await?;
     kept.finish(
         &server.homeserver.login("ann").await?,
         &outside.remotes,
@@ -151,8 +174,10 @@ async fn finish_business(from: Kind, release: &str) -> Result<()> {
 }
 
 async fn open(kind: Kind, release: &str) -> Result<()> {
-    if kind == Kind::Unfinished {
-        return finish_business(kind, release).await;
+    match kind {
+        Kind::Unfinished => return finish_business(kind, release).await,
+        Kind::Access => return check_access(kind, release).await,
+        _ => {}
     }
     let (mut server, outside, kept) = archive::unpack::<Kept>(kind, release).await?;
     upgrade(&mut server, &outside, kind, release).await?;
