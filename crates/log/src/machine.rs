@@ -81,7 +81,7 @@ pub enum Entry {
     Reorder(Vec<Record>),
     Reshape(Reshape),
     Seed(Seed),
-    /// Like [`Self::Renew`], while [folders vouch](crate::copies) for the cluster. Since format 6.
+    /// Like [`Self::Renew`], while [folders vouch](crate::copies) for the cluster.
     RenewVouchedFor(Epoch, Renew),
 }
 

@@ -197,8 +197,7 @@ impl Frontier {
 
     /// With `None`, it is [`Self::whole_since`].
     pub fn set_last_sign_of_loss(&mut self, earlier: Option<Position>) {
-        let format = self.map.format();
-        let sign = earlier.map_or_else(Added::default, |it| Added::if_allowed(format, it));
+        let sign = earlier.map_or_else(Added::default, Added::new);
         if sign.into_inner() != self.before_precaution() {
             let map = Arc::make_mut(&mut self.map);
             map.edit_additions(|added| added.last_sign_of_loss = sign);

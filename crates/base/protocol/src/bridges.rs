@@ -390,7 +390,7 @@ pub struct ItemName {
     pub hash: [u8; 8],
 }
 
-/// The same read, with each item's name. This and the next three need format 6.
+/// The same read, with each item's name.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct ReadNamedQueue(pub ReadBridgeQueue);
 request!(Query ReadNamedQueue -> Vec<(ItemName, Queued)>);

@@ -4,7 +4,7 @@
 //! *deferred*: each is a small placeholder. The contents are then fetched a page at a time, as the client takes
 //! the answer. A placeholder bears the answer's own random tag, which no client sees, so no user's text can pass for one.
 //!
-//! A room may have any number of keys. So from format 6 on, the answer is worked out from the few that bear on it,
+//! A room may have any number of keys. So the answer is worked out from the few that bear on it,
 //! and the others are [read in pages](ReadStatePage) too.
 
 use halyard_model::{CommitNo, Json, Position, StateKey};

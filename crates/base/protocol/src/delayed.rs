@@ -166,18 +166,18 @@ pub enum Claim {
     },
     Granted(Box<SendEvent>),
     Over(Outcome),
-    /// Since format 6. No rate limit applies.
+    /// No rate limit applies.
     GrantedFreely(Box<SendEvent>),
 }
 
-/// Where an event was claimed, unless it is in another stage. Since format 6.
+/// Where an event was claimed, unless it is in another stage.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadDelayClaim {
     pub id: DelayId,
 }
 request!(Query ReadDelayClaim by id -> Option<At<()>>);
 
-/// Lets other events pass a claimed invite, whose room is up and whose invitee's partition is not. Since format 6.
+/// Lets other events pass a claimed invite, whose room is up and whose invitee's partition is not.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SetInviteAside {
     pub id: DelayId,

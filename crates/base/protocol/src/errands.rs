@@ -37,7 +37,7 @@ pub enum Task {
     Enter,
     /// The items stand for history that the room lacks.
     Backfill,
-    /// From format 6. Its one item stands for current state that a purge has emptied.
+    /// Its one item stands for current state that a purge has emptied.
     Refill,
 }
 

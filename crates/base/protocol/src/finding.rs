@@ -34,7 +34,7 @@ pub struct SetListedOnNetwork {
 }
 request!(Command SetListedOnNetwork by room -> ());
 
-/// The networks that list a room. Since format 6.
+/// The networks that list a room.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListNetworks {
     pub room: OwnedRoomId,

@@ -23,7 +23,7 @@ pub struct ReadAbsence {
 }
 request!(Query ReadAbsence in Bulk by room -> Option<Position>);
 
-/// In an encrypted room, the users of these joins' servers who were joined before them. From format 6.
+/// In an encrypted room, the users of these joins' servers who were joined before them.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadJoinedBefore {
     pub room: OwnedRoomId,

@@ -132,7 +132,7 @@ impl Message for RedactedInQueue {
     type Reply = ();
 }
 
-/// The events of those of a queue's rows in which one has been redacted. Since format 6.
+/// The events of those of a queue's rows in which one has been redacted.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadRedactedRows(pub Vec<CommitNo>);
 request!(Query ReadRedactedRows in Bulk -> Vec<Json>);

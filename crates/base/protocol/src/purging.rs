@@ -129,7 +129,7 @@ impl Owned for CountTime {
 }
 
 /// The time by the room's partition's count, on the slowest clock that it has seen over the last
-/// `over_ms`. `None` before the count has begun. Since format 6.
+/// `over_ms`. `None` before the count has begun.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadCountedTime {
     pub room: OwnedRoomId,

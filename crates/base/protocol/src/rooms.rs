@@ -31,7 +31,7 @@ pub struct CreateRoom {
 }
 request!(Command CreateRoom by room -> ());
 
-/// Also lists it in the directory, in the same commit. Since format 6.
+/// Also lists it in the directory, in the same commit.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CreateListedRoom(pub CreateRoom);
 crate::ordered!(Adds: CreateListedRoom);

@@ -1,4 +1,4 @@
-//! What a request without a transaction id has made, if its client was never told. Since format 6.
+//! What a request without a transaction id has made, if its client was never told.
 
 use halyard_wire::Message;
 use ruma::OwnedUserId;

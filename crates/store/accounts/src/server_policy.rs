@@ -2,7 +2,7 @@
 
 use std::{io, sync::Arc};
 
-use halyard_model::{Error, Format, Hint, Result};
+use halyard_model::{Error, Hint, Result};
 use halyard_partition::{
     Builder, Rows, Table, TableNo, Txn,
     amending::{Later, Say, are_same},
@@ -29,22 +29,15 @@ pub fn register(builder: &mut Builder) {
         .push(|rows, roster| roster.extend((1..=edition(rows)).map(sign_of_edition)));
     builder
         .query(|view, ReadEdition| {
-            require_format(view)?;
             Ok((edition(view), Arc::new(POLICY.get(view, SERVER_POLICY).unwrap_or_default())))
         })
         .slow_command(|txn, KeepPolicyCopy { keeper, copy, replaces }| {
-            require_format(txn)?;
             if COPIES.get(txn, keeper.as_str()).map(|held| held.read_at) == replaces {
                 COPIES.put(txn, keeper.as_str(), &copy);
             }
             Ok(())
         })
         .query(|view, ReadPolicyCopy { keeper }| Ok(COPIES.get(view, keeper.as_str())));
-}
-
-fn require_format(rows: &Rows) -> Result<()> {
-    let is_ready = rows.format() >= Format(6);
-    is_ready.then_some(()).ok_or_else(|| Error::unavailable("the upgrade is being finalized"))
 }
 
 /// All changes before format 6 count as one.
@@ -72,10 +65,8 @@ fn change(txn: &mut Txn, change: ChangePolicy) -> Result<()> {
     }
     let next = edition(txn) + 1;
     POLICY.put(txn, SERVER_POLICY, &policy);
-    if txn.format() >= Format(6) {
-        EDITION.put(txn, SERVER_POLICY, &next);
-    }
-    txn.name_in_roster(sign_of_edition(edition(txn)));
+    EDITION.put(txn, SERVER_POLICY, &next);
+    txn.name_in_roster(sign_of_edition(next));
     txn.name_in_record(Hint::of(SERVER_POLICY));
     Ok(())
 }

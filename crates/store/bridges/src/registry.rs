@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeSet, io, sync::Arc};
 
-use halyard_model::{AccountChange, Epoch, Error, Format, Hint, Result};
+use halyard_model::{Epoch, Error, Hint, Result};
 use halyard_partition::{
     Builder, Job, Rows, Table, TableNo, Txn,
     amending::{Later, Restoring, Say, are_same},
@@ -82,19 +82,11 @@ fn read(rows: &Rows) -> Registry {
 
 fn write(txn: &mut Txn, registry: &Registry) {
     ORIGINAL.put(txn, REGISTRY, registry);
-    if txn.format() >= Format(6) {
-        txn.name_in_roster(sign_of_version(registry.version));
-        txn.name_in_record(Hint::of(REGISTRY));
-    } else {
-        let owner = REGISTRY.try_into().expect("it is spelt as an account");
-        txn.publish_account(owner, AccountChange::SessionEnded("".into()));
-    }
+    txn.name_in_roster(sign_of_version(registry.version));
+    txn.name_in_record(Hint::of(REGISTRY));
 }
 
 fn keep_spare(txn: &mut Txn, KeepSpareRegistry { keeper, spare }: KeepSpareRegistry) -> Result<()> {
-    if txn.format() < Format(6) {
-        return Err(Error::unavailable("the upgrade is being finalized"));
-    }
     if SPARES.get(txn, keeper.as_str()).is_none_or(|held| held.1 != spare.1 || held.2 < spare.2) {
         SPARES.put(txn, keeper.as_str(), &spare);
     }

@@ -242,7 +242,7 @@ pub struct LimitRegistrationToken {
 }
 request!(Command LimitRegistrationToken by token_hash -> Option<RegistrationToken>);
 
-/// Replaces the stored text of a token, if it exists. From format 6 on.
+/// Replaces the stored text of a token, if it exists.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SealRegistrationToken {
     pub token_hash: String,

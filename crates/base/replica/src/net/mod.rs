@@ -78,11 +78,11 @@ pub struct Probe {
 #[derive(Serialize, Deserialize)]
 pub struct AskFingerprint(pub Probe, pub u64);
 
-/// Of the entries at these indexes. Since format 6.
+/// Of the entries at these indexes.
 #[derive(Serialize, Deserialize)]
 pub struct AskDigests(pub Probe, pub Range<u64>);
 
-/// Puts a replica's node in [doubt](crate::doubt). Since format 6.
+/// Puts a replica's node in [doubt](crate::doubt).
 #[derive(Serialize, Deserialize)]
 pub struct Warn(pub Probe);
 
@@ -109,7 +109,7 @@ pub struct Recall(pub Probe, pub ReplicaId);
 #[derive(Serialize, Deserialize)]
 pub struct Deposit(pub Probe, pub ReplicaId, pub Custody);
 
-/// Asks whether a node agrees to a giver's motion on the pledge with this serial. Since format 6.
+/// Asks whether a node agrees to a giver's motion on the pledge with this serial.
 #[derive(Serialize, Deserialize)]
 pub struct Arbitrate(pub ReplicaId, pub u64, pub Motion);
 
