@@ -168,6 +168,17 @@ impl Reader {
         }
     }
 
+    /// The user's open invite, if it has this id. History visibility may hide it, and one to a room
+    /// that we are not in is in no timeline. But a phone is pushed only that id, and must show it.
+    pub async fn own_invite(&self, event: &EventId) -> Result<Option<Arc<Event>>> {
+        if self.standing.as_ref().and_then(MemberRoom::membership) != Some(Membership::Invite) {
+            return Ok(None);
+        }
+        let own = Select::Keys(vec![StateKey::member(&self.user)]);
+        let mut state = self.read_state(self.frontier.position, &own).await?;
+        Ok(state.events.pop().filter(|invite| invite.id == event))
+    }
+
     /// Costs a read where the user [may have forgotten](Viewer::may_have_forgotten) a stay.
     pub async fn sees(&self, entry: &Entry) -> Result<bool> {
         let (viewer, position) = (self.viewer(), entry.cursor.position);

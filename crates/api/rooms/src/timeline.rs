@@ -93,6 +93,9 @@ async fn event(
 ) -> ApiResult<event::Response> {
     let Repeatable(life, Client { user, device, body, .. }) = request;
     let mut reader = Reader::open(ctx, body.room_id, user).await?.on_device(&device, life);
+    if let Some(invite) = reader.own_invite(&body.event_id).await? {
+        return Ok(event::Response::new(reader.render(&invite)));
+    }
     let entry = reader.fetch_event(&body.event_id).await?;
     Ok(event::Response::new(render_one(&reader, &entry).await?))
 }

@@ -182,6 +182,29 @@ async fn a_deactivated_account_rejects_remote_invites_and_gets_no_more() -> Resu
 }
 
 #[tokio::test]
+async fn an_invitee_can_fetch_her_invite_and_nothing_else() -> Result<()> {
+    let Stage { ann, bob, far, server, _remotes } = Stage::new().await?;
+    let cat = server.homeserver.register("cat").await?;
+    let ours = ann.create_room(json!({ "invite": [bob.user_id, cat.user_id] })).await?;
+    let theirs = far.create_room(CARA, "11", "invite")?;
+    let invites = [
+        (&ours, ann.state_id(&ours, "m.room.member", &bob.user_id).await?),
+        (&theirs, far.invite(&theirs, CARA, &bob.user_id).await?),
+    ];
+    let path = |room, event: &str| format!("/rooms/{room}/event/{}", halyard_sim::escape(event));
+    for (room, invite) in &invites {
+        let event = bob.get(&path(room, invite)).await?;
+        assert_eq!([&event["event_id"], &event["room_id"]], [invite, room]);
+        assert_eq!(event["content"]["membership"], "invite");
+        let by_another = attempt(&cat, Method::GET, &path(room, invite), Value::Null).await?;
+        assert_eq!(by_another, "404 M_NOT_FOUND");
+    }
+    let said = path(&&ours, &ann.say(&ours, "before he joins").await?);
+    assert_eq!(attempt(&bob, Method::GET, &said, Value::Null).await?, "404 M_NOT_FOUND");
+    Ok(())
+}
+
+#[tokio::test]
 async fn an_invite_to_another_server_shows_as_much_of_its_invitee_as_is_fit() -> Result<()> {
     let Stage { ann, far, server: _server, _remotes, .. } = Stage::new().await?;
     let whole = json!({ "displayname": "Cara", "avatar_url": "mxc://far.test/face" });
