@@ -74,7 +74,7 @@
 | [An abandoned refresh ended the token that its retry had got](an-abandoned-refresh-ended-the-newer-token.md) | Model-run test of recorded requests | Fixed |
 | [Two faults of the fixes to sign-on](two-faults-of-the-fixes-to-sign-on.md) | Model-run test of the fixes to sign-on | Fixed |
 | [A sign-in that could not be checked answered 200](an-unchecked-sign-in-answered-200.md) | Fault check | Fixed |
-| [A merge that undid a kick brought the user back under an old profile](an-undone-kick-brings-back-an-old-name.md) | Model-run test of clients | Fixed, with a rest |
+| [A merge that undid a kick brought the user back under an old profile](an-undone-kick-brings-back-an-old-name.md) | Model-run test of clients | Fixed |
 | [A login without a refresh token outlived a removal](a-login-without-a-token-outlived-a-removal.md) | Independent test of clients and connectors | Fixed |
 | [`accounts list` repeated accounts during a split](a-list-repeated-accounts-in-a-split.md) | Independent test of the operator's tools | Fixed |
 | [A bridge kept its logins for users that it had lost](a-narrowed-bridge-kept-its-logins.md) | Model-run reading of an earlier fix | Fixed |

@@ -12,10 +12,9 @@ A new profile skips the rooms that its user is out of. A join that resolution br
 
 ## Fix
 
-From format 6 on, such a join leaves a job. It sends the profile if that differs, and was changed while the user was out. So a name that was set for that room stays otherwise.
-A change that had not yet reached the room when the kick came is still missed.
+Such a join leaves a job. At first that sent the profile only if it was changed while the user was out, which missed a change that had not yet reached the room when the kick came.
+Now it [sends any changed profile, and the stamp decides](../../resending-a-profile.md).
 
 ## Test
 
-`an_undone_kick_brings_a_new_profile_and_keeps_a_name_for_the_room`.
-The change that is still on its way is shown by `tests/known_issues/delivery/undone_kick_misses_a_profile_on_its_way.py`, which is expected to fail.
+`an_undone_kick_brings_a_new_profile_and_keeps_a_name_for_the_room` and `undone_kick_misses_a_profile_on_its_way.py`.

@@ -23,4 +23,4 @@ One more job after a loss for each deactivated account, and for each with watche
 ## Test
 
 `tests/known_issues/fixed/recovery/forcing_leaves_a_closed_account_in_its_room.py`.
-`tests/known_issues/keeping/forcing_parts_a_room_from_an_account.py` is expected to fail. It shows the old profile, and a room that keeps the erasure of an account that went back.
+Profiles [are now carried again too](../../resending-a-profile.md), which `forcing_parts_a_room_from_an_account.py` holds. An erasure stays in a room on purpose.

@@ -18,6 +18,7 @@ use ruma::{OwnedUserId, UserId};
 use crate::{
     AnnounceProfile, LeaveRooms, account_data, backing, delayed, devices, erasing, inbox,
     oversight,
+    profile_sync::UNCHANGED,
     tables::{
         ACCOUNTS, ADMINS, AccountRow, CREATED_TS, ERASED, KEY_COUNTS, KEY_STREAMS, LOCKED,
         PROFILE_CHANGES, SESSIONS, SIGNING_KEYS, SUSPENDED,
@@ -186,7 +187,8 @@ fn set_profile(txn: &mut Txn, SetProfile { user, field }: SetProfile) -> Result<
     }
     if account.profile != before {
         ACCOUNTS.put(txn, &user, &account);
-        PROFILE_CHANGES.put(txn, &user, &());
+        let date = halyard_model::Added::if_allowed(txn.format(), halyard_model::agreed_ms());
+        PROFILE_CHANGES.put(txn, &user, &date);
         txn.enqueue(&AnnounceProfile { user });
     }
     Ok(())
@@ -217,12 +219,14 @@ fn deactivate(txn: &mut Txn, user: OwnedUserId) -> Result<()> {
 }
 
 fn likeness(view: &View, user: &UserId) -> Option<Likeness> {
-    let (written, account) = ACCOUNTS.stamped(view, user)?;
+    let account = ACCOUNTS.get(view, user)?;
     if account.credentials.deactivated {
         let erased = ERASED.stamped(view, user).and_then(|(commit, ())| view.position_of(commit));
         return Some(Likeness::Deactivated { erased });
     }
-    let changed = PROFILE_CHANGES.stamped(view, user).map_or(written, |(commit, ())| commit);
+    let Some((changed, _)) = PROFILE_CHANGES.stamped(view, user) else {
+        return Some(Likeness::Profile(At { position: UNCHANGED, value: account.profile }));
+    };
     // A change after the horizon has a job of its own still to come, which finds every room.
     view.at((changed, account.profile)).map(Likeness::Profile)
 }

@@ -19,7 +19,6 @@ use halyard_protocol::{
     accounts::{Likeness, Profile},
     erased_users::EraseUser,
     errands::{AddErrand, Errand, Task},
-    history::RoomOf,
     push::{ForRooms, ReadForRooms},
     rooms::{Draft, SendEvent},
 };
@@ -28,6 +27,10 @@ use serde::{Deserialize, Serialize};
 use serde_json::json;
 
 use crate::{announcements::write_each, newcomers::Rounds, watches};
+
+/// The position of a profile that is as its account was made or moved in. It is older than any name
+/// for one room, which has no stamp if it was moved in too.
+pub const UNCHANGED: Position = Position(0);
 
 const ENDED_BY_DEACTIVATION: &[Membership] =
     &[Membership::Join, Membership::Invite, Membership::Knock];
@@ -74,7 +77,7 @@ pub fn register(builder: &mut Builder) {
 }
 
 /// For each of a room's commits. An old event that a join or resolution brings back is left as it is,
-/// unless its user has been deactivated, or has changed their profile while they were out. One who has left may have been erased.
+/// unless its user has been deactivated, or has changed their profile since. One who has left may have been erased.
 pub fn note_newcomers(
     txn: &mut Txn,
     us: &ServerName,
@@ -127,26 +130,16 @@ async fn check_returned(cluster: Cluster, job: CheckReturned) -> Result<()> {
     write_each(leaves.collect()).await
 }
 
-/// An earlier change has reached the room, and a name that differs from it was set for that room.
+/// The stamp of the last change decides whether a name that differs was set for this room since.
 async fn check_revived(cluster: Cluster, CheckRevived { room, shown }: CheckRevived) -> Result<()> {
     let frontier = cluster.frontier().await?;
-    let accounts = read(&cluster, &frontier, shown.keys().cloned().collect()).await?;
-    let follow = async |(user, ForRooms { likeness, .. }): &(OwnedUserId, ForRooms)| {
-        let changed = match likeness {
-            Likeness::Profile(now) if now.value != shown[user] => now.position,
-            _ => return Ok(()),
-        };
-        let own =
-            cluster.read(&frontier, RoomOf { room: room.clone(), user: user.clone() }).await?;
-        let memberships = own.map(|own| own.memberships).unwrap_or_default();
-        match memberships.iter().rfind(|change| change.position < changed) {
-            Some(then) if then.value != Some(Membership::Join) => {
-                show(&cluster, &frontier, room.clone(), user, likeness).await
-            }
-            _ => Ok(()),
-        }
-    };
-    write_each(accounts.iter().map(follow).collect()).await
+    let mut due = read(&cluster, &frontier, shown.keys().cloned().collect()).await?;
+    due.retain(|(user, it)| {
+        matches!(&it.likeness, Likeness::Profile(now) if now.position != UNCHANGED && now.value != shown[user])
+    });
+    let shows =
+        due.iter().map(|(user, it)| show(&cluster, &frontier, room.clone(), user, &it.likeness));
+    write_each(shows.collect()).await
 }
 
 async fn check_newcomers(rounds: Arc<Rounds>, cluster: Cluster, job: CheckNewcomers) -> Result<()> {

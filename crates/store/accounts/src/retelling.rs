@@ -1,16 +1,16 @@
 //! After a loss of history, has other servers fetch the keys of all our users again, and asks
 //! them for the events of our users' rooms. Those rooms, which may have gone back further than an
-//! account, are also told again of its deactivation and its watches.
+//! account, are also told again of its deactivation, its profile and its watches.
 //!
 //! They may hold changes that we have lost, and nothing here says which. Each partition goes
 //! through its accounts once for each loss, a page at a time.
 
 use halyard_cluster::Cluster;
-use halyard_model::{Membership, Result};
+use halyard_model::{Added, Membership, Result, StateKey};
 use halyard_partition::{Builder, Job, Txn};
 use halyard_protocol::{
-    accounts::{FollowRoom, RetellKeys},
-    history::{MemberRoom, ReadServers},
+    accounts::{FollowRoom, Likeness, RetellKeys},
+    history::{MemberRoom, ReadServers, ReadState},
     outgoing::fetch_keys_again,
 };
 use ruma::{OwnedUserId, ServerName};
@@ -18,9 +18,10 @@ use serde::{Deserialize, Serialize};
 
 use crate::{
     announcements::{LeaveRooms, SHARING, job, other_servers, tell_servers, write_each},
-    tables::{ACCOUNTS, RETOLD},
+    profile_sync,
+    tables::{ACCOUNTS, PROFILE_CHANGES, RETOLD},
     watches,
-    whereabouts::Whereabouts,
+    whereabouts::{Whereabouts, with_any},
 };
 
 const USERS_A_PAGE: usize = 256;
@@ -30,6 +31,18 @@ struct RetellUser(OwnedUserId);
 
 impl Job for RetellUser {
     const NAME: &'static str = "RetellUser";
+}
+
+/// Since format 7.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+struct RetellProfile {
+    user: OwnedUserId,
+    changed_ms: u64,
+}
+
+impl Job for RetellProfile {
+    const NAME: &'static str = "RetellProfile";
+    const RUNS_APART: bool = true;
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,6 +57,7 @@ pub fn register(builder: &mut Builder, us: &ServerName) {
     builder
         .slow_command(begin_page)
         .job(job(us, retell))
+        .job(job(us, retell_profile))
         .job(|cluster: Cluster, RetellMore(next)| async move { cluster.write(next).await });
 }
 
@@ -59,6 +73,9 @@ fn begin_page(txn: &mut Txn, command: RetellKeys) -> Result<()> {
             txn.enqueue(&LeaveRooms { user: user.clone() });
         } else {
             watches::announce_again(txn, &user);
+            if let Some(changed_ms) = PROFILE_CHANGES.get(txn, &user).and_then(Added::into_inner) {
+                txn.enqueue(&RetellProfile { user: user.clone(), changed_ms });
+            }
         }
         txn.enqueue(&RetellUser(user));
     }
@@ -82,6 +99,36 @@ async fn retell(finder: Whereabouts, RetellUser(user): RetellUser) -> Result<()>
     write_each(joined.map(follow).collect()).await?;
     let servers = other_servers(&finder, &frontier, &user, rooms).await?;
     tell_servers(&finder.cluster, &user, servers, &[fetch_keys_again(user.as_str(), 0)]).await
+}
+
+/// A log that has lost commits orders them anew, so a change's stamp may now pass a later name for
+/// one room. So only a member event that is dated before the change is put to that stamp.
+async fn retell_profile(finder: Whereabouts, job: RetellProfile) -> Result<()> {
+    let (cluster, user) = (&finder.cluster, &job.user);
+    let frontier = &*cluster.frontier().await?;
+    let account = profile_sync::read(cluster, frontier, vec![user.clone()]).await?.pop();
+    let Some(likeness @ Likeness::Profile(_)) = &account.map(|(_, it)| it.likeness) else {
+        return Ok(());
+    };
+    let show = async |MemberRoom { room, .. }| {
+        let own = ReadState {
+            room: room.clone(),
+            at: frontier.position,
+            non_members: false,
+            members: false,
+            keys: vec![StateKey::member(user)],
+            deleted: false,
+        };
+        match cluster.read(frontier, own).await?.events.pop() {
+            Some(own) if own.origin_server_ts < job.changed_ms => {
+                profile_sync::show(cluster, frontier, room, user, likeness).await
+            }
+            _ => Ok(()),
+        }
+    };
+    let into_rooms =
+        |rooms| write_each(with_any(&[Membership::Join], rooms).into_iter().map(&show).collect());
+    finder.try_everywhere(frontier, user, false, into_rooms).await
 }
 
 #[cfg(test)]

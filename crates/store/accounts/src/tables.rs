@@ -2,7 +2,7 @@
 //!
 //! Each that a query reads is `Recent` or undoable, or its reader looks at the rows' commits.
 
-use halyard_model::{CommitNo, Epoch, Json, KeyCounts, Life};
+use halyard_model::{Added, CommitNo, Epoch, Json, KeyCounts, Life};
 use halyard_partition::{Recent, Table, TableNo};
 use halyard_protocol::accounts::{Backup, Credentials, PreKey, Profile, SigningKeys};
 use halyard_protocol::push::Pusher;
@@ -31,8 +31,9 @@ pub const LIVES: Table<(User, Device), Life> = Table::new(TableNo::Lives).undoab
 pub const DEVICE_LISTS: Table<User, Vec<Device>> = Table::new(TableNo::DeviceLists);
 /// Written when all of a user's devices are logged out, or all but one. Only a restore by release 0.5.0 reads it.
 pub const LOGOUTS_OF_ALL: Table<User, ()> = Table::new(TableNo::LogoutsOfAll);
-/// Written by each change of profile, for the sake of the row's commit.
-pub const PROFILE_CHANGES: Table<User, ()> = Table::new(TableNo::ProfileChanges).undoable();
+/// The date of the last change of profile. The row's commit stamps that change.
+pub const PROFILE_CHANGES: Table<User, Added<u64, 7>> =
+    Table::new(TableNo::ProfileChanges).undoable();
 pub const LOCKED: Table<User, ()> = Table::new(TableNo::Locked).undoable();
 pub const SUSPENDED: Table<User, ()> = Table::new(TableNo::Suspended).undoable();
 pub const ADMINS: Table<User, ()> = Table::new(TableNo::Admins).undoable();

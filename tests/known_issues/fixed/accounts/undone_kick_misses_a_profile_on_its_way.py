@@ -76,7 +76,7 @@ async def case() -> str | None:
             assert await shows(second, "displayname", "New")
             await deliver(demotion)
             assert await shows(room, "membership", "join")
-            return None if await shows(room, "displayname", "New", 60 if CONTROL else 5) else "Ann is back under her old name"
+            return None if await shows(room, "displayname", "New", 60) else "Ann is back under her old name"
 
 
 run(case)

@@ -1,15 +1,19 @@
 """After a forcing in which only some partitions go back, rooms must agree with their members' accounts.
 
 1. Four stores. The fourth has Ann's account and not her room, and Bob's room and not his account. The other three are copied.
-2. Ann changes her name. Bob deactivates and erases his account. Both changes reach their rooms.
+2. Ann changes her name, and then sets another for each room that Cat made.
+   Bob deactivates and erases his account. Both changes reach their rooms.
 3. The three stores return to their copies, and recovery is forced.
-4. Ann's profile has the new name, so her room must. Bob's account is open again, so a newcomer must read his message.
+4. Ann's profile has the new name, so her room must. Her names for one room stay, and so does Bob's erasure.
 
-With --control the log's disk goes back instead, so recovery is forced and no partition loses anything.
+With --log or --control the log's disk goes back instead. No partition loses anything, but their commits are ordered anew.
 """
+
+# Also: --log
 
 import asyncio
 import json
+import sys
 
 from forkcheck.common import escape
 from ops import CONTROL, in_room, patiently, run, say, sites
@@ -35,6 +39,9 @@ async def main() -> list[str]:
             pass
         while not is_kept(his := await cat.create_room()):
             pass
+        named = [it for it in [await cat.create_room() for _ in range(24)] if is_kept(it)]
+        for room in named:
+            await ann.must("POST", in_room(room, "join"), {})
         await bob.must("POST", in_room(his, "join"), {})
         said = await say(bob, his, "to be erased")
 
@@ -47,9 +54,11 @@ async def main() -> list[str]:
         async def has_left() -> bool:
             return (await patiently(cat, "GET", cat.member_path(his, bob.user)))["membership"] == "leave"
 
-        old = ["log-1"] if CONTROL else STORES
+        old = ["log-1"] if CONTROL or "--log" in sys.argv else STORES
         copy_running(site, *old)
         await patiently(ann, "PUT", f"/profile/{escape(ann.user)}/displayname", {"displayname": "New"})
+        for room in named:
+            await patiently(ann, "PUT", ann.member_path(room), {"membership": "join", "displayname": "Here"})
         await patiently(bob, "POST", "/account/deactivate", {"auth": bob.password_auth(), "erase": True})
         assert await eventually(has_left, 90)
         await patiently(dan, "POST", in_room(his, "join"), {})
@@ -69,9 +78,13 @@ async def main() -> list[str]:
         site.revive()
         await site.in_order()
         assert (await patiently(ann, "GET", f"/profile/{escape(ann.user)}"))["displayname"] == "New"
-        faults = ["Ann's room keeps her old name"] * (not await eventually(has_new_name, 5, 0.5))
-        is_open = (await bob.call("GET", "/account/whoami")).status == 200
-        return faults + ["Bob's account is open, and his room takes it for erased"] * (is_open and await is_erased())
+        faults = ["Ann's room keeps her old name"] * (not await eventually(has_new_name, 60, 0.5))
+
+        async def has_lost_a_name() -> bool:
+            return {(await patiently(ann, "GET", ann.member_path(it)))["displayname"] for it in named} != {"Here"}
+
+        faults += ["Ann has lost a name for one room"] * await eventually(has_lost_a_name, 5, 0.5)
+        return faults + ["Bob's message is shown again"] * (not await is_erased())
 
 
 run(main)
