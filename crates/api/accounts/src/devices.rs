@@ -3,12 +3,13 @@
 use halyard_http::{ApiResult, Client, Ctx, JsonReply, Routes, WithStatus};
 use halyard_model::{Error, Holder, Life, Result, Session};
 use halyard_protocol::{
-    accounts::{DeleteDevices, DeviceInfo, Devices, ListDevices, RenameDevice},
+    accounts::{DeleteDevices, DeviceInfo, Devices, ListDevices, ListUses, NoteUse, RenameDevice},
     bridges::StartSessionForBridge,
 };
 use http::StatusCode;
-use ruma::api::client::device::{
-    delete_device, delete_devices, get_device, get_devices, update_device,
+use ruma::{
+    OwnedUserId,
+    api::client::device::{delete_device, delete_devices, get_device, get_devices, update_device},
 };
 use serde_json::{Value, json};
 
@@ -28,33 +29,39 @@ pub fn check_name(name: Option<&str>) -> Result<()> {
     Ok(())
 }
 
-/// matrix-nio requires every field, and the spec's schema forbids nulls, so an unknown one is empty.
-fn describe(info: DeviceInfo) -> Value {
-    json!({
-        "device_id": info.device,
-        "display_name": info.display_name.unwrap_or_default(),
-        "last_seen_ip": "",
-        // Recording every request would make a replicated write of each poll.
-        "last_seen_ts": info.last_login_ts,
-    })
+async fn describe_all(ctx: &Ctx, user: OwnedUserId) -> Result<Vec<Value>> {
+    let mut uses = ctx.worker.sightings_of(&user);
+    if ctx.cluster.format() >= NoteUse::SINCE {
+        uses.extend(ctx.read(ListUses { user: user.clone() }).await?);
+    }
+    let describe = |info: DeviceInfo| {
+        let own = uses.iter().filter(|(device, _)| *device == info.device);
+        let last_seen = own.map(|(_, ms)| *ms).fold(info.last_login_ts, u64::max);
+        // matrix-nio requires every field, and the spec's schema forbids nulls, so an unknown one is empty.
+        json!({
+            "device_id": info.device,
+            "display_name": info.display_name.unwrap_or_default(),
+            "last_seen_ip": "",
+            "last_seen_ts": last_seen,
+        })
+    };
+    Ok(ctx.read(ListDevices { user }).await?.into_iter().map(describe).collect())
 }
 
 async fn list(
     ctx: Ctx,
     Client { user, .. }: Client<get_devices::v3::Request>,
 ) -> ApiResult<JsonReply<Value>> {
-    let devices = ctx.read(ListDevices { user }).await?;
-    Ok(JsonReply(json!({ "devices": Value::from_iter(devices.into_iter().map(describe)) })))
+    Ok(JsonReply(json!({ "devices": describe_all(&ctx, user).await? })))
 }
 
 async fn get(
     ctx: Ctx,
     Client { user, body, .. }: Client<get_device::v3::Request>,
 ) -> ApiResult<JsonReply<Value>> {
-    let devices = ctx.read(ListDevices { user }).await?;
-    let found = devices.into_iter().find(|info| info.device == body.device_id);
-    let info = found.ok_or_else(|| Error::not_found("You have no such device"))?;
-    Ok(JsonReply(describe(info)))
+    let devices = describe_all(&ctx, user).await?;
+    let found = devices.into_iter().find(|it| it["device_id"] == body.device_id.as_str());
+    Ok(JsonReply(found.ok_or_else(|| Error::not_found("You have no such device"))?))
 }
 
 async fn rename(

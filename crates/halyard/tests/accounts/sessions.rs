@@ -170,3 +170,26 @@ async fn a_device_is_not_shown_the_transaction_ids_of_a_deleted_one_of_its_name(
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn a_device_is_seen_when_it_polls_speaks_or_asks() -> Result<()> {
+    let stage = Stage::new().await?;
+    let room = stage.room().await?;
+    let earlier = sync(&stage.ann, &Value::Null).await?;
+    for way in ["polls", "speaks", "asks"] {
+        let phone = stage.server.homeserver.login("ann").await?;
+        let path = format!("/devices/{}", phone.device_id);
+        let seen = async || anyhow::Ok(stage.ann.get(&path).await?["last_seen_ts"].as_u64());
+        let logged_in = seen().await?;
+        eventually("the clock moves", async || Ok(Some(halyard_model::now_ms()) > logged_in))
+            .await?;
+        assert_eq!(seen().await?, logged_in);
+        match way {
+            "polls" => drop(sync(&phone, &earlier).await?),
+            "speaks" => drop(phone.say(&room, "here").await?),
+            _ => drop(phone.get("/account/whoami").await?),
+        }
+        assert!(seen().await? > logged_in, "it {way} unseen");
+    }
+    Ok(())
+}

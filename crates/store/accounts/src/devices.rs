@@ -11,6 +11,7 @@ use ruma::{DeviceId, OwnedDeviceId, UserId};
 use crate::{
     accounts::require_unchanged,
     delayed, device_keys, inbox,
+    last_uses::LAST_USES,
     oversight::require_free,
     pre_keys, pushers, sign_on,
     tables::{DEVICE_LISTS, DEVICES, DeviceRow, KEY_COUNTS, LIVES, LOGOUTS_OF_ALL, SESSIONS},
@@ -186,6 +187,10 @@ pub fn remove(txn: &mut Txn, user: &UserId, device: OwnedDeviceId) {
     SESSIONS.delete(txn, (user, &device));
     LIVES.delete(txn, (user, &device));
     KEY_COUNTS.delete(txn, (user, &device));
+    // The release before must not be sent even a deletion in this table.
+    if LAST_USES.contains(txn, (user, &device)) {
+        LAST_USES.delete(txn, (user, &device));
+    }
     sign_on::forget_refreshes(txn, user, &device);
     pre_keys::clear(txn, user, &device);
     inbox::clear(txn, user, &device);

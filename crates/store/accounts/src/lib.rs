@@ -26,6 +26,7 @@ mod files;
 mod for_bridges;
 mod inbox;
 mod introductions;
+mod last_uses;
 mod migrations;
 mod moving;
 mod newcomers;
@@ -78,6 +79,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     device_keys::register(builder);
     devices::register(builder);
     erasing::register(builder);
+    last_uses::register(builder);
     files::register(builder);
     for_bridges::register(builder);
     inbox::register(builder);

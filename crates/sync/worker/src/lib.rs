@@ -21,6 +21,7 @@ mod offload;
 mod published;
 mod rollbacks;
 mod shared;
+mod sightings;
 mod worker;
 
 pub use answer::poll::SyncParams;

@@ -48,6 +48,8 @@ impl Worker {
         let device = directory.writers.device(token);
         let device = device.filter(|_| lists(log, licence) && directory.writers.has_seat(&seat))?;
         let voucher = Voucher { licence, era: log.era(), position: log.position };
+        drop(directory);
+        self.0.sightings.see(token, || Some(device.clone()));
         Some((Device { user: token.user.clone(), device, is_suspended: false }, voucher))
     }
 

@@ -35,6 +35,7 @@ use crate::{
     },
     published::Published,
     rollbacks::Rollbacks,
+    sightings::Sightings,
 };
 
 pub const CATCH_UPS_AT_ONCE: usize = 64;
@@ -89,6 +90,7 @@ pub struct Shared<B> {
     pub memo: Memo,
     pub sweeps: AtomicU64,
     pub acknowledgements: Acknowledgements,
+    pub sightings: Sightings,
     pub catch_ups: Semaphore,
     /// For devices whose token is later than `lately`.
     pub handovers: Semaphore,
@@ -148,6 +150,7 @@ impl<B: Backend> Shared<B> {
             config,
             sweeps: AtomicU64::new(0),
             acknowledgements: Acknowledgements::default(),
+            sightings: Sightings::default(),
             catch_ups: Semaphore::new(CATCH_UPS_AT_ONCE),
             handovers: Semaphore::new(CATCH_UPS_AT_ONCE),
             catch_up_reads: PerPartition::default(),

@@ -47,7 +47,9 @@ impl Worker {
         });
         let network = cluster.network().clone();
         let worker = Self::over(Live { cluster: cluster.clone(), feed }, frontier, updates, config);
-        worker.0.rollbacks.report_to(cluster);
+        worker.0.rollbacks.report_to(cluster.clone());
+        let noting = worker.0.clone();
+        network.spawn(async move { noting.sightings.tell_stores(cluster).await });
         worker.seek_licence();
         let lender = worker.clone();
         network.on(move |wanted| {
@@ -127,7 +129,13 @@ impl<B: Backend> Worker<B> {
             Some(device) => (device, false),
             None => Box::pin(reloading(|| self.look_up_device(&token, if_locked))).await?,
         };
+        self.0.sightings.see(&token, || Some(device.clone()));
         Ok(Device { user: token.user, device, is_suspended })
+    }
+
+    /// When this worker last saw each of the user's devices, unless their store has been told.
+    pub fn sightings_of(&self, user: &UserId) -> Vec<(OwnedDeviceId, u64)> {
+        self.0.sightings.of(user)
     }
 
     async fn look_up_device(

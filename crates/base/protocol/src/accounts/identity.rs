@@ -155,6 +155,27 @@ pub struct DeviceInfo {
     pub last_login_ts: u64,
 }
 
+/// A worker's occasional note of when it last saw a device.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NoteUse {
+    pub user: OwnedUserId,
+    pub device: OwnedDeviceId,
+    pub ms: u64,
+}
+request!(Command NoteUse by user -> ());
+crate::ordered!(ByState: NoteUse);
+
+impl NoteUse {
+    pub const SINCE: halyard_model::Format = halyard_model::Format(7);
+}
+
+/// Each device's latest [`NoteUse`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ListUses {
+    pub user: OwnedUserId,
+}
+request!(Query ListUses by user -> Vec<(OwnedDeviceId, u64)>);
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RenameDevice {
     pub user: OwnedUserId,

@@ -217,3 +217,29 @@ fn sealing_a_registration_token_keeps_no_copy_of_its_text() {
     let kept = store.read(ReadRegistrationToken { token_hash: token_hash() }).unwrap();
     assert_eq!(kept, Some(RegistrationToken { token: "x".into(), ..token }));
 }
+
+#[test]
+fn a_devices_last_use_moves_only_forward_and_goes_with_it() {
+    let mut store = with_devices(&["A"]);
+    store.finalize();
+    let note = |store: &mut MemoryPartition, ms| {
+        store.write(NoteUse { user: ann(), device: "A".into(), ms }).unwrap();
+        Vec::from_iter(store.read(ListUses { user: ann() }).unwrap().into_iter().map(|it| it.1))
+    };
+    // The third is from a clock that is wrong.
+    for (ms, kept) in [(7, 7), (5, 7), (u64::MAX, u64::MAX), (9, 9)] {
+        assert_eq!(note(&mut store, ms), [kept]);
+    }
+    store.write(DeleteDevices { user: ann(), checked: None, devices: Devices::All }).unwrap();
+    assert_eq!(note(&mut store, 11), [0; 0]);
+}
+
+/// A room's own name for a user who was moved in has no stamp to defend it.
+#[test]
+fn a_profile_that_was_never_changed_has_no_position_whatever_else_changes() {
+    let mut store = with_devices(&["A"]);
+    let (password_hash, log_out) = ("new".into(), Devices::All);
+    store.write(SetPassword { user: ann(), checked: None, password_hash, log_out }).unwrap();
+    let read = store.read(ReadLikenesses { users: vec![ann()] }).unwrap();
+    assert!(matches!(&read[..], [Some(Likeness::Profile(it))] if it.position == Position(0)));
+}

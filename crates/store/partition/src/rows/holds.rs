@@ -49,7 +49,7 @@ impl TableNo {
             RoomWatches | OpenPreviews | RoomHeads | MovedOrderings | MovedMemberChanges |
             WaitingState | EventNumbers | StatePages | EventMarks | StateSlots | Transactions |
             TransactionsByHash | Purges | BlockedRooms | Shutdowns | Evicted | RedactionTasks |
-            WholePurges | DueLeaves | LogoutsOfAll |
+            WholePurges | DueLeaves | LogoutsOfAll | LastUses |
             TimeNotes | EarliestStarts | Caveats | Departures | Doubts | Seals | FailedSticky |
             AbandonedRooms | LostAliases | Contested | Hosted | Forked | PutOff | Unheard
             | Lapsed | Errands | Omitted | Incomplete | PassedOver | ErrandPlaces | PassedOn |

@@ -152,6 +152,7 @@ pub enum TableNo {
     Sessions = 113,
     Devices = 114,
     ProfileChanges = 115,
+    LastUses = 1255,
     Locked = 116,
     UploadedBytes = 117,
     DeviceLists = 119,

@@ -48,7 +48,7 @@ const LISTED: &[(Restored, &str, &[TableNo])] = {
             Successors, Timeline, GapDates, Relations, State, Deltas, KeyChanges, NewestTotals,
             ChangedTotals, Standings, Forgotten, JoinedByServer, RoomServers, PresentMembers,
             Heroes, ReadMarks, Mentions, Receipts, ReceiptsByCommit, Lulls, Arrivals,
-            AbsenceNumbers,
+            AbsenceNumbers, LastUses,
             Absences, EndedAbsences, HasStandings, ThreadReplies, StickyEvents, RoomsOnNetworks,
             ListedRooms, ThreadMarks, AlertExceptions, NewestAlerts, Floors, UntalliedAlerts,
             HiddenAlerts, AlertWithdrawals, Holes, ParentBounds, RekeyedByUser, RekeyedByCommit,

@@ -9,9 +9,11 @@ use std::{
     time::Duration,
 };
 
+use futures::FutureExt;
 use halyard_answer::{Body, Dialect, SyncToken};
 use halyard_model::{AccessToken, Error, Position, Result, Session};
 use metrics::Gauge;
+use ruma::OwnedDeviceId;
 use tokio::time::timeout;
 
 use super::{attempt::Outcome, sliding::Sliding};
@@ -103,7 +105,10 @@ impl<'a, B: Backend> Poll<'a, B> {
                     None => Box::pin(self.shared.admit_for_sync(&self.access.user)).await?,
                 };
                 match self.answer(&user, patience.as_mut()).await {
-                    Ok(body) => return Ok(body),
+                    Ok(body) => {
+                        self.shared.sightings.see(self.access, || self.device_at_hand(&user));
+                        return Ok(body);
+                    }
                     Err(Halt::Failed(error)) => return Err(error),
                     Err(Halt::Reload) => {}
                 }
@@ -141,6 +146,14 @@ impl<'a, B: Backend> Poll<'a, B> {
             };
             self.has_parked = true;
         }
+    }
+
+    fn device_at_hand(&self, user: &User) -> Option<OwnedDeviceId> {
+        let position = self.shared.published.now().position;
+        let device = user.with_account(position, |account| {
+            Some((*account.session(&self.access.hash)?.id).to_owned())
+        });
+        device.now_or_never()?.ok()?
     }
 
     fn has_expired(&self) -> bool {

@@ -9,8 +9,8 @@ use serde_json::{Value, json};
 
 use crate::api::{Answer, Call, answer, done};
 
-/// Use is not recorded, so there is no `last_seen_ts`. It must be neither null nor the last login, by
-/// either of which `synadm` would delete devices that are in use.
+/// Use is recorded only roughly, and not at all by earlier releases, so there is no `last_seen_ts`.
+/// By a null or a date that is too old, `synadm` would delete devices that are in use.
 fn describe(user: &UserId, device: &DeviceInfo) -> Value {
     json!({
         "user_id": user,
