@@ -128,6 +128,35 @@ def test_an_openid_token_names_its_user_and_does_nothing_else(site: Site) -> Non
     assert fetch("GET", url + token)["status"] == 401
 
 
+def test_the_shipped_nginx_lists_the_call_servers(site: Site, tmp_path: Path) -> None:
+    front = Port()
+    text = (HERE.parents[1] / "deploy/nginx.conf").read_text()
+    text = re.sub(r"(?m)^ *ssl_.*", "", text).replace("443 ssl", front.address)
+    text = text.replace("127.0.0.1:8008", site.nodes[0].client_listen)
+    text = text.replace("/var/log/nginx", str(tmp_path)).replace("example.org", site.name)
+    kinds = "client_body", "proxy", "fastcgi", "uwsgi", "scgi"
+    folders = "".join(f"{kind}_temp_path {tmp_path};" for kind in kinds)
+    (config := tmp_path / "nginx.conf").write_text(
+        f"daemon off; master_process off; pid {tmp_path}/pid; events {{}}"
+        f"http {{ access_log off; {folders}\n{text} }}"
+    )
+
+    def known(name: str) -> dict:
+        return fetch("GET", f"{front.url}/.well-known/matrix/{name}", headers={"Host": site.name})
+
+    def answers() -> bool:
+        with socket.socket() as probe:
+            return probe.connect_ex(("127.0.0.1", front.number)) == 0
+
+    with ExitStack() as running:
+        command = ["nginx", "-e", "stderr", "-c", config]
+        Process(running, command, tmp_path / "nginx.log").wait_until(answers)
+        assert known("server")["m.server"] == "home.test:443"
+        assert known("client")["m.homeserver"] == {"base_url": "https://home.test"}
+        [transport] = known("client")["org.matrix.msc4143.rtc_foci"]
+        assert transport["livekit_service_url"] == "https://rtc.example.org/livekit/jwt"
+
+
 def test_a_member_whose_client_dies_leaves_the_call(site: Site, log_in: Callable) -> None:
     ann = site.register("ann")
     room = ann.create_room(False)
