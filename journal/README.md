@@ -171,6 +171,7 @@ became of each decision.
 
 | Entry | Decision | Today |
 |---|---|---|
+| [Refusing push rules beyond the quota](refusing-rules-beyond-the-quota.md) | An edit may not ask for more than the quota, or than before | Stands |
 | [A budget for request bodies](a-budget-for-request-bodies.md) | All large bodies share one budget | Stands |
 | [A budget for answers](a-budget-for-answers.md) | So do large answers | Stands |
 | [Admitting by delay](admitting-by-delay.md) | Gates follow queueing delay, with fair shares | **In part.** [Shedding overload](shedding-overload.md) changed its targets and delays |

@@ -75,6 +75,26 @@ impl Counting {
     pub fn watches(rules: &PushRules) -> BTreeSet<AccountWatch> {
         Split::of(rules).watches
     }
+
+    /// Says which quota `new` would go beyond. Rules that were moved in, or set under an earlier
+    /// release, may be beyond it already, and can be edited in any way that takes no more.
+    pub fn check_quota(new: &PushRules, old: impl FnOnce() -> PushRules) -> Result<(), String> {
+        let wanted = Split::of(new).wanted;
+        if wanted.keywords <= MOST_KEYWORDS && wanted.passes <= MOST_PASSES {
+            return Ok(());
+        }
+        let before = Split::of(&old()).wanted;
+        if wanted.keywords > before.keywords.max(MOST_KEYWORDS) {
+            Err(format!("An account has at most {MOST_KEYWORDS} keywords and senders who notify"))
+        } else if wanted.passes > before.passes.max(MOST_PASSES) {
+            Err(format!(
+                "An account's push rules have at most {MOST_PASSES} conditions other than plain \
+                 keywords, and each {BYTES_A_PASS} bytes of one count as another"
+            ))
+        } else {
+            Ok(())
+        }
+    }
 }
 
 /// Whether a rule or a watch applies in `room`, given the condition that names its own.
@@ -96,11 +116,19 @@ fn names_a_room(condition: &Condition) -> bool {
 }
 
 #[derive(Default)]
+struct Usage {
+    keywords: usize,
+    passes: usize,
+}
+
+#[derive(Default)]
 struct Split {
     rules: Vec<(Option<Condition>, CountingRule)>,
     watches: BTreeSet<AccountWatch>,
-    keywords: usize,
-    passes: usize,
+    /// By the watches that fit the quota.
+    used: Usage,
+    /// By all of them.
+    wanted: Usage,
     /// An earlier rule takes every member event.
     silences_members: bool,
 }
@@ -149,12 +177,16 @@ impl Split {
             Condition::HasDisplayName(_) => 1 + MOST_NAME_BYTES / BYTES_A_PASS,
             _ => 1 + encoded(condition).len() / BYTES_A_PASS,
         };
-        let (used, needed, most) = match keyword(watch).is_some()
+        let (used, wanted, needed, most) = match keyword(watch).is_some()
             || matches!(watch.conditions[..], [Condition::Sender(_)])
         {
-            true => (&mut self.keywords, 1, MOST_KEYWORDS),
-            false => (&mut self.passes, watch.conditions.iter().map(passes).sum(), MOST_PASSES),
+            true => (&mut self.used.keywords, &mut self.wanted.keywords, 1, MOST_KEYWORDS),
+            false => {
+                let needed = watch.conditions.iter().map(passes).sum();
+                (&mut self.used.passes, &mut self.wanted.passes, needed, MOST_PASSES)
+            }
         };
+        *wanted += needed;
         let fits = *used + needed <= most;
         *used += if fits { needed } else { 0 };
         fits
@@ -202,6 +234,27 @@ mod tests {
         let patterns = (0..1000).flat_map(|nth| [format!("*word{nth}"), format!("word{nth}")]);
         let rules = defaults_with("content", patterns.map(|it| (it, json!(["notify"]))));
         assert_eq!(Counting::watches(&rules).len(), MOST_KEYWORDS + MOST_PASSES);
+    }
+
+    #[test]
+    fn rules_that_are_beyond_a_quota_may_change_but_not_grow() {
+        let rules = |words, wildcards| {
+            let words = (0..words).map(|nth| format!("word{nth}"));
+            let patterns = words.chain((0..wildcards).map(|nth| format!("*word{nth}")));
+            defaults_with("content", patterns.map(|it| (it, json!(["notify"]))))
+        };
+        for ((words, wildcards), old, is_taken) in [
+            ((256, 64), (0, 0), true),
+            ((257, 0), (256, 0), false),
+            ((0, 65), (0, 64), false),
+            ((299, 0), (300, 0), true),
+            ((300, 1), (300, 0), true),
+            ((301, 0), (300, 0), false),
+            ((299, 65), (300, 64), false),
+        ] {
+            let checked = Counting::check_quota(&rules(words, wildcards), || rules(old.0, old.1));
+            assert_eq!(checked.is_ok(), is_taken, "from {old:?} to {words} and {wildcards}");
+        }
     }
 
     #[test]

@@ -12,7 +12,10 @@ use std::{
 
 use axum::{Json, Router, http::StatusCode, routing::post};
 use futures::future::try_join_all;
-use halyard_model::PartitionId;
+use halyard::config::Config;
+use halyard_cluster::Cluster;
+use halyard_model::{AccountData, PartitionId};
+use halyard_protocol::accounts::SetAccountData;
 use halyard_sim::{Draft, escape};
 use tokio::{
     net::TcpListener,
@@ -424,19 +427,32 @@ async fn a_pusher_follows_changes_of_its_users_rules_and_name() -> Result<()> {
     Ok(())
 }
 
+/// Gives `user` a rule that is beyond the quota, as an account from Synapse may have.
+async fn move_rule_in(stage: &Stage, user: &Device, kind: &str, mut rule: Value) -> Result<()> {
+    (rule["rule_id"], rule["default"], rule["enabled"]) =
+        ("moved".into(), false.into(), true.into());
+    let mut rules = user.get("/pushrules/").await?;
+    rules["global"][kind].as_array_mut().expect("it has such rules").push(rule);
+    let config = Config::load(&stage.server.data_dir().join("config/node-1.toml"))?;
+    let cluster = Cluster::visit(config.network("operator")?, config.log_addresses()).await?;
+    let content = halyard_model::Json::of(&rules);
+    let data = AccountData { room: None, kind: "m.push_rules".into(), content };
+    Ok(cluster.write(SetAccountData { user: user.user_id.parse()?, data }).await?)
+}
+
 #[tokio::test]
 async fn long_patterns_and_names_are_matched_like_short_ones() -> Result<()> {
     let (mut gateway, stage) = Gateway::with_stage(Topology::Serve).await?;
     let (ann, bob, room) = (&stage.ann, &stage.bob, &stage.room().await?);
     let tweak = |name: &str| json!(["notify", { "set_tweak": name }]);
     let long = "a?".repeat(20_000);
-    for (id, pattern) in [("long", &*long), ("adjacent", "ha??est")] {
-        let rule = json!({ "pattern": pattern, "actions": tweak(id) });
-        bob.put(&format!("/pushrules/global/content/{id}"), rule).await?;
-    }
+    let rule = json!({ "pattern": "ha??est", "actions": tweak("adjacent") });
+    bob.put("/pushrules/global/content/adjacent", rule).await?;
     let conditions = json!([{ "kind": "contains_display_name" }]);
     let rule = json!({ "conditions": conditions, "actions": tweak("named") });
     bob.put("/pushrules/global/override/named", rule).await?;
+    let rule = json!({ "pattern": long, "actions": tweak("long") });
+    move_rule_in(&stage, bob, "content", rule).await?;
     let renamed = json!({ "membership": "join", "displayname": long });
     bob.set_state(room, "m.room.member", &bob.user_id, renamed).await?;
     bob.post("/pushers/set", pusher("phone")).await?;
@@ -646,7 +662,7 @@ async fn many_accounts_with_slow_rules_hold_up_nobody_elses_push() -> Result<()>
     for name in (0..17).map(|number| format!("slow{number}")) {
         let user = stage.server.homeserver.register(&name).await?;
         user.join(hall).await?;
-        user.put("/pushrules/global/override/slow", rule.clone()).await?;
+        move_rule_in(&stage, &user, "override", rule.clone()).await?;
         user.post("/pushers/set", pusher(&name)).await?;
     }
     stage.bob.leave(hall).await?;

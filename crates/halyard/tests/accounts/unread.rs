@@ -221,6 +221,33 @@ async fn a_keyword_highlights_from_when_it_is_set_also_in_a_muted_room() -> Resu
 }
 
 #[tokio::test]
+async fn a_rule_that_counts_would_ignore_is_refused() -> Result<()> {
+    let mut chat = Chat::new().await?;
+    let (ann, bob) = (&chat.stage.ann.clone(), &chat.stage.bob.clone());
+    let add = async |nth| {
+        let path = format!("/pushrules/global/content/{nth}");
+        bob.request(Method::PUT, &path, Some(&keyword(&format!("w?rd{nth}")))).await
+    };
+    let mut taken = 0;
+    while taken < 100 && add(taken).await?.status == 200 {
+        taken += 1;
+    }
+    let refusal = add(taken).await?;
+    assert_eq!((refusal.status, &refusal.body["errcode"]), (403, &json!("M_FORBIDDEN")));
+    for nth in [0, taken - 1, taken] {
+        ann.say(&chat.room, &format!("word{nth}")).await?;
+    }
+    chat.expect([3, 2]).await?;
+
+    let first = "/pushrules/global/content/0/enabled";
+    bob.put(first, json!({ "enabled": false })).await?;
+    assert_eq!(add(taken).await?.status, 200);
+    let enable = json!({ "enabled": true });
+    assert_eq!(bob.request(Method::PUT, first, Some(&enable)).await?.status, 403);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_keyword_applies_in_a_room_that_is_joined_later() -> Result<()> {
     let stage = Stage::new().await?;
     stage.bob.put("/pushrules/global/content/cake", keyword("c?ke")).await?;

@@ -42,7 +42,13 @@ pub fn register(builder: &mut Builder) {
         .command(|txn, SwapAccountData { user, data, expected }| {
             in_order(txn, &data)?;
             let current = get(txn, &user, &data.room, &data.kind).map(|(_, content)| content);
-            if current == expected { set(txn, &user, data).map(Ok) } else { Ok(Err(current)) }
+            if current != expected {
+                return Ok(Err(current));
+            }
+            if data.room.is_none() && data.kind == PUSH_RULES {
+                watches::check_quota(txn, &user, current.as_ref(), &data.content)?;
+            }
+            set(txn, &user, data).map(Ok)
         })
         .command(store_filter)
         .quick_query(|view, GetAccountData { user, room, kind }| {

@@ -57,13 +57,22 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
 /// For a write of push rules. Its reply waits until the rooms have the new watches, so that these
 /// apply to whatever is sent afterwards.
 pub fn follow_rules(txn: &mut Txn, user: &UserId, rules: &Json) -> Result<()> {
-    if rules.as_str().len() > MOST_BYTES_AT_ONCE {
-        txn.need_time()?;
-    }
+    take_time_for(txn, rules)?;
     if replace(txn, user, rules) {
         await_rooms(txn);
     }
     Ok(())
+}
+
+/// For a user's own edit. Unread counts would ignore a rule that is beyond the quota.
+pub fn check_quota(txn: &mut Txn, user: &UserId, old: Option<&Json>, new: &Json) -> Result<()> {
+    old.into_iter().chain([new]).try_for_each(|rules| take_time_for(txn, rules))?;
+    Counting::check_quota(&PushRules::parse(user, Some(new)), || PushRules::parse(user, old))
+        .map_err(|why| Error::forbidden(format!("{why}. Delete some first")))
+}
+
+fn take_time_for(txn: &mut Txn, rules: &Json) -> Result<()> {
+    if rules.as_str().len() > MOST_BYTES_AT_ONCE { txn.need_time() } else { Ok(()) }
 }
 
 /// Also for a write that changes no rule, since it may be the retry of one that is still being carried.
