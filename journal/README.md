@@ -78,6 +78,8 @@ became of each decision.
 
 | Entry | Decision | Today |
 |---|---|---|
+| [Resending a profile](resending-a-profile.md) | After an undone kick or a loss, its stamp and date decide | Stands |
+| [When a device was last seen](when-a-device-was-last-seen.md) | Workers remember, and tell the stores about twice a day | Stands |
 | [Deciding ahead of replication](deciding-ahead-of-replication.md) | A command is decided on top of pending ones | Stands |
 | [The write path](the-write-path.md) | The steps that made writes cheaper | Stands. The next has the later work and figures |
 | [The cost of a commit](the-cost-of-a-commit.md) | Cheaper rows, and signing only for other servers | Stands |

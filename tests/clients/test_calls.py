@@ -137,7 +137,7 @@ def test_the_shipped_nginx_lists_the_call_servers(site: Site, tmp_path: Path) ->
     kinds = "client_body", "proxy", "fastcgi", "uwsgi", "scgi"
     folders = "".join(f"{kind}_temp_path {tmp_path};" for kind in kinds)
     (config := tmp_path / "nginx.conf").write_text(
-        f"daemon off; master_process off; pid {tmp_path}/pid; events {{}}"
+        f"user root; daemon off; master_process off; pid {tmp_path}/pid; events {{}}"
         f"http {{ access_log off; {folders}\n{text} }}"
     )
 
