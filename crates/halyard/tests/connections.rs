@@ -212,11 +212,15 @@ async fn a_slow_reader_delays_nobody_and_loses_nothing() -> Result<()> {
     sleep(TIME_TO_PARK).await;
     assert_eq!(s.count_events(&s.send(&sync).await?.answer().await?), 200);
 
-    let first_page = slow.answer().await?.body;
+    let mut first_page = slow.answer().await?.body;
     sleep(TIME_TO_PARK).await;
     assert_eq!(s.count_events(&slow.answer().await?), 200);
     // Not `start`, which is the log's newest position, and any record moves that.
-    let Answer { head, body } = slow.answer().await?;
+    let Answer { head, mut body } = slow.answer().await?;
+    for page in [&mut first_page, &mut body] {
+        let events = page["chunk"].as_array_mut().into_iter().flatten();
+        events.for_each(|event| event["unsigned"]["age"] = 0.into());
+    }
     assert_eq!(first_page["chunk"].as_array().map(Vec::len), Some(200), "{}", first_page["error"]);
     assert!(["chunk", "end"].iter().all(|part| body[part] == first_page[part]), "{head}");
     Ok(())
