@@ -138,6 +138,8 @@ became of each decision.
 | [A worker under a crowd](a-worker-under-a-crowd.md) | Health checks come first, and nobody is loaded in vain | Stands |
 | [Two dialects of sliding sync](two-dialects-of-sliding-sync.md) | One engine serves both | Stands |
 | [A list of sticky events](a-list-of-sticky-events.md) | The room's totals say when no read is needed | Stands |
+| [A tail for each reader](a-tail-for-each-reader.md) | `age` and `membership` follow a rendering that all share | Stands |
+| [Skipping lulls](skipping-lulls.md) | The search for `bump_stamp` never gives up, and a message writes nothing for it | Stands |
 
 ## Rooms and federation
 
