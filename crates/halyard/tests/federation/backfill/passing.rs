@@ -88,7 +88,7 @@ async fn a_hole_that_was_passed_wakes_every_dialect_once_when_it_is_filled() -> 
     Ok(())
 }
 
-/// Two of three stores stand still. The room has had one hole passed before, and has one that was not.
+/// Two of three stores stand still. The room's newer hole has been passed before, and its older one has not.
 #[tokio::test]
 async fn a_room_that_takes_no_writes_is_read_as_far_as_its_first_new_hole() -> Result<()> {
     let s = Stage::start(Topology::Cluster { log: 1, store: 3, relay: 0, sync: 1 }).await?;
@@ -134,6 +134,24 @@ async fn a_room_that_takes_no_writes_is_read_as_far_as_its_first_new_hole() -> R
     s.far.set_hidden(&s.room, &lost, false)?;
     assert_eq!(history(&s.alice, &s.room, 10).await?, ["early", "lost", "hello", "last"]);
     assert!(is_limited(&mut syncer, &s.room).await?);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_receipt_for_an_event_in_a_gap_reads_all_that_is_listed_before_it() -> Result<()> {
+    let s = Stage::start(Topology::Serve).await?;
+    let lost = leave_a_hole(&s).await?;
+    s.far.set_hidden(&s.room, &lost, false)?;
+    assert_eq!(history(&s.alice, &s.room, 10).await?, ["early", "lost", "hello"]);
+    let unread = async || {
+        let mut synced = s.alice.get("/sync").await?;
+        anyhow::Ok(synced["rooms"]["join"][&s.room]["unread_notifications"].take())
+    };
+    assert_eq!(unread().await?["notification_count"], 2);
+
+    let path = format!("/rooms/{}/receipt/m.read/{}", escape(&s.room), escape(&lost));
+    s.alice.post(&path, json!({})).await?;
+    assert_eq!(unread().await?["notification_count"], 1);
     Ok(())
 }
 
