@@ -1,5 +1,7 @@
 //! Blocking, shutting and purging rooms. A room has one such task at a time, whose id is the room's.
 
+use std::time::Duration;
+
 use halyard_model::{Error, Result, now_ms};
 use halyard_protocol::purging::{
     Block, PurgeHistory, ReadBlock, ReadPurge, ReadShutdown, SetBlock, ShutRoom, Shutdown,
@@ -8,9 +10,12 @@ use halyard_room_api::{create_notice_room, gather_in, until_purged};
 use ruma::{OwnedRoomId, OwnedUserId};
 use serde::Deserialize;
 use serde_json::{Value, json};
+use tokio::time::{Instant, sleep};
 
 use super::{joined, known_room};
 use crate::api::{Answer, Call, answer, stage, with};
+
+const ALIASES_GONE_WITHIN: Duration = Duration::from_secs(5);
 
 fn block_if(call: &Call, is_wanted: bool) -> Option<Block> {
     is_wanted.then(|| Block { by: Some(call.admin.clone()) })
@@ -74,13 +79,20 @@ pub async fn shut(call: Call) -> Answer {
 
 pub async fn shut_and_wait(call: Call) -> Answer {
     until_purged(call.cluster(), &begin(&call).await?).await;
-    let mut task = status(call).await?.0;
-    if task["status"] == stage(true) {
-        let why = "The room is shut, but a partition that may hold its aliases does not answer. \
-                   They go once it is back";
-        return Err(Error::unavailable(why));
+    // Even with every partition up, the end of the job that deletes aliases is stored a moment later.
+    let deadline = Instant::now() + ALIASES_GONE_WITHIN;
+    while Instant::now() < deadline {
+        let mut task =
+            task(&call).await?.ok_or_else(|| Error::unavailable("the room was not shut"))?;
+        if task["status"] != stage(true) {
+            return answer(task["shutdown_room"].take());
+        }
+        sleep(ALIASES_GONE_WITHIN / 100).await;
     }
-    answer(task["shutdown_room"].take())
+    Err(Error::unavailable(
+        "The room is shut, but a partition that may hold its aliases does not answer. They go once it \
+         is back",
+    ))
 }
 
 async fn task(call: &Call) -> Result<Option<Value>> {
