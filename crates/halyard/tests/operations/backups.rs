@@ -102,6 +102,16 @@ async fn each_restore_of_one_backup_starts_an_epoch_of_its_own() -> Result<()> {
     Ok(())
 }
 
+#[tokio::test]
+async fn a_restore_that_0_5_0_left_with_redactions_to_repeat_is_whole() -> Result<()> {
+    let mut site = Site::of(&["node-1"]).await?;
+    site.homeserver.register("ann").await?;
+    site.kill(&["node-1"]).await?;
+    fs::write(site.data("node-1").join("restoring"), r#"[["task","!room:halyard.test"]]"#)?;
+    site.start(&["node-1"])?;
+    site.homeserver.login("ann").await.map(drop)
+}
+
 async fn mail(from: &Device, to: &Device, text: &str) -> Result<()> {
     let messages = json!({ &to.user_id: { &to.device_id: { "text": text } } });
     from.put(&format!("/sendToDevice/m.test/{text}"), json!({ "messages": messages })).await?;

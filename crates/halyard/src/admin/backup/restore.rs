@@ -269,8 +269,13 @@ fn partitions_of(node: &String, map: &ClusterMap) -> Vec<PartitionId> {
 
 /// For a node that starts. A group that was not yet imported would be founded empty.
 pub fn end_restore(data_dir: &Path) -> Result<()> {
+    let unfinished = data_dir.join(UNFINISHED_FILE);
+    // Release 0.5.0 left a list there after a whole restore to format 5, only to stop 0.4.0.
+    if fs::read(&unfinished).is_ok_and(|text| text.starts_with(b"[")) {
+        fs::remove_file(&unfinished)?;
+    }
     ensure!(
-        !data_dir.join(UNFINISHED_FILE).exists(),
+        !unfinished.exists(),
         "a restore into {} did not finish. Run it again",
         data_dir.display()
     );
