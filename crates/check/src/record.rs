@@ -424,6 +424,8 @@ pub struct Answer {
     pub in_timelines: Vec<Entry>,
     /// The event id of each tombstone that is marked as one, and none for an unmarked one.
     pub tombstones: Vec<Entry>,
+    /// The rooms that a sliding sync gave whole, each with the ids of its timeline's events.
+    pub whole_rooms: Vec<(String, Vec<String>)>,
     pub notes: Vec<NoteId>,
     pub typists: Vec<String>,
     /// By `device_lists.changed`.

@@ -17,6 +17,8 @@ pub struct Held<'a> {
     values: imbl::HashMap<&'a Key, &'a Option<String>>,
     /// How many of each key's versions the client has certainly passed.
     counts: imbl::HashMap<&'a Key, usize>,
+    /// Receipts that a sliding sync has left out, with how many versions it need never send.
+    spared: imbl::HashMap<&'a Key, usize>,
 }
 
 fn is_join(membership: &Option<String>) -> bool {
@@ -29,6 +31,7 @@ fn value_after<'a>(line: &[&'a Version], count: usize) -> &'a Option<String> {
 
 impl<'a> Held<'a> {
     pub fn apply(&mut self, answer: &'a Answer) {
+        answer.changes.iter().for_each(|(key, _)| _ = self.spared.remove(key));
         self.values.extend(answer.changes.iter().map(|(key, value)| (key, value)));
     }
 
@@ -105,6 +108,7 @@ impl<'a> Values<'a> {
 
     pub fn judge(&self, case: &mut Case<'a, '_>, held: &mut Held<'a>) {
         let reader = case.reader;
+        self.spare_receipts(case, held);
         held.apply(case.answer);
         let visited = self.0.keys().filter(|key| key.kind == MEMBER && key.name == reader.user);
         let (visiting, away): (Vec<&Key>, Vec<&Key>) =
@@ -115,6 +119,23 @@ impl<'a> Values<'a> {
                 || visiting.iter().any(|membership| membership.owner == key.owner)
                 || away.contains(&key)
         });
+    }
+
+    /// With a whole room, a sliding sync need not send others' receipts for events before its timeline.
+    fn spare_receipts(&self, case: &Case, held: &mut Held<'a>) {
+        for (room, timeline) in &case.answer.whole_rooms {
+            let is_anothers = |key: &Key| {
+                key.owner == *room && key.kind == Key::RECEIPT && key.name != case.reader.user
+            };
+            for (&key, line) in self.0.iter().filter(|(key, _)| is_anothers(key)) {
+                let acknowledged = line.partition_point(|it| it.span.end < case.complete_until);
+                let sent = line.partition_point(|it| it.span.start <= case.poll.span.end);
+                let is_earlier = |&count: &usize| {
+                    value_after(line, count).as_ref().is_none_or(|id| !timeline.contains(id))
+                };
+                held.spared.extend((acknowledged..=sent).rfind(is_earlier).map(|it| (key, it)));
+            }
+        }
     }
 
     pub fn judge_keys(&self, case: &mut Case, held: &mut Held<'a>, is_owed: impl Fn(&Key) -> bool) {
@@ -128,6 +149,9 @@ impl<'a> Values<'a> {
         let passed = held.counts.get(key).copied().unwrap_or(0);
         let acknowledged = line.partition_point(|version| version.span.end < case.complete_until);
         let sent = line.partition_point(|version| version.span.start <= case.poll.span.end);
+        if held.spared.get(key).is_some_and(|&spared| acknowledged <= spared) {
+            return;
+        }
         let shown = case.answer.in_timelines.iter().filter(|entry| entry.0 == *key);
         let shown = shown.filter_map(|entry| Some(self.first_with(entry)?.0)).collect_vec();
         if !shown.is_sorted() {

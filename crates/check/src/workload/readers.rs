@@ -77,7 +77,8 @@ impl Poller {
             let last = self.reader.polls.len() - 1;
             match self.reader.polls[last].outcome {
                 Outcome::Answered(ref answer) => {
-                    self.tokens.lock().push(answer.token.clone());
+                    // A sliding reader's token joins its `pos` to the cursor of to-device messages.
+                    self.tokens.lock().extend(answer.token.split('~').next().map(String::from));
                     self.since = Some(last);
                     return self.reader.polls[last].answer();
                 }
@@ -187,8 +188,15 @@ impl Poller {
 
     fn read_sliding(&self, dialect: Dialect, reply: &Reply) -> Outcome {
         let body = sliding::as_sync(dialect, &reply.body.to_string(), &self.reader.user);
-        match body.and_then(|body| Ok(body.parse()?)) {
-            Ok(body) => Outcome::Answered(self.read(&body)),
+        match body.and_then(|body| Ok(body.parse::<Value>()?)) {
+            Ok(body) => {
+                let whole = fields(&reply.body["rooms"]).filter(|(_, it)| it["initial"] == true);
+                let whole_rooms = whole.map(|(room, _)| {
+                    let timeline = events(&body["rooms"]["join"][room]["timeline"]);
+                    (room.clone(), timeline.iter().filter_map(|it| text(&it["event_id"])).collect())
+                });
+                Outcome::Answered(Answer { whole_rooms: whole_rooms.collect(), ..self.read(&body) })
+            }
             Err(error) => Outcome::Refused { status: 200, body: format!("{error:#}") },
         }
     }
