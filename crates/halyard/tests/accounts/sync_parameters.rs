@@ -5,6 +5,7 @@ use halyard_sim::{Device, Method, escape};
 use serde_json::{Value, json};
 
 use crate::Stage;
+use crate::threads::ageless;
 
 async fn synced(device: &Device, room: &str, filter: Value) -> Result<Value> {
     let filter = escape(&json!({ "room": filter }).to_string());
@@ -36,7 +37,8 @@ async fn a_limited_timeline_has_the_bundles_that_history_has() -> Result<()> {
         let joined = synced(&ann, room, json!({ "timeline": timeline })).await?;
         let mut events = joined["timeline"]["events"].as_array().into_iter().flatten();
         let root = events.find(|event| event["event_id"] == root).expect("the root is there");
-        assert_eq!(root["unsigned"]["m.relations"], *wanted, "with {timeline}");
+        let [synced, wanted] = [&root["unsigned"]["m.relations"], wanted].map(Value::clone);
+        assert_eq!(ageless(synced), ageless(wanted), "with {timeline}");
         assert!(root["unsigned"]["transaction_id"].is_string());
     }
     Ok(())

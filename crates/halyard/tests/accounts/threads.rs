@@ -10,7 +10,7 @@ async fn relate(device: &Device, room: &str, rel_type: &str, parent: &str) -> Re
 }
 
 /// Two answers differ in events' ages.
-fn ageless(mut value: Value) -> Value {
+pub fn ageless(mut value: Value) -> Value {
     value.get_mut("unsigned").and_then(Value::as_object_mut).map(|it| it.remove("age"));
     for member in value.as_object_mut().into_iter().flat_map(|it| it.values_mut()) {
         *member = ageless(member.take());

@@ -177,6 +177,7 @@ async fn a_timeline_and_a_page_stop_at_4_mib_and_paging_gets_the_rest() -> Resul
         messages.push(list(&page["chunk"])?.iter().filter(is_message).count());
         from = page["end"].clone();
     }
-    assert_eq!(messages, [70, 20]);
+    // Only a page without events says that there are no more.
+    assert_eq!(messages, [70, 20, 0]);
     Ok(())
 }

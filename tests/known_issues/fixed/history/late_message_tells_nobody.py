@@ -27,15 +27,19 @@ async def case() -> str | None:
         since = (await bob.sync())["next_batch"]
         net.before.clear()
 
-        async def is_told() -> bool:
-            part = (await bob.sync(since)).get("rooms", {}).get("join", {}).get(room, {})
-            return CONTROL or bool(part.get("timeline", {}).get("limited"))
+        # Her join waited too, and may be listed a moment before her message. He pages whenever he is told to.
+        last: list[str] | None = None
 
-        if not await eventually(is_told, 30):
-            return "no sync tells Bob to page back"
-        last = [it["event_id"] for it in (await history(bob, room, 1))[-2:]]
-        if last != [late, reply]:
-            return f"Bob's history ends with {last}, and not with {[late, reply]}"
+        async def has_paged_to_it() -> bool:
+            nonlocal since, last
+            answer = await bob.sync(since)
+            since, part = answer["next_batch"], answer.get("rooms", {}).get("join", {}).get(room, {})
+            if CONTROL or part.get("timeline", {}).get("limited"):
+                last = [it["event_id"] for it in (await history(bob, room, 1))[-2:]]
+            return last == [late, reply]
+
+        if not await eventually(has_paged_to_it, 30):
+            return f"Bob's history ends with {last}, and not with {[late, reply]}" if last else "no sync tells Bob to page back"
         return None if await soon(lambda: gateway.has(late)) else "Carol's message is never pushed"
 
 

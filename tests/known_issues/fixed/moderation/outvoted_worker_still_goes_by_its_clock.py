@@ -20,7 +20,7 @@ async def case() -> str | None:
         ann, bob = await net.user("a.test", "ann"), await net.user("b.test", "bob")
         worker = net.servers["a.test"].nodes["sync-1"]
         restart_later(worker, 0 if CONTROL else -24 * 9 if "--behind" in sys.argv else 24 * 9)
-        log = worker.folder / "sync-1.log"
+        log = worker.cluster.folder / "sync-1.log"
         assert CONTROL or await soon(lambda: "far from most others" in log.read_text(), 100) is not None
         await ann.insist("GET", "/account/whoami")
         room = await ann.create_room()
