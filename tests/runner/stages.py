@@ -111,7 +111,8 @@ def older_release(stage: str) -> Iterator[Job]:
     """The scripts about data of 0.4.0, which opens directly once its nodes have stopped."""
     for path in sorted(SCRIPTS.glob("upgraded/**/*.py")):
         if path.parent.name == "from_0_4_0" or "# Begins on 0.4.0 too." in path.read_text():
-            yield script(stage, str(path.relative_to(SCRIPTS)), holds=True)
+            for options in ["", *lines_of(path, "There also")]:
+                yield script(stage, f"{path.relative_to(SCRIPTS)} {options}".strip(), holds=True)
 
 
 def last_release(stage: str) -> Iterator[Job]:

@@ -6,8 +6,7 @@ With --control it logs in after the finalize. LAST_RELEASE names the last releas
 """
 
 # Begins on 0.4.0 too.
-
-# Also: --many
+# There also: --many
 
 import os
 import re
