@@ -36,7 +36,7 @@ async def case() -> str | None:
         if not CONTROL:
             await operate(ours, "servers", "deny", "c.test")
         await relay()
-        os.environ["HALYARD"] = new
+        ours.program = new
         ours.nodes["node-1"].restart()
         await ours.in_order()
         await ours.listening()

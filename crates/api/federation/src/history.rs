@@ -22,10 +22,10 @@ use ruma::{
 
 use crate::{
     backfill::fetch_history,
+    emptied::refill,
     erased_users::hide_erased,
     pages::{MAX_BACKFILL_EVENTS, MAX_MISSING_EVENTS},
     room::{admit, raw, raw_state},
-    shut_out::emptied::refill,
 };
 
 const MAX_IDS_A_REQUEST: usize = 1000;
@@ -56,7 +56,8 @@ async fn walk(
     }
     let mut found = found?;
     if matches!(query.walk, Walk::Event(_) | Walk::Missing { .. } | Walk::Backfill { .. }) {
-        let refilled = refill(services, &room, &server, &found.events).await?;
+        let is_by_id = matches!(query.walk, Walk::Event(_));
+        let refilled = refill(services, &room, &server, &found.events, is_by_id).await?;
         // History can be had elsewhere or later. To refuse a parent might cost the event that cites it.
         if refilled.is_unfinished && matches!(query.walk, Walk::Backfill { .. }) {
             return Err(Error::unavailable("some of this history is held without its content"));

@@ -7,6 +7,7 @@ mod authors;
 mod backfill;
 mod branch;
 mod edus;
+mod emptied;
 mod erased_users;
 mod errands;
 mod fetch;

@@ -3,22 +3,25 @@
 //! They are stored whole and [hidden](halyard_model::Event::is_hidden), so that we change nothing for
 //! the users of other servers. State and redactions must act here as they do elsewhere.
 
-pub mod emptied;
-
 use std::collections::BTreeSet;
 
 use halyard_http::Services;
-use halyard_model::{Added, Format, Result, SignedEvent};
+use halyard_identity::{pruned, rules_of};
+use halyard_model::{Added, Error, Format, Result, SignedEvent};
 use halyard_peers::by_size;
-use halyard_protocol::rooms::{FindHidden, ReceiveEvents, ShowHidden};
+use halyard_protocol::rooms::{FindHidden, ReadRoomVersion, ReceiveEvents, ShowHidden};
 use itertools::Itertools;
-use ruma::{OwnedEventId, OwnedServerName, OwnedUserId, RoomId};
+use ruma::{
+    OwnedEventId, OwnedServerName, OwnedUserId, RoomId, room_version_rules::RoomVersionRules,
+};
 use serde::{Deserialize, de::IgnoredAny};
 
-const HIDDEN_FROM: Format = Format(7);
+use crate::room::not_resident;
+
+pub const HIDDEN_FROM: Format = Format(7);
 
 /// The server that wrote an event, if that is a message.
-fn author_of_message(event: &SignedEvent) -> Option<OwnedServerName> {
+pub fn author_of_message(event: &SignedEvent) -> Option<OwnedServerName> {
     #[derive(Deserialize)]
     struct Heading {
         #[serde(rename = "type")]
@@ -34,8 +37,12 @@ fn author_of_message(event: &SignedEvent) -> Option<OwnedServerName> {
 /// Every request that may bring a message, or its content, must pass this.
 pub async fn mark(services: &Services, request: ReceiveEvents) -> Result<ReceiveEvents> {
     let policy = services.peers.policy().await?;
+    let format = services.cluster.format();
     if policy.admits_all() {
-        return Ok(request);
+        return Ok(ReceiveEvents {
+            shut_out: Added::if_allowed(format, BTreeSet::new()),
+            ..request
+        });
     }
     let bytes = request.events.iter().chain(&request.outliers).map(|it| it.pdu.as_str().len());
     let finding = by_size(bytes.sum(), move || {
@@ -44,13 +51,36 @@ pub async fn mark(services: &Services, request: ReceiveEvents) -> Result<Receive
     });
     let (mut servers, mut request) = finding.await;
     servers.retain(|server| *server != services.server_name && policy.admit(server).is_err());
-    let format = services.cluster.format();
     if format < HIDDEN_FROM {
         servers.retain(|server| policy.denies(server));
-        emptied::empty(services, &mut request, &servers).await?;
+        empty(services, &mut request, &servers).await?;
     }
     request.shut_out = Added::if_allowed(format, servers);
     Ok(request)
+}
+
+/// Until a room can store the mark, this is how the messages of these servers are kept from our users.
+async fn empty(
+    services: &Services,
+    request: &mut ReceiveEvents,
+    denied: &BTreeSet<OwnedServerName>,
+) -> Result<()> {
+    if denied.is_empty() {
+        return Ok(());
+    }
+    let rules = rules(services, &request.room).await?;
+    for event in request.events.iter_mut().chain(&mut request.outliers) {
+        if author_of_message(event).is_some_and(|server| denied.contains(&server)) {
+            let copy = event.pdu.parse().ok().and_then(|whole| pruned(&whole, &rules));
+            event.pdu = copy.ok_or_else(|| Error::bad_json("an event cannot be pruned"))?.to_json();
+        }
+    }
+    Ok(())
+}
+
+pub async fn rules(services: &Services, room: &RoomId) -> Result<RoomVersionRules> {
+    let version = services.read(ReadRoomVersion { room: room.into() }).await?;
+    rules_of(&version.ok_or_else(|| not_resident(room))?)
 }
 
 /// Shows those of `events` that are hidden although their servers are admitted again. Returns whether

@@ -111,7 +111,9 @@ async fn a_limited_sync_is_made_whole_between_its_two_tokens() -> Result<()> {
 
     let timeline = async || {
         let mut synced = s.alice.get(&format!("/sync?since={since}")).await?;
-        anyhow::Ok(synced["rooms"]["join"][&s.room]["timeline"].take())
+        let mut timeline = synced["rooms"]["join"][&s.room]["timeline"].take();
+        timeline["events"][0]["unsigned"]["age"].take();
+        anyhow::Ok(timeline)
     };
     let limited = timeline().await?;
     assert_eq!(limited["limited"], true);

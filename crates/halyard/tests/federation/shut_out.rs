@@ -140,7 +140,14 @@ async fn one_that_is_held_without_its_content_is_fetched_before_it_is_served() -
     let reply = s.far.send(&s.room, Draft::message(FAY, "reply").after([&said])).await?;
 
     s.stranger.join(&s.room, &s.stranger.user("sam")).await?;
-    assert_eq!(served(&s, &said, &reply).await?, ["spam"; 3]);
+    // The second request comes while the first one's question is open.
+    let held = s.far.hold_answer("/event/");
+    let second = async {
+        let _answer = held.await?;
+        served(&s, &said, &reply).await
+    };
+    let (first, second) = tokio::try_join!(served(&s, &said, &reply), second)?;
+    assert_eq!([first, second], [["spam"; 3]; 2]);
     assert!(!page(&s).await?.contains(&said));
     Ok(())
 }

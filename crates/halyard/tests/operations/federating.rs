@@ -133,7 +133,8 @@ async fn a_worker_that_cannot_hear_of_a_denial_takes_nothing_from_a_server() -> 
 }
 
 #[tokio::test]
-async fn a_denied_servers_message_comes_through_another_without_its_content() -> Result<()> {
+async fn a_denied_servers_message_is_hidden_until_it_is_admitted_and_sends_that_again() -> Result<()>
+{
     let remotes = Remotes::start(&["bad.test", "far.test"]).await?;
     let (bad, far) = (&remotes.servers()[0], &remotes.servers()[1]);
     let site = Site::among(&NODES, &remotes).await?;
@@ -147,7 +148,7 @@ async fn a_denied_servers_message_comes_through_another_without_its_content() ->
     let path = format!("/rooms/{}/event/{}", escape(&room), escape(&spam));
     let spam = vec![json!(bad.pdu(&room, &spam).await?.json)];
     far.transaction(spam.clone(), Vec::new()).await?;
-    assert_eq!(ann.get(&path).await?["content"], json!({}));
+    assert_eq!(ann.request(halyard_sim::Method::GET, &path, None).await?.status, 404);
 
     site.admin("servers undeny bad.test").await?;
     bad.transaction(spam, Vec::new()).await?;

@@ -174,6 +174,7 @@ impl Graph<'_> {
         }
         self.end_intake(&mut intake);
         self.hide_shut_out(request, unshown);
+        self.show_repeated(request, &batch);
         if is_join || matches!(source, Source::Handshake) {
             request.events.iter().try_for_each(|event| self.require_accepted(event, &rejected))?;
         }

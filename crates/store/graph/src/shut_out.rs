@@ -8,7 +8,7 @@ use halyard_protocol::rooms::ReceiveEvents;
 use ruma::{EventId, OwnedEventId, OwnedServerName};
 use ruma_state_res::Event;
 
-use crate::{Graph, Node};
+use crate::{Graph, Node, batch::Batch};
 
 impl Graph<'_> {
     /// Those of a request's events that may have to be hidden, since our users have not had their content.
@@ -31,6 +31,15 @@ impl Graph<'_> {
                 self.add_caveat(id, |caveats| caveats.is_hidden = Added::if_allowed(Format(7), ()));
             }
         }
+    }
+
+    /// Shows the hidden messages that a request brings again, now that their servers are admitted.
+    pub(crate) fn show_repeated(&mut self, request: &ReceiveEvents, batch: &Batch) {
+        let Some(servers) = request.shut_out.get() else { return };
+        let ids = request.events.iter().map(|event| &event.id).filter(|id| batch.get(id).is_none());
+        let ids =
+            ids.filter(|id| self.author_if_hidden(id).is_some_and(|it| !servers.contains(&it)));
+        self.show_hidden(&Vec::from_iter(ids.cloned()));
     }
 
     pub(crate) fn is_hidden(&self, event: &Node) -> bool {

@@ -3,25 +3,24 @@
 //! A server that fetched such a copy from us would keep it for good. So we first get a whole one from
 //! another server of the room.
 
-use std::{collections::BTreeSet, sync::LazyLock, time::Duration};
+use std::{sync::LazyLock, time::Duration};
 
 use futures::{StreamExt, future::ready, stream};
 use halyard_http::Services;
-use halyard_identity::{pruned, rules_of};
-use halyard_model::{Error, Result, SignedEvent};
+use halyard_model::{Result, SignedEvent};
 use halyard_peers::Pdu;
-use halyard_protocol::rooms::{FindStripped, ReadRoomVersion, ReceiveEvents};
+use halyard_protocol::rooms::FindStripped;
 use quick_cache::sync::Cache;
 use ruma::{
-    OwnedEventId, OwnedServerName, RoomId, ServerName, api::federation::event::get_event,
+    EventId, OwnedEventId, OwnedServerName, RoomId, ServerName, api::federation::event::get_event,
     room_version_rules::RoomVersionRules,
 };
 use tokio::time::Instant;
 
-use super::{HIDDEN_FROM, author_of_message};
 use crate::{
     originals::{ONE_EVENT, offer_copies},
-    room::{not_resident, servers},
+    room::servers,
+    shut_out::{HIDDEN_FROM, author_of_message, rules},
 };
 
 const SERVERS_ASKED: usize = 4;
@@ -30,32 +29,15 @@ const EVENTS_AT_ONCE: usize = 16;
 const MAX_ASKING_TIME: Duration = Duration::from_secs(5);
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(30);
 
-/// When each event was asked for, unless it was found. Servers that have all emptied it would otherwise
-/// ask each other in a circle.
-static ASKED: LazyLock<Cache<OwnedEventId, Instant>> = LazyLock::new(|| Cache::new(4096));
+type Times = LazyLock<Cache<OwnedEventId, Instant>>;
 
-/// Until a room can store the mark, this is how the messages of these servers are kept from our users.
-pub async fn empty(
-    services: &Services,
-    request: &mut ReceiveEvents,
-    denied: &BTreeSet<OwnedServerName>,
-) -> Result<()> {
-    if denied.is_empty() {
-        return Ok(());
-    }
-    let rules = rules(services, &request.room).await?;
-    for event in request.events.iter_mut().chain(&mut request.outliers) {
-        if author_of_message(event).is_some_and(|server| denied.contains(&server)) {
-            let copy = event.pdu.parse().ok().and_then(|whole| pruned(&whole, &rules));
-            event.pdu = copy.ok_or_else(|| Error::bad_json("an event cannot be pruned"))?.to_json();
-        }
-    }
-    Ok(())
-}
+/// The events that are being asked for. We ask by id, so such a request must not make us ask again:
+/// servers that have all emptied an event would ask each other in a circle.
+static ASKING: Times = LazyLock::new(|| Cache::new(4096));
+static NOT_FOUND: Times = LazyLock::new(|| Cache::new(4096));
 
-async fn rules(services: &Services, room: &RoomId) -> Result<RoomVersionRules> {
-    let version = services.read(ReadRoomVersion { room: room.into() }).await?;
-    rules_of(&version.ok_or_else(|| not_resident(room))?)
+fn is_recent(times: &Times, event: &EventId) -> bool {
+    times.get(event).is_some_and(|then| then.elapsed() < ASK_AGAIN_AFTER)
 }
 
 #[derive(Default)]
@@ -72,13 +54,14 @@ pub async fn refill(
     room: &RoomId,
     asker: &ServerName,
     served: &[SignedEvent],
+    is_by_id: bool,
 ) -> Result<Refilled> {
     let policy = services.peers.policy().await?;
     let is_emptied = |event: &&SignedEvent| {
         !policy.denied.is_empty()
             && author_of_message(event).is_some_and(|server| policy.denies(&server))
             && Pdu::is_pruned(&event.pdu.to_raw())
-            && ASKED.get(&event.id).is_none_or(|then| then.elapsed() > ASK_AGAIN_AFTER)
+            && !(is_recent(&NOT_FOUND, &event.id) || is_by_id && is_recent(&ASKING, &event.id))
     };
     let events = Vec::from_iter(served.iter().filter(is_emptied).map(|event| event.id.clone()));
     if events.is_empty() {
@@ -111,7 +94,7 @@ async fn whole_copy(
     servers: &[OwnedServerName],
     event: OwnedEventId,
 ) -> Option<SignedEvent> {
-    ASKED.insert(event.clone(), Instant::now());
+    ASKING.insert(event.clone(), Instant::now());
     let ask = async |server: OwnedServerName| {
         let request = get_event::v1::Request::new(event.clone());
         let copy = services.peers.send_within(&server, request, ONE_EVENT).await.ok()?.pdu;
@@ -119,5 +102,10 @@ async fn whole_copy(
         (copy.signed.id == event && !copy.fails_hash).then_some(copy.signed)
     };
     let answers = stream::FuturesUnordered::from_iter(servers.iter().cloned().map(ask));
-    answers.filter_map(ready).next().await.inspect(|_| _ = ASKED.remove(&event))
+    let copy = answers.filter_map(ready).next().await;
+    if copy.is_none() {
+        NOT_FOUND.insert(event.clone(), Instant::now());
+    }
+    ASKING.remove(&event);
+    copy
 }
