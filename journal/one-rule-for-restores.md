@@ -29,6 +29,9 @@ each partition how far it holds each history that it has heard. The notes travel
 Its own restores left none, so their sources count as histories that nobody holds, and close more than they must.
 
 A forcing that lost nothing in a partition is seen from the commits' hashes, and closes nothing there. Once those have expired it counts as a loss.
+At first that compared only cuts of one epoch and one number of partitions, so a real `force-recovery` or a later split closed every password that had changed both before
+and after it. The test in memory has no cuts, and could not see it. A user with more than 16 devices has no list, which counted as a logout in a history that had ended.
+`harmless_forcing_closes_a_password.py` plays all three.
 
 Only two facts still come from the cuts: what `--exactly` gave up, and whether a history ended without a restore. Such a history still repeats its purges and redactions
 only if a later one lacks some of the restored moment.

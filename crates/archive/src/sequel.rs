@@ -13,7 +13,10 @@ use std::{
 
 use anyhow::{Context, Result, ensure};
 use halyard_model::{CommitNo, Epoch, Era, Frontier, PartitionId, Position};
-use halyard_partition::amending::{Later, Point, Report, Restoring, Witness, has_commit, rows_of};
+use halyard_partition::{
+    Rows,
+    amending::{Later, Point, Report, Restoring, Witness, has_commit, rows_of},
+};
 use halyard_replica::Disk;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
@@ -156,20 +159,14 @@ impl Sequel {
                     moment.restore_one(&scratch, id, &slices).await?;
                     let seed = scratch.seed(group(id))?.context("the later rows are gone")?;
                     let earlier = self.stretches[age + 1..].iter().flat_map(|it| &it.ends);
-                    let is_had = |it: &&Cut| {
-                        it.frontier.has_owners_of(new)
-                            && has_commit(
-                                &rows_of(seed.view()),
-                                &it.frontier.partitions[usize::from(id.0)],
-                            )
-                    };
-                    continued.extend(earlier.filter(is_had).map(|it| (it.name, id)));
+                    let had = earlier.flat_map(|it| ends_in(&rows_of(seed.view()), it, new, id));
+                    continued.extend(had.cartesian_product(ofs.clone()));
                     for of in ofs {
                         let witness = Witness {
                             age,
                             end,
                             was_left: *was_left,
-                            is_continued: continued.contains(&(cut.name, id)),
+                            is_continued: continued.contains(&((cut.name, id), of)),
                             parted_by: self.parted(start.as_ref(), of, new, id),
                             is_of_both: &|it| {
                                 (old.partition_of(it), new.map.partition_of(it)) == (of, id)
@@ -227,6 +224,20 @@ fn given_up(lasts: &[&Cut]) -> Vec<bool> {
         }
     }
     given_up
+}
+
+/// The partitions of an `earlier` cut whose last commits are in `rows`, which are those of `id` at `end`.
+/// A new epoch or a split may lie between the two.
+fn ends_in(
+    rows: &Rows,
+    earlier: &Cut,
+    end: &Frontier,
+    id: PartitionId,
+) -> Vec<(CutName, PartitionId)> {
+    let Frontier { map, partitions, .. } = &earlier.frontier;
+    let related = map.partition_ids().filter(|it| map.shares_owners(*it, &end.map, id));
+    let had = related.filter(|it| has_commit(rows, &partitions[usize::from(it.0)]));
+    had.map(|it| (earlier.name, it)).collect()
 }
 
 fn commit_of(log: &Frontier, id: PartitionId) -> CommitNo {

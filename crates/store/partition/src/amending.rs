@@ -98,7 +98,10 @@ impl Later<'_> {
         let has_touched = |side: usize| match (stamps[side], stamps[1 - side]) {
             (Some(written), _) => written >= first_own,
             (None, Some(others)) if others < first_own => true,
-            (None, _) => are_amended[side] || removed(sides[side]) >= Some(first_own),
+            (None, _) => {
+                let last = Some(last_commit(sides[side]));
+                are_amended[side] || removed(sides[side]).min(last) >= Some(first_own)
+            }
         };
         match self.role {
             Role::Held => None,

@@ -5,7 +5,7 @@
 3. The backup is restored, and then the moment. Both are whole, so `--exactly` must be offered, and succeed.
 
 With --control the slices keep their length, and are filled with zeros.
-With --unreadable they cannot be opened, which must not stop the backup's restore.
+With --unreadable they cannot be opened, which must have the same outcome for the backup.
 """
 # Also: --unreadable
 
