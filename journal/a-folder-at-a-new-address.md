@@ -26,6 +26,7 @@ The probes that guessed are deleted. Two that prove something stay: a move is re
 | A node that has moved counts as its original, even if its files were copied | Otherwise a cluster that was said to have moved would still start as a rehearsal, and need `take-over` as well |
 | The copy of a lone node needs no word | It has no cluster to join, its folder shows that it is a copy, and it starts held back. So a trial of `serve` works as before |
 | A folder without the note asks the map | Earlier releases wrote none. A store then waits for one log node's answer at its first start, which it needs in any case |
+| Such a folder is checked also if the word comes before its first start | At first the word replaced the check, so the copy of a 0.5.0 node joined the server as a "rehearsal". A log node's `standing` has the log's old addresses. A store asks the map, and allows for one that is already a rehearsal's |
 | A folder with no replica starts anywhere | It is a new node |
 
 **Cost.** Every move of a node that keeps data takes one more command. A move in turn takes one edit of the plan, and no longer two.

@@ -114,6 +114,11 @@ pub async fn ask_for_shunned(
     None
 }
 
+/// Those of when this log node's folder last ran, unless that was with release 0.4.0.
+pub fn last_log_addresses(data_dir: &Path) -> Result<Vec<String>> {
+    Ok(read_saved(data_dir)?.map_or(Vec::new(), |saved| saved.site.log))
+}
+
 fn read_saved(data_dir: &Path) -> Result<Option<Saved>> {
     Saved::read(data_dir).context("cannot read the file `standing`")
 }

@@ -3,9 +3,10 @@
 //! A node that has moved and a copy that is being tried out have the same folder, and may have the
 //! same plan. The one must join the running cluster and the other must not, so neither is guessed.
 
-use std::{collections::BTreeSet, fs, io, path::PathBuf};
+use std::{collections::BTreeSet, fs, io, os::unix::fs::PermissionsExt, path::PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
+use halyard_archive::standing::last_log_addresses;
 use halyard_log::Origin;
 use halyard_model::ClusterMap;
 use serde::{Deserialize, Serialize};
@@ -34,6 +35,29 @@ impl Addresses {
         let own = config.node.address.to_string();
         let others = config.bootstrap().nodes.into_values().map(|node| node.address);
         Self { cluster: others.chain([own.clone()]).collect(), own }
+    }
+
+    /// Fails unless a folder that ran at these may start at the planned ones.
+    async fn allow(&self, config: &Config, purpose: Purpose) -> Result<()> {
+        let name = &config.node.name;
+        match purpose {
+            Purpose::Move => ensure!(
+                !runs_at(config, &self.own).await?,
+                "{name} still runs at {}. Stop it there before you move it",
+                self.own
+            ),
+            Purpose::Rehearsal => {
+                if let Some(shared) =
+                    Self::planned(config).cluster.intersection(&self.cluster).next()
+                {
+                    bail!(
+                        "a rehearsal needs a plan with only new addresses, but {name}'s has \
+                         {shared}, which belongs to the cluster that it was copied from"
+                    );
+                }
+            }
+        }
+        Ok(())
     }
 }
 
@@ -80,12 +104,24 @@ impl Note {
         *self == Self::default()
     }
 
-    /// [`Self::admit`] for such a folder, before its node joins.
-    pub async fn admit_by_map(&mut self, config: &Config, map: &ClusterMap) -> Result<()> {
+    /// A store of an earlier release noted no address that its plan could have been compared with.
+    pub fn is_unchecked_rehearsal(&self) -> bool {
+        self.last.is_none() && matches!(self.told, Some((_, Purpose::Rehearsal)))
+    }
+
+    /// [`Self::admit`] for such a folder, before its node joins. If the map is a rehearsal's, its
+    /// other addresses need not be the original's.
+    pub async fn admit_by_map(
+        &mut self,
+        config: &Config,
+        map: &ClusterMap,
+        is_rehearsals: bool,
+    ) -> Result<()> {
         let Some(own) = map.nodes.get(&config.node.name) else { return Ok(()) };
-        let cluster = map.nodes.values().map(|node| node.address.clone()).collect();
-        let recalled =
-            Self { last: Some(Addresses { own: own.address.clone(), cluster }), told: None };
+        let originals = map.nodes.values().filter(|it| !is_rehearsals || it.address == own.address);
+        let cluster = originals.map(|node| node.address.clone()).collect();
+        let last = Some(Addresses { own: own.address.clone(), cluster });
+        let recalled = Self { last, ..self.clone() };
         if let Err(refusal) = recalled.admit(config).await {
             return recalled.write(config).and(Err(refusal));
         }
@@ -97,6 +133,13 @@ impl Note {
         let address = config.node.address.to_string();
         if self.last.as_ref().is_some_and(|last| last.own == address) {
             return Ok(false);
+        }
+        if self.last.is_none() {
+            // Release 0.5.0 noted the log's addresses, but not which was this node's.
+            let log = BTreeSet::from_iter(last_log_addresses(&config.node.data_dir)?);
+            for own in &log {
+                Addresses { own: own.clone(), cluster: log.clone() }.allow(config, purpose).await?;
+            }
         }
         self.told = Some((address, purpose));
         self.check(config, false).await?;
@@ -119,27 +162,16 @@ impl Note {
                 last.own,
                 now.own
             ),
-            Some(Purpose::Move) => ensure!(
-                !runs_at(config, &last.own).await?,
-                "{name} still runs at {}. Stop it there before you move it",
-                last.own
-            ),
-            Some(Purpose::Rehearsal) => {
-                if let Some(shared) = now.cluster.intersection(&last.cluster).next() {
-                    bail!(
-                        "a rehearsal needs a plan with only new addresses, but {name}'s has \
-                         {shared}, which belongs to the cluster that it was copied from"
-                    );
-                }
-            }
+            Some(purpose) => last.allow(config, purpose).await?,
         }
         Ok(told)
     }
 
     fn write(&self, config: &Config) -> Result<()> {
-        // Another user may have written the old one.
+        // Another user may have written the old one, and may have to read this one.
         let draft = path(config).with_extension("new");
         fs::write(&draft, serde_json::to_vec(self)?)
+            .and_then(|()| fs::set_permissions(&draft, fs::Permissions::from_mode(0o644)))
             .and_then(|()| fs::rename(draft, path(config)))
             .with_context(|| format!("cannot write in {}", config.node.data_dir.display()))
     }

@@ -25,7 +25,7 @@ pub async fn recall(
 ) -> Result<()> {
     let map = network.call(network.address(), Peek).await?.frontier.map.clone();
     if note.needs_map() {
-        note.admit_by_map(config, &map).await?;
+        note.admit_by_map(config, &map, false).await?;
     }
     let planned = config.bootstrap().nodes;
     let plan = Vec::from_iter(planned.values().map(|it| it.address.clone()));
@@ -54,16 +54,16 @@ pub async fn join(
         return Ok(joining.await);
     }
     let (asking, logs) = (config.network("a starting node")?, config.log_addresses());
-    while config.node.keeps_data() && note.needs_map() {
+    let (ask, mut joining) = (|| ask_for_shunned(&asking, &logs, network), pin!(joining));
+    while config.node.keeps_data() && (note.needs_map() || note.is_unchecked_rehearsal()) {
         match select_ok(logs.iter().map(|log| Box::pin(asking.call(log, Peek)))).await {
             Ok((log, _)) => {
-                note.admit_by_map(config, &log.frontier.map).await?;
+                note.admit_by_map(config, &log.frontier.map, ask().await > Some(0)).await?;
                 break;
             }
             Err(_) => sleep(ASK_EVERY).await,
         }
     }
-    let (ask, mut joining) = (|| ask_for_shunned(&asking, &logs, network), pin!(joining));
     let (mut shunned, cluster) = loop {
         if let known @ Some(_) = ask().await {
             break (known, joining.await);

@@ -175,10 +175,8 @@ pub async fn run(Args { config, dir, command }: Args) -> Result<()> {
     };
     let remote = || Remote::new(configs()?.swap_remove(0));
     let media = || open_media(&configs()?);
-    let archive = || match &dir {
-        Some(dir) => local::archive(dir),
-        None => Ok(configs()?.swap_remove(0).archive),
-    };
+    let current_configs = || dir.as_deref().map_or_else(configs, local::current_configs);
+    let archive = || Ok(current_configs()?.swap_remove(0).archive);
     match command {
         Command::Status { json, wait } => {
             let wait = wait.map(|seconds| Duration::from_secs(seconds.into()));
@@ -249,7 +247,9 @@ pub async fn run(Args { config, dir, command }: Args) -> Result<()> {
             println!("`halyard admin status --wait 3600` ends once the archive can be restored.");
         }
         Command::RolledBack => folders::mark_rolled_back(&configs()?)?,
-        Command::NewAddress { purpose } => folders::tell_purpose(&configs()?, purpose).await?,
+        Command::NewAddress { purpose } => {
+            folders::tell_purpose(&current_configs()?, purpose).await?
+        }
         Command::ForceRecovery { accept_lost_writes } => {
             force::run(&remote()?, accept_lost_writes).await?;
         }

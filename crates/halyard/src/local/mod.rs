@@ -19,7 +19,7 @@ use ruma::OwnedServerName;
 
 use self::plan_file::PlanFile;
 use crate::config::{
-    Archive, Config, Node,
+    Config, Node,
     plan::{Plan, SECRET_FILE, SIGNING_KEY_FILE},
 };
 
@@ -164,10 +164,10 @@ pub fn prepare_for_restore(path: &Path, new: Plan, is_of_first_release: bool) ->
     Ok(())
 }
 
-/// The folder's, also if it holds only a plan and the secrets.
-pub fn archive(path: &Path) -> Result<Option<Archive>> {
+/// [`configs`], also if the plan has been edited, or the folder holds only that and the secrets.
+pub fn current_configs(path: &Path) -> Result<Vec<Config>> {
     prepare_for_restore(path, Plan::load(&PlanFile::path_in(path))?, false)?;
-    Ok(configs(path)?.swap_remove(0).archive)
+    configs(path)
 }
 
 /// Whether the nodes' files would put the groups where the plan, which the next start applies, does.
@@ -179,6 +179,7 @@ fn are_configs_current(folder: &Path) -> bool {
         let Config { cluster: planned, archive, .. } = plan.config_of(node);
         (planned.log, planned.first_stores, planned.zones)
             == (written.cluster.log, written.cluster.first_stores, written.cluster.zones)
+            && node.address == written.node.address
             && archive.is_none_or(|it| {
                 Some(it.with_paths_from(&folder.join(CONFIG_FOLDER))) == written.archive
             })
