@@ -314,8 +314,10 @@ impl Scene {
             for server in SERVERS {
                 match served(server, Walk::Event(id.clone())).as_deref() {
                     Some([]) => sealed.insert(server),
-                    Some(_)
-                        if in_history(server) == Some(0) && in_history(LOCAL_SERVER) == Some(1) =>
+                    Some([event])
+                        if content(event).get("body").is_none()
+                            && in_history(server) == Some(0)
+                            && in_history(LOCAL_SERVER) == Some(1) =>
                     {
                         sealed.insert(server)
                     }
