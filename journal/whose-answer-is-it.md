@@ -25,6 +25,7 @@ The first guess was that every refusal has an `errcode`. The sources say otherwi
 | Synapse, nginx | 400 or 413 without an `errcode` for a transaction | The transaction is still halved. One payload is set aside only after ten such answers, each followed by an empty transaction that is taken |
 | Sygnal, ntfy | 400 as plain text, or as JSON without an `errcode` | A gateway's 400 counts unless it is a web page |
 | Bridges | 404 in their web framework's words, for a lookup that they do not serve | A 404 is a no in any form. Nothing is dropped by it, and the client can ask again |
+| Home-made gateways and bridges | 204 | That is a success. As an outage it had one notification or transaction sent again and again, and no later one. An empty 200 stays an outage, since a proxy without a route can give one |
 
 A transaction's answer must have `pdus`. A gateway's may be any JSON object, and a bridge's any JSON, as with Synapse: many are home-made, and to refuse
 their `{"ok":true}` would stop them for good. So a proxy that answers 200 in JSON can still cost a push or a bridge's transaction.

@@ -4,7 +4,9 @@ use std::{fmt, sync::OnceLock, time::Duration};
 
 use halyard_cluster::outlet::Outlet;
 use halyard_protocol::bridges::Registration;
-use reqwest::{Client, Method, RequestBuilder, Url, header::CONTENT_TYPE, redirect::Policy};
+use reqwest::{
+    Client, Method, RequestBuilder, StatusCode, Url, header::CONTENT_TYPE, redirect::Policy,
+};
 use serde::de::IgnoredAny;
 
 const CONNECTED_WITHIN: Duration = Duration::from_secs(5);
@@ -87,6 +89,8 @@ impl Caller {
             body.extend(chunk);
         }
         match response.status() {
+            // It can have no body, and no proxy makes one up.
+            StatusCode::NO_CONTENT => Ok(body),
             status if status.is_success() && is_json(&body) => Ok(body),
             status => Err(Failure::Status(status.as_u16(), String::from_utf8_lossy(&body).into())),
         }

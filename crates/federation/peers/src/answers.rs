@@ -140,12 +140,14 @@ pub fn receipt(server: &ServerName, reply: Response<Bytes>) -> Result<Receipt> {
 
 /// The body of a push gateway's answer. The spec gives its refusals no form: Sygnal's are plain text,
 /// and ntfy's have no `errcode`. So any 400 but a web page counts, and a 413 does whoever says it.
+/// A 204 is a success that can have no body, and no proxy makes one up.
 pub fn of_gateway(gateway: &ServerName, reply: Response<Bytes>) -> Result<Bytes> {
     let is_web_page = reply.body().trim_ascii_start().starts_with(b"<");
     match (reply.status().as_u16(), is_web_page) {
         (status @ 413, _) | (status @ 400, false) => {
             Err(Error::refused(status, "M_UNKNOWN", format!("{gateway} answered {status}")))
         }
+        (204, _) => Ok(Bytes::new()),
         _ => success(gateway, reply).map(Response::into_body),
     }
 }
