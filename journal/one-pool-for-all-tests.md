@@ -39,6 +39,23 @@ nextest only lists the Rust tests. The pool starts each itself, and requires tha
   to a reused id could do that. Ports come from the kernel, so a user without namespaces needs no ranges of ports either.
 - Data is in memory, since a sync on a disk that a linker is filling can outlast a lease.
 
+## The first whole run
+
+It shared 32 cores with other builds, at a load average near 100, had no recorded times for most tests, and took 1,570 s. Its CPU time is what counts.
+
+| Part | CPU seconds |
+|---|---|
+| The server with its dependencies | 6,050 |
+| The last release, optimized | 4,486 |
+| The test binaries | 3,573 |
+| Clippy, the next release and the clients' drivers | 2,733 |
+| 2,472 Rust tests | 4,898 |
+| 528 other tests | 3,987 |
+
+So two thirds went to compilers, and the last release alone was still compiling when all else had ended. Its own crates are now unoptimized, as the next
+release's were. That took 630 s of CPU for 0.4.0. The rest would fill 32 cores for under 12 minutes. Replayed through the pool with that run's lengths,
+the Python tests take 243 s and the Rust tests 320 s. If more must go, the compile time of our own crates is the place to look.
+
 ## Also found
 
 - The last release was compiled with all its dependencies. With links to this build's, only its own 40 crates are compiled.
