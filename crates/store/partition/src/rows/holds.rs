@@ -2,7 +2,7 @@
 //!
 //! There is no default, so a new table does not compile until it has a place here. If that is not
 //! [`Holds::NoText`], it also needs one in `docs/erasure.md`, and its way in belongs in
-//! `tests/known_issues/fixed/removed_text_stays_somewhere.py`.
+//! `tests/known_issues/fixed/moderation/removed_text_stays_somewhere.py`.
 
 use super::TableNo;
 
