@@ -145,7 +145,11 @@ async fn no_read_shows_a_write_that_has_no_position() -> Result<()> {
     let read_all = async || {
         let mut seen = vec![ann.post("/keys/query", json!({ "device_keys": { user: [] } })).await?];
         for path in &paths {
-            seen.push(ann.request(Method::GET, path, None).await?.body);
+            let mut body = ann.request(Method::GET, path, None).await?.body;
+            // A worker notes a device's use by itself, so the write's own request moves this.
+            let devices = body.get_mut("devices").and_then(|it| it.as_array_mut());
+            devices.into_iter().flatten().for_each(|device| device["last_seen_ts"] = 0.into());
+            seen.push(body);
         }
         anyhow::Ok(seen)
     };
