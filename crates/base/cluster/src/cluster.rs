@@ -38,6 +38,7 @@ use crate::{
     route::Answer,
     shards::{GetDealt, GetShards, ShardMap},
     stamps,
+    warmth::Warmth,
 };
 
 /// From a split's commit until the log has ordered it.
@@ -56,6 +57,7 @@ struct Shared {
     meter: Meter,
     heartbeats: Arc<Heartbeats>,
     shards: parking_lot::Mutex<Arc<ShardMap>>,
+    warmth: watch::Sender<Warmth>,
 }
 
 impl Cluster {
@@ -91,6 +93,7 @@ impl Cluster {
             frontiers: Batcher::start(&links.network, usize::MAX, get_frontier),
             roll_calls: roll_calls(&links),
             shards: Default::default(),
+            warmth: Default::default(),
             throttle: Default::default(),
             meter: Meter::default(),
             heartbeats,
@@ -369,6 +372,7 @@ impl Cluster {
     /// From now on this node reports its queueing delay, and is dealt shards.
     pub fn report_serving_clients(&self) {
         self.0.heartbeats.report_delay();
+        self.network().spawn(self.clone().keep_warmth_known());
     }
 
     pub async fn shards(&self) -> Result<Arc<ShardMap>> {
@@ -406,6 +410,10 @@ impl Cluster {
 
     pub(crate) fn roll_calls(&self) -> &Batcher<(), Arc<RollCall>> {
         &self.0.roll_calls
+    }
+
+    pub(crate) fn warmth(&self) -> &watch::Sender<Warmth> {
+        &self.0.warmth
     }
 
     pub(crate) fn meter(&self) -> &Meter {

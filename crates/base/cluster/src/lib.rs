@@ -27,6 +27,7 @@ mod sharing;
 mod stamps;
 mod ticks;
 pub mod topology;
+pub mod warmth;
 mod workers;
 pub mod zones;
 

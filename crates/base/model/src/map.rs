@@ -3,12 +3,13 @@
 use std::{
     collections::{BTreeMap, BTreeSet},
     fmt,
+    sync::Arc,
 };
 
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use crate::{Added, Format, Licence, Licences, PartitionId, Position, Splits};
+use crate::{Added, Deal, Format, Licence, Licences, PartitionId, Position, Splits};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -55,6 +56,9 @@ pub struct MapAdditions {
     /// While the log's last record of a loss is only a precaution: the record before, or zero.
     #[serde(default)]
     pub(crate) last_sign_of_loss: Added<Position, 6>,
+    /// In a [change](crate::MapChange), only what differs.
+    #[serde(default)]
+    pub(crate) deal: Added<Arc<Deal>, 7>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -124,14 +128,22 @@ impl ClusterMap {
         self.added.get().map_or(Format(5), |it| it.format)
     }
 
+    /// Its additions, with another deal or none.
+    pub(crate) fn additions_with(&self, deal: Option<Deal>) -> Added<MapAdditions, 5> {
+        let deal =
+            deal.map_or_else(Added::default, |it| Added::if_allowed(self.format(), it.into()));
+        let added = self.added.get().map(|added| MapAdditions { deal, ..added.clone() });
+        added.map_or_else(Added::default, Added::new)
+    }
+
     pub fn raise_format(&mut self, format: Format) {
         self.edit_additions(|added| added.format = format.max(added.format));
     }
 
     pub(crate) fn edit_additions(&mut self, edit: impl FnOnce(&mut MapAdditions)) {
         let format = self.stored_format();
-        let (splits, last_sign_of_loss) = Default::default();
-        let none = MapAdditions { format, splits, last_sign_of_loss };
+        let (splits, last_sign_of_loss, deal) = Default::default();
+        let none = MapAdditions { format, splits, last_sign_of_loss, deal };
         let mut added = self.added.get().cloned().unwrap_or(none);
         edit(&mut added);
         self.added = Added::new(added);

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Added, ClusterMap, Licence, MapAdditions, Node, PartitionId, Placement};
+use crate::{Added, ClusterMap, Deal, Licence, MapAdditions, Node, PartitionId, Placement};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MapChange {
@@ -28,6 +28,8 @@ impl MapChange {
         let partitions = (after.partition_ids().zip(&after.partitions).zip(&before.partitions))
             .filter(|((_, now), was)| now != was)
             .map(|((id, now), _)| (id, now.clone()));
+        let dealt = after.deal().filter(|now| before.deal() != Some(now));
+        let dealt = dealt.map(|now| now.changed_since(&before.deal().cloned().unwrap_or_default()));
         Self {
             version: before.version + 1,
             nodes: difference(&before.nodes, &after.nodes),
@@ -35,7 +37,7 @@ impl MapChange {
             log: after.log.clone(),
             zones: difference(before.zones(), after.zones()),
             licences: difference(before.licences(), after.licences()),
-            added: after.added.clone(),
+            added: after.additions_with(dealt),
         }
     }
 
@@ -60,18 +62,29 @@ impl MapChange {
             .iter()
             .for_each(|(licence, holder)| map.set_licence(*licence, holder.clone()));
         map.log = self.log.clone();
+        let before = map.deal().cloned();
         map.added = self.added.clone();
+        if let Some(changed) = self.dealt() {
+            map.set_deal(before.unwrap_or_default().with(changed).into());
+        } else if let Some(before) = before {
+            map.set_deal(before);
+        }
         map.version = self.version;
     }
 
-    /// How many nodes and groups it describes.
+    fn dealt(&self) -> Option<&Deal> {
+        Some(self.added.get()?.deal.get()?)
+    }
+
+    /// How many nodes, groups and holdings it describes.
     pub fn entries(&self) -> usize {
-        self.nodes.len() + self.partitions.len() + 1
+        let holdings = self.dealt().map_or(0, |deal| deal.holdings.len());
+        self.nodes.len() + self.partitions.len() + holdings + 1
     }
 }
 
 /// The entries that are new or changed, and then `None` for each that is gone.
-fn difference<K: Ord + Clone, V: PartialEq + Clone>(
+pub(crate) fn difference<K: Ord + Clone, V: PartialEq + Clone>(
     before: &BTreeMap<K, V>,
     after: &BTreeMap<K, V>,
 ) -> Vec<(K, Option<V>)> {
@@ -111,5 +124,29 @@ mod tests {
         assert!(change.follows(&map));
         change.apply_to(&mut map);
         assert!(map == after && !change.follows(&map));
+    }
+
+    #[test]
+    fn a_change_carries_only_the_holdings_that_differ_and_none_before_format_7() {
+        let names = Vec::from_iter((0..500).map(|n| format!("sync-{n}")));
+        let mut map = ClusterMap::default();
+        map.set_deal(Deal::even(&names).into());
+        assert_eq!(map, ClusterMap::default());
+        map.raise_format(crate::Format(7));
+
+        let mut bytes_to = |deal: &Deal| {
+            let mut after = ClusterMap { version: map.version + 1, ..map.clone() };
+            after.set_deal(deal.clone().into());
+            let bytes = postcard::to_stdvec(&MapChange::between(&map, &after)).unwrap();
+            postcard::from_bytes::<MapChange>(&bytes).unwrap().apply_to(&mut map);
+            assert_eq!(map, after);
+            bytes.len()
+        };
+        let mut deal = Deal::even(&names);
+        assert!((5000..12_000).contains(&bytes_to(&deal)));
+        assert!(bytes_to(&deal) < 20);
+        let holding = deal.holdings.remove("sync-7").unwrap();
+        deal.holdings.insert("sync-500".into(), holding);
+        assert!(bytes_to(&deal) < 70);
     }
 }
