@@ -16,7 +16,6 @@ mod panics;
 mod party;
 mod queue;
 mod ranks;
-mod requeue;
 mod returning;
 mod streaming;
 mod tab;
@@ -30,10 +29,10 @@ pub use admission::{
 pub use bodies::BodyShare;
 pub use budget::{Budget, Share};
 pub use gate::{Claim, Gate, Pass, aside_if_slow, overloaded};
+pub use halyard_health::requeue;
 pub use json::{check_tree_of_event, parsed_size};
 pub use panics::{abort_on_other_panics, contain, uncontained};
 pub use party::Party;
-pub use requeue::{requeue, work_so_far};
 pub use streaming::{deferring, deferring_tag, must_stream};
 pub use tab::{
     answer_for, charge, charged, give_way, gives_way, has_tab, is_taking_turns, largest_answer,

@@ -371,7 +371,7 @@ impl Cluster {
 
     /// From now on this node reports its queueing delay, and is dealt shards.
     pub fn report_serving_clients(&self) {
-        self.0.heartbeats.report_delay();
+        self.0.heartbeats.serves_clients.store(true, Relaxed);
         self.network().spawn(self.clone().keep_warmth_known());
     }
 

@@ -3,25 +3,26 @@
 use std::{
     collections::BTreeMap,
     sync::{
-        Arc, OnceLock,
+        Arc,
         atomic::{AtomicBool, Ordering::Relaxed},
     },
     time::Duration,
 };
 
 use futures::future::join_all;
+use halyard_health::Reading;
 use halyard_model::{Format, PartitionId};
 use halyard_wire::{Lane, Message};
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
-use tokio::time::{Instant, sleep, sleep_until};
+use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
     Batcher,
     calls::{GetFrontier, Heard, Heartbeat, Leading, Licensing, MapNews, Report, Summon},
     links::Links,
     next_tick,
-    shards::DelayMeter,
+    shards::Strain,
 };
 
 const HEARTBEAT_EVERY: Duration = Duration::from_millis(500);
@@ -50,7 +51,7 @@ pub struct Heartbeats {
     pub leading: Mutex<BTreeMap<PartitionId, Leading>>,
     pub is_full: AtomicBool,
     pub licensing: Mutex<Licensing>,
-    delay: OnceLock<Arc<DelayMeter>>,
+    pub serves_clients: AtomicBool,
 }
 
 impl Heartbeats {
@@ -69,13 +70,8 @@ impl Heartbeats {
                 }
             },
         );
-        let (leading, is_full, licensing, delay) = Default::default();
-        Arc::new(Self { links, reports, leading, is_full, licensing, delay })
-    }
-
-    pub fn report_delay(&self) {
-        let network = &self.links.network;
-        network.spawn(self.delay.get_or_init(Arc::default).clone().run(network.clone()));
+        let (leading, is_full, licensing, serves_clients) = Default::default();
+        Arc::new(Self { links, reports, leading, is_full, licensing, serves_clients })
     }
 
     /// Returns once the map has this node at its address, and reports until the network closes.
@@ -107,9 +103,11 @@ impl Heartbeats {
     }
 
     async fn keep_reporting(self: Arc<Self>) {
+        let network = &self.links.network;
         loop {
             let heard = self.be_heard("this node's heartbeat is not reaching the log");
-            tokio::join!(heard, sleep_until(next_tick(&self.links.network, HEARTBEAT_EVERY)));
+            let due = timeout_at(next_tick(network, HEARTBEAT_EVERY), network.meter().slowed());
+            _ = tokio::join!(heard, due);
         }
     }
 
@@ -141,7 +139,8 @@ impl Heartbeats {
     }
 
     pub fn own_report(&self) -> Vec<Report> {
-        let Links { name, node, zone, .. } = &*self.links;
+        let Links { name, node, zone, network, .. } = &*self.links;
+        let Reading { delay, busy, .. } = network.meter().read();
         vec![Report {
             name: name.clone(),
             node: node.clone(),
@@ -149,7 +148,7 @@ impl Heartbeats {
             format: Format::NEWEST,
             leading: self.leading.lock().clone(),
             is_full: self.is_full.load(Relaxed),
-            strain: self.delay.get().map(|meter| meter.read()),
+            strain: self.serves_clients.load(Relaxed).then_some(Strain { delay, busy }),
             licensing: self.licensing.lock().clone(),
         }]
     }

@@ -2,6 +2,7 @@
 
 use std::{io, sync::Arc, time::Duration};
 
+use halyard_health::Meter;
 use halyard_schedule::Schedule;
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
@@ -33,6 +34,7 @@ struct Shared {
     may_reach: RwLock<Reach>,
     closed: CancellationToken,
     schedule: Arc<Schedule>,
+    meter: std::sync::OnceLock<Arc<Meter>>,
 }
 
 type Reach = Box<dyn Fn(&str) -> bool + Send + Sync>;
@@ -57,6 +59,7 @@ impl Network {
             bulk: Connections::default(),
             may_reach: RwLock::new(Box::new(|_| true)),
             closed: CancellationToken::new(),
+            meter: Default::default(),
             schedule: Arc::new(Schedule::new(
                 std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
                 tokio::time::Instant::now().into_std(),
@@ -82,6 +85,15 @@ impl Network {
     /// The one that all of this node's roles keep to.
     pub fn schedule(&self) -> &Arc<Schedule> {
         &self.0.schedule
+    }
+
+    /// The one that measures this node. The first call starts it, on the caller's runtime.
+    pub fn meter(&self) -> &Arc<Meter> {
+        self.0.meter.get_or_init(|| {
+            let meter = Arc::<Meter>::default();
+            self.spawn(meter.clone().run(self.0.schedule.clone()));
+            meter
+        })
     }
 
     /// From now on, connections are opened only to the addresses that pass. Calls to others fail.

@@ -1,0 +1,46 @@
+//! What a node says about itself.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+/// A node whose work waits this long is slow, however little it has to do.
+pub const LATE: Duration = Duration::from_millis(50);
+/// So is one that is this busy, if its work has begun to queue. Background work alone makes no queue.
+const FULL: f32 = 0.9;
+pub(crate) const QUEUEING: Duration = Duration::from_millis(4);
+
+/// Covers the last half second.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Reading {
+    /// How long work that is ready usually waits for its turn. Waits for other nodes do not count.
+    pub delay: Duration,
+    /// The round trip to a majority of the groups that it leads.
+    pub links: Duration,
+    /// For how long its disk has hung.
+    pub disk: Duration,
+    /// The share of the time between waking and sleeping again. Time that the host takes away counts, so
+    /// a slow machine looks as full as it is.
+    pub busy: f32,
+    /// It has been slow within the last few seconds.
+    pub is_resting: bool,
+}
+
+impl Reading {
+    /// How long a round of its work waits, for whatever reason.
+    pub fn wait(&self) -> Duration {
+        self.delay.max(self.links).max(self.disk)
+    }
+
+    pub fn is_late(&self) -> bool {
+        self.wait() >= LATE
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.busy >= FULL && self.delay >= QUEUEING
+    }
+
+    pub fn is_slow(&self) -> bool {
+        self.is_late() || self.is_full()
+    }
+}

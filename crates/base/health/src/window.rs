@@ -1,0 +1,168 @@
+//! Turns the last few ticks' samples into a [`Reading`]. It has no IO and no clock.
+//!
+//! A tick ends with a probe, so one stall spoils one tick however long it is. Waits are the median of
+//! the ticks, so a node is late only after three bad ones.
+
+use std::time::{Duration, Instant};
+
+use crate::Reading;
+
+const TICK: Duration = Duration::from_millis(100);
+const TICKS: usize = 5;
+/// A node that was slow must be well for so long before it is given work again.
+const REST: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+pub struct Window {
+    pub reading: Reading,
+    probes: Mean,
+    pub waits: Mean,
+    /// When this tick began, and for how long an average thread had worked by then.
+    began: Option<(Instant, Duration)>,
+    delays: Ticks<Duration>,
+    busy: Ticks<f32>,
+    links: Ticks<Duration>,
+    rests_until: Option<Instant>,
+}
+
+impl Window {
+    /// Returns whether the probe ended a tick.
+    pub fn note_probe(&mut self, late: Duration, worked: Duration, now: Instant) -> bool {
+        self.probes.add(late);
+        let (began, worked_before) = *self.began.get_or_insert((now, worked));
+        if now - began < TICK {
+            return false;
+        }
+        self.began = Some((now, worked));
+        self.delays.push(self.probes.take().max(self.waits.take()));
+        self.busy.push(worked.saturating_sub(worked_before).div_duration_f32(now - began));
+        self.reading.delay = self.delays.median();
+        // A thread reports its work late, so one tick may show more than all of the time.
+        let busy = self.busy.0.iter().map(|share| share.min(1.2)).sum::<f32>() / TICKS as f32;
+        self.reading.busy = busy.min(1.0);
+        self.judge(now);
+        true
+    }
+
+    pub fn note_links_and_disk(&mut self, round_trip: Duration, hung_for: Duration, now: Instant) {
+        self.links.push(round_trip);
+        (self.reading.links, self.reading.disk) = (self.links.median(), hung_for);
+        self.judge(now);
+    }
+
+    fn judge(&mut self, now: Instant) {
+        if self.reading.is_slow() {
+            self.rests_until = Some(now + REST);
+        }
+        self.reading.is_resting = self.rests_until.is_some_and(|until| now < until);
+    }
+}
+
+#[derive(Default)]
+pub struct Mean {
+    sum: Duration,
+    count: u32,
+}
+
+impl Mean {
+    pub fn add(&mut self, sample: Duration) {
+        (self.sum, self.count) = (self.sum + sample, self.count + 1);
+    }
+
+    fn take(&mut self) -> Duration {
+        let Self { sum, count } = std::mem::take(self);
+        sum.checked_div(count).unwrap_or_default()
+    }
+}
+
+/// Newest first.
+#[derive(Default)]
+struct Ticks<T>([T; TICKS]);
+
+impl<T> Ticks<T> {
+    fn push(&mut self, newest: T) {
+        self.0.rotate_right(1);
+        self.0[0] = newest;
+    }
+}
+
+impl Ticks<Duration> {
+    fn median(&self) -> Duration {
+        *self.0.clone().select_nth_unstable(TICKS / 2).1
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    struct Node {
+        window: Window,
+        now: Instant,
+        worked: Duration,
+    }
+
+    impl Node {
+        fn new() -> Self {
+            let mut node =
+                Self { window: Window::default(), now: Instant::now(), worked: Duration::ZERO };
+            node.after(10, 1, 0.5);
+            node
+        }
+
+        fn after(&mut self, ticks: u32, late_ms: u32, busy: f32) -> Reading {
+            for _ in 0..ticks {
+                let length = TICK + MS * late_ms;
+                (self.now, self.worked) = (self.now + length, self.worked + length.mul_f32(busy));
+                self.window.note_probe(MS * late_ms, self.worked, self.now);
+            }
+            self.window.reading
+        }
+    }
+
+    #[test]
+    fn two_stalls_are_no_spell_however_long_and_three_bad_ticks_are() {
+        let mut node = Node::new();
+        assert!(!node.after(2, 5000, 1.0).is_slow() && !node.after(5, 1, 0.5).is_resting);
+        assert!(!node.after(2, 60, 0.1).is_slow() && node.after(1, 60, 0.1).is_late());
+    }
+
+    #[test]
+    fn a_node_is_full_within_half_a_second_but_not_from_work_that_makes_no_queue() {
+        let mut node = Node::new();
+        assert!(!node.after(20, 1, 1.0).is_slow());
+        node.after(5, 1, 0.5);
+        assert!(node.after(5, 8, 1.0).is_full());
+    }
+
+    #[test]
+    fn waits_in_a_queue_count_as_delay() {
+        let mut node = Node::new();
+        for _ in 0..3 {
+            [40, 120].into_iter().for_each(|ms| node.window.waits.add(MS * ms));
+            node.after(1, 1, 0.5);
+        }
+        assert_eq!(node.window.reading.delay, MS * 80);
+    }
+
+    #[test]
+    fn a_node_rests_for_five_seconds_after_it_was_last_slow() {
+        let mut node = Node::new();
+        node.after(3, 60, 0.1);
+        let rested = node.after(45, 1, 0.1);
+        assert!(rested.is_resting && !rested.is_slow());
+        assert!(!node.after(10, 1, 0.1).is_resting);
+    }
+
+    #[test]
+    fn slow_links_count_after_three_ticks_and_a_hung_disk_at_once() {
+        let Node { mut window, now, .. } = Node::new();
+        let mut after = |trip_ms, hung_ms| {
+            window.note_links_and_disk(MS * trip_ms, MS * hung_ms, now);
+            window.reading.wait().as_millis()
+        };
+        assert_eq!([after(90, 0), after(90, 0), after(90, 0), after(1, 1000)], [1, 1, 90, 1000]);
+    }
+}
