@@ -1,10 +1,14 @@
 //! All that a worker needs of the rest of the cluster, so that tests can stand in for it.
 
-use std::sync::{Arc, atomic::AtomicU64};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, atomic::AtomicU64},
+};
 
 use halyard_cluster::{Cluster, Feed, Source, calls::GetRoster};
 use halyard_model::{
-    Commit, CommitNo, Frontier, Hint, Parcel, ParcelId, PartitionId, Record, Result, Roster, Shard,
+    ClusterMap, Commit, CommitNo, Frontier, Hint, Parcel, ParcelId, PartitionId, Record, Result,
+    Roster, Shard, ShardSet,
 };
 use halyard_protocol::{
     Query, Stamp,
@@ -14,6 +18,8 @@ use halyard_protocol::{
 use halyard_wire::Message;
 use rand::seq::IteratorRandom;
 use serde::{Deserialize, Serialize};
+
+use crate::{Copies, CopyShards};
 
 pub type Wants = Arc<dyn Fn(Hint, bool) + Send + Sync>;
 
@@ -25,6 +31,16 @@ impl Message for BorrowRoster {
     const NAME: &'static str = "sync.BorrowRoster";
     const IS_QUESTION: bool = true;
     type Reply = Option<Arc<Roster>>;
+}
+
+/// A worker's part of the deal.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Duties {
+    pub owned: ShardSet,
+    /// It is their standby, or is to become that.
+    pub spare: ShardSet,
+    /// For each of both that has another warm holder, the address of one.
+    pub sources: BTreeMap<Shard, String>,
 }
 
 pub trait Backend: Send + Sync + 'static {
@@ -81,8 +97,17 @@ pub trait Backend: Send + Sync + 'static {
         wanted: ReadRoster,
     ) -> impl Future<Output = Option<Arc<Roster>>> + Send;
 
-    /// `None` if the log cannot say, or no balancer follows its map.
-    fn dealt_shards(&self) -> impl Future<Output = Option<Vec<Shard>>> + Send;
+    /// `None` if the map has no deal.
+    fn duties(&self, map: &ClusterMap) -> Option<Duties>;
+
+    fn copy_shards(
+        &self,
+        source: &str,
+        asked: CopyShards,
+    ) -> impl Future<Output = Result<Copies>> + Send;
+
+    /// Says whether this worker could answer the shard's devices from memory.
+    fn report_warm(&self, shard: Shard, is_warm: bool);
 
     /// Is told of each room and user that the worker begins or ceases to follow.
     fn wants(&self) -> Wants;
@@ -178,8 +203,23 @@ impl Backend for Live {
         self.cluster.roster(GetRoster(wanted)).await.ok()?
     }
 
-    async fn dealt_shards(&self) -> Option<Vec<Shard>> {
-        self.cluster.dealt_to(self.cluster.name().to_owned()).await.ok()?
+    fn duties(&self, map: &ClusterMap) -> Option<Duties> {
+        let (deal, name) = (map.deal()?, self.cluster.name());
+        let holding = deal.holding(name);
+        let with_source = |shard| {
+            let source = map.nodes.get(deal.source(shard, name)?).filter(|node| node.live)?;
+            Some((shard, source.address.clone()))
+        };
+        let sources = holding.held().iter().filter_map(with_source).collect();
+        Some(Duties { owned: holding.owned.clone(), spare: holding.spare.clone(), sources })
+    }
+
+    async fn copy_shards(&self, source: &str, asked: CopyShards) -> Result<Copies> {
+        self.cluster.call_node(source, asked).await?
+    }
+
+    fn report_warm(&self, shard: Shard, is_warm: bool) {
+        self.cluster.report_warm(shard, is_warm);
     }
 
     fn wants(&self) -> Wants {

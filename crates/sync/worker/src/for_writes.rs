@@ -5,7 +5,6 @@
 
 use std::sync::Arc;
 
-use futures::FutureExt;
 use halyard_model::{Era, Frontier, Hint, Membership, PartitionId, Position, Result, Roster};
 use halyard_protocol::{
     history::{ReadEvent, RoomOf},
@@ -39,9 +38,8 @@ impl<B: Backend> Worker<B> {
     pub async fn is_joined(&self, user: &UserId, room: &RoomId) -> Result<bool> {
         let frontier = self.0.published.now().clone();
         let here = self.0.directory.read().user(user);
-        let known = here.and_then(|user| {
-            user.with_rooms(frontier.position, |rooms| rooms.is_joined(room)).now_or_never()?.ok()
-        });
+        let known = here
+            .and_then(|user| user.peek_at_rooms(frontier.position, |rooms| rooms.is_joined(room)));
         if let Some(known) = known {
             return Ok(known);
         }

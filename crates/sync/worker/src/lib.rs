@@ -25,8 +25,12 @@ mod sightings;
 mod worker;
 
 pub use answer::poll::SyncParams;
-pub use backend::{Backend, BorrowRoster, Live, Wants};
-pub use cache::{account::IfLocked, prefetch::prefetch};
+pub use backend::{Backend, BorrowRoster, Duties, Live, Wants};
+pub use cache::{
+    account::IfLocked,
+    copies::{Copies, CopyShards},
+    prefetch::prefetch,
+};
 pub use halyard_answer::{
     Body, Dialect, Gaps, PageReader, UnreadState,
     sliding::{Dialect as SlidingDialect, Request as SlidingRequest},

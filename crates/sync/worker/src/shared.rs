@@ -109,6 +109,7 @@ pub struct Shared<B> {
     pub opened_shards: mpsc::Sender<Shard>,
     /// Someone is typing.
     pub typed: Notify,
+    pub map_changed: Notify,
 }
 
 /// What the tasks that load are to work off.
@@ -170,6 +171,7 @@ impl<B: Backend> Shared<B> {
             own_shards: RwLock::default(),
             opened_shards,
             typed: Notify::new(),
+            map_changed: Notify::new(),
         });
         (shared, (to_serve, unread))
     }

@@ -14,7 +14,7 @@ use halyard_protocol::{
 use ruma::{OwnedDeviceId, OwnedUserId, UserId};
 
 use crate::{
-    Backend, BorrowRoster, Config, IfLocked, Live, SyncParams,
+    Backend, BorrowRoster, Config, Copies, CopyShards, IfLocked, Live, SyncParams,
     answer::{attempt, poll::Poll, view::View},
     cache::user::Halt,
     follow, load,
@@ -51,6 +51,11 @@ impl Worker {
         let noting = worker.0.clone();
         network.spawn(async move { noting.sightings.tell_stores(cluster).await });
         worker.seek_licence();
+        let owner = worker.clone();
+        network.on(move |asked| {
+            let owner = owner.clone();
+            async move { owner.copy_shards(asked).await }
+        });
         let lender = worker.clone();
         network.on(move |wanted| {
             let lender = lender.clone();
@@ -110,6 +115,11 @@ impl<B: Backend> Worker<B> {
 
     pub async fn lend_roster(&self, wanted: BorrowRoster) -> Option<Arc<Roster>> {
         load::lend_roster(&self.0, wanted).await
+    }
+
+    /// Answers a standby.
+    pub async fn copy_shards(&self, asked: CopyShards) -> Result<Copies> {
+        self.0.copy(asked).await
     }
 
     /// Sees every login and logout that was acknowledged before the call.

@@ -230,7 +230,7 @@ impl<'a, B: Backend> View<'a, B> {
     fn is_mass_change(&self, steps: &[Arc<Step>]) -> bool {
         let lists = steps.iter().filter_map(|step| step.state.as_ref());
         let keys: usize = lists.map(|list| list.items().len()).sum();
-        let readers = || self.followed.as_ref().map_or(1, |it| it.room.count_followers());
+        let readers = || self.followed.as_ref().map_or(1, |it| it.room.count_wakeful());
         keys > 0 && keys * readers() >= MASS_CHANGE
     }
 

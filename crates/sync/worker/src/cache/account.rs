@@ -24,6 +24,8 @@ pub struct Account {
     /// In place, because an answer finds its user cold, and waits for each pointer that it follows.
     devices: SmallVec<[DeviceState; 1]>,
     pub settings: Arc<Settings>,
+    /// What they were made from.
+    pub settings_data: Vec<AccountData>,
     /// When they last changed, if that was after the load.
     pub settings_changed: Position,
     pub keys_changed: Position,
@@ -65,8 +67,8 @@ pub struct Inbox {
     acknowledged: u64,
     /// The newest message that only the store has.
     stored: At<u64>,
-    /// Every message after that. `None` until the device polls here, as most devices never do.
-    kept: Option<VecDeque<At<ToDeviceMessage>>>,
+    /// Every message after that, though the device may poll elsewhere: it may come here at any time.
+    kept: VecDeque<At<ToDeviceMessage>>,
 }
 
 /// The messages that follow a device's cursor.
@@ -87,12 +89,38 @@ impl Account {
         Self {
             devices: loaded.devices.into_iter().map(device).collect(),
             settings,
+            settings_data: loaded.settings,
             settings_changed: Position(0),
             keys_changed: loaded.keys_changed,
             is_locked: loaded.is_locked,
             is_suspended: loaded.is_suspended,
             data: VecDeque::new(),
             data_from: loaded.data_changed,
+        }
+    }
+
+    /// As a store would give it now.
+    pub fn copy(&self) -> accounts::Account {
+        let status = |it: &DeviceState| accounts::DeviceStatus {
+            session: Session { device: (*it.id).to_owned(), token_hash: it.token_hash },
+            key_counts: At {
+                position: it.key_counts.position,
+                value: (*it.key_counts.value).clone(),
+            },
+            last_to_device: it
+                .inbox
+                .kept
+                .back()
+                .map_or(it.inbox.stored.value, |last| last.value.number),
+        };
+        let stored = self.devices.iter().filter(|it| it.token_hash != Session::OF_NO_DEVICE);
+        accounts::Account {
+            devices: stored.map(status).collect(),
+            settings: self.settings_data.clone(),
+            data_changed: self.data.back().map_or(self.data_from, |last| last.position),
+            keys_changed: self.keys_changed,
+            is_locked: self.is_locked,
+            is_suspended: self.is_suspended,
         }
     }
 
@@ -127,6 +155,8 @@ impl Account {
             AccountChange::Data(data) => {
                 if Settings::depend_on(data) {
                     Arc::make_mut(&mut self.settings).take_in(user, data);
+                    self.settings_data.retain(|known| known.kind != data.kind);
+                    self.settings_data.push(data.clone());
                     self.settings_changed = position;
                 }
                 if self.data.len() == DATA_KEPT {
@@ -200,7 +230,7 @@ impl DeviceState {
             id: Arc::new(session.device),
             token_hash: session.token_hash,
             key_counts: At { position: counts.position, value: Arc::new(counts.value) },
-            inbox: Inbox { acknowledged: 0, stored, kept: None },
+            inbox: Inbox { acknowledged: 0, stored, kept: VecDeque::new() },
             filter: None,
         }
     }
@@ -217,38 +247,37 @@ impl DeviceState {
     pub fn has_all(&self, cursor: u64, filter: Option<&str>) -> bool {
         let Inbox { acknowledged, stored, kept } = &self.inbox;
         cursor.max(stored.value) <= *acknowledged
-            && kept.as_ref().is_some_and(VecDeque::is_empty)
+            && kept.is_empty()
             && self.filter_if_named(filter).is_some()
     }
 }
 
 impl Inbox {
     fn push(&mut self, message: At<ToDeviceMessage>, most_bytes: usize) {
-        let all = self.kept.iter().flatten().chain([&message]);
-        let bytes: usize = all.map(|message| message.value.event.as_str().len()).sum();
-        match &mut self.kept {
-            Some(kept) if kept.len() < MESSAGES_KEPT && bytes <= most_bytes => {
-                kept.push_back(message)
-            }
-            _ => {
-                self.stored = At { position: message.position, value: message.value.number };
-                self.kept = None;
-            }
+        self.kept.push_back(message);
+        let size = |message: &At<ToDeviceMessage>| message.value.event.as_str().len();
+        while self.kept.len() > MESSAGES_KEPT
+            || self.kept.iter().map(size).sum::<usize>() > most_bytes
+        {
+            self.forget_upto(self.kept[0].position);
         }
     }
 
     fn trim(&mut self, upto: Position) {
-        let Some(kept) = &mut self.kept else { return };
-        while let Some(message) = kept.pop_front_if(|message| message.position <= upto) {
+        self.forget_upto(upto);
+        self.kept.shrink_to_fit();
+    }
+
+    fn forget_upto(&mut self, upto: Position) {
+        while let Some(message) = self.kept.pop_front_if(|message| message.position <= upto) {
             self.stored = At { position: message.position, value: message.value.number };
         }
-        kept.shrink_to_fit();
     }
 
     /// Notes that the device holds every message up to `cursor`. Returns whether that is news,
     /// and the store may have something to delete.
     pub fn acknowledge(&mut self, cursor: u64) -> bool {
-        let kept = self.kept.get_or_insert_default();
+        let kept = &mut self.kept;
         let before = kept.len();
         while kept.pop_front_if(|message| message.value.number <= cursor).is_some() {}
         let is_news = cursor > self.acknowledged && (self.stored.value > 0 || kept.len() < before);
@@ -264,7 +293,7 @@ impl Inbox {
         if self.acknowledged < self.stored.value {
             return Owed::InStore;
         }
-        let ordered = self.kept.iter().flatten().filter(|message| message.position <= upto);
+        let ordered = self.kept.iter().filter(|message| message.position <= upto);
         Owed::Here(ordered.map(|message| message.value.clone()).collect())
     }
 

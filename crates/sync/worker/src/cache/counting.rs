@@ -51,6 +51,11 @@ impl Countable {
         self.commits.shrink_to(2 * self.commits.len());
     }
 
+    /// Whether every commit after `counted` is here.
+    pub fn continues(&self, counted: &Counted) -> bool {
+        counted.position >= self.from
+    }
+
     /// [`Self::advance`], with no new allocation.
     pub fn advance_boxed(
         &self,
@@ -64,7 +69,7 @@ impl Countable {
 
     /// `counted` with the commits up to `upto` taken in, unless only the store can tell.
     pub fn advance(&self, mut counted: Counted, user: &UserId, upto: Position) -> Option<Counted> {
-        (counted.position >= self.from).then_some(())?;
+        self.continues(&counted).then_some(())?;
         let newer = self.commits.iter().rev().take_while(|it| it.position > counted.position);
         let first = self.commits.len() - newer.count();
         for commit in self.commits.range(first..).take_while(|commit| commit.position <= upto) {

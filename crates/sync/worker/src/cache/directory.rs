@@ -7,14 +7,20 @@ use std::sync::{Arc, Weak};
 
 use halyard_answer::Few;
 use halyard_cluster::Batch;
-use halyard_model::{Frontier, Hint, Position, RoomTotals, TypingRecord, Unread};
-use halyard_protocol::At;
+use halyard_model::{Frontier, Hint, Position, TypingRecord};
 use ruma::{RoomId, UserId};
 use rustc_hash::FxHashMap;
 
 use super::{
-    aging::Aging, counting::Counted, prefetch::prefetch, recent::Recent, room::Room,
-    rosters::Rosters, typing::Typists, user::User, writers::Writers,
+    aging::Aging,
+    prefetch::prefetch,
+    recent::{Recent, Start},
+    room::Room,
+    rosters::Rosters,
+    typing::Typists,
+    user::User,
+    users::Users,
+    writers::Writers,
 };
 use crate::Wants;
 
@@ -45,7 +51,7 @@ impl Touch {
 pub struct Directory {
     /// Every record up to here has been routed.
     pub routed: Arc<Frontier>,
-    pub users: ByHint<User>,
+    pub users: Users,
     pub rooms: ByHint<Room>,
     pub typists: Typists,
     pub rosters: Rosters,
@@ -56,18 +62,11 @@ pub struct Directory {
     touched: Box<[Touch]>,
 }
 
-/// What was read about a room before following it.
-pub struct Known {
-    pub as_of: Position,
-    pub latest: At<RoomTotals>,
-    pub unread: Option<Unread>,
-}
-
 impl Directory {
     pub fn new(routed: Arc<Frontier>, wants: Wants, aging: Arc<Aging<Room>>) -> Self {
         let start = Touch { room: Hint(0), position: routed.position, of_others: routed.position };
         let touched = vec![start; TOUCH_BUCKETS].into();
-        let (users, rooms) = (ByHint(<_>::default(), wants.clone()), ByHint(<_>::default(), wants));
+        let (users, rooms) = (Users::new(routed.position, &wants), ByHint::new(wants));
         let (rosters, writers) = (Rosters::new(routed.clone()), Writers::new(routed.position));
         let typists = Typists::new(routed.position);
         Self {
@@ -113,33 +112,22 @@ impl Directory {
         changed.then_some(room)
     }
 
-    /// Returns the room, and a position since which it has not changed.
-    pub fn follow(
-        &mut self,
-        id: &RoomId,
-        user: &Arc<User>,
-        place: u32,
-        known: Known,
-    ) -> (Arc<Room>, Position) {
+    /// Returns the room, and a position since which it has not changed. `start` is where it stood at
+    /// `as_of`. The caller adds a follower before it lets go of the directory.
+    pub fn follow(&mut self, id: &RoomId, as_of: Position, start: Start) -> (Arc<Room>, Position) {
         let hint = Hint::of(id.as_str());
         let touched = self.touched[hint.0 as usize % TOUCH_BUCKETS].bound_for(hint);
-        let is_current = touched <= known.as_of;
-        let changed = if is_current { known.latest.position } else { touched };
+        let start = if touched <= as_of { start } else { Start::at(touched, None) };
         let typing = self.typists.watch(id);
         let typed = typing.as_ref().map(|typing| typing.position).unwrap_or_default();
         let room = self.room(id).unwrap_or_else(|| {
-            let recent = Recent::new(changed, is_current.then_some(known.latest.value));
-            let room = Room::new(id.to_owned(), recent, self.aging.clone());
+            let room = Room::new(id.to_owned(), Recent::new(start), self.aging.clone());
             room.set_typing(typing, Some(self.routed.position));
             self.rooms.insert(id.as_str(), room.clone());
             self.strangers.extend(room.recent().lacks_company().then(|| Arc::downgrade(&room)));
             room
         });
-        // The room brings it forward, or drops it if a commit since is not there.
-        let counted =
-            known.unread.map(|unread| Counted { position: known.as_of, unread, rules: None });
-        room.add_follower(user, place, counted);
-        (room, changed.max(typed))
+        (room, start.from.max(typed))
     }
 
     pub fn drop_if_deserted(&mut self, room: &Room, period: u64) {
@@ -162,6 +150,10 @@ impl<T> Drop for ByHint<T> {
 }
 
 impl<T> ByHint<T> {
+    pub fn new(wants: Wants) -> Self {
+        Self(FxHashMap::default(), wants)
+    }
+
     pub fn get(&self, hint: Hint) -> &[Arc<T>] {
         self.0.get(&hint).map_or(&[], |matches| matches)
     }

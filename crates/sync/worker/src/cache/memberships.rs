@@ -3,24 +3,21 @@
 //! A short list of the most recently changed rooms answers "what changed since my token?" for a
 //! device that keeps up, however many rooms the user is in.
 
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 
-use halyard_answer::{Few, Prepared};
-use halyard_model::{Hint, MEMBER, Membership, Position};
+use halyard_answer::{Few, Prepared, Settings};
+use halyard_model::{Hint, MEMBER, Membership, Position, Unread};
 use halyard_protocol::{At, history::MemberRoom};
 use parking_lot::RwLock;
 use ruma::{OwnedRoomId, OwnedUserId, RoomId};
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{
-    directory::{Directory, Known},
-    room::Room,
-    user::User,
-};
+use super::{counting::Counted, directory::Directory, recent::Start, room::Room, user::User};
 
 const RECENT_ROOMS: usize = 32;
 
-#[derive(Clone)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Standing {
     pub room: OwnedRoomId,
     pub memberships: Few<At<Option<Membership>>>,
@@ -49,10 +46,45 @@ pub struct OwnRoom {
 }
 
 /// When a room's timeline or state had last changed.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
 pub struct Activity {
     pub last: Position,
     pub as_of: Position,
+}
+
+/// One of a user's rooms, as a store or another worker has given it.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct LoadedRoom {
+    standing: Arc<Standing>,
+    /// Where the room stood at some position. It matters only if the user is joined.
+    start: At<Start>,
+    /// At the same position.
+    unread: Option<Unread>,
+    /// `unread` follows the account's own rules, and not the default ones.
+    has_own_rules: bool,
+    activity: Option<Activity>,
+}
+
+impl From<At<MemberRoom>> for LoadedRoom {
+    fn from(At { position, value }: At<MemberRoom>) -> Self {
+        let MemberRoom { room, memberships, inviters, unread, latest, forgotten } = value;
+        let (memberships, forgotten) = (memberships.into(), forgotten.then_some(latest.position));
+        let standing =
+            Arc::new(Standing { memberships, inviters, forgotten, ..Standing::new(room) });
+        let start = At { position, value: Start::at(latest.position, Some(latest.value)) };
+        Self { standing, start, unread, has_own_rules: false, activity: None }
+    }
+}
+
+impl LoadedRoom {
+    /// `settings` are those of the position as of which the user was loaded, if known.
+    fn take_count(&mut self, settings: Option<&Settings>) -> Option<Counted> {
+        let rules = match self.has_own_rules {
+            true => Some(settings?.counting_rules(&self.standing.room)?),
+            false => None,
+        };
+        Some(Counted { position: self.start.position, unread: self.unread.take()?, rules })
+    }
 }
 
 #[derive(Default)]
@@ -72,33 +104,88 @@ pub struct Memberships {
     pub activity: Vec<Activity>,
     /// The user has forgotten no room after this.
     pub last_forget: Position,
+    /// The user, while the rooms tell them of each change. Otherwise the `changed` of each is stale.
+    wakeful: Option<Weak<User>>,
 }
 
 impl Memberships {
     pub fn new(
-        user: &Arc<User>,
+        user: &User,
         directory: &RwLock<Directory>,
-        mut rooms: Vec<At<MemberRoom>>,
+        mut rooms: Vec<LoadedRoom>,
+        settings: Option<&Settings>,
     ) -> Self {
-        rooms.sort_by_cached_key(|own| Hint::of(own.value.room.as_str()));
+        rooms.sort_by_cached_key(|own| Hint::of(own.standing.room.as_str()));
         let mut all = Self { rooms: Vec::with_capacity(rooms.len()), ..Self::default() };
-        for At { position: as_of, value } in rooms {
-            let MemberRoom { room, memberships, inviters, unread, latest, forgotten } = value;
-            let (memberships, forgotten) =
-                (memberships.into(), forgotten.then_some(latest.position));
-            all.last_forget = all.last_forget.max(forgotten.unwrap_or_default());
-            let place =
-                all.add(Standing { memberships, inviters, forgotten, ..Standing::new(room) });
-            let known = Known { as_of, latest, unread };
-            all.follow_if_joined(user, directory, place, known);
+        if rooms.iter().any(|own| own.activity.is_some()) {
+            all.activity.extend(rooms.iter().map(|own| own.activity.unwrap_or_default()));
+        }
+        for mut own in rooms {
+            all.last_forget = all.last_forget.max(own.standing.forgotten.unwrap_or_default());
+            let counted = own.take_count(settings);
+            let place = all.add(own.standing);
+            all.follow_if_joined(user, directory, place, own.start, counted);
         }
         all
+    }
+
+    /// For another worker. These memberships and `settings` must be exactly those at `position`.
+    pub fn copy(&self, user: &User, position: Position, settings: &Settings) -> Vec<LoadedRoom> {
+        let copy = |(place, OwnRoom { standing, followed, .. }): (usize, &OwnRoom)| {
+            let unknown = (At { position, value: Start::at(position, None) }, None);
+            let (start, counted) =
+                followed.as_ref().map_or(unknown, |room| room.copy(user, position));
+            let counted = counted.filter(|it: &Counted| {
+                it.rules.is_none() || it.rules == settings.counting_rules(&standing.room)
+            });
+            LoadedRoom {
+                standing: standing.clone(),
+                start,
+                has_own_rules: counted.as_ref().is_some_and(|it| it.rules.is_some()),
+                unread: counted.map(|it| it.unread),
+                activity: self.activity.get(place).copied(),
+            }
+        };
+        self.rooms.iter().enumerate().map(copy).collect()
+    }
+
+    /// Takes from a later copy the counts that are lacking here.
+    pub fn take_counts(&self, user: &User, rooms: Vec<LoadedRoom>, settings: Option<&Settings>) {
+        for mut own in rooms {
+            let place = self.find(&own.standing.room);
+            if let Some(room) = place.and_then(|place| self.rooms[place as usize].followed.as_ref())
+                && room.lacks_count(user)
+                && let Some(counted) = own.take_count(settings)
+            {
+                room.note_count(user, counted);
+            }
+        }
+    }
+
+    /// Learns what changed while the user dozed, and returns the newest such position.
+    pub fn rouse(&mut self, user: &User) -> Option<Position> {
+        self.wakeful.is_none().then_some(())?;
+        self.wakeful = Some(user.weak());
+        (0..self.rooms.len() as u32).filter_map(|place| self.rouse_in(user, place)).max()
+    }
+
+    fn rouse_in(&mut self, user: &User, place: u32) -> Option<Position> {
+        let room = self.rooms[place as usize].followed.as_ref()?;
+        let changed = room.rouse(self.wakeful.as_ref()?, user.serial, place);
+        self.note_change(place, changed);
+        Some(changed)
+    }
+
+    pub fn doze(&mut self, user: &User) {
+        if self.wakeful.take().is_some() {
+            self.all_followed().for_each(|(_, room)| room.let_doze(user));
+        }
     }
 
     /// Takes in a commit whose record names the user.
     pub fn take_in(
         &mut self,
-        user: &Arc<User>,
+        user: &User,
         directory: &RwLock<Directory>,
         room: &RoomId,
         commit: &Prepared,
@@ -107,7 +194,8 @@ impl Memberships {
         let own = step.state.as_ref().and_then(|state| state.get((MEMBER, &user.name)));
         let Some(own) = own else { return };
         let value = own.event.membership.filter(|_| !own.is_tombstone());
-        let place = self.find(room).unwrap_or_else(|| self.add(Standing::new(room.to_owned())));
+        let place =
+            self.find(room).unwrap_or_else(|| self.add(Standing::new(room.to_owned()).into()));
         let standing = &mut self.rooms[place as usize].standing;
         if standing.memberships.last().is_none_or(|last| Membership::is_change(last.value, value)) {
             let position = step.position;
@@ -117,9 +205,8 @@ impl Memberships {
             if value == Some(Membership::Invite) {
                 standing.inviters.push(At { position, value: own.event.sender.clone() });
             }
-            let latest = At { position, value: commit.totals };
-            let known = Known { as_of: position, latest, unread: None };
-            self.follow_if_joined(user, directory, place, known);
+            let start = At { position, value: Start::at(position, Some(commit.totals)) };
+            self.follow_if_joined(user, directory, place, start, None);
         }
     }
 
@@ -215,33 +302,32 @@ impl Memberships {
         from.iter().take_while(move |(hint, _)| *hint == wanted).map(|(_, place)| *place)
     }
 
-    fn add(&mut self, standing: Standing) -> u32 {
+    fn add(&mut self, standing: Arc<Standing>) -> u32 {
         let (hint, place) = (Hint::of(standing.room.as_str()), self.rooms.len() as u32);
         self.by_hint
             .insert(self.by_hint.partition_point(|known| *known < (hint, place)), (hint, place));
-        self.rooms.push(OwnRoom {
-            standing: Arc::new(standing),
-            followed: None,
-            changed: Position(0),
-        });
+        self.rooms.push(OwnRoom { standing, followed: None, changed: Position(0) });
         place
     }
 
     fn follow_if_joined(
         &mut self,
-        user: &Arc<User>,
+        user: &User,
         directory: &RwLock<Directory>,
         place: u32,
-        known: Known,
+        start: At<Start>,
+        counted: Option<Counted>,
     ) {
         let own = &mut self.rooms[place as usize];
         let Some(&At { mut position, value }) = own.standing.memberships.last() else { return };
         if value == Some(Membership::Join) {
             let mut directory = directory.write();
-            let (room, changed) = directory.follow(&own.standing.room, user, place, known);
+            let (room, changed) = directory.follow(&own.standing.room, start.position, start.value);
+            room.add_follower(user, counted);
             (own.followed, position) = (Some(room), position.max(changed));
             self.followed_upto = directory.routed.position;
             self.heard_after = directory.typists.heard_after;
+            self.rouse_in(user, place);
         } else if let Some(room) = own.followed.take() {
             room.remove_follower(user);
         }

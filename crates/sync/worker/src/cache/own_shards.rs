@@ -3,8 +3,8 @@
 //! A balancer that doubts a worker scatters its users over all the others, and soon takes them back.
 //! So visitors are forgotten quickly, and their shards are not read ahead.
 
-use halyard_model::Shard;
-use rustc_hash::{FxHashMap, FxHashSet};
+use halyard_model::{Shard, ShardSet};
+use rustc_hash::FxHashMap;
 
 /// A shard that is not dealt to this worker is its own once so many users have polled here in so
 /// many censuses in a row, which take a minute.
@@ -16,14 +16,14 @@ pub type Census = FxHashMap<Shard, usize>;
 
 #[derive(Default)]
 pub struct OwnShards {
-    /// `None` if no balancer follows the map. Nobody is a visitor then.
-    pub dealt: Option<FxHashSet<Shard>>,
+    /// `None` while the map has no deal. Nobody is a visitor then.
+    pub dealt: Option<ShardSet>,
     lasted: FxHashMap<Shard, u32>,
 }
 
 impl OwnShards {
     pub fn has(&self, shard: Shard) -> bool {
-        self.dealt.as_ref().is_none_or(|dealt| dealt.contains(&shard))
+        self.dealt.as_ref().is_none_or(|dealt| dealt.contains(shard))
             || self.lasted.get(&shard).is_some_and(|censuses| *censuses >= LASTING_CENSUSES)
     }
 

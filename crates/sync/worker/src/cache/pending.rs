@@ -60,6 +60,11 @@ impl Pending {
         Some((position, arrival?))
     }
 
+    /// The last position, up to `upto`, before which no body is due.
+    pub fn settled_within(&self, upto: Position) -> Position {
+        self.0.front().map_or(upto, |(position, _)| position.previous().min(upto))
+    }
+
     pub fn is_settled(&self, upto: Position) -> bool {
         self.0.front().is_none_or(|(position, _)| *position > upto)
     }

@@ -9,6 +9,7 @@ use std::{
 
 use halyard_answer::{Few, Prepared, Shown, StateList, Stretch};
 use halyard_model::{Cursor, Event, Hint, MEMBER, Position, RoomTotals};
+use serde::{Deserialize, Serialize};
 
 use super::company::Company;
 
@@ -55,7 +56,7 @@ fn is_activity(commit: &Prepared) -> bool {
 
 /// Earlier positions with the same state as some position. Reads are filed under these, so that
 /// they stay good while only messages arrive, or only members come and go.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Versions {
     pub state: Position,
     pub non_members: Position,
@@ -69,19 +70,44 @@ impl Versions {
     }
 }
 
-impl Recent {
+/// What is known of a room before the first commit that is kept.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Start {
+    pub from: Position,
+    totals: Option<RoomTotals>,
+    versions: Versions,
+    active: Result<Position, Position>,
+}
+
+impl Start {
     /// `totals` are those at `from`, if known.
-    pub fn new(from: Position, totals: Option<RoomTotals>) -> Self {
-        let (versions_then, redacted, commits) = (Versions::at(from), from, VecDeque::new());
+    pub fn at(from: Position, totals: Option<RoomTotals>) -> Self {
+        Self { from, totals, versions: Versions::at(from), active: Err(from) }
+    }
+}
+
+impl Recent {
+    pub fn new(Start { from, totals, versions, active }: Start) -> Self {
         Self {
             from,
             totals_then: totals,
-            versions_then,
-            active_then: Err(from),
+            versions_then: versions,
+            active_then: active,
             company_then: None,
-            redacted,
-            commits,
+            redacted: from,
+            commits: VecDeque::new(),
             weight: 0,
+        }
+    }
+
+    /// For a worker that will keep the commits after `at`.
+    pub fn start_after(&self, at: Position) -> Start {
+        let from = self.last_upto(at).map_or(self.from.min(at), |kept| kept.position);
+        Start {
+            from,
+            totals: self.totals(at),
+            versions: self.versions(at),
+            active: self.last_active(at),
         }
     }
 

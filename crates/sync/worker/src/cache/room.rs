@@ -21,7 +21,7 @@ use super::{
     company::Company,
     counting::{Countable, Counted},
     pending::{Arrival, Pending},
-    recent::Recent,
+    recent::{Recent, Start},
     shown_typing::TypingOutline,
     typing::{Typing, Typist},
     user::User,
@@ -51,6 +51,10 @@ struct State {
     absent: Absent,
     /// By the user's serial.
     followers: FxHashMap<u64, Follower>,
+    /// Those who do not [doze](User::doze), each with this room's place in their list.
+    wakeful: FxHashMap<u64, (Weak<User>, u32)>,
+    /// The newest record that may have changed the room, of those routed since it was followed.
+    changed: Position,
     /// The last period in which the room was listed for a sweep, and in which a follower went.
     listed: u64,
     left: u64,
@@ -59,10 +63,7 @@ struct State {
 }
 
 struct Follower {
-    user: Weak<User>,
     name: Arc<str>,
-    /// The room's place in the user's list.
-    place: u32,
     /// `None` if a change may have been missed. Boxed, since up to half of a table's places are empty.
     counted: Option<Box<Counted>>,
     /// The position of the last answer that read the room.
@@ -102,6 +103,8 @@ impl Room {
                 typing_changed: Position(0),
                 absent: Absent::default(),
                 followers,
+                wakeful: FxHashMap::default(),
+                changed: Position(0),
                 listed: 0,
                 left: 0,
                 wake_owed_since: None,
@@ -111,16 +114,40 @@ impl Room {
         })
     }
 
-    pub fn add_follower(&self, user: &Arc<User>, place: u32, counted: Option<Counted>) {
-        let (serial, name, user) = (user.serial, user.name.clone(), Arc::downgrade(user));
-        let counted = counted.map(Box::new);
-        let follower = Follower { user, name, place, counted, answered: Position(0) };
-        self.state.lock().followers.insert(serial, follower);
+    /// The room brings `counted` forward, or drops it if a commit since is not there.
+    pub fn add_follower(&self, user: &User, counted: Option<Counted>) {
+        let (name, counted) = (user.name.clone(), counted.map(Box::new));
+        let follower = Follower { name, counted, answered: Position(0) };
+        self.state.lock().followers.insert(user.serial, follower);
+    }
+
+    /// From now on the follower is told of each change. Returns the newest that they were not told of.
+    pub fn rouse(&self, user: &Weak<User>, serial: u64, place: u32) -> Position {
+        let mut state = self.state.lock();
+        state.wakeful.insert(serial, (user.clone(), place));
+        state.changed
+    }
+
+    pub fn let_doze(&self, user: &User) {
+        let wakeful = &mut self.state.lock().wakeful;
+        wakeful.remove(&user.serial);
+        wakeful.shrink_to(2 * wakeful.len());
+    }
+
+    /// Where the room stands at the last position, up to `upto`, whose bodies are all here.
+    pub fn copy(&self, user: &User, upto: Position) -> (At<Start>, Option<Counted>) {
+        let state = self.state.lock();
+        let position = state.pending.settled_within(upto);
+        let kept = state.followers.get(&user.serial).and_then(|it| it.counted.as_deref());
+        let kept = kept.filter(|counted| counted.position <= position).cloned();
+        let counted = kept.and_then(|kept| state.countable.advance(kept, &user.id, position));
+        (At { position, value: state.recent.start_after(position) }, counted)
     }
 
     pub fn remove_follower(self: &Arc<Self>, user: &User) {
         let mut state = self.state.lock();
         state.followers.remove(&user.serial);
+        state.wakeful.remove(&user.serial);
         state.listed = self.aging.list(state.listed, || Arc::downgrade(self));
         state.left = state.listed;
     }
@@ -131,15 +158,16 @@ impl Room {
         state.followers.is_empty() && state.left <= period
     }
 
-    pub fn count_followers(&self) -> usize {
-        self.state.lock().followers.len()
+    pub fn count_wakeful(&self) -> usize {
+        self.state.lock().wakeful.len()
     }
 
-    /// Each with this room's place in their list.
-    pub fn followers(&self) -> Vec<(Arc<User>, u32)> {
-        let followers = &self.state.lock().followers;
-        let mut all = Vec::with_capacity(followers.len());
-        all.extend(followers.values().filter_map(|one| Some((one.user.upgrade()?, one.place))));
+    /// Returns whom to tell, each with this room's place in their list.
+    pub fn note_change(&self, position: Position) -> Vec<(Arc<User>, u32)> {
+        let State { changed, wakeful, .. } = &mut *self.state.lock();
+        *changed = position.max(*changed);
+        let mut all = Vec::with_capacity(wakeful.len());
+        all.extend(wakeful.values().filter_map(|(user, place)| Some((user.upgrade()?, *place))));
         all
     }
 
@@ -180,8 +208,8 @@ impl Room {
     pub fn take_wake(&self) -> Vec<Arc<User>> {
         let mut state = self.state.lock();
         state.wake_owed_since = None;
-        let mut all = Vec::with_capacity(state.followers.len());
-        all.extend(state.followers.values().filter_map(|one| one.user.upgrade()));
+        let mut all = Vec::with_capacity(state.wakeful.len());
+        all.extend(state.wakeful.values().filter_map(|(user, _)| user.upgrade()));
         all
     }
 
@@ -215,7 +243,9 @@ impl Room {
     }
 
     pub fn lacks_count(&self, user: &User) -> bool {
-        self.state.lock().followers.get(&user.serial).is_some_and(|it| it.counted.is_none())
+        let State { followers, countable, .. } = &*self.state.lock();
+        let follower = followers.get(&user.serial);
+        follower.is_some_and(|it| it.counted.as_ref().is_none_or(|it| !countable.continues(it)))
     }
 
     pub fn note_count(&self, user: &User, counted: Counted) {
@@ -249,7 +279,7 @@ impl Room {
                 Arrival::Lost => {
                     let (typists, absent) = state.typists_after(position);
                     typists.for_each(|typist| absent.set(typist, Attendance::Unknown));
-                    state.recent = Arc::new(Recent::new(position, None));
+                    state.recent = Arc::new(Recent::new(Start::at(position, None)));
                     state.countable = Countable::new(position);
                 }
                 Arrival::Room(..) | Arrival::Account(_) | Arrival::Silent => {}

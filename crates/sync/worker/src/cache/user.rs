@@ -3,23 +3,27 @@
 //! The account and the rooms are followed apart, so that checking an access token neither loads
 //! rooms nor waits for one. Each is subscribed to first, then loaded as of some position, and then
 //! brought forward by the bodies after that position.
+//!
+//! A user without a request *dozes*, as all do on a standby: a commit then only moves one position in
+//! its room. Whatever asks which rooms have changed first rouses the user, who compares those.
 
 use std::sync::{
-    Arc,
+    Arc, Weak,
     atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
 };
 
-use halyard_answer::ShownTyping;
+use halyard_answer::{Settings, ShownTyping};
 use halyard_model::{Error, Position};
-use halyard_protocol::{At, accounts, history::MemberRoom};
+use halyard_protocol::{At, accounts};
 use parking_lot::{Mutex, RwLock};
 use ruma::OwnedUserId;
 use tokio::sync::Notify;
 
 use super::{
     account::Account,
+    copies::UserCopy,
     directory::Directory,
-    memberships::Memberships,
+    memberships::{LoadedRoom, Memberships},
     pending::{Arrival, News, Pending},
     shown_typing::TypingReview,
 };
@@ -37,6 +41,7 @@ pub struct User {
     /// The number of the last sweep at or after which the user had a request.
     pub last_used: AtomicU64,
     follows_rooms: AtomicBool,
+    itself: Weak<Self>,
     state: Mutex<State>,
 }
 
@@ -94,6 +99,19 @@ impl State {
         Some(self.account.loaded.as_ref()?.position.max(self.rooms.loaded.as_ref()?.position))
     }
 
+    fn rouse(&mut self, user: &User) {
+        let changed = self.rooms.loaded.as_mut().and_then(|rooms| rooms.value.rouse(user));
+        self.changed = self.changed.max(changed.unwrap_or_default());
+    }
+
+    /// Unless they have changed since `position`, or are not known as of it.
+    fn settings_at(&self, position: Position) -> Option<&Settings> {
+        let account = self.account.loaded.as_ref().filter(|it| it.position <= position)?;
+        let is_same =
+            self.account.pending.is_settled(position) && account.value.settings_changed <= position;
+        is_same.then_some(&account.value.settings)
+    }
+
     fn pending(&mut self, about_room: bool) -> &mut Pending {
         if about_room { &mut self.rooms.pending } else { &mut self.account.pending }
     }
@@ -102,7 +120,8 @@ impl State {
 impl User {
     pub fn new(id: OwnedUserId) -> Arc<Self> {
         static FOLLOWED: AtomicU64 = AtomicU64::new(0);
-        Arc::new(Self {
+        Arc::new_cyclic(|itself| Self {
+            itself: itself.clone(),
             serial: FOLLOWED.fetch_add(1, SeqCst),
             name: id.as_str().into(),
             id,
@@ -119,6 +138,63 @@ impl User {
         if news == News::State {
             self.keys_bell.notify_waiters();
         }
+    }
+
+    pub fn weak(&self) -> Weak<Self> {
+        self.itself.clone()
+    }
+
+    /// Has the rooms stop telling the user of changes, unless a request has come.
+    pub fn doze(self: &Arc<Self>) {
+        if let Some(rooms) = &mut self.state.lock().rooms.loaded
+            && !self.has_request()
+        {
+            rooms.value.doze(self);
+        }
+    }
+
+    /// For another worker, unless a body is due. `published` gives the position up to which all
+    /// that are due are known, and after which none has come.
+    pub fn copy(&self, published: impl FnOnce() -> Position) -> Option<At<UserCopy>> {
+        self.if_exact(published, |position, account, rooms| {
+            let rooms = rooms.copy(self, position, &account.settings);
+            At { position, value: UserCopy { id: self.id.clone(), account: account.copy(), rooms } }
+        })
+    }
+
+    /// Calls `read` if the account and the rooms are exactly those of the `published` position. It
+    /// must not ask which rooms have changed.
+    fn if_exact<T>(
+        &self,
+        published: impl FnOnce() -> Position,
+        read: impl FnOnce(Position, &mut Account, &Memberships) -> T,
+    ) -> Option<T> {
+        let state = &mut *self.state.lock();
+        let position = published();
+        (state.retired.is_none() && state.loaded_at()? <= position).then_some(())?;
+        Some(read(position, state.account.settled(position)?, state.rooms.settled(position)?))
+    }
+
+    pub fn take_counts(&self, copied: At<Vec<LoadedRoom>>) {
+        let state = self.state.lock();
+        if let Some(rooms) = &state.rooms.loaded {
+            rooms.value.take_counts(self, copied.value, state.settings_at(copied.position));
+        }
+    }
+
+    pub fn lacks_counts(&self) -> bool {
+        let lacks = |rooms: &Memberships| rooms.all_followed().any(|(_, it)| it.lacks_count(self));
+        self.peek_at_rooms(Position(0), lacks) == Some(true)
+    }
+
+    /// Calls `read` if the rooms include everything up to `upto` already. It lets the user doze, and so
+    /// must not ask which rooms have changed.
+    pub fn peek_at_rooms<T>(
+        &self,
+        upto: Position,
+        read: impl FnOnce(&Memberships) -> T,
+    ) -> Option<T> {
+        self.state.lock().rooms.settled(upto).map(|rooms| read(rooms))
     }
 
     /// Whether anyone holds the user but the directory and the caller.
@@ -176,10 +252,11 @@ impl User {
     pub fn load_rooms(
         self: &Arc<Self>,
         directory: &RwLock<Directory>,
-        loaded: At<Vec<At<MemberRoom>>>,
+        loaded: At<Vec<LoadedRoom>>,
     ) {
         self.advance(directory, |state| {
-            let value = Memberships::new(self, directory, loaded.value);
+            let value =
+                Memberships::new(self, directory, loaded.value, state.settings_at(loaded.position));
             state.rooms.loaded = Some(At { position: loaded.position, value });
         });
     }
@@ -227,7 +304,7 @@ impl User {
 
     fn retire_locked(&self, state: &mut State, directory: &RwLock<Directory>, halt: Halt) {
         state.retired = Some(halt);
-        directory.write().users.remove(self.id.as_str(), self);
+        directory.write().users.remove(self);
         let Some(rooms) = state.rooms.loaded.take() else { return };
         for room in rooms.value.all().iter().filter_map(|own| own.followed.as_ref()) {
             room.remove_follower(self);
@@ -254,6 +331,7 @@ impl User {
         also: impl FnOnce(&mut Account) -> bool,
     ) -> bool {
         let mut state = self.state.lock();
+        state.rouse(self);
         let followed = state.rooms.loaded.as_ref().map(|rooms| rooms.value.followed_upto);
         let changed = state.changed.max(followed.unwrap_or_default());
         state.retired.is_none()
@@ -278,6 +356,7 @@ impl User {
         read: impl FnOnce(&mut Account, &Memberships, Position) -> Option<T>,
     ) -> Option<T> {
         let state = &mut *self.state.lock();
+        state.rouse(self);
         let loaded_at = state.loaded_at().filter(|_| state.retired.is_none())?;
         read(state.account.settled(upto)?, state.rooms.settled(upto)?, loaded_at)
     }
@@ -297,7 +376,11 @@ impl User {
         upto: Position,
         mut read: impl FnMut(&mut Memberships) -> T,
     ) -> Result<T, Halt> {
-        self.when(|state| state.rooms.settled(upto).map(&mut read)).await
+        self.when(|state| {
+            state.rouse(self);
+            state.rooms.settled(upto).map(&mut read)
+        })
+        .await
     }
 
     async fn when<T>(&self, mut ready: impl FnMut(&mut State) -> Option<T>) -> Result<T, Halt> {

@@ -12,6 +12,8 @@ use halyard_protocol::writers::{Fingerprint, Pass, Seat, fingerprint};
 use ruma::OwnedDeviceId;
 use rustc_hash::FxHashMap;
 
+use super::copies::WritersCopy;
+
 /// For about 1,200,000 users with one session and one room each.
 const BYTES_MAX: usize = 256 << 20;
 /// With the slack of a hash table.
@@ -53,9 +55,43 @@ impl Writers {
         self.bytes
     }
 
+    pub fn bytes_of(&self, shard: Shard) -> usize {
+        self.shards.get(&shard).map_or(0, |held| held.bytes)
+    }
+
+    pub fn copy(&self, shard: Shard) -> Option<WritersCopy> {
+        let held = self.shards.get(&shard)?;
+        let passes = held.passes.iter().flat_map(|(&user, own)| {
+            own.iter().map(move |(token, device)| Pass {
+                user,
+                token: *token,
+                device: device.clone(),
+            })
+        });
+        let seats = held.seats.iter().map(|(&(user, room), &both)| Seat { user, room, both });
+        Some(WritersCopy {
+            passes: passes.collect(),
+            seats: seats.collect(),
+            is_read_ahead: held.is_read_ahead,
+        })
+    }
+
+    pub fn adopt(&mut self, shard: Shard, as_of: Position, copy: WritersCopy) {
+        self.open(shard);
+        if copy.is_read_ahead {
+            self.begin_reading_ahead(shard);
+        }
+        copy.passes.into_iter().for_each(|pass| self.add_pass(as_of, pass));
+        copy.seats.into_iter().for_each(|seat| self.add_seat(as_of, seat));
+    }
+
     /// Begins to hold what is read of a shard.
     pub fn open(&mut self, shard: Shard) {
         *self.shards.entry(shard).or_default().used.get_mut() = self.newest.0;
+    }
+
+    pub fn close(&mut self, shard: Shard) {
+        self.bytes -= self.shards.remove(&shard).map_or(0, |held| held.bytes);
     }
 
     /// True once for each shard that is held.
@@ -123,11 +159,10 @@ impl Writers {
             self.change(user, add);
         }
         while self.bytes > BYTES_MAX
-            && let Some((&idlest, held)) =
+            && let Some((&idlest, _)) =
                 self.shards.iter().min_by_key(|(_, held)| held.used.load(Relaxed))
         {
-            self.bytes -= held.bytes;
-            self.shards.remove(&idlest);
+            self.close(idlest);
         }
     }
 

@@ -1,6 +1,7 @@
 //! Keeps the cache up with the log and the clock, and wakes those whom a change concerns.
 
 mod records;
+mod standby;
 mod sweep;
 mod wake;
 
@@ -18,5 +19,6 @@ pub fn start<B: Backend>(
     let (waker, delayed_wakes) = wake::Waker::new(shared.crowds.clone(), shared.bursts.clone());
     shared.backend.run(Arc::new(records::Following { shared: shared.clone(), waker }).run(updates));
     shared.backend.run(sweep::keep_house(shared.clone()));
+    shared.backend.run(standby::stand_by(shared.clone()));
     shared.backend.run(delayed_wakes);
 }

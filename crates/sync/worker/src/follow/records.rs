@@ -97,7 +97,8 @@ impl<B: Backend> Following<B> {
             .sort_unstable_by_key(|(room, position)| (room.serial, std::cmp::Reverse(*position)));
         changed.dedup_by_key(|(room, _)| room.serial);
         for (room, position) in changed {
-            room.followers().iter().for_each(|(user, place)| user.note_change(*place, position));
+            let wakeful = room.note_change(position);
+            wakeful.iter().for_each(|(user, place)| user.note_change(*place, position));
         }
         if !batch.frontier_after.has_owners_of(&self.shared.published.now()) {
             self.shared.backend.run(load::narrow_rosters(self.shared.clone()));
@@ -105,7 +106,12 @@ impl<B: Backend> Following<B> {
         if batch.frontier_after.map.format() > self.shared.published.now().map.format() {
             self.shared.backend.run(load::renew_rosters(self.shared.clone()));
         }
+        let is_new_map =
+            batch.frontier_after.map.version != self.shared.published.now().map.version;
         self.shared.published.set(batch.frontier_after.clone());
+        if is_new_map {
+            self.shared.map_changed.notify_one();
+        }
 
         let mut by_partition: BTreeMap<PartitionId, Vec<Wanted>> = BTreeMap::new();
         let mut carried = Vec::new();
@@ -211,6 +217,7 @@ fn route(directory: &mut Directory, batch: &Batch) -> Routed {
             Record::Commit(record) => {
                 directory.rosters.take_in(record);
                 directory.writers.take_in(position, record);
+                record.users.iter().for_each(|user| directory.users.note_named(*user, position));
                 let about_room = record.room.is_some();
                 let rooms =
                     record.room.map(|hint| directory.touch(hint, position)).unwrap_or_default();

@@ -8,7 +8,7 @@ use std::{
 };
 
 use futures::{StreamExt, stream};
-use halyard_model::{Position, Record, Role, Shard};
+use halyard_model::{Hint, Position, Record, Role, Shard};
 use tokio::{task::consume_budget, time::sleep};
 
 use crate::{
@@ -28,7 +28,6 @@ const MEMO_SWEEP: Duration = Duration::from_secs(30);
 const IDLE_SWEEPS: u64 = 150;
 /// A visitor is dropped after 20 s.
 const VISITOR_SWEEPS: u64 = 10;
-const DEALT_CHECK: Duration = Duration::from_secs(5);
 
 pub async fn keep_house<B: Backend>(shared: Arc<Shared<B>>) {
     tokio::join!(
@@ -37,7 +36,6 @@ pub async fn keep_house<B: Backend>(shared: Arc<Shared<B>>) {
         end_typing(&shared),
         shared.repeat_acknowledgements(),
         shrink_memo(&shared),
-        learn_dealt_shards(&shared),
         bound_memory(&shared)
     );
 }
@@ -91,16 +89,6 @@ async fn shrink_memo<B>(shared: &Shared<B>) {
     }
 }
 
-async fn learn_dealt_shards<B: Backend>(shared: &Shared<B>) {
-    loop {
-        if let Some(dealt) = shared.backend.dealt_shards().await {
-            metrics::gauge!("halyard_sync_dealt_shards").set(dealt.len() as f64);
-            shared.own_shards.write().dealt = Some(dealt.into_iter().collect());
-        }
-        sleep(DEALT_CHECK).await;
-    }
-}
-
 /// The time between two sweeps.
 struct Period {
     number: u64,
@@ -143,6 +131,11 @@ async fn sweep_users<B>(shared: &Shared<B>, aged: Position) {
     let mut census = Census::default();
     for user in users.iter().filter_map(Weak::upgrade) {
         let shard = Shard::of(&user.id);
+        if !is_filling
+            && shared.directory.read().users.is_on_sources_list(Hint::of(user.id.as_str()))
+        {
+            user.last_used.store(sweep, Relaxed);
+        }
         let idle_sweeps = match shared.own_shards.read().has(shard) {
             _ if is_filling => 1,
             true => IDLE_SWEEPS,
@@ -154,6 +147,8 @@ async fn sweep_users<B>(shared: &Shared<B>, aged: Position) {
             user.last_used.store(sweep, Relaxed);
         } else if !has_sessions || user.last_used.load(Relaxed) + idle_sweeps <= sweep {
             user.retire(&shared.directory, Halt::Reload);
+        } else {
+            user.doze();
         }
         drop(user);
         consume_budget().await;

@@ -38,7 +38,7 @@ pub async fn read_ahead<B: Backend>(shared: Arc<Shared<B>>) {
             && let Some((_, user, since)) = next()
         {
             let Some(user) = user.upgrade().filter(|user| user.has_request()) else { continue };
-            let partitions = lacking(&shared, &user).await;
+            let partitions = lacking(&shared, &user);
             wanted = wanted.saturating_sub(partitions.len());
             for partition in BTreeSet::from_iter(partitions) {
                 let users = by_partition.entry(partition).or_default();
@@ -60,13 +60,13 @@ pub async fn read_ahead<B: Backend>(shared: Arc<Shared<B>>) {
 }
 
 /// The partition of each room of the user's that is not counted.
-async fn lacking<B>(shared: &Shared<B>, user: &User) -> Vec<PartitionId> {
+fn lacking<B>(shared: &Shared<B>, user: &User) -> Vec<PartitionId> {
     let map = shared.published.now().map.clone();
-    let partitions = |rooms: &mut Memberships| {
+    let partitions = |rooms: &Memberships| {
         let uncounted = rooms.all_followed().filter(|(_, room)| room.lacks_count(user));
         uncounted.map(|(_, room)| map.partition_of(room.id.as_str())).collect()
     };
-    user.with_rooms(Position(0), partitions).await.unwrap_or_default()
+    user.peek_at_rooms(Position(0), partitions).unwrap_or_default()
 }
 
 async fn read<B: Backend>(

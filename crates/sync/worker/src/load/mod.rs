@@ -1,8 +1,9 @@
-//! Fills the cache from the stores.
+//! Fills the cache from the stores, or from another worker.
 
 mod absences;
 mod batches;
 mod company;
+mod copies;
 mod counts;
 mod filters;
 mod rosters;

@@ -17,6 +17,7 @@ use tokio::time::Instant;
 use crate::{
     Backend,
     cache::{
+        memberships::LoadedRoom,
         misses::{BUSY, Unserved, abandoned},
         user::{Halt, User},
     },
@@ -59,7 +60,7 @@ impl<B: Backend> Shared<B> {
         }
         let user = User::new(id.to_owned());
         user.last_used.store(self.sweeps.load(Relaxed), Relaxed);
-        directory.users.insert(id.as_str(), user.clone());
+        directory.users.insert(user.clone());
         drop(directory);
         tokio::spawn(account(self.clone(), user.clone()));
         Ok(user)
@@ -68,6 +69,7 @@ impl<B: Backend> Shared<B> {
     /// For a device that holds everything up to `since`. Quiet rooms are [counted later](super::counts).
     pub fn follow_rooms(self: &Arc<Self>, user: &Arc<User>, since: Position) {
         if user.subscribe_to_rooms() {
+            self.directory.write().users.relist(user);
             tokio::spawn(rooms(self.clone(), user.clone(), since));
         }
     }
@@ -121,8 +123,9 @@ async fn rooms<B: Backend>(shared: Arc<Shared<B>>, user: Arc<User>, since: Posit
     metrics::counter!("halyard_sync_loads_total", "part" => "rooms").increment(1);
     let loading = Some(Arc::downgrade(&user));
     match rooms_of(&shared, &user.id, loading, CountedRooms::Lively(since), |_| true).await {
-        Ok(rooms) => {
-            user.load_rooms(&shared.directory, rooms);
+        Ok(At { position, value }) => {
+            let value = value.into_iter().map(LoadedRoom::from).collect();
+            user.load_rooms(&shared.directory, At { position, value });
             if since > Position(0) {
                 shared.uncounted.lock().push_back((Instant::now(), Arc::downgrade(&user), since));
             }

@@ -25,6 +25,7 @@ mod slider;
 mod sliding;
 mod sliding_exact;
 mod sliding_stable;
+mod standbys;
 mod sticky;
 mod tagged;
 mod truth;

@@ -11,6 +11,7 @@ use crate::{
     client::*,
     counter::Counter,
     exact::in_paused_time,
+    standbys::{ROUND, pair},
     truth::*,
     unread_truth::{Counts, Talk},
     world::*,
@@ -186,6 +187,39 @@ proptest! {
         failure_persistence: None,
         ..ProptestConfig::default()
     })]
+
+    /// The standby copies her after some of the acts, and she dozes there through the rest.
+    #[test]
+    fn a_standby_gives_every_token_the_truth(
+        acts in vec(act(), 1..28),
+        copied_after: prop::sample::Index,
+        pause_s in prop::sample::select(&[0, 40]),
+        is_classic: bool,
+        counts_by_thread: bool,
+    ) {
+        in_paused_time(async {
+            let (world, mut truth, mut device) = begin(is_classic, counts_by_thread);
+            let ([owner, standby], mut devices) = (pair(&world, &["ann"]), Vec::new());
+            for (nth, act) in acts.iter().enumerate() {
+                truth.play(&world, act);
+                let response = device.client.sync(&owner).await;
+                device.take_in(&response, &truth);
+                device.synced = Some(truth.clock);
+                devices.push(device.clone());
+                if nth == copied_after.index(acts.len()) {
+                    tokio::time::sleep(ROUND + std::time::Duration::from_secs(pause_s)).await;
+                    assert!(world.lock().users_copied > 0);
+                }
+            }
+            world.lock().reads.clear();
+            for mut device in devices {
+                let response = device.client.sync(&standby).await;
+                device.take_in(&response, &truth);
+                device.check(&truth, false);
+            }
+            assert!(!world.lock().reads.contains(&"Query.LoadAccounts"));
+        });
+    }
 
     /// Each token's device got there by way of some earlier token, and each is then brought to
     /// each later position: by a worker that saw it all, and by one that has just started.

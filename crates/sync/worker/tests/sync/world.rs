@@ -19,7 +19,7 @@ use halyard_protocol::{
     history::{ReadRoster, RoomsOf},
     writers::{ReadPasses, ReadSeats},
 };
-use halyard_worker::{Backend, BorrowRoster, Config, Worker};
+use halyard_worker::{Backend, BorrowRoster, Config, Copies, CopyShards, Duties, Worker};
 use parking_lot::{Mutex, MutexGuard};
 use ruma::{OwnedRoomId, OwnedUserId};
 use serde_json::{Value, json};
@@ -31,8 +31,9 @@ pub const SECRET: [u8; 32] = [7; 32];
 const PARTITIONS: usize = 4;
 const LARGE_BODY_DELTAS: usize = 1000;
 
+/// With the name of the worker whose backend it is, if that has one.
 #[derive(Clone)]
-pub struct World(Arc<Mutex<Inner>>);
+pub struct World(Arc<Mutex<Inner>>, &'static str);
 
 pub struct Inner {
     pub history: History,
@@ -46,6 +47,14 @@ pub struct Inner {
     /// The worker that the others ask for rosters.
     pub lender: Option<Worker<World>>,
     pub dealt: Option<Vec<Shard>>,
+    /// Of the workers that have names.
+    pub duties: BTreeMap<&'static str, Duties>,
+    pub warm: BTreeMap<&'static str, ShardSet>,
+    /// Those that answer other workers.
+    pub reachable: BTreeMap<&'static str, Worker<World>>,
+    /// How long their answers take to arrive.
+    pub copy_delay: Duration,
+    pub users_copied: usize,
     /// As when the log's disks are full: fences still pass.
     pub refuses_appends: bool,
     pub refuses_acknowledgements: bool,
@@ -140,35 +149,43 @@ impl World {
             partitions: vec![Placement::default(); PARTITIONS],
             ..ClusterMap::default()
         };
-        Self(Arc::new(Mutex::new(Inner {
-            history: History::default(),
-            frontier: Arc::new(Frontier::new(Epoch(1), Arc::new(map))),
-            bodies: BTreeMap::new(),
-            feeds: Vec::new(),
-            withheld: None,
-            stalled: false,
-            late: false,
-            lender: None,
-            dealt: None,
-            down: BTreeSet::new(),
-            busy: None,
-            refusals: 0,
-            delays_ms: Vec::new(),
-            large_body_delay: Duration::ZERO,
-            read_ahead_delay: None,
-            reads_ahead: 0,
-            reads: Vec::new(),
-            users_read: 0,
-            bodies_fetched: 0,
-            carries_bodies: false,
-            parcels: Vec::new(),
-            refuses_appends: false,
-            refuses_acknowledgements: false,
-            fences: 0,
-            asks_sent: Arc::default(),
-            reading: 0,
-            most_reads_at_once: 0,
-        })))
+        Self(
+            Arc::new(Mutex::new(Inner {
+                history: History::default(),
+                frontier: Arc::new(Frontier::new(Epoch(1), Arc::new(map))),
+                bodies: BTreeMap::new(),
+                feeds: Vec::new(),
+                withheld: None,
+                stalled: false,
+                late: false,
+                lender: None,
+                dealt: None,
+                duties: BTreeMap::new(),
+                warm: BTreeMap::new(),
+                reachable: BTreeMap::new(),
+                copy_delay: Duration::ZERO,
+                users_copied: 0,
+                down: BTreeSet::new(),
+                busy: None,
+                refusals: 0,
+                delays_ms: Vec::new(),
+                large_body_delay: Duration::ZERO,
+                read_ahead_delay: None,
+                reads_ahead: 0,
+                reads: Vec::new(),
+                users_read: 0,
+                bodies_fetched: 0,
+                carries_bodies: false,
+                parcels: Vec::new(),
+                refuses_appends: false,
+                refuses_acknowledgements: false,
+                fences: 0,
+                asks_sent: Arc::default(),
+                reading: 0,
+                most_reads_at_once: 0,
+            })),
+            "",
+        )
     }
 
     pub fn lock(&self) -> MutexGuard<'_, Inner> {
@@ -185,6 +202,12 @@ impl World {
 
     pub fn worker(&self) -> Worker<Self> {
         self.worker_with(Config::new(&SECRET))
+    }
+
+    pub fn named_worker(&self, name: &'static str, config: Config) -> Worker<Self> {
+        let worker = Self(self.0.clone(), name).worker_with(config);
+        self.lock().reachable.insert(name, worker.clone());
+        worker
     }
 
     pub fn worker_with(&self, config: Config) -> Worker<Self> {
@@ -366,8 +389,24 @@ impl Backend for World {
         None
     }
 
-    async fn dealt_shards(&self) -> Option<Vec<Shard>> {
-        self.lock().dealt.clone()
+    fn duties(&self, _: &ClusterMap) -> Option<Duties> {
+        let inner = self.lock();
+        let owning =
+            |dealt: &Vec<_>| Duties { owned: dealt.iter().copied().collect(), ..Duties::default() };
+        inner.duties.get(self.1).cloned().or(inner.dealt.as_ref().map(owning))
+    }
+
+    async fn copy_shards(&self, owner: &str, asked: CopyShards) -> Result<Copies> {
+        let owner = self.lock().reachable.get(owner).cloned();
+        let Some(owner) = owner else { return std::future::pending().await };
+        let (copies, delay) = (owner.copy_shards(asked).await?, self.lock().copy_delay);
+        self.lock().users_copied += copies.users.len();
+        sleep(delay).await;
+        Ok(copies)
+    }
+
+    fn report_warm(&self, shard: Shard, is_warm: bool) {
+        self.lock().warm.entry(self.1).or_default().set(shard, is_warm);
     }
 
     fn wants(&self) -> halyard_worker::Wants {

@@ -1,0 +1,219 @@
+//! A takeover reads no store, and a standby that is stale or missing gives no wrong answer.
+
+use std::time::Duration;
+
+use halyard_cluster::Update;
+use halyard_model::*;
+use halyard_worker::{Config, Duties, Worker};
+use serde_json::{Value, json};
+use tokio::time::sleep;
+
+use crate::{client::*, counter::Counter, slider::*, world::*};
+
+const SECOND: Duration = Duration::from_secs(1);
+/// Long enough for a standby to hear of a new user.
+pub const ROUND: Duration = Duration::from_secs(3);
+
+/// Deals all shards to `owner`, with `standby` as their standby.
+pub fn deal(world: &World, owner: &'static str, standby: &'static str, shards: &ShardSet) {
+    let from = |source: &str| shards.iter().map(|shard| (shard, source.to_owned())).collect();
+    let mut inner = world.lock();
+    let is_warm = inner.warm.get(standby).is_some_and(|warm| warm == shards);
+    let sources = if is_warm { from(standby) } else { Default::default() };
+    inner.duties.insert(owner, Duties { owned: shards.clone(), sources, ..Duties::default() });
+    let spare = Duties { spare: shards.clone(), sources: from(owner), ..Duties::default() };
+    inner.duties.insert(standby, spare);
+}
+
+pub fn shards_of(names: &[&str]) -> ShardSet {
+    names.iter().map(|name| Shard::of(&user(name))).collect()
+}
+
+pub fn pair(world: &World, names: &[&str]) -> [Worker<World>; 2] {
+    deal(world, "owner", "standby", &shards_of(names));
+    ["owner", "standby"].map(|name| world.named_worker(name, Config::new(&SECRET)))
+}
+
+fn kill_owner(world: &World) {
+    let mut inner = world.lock();
+    inner.reachable.remove("owner");
+    inner.reads.clear();
+}
+
+fn reads(world: &World) -> Vec<&'static str> {
+    let mut reads = world.lock().reads.clone();
+    reads.retain(|read| *read != "Query.ReadRoster");
+    reads
+}
+
+fn lived_in() -> World {
+    let world = World::new();
+    world.lock().history.counter = Some(Counter::new());
+    for name in (0..8).map(|nth| nth.to_string()) {
+        let members = ["ann", "bob", "cara"].map(|name| member(name, "join"));
+        world.send(&name, [encryption()].into_iter().chain(members));
+        world.send(&name, [message("bob", "old")]);
+    }
+    world
+}
+
+fn to_device(world: &World, name: &str, number: u64) {
+    let message = ToDeviceMessage { number, event: Json::of(&json!({"number": number})) };
+    world.change_account(name, AccountChange::ToDevice(name.into(), message));
+}
+
+fn element_x() -> [Value; 2] {
+    let rooms = json!({"typing": {"enabled": true}, "receipts": {"enabled": true}});
+    let keys = json!({"e2ee": {"enabled": true}, "to_device": {"enabled": true}});
+    [
+        json!({"lists": {"all": list(99, 1, json!([]))}, "extensions": rooms}),
+        json!({"extensions": keys}),
+    ]
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_takeover_reads_no_store_and_answers_as_the_owner_would() {
+    for age in [ROUND, 1000 * SECOND] {
+        let world = lived_in();
+        let [owner, standby] = pair(&world, &["ann", "cara"]);
+        let (mut ann, cara) = (Client::new(&world, "ann"), Slider::new(&world, "cara"));
+        let mut cara = element_x().map(|body| (cara.clone(), body));
+        for _ in 0..age.as_secs().div_ceil(100) {
+            ann.sync(&owner).await;
+            for (connection, body) in &mut cara {
+                connection.sync(&owner, body).await;
+            }
+            // Her encryption connection sleeps through this, so its token is older than the copy.
+            world.send("7", [message("bob", "meanwhile")]);
+            ann.sync(&owner).await;
+            let (list, body) = &mut cara[0];
+            list.sync(&owner, body).await;
+            sleep(age.min(100 * SECOND)).await;
+        }
+        assert_eq!(world.lock().warm["standby"], shards_of(&["ann", "cara"]));
+        let loads = reads(&world).into_iter().filter(|read| *read == "Query.LoadAccounts");
+        assert_eq!(loads.count(), 2, "only the owner has loaded them");
+
+        kill_owner(&world);
+        world.send("3", [message("bob", "in the gap")]);
+        world.set_data("ann", None, "marker", json!({}));
+        ["ann", "cara"].iter().for_each(|name| to_device(&world, name, 1));
+        let mut answers = vec![ann.clone().sync(&standby).await];
+        for (connection, body) in &cara {
+            answers.push(connection.clone().sync(&standby, body).await);
+        }
+        let device = standby.authenticate(AccessToken::parse(&ann.access_token).unwrap()).await;
+        assert_eq!(standby.is_joined(&device.unwrap().user, &room("5")).await, Ok(true));
+        assert_eq!(reads(&world), [""; 0]);
+
+        assert_eq!(bodies(&answers[0], "3"), ["in the gap"]);
+        assert_eq!(answers[0], ann.sync(&owner).await);
+        for ((connection, body), answer) in cara.iter_mut().zip(&answers[1..]) {
+            assert_eq!(*answer, connection.sync(&owner, body).await);
+        }
+        let poll = ann.park(&standby).await;
+        world.send("0", [message("bob", "afterwards")]);
+        assert_eq!(bodies(&ann.woken(poll).await, "0"), ["afterwards"]);
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_copy_that_is_overtaken_on_its_way_undoes_no_logout_and_no_ban() {
+    for after_ms in (0..5000).step_by(250) {
+        let world = lived_in();
+        world.lock().copy_delay = Duration::from_millis(900);
+        let [owner, standby] = pair(&world, &["ann", "cara"]);
+        let (mut ann, mut cara) = (Client::new(&world, "ann"), Client::new(&world, "cara"));
+        ann.sync(&owner).await;
+        cara.sync(&owner).await;
+        let token = AccessToken::parse(&ann.access_token).unwrap();
+        owner.authenticate(token.clone()).await.unwrap();
+        sleep(Duration::from_millis(after_ms)).await;
+        world.change_account("ann", AccountChange::SessionEnded("ann".into()));
+        world.send("2", [member("cara", "ban")]);
+        world.send("2", [message("bob", "private")]);
+        sleep(5 * ROUND).await;
+
+        assert_eq!(standby.authenticate(token).await, Err(AccessToken::unknown()));
+        assert_eq!(ann.try_sync(&standby).await, Err(AccessToken::unknown()));
+        assert_eq!(standby.is_joined(&user("cara"), &room("2")).await, Ok(false));
+        assert_eq!(cara.clone().sync(&standby).await, cara.sync(&owner).await, "{after_ms} ms");
+    }
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_follows_whom_the_owner_does_and_asks_for_each_once() {
+    let world = lived_in();
+    let [owner, standby] = pair(&world, &["ann", "cara"]);
+    let (mut ann, mut cara) = (Client::new(&world, "ann"), Client::new(&world, "cara"));
+    cara.sync(&owner).await;
+    for _ in 0..10 {
+        ann.sync(&owner).await;
+        sleep(60 * SECOND).await;
+    }
+    assert_eq!(world.lock().users_copied, 2);
+    kill_owner(&world);
+    ann.sync(&standby).await;
+    assert_eq!(reads(&world), [""; 0]);
+    cara.sync(&standby).await;
+    assert!(reads(&world).contains(&"Query.LoadAccounts"), "she has been idle for too long");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_restarted_owner_and_a_standby_that_missed_records_fill_from_memory() {
+    let (world, shards) = (lived_in(), shards_of(&["ann"]));
+    let [owner, standby] = pair(&world, &["ann"]);
+    let mut ann = Client::new(&world, "ann");
+    ann.sync(&owner).await;
+    sleep(ROUND).await;
+    kill_owner(&world);
+    world.lock().warm.remove("owner");
+    deal(&world, "owner", "standby", &shards);
+    let successor = world.named_worker("owner", Config::new(&SECRET));
+    sleep(ROUND).await;
+    assert_eq!(world.lock().warm["owner"], shards);
+    ann.sync(&successor).await;
+    assert_eq!(reads(&world), [""; 0]);
+
+    kill_owner(&world);
+    let frontier = world.lock().frontier.clone();
+    world.lock().announce(Update::Restart(frontier));
+    sleep(ROUND).await;
+    assert!(world.lock().warm["standby"].is_empty());
+    world.send("1", [message("bob", "hello")]);
+    assert_eq!(bodies(&ann.sync(&standby).await, "1"), ["hello"]);
+}
+
+#[tokio::test(start_paused = true)]
+async fn counts_that_the_owner_reads_later_reach_the_standby() {
+    let world = lived_in();
+    let mut ann = Client::new(&world, "ann");
+    ann.sync(&world.worker()).await;
+    let [owner, standby] = pair(&world, &["ann"]);
+    ann.sync(&owner).await;
+    sleep(ROUND).await;
+    world.send("1", [message("bob", "first")]);
+    ann.sync(&owner).await;
+    assert!(reads(&world).contains(&"Query.CountUnread"));
+    sleep(70 * SECOND).await;
+    kill_owner(&world);
+    world.send("1", [message("bob", "second")]);
+    let answer = ann.clone().sync(&standby).await;
+    assert_eq!(reads(&world), [""; 0]);
+    assert_eq!(answer, ann.sync(&owner).await);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_standby_without_room_says_that_it_is_cold() {
+    let world = lived_in();
+    deal(&world, "owner", "standby", &shards_of(&["ann"]));
+    let owner = world.named_worker("owner", Config::new(&SECRET));
+    let mut ann = Client::new(&world, "ann");
+    ann.sync(&owner).await;
+    let mut config = Config::new(&SECRET);
+    config.most_users = 2;
+    let standby = world.named_worker("standby", config);
+    sleep(ROUND).await;
+    assert!(!world.lock().warm.contains_key("standby"));
+    ann.sync(&standby).await;
+}
