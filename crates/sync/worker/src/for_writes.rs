@@ -32,7 +32,7 @@ impl<B: Backend> Worker<B> {
         let directory = self.0.directory.read();
         let is_same_history =
             directory.routed.era() == era || directory.routed.admits(era, position);
-        is_same_history && !directory.writers.is_named_after(user, position)
+        is_same_history && !directory.shards.may_have_ended_after(user, position)
     }
 
     pub async fn is_joined(&self, user: &UserId, room: &RoomId) -> Result<bool> {
@@ -43,7 +43,7 @@ impl<B: Backend> Worker<B> {
         if let Some(known) = known {
             return Ok(known);
         }
-        let has_seat = self.0.directory.read().writers.has_seat(&Seat::new(user, room));
+        let has_seat = self.0.directory.read().shards.has_seat(&Seat::new(user, room));
         Ok(has_seat || Box::pin(self.read_seat(user, room)).await?)
     }
 
@@ -55,7 +55,7 @@ impl<B: Backend> Worker<B> {
         let is_joined = own.and_then(|own| own.membership()) == Some(Membership::Join);
         if is_joined {
             let seat = Seat::new(user, room);
-            self.0.note_writers(&frontier, |writers| writers.add_seat(frontier.position, seat));
+            self.0.note_writers(&frontier, |shards| shards.add_seat(frontier.position, seat));
         }
         Ok(is_joined)
     }

@@ -2,12 +2,13 @@
 
 use halyard_model::{AccessToken, Error, Frontier, Licence};
 use halyard_protocol::{
+    At,
     licences::{CatchUp, Voucher},
     writers::Seat,
 };
 use ruma::{OwnedRoomId, OwnedUserId, RoomId};
 
-use crate::{Backend, Device, Worker};
+use crate::{Backend, Device, Worker, cache::directory::Directory};
 
 fn lists(log: &Frontier, licence: Licence) -> bool {
     log.map.licences().contains_key(&licence) && !log.is_provisional()
@@ -43,20 +44,38 @@ impl Worker {
         token.check_expiry().ok()?;
         let licence = self.sought_licence()?;
         let seat = Seat::new(&token.user, room);
-        let directory = self.0.directory.read();
-        let log = &directory.routed;
-        let device = directory.writers.device(token);
-        let device = device.filter(|_| lists(log, licence) && directory.writers.has_seat(&seat))?;
-        let voucher = Voucher { licence, era: log.era(), position: log.position };
-        drop(directory);
+        let look = || {
+            let Directory { routed: log, shards, .. } = &*self.0.directory.read();
+            let device =
+                shards.device(token).filter(|_| lists(log, licence) && shards.has_seat(&seat))?;
+            Some((device, Voucher { licence, era: log.era(), position: log.position }))
+        };
+        let (device, voucher) =
+            look().or_else(|| self.seat_if_followed(token, room).and_then(|()| look()))?;
         self.0.sightings.see(token, || Some(device.clone()));
         Some((Device { user: token.user.clone(), device, is_suspended: false }, voucher))
+    }
+
+    /// Takes a pass and a seat from what the worker knows of a user who syncs.
+    fn seat_if_followed(&self, token: &AccessToken, room: &RoomId) -> Option<()> {
+        let (log, published) = (self.0.published.now().clone(), || self.0.published.now().position);
+        let user = self.0.directory.read().user(&token.user)?;
+        let At { position, value: (pass, seat) } = user.as_writer(token, room, published)?;
+        self.0.note_writers(&log, |shards| {
+            shards.open_writers(seat.user.shard());
+            shards.add_pass(position, pass);
+            shards.add_seat(position, seat);
+        });
+        Some(())
     }
 
     /// Has the user's seat read, so that their next message can be vouched for. Not beside a
     /// crowd, when the stores are busy and whole shards are being read anyway.
     pub fn expect_messages(&self, user: OwnedUserId, room: OwnedRoomId) {
-        let has_seat = self.0.directory.read().writers.has_seat(&Seat::new(&user, &room));
+        let directory = self.0.directory.read();
+        let has_seat = directory.shards.has_seat(&Seat::new(&user, &room))
+            || directory.user(&user).is_some_and(|user| user.follows_rooms());
+        drop(directory);
         if !has_seat && !halyard_budget::writes_are_patient() {
             let worker = self.clone();
             self.0.backend.run(async move { drop(worker.read_seat(&user, &room).await) });

@@ -29,7 +29,6 @@ use crate::{
         directory::Directory,
         memo::Memo,
         misses::{Misses, Unserved},
-        own_shards::OwnShards,
         room::Room,
         user::User,
     },
@@ -104,7 +103,6 @@ pub struct Shared<B> {
     /// The users whose loads may have left out counts, oldest first, each with their token's position.
     pub uncounted: Mutex<VecDeque<(Instant, Weak<User>, Position)>>,
     pub rosters_fetched: Notify,
-    pub own_shards: RwLock<OwnShards>,
     /// Those whose writers are to be read.
     pub opened_shards: mpsc::Sender<Shard>,
     /// Someone is typing.
@@ -168,7 +166,6 @@ impl<B: Backend> Shared<B> {
             unserved,
             uncounted: Mutex::default(),
             rosters_fetched: Notify::new(),
-            own_shards: RwLock::default(),
             opened_shards,
             typed: Notify::new(),
             map_changed: Notify::new(),

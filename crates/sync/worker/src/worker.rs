@@ -5,7 +5,7 @@ use std::{pin::Pin, sync::Arc};
 use futures::{Stream, stream};
 use halyard_answer::{Body, DeviceLists, Since, Tokens};
 use halyard_cluster::{Cluster, Feed, Update};
-use halyard_model::{AccessToken, Frontier, PartitionId, Result, Roster, Session};
+use halyard_model::{AccessToken, Frontier, PartitionId, Result, Roster};
 use halyard_protocol::{
     absences::IsAbsent,
     history::{CountedRooms, LocateMember, MemberRoom},
@@ -134,7 +134,7 @@ impl<B: Backend> Worker<B> {
     ) -> Result<Device> {
         token.check_expiry()?;
         self.0.pass_fence().await?;
-        let known = self.0.directory.read().writers.device(&token);
+        let known = self.0.directory.read().shards.device(&token);
         let (device, is_suspended) = match known {
             Some(device) => (device, false),
             None => Box::pin(reloading(|| self.look_up_device(&token, if_locked))).await?,
@@ -156,15 +156,13 @@ impl<B: Backend> Worker<B> {
         let (user, frontier) = (self.0.user(&token.user)?, self.0.published.now().clone());
         let device = user.with_account(frontier.position, |account| {
             let is_suspended = account.is_suspended;
-            let it = account.admit(&token.hash, if_locked)?;
-            let session = Session { device: (*it.id).to_owned(), token_hash: it.token_hash };
-            Result::<_>::Ok((session, is_suspended))
+            Result::<_>::Ok((account.admit(&token.hash, if_locked)?.session(), is_suspended))
         });
         let (session, is_suspended) = device.await??;
         let device = session.device.clone();
         if matches!(if_locked, IfLocked::Refuse) && !is_suspended {
             let pass = Pass::new(&token.user, session);
-            self.0.note_writers(&frontier, |writers| writers.add_pass(frontier.position, pass));
+            self.0.note_writers(&frontier, |shards| shards.add_pass(frontier.position, pass));
         }
         Ok((device, is_suspended))
     }

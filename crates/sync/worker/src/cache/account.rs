@@ -102,7 +102,7 @@ impl Account {
     /// As a store would give it now.
     pub fn copy(&self) -> accounts::Account {
         let status = |it: &DeviceState| accounts::DeviceStatus {
-            session: Session { device: (*it.id).to_owned(), token_hash: it.token_hash },
+            session: it.session(),
             key_counts: At {
                 position: it.key_counts.position,
                 value: (*it.key_counts.value).clone(),
@@ -233,6 +233,10 @@ impl DeviceState {
             inbox: Inbox { acknowledged: 0, stored, kept: VecDeque::new() },
             filter: None,
         }
+    }
+
+    pub fn session(&self) -> Session {
+        Session { device: (*self.id).to_owned(), token_hash: self.token_hash }
     }
 
     pub fn remember(&mut self, filter: &Arc<NamedFilter>) {

@@ -17,10 +17,9 @@ use super::{
     recent::{Recent, Start},
     room::Room,
     rosters::Rosters,
+    shards::Shards,
     typing::Typists,
     user::User,
-    users::Users,
-    writers::Writers,
 };
 use crate::Wants;
 
@@ -51,11 +50,10 @@ impl Touch {
 pub struct Directory {
     /// Every record up to here has been routed.
     pub routed: Arc<Frontier>,
-    pub users: Users,
+    pub shards: Shards,
     pub rooms: ByHint<Room>,
     pub typists: Typists,
     pub rosters: Rosters,
-    pub writers: Writers,
     /// Rooms whose company may have to be read.
     pub strangers: Vec<Weak<Room>>,
     aging: Arc<Aging<Room>>,
@@ -66,24 +64,14 @@ impl Directory {
     pub fn new(routed: Arc<Frontier>, wants: Wants, aging: Arc<Aging<Room>>) -> Self {
         let start = Touch { room: Hint(0), position: routed.position, of_others: routed.position };
         let touched = vec![start; TOUCH_BUCKETS].into();
-        let (users, rooms) = (Users::new(routed.position, &wants), ByHint::new(wants));
-        let (rosters, writers) = (Rosters::new(routed.clone()), Writers::new(routed.position));
+        let (shards, rooms) = (Shards::new(routed.position, &wants), ByHint::new(wants));
+        let rosters = Rosters::new(routed.clone());
         let typists = Typists::new(routed.position);
-        Self {
-            routed,
-            users,
-            rooms,
-            typists,
-            rosters,
-            writers,
-            strangers: Vec::new(),
-            aging,
-            touched,
-        }
+        Self { routed, shards, rooms, typists, rosters, strangers: Vec::new(), aging, touched }
     }
 
     pub fn user(&self, id: &UserId) -> Option<Arc<User>> {
-        let alike = self.users.get(Hint::of(id.as_str())).iter();
+        let alike = self.shards.users_with(Hint::of(id.as_str())).iter();
         alike.inspect(|user| prefetch::<User>(user)).find(|user| user.id == id).cloned()
     }
 

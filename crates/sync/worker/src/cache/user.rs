@@ -13,14 +13,17 @@ use std::sync::{
 };
 
 use halyard_answer::{Settings, ShownTyping};
-use halyard_model::{Error, Position};
-use halyard_protocol::{At, accounts};
+use halyard_model::{AccessToken, Error, Position};
+use halyard_protocol::{
+    At, accounts,
+    writers::{Pass, Seat},
+};
 use parking_lot::{Mutex, RwLock};
-use ruma::OwnedUserId;
+use ruma::{OwnedUserId, RoomId};
 use tokio::sync::Notify;
 
 use super::{
-    account::Account,
+    account::{Account, IfLocked},
     copies::UserCopy,
     directory::Directory,
     memberships::{LoadedRoom, Memberships},
@@ -175,6 +178,20 @@ impl User {
         Some(read(position, state.account.settled(position)?, state.rooms.settled(position)?))
     }
 
+    /// The pass of this token and the seat in this room, if the user has both at the `published` position.
+    pub fn as_writer(
+        &self,
+        token: &AccessToken,
+        room: &RoomId,
+        published: impl FnOnce() -> Position,
+    ) -> Option<At<(Pass, Seat)>> {
+        self.if_exact(published, |position, account, rooms| {
+            (rooms.is_joined(room) && !account.is_suspended).then_some(())?;
+            let session = account.admit(&token.hash, IfLocked::Refuse).ok()?.session();
+            Some(At { position, value: (Pass::new(&self.id, session), Seat::new(&self.id, room)) })
+        })?
+    }
+
     pub fn take_counts(&self, copied: At<Vec<LoadedRoom>>) {
         let state = self.state.lock();
         if let Some(rooms) = &state.rooms.loaded {
@@ -304,7 +321,7 @@ impl User {
 
     fn retire_locked(&self, state: &mut State, directory: &RwLock<Directory>, halt: Halt) {
         state.retired = Some(halt);
-        directory.write().users.remove(self);
+        directory.write().shards.remove(self);
         let Some(rooms) = state.rooms.loaded.take() else { return };
         for room in rooms.value.all().iter().filter_map(|own| own.followed.as_ref()) {
             room.remove_follower(self);

@@ -199,9 +199,10 @@ fn restart<B: Backend>(shared: &Arc<Shared<B>>, frontier: Arc<Frontier>) {
         let mut directory = shared.directory.write();
         let stale = std::mem::replace(&mut *directory, fresh);
         directory.rosters.inherit(&stale.rosters, &stale.routed);
+        directory.shards.iter_mut().for_each(|(id, shard)| shard.inherit(&stale.shards[id]));
         stale
     };
-    stale.users.iter().for_each(|user| user.retire(&shared.directory, Halt::Reload));
+    stale.shards.users().for_each(|user| user.retire(&shared.directory, Halt::Reload));
     shared.published.set(frontier);
     shared.backend.run(load::fetch_missing(shared.clone()));
     metrics::counter!("halyard_sync_restarts_total").increment(1);
@@ -216,12 +217,11 @@ fn route(directory: &mut Directory, batch: &Batch) -> Routed {
         match record {
             Record::Commit(record) => {
                 directory.rosters.take_in(record);
-                directory.writers.take_in(position, record);
-                record.users.iter().for_each(|user| directory.users.note_named(*user, position));
+                directory.shards.take_in(position, record);
                 let about_room = record.room.is_some();
                 let rooms =
                     record.room.map(|hint| directory.touch(hint, position)).unwrap_or_default();
-                let named = record.users.iter().flat_map(|hint| directory.users.get(*hint));
+                let named = record.users.iter().flat_map(|hint| directory.shards.users_with(*hint));
                 let mut users: Few<_> =
                     named.filter(|user| !about_room || user.follows_rooms()).cloned().collect();
                 // Two users with one hint may both be named.

@@ -91,25 +91,25 @@ impl<B: Backend> Standby<B> {
     fn take_up<'a>(&mut self, duties: &'a Duties) -> BTreeMap<&'a str, Vec<Shard>> {
         let Duties { owned, spare, sources } = duties;
         metrics::gauge!("halyard_sync_dealt_shards").set(owned.len() as f64);
-        self.shared.own_shards.write().dealt = Some(owned.clone());
+
         let (shared, mut copied) = (self.shared.clone(), BTreeMap::<_, Vec<_>>::new());
-        let directory = &mut *shared.directory.write();
+        let shards = &mut shared.directory.write().shards;
         for shard in (0..Shard::COUNT).map(Shard) {
-            let (is_owned, was_warm) = (owned.contains(shard), directory.users.is_warm(shard));
+            let (is_owned, was_warm) = (owned.contains(shard), shards[shard].is_warm);
             let is_spare = spare.contains(shard);
             let source = sources.get(&shard).filter(|_| is_spare || is_owned && !was_warm);
             match source {
                 Some(source) => copied.entry(&**source).or_default().push(shard),
                 // Its users stay until there is a source again.
                 None if is_spare => {}
-                None => directory.users.set_sources_list(shard, None),
+                None => shards[shard].sources_list = None,
             }
             if was_warm && !is_owned && !is_spare {
-                directory.writers.close(shard);
+                shards.close_writers(shard);
             }
             // With nobody to copy from, an owner is as warm as any worker could be.
             let is_warm = if is_owned { source.is_none() } else { is_spare && was_warm };
-            directory.users.set_warm(shard, is_warm);
+            (shards[shard].is_warm, shards[shard].is_anothers) = (is_warm, !is_owned);
             self.report(shard, is_warm);
         }
         copied
@@ -122,9 +122,12 @@ impl<B: Backend> Standby<B> {
     ) -> Vec<(&'a str, Vec<Shard>)> {
         let mut asks = Vec::new();
         for (source, shards) in copied {
-            let users = &self.shared.directory.read().users;
+            let cached = &self.shared.directory.read().shards;
             let with_version = |&shard: &Shard| {
-                let known = users.sources_list(shard).filter(|_| !self.unreviewed.contains(shard));
+                let known = cached[shard]
+                    .sources_list
+                    .as_ref()
+                    .filter(|_| !self.unreviewed.contains(shard));
                 (shard, known.map(|list| list.version))
             };
             let lists = shards.iter().map(with_version).collect();
@@ -132,14 +135,14 @@ impl<B: Backend> Standby<B> {
             asks.push(async move { (source, shards, reply.await) });
         }
         let replies: Vec<_> = stream::iter(asks).buffer_unordered(SOURCES_AT_ONCE).collect().await;
-        let (users, mut answered) = (&mut self.shared.directory.write().users, Vec::new());
+        let (cached, mut answered) = (&mut self.shared.directory.write().shards, Vec::new());
         for (source, mut shards, reply) in replies {
             let Ok(Copies { lists, .. }) = reply else { continue };
             for (shard, list) in lists {
-                users.set_sources_list(shard, Some(list));
+                cached[shard].sources_list = Some(list);
                 self.lacking.set(shard, true);
             }
-            shards.retain(|shard| users.sources_list(*shard).is_some());
+            shards.retain(|shard| cached[*shard].sources_list.is_some());
             answered.push((source, shards));
         }
         answered
@@ -168,11 +171,10 @@ impl<B: Backend> Standby<B> {
             let is_whole = self.wanted(shard, false).is_empty();
             self.lacking.set(shard, !is_whole);
             let is_warm = {
-                let all = &mut self.shared.directory.write().users;
+                let cached = &mut self.shared.directory.write().shards[shard];
                 // The list is gone if the cache has been dropped meanwhile.
-                let is_warm = (is_whole || users.is_empty()) && all.sources_list(shard).is_some();
-                all.set_warm(shard, is_warm);
-                is_warm
+                cached.is_warm = (is_whole || users.is_empty()) && cached.sources_list.is_some();
+                cached.is_warm
             };
             self.report(shard, is_warm);
         }
@@ -182,9 +184,9 @@ impl<B: Backend> Standby<B> {
     /// Those of the source's list who are not followed here, and in a review those who lack a count.
     fn wanted(&self, shard: Shard, is_reviewed: bool) -> Vec<Hint> {
         let listed = {
-            let users = &self.shared.directory.read().users;
-            let listed = users.sources_list(shard).into_iter().flat_map(|list| &list.users);
-            Vec::from_iter(listed.map(|hint| (*hint, users.get(*hint).first().cloned())))
+            let cached = &self.shared.directory.read().shards;
+            let listed = cached[shard].sources_list.iter().flat_map(|list| &list.users);
+            Vec::from_iter(listed.map(|hint| (*hint, cached.users_with(*hint).first().cloned())))
         };
         let wanted = listed.into_iter().filter(|(_, user)| {
             user.as_ref().is_none_or(|it| !it.follows_rooms() || is_reviewed && it.lacks_counts())
@@ -194,15 +196,14 @@ impl<B: Backend> Standby<B> {
 
     /// With the bytes of the source's passes and seats, if those are notably more than are here.
     fn wanted_writers(&self, shard: Shard) -> Option<(Shard, usize)> {
-        let directory = self.shared.directory.read();
-        let there = directory.users.sources_list(shard)?.writers_bytes;
-        let here = directory.writers.bytes_of(shard);
+        let cached = &self.shared.directory.read().shards[shard];
+        let (there, here) = (cached.sources_list.as_ref()?.writers_bytes, cached.writers_bytes());
         (there > here + here / 16).then_some((shard, there))
     }
 
     /// It stops well short of the number at which idle users are dropped, and these with them.
     fn has_room(&self) -> bool {
-        self.shared.directory.read().users.count() < self.shared.config.most_users * 2 / 5
+        self.shared.directory.read().shards.user_count() < self.shared.config.most_users * 2 / 5
     }
 
     async fn ask(&self, source: &str, asked: CopyShards) -> Result<Copies> {

@@ -9,11 +9,12 @@ use std::{
 
 use futures::{StreamExt, stream};
 use halyard_model::{Hint, Position, Record, Role, Shard};
+use rustc_hash::FxHashMap;
 use tokio::{task::consume_budget, time::sleep};
 
 use crate::{
     Backend,
-    cache::{own_shards::Census, pending::News, room::Room, user::Halt},
+    cache::{pending::News, room::Room, user::Halt},
     shared::Shared,
 };
 
@@ -52,7 +53,7 @@ async fn watch_for_stalls<B: Backend>(shared: &Shared<B>) {
         shared.backend.until_stalled_is(is_stalled).await;
         shared.is_stalled.store(is_stalled, Relaxed);
         if is_stalled {
-            let users = shared.directory.read().users.iter().cloned().collect();
+            let users = shared.directory.read().shards.users().cloned().collect();
             shared.crowds.wake(users, News::State);
         }
     }
@@ -112,7 +113,7 @@ async fn bound_memory<B>(shared: &Shared<B>) {
         }
         sweep_users(shared, aged).await;
         metrics::gauge!("halyard_sync_rooms").set(shared.directory.read().rooms.count() as f64);
-        let writers = shared.directory.read().writers.bytes();
+        let writers = shared.directory.read().shards.writers_bytes();
         metrics::gauge!("halyard_sync_writers_bytes").set(writers as f64);
         metrics::gauge!("halyard_sync_recent_bytes").set(shared.aging.weight() as f64);
     }
@@ -120,40 +121,46 @@ async fn bound_memory<B>(shared: &Shared<B>) {
 
 async fn sweep_users<B>(shared: &Shared<B>, aged: Position) {
     let sweep = shared.sweeps.fetch_add(1, Relaxed);
-    let count = shared.directory.read().users.count();
+    let count = shared.directory.read().shards.user_count();
     metrics::gauge!("halyard_sync_users").set(count as f64);
     let is_filling = count > shared.config.most_users / 2;
     if !is_filling && !sweep.is_multiple_of(SWEEPS_PER_USER_SWEEP) {
         return;
     }
     // Weak, since a user who is held seems to have a request.
-    let users = Vec::from_iter(shared.directory.read().users.iter().map(Arc::downgrade));
-    let mut census = Census::default();
+    let users = Vec::from_iter(shared.directory.read().shards.users().map(Arc::downgrade));
+    // For each shard that is served here, how many of its users have a request under way.
+    let mut census = FxHashMap::<Shard, usize>::default();
     for user in users.iter().filter_map(Weak::upgrade) {
-        let shard = Shard::of(&user.id);
-        if !is_filling
-            && shared.directory.read().users.is_on_sources_list(Hint::of(user.id.as_str()))
-        {
-            user.last_used.store(sweep, Relaxed);
-        }
-        let idle_sweeps = match shared.own_shards.read().has(shard) {
+        let hint = Hint::of(user.id.as_str());
+        let (is_own, is_listed) = {
+            let shard = &shared.directory.read().shards[hint.shard()];
+            (shard.is_own(), shard.is_on_sources_list(hint))
+        };
+        let idle_sweeps = match is_own {
             _ if is_filling => 1,
             true => IDLE_SWEEPS,
             false => VISITOR_SWEEPS,
         };
-        let (has_sessions, with_requests) = (user.trim(aged), census.entry(shard).or_default());
-        if user.has_request() {
-            *with_requests += 1;
+        let (has_sessions, has_request) = (user.trim(aged), user.has_request());
+        if has_request || !is_listed {
+            *census.entry(hint.shard()).or_default() += usize::from(has_request);
+        }
+        if has_request || is_listed && !is_filling {
             user.last_used.store(sweep, Relaxed);
-        } else if !has_sessions || user.last_used.load(Relaxed) + idle_sweeps <= sweep {
-            user.retire(&shared.directory, Halt::Reload);
-        } else {
-            user.doze();
+        }
+        if !has_request {
+            match !has_sessions || user.last_used.load(Relaxed) + idle_sweeps <= sweep {
+                true => user.retire(&shared.directory, Halt::Reload),
+                false => user.doze(),
+            }
         }
         drop(user);
         consume_budget().await;
     }
-    shared.own_shards.write().take_in(&census);
+    for (id, shard) in shared.directory.write().shards.iter_mut() {
+        shard.note_census(census.get(&id).copied().unwrap_or(0));
+    }
     census.keys().for_each(|shard| shared.read_ahead_if_own(*shard));
     metrics::gauge!("halyard_sync_shards").set(census.len() as f64);
 }

@@ -3,9 +3,9 @@
 //! A load from the stores subscribes first and reads then. A copy is read first, and is taken only
 //! if no record since has named its user. So no request ever waits for another worker.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::sync::atomic::Ordering::Relaxed;
 
-use halyard_model::{Error, Hint, Result};
+use halyard_model::{Error, Hint, Result, Shard};
 use halyard_protocol::At;
 use tokio::task::consume_budget;
 
@@ -27,7 +27,7 @@ impl<B: Backend> Shared<B> {
         let began = self.published.now().clone();
         let (mut users, mut rooms) = (Vec::new(), 0);
         for hint in asked.users {
-            let user = self.directory.read().users.get(hint).first().cloned();
+            let user = self.directory.read().shards.users_with(hint).first().cloned();
             let copy = user.and_then(|user| user.copy(|| self.published.now().position));
             rooms += copy.as_ref().map_or(0, |copy| copy.value.rooms.len());
             users.push(copy);
@@ -41,10 +41,8 @@ impl<B: Backend> Shared<B> {
         if log.era() != began.era() || log.is_provisional() {
             return Err(Error::unavailable("the log is changing hands"));
         }
-        let list = |(shard, known)| {
-            Some((shard, directory.users.list(shard, known, directory.writers.bytes_of(shard))?))
-        };
-        let writers = |shard| Some((shard, directory.writers.copy(shard)?));
+        let list = |(shard, known)| Some((shard, directory.shards[shard].list(known)?));
+        let writers = |shard| Some((shard, directory.shards[shard].writers()?.copy()));
         Ok(Copies {
             era: log.era(),
             position: log.position,
@@ -63,14 +61,14 @@ impl<B: Backend> Shared<B> {
             return Err(Error::unavailable("the source has read another history"));
         }
         for (shard, copy) in writers {
-            self.note_writers(&log, |writers| writers.adopt(shard, position, copy));
+            self.note_writers(&log, |shards| shards.adopt_writers(shard, position, copy));
             consume_budget().await;
         }
         for copy in users.into_iter().flatten() {
             let At { position: as_of, value: UserCopy { id, account, rooms } } = copy;
             let (user, lacks_account, lacks_rooms) = {
                 let directory = &mut *self.directory.write();
-                let is_stale = directory.users.is_named_after(Hint::of(id.as_str()), as_of);
+                let is_stale = directory.shards.is_named_after(Hint::of(id.as_str()), as_of);
                 if is_stale || !directory.routed.vouches_for(era, position) {
                     continue;
                 }
@@ -79,11 +77,11 @@ impl<B: Backend> Shared<B> {
                 let user = known.unwrap_or_else(|| User::new(id));
                 if lacks_account {
                     user.last_used.store(self.sweeps.load(Relaxed), Relaxed);
-                    directory.users.insert(Arc::clone(&user));
+                    directory.shards.insert(&user);
                 }
                 let lacks_rooms = user.subscribe_to_rooms();
                 if lacks_rooms {
-                    directory.users.relist(&user);
+                    directory.shards[Shard::of(&user.id)].relist();
                 }
                 (user, lacks_account, lacks_rooms)
             };

@@ -55,12 +55,12 @@ impl<B: Backend> Shared<B> {
         if let Some(user) = directory.user(id) {
             return Ok(user);
         }
-        if directory.users.count() >= self.config.most_users {
+        if directory.shards.user_count() >= self.config.most_users {
             return Err(BUSY);
         }
         let user = User::new(id.to_owned());
         user.last_used.store(self.sweeps.load(Relaxed), Relaxed);
-        directory.users.insert(user.clone());
+        directory.shards.insert(&user);
         drop(directory);
         tokio::spawn(account(self.clone(), user.clone()));
         Ok(user)
@@ -69,7 +69,7 @@ impl<B: Backend> Shared<B> {
     /// For a device that holds everything up to `since`. Quiet rooms are [counted later](super::counts).
     pub fn follow_rooms(self: &Arc<Self>, user: &Arc<User>, since: Position) {
         if user.subscribe_to_rooms() {
-            self.directory.write().users.relist(user);
+            self.directory.write().shards[Shard::of(&user.id)].relist();
             tokio::spawn(rooms(self.clone(), user.clone(), since));
         }
     }

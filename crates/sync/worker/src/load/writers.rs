@@ -1,17 +1,17 @@
-//! Reads the passes and seats of each shard that has a user here, unless they are [visitors](crate::cache::own_shards).
+//! Reads the passes and seats of each shard that has a user here, unless they are [visitors](crate::cache::shard).
 //!
 //! Nobody waits for it, so it asks one partition at a time, and rests longer when stores are slow.
 
 use std::{sync::Arc, time::Duration};
 
 use halyard_model::{Frontier, PartitionId, Result, Shard};
-use halyard_protocol::writers::{ReadPasses, ReadSeats, Shards};
+use halyard_protocol::writers::{self, ReadPasses, ReadSeats};
 use tokio::{
     sync::mpsc,
     time::{Instant, sleep},
 };
 
-use crate::{Backend, cache::writers::Writers, shared::Shared};
+use crate::{Backend, cache::shards::Shards, shared::Shared};
 
 const SHARDS_AT_ONCE: usize = 16;
 const REST: Duration = Duration::from_millis(100);
@@ -54,34 +54,33 @@ async fn read<B: Backend>(
     at: PartitionId,
     shards: &[Shard],
 ) -> Result<()> {
-    let wanted = Shards { partition: at, shards: shards.to_vec() };
+    let wanted = writers::Shards { partition: at, shards: shards.to_vec() };
     let passes = shared.backend.read(frontier, at, ReadPasses(wanted.clone())).await?;
     let seats = shared.backend.read(frontier, at, ReadSeats(wanted)).await?;
-    shared.note_writers(frontier, |writers| {
-        passes.into_iter().for_each(|pass| writers.add_pass(frontier.position, pass));
-        seats.into_iter().for_each(|seat| writers.add_seat(frontier.position, seat));
+    shared.note_writers(frontier, |shards| {
+        passes.into_iter().for_each(|pass| shards.add_pass(frontier.position, pass));
+        seats.into_iter().for_each(|seat| shards.add_seat(frontier.position, seat));
     });
     Ok(())
 }
 
 impl<B> Shared<B> {
     pub fn serve_shard(&self, shard: Shard) {
-        self.directory.write().writers.open(shard);
+        self.directory.write().shards.open_writers(shard);
         self.read_ahead_if_own(shard);
     }
 
     pub fn read_ahead_if_own(&self, shard: Shard) {
-        let is_own = self.own_shards.read().has(shard);
-        if is_own && self.directory.write().writers.begin_reading_ahead(shard) {
+        if self.directory.write().shards[shard].begin_reading_ahead() {
             _ = self.opened_shards.try_send(shard);
         }
     }
 
     /// For what was true as of `frontier`. Does nothing if that history has since been lost.
-    pub fn note_writers(&self, frontier: &Frontier, note: impl FnOnce(&mut Writers)) {
+    pub fn note_writers(&self, frontier: &Frontier, note: impl FnOnce(&mut Shards)) {
         let mut directory = self.directory.write();
         if directory.routed.admits(frontier.era(), frontier.position) {
-            note(&mut directory.writers);
+            note(&mut directory.shards);
         }
     }
 }
