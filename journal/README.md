@@ -63,6 +63,7 @@ became of each decision.
 | [Erasure by replacing files](erasure-by-replacing-files.md) | Every file is replaced on a stored schedule | Stands |
 | [One record says that history may be lost](one-record-of-lost-history.md) | Restores, forcing and rollbacks write one record, which starts the same repairs | Stands |
 | [Going on with one machine dead](going-on-with-one-dead.md) | The log grants partitions a new generation, and its own replicas leave pledges | Stands |
+| [The operator's word after a power cut](the-operators-word-after-a-power-cut.md) | One command, kept in the memory of the log's leader, stands in for a dead store | Stands |
 | [Judging leaders by progress](judging-leaders-by-progress.md) | One figure for timer, links and disk, and a probation | Stands |
 | [The archive, and copies made of files](the-archive.md) | Raft entries after a daily base of files. Rebuilds copy files too | Stands, but for who may write to it |
 | [Which cluster is the server](which-cluster-is-the-server.md) | A restored or copied cluster at other addresses reaches nothing outside | Stands |

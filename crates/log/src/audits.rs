@@ -5,15 +5,15 @@ use std::{sync::Arc, time::Duration};
 use futures::{StreamExt, future::ready, stream::FuturesUnordered};
 use halyard_cluster::{
     Batcher,
-    admin::{Audit, Audited},
+    admin::{Audit, Audited, Testimony},
 };
-use halyard_model::{ClusterMap, Role};
+use halyard_model::{ClusterMap, Error, Role};
 use halyard_protocol::Declined;
 use halyard_wire::Network;
 use itertools::Itertools;
 use tokio::time::timeout;
 
-use crate::leader::Leader;
+use crate::{copies, leader::Leader};
 
 /// A store gives up on a partition sooner.
 pub const ANSWER_WAIT: Duration = Duration::from_millis(2500);
@@ -24,6 +24,7 @@ const GO_BETWEENS: usize = 3;
 const PAUSE_PER_CALLER: Duration = Duration::from_millis(5);
 
 pub struct Audits {
+    network: Network,
     leader: Arc<Leader>,
     rounds: Batcher<(), Audited>,
 }
@@ -36,12 +37,43 @@ impl Audits {
             let (network, map) = (asking.clone(), log.frontier().map.clone());
             async move { Ok(ask_stores(&network, &map).await) }
         });
-        Self { leader, rounds }
+        Self { network: network.clone(), leader, rounds }
     }
 
     pub async fn of_all(&self) -> Result<Audited, Declined> {
-        self.leader.fence().await?;
-        self.rounds.submit(()).await.map_err(Declined::Failed)
+        let log = self.leader.fence().await?;
+        let mut audited = self.rounds.submit(()).await.map_err(Declined::Failed)?;
+        self.leader.proofs.lock().apply_operators_word(&mut audited, &log);
+        Ok(audited)
+    }
+
+    /// Takes the operator's word that no disk went back, unless a disk shows otherwise.
+    pub async fn hear_operator(&self) -> Result<(), Declined> {
+        let refuse = |why: String| Err(Declined::Failed(Error::invalid_param(why)));
+        let log = self.leader.fence().await?;
+        let (audited, is_vouched_for) =
+            tokio::join!(self.of_all(), copies::vouch_for_log(&self.network, &log.map));
+        let audited = audited?;
+        let is_whole =
+            |id: &_| matches!(audited.get(id), Some(Testimony::Held | Testimony::Agrees(_)));
+        let doubtful = Vec::from_iter(log.map.partition_ids().filter(|id| !is_whole(id)));
+        if !doubtful.is_empty() {
+            return refuse(format!(
+                "no running copy of {} agrees with the log, so a store is still starting or a disk \
+                 did go back. Start the nodes with their newest disks, or force recovery",
+                doubtful.iter().map(|id| format!("partition-{id}")).join(", ")
+            ));
+        }
+        if !is_vouched_for {
+            return refuse(
+                "the log nodes have started on copies of their data folders, which may be old. Start \
+                 them on the originals, or force recovery"
+                    .into(),
+            );
+        }
+        tracing::warn!("an operator has said that no disk went back");
+        self.leader.proofs.lock().take_operators_word();
+        Ok(())
     }
 }
 
@@ -77,7 +109,6 @@ async fn ask_store(network: &Network, map: &ClusterMap, store: &str) -> Option<A
 
 #[cfg(test)]
 mod tests {
-    use halyard_cluster::admin::Testimony;
     use halyard_model::{CommitNo, Node, PartitionId};
     use tokio::net::TcpListener;
 

@@ -3,6 +3,9 @@
 //! A partition learns a commit's position only with its next. So a log whose disks went back by
 //! just those last commits agrees with it, although they were acknowledged. A partition is *proven*
 //! once its leader has named its newest commit, after this node started, and the log has ordered that.
+//!
+//! A partition with a dead store elects no leader until it is proven. For that the operator can
+//! give their word that no disk went back. It is kept in memory, and so covers one restart only.
 
 use std::collections::BTreeMap;
 
@@ -14,6 +17,7 @@ pub struct Proofs {
     /// For each partition that has been heard, the commit that proves it.
     awaited: BTreeMap<PartitionId, CommitNo>,
     is_closed: bool,
+    has_operators_word: bool,
 }
 
 impl Proofs {
@@ -30,7 +34,20 @@ impl Proofs {
     /// Once all have been heard. No later loss of commits may undo a proof, and a child that is born
     /// from now on needs none.
     pub fn close(&mut self) {
-        *self = Self { awaited: BTreeMap::new(), is_closed: true };
+        *self = Self { is_closed: true, ..Self::default() };
+    }
+
+    pub fn take_operators_word(&mut self) {
+        self.has_operators_word = !self.is_closed;
+    }
+
+    /// If no disk went back, the log has all that was acknowledged. So a copy that holds all of that
+    /// speaks for its partition, as a leader does.
+    pub fn apply_operators_word(&self, audited: &mut Audited, log: &Frontier) {
+        let held = audited.iter_mut().filter(|(_, testimony)| **testimony == Testimony::Held);
+        for (partition, testimony) in held.filter(|_| self.has_operators_word) {
+            *testimony = Testimony::Agrees(ordered(*partition, log));
+        }
     }
 
     /// Until then the log may have forgotten a grant, and cannot tell a leader that it fenced off.

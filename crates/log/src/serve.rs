@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use halyard_cluster::{
-    admin::{self, AuditAll},
+    admin::{self, AuditAll, NoDiskWentBack},
     calls::{GetFrontier, Heartbeat, Petition, ReportLoss},
     shards::{GetDealt, GetShards},
 };
@@ -43,6 +43,7 @@ pub fn register(network: &Network, leader: &Arc<Leader>, keeper: &Arc<Keeper>) {
     });
     let audits = Arc::new(Audits::new(network, leader.clone()));
     serve(network, &audits, async |audits, AuditAll| audits.of_all().await);
+    serve(network, &audits, async |audits, NoDiskWentBack| audits.hear_operator().await);
     serve(network, keeper, async |keeper, heartbeat: Heartbeat| keeper.hear(heartbeat));
     serve(network, keeper, async |keeper, GetDealt(worker)| keeper.dealt_to(&worker));
     serve(network, keeper, async |keeper, GetShards(known)| keeper.shards_or_newer(known));

@@ -112,6 +112,20 @@ impl Message for AuditAll {
     }
 }
 
+/// The operator's word that the log has restarted on the disks that it last ran on. Only that can
+/// stand in for a dead store, since a disk that has returned to a snapshot looks like any other.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct NoDiskWentBack;
+
+impl Message for NoDiskWentBack {
+    const NAME: &'static str = "log.NoDiskWentBack";
+    type Reply = Result<(), Declined>;
+
+    fn is_costly(&self) -> bool {
+        true
+    }
+}
+
 /// Which of a partition and the log lacks history that the other has.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub enum Loss {
@@ -129,9 +143,13 @@ impl Loss {
     }
 }
 
-/// Puts `request` to the log's leader, and returns the status after it. The caller need not be a
-/// node of the cluster, only know its secret.
-pub async fn ask(network: &Network, log_addresses: &[String], request: Request) -> Result<Status> {
+/// Puts `request` to the log's leader. The caller need not be a node of the cluster, only know its
+/// secret.
+pub async fn ask<T>(
+    network: &Network,
+    log_addresses: &[String],
+    request: impl Message<Reply = Result<T, Declined>> + Clone,
+) -> Result<T> {
     let search = Search::for_leader("the log");
     Route::default()
         .ask(network, search, || Candidates::only(log_addresses.to_vec()), request)

@@ -15,6 +15,7 @@ mod folders;
 mod force;
 mod former_keys;
 mod lost;
+mod power_cut;
 mod redact;
 mod remote;
 mod reports;
@@ -136,6 +137,8 @@ enum Command {
     RolledBack,
     /// Say why the data directories of stopped nodes are to start at new addresses
     NewAddress { purpose: Purpose },
+    /// After a power cut, go on without a dead store. Only if no disk has returned to a snapshot
+    NoDiskWentBack,
     /// Go on without nodes or history that are gone for good. Says what that risks
     ForceRecovery {
         /// Go ahead, although acknowledged writes may be lost and every client is reset
@@ -250,6 +253,7 @@ pub async fn run(Args { config, dir, command }: Args) -> Result<()> {
         Command::NewAddress { purpose } => {
             folders::tell_purpose(&current_configs()?, purpose).await?
         }
+        Command::NoDiskWentBack => power_cut::run(&remote()?).await?,
         Command::ForceRecovery { accept_lost_writes } => {
             force::run(&remote()?, accept_lost_writes).await?;
         }

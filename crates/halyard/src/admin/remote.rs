@@ -84,7 +84,14 @@ impl Remote {
     }
 
     pub async fn ask_log(&self, request: Request) -> Result<Arc<Frontier>> {
-        Ok(admin::ask(&self.network, &self.log_addresses().await, request).await?.frontier)
+        Ok(self.tell_log(request).await?.frontier)
+    }
+
+    pub async fn tell_log<T>(
+        &self,
+        message: impl Message<Reply = Result<T, halyard_protocol::Declined>> + Clone,
+    ) -> Result<T> {
+        Ok(admin::ask(&self.network, &self.log_addresses().await, message).await?)
     }
 
     pub async fn survey(&self) -> Result<Survey> {

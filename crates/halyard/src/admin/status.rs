@@ -148,6 +148,17 @@ async fn advise(remote: &Remote, survey: &Survey, report: &Report, admin: &str) 
              on an old or empty disk, stop it and give it its newest one."
         )?;
     }
+    let log_leads = report.groups.iter().any(|it| it.name == "log" && it.leader.is_some());
+    let is_sure = survey.map.partition_ids().all(|id| survey.frontier.is_sure_of(id));
+    if log_leads && !is_sure && !report.problems.iter().any(|it| it.starts_with(LOST)) {
+        writeln!(
+            out,
+            "\nIf the cluster has only lost power, and no disk has returned to a snapshot or a copy, \
+             this goes on without {}, loses nothing and resets no client:\n\n    \
+             {admin} no-disk-went-back",
+            awaited.iter().format(" and ")
+        )?;
+    }
     if !survey.has_log() && survey.answering().all(|(_, node)| node.partitions.is_empty()) {
         writeln!(out, "\nA new cluster begins once all of its first nodes run. Start the others.")?;
     } else if !survey.is_sealed

@@ -93,6 +93,71 @@ async fn with_a_log_of_five_only_partitions_wait_for_what_a_power_cut_took() -> 
     load.during(site.settle()).await.map(drop)
 }
 
+/// Returns with everything dead. `old-NODE` has each node's disk from before the last writes.
+async fn cut_the_power(all: &[&str]) -> Result<(Site, Load)> {
+    let mut site = Site::of(all).await?;
+    let mut load = Load::new(&site.homeserver).await?;
+    site.kill(all).await?;
+    for node in all.iter().filter(|it| !it.starts_with("sync")) {
+        copy_dir(&site.data(node), &site.path(&format!("old-{node}"))).await?;
+    }
+    site.start(all)?;
+    load.step().await?;
+    site.settle().await?;
+    site.kill(all).await?;
+    Ok((site, load))
+}
+
+fn swap_disks(site: &Site, nodes: &[&str]) -> Result<()> {
+    for node in nodes {
+        let (aside, other) = (site.path("aside"), site.path(&format!("old-{node}")));
+        fs::rename(site.data(node), &aside)?;
+        fs::rename(&other, site.data(node))?;
+        fs::rename(aside, other)?;
+    }
+    Ok(())
+}
+
+/// The dead store comes first.
+const WITH_STORES: [&str; 7] =
+    [STORES[0], STORES[1], STORES[2], LOGS[0], LOGS[1], LOGS[2], "sync-1"];
+
+#[tokio::test]
+async fn the_operators_word_ends_one_power_cut_with_a_dead_store_and_resets_nobody() -> Result<()> {
+    let (mut site, mut load) = cut_the_power(&WITH_STORES).await?;
+    // One old disk of the two does no harm, since the other holds the log's last commits.
+    swap_disks(&site, &STORES[1..2])?;
+    for _ in 0..2 {
+        site.start(&WITH_STORES[1..])?;
+        until_only_partitions_wait(&site, STORES[0]).await?;
+        site.until("status", "no-disk-went-back").await?;
+        site.until("no-disk-went-back", "No client is reset").await?;
+        load.step().await?;
+        site.kill(&WITH_STORES[1..]).await?;
+    }
+    site.start(&WITH_STORES)?;
+    load.step().await?;
+    site.settle().await.map(drop)
+}
+
+#[tokio::test]
+async fn the_operators_word_is_refused_if_the_disks_show_that_they_went_back() -> Result<()> {
+    let (mut site, mut load) = cut_the_power(&WITH_STORES).await?;
+    let (stores, logs, both) = (&WITH_STORES[1..3], &WITH_STORES[3..6], &WITH_STORES[1..6]);
+    for (old, why) in [(stores, "agrees with the log"), (logs, ""), (both, "started on copies")] {
+        swap_disks(&site, old)?;
+        site.start(both)?;
+        until_only_partitions_wait(&site, STORES[0]).await?;
+        let said = site.admin("no-disk-went-back").await;
+        let refusal = format!("{:#}", said.expect_err(&format!("{old:?} went back")));
+        assert!(refusal.contains(why) && refusal.contains("or force recovery"), "{refusal}");
+        site.kill(both).await?;
+        swap_disks(&site, old)?;
+    }
+    site.start(&WITH_STORES)?;
+    load.step().await
+}
+
 async fn until_only_partitions_wait(site: &Site, awaited: &str) -> Result<()> {
     let all = "partition-0, partition-1, partition-2, partition-3";
     eventually("the log has a leader, and the partitions wait", async || {
