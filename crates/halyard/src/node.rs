@@ -283,6 +283,7 @@ impl Node {
             peers: federation.peers,
             private_ca: federation.ca_file,
             notaries: federation.notaries,
+            resources: self.network.resources(),
         };
         let peers = Peers::new(self.identity.clone(), &settings, cluster.clone())?;
         cluster.guard_outlet();

@@ -90,7 +90,6 @@ impl Attempt {
         let settled = async {
             let mut others = self.saying_yes(self.announce().await, &ask, SILENCE).await;
             while has_forsaken_try(&ask) || !others.is_empty() {
-                halyard_budget::step_aside();
                 sleep(PAUSE).await;
                 others = self.saying_yes(others, &ask, PATIENCE).await;
             }

@@ -62,7 +62,7 @@ impl Bridges {
             loop {
                 let call =
                     Call { method: Method::GET, path, query, json: None, timeout: ANSWERED_WITHIN };
-                match self.ask(bridge, call).await {
+                match self.caller.call(bridge, call).await {
                     Err(Failure::Unreachable(_)) if tries < TRIES_TO_CONNECT => tries += 1,
                     answer => return (bridge.id.clone(), answer),
                 }
@@ -70,12 +70,6 @@ impl Bridges {
             }
         });
         Ok(join_all(answers).await)
-    }
-
-    /// The request gives up its place at the gate, so that a dead bridge holds up no other.
-    async fn ask(&self, bridge: &Registration, call: Call<'_>) -> Result<Vec<u8>, Failure> {
-        halyard_budget::step_aside();
-        self.caller.call(bridge, call).await
     }
 
     pub async fn ping(
@@ -92,7 +86,7 @@ impl Bridges {
             json,
             timeout: ANSWERED_WITHIN,
         };
-        self.ask(bridge, call).await.map(|_| began.elapsed())
+        self.caller.call(bridge, call).await.map(|_| began.elapsed())
     }
 
     /// All of them, or only the one named, each with the instances of all its bridges that answer.

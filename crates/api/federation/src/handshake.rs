@@ -89,7 +89,6 @@ impl Drop for Handshake<'_> {
 
 /// Otherwise it lets a moment pass.
 async fn take_over_if_dropped(services: &Services, id: HandshakeId, worker: String) -> Result<()> {
-    halyard_budget::step_aside();
     let is_running = async {
         while let Some(node) = services.cluster.map().nodes.get(&worker) {
             match services.cluster.call_node(&node.address, IsRunning(id.number)).await {

@@ -2,7 +2,7 @@
 
 use std::any::TypeId;
 
-use halyard_budget::{Access, Claim, Party, overloaded, work_of};
+use halyard_budget::{Access, Claim, Class, Principal, overloaded, work_of};
 use halyard_model::Result;
 use http::Method;
 use ruma::api::client::{
@@ -26,12 +26,21 @@ pub(crate) fn is_signal<R: 'static>() -> bool {
 
 impl Incoming {
     /// Waits to be let in at the node's gate.
-    pub(crate) async fn admit<R: 'static>(&self, party: Party) -> Result<()> {
+    pub(crate) async fn admit<R: 'static>(&self, principal: Principal) -> Result<()> {
+        let class = match self.access() {
+            Access::Read => Class::Read,
+            Access::Write if is_signal::<R>() => Class::Signal,
+            Access::Write => Class::Write,
+        };
+        self.admit_as(class, principal).await
+    }
+
+    pub(crate) async fn admit_as(&self, class: Class, principal: Principal) -> Result<()> {
         if self.is_repeat {
             return Ok(());
         }
-        let claim = Claim { party, work: work_of(self.parsed_bytes), gives_way: is_signal::<R>() };
-        self.unless_abandoned(halyard_budget::admit(claim, self.access()).await?)
+        let claim = Claim { principal, class, work: work_of(self.parsed_bytes) };
+        self.unless_abandoned(halyard_budget::admit(claim).await?)
     }
 
     /// Waits until its sender's share has room. A write also counts against `rate`, by its size.
@@ -43,7 +52,7 @@ impl Incoming {
         if let Some(rate) = rate.filter(|_| matches!(access, Access::Write)) {
             rate.check_many(sender, work_of(self.parsed_bytes) / WORK_PER_REQUEST)?;
         }
-        self.unless_abandoned(halyard_budget::take_share(Party::named(sender), access).await?)
+        self.unless_abandoned(halyard_budget::take_share(Principal::named(sender), access).await?)
     }
 
     pub(crate) fn access(&self) -> Access {

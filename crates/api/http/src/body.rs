@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use axum::body::{Body, HttpBody};
 use bytes::Bytes;
-use halyard_budget::{BodyShare, Party, parsed_size};
+use halyard_budget::{BodyShare, Principal, parsed_size};
 use halyard_model::{Error, Result};
 use halyard_worker::IfLocked;
 use http::request::Parts;
@@ -45,7 +45,10 @@ impl Charge {
         }
         let share = match &mut self.share {
             Some(share) => share,
-            none => none.insert(BodyShare::new(Box::pin(sender(services, head)).await?)),
+            none => none.insert(BodyShare::new(
+                services.cluster.network().resources(),
+                Box::pin(sender(services, head)).await?,
+            )),
         };
         share.raise_to(bytes - FREE_BYTES)
     }
@@ -53,15 +56,19 @@ impl Charge {
 
 /// The user whose token it is, or else the address. A server's signature covers the body, so its
 /// name proves nothing yet.
-async fn sender(services: &Services, head: &Parts) -> Result<Party> {
+async fn sender(services: &Services, head: &Parts) -> Result<Principal> {
     if let Ok(token) = token_in(&head.headers, &head.uri) {
         match services.worker.authenticate_with(token, IfLocked::Admit).await {
-            Ok(device) => return Ok(Party::named(device.user.as_str())),
+            Ok(device) => return Ok(Principal::named(device.user.as_str())),
             Err(error) if !error.is_refusal() => return Err(error),
             Err(_) => {}
         }
     }
-    Ok(Party::named(client_of(client_address(&services.settings, &head.headers, &head.extensions))))
+    Ok(Principal::named(client_of(client_address(
+        &services.settings,
+        &head.headers,
+        &head.extensions,
+    ))))
 }
 
 pub async fn read(

@@ -1,7 +1,7 @@
 //! Requests whose token is no device's, and so may be a bridge's.
 
 use halyard_bridges::Acting;
-use halyard_budget::Party;
+use halyard_budget::Principal;
 use halyard_model::Result;
 use halyard_worker::Device;
 use http::{HeaderMap, HeaderValue, Uri, header::AUTHORIZATION};
@@ -37,7 +37,7 @@ impl<R: IncomingRequest + 'static> Client<R> {
             .await?;
         let rate = acting.is_rate_limited().then_some(&services.write_limiter);
         let Acting { bridge, token, device, is_suspended } = acting;
-        incoming.admit::<R>(Party::named(token.user.as_str())).await?;
+        incoming.admit::<R>(Principal::named(token.user.as_str())).await?;
         Ok(Self::with_share(
             services,
             Device { user: token.user, device, is_suspended },

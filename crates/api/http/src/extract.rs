@@ -10,7 +10,7 @@ use std::{
 
 use bytes::Bytes;
 use halyard_bridges::Registration;
-use halyard_budget::{Party, contain};
+use halyard_budget::{Principal, contain};
 use halyard_identity::{MAX_NESTING, RESERVED_KEY, breaks_parsers, nests_too_deeply};
 use halyard_model::{AccessToken, Error, Holder, Life, Result};
 use halyard_worker::{Device, IfLocked};
@@ -271,7 +271,7 @@ impl<R: IncomingRequest + Send + 'static> Extract for Client<R> {
         let Ok(token) = incoming.access_token() else {
             return Box::pin(Self::of_bridge(services, incoming)).await;
         };
-        incoming.admit::<R>(Party::named(token.hash)).await?;
+        incoming.admit::<R>(Principal::named(token.hash)).await?;
         let logouts =
             [TypeId::of::<logout::v3::Request>(), TypeId::of::<logout_all::v3::Request>()];
         let may_end_own_session = [

@@ -2,7 +2,7 @@
 
 use std::borrow::Cow;
 
-use halyard_budget::Party;
+use halyard_budget::{Class, Principal};
 use halyard_identity::defused;
 use ruma::{OwnedServerName, api::IncomingRequest};
 
@@ -31,7 +31,7 @@ impl<R: IncomingRequest + Send + 'static> Extract for Signed<R> {
         // Only now, or anyone could spend another server's allowance.
         services.server_limiter.check(origin.as_str())?;
         services.quotas.admit_server(&services.cluster, &origin, &incoming)?;
-        incoming.admit::<R>(Party::named(&origin)).await?;
+        incoming.admit_as(Class::External, Principal::named(&origin)).await?;
         incoming.take_share(origin.as_str(), None).await?;
         // A worker that has been cut off or frozen may not have heard of a denial.
         services.worker.pass_fence().await?;

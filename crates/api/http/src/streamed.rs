@@ -106,11 +106,8 @@ pub fn state_pages(
 impl Services {
     /// For a page of a stream, which takes memory only until it has been sent.
     pub async fn read_page<Q: Query + Owned>(&self, query: Q) -> Result<Q::Reply> {
-        let read = async {
-            budget::give_way();
-            self.cluster.read(&self.feed.current(), query).await
-        };
-        budget::with_tab(pin!(read)).await
+        let read = async { self.cluster.read(&self.feed.current(), query).await };
+        self.cluster.network().resources().serve(budget::Class::Read, pin!(read)).await
     }
 }
 

@@ -132,7 +132,7 @@ fn mount<R: IncomingRequest + Send + 'static>(
         if let Some(why) = ctx.why_no_admin(client.user.clone(), client.holder).await? {
             return Err(Error::forbidden(why).into());
         }
-        // A scan or a purge takes long, and must not pass for a sign of overload.
+        // A scan or a purge takes long, and must not hold up the administrator's other requests.
         halyard_budget::leave_gate();
         let (admin, request) = (client.user, unwrap(client.body));
         if R::METHOD != Method::GET {

@@ -9,7 +9,7 @@ use std::{
     time::Duration,
 };
 
-use halyard_budget::with_tab;
+use halyard_budget::Class;
 use halyard_http::{ApiError, Ctx, PeerAddress, Tally, client_behind, client_of};
 use halyard_media::Media;
 use halyard_model::Error;
@@ -136,9 +136,16 @@ pub async fn serve(
                     server.holders.lock().add(holder, socket.connection().0);
                 }
                 connections.spawn(async move {
-                    let ended =
-                        with_tab(pin!(prefetched(pin!(converse(&server, &mut socket, peer)))))
-                            .await;
+                    let ended = server
+                        .ctx
+                        .cluster
+                        .network()
+                        .resources()
+                        .serve(
+                            Class::Delivery,
+                            pin!(prefetched(pin!(converse(&server, &mut socket, peer)))),
+                        )
+                        .await;
                     if let Err(error) = ended {
                         tracing::debug!(%error, "a client's connection ended");
                     }
@@ -173,7 +180,12 @@ async fn turn_away(server: Arc<Server>, mut socket: Socket, peer: PeerAddress) -
     timeout(REFUSAL_TIMEOUT, socket.receive_until(HEALTH_CHECK.len())).await.unwrap_or(Ok(()))?;
     if socket.unread().starts_with(HEALTH_CHECK) {
         let answering = pin!(routed::serve(&server, &mut socket, peer, None));
-        return timeout(REFUSAL_TIMEOUT, with_tab(answering)).await?.map(drop);
+        return timeout(
+            REFUSAL_TIMEOUT,
+            server.ctx.cluster.network().resources().serve(Class::Delivery, answering),
+        )
+        .await?
+        .map(drop);
     }
     let full = Error::Overloaded { retry_after_ms: REFUSAL_RETRY_MS };
     socket.refuse(ApiError::from(full).into_refusal(Instant::now()).await).await

@@ -3,7 +3,7 @@
 
 use std::{pin::Pin, str::FromStr, time::Duration};
 
-use halyard_budget::{self as budget, Access, Claim, Party};
+use halyard_budget::{self as budget, Access, Claim, Class, Principal};
 use halyard_http::{ApiResult, Client, Ctx, access_token};
 use halyard_model::{AccessToken, Error, Result};
 use halyard_worker::{Body, SlidingDialect, SyncParams, prefetch};
@@ -16,6 +16,8 @@ use crate::{
 };
 
 const LONGEST_POLL: Duration = Duration::from_secs(600);
+/// What an initial sync claims of the gate, since it reads all of an account's rooms.
+const INITIAL_WORK: u32 = 8;
 const SHORTEST_SPREAD: Duration = Duration::from_secs(10);
 
 pub struct SyncRequest {
@@ -140,15 +142,15 @@ impl Asked {
         ctx: &Ctx,
         patience: Pin<&mut impl Future<Output = ()>>,
     ) -> Result<Body> {
-        let party = Party::named(self.access.user.as_str());
-        budget::answer_for(party);
+        let principal = Principal::named(self.access.user.as_str());
+        budget::answer_for(principal);
         if self.params.full_state || self.params.since.as_deref().is_none_or(str::is_empty) {
             let admitting = async {
-                let device = Party::named(self.access.hash);
-                budget::admit(Claim { party: device, work: 1, gives_way: true }, Access::Read)
+                let device = Principal::named(self.access.hash);
+                budget::admit(Claim { principal: device, class: Class::Read, work: INITIAL_WORK })
                     .await?;
                 ctx.worker.authenticate(self.access.clone()).await?;
-                budget::take_share(party, Access::Read).await
+                budget::take_share(principal, Access::Read).await
             };
             Box::pin(admitting).await?;
         }

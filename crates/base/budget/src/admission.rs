@@ -2,44 +2,17 @@
 //!
 //! The gate comes before the fence and the check of the token, so that a refusal costs little.
 
-use std::sync::LazyLock;
-
 use halyard_model::Result;
 use tokio::sync::OwnedSemaphorePermit;
 
-use crate::{Claim, Gate, Party, Pass, party::Present, returning::Returning, tab};
-
-/// An ordinary message, as [parsed](crate::parsed_size).
-const BYTES_PER_WORK: usize = 4 << 10;
-
-static READS: LazyLock<Gate> = LazyLock::new(Gate::for_reads);
-static WRITES: LazyLock<Gate> = LazyLock::new(Gate::for_writes);
-static RETURNING: Returning = Returning::new();
+use crate::{
+    Claim, Class, Principal, Resources, answer_for, charged, class::BYTES_PER_WORK,
+    context::CONTEXT, principal::Present, work_of,
+};
 
 pub(crate) struct Admitted {
-    pass: Pass<'static>,
+    claim: Claim,
     _window: Option<(Option<OwnedSemaphorePermit>, Present)>,
-}
-
-impl Admitted {
-    pub fn discount(&mut self) {
-        self.pass.is_done = false;
-    }
-
-    pub fn step_aside(&mut self) {
-        self.pass.step_aside();
-    }
-
-    pub fn end(self, charged_bytes: usize) {
-        if charged_bytes >= BYTES_PER_WORK {
-            self.pass.charge(work_of(charged_bytes));
-        }
-    }
-}
-
-/// The work of a request or an answer that takes this much memory.
-pub fn work_of(bytes: usize) -> u32 {
-    (bytes / BYTES_PER_WORK).clamp(1, u32::MAX as usize) as u32
 }
 
 #[derive(Clone, Copy)]
@@ -48,69 +21,67 @@ pub enum Access {
     Write,
 }
 
-impl Access {
-    async fn enter(self, claim: Claim) -> Result<Pass<'static>> {
-        let gate = match self {
-            Self::Read => &READS,
-            Self::Write => &WRITES,
-        };
-        gate.enter(claim).await
-    }
+fn resources() -> Option<Resources> {
+    CONTEXT.try_with(|context| context.resources).ok()
 }
 
-/// Counts a device that has come with an old token, until the result is dropped.
-pub fn device_returns(is_handover: bool) -> impl Drop {
-    RETURNING.add(&WRITES, is_handover)
+fn hold(admitted: Admitted) {
+    CONTEXT.with(|context| {
+        context.class.set(admitted.claim.class);
+        context.admitted.set(Some(Box::new(admitted)));
+    });
 }
 
-/// Whether a crowd of [devices is returning](device_returns), or may have left a backlog of writes.
-pub fn writes_are_patient() -> bool {
-    WRITES.patience().is_some()
+fn take_admitted() -> Option<(Resources, Box<Admitted>)> {
+    CONTEXT.try_with(|context| Some((context.resources, context.admitted.take()?))).ok()?
 }
 
-/// This task is about to wait for a group that is down, and any request may be waiting for this task.
-pub fn note_outage() {
-    tab::step_aside();
-    READS.note_outage();
-    WRITES.note_outage();
-}
-
-/// Whether writes are being held back, so that other work should slow down.
-pub fn writes_are_waiting() -> bool {
-    WRITES.has_waiters()
-}
-
-/// Lets the request go on until [`leave_gate`](crate::leave_gate), and returns whether it had to wait.
-/// The claim's party must be one that nobody else can name, or they could spend its share.
-pub async fn admit(claim: Claim, access: Access) -> Result<bool> {
-    let pass = access.enter(claim).await?;
-    if matches!(access, Access::Read) {
-        tab::give_way();
-    }
-    let has_waited = pass.has_waited;
-    tab::hold(Box::new(Admitted { pass, _window: None }));
+/// Gives the request its class until [`leave_gate`], and returns whether it had to wait.
+/// The claim's principal must be one that nobody else can name, or they could spend its share.
+pub async fn admit(claim: Claim) -> Result<bool> {
+    let Some(resources) = resources() else { return Ok(false) };
+    let has_waited = resources.0.gate.enter(claim).await?;
+    hold(Admitted { claim, _window: None });
     Ok(has_waited)
 }
 
+/// Like [`admit`], for a poll that turns out to need work of a lower class. It is never refused.
+pub async fn wait_for_turn(class: Class, work: u32) {
+    let unadmitted = CONTEXT.try_with(|context| {
+        let principal = context.principal.get().filter(|_| context.class.get() == Class::Delivery);
+        Some((context.resources, Claim { principal: principal?, class, work }))
+    });
+    if let Ok(Some((resources, claim))) = unadmitted {
+        resources.0.gate.wait_for_turn(claim).await;
+        hold(Admitted { claim, _window: None });
+    }
+}
+
 /// Counts an admitted request against its authenticated sender, and returns whether it had to wait.
-pub async fn take_share(sender: Party, access: Access) -> Result<bool> {
-    tab::answer_for(sender);
-    let Some(mut admitted) = tab::take_admitted() else { return Ok(false) };
-    let (claim, party) = (admitted.pass.claim, Present::new(sender));
+pub async fn take_share(sender: Principal, access: Access) -> Result<bool> {
+    answer_for(sender);
+    let Some((resources, admitted)) = take_admitted() else { return Ok(false) };
+    let (claim, sender) = (admitted.claim, resources.0.allotments.of(sender));
     let window = match access {
-        Access::Read => &party.allotment().reads,
-        Access::Write => &party.allotment().writes,
+        Access::Read => &sender.allotment().reads,
+        Access::Write => &sender.allotment().writes,
     };
     let mut room = window.try_enter(claim.work);
     let must_wait = room.is_none();
     if must_wait {
-        // Waiting for one's own requests keeps nobody else out.
-        admitted.discount();
         drop(admitted);
         room = Box::pin(window.enter(claim.work)).await?;
-        admitted = Box::new(Admitted { pass: access.enter(claim).await?, _window: None });
     }
-    admitted._window = Some((room, party));
-    tab::hold(admitted);
+    hold(Admitted { claim, _window: Some((room, sender)) });
     Ok(must_wait)
+}
+
+/// The work that was [admitted](admit) is done, though its answer may be unsent.
+pub fn leave_gate() {
+    _ = CONTEXT.try_with(|context| context.class.set(Class::Delivery));
+    if let Some((resources, admitted)) = take_admitted()
+        && charged() >= BYTES_PER_WORK
+    {
+        resources.0.gate.charge(admitted.claim, work_of(charged()));
+    }
 }

@@ -1,11 +1,11 @@
 //! The memory that request bodies take, shared out among their senders.
 
-use std::{collections::HashMap, sync::LazyLock};
+use std::collections::HashMap;
 
 use halyard_model::{Error, Result};
 use parking_lot::Mutex;
 
-use crate::Party;
+use crate::{Principal, Resources};
 
 const BUDGET_BYTES: usize = 512 << 20;
 /// For all of one sender's bodies. Only a single one may take more.
@@ -17,20 +17,23 @@ const LARGEST_BYTES: usize = BUDGET_BYTES - SHARE_BYTES;
 #[derive(Default)]
 struct Ledger {
     total: usize,
-    by_sender: HashMap<Party, usize>,
+    by_sender: HashMap<Principal, usize>,
 }
 
-static LEDGER: LazyLock<Mutex<Ledger>> = LazyLock::new(Mutex::default);
+/// A node's memory for bodies.
+#[derive(Default)]
+pub struct Bodies(Mutex<Ledger>);
 
 /// What one body holds of the budget.
 pub struct BodyShare {
-    sender: Party,
+    bodies: &'static Bodies,
+    sender: Principal,
     bytes: usize,
 }
 
 impl BodyShare {
-    pub fn new(sender: Party) -> Self {
-        Self { sender, bytes: 0 }
+    pub fn new(resources: Resources, sender: Principal) -> Self {
+        Self { bodies: &resources.0.bodies, sender, bytes: 0 }
     }
 
     /// It never waits, since those who would have to make room may be waiting too.
@@ -39,7 +42,7 @@ impl BodyShare {
         if more == 0 {
             return Ok(());
         }
-        let mut ledger = LEDGER.lock();
+        let mut ledger = self.bodies.0.lock();
         let held = ledger.by_sender.get(&self.sender).copied().unwrap_or(0);
         // Each sender leaves as much free as it holds, so that no few can take it all.
         let left_free = (held + more).min(SHARE_BYTES);
@@ -57,7 +60,7 @@ impl BodyShare {
 
 impl Drop for BodyShare {
     fn drop(&mut self) {
-        let mut ledger = LEDGER.lock();
+        let mut ledger = self.bodies.0.lock();
         ledger.total -= self.bytes;
         if let Some(held) = ledger.by_sender.remove(&self.sender).filter(|held| *held > self.bytes)
         {
@@ -72,8 +75,9 @@ mod tests {
 
     #[test]
     fn two_senders_who_take_all_that_they_can_leave_room_for_a_large_body() {
+        let resources = Resources::default();
         let [_first, _second, third] = ["ann", "bob", "cy"].map(|name| {
-            let mut share = BodyShare::new(Party::named(name));
+            let mut share = BodyShare::new(resources, Principal::named(name));
             (1..=512).for_each(|mib| _ = share.raise_to(mib << 20));
             share
         });

@@ -1,169 +1,151 @@
-//! Admits work by queueing delay. Each worker has a gate for writes and one for reads, and each
-//! partition one for commands. Deliveries, Raft, the feed and fences pass none, and so come first.
+//! Runs a [queue](crate::queue): it keeps the time, sends the probes and wakes the waiters.
+//!
+//! Each worker has one gate for its clients' requests, and each partition one for its commands.
+//! Deliveries, Raft, the feed and fences pass none, and so come first.
 
-use std::{pin::pin, time::Duration};
+use std::{
+    sync::{
+        Arc,
+        atomic::{AtomicU64, Ordering::Relaxed},
+    },
+    time::Duration,
+};
 
+use futures::{FutureExt, future::BoxFuture};
+use halyard_health::{Meter, wait_for_a_thread};
 use halyard_model::{Error, Result};
 use parking_lot::Mutex;
 use tokio::{
     sync::oneshot,
-    time::{Instant, timeout},
+    time::{Instant, sleep, sleep_until, timeout},
 };
 
 use crate::{
-    Party,
-    queue::{Arrival, Place, Queue, Started},
-    ranks::ROUND,
+    Claim,
+    queue::{Arrival, Place, Queue},
 };
 
-/// The queueing delay that is allowed. A write passes several nodes, which each carry most when
-/// their batches are full, so a shorter one costs goodput.
-const WRITES_TARGET: Duration = Duration::from_millis(150);
-/// Reads close their gate first, and so give way to writes.
-const READS_TARGET: Duration = Duration::from_millis(50);
+/// For a waiter whose turn has come much later than was predicted.
 const LONGEST_WAIT: Duration = Duration::from_secs(5);
-/// A gate holds the backlog of a wait that is no longer than this.
-pub(crate) const FAILOVER: Duration = Duration::from_secs(1);
+/// How often a probe looks whether the [line](Gate::note_line) has moved on.
+const LINE_WATCHED_EVERY: Duration = Duration::from_millis(5);
 
-#[derive(Clone, Copy)]
-pub struct Claim {
-    pub party: Party,
-    /// An ordinary message is 1.
-    pub work: u32,
-    /// It lets messages and state pass, and is refused before them.
-    pub gives_way: bool,
-}
+type Probe = Box<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>;
 
-pub struct Gate(Mutex<Queue<oneshot::Sender<Started>>>);
+pub struct Gate(Arc<Shared>);
 
-/// The work is under way until this is dropped.
-pub struct Pass<'a> {
-    gate: &'a Gate,
-    pub(crate) claim: Claim,
-    /// `None` once it has stepped aside.
-    started: Option<Started>,
-    pub has_waited: bool,
-    pub(crate) is_done: bool,
+struct Shared {
+    queue: Mutex<Queue>,
+    /// Ends when the work that was ready at its start has had a thread.
+    probe: Probe,
+    /// How many have left the line behind the gate, and how many have joined it.
+    line: [AtomicU64; 2],
+    /// Is told how long writes wait here.
+    meter: Arc<Meter>,
 }
 
 impl Gate {
-    pub fn for_writes() -> Self {
-        Self(Mutex::new(Queue::new(Instant::now(), WRITES_TARGET)))
+    /// `first_rate` is a guess at the work a second that gets done, for the first moments of a delay.
+    pub fn new(first_rate: u32, meter: Arc<Meter>) -> Self {
+        Self::probing(first_rate, meter, Box::new(|| wait_for_a_thread().boxed()))
     }
 
-    pub(crate) fn for_reads() -> Self {
-        Self(Mutex::new(Queue::new(Instant::now(), READS_TARGET)))
+    fn probing(first_rate: u32, meter: Arc<Meter>, probe: Probe) -> Self {
+        let queue = Mutex::new(Queue::new(Instant::now(), first_rate));
+        Self(Arc::new(Shared { queue, probe, line: Default::default(), meter }))
     }
 
-    pub(crate) fn has_waiters(&self) -> bool {
-        self.0.lock().has_waiters()
+    /// For work that stands in a line of its own behind the gate, as a partition's commands do: so
+    /// many have `begun` in all, and so many are `ready` to. The wait there counts as the node's delay.
+    pub fn note_line(&self, begun: u64, ready: usize) {
+        self.0.line[0].store(begun, Relaxed);
+        self.0.line[1].store(begun + ready as u64, Relaxed);
     }
 
-    /// For an overload that is known to end. For a while, ordinary writes wait for
-    /// this long instead of being refused. So they go in order, and as soon as there is room.
-    pub fn be_patient(&self, longest_wait: Duration) {
-        self.0.lock().be_patient(Instant::now(), longest_wait);
+    /// Lets the work in if it need not wait. Otherwise nothing has happened.
+    pub fn try_enter(&self, claim: Claim) -> bool {
+        self.with_queue(|queue, now| queue.try_start(now, claim))
     }
 
-    pub(crate) fn note_outage(&self) {
-        self.0.lock().outage = Some(Instant::now());
+    /// Returns whether the work had to wait.
+    pub async fn enter(&self, claim: Claim) -> Result<bool> {
+        let Some(mut waiter) = self.arrive(claim, true)? else { return Ok(false) };
+        match Box::pin(timeout(LONGEST_WAIT, &mut waiter.called)).await {
+            Ok(Ok(())) => Ok(true),
+            _ => Err(self.0.queue.lock().refusal(Instant::now(), waiter.place)),
+        }
     }
 
-    pub(crate) fn patience(&self) -> Option<Duration> {
-        self.0.lock().patience(Instant::now())
+    /// For work that would only come again if it were refused. The caller bounds how many wait.
+    pub async fn wait_for_turn(&self, claim: Claim) {
+        if let Ok(Some(mut waiter)) = self.arrive(claim, false) {
+            _ = (&mut waiter.called).await;
+        }
     }
 
-    pub async fn enter(&self, claim: Claim) -> Result<Pass<'_>> {
+    /// For work that could not be told in advance.
+    pub(crate) fn charge(&self, claim: Claim, work: u32) {
+        self.0.queue.lock().charge(claim, work);
+    }
+
+    fn arrive(&self, claim: Claim, may_be_refused: bool) -> Result<Option<Waiter<'_>>> {
         let mut called = None;
         let listen = || {
             let (call, listening) = oneshot::channel();
             called = Some(listening);
             call
         };
-        let arrival = self.0.lock().arrive(Instant::now(), claim, listen);
-        let (started, has_waited) = match arrival {
-            Arrival::Started(started) => (Some(started), false),
-            Arrival::Waits(place) => {
-                let called = called.expect("whoever has a place listens");
-                (Box::pin(Waiter { gate: self, place, called }.wait()).await, true)
+        match self.with_queue(|queue, now| queue.arrive(now, claim, may_be_refused, listen)) {
+            Arrival::Started => Ok(None),
+            Arrival::Waits(place) => Ok(called.map(|called| Waiter { gate: self, place, called })),
+            Arrival::Refused(error) => Err(error),
+        }
+    }
+
+    /// Arrivals send the probes, so an idle node is never woken for one.
+    fn with_queue<T>(&self, arrive: impl FnOnce(&mut Queue, Instant) -> T) -> T {
+        let (mut queue, now) = (self.0.queue.lock(), Instant::now());
+        let (outcome, probes) = (arrive(&mut queue, now), queue.pace.begins_probe(now));
+        drop(queue);
+        if probes {
+            tokio::spawn(self.0.clone().run_rounds());
+        }
+        outcome
+    }
+}
+
+impl Shared {
+    /// For as long as the queue has a limit.
+    async fn run_rounds(self: Arc<Self>) {
+        loop {
+            (self.probe)().await;
+            let [begun, joined] = &self.line;
+            let (ahead, in_line_since) = (joined.load(Relaxed), Instant::now());
+            while begun.load(Relaxed) < ahead.min(joined.load(Relaxed)) {
+                sleep(LINE_WATCHED_EVERY).await;
             }
-            Arrival::Refused => (None, false),
-        };
-        let started = started.ok_or_else(|| self.0.lock().refusal(Instant::now(), claim))?;
-        Ok(Pass { gate: self, claim, started: Some(started), has_waited, is_done: true })
-    }
-
-    /// Starts all waiters that there is room for, after `finished` has made some.
-    fn advance(&self, finished: Option<(&Started, bool)>) {
-        let (mut queue, now) = (self.0.lock(), Instant::now());
-        finished.inspect(|(started, is_done)| queue.finish(now, started, *is_done));
-        while let Some((started, call)) = queue.next(now) {
-            // A waiter withdraws before it stops listening.
-            _ = call.send(started);
+            let Some(due) = self.end_round(in_line_since) else { return };
+            sleep_until(due).await;
         }
     }
-}
 
-impl Pass<'_> {
-    /// For work that could not be told in advance.
-    pub fn charge(&self, work: u32) {
-        self.gate.0.lock().ranks.charge(self.claim, work.into());
-    }
-
-    /// Gives up its place. What it takes from here on says nothing about a queue.
-    pub fn step_aside(&mut self) {
-        if let Some(started) = self.started.take() {
-            self.gate.advance(Some((&started, false)));
-        }
-    }
-}
-
-impl Drop for Pass<'_> {
-    fn drop(&mut self) {
-        if let Some(started) = &self.started {
-            self.gate.advance(Some((started, self.is_done)));
-        }
+    fn end_round(&self, in_line_since: Instant) -> Option<Instant> {
+        let (mut queue, now) = (self.queue.lock(), Instant::now());
+        self.meter.note_wait(now - in_line_since + queue.wait_of_writes(now));
+        queue.end_round(now)
     }
 }
 
 struct Waiter<'a> {
     gate: &'a Gate,
     place: Place,
-    called: oneshot::Receiver<Started>,
-}
-
-impl Waiter<'_> {
-    async fn wait(mut self) -> Option<Started> {
-        let began = Instant::now();
-        while began.elapsed() < self.gate.patience().unwrap_or(LONGEST_WAIT) {
-            match timeout(ROUND, &mut self.called).await {
-                Ok(called) => return called.ok(),
-                // Everything that is under way may hang.
-                Err(_) => self.gate.advance(None),
-            }
-        }
-        None
-    }
+    called: oneshot::Receiver<()>,
 }
 
 impl Drop for Waiter<'_> {
     fn drop(&mut self) {
-        self.gate.0.lock().withdraw(self.place);
-        if let Ok(unused) = self.called.try_recv() {
-            self.gate.advance(Some((&unused, false)));
-        }
+        self.gate.0.queue.lock().withdraw(self.place);
     }
-}
-
-/// For work that may wait for a group that is down without being told so. It steps aside once it
-/// has outlasted a failover.
-pub async fn aside_if_slow<T>(work: impl Future<Output = T>, step_aside: impl FnOnce()) -> T {
-    let mut work = pin!(work);
-    if let Ok(done) = timeout(FAILOVER, &mut work).await {
-        return done;
-    }
-    step_aside();
-    work.await
 }
 
 /// The delays differ, so that those who were refused together do not return together.

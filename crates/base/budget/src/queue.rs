@@ -1,183 +1,224 @@
 //! Who goes ahead, who waits and who is refused. No IO and no clock.
 //!
-//! A burst or the backlog of a failover waits. Once more is waiting than they would explain, this
-//! is overload: the queue is then kept short, so that a refusal is quick. A *patient* queue has been
-//! told that the overload will end, and keeps ordinary writes waiting.
+//! Work starts at once while the [pace](crate::pace) has room. Otherwise it waits in the *lane* of
+//! its class. Lanes share the room by weight, and what one does not use goes to the others. Within a
+//! lane, a principal's work goes the later the more they have lately had.
+//!
+//! A lane refuses at once what it could not start in time. That is long enough for a burst or the
+//! backlog of a failover. Once even more has come, this is overload, and the lane is kept short.
 
 use std::{collections::BTreeMap, time::Duration};
 
 use halyard_model::Error;
-use tokio::time::Instant;
+use tokio::{sync::oneshot, time::Instant};
 
 use crate::{
-    Claim,
-    gate::FAILOVER,
-    limit::{FLOOR, Limit},
-    ranks::{GIVING_WAY, Ranks},
+    Claim, Class,
+    pace::Pace,
+    ranks::{Ranks, Refusals},
 };
 
-/// The time that the queue may take to drain, which is more than a failover leaves behind.
-const LONGEST_BACKLOG: Duration = Duration::from_millis(1500);
-/// However slow the node is.
-const SMALLEST_BACKLOG: usize = 256;
-const LARGEST_BACKLOG: usize = 32_768;
-/// Overload has ended when nothing was refused for this long.
-const CALM: Duration = Duration::from_secs(1);
-/// The same in overload. It keeps the next batch ready, and is the longest that a refusal takes.
-const SHORT_BACKLOG: Duration = Duration::from_millis(40);
-/// After it was last asked for. The backlog may be at another gate, or with the clients.
-const PATIENT_FOR: Duration = Duration::from_secs(30);
-/// Beside a crowd, writes are late however few they are, and fewer would only get less done.
-const PATIENT_FLOOR: usize = 64;
+/// The percentages of the room, from [`Class::Write`] on, and lastly for [`EXCESS`].
+const WEIGHTS: [f64; 6] = [56.0, 10.0, 20.0, 8.0, 2.0, 4.0];
+/// The lane of users who have lately had far more than others, so that they cannot spend their class's share.
+const EXCESS: usize = 5;
+/// The [rank](Ranks::charge) from which work goes there.
+const EXCESSIVE: Duration = Duration::from_millis(100);
+/// How long a lane may take to drain, and how many may wait in it however slow the node is.
+const USUAL_BACKLOG: (Duration, usize) = (Duration::from_millis(1200), 256);
+/// The same in an overload. It covers the swings of the rate.
+const SHORT_BACKLOG: (Duration, usize) = (Duration::from_millis(100), 16);
 /// Each holds a connection.
-const PATIENT_BACKLOG: usize = 8192;
+const MOST_WAITING: usize = 32_768;
+/// Of the lanes' recent work.
+const MEMORY: Duration = Duration::from_secs(1);
 
-/// When a waiter is due, and a number of its own.
-pub type Place = (Instant, u64);
+/// A waiter's lane, when it is due, and a number of its own.
+#[derive(Clone, Copy)]
+pub struct Place(usize, (Instant, u64));
 
-pub struct Started {
-    at: Instant,
-    round: u64,
-    company: usize,
-}
+/// Tells a waiter to start.
+pub type Call = oneshot::Sender<()>;
 
 pub enum Arrival {
-    Started(Started),
+    Started,
     Waits(Place),
-    Refused,
+    Refused(Error),
 }
 
-pub struct Queue<W> {
-    limit: Limit,
-    under_way: usize,
-    /// What is under way from this round and from the last. Older work does not count against the
-    /// limit, so that what hangs on a dead partition or on another server keeps nobody out.
-    counted: [usize; 2],
-    pub ranks: Ranks,
-    waiting: BTreeMap<Place, (Claim, W)>,
+pub struct Queue {
+    pub pace: Pace,
+    ranks: Ranks,
+    lanes: [Lane; WEIGHTS.len()],
+    /// The [`Lane::served`] of the last waiter to start. An idle lane saves up nothing before it.
+    served: f64,
     arrivals: u64,
-    overloaded_until: Instant,
-    /// When it was last told to be patient, and the longest wait then.
-    patient: Option<(Instant, Duration)>,
-    /// When this node last waited for a group that is down.
-    pub outage: Option<Instant>,
+    faded_at: Instant,
 }
 
-impl<W> Queue<W> {
-    pub fn new(now: Instant, target: Duration) -> Self {
-        Self {
-            limit: Limit::new(now, target),
-            under_way: 0,
-            counted: [0; 2],
-            ranks: Ranks::new(now),
-            waiting: BTreeMap::new(),
-            arrivals: 0,
-            overloaded_until: now,
-            patient: None,
-            outage: None,
-        }
+struct Lane {
+    waiting: BTreeMap<(Instant, u64), Waiter>,
+    waiting_work: f64,
+    /// The work that it has started over its weight. The lane with the least goes next.
+    served: f64,
+    /// About the work that it has started in the last [`MEMORY`].
+    recent: f64,
+    refusals: Refusals,
+}
+
+struct Waiter {
+    claim: Claim,
+    may_be_refused: bool,
+    call: Call,
+}
+
+impl Queue {
+    pub fn new(now: Instant, first_rate: u32) -> Self {
+        let lanes = std::array::from_fn(|_| {
+            let (waiting, waiting_work, served, recent, refusals) = Default::default();
+            Lane { waiting, waiting_work, served, recent, refusals }
+        });
+        let (pace, ranks) = (Pace::new(first_rate), Ranks::new(now));
+        Self { pace, ranks, lanes, served: 0.0, arrivals: 0, faded_at: now }
     }
 
-    /// Whoever would be last in a full queue is refused. A waiter is refused by being dropped.
-    pub fn arrive(&mut self, now: Instant, claim: Claim, waiter: impl FnOnce() -> W) -> Arrival {
-        self.age(now);
-        let delay = self.ranks.charge(claim, claim.work.into());
-        let is_patient = self.patience(now).is_some();
-        if self.waiting.is_empty() && self.has_room() {
-            return Arrival::Started(self.start(now));
+    /// Starts the work if the waiters leave room for it.
+    pub fn try_start(&mut self, now: Instant, claim: Claim) -> bool {
+        self.ranks.age(now);
+        let has_room = self.start_waiters(now);
+        if has_room {
+            let lane = lane_of(claim, self.ranks.charge(claim, claim.work.into()));
+            self.start(lane, claim);
         }
-        self.limit.note_held_back();
+        has_room || claim.class == Class::Delivery
+    }
+
+    /// Whoever would be last in a full lane is refused. A waiter is refused by dropping its `call`.
+    pub fn arrive(
+        &mut self,
+        now: Instant,
+        claim: Claim,
+        may_be_refused: bool,
+        call: impl FnOnce() -> Call,
+    ) -> Arrival {
+        if self.try_start(now, claim) {
+            return Arrival::Started;
+        }
+        self.pace.note_held_back(now);
         self.arrivals += 1;
-        let place = (now + delay, self.arrivals);
-        let is_kept = is_patient && delay < GIVING_WAY;
-        while self.waiting.len() >= if is_kept { PATIENT_BACKLOG } else { self.most_waiting(now) } {
-            self.overloaded_until = now + CALM;
-            match self.waiting.last_key_value().filter(|_| !is_patient) {
-                Some((&last, _)) if place < last || self.waiting.len() > self.most_waiting(now) => {
-                    self.withdraw(last);
-                }
+        let rank = self.ranks.charge(claim, claim.work.into());
+        let (nth, due) = (lane_of(claim, rank), (now + rank, self.arrivals));
+        if may_be_refused && self.is_full(now, nth) {
+            match self.lanes[nth].waiting.iter().rfind(|(_, waiter)| waiter.may_be_refused) {
+                Some((&last, _)) if due < last => self.withdraw(Place(nth, last)),
                 _ => {
                     self.ranks.charge(claim, -i64::from(claim.work));
-                    return Arrival::Refused;
+                    return Arrival::Refused(self.refusal(now, Place(nth, due)));
                 }
             }
         }
-        self.waiting.insert(place, (claim, waiter()));
-        Arrival::Waits(place)
+        let lane = &mut self.lanes[nth];
+        lane.served = lane.served.max(self.served);
+        lane.waiting_work += f64::from(claim.work);
+        lane.waiting.insert(due, Waiter { claim, may_be_refused, call: call() });
+        Arrival::Waits(Place(nth, due))
     }
 
-    pub fn refusal(&mut self, now: Instant, claim: Claim) -> Error {
-        let is_patient = self.patience(now).is_some();
-        self.ranks.refuse(now, claim, self.limit.pace(), is_patient)
+    pub fn refusal(&mut self, now: Instant, Place(nth, _): Place) -> Error {
+        let pace = Duration::from_secs(1).div_f64(self.pace.rate() * self.share_of(nth));
+        self.lanes[nth].refusals.refuse(now, pace, self.pace.is_at_ease(now))
     }
 
-    pub fn be_patient(&mut self, now: Instant, longest_wait: Duration) {
-        self.patient = Some((now, longest_wait));
-    }
-
-    /// The longest wait, if it is patient.
-    pub fn patience(&mut self, now: Instant) -> Option<Duration> {
-        self.patient.take_if(|(told, _)| now >= *told + PATIENT_FOR);
-        self.patient.map(|(_, longest_wait)| longest_wait)
-    }
-
-    pub fn has_waiters(&self) -> bool {
-        !self.waiting.is_empty()
-    }
-
-    /// Starts the next waiter, if there is room.
-    pub fn next(&mut self, now: Instant) -> Option<(Started, W)> {
-        self.age(now);
-        let (_, (_, waiter)) = self.has_room().then(|| self.waiting.pop_first())??;
-        Some((self.start(now), waiter))
-    }
-
-    pub fn withdraw(&mut self, place: Place) {
-        if let Some((claim, _)) = self.waiting.remove(&place) {
+    pub fn withdraw(&mut self, Place(nth, due): Place) {
+        if let Some(Waiter { claim, .. }) = self.lanes[nth].waiting.remove(&due) {
+            self.lanes[nth].waiting_work -= f64::from(claim.work);
             self.ranks.charge(claim, -i64::from(claim.work));
         }
     }
 
-    /// Work that was not done, because it was refused further on, says nothing about the limit.
-    /// Nor does long work beside an outage, for which it may have waited in any task.
-    pub fn finish(&mut self, now: Instant, started: &Started, is_done: bool) {
-        self.under_way -= 1;
-        if let Some(counted) = self.counted.get_mut((self.ranks.round - started.round) as usize) {
-            *counted -= 1;
-        }
-        let may_have_hung = self.outage >= Some(started.at) && now - started.at > FAILOVER;
-        if is_done && !may_have_hung {
-            self.limit.note_finished(now, now - started.at, started.company, self.under_way);
-        }
+    /// For work that could not be told in advance.
+    pub fn charge(&mut self, claim: Claim, work: u32) {
+        self.ranks.charge(claim, work.into());
     }
 
-    fn has_room(&self) -> bool {
-        let least = if self.patient.is_some() { PATIENT_FLOOR } else { 0 };
-        self.counted[0] + self.counted[1] < self.limit.value().max(least)
+    /// For how long the next write has been due.
+    pub fn wait_of_writes(&self, now: Instant) -> Duration {
+        let next = self.lanes[0].waiting.first_key_value();
+        next.map_or(Duration::ZERO, |((due, _), _)| now.saturating_duration_since(*due))
     }
 
-    fn most_waiting(&self, now: Instant) -> usize {
-        let done_in = |time| self.limit.done_in(time).unwrap_or(usize::MAX);
-        if now < self.overloaded_until {
-            return done_in(SHORT_BACKLOG).clamp(FLOOR, LARGEST_BACKLOG);
+    /// The probe has come through. Starts the waiters that there is room for, and returns when
+    /// the next probe is due, if one is needed.
+    pub fn end_round(&mut self, now: Instant) -> Option<Instant> {
+        let faded = now - std::mem::replace(&mut self.faded_at, now);
+        let kept = (-faded.div_duration_f64(MEMORY)).exp();
+        self.lanes.iter_mut().for_each(|lane| lane.recent *= kept);
+        if self.next_lane().is_some() {
+            self.pace.note_held_back(now);
         }
-        // What was let in before the limit fell is backlog too.
-        let excess = (self.counted[0] + self.counted[1]).saturating_sub(self.limit.value());
-        done_in(LONGEST_BACKLOG).saturating_sub(excess).clamp(SMALLEST_BACKLOG, LARGEST_BACKLOG)
+        let next_probe = self.pace.end_round(now, self.recent() / MEMORY.as_secs_f64());
+        self.start_waiters(now);
+        next_probe
     }
 
-    fn start(&mut self, at: Instant) -> Started {
-        let company = self.under_way;
-        self.under_way += 1;
-        self.counted[0] += 1;
-        Started { at, round: self.ranks.round, company }
-    }
-
-    fn age(&mut self, now: Instant) {
-        match self.ranks.age(now) {
-            0 => {}
-            1 => self.counted = [0, self.counted[0]],
-            _ => self.counted = [0; 2],
+    /// Returns whether there is room for more.
+    fn start_waiters(&mut self, now: Instant) -> bool {
+        while self.pace.has_room(now) {
+            let Some(nth) = self.next_lane() else { return true };
+            let lane = &mut self.lanes[nth];
+            let (_, Waiter { claim, call, .. }) = lane.waiting.pop_first().expect("it has waiters");
+            self.served = lane.served;
+            lane.served += f64::from(claim.work) / WEIGHTS[nth];
+            lane.waiting_work -= f64::from(claim.work);
+            self.start(nth, claim);
+            // A waiter withdraws before it stops listening.
+            _ = call.send(());
         }
+        false
+    }
+
+    fn start(&mut self, nth: usize, claim: Claim) {
+        self.pace.spend(claim.work.into());
+        self.lanes[nth].recent += f64::from(claim.work);
+    }
+
+    fn lanes_in_use(&self) -> impl Iterator<Item = usize> {
+        (0..WEIGHTS.len()).filter(|nth| !self.lanes[*nth].waiting.is_empty())
+    }
+
+    fn next_lane(&self) -> Option<usize> {
+        self.lanes_in_use().min_by(|a, b| self.lanes[*a].served.total_cmp(&self.lanes[*b].served))
+    }
+
+    fn recent(&self) -> f64 {
+        self.lanes.iter().map(|lane| lane.recent).sum()
+    }
+
+    /// The part of the room that a lane can count on: that of its weight, or what it has lately had.
+    fn share_of(&self, nth: usize) -> f64 {
+        let others = self.lanes_in_use().filter(|other| *other != nth);
+        let by_weight = WEIGHTS[nth] / (WEIGHTS[nth] + others.map(|it| WEIGHTS[it]).sum::<f64>());
+        by_weight.max(self.lanes[nth].recent / self.recent().max(1.0))
+    }
+
+    fn is_full(&self, now: Instant, nth: usize) -> bool {
+        let lane = &self.lanes[nth];
+        let is_overload = lane.refusals.are_going_on(now) && !self.pace.is_at_ease(now);
+        let ((time, least), rate) = match is_overload {
+            true => (SHORT_BACKLOG, self.pace.rate()),
+            false => (USUAL_BACKLOG, self.pace.rate().max(self.pace.usual_rate())),
+        };
+        // While work of lower classes is still taken, this had better wait than be refused.
+        let has_lower = is_overload && self.lanes_in_use().any(|other| other > nth);
+        let time = if has_lower { 2 * time } else { time };
+        let is_too_slow = || lane.waiting_work >= rate * self.share_of(nth) * time.as_secs_f64();
+        lane.waiting.len() >= MOST_WAITING || (lane.waiting.len() >= least && is_too_slow())
+    }
+}
+
+fn lane_of(claim: Claim, rank: Duration) -> usize {
+    match claim.class {
+        Class::Write | Class::Read | Class::Signal if rank >= EXCESSIVE => EXCESS,
+        class => (class as usize).saturating_sub(Class::Write as usize),
     }
 }

@@ -1,30 +1,24 @@
 //! What the current request has been charged, in bytes of memory.
 //!
-//! The tab goes with the task, so that no read can forget it. Without one these calls do nothing.
+//! The tab is part of the task's [context](crate::context). Without one these calls do nothing.
 
 use std::{
-    cell::{Cell, OnceCell, RefCell},
+    cell::{Cell, OnceCell},
     future::poll_fn,
-    pin::{Pin, pin},
+    pin::pin,
     sync::Arc,
-    task::{Context, Poll, ready},
+    task::Poll,
     time::Duration,
 };
 
 use halyard_model::{Error, Result};
-use tokio::{
-    runtime::{Handle, RuntimeFlavor},
-    sync::Mutex,
-    task::{block_in_place, yield_now},
-};
+use tokio::{sync::Mutex, task::yield_now};
 
 use crate::{
-    Party, Turns,
-    admission::Admitted,
+    context::{CONTEXT, stop_taking_turns},
     deferring_tag,
     drawn::Drawn,
-    must_stream, requeue,
-    turns::{InLine, Turn},
+    must_stream,
 };
 
 /// As stored. Building it takes half of a node with 4 GiB.
@@ -38,31 +32,29 @@ const FREE_BYTES: usize = 1 << 20;
 const HEAVY_BYTES: usize = 8 << 20;
 pub(crate) const PATIENCE: Duration = Duration::from_secs(20);
 
-tokio::task_local! {
-    static TAB: Tab;
-}
-
 #[derive(Default)]
-struct Tab {
+pub(crate) struct Tab {
+    /// A background task has one that is not.
+    is_open: bool,
     charged: Cell<usize>,
     /// The part of that which is only set aside.
     reserved: Cell<usize>,
     /// How many of its [reads](reading) are under way.
-    reads: Cell<usize>,
+    reads: Cell<u32>,
     /// It was charged for something large that is no reply from a store.
     has_bulk: Cell<bool>,
     /// What it had been charged when this step began. `None` if the step may take long.
     light_from: Cell<Option<usize>>,
     /// Behind a lock, so that of a request's concurrent reads only one waits for the budget.
     share: OnceCell<Arc<Mutex<Drawn>>>,
-    party: Cell<Option<Party>>,
-    admitted: Cell<Option<Box<Admitted>>>,
-    gives_way: Cell<bool>,
     may_stream: Cell<bool>,
-    in_line: RefCell<Option<Box<InLine>>>,
 }
 
 impl Tab {
+    pub fn open() -> Self {
+        Self { is_open: true, ..Self::default() }
+    }
+
     /// Whether the next step may deal with all that the request holds. It does not while it only
     /// gathers small replies, which may take thousands of steps.
     fn is_heavy(&self) -> bool {
@@ -71,55 +63,19 @@ impl Tab {
     }
 
     /// Returns whether it is heavy.
-    fn begin_step(&self) -> bool {
+    pub fn begin_step(&self) -> bool {
         let is_heavy = self.is_heavy();
         self.light_from.set((!is_heavy).then(|| self.charged.get()));
         is_heavy
     }
 }
 
-/// Runs `work` with a tab of its own. During a heavy step, other tasks move to another thread.
-pub fn with_tab<F: Future>(mut work: Pin<&mut F>) -> impl Future<Output = F::Output> {
-    let may_block = || Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread;
-    let step = poll_fn(move |cx| {
-        let _turn = ready!(poll_turn(cx));
-        match TAB.with(Tab::begin_step) && may_block() {
-            true => block_in_place(|| work.as_mut().poll(cx)),
-            false => work.as_mut().poll(cx),
-        }
-    });
-    TAB.scope(Tab::default(), step)
-}
-
-fn poll_turn(cx: &mut Context<'_>) -> Poll<Option<Turn>> {
-    TAB.with(|tab| match &mut *tab.in_line.borrow_mut() {
-        Some(in_line) => in_line.poll_turn(cx).map(Some),
-        None => Poll::Ready(None),
-    })
-}
-
-/// From now until it is [released](release), each step of the request waits for one of `turns`.
-pub async fn take_turns(turns: &Turns) {
-    let has_turn = |tab: &Tab| {
-        tab.in_line.borrow_mut().get_or_insert_with(|| Box::new(InLine::new(turns))).has_begun
-    };
-    while !TAB.try_with(has_turn).unwrap_or(true) {
-        requeue().await;
-    }
-}
-
-pub fn is_taking_turns() -> bool {
-    TAB.try_with(|tab| tab.in_line.borrow().is_some()).unwrap_or(false)
-}
-
-/// Runs `work` on the request's tab or, in a background task, on one that ends with it.
-pub async fn on_a_tab<F: Future>(work: F) -> F::Output {
-    let work = pin!(work);
-    if has_tab() { work.await } else { with_tab(work).await }
+fn with_open<T>(change: impl FnOnce(&Tab) -> T) -> Option<T> {
+    CONTEXT.try_with(|context| context.tab.is_open.then(|| change(&context.tab))).ok()?
 }
 
 pub fn has_tab() -> bool {
-    TAB.try_with(|_| ()).is_ok()
+    with_open(|_| ()).is_some()
 }
 
 /// What it takes to answer with this many stored bytes.
@@ -128,12 +84,12 @@ pub const fn memory_for(stored_bytes: usize) -> usize {
 }
 
 pub fn charged() -> usize {
-    TAB.try_with(|tab| tab.charged.get()).unwrap_or(0)
+    with_open(|tab| tab.charged.get()).unwrap_or(0)
 }
 
 /// Charges for what has been taken already. The next [`charge`] waits for the budget to cover it.
 pub fn note(bytes: usize) -> Result<()> {
-    let taken = TAB.try_with(|tab| {
+    let taken = with_open(|tab| {
         tab.charged.update(|charged| charged + bytes);
         tab.charged.get().saturating_sub(tab.reserved.get())
     });
@@ -143,7 +99,7 @@ pub fn note(bytes: usize) -> Result<()> {
 /// Waits until the request may take `bytes` more. They stay on its tab even if this fails.
 pub async fn charge(bytes: usize) -> Result<()> {
     if bytes > FREE_BYTES {
-        _ = TAB.try_with(|tab| tab.has_bulk.set(true));
+        with_open(|tab| tab.has_bulk.set(true));
     }
     cover(bytes).await
 }
@@ -158,11 +114,11 @@ pub async fn reserve<T>(bytes: usize, work: impl Future<Output = Result<T>>) -> 
     struct Reserved(usize);
     impl Drop for Reserved {
         fn drop(&mut self) {
-            _ = TAB.try_with(|tab| tab.reserved.update(|all| all.saturating_sub(self.0)));
+            with_open(|tab| tab.reserved.update(|all| all.saturating_sub(self.0)));
             refund(self.0);
         }
     }
-    _ = TAB.try_with(|tab| tab.reserved.update(|all| all + bytes));
+    with_open(|tab| tab.reserved.update(|all| all + bytes));
     let _reserved = Reserved(bytes);
     cover(bytes).await?;
     work.await
@@ -173,10 +129,10 @@ pub async fn reading<T>(read: impl Future<Output = Result<T>>) -> Result<T> {
     struct UnderWay;
     impl Drop for UnderWay {
         fn drop(&mut self) {
-            _ = TAB.try_with(|tab| tab.reads.update(|reads| reads.saturating_sub(1)));
+            with_open(|tab| tab.reads.update(|reads| reads.saturating_sub(1)));
         }
     }
-    _ = TAB.try_with(|tab| tab.reads.update(|reads| reads + 1));
+    with_open(|tab| tab.reads.update(|reads| reads + 1));
     let (under_way, mut read) = (UnderWay, pin!(read));
     cover(0).await?;
     let reply = poll_fn(|cx| {
@@ -184,7 +140,7 @@ pub async fn reading<T>(read: impl Future<Output = Result<T>>) -> Result<T> {
         let is_full = |tab: &Tab| {
             tab.light_from.get().is_some_and(|from| tab.charged.get() >= from + HEAVY_BYTES)
         };
-        if TAB.try_with(is_full).unwrap_or(false) {
+        if with_open(is_full).unwrap_or(false) {
             cx.waker().wake_by_ref();
             return Poll::Pending;
         }
@@ -198,15 +154,17 @@ pub async fn reading<T>(read: impl Future<Output = Result<T>>) -> Result<T> {
 
 /// So that what follows begins as a heavy step, if it may be one.
 async fn end_step_if_too_light() {
-    if TAB.try_with(|tab| tab.is_heavy() && tab.light_from.get().is_some()).unwrap_or(false) {
+    if with_open(|tab| tab.is_heavy() && tab.light_from.get().is_some()).unwrap_or(false) {
         yield_now().await;
     }
 }
 
 async fn draw_on_budget() -> Result<()> {
-    let open = || Arc::new(Mutex::new(Drawn::nothing()));
-    let (share, party) = TAB.with(|tab| (tab.share.get_or_init(open).clone(), tab.party.get()));
-    share.lock().await.raise_to(party, owed()).await?;
+    let (share, principal) = CONTEXT.with(|context| {
+        let open = || Arc::new(Mutex::new(Drawn::nothing(context.resources)));
+        (context.tab.share.get_or_init(open).clone(), context.principal.get())
+    });
+    share.lock().await.raise_to(principal, owed()).await?;
     end_step_if_too_light().await;
     Ok(())
 }
@@ -216,7 +174,7 @@ fn owed() -> usize {
 }
 
 pub fn refund(bytes: usize) {
-    _ = TAB.try_with(|tab| {
+    with_open(|tab| {
         tab.charged.update(|charged| charged.saturating_sub(bytes));
         if let Some(mut share) = tab.share.get().and_then(|share| share.try_lock().ok()) {
             share.lower_to(owed());
@@ -224,64 +182,16 @@ pub fn refund(bytes: usize) {
     });
 }
 
-/// Whose share of the budget the request draws on.
-pub fn answer_for(party: Party) {
-    _ = TAB.try_with(|tab| tab.party.set(Some(party)));
-}
-
-pub(crate) fn hold(admitted: Box<Admitted>) {
-    _ = TAB.try_with(|tab| tab.admitted.set(Some(admitted)));
-}
-
-pub(crate) fn take_admitted() -> Option<Box<Admitted>> {
-    TAB.try_with(|tab| tab.admitted.take()).ok()?
-}
-
-/// What was admitted here has been refused further on.
-pub(crate) fn discount_pass() {
-    with_admitted(Admitted::discount);
-}
-
-/// The request is about to wait for another server, or for a group that is down. That holds no
-/// place at the gate, and is not taken for a queue. It still counts against its sender's share.
-pub fn step_aside() {
-    with_admitted(Admitted::step_aside);
-}
-
-fn with_admitted(change: fn(&mut Admitted)) {
-    if let Some(mut admitted) = take_admitted() {
-        change(&mut admitted);
-        hold(admitted);
-    }
-}
-
-/// Until it leaves the gate, the request's reads wait at the stores for those of writes and deliveries.
-pub fn give_way() {
-    _ = TAB.try_with(|tab| tab.gives_way.set(true));
-}
-
-pub fn gives_way() -> bool {
-    TAB.try_with(|tab| tab.gives_way.get()).unwrap_or(false)
-}
-
-/// The work that was [admitted](crate::admit) is done, though its answer may be unsent.
-pub fn leave_gate() {
-    _ = TAB.try_with(|tab| tab.gives_way.set(false));
-    if let Some(admitted) = take_admitted() {
-        admitted.end(charged());
-    }
-}
-
-/// The request holds nothing any more.
-pub fn release() {
-    leave_gate();
-    _ = TAB.try_with(|tab| (tab.in_line.take(), tab.has_bulk.take(), tab.may_stream.take()));
+/// Nothing is left of what the request has read or rendered.
+pub fn clear_tab() {
+    stop_taking_turns();
+    with_open(|tab| (tab.has_bulk.take(), tab.may_stream.take()));
     refund(usize::MAX);
 }
 
-/// Until the request is [released](release), it is stopped with [`must_stream`] once it is large.
+/// Until the tab is [cleared](clear_tab), it is stopped with [`must_stream`] once it is large.
 pub fn may_stream(may: bool) {
-    _ = TAB.try_with(|tab| tab.may_stream.set(may && deferring_tag().is_none()));
+    with_open(|tab| tab.may_stream.set(may && deferring_tag().is_none()));
 }
 
 /// In stored bytes.
@@ -293,7 +203,7 @@ pub fn largest_answer() -> usize {
 }
 
 fn could_stream() -> bool {
-    TAB.try_with(|tab| tab.may_stream.get()).unwrap_or(false)
+    with_open(|tab| tab.may_stream.get()).unwrap_or(false)
 }
 
 pub fn too_large() -> Error {
@@ -310,9 +220,14 @@ mod tests {
     use tokio::time::sleep;
 
     use super::*;
+    use crate::{Resources, release};
+
+    async fn on_a_tab<F: Future>(work: F) -> F::Output {
+        Resources::default().on_a_tab(work).await
+    }
 
     fn step_is_heavy() -> bool {
-        TAB.with(|tab| tab.light_from.get().is_none())
+        with_open(|tab| tab.light_from.get().is_none()).unwrap()
     }
 
     /// Counts the heavy steps of `work`, and the most that a light one took.
@@ -372,15 +287,15 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_read_gives_way_but_not_a_write_or_the_next_request_on_its_connection() {
-        use crate::{Access, Claim, admit};
-        let claim = Claim { party: Party::named("ann"), work: 1, gives_way: false };
+    async fn a_request_keeps_its_class_when_it_tries_again_but_the_next_one_does_not() {
+        use crate::{Claim, Class, Principal, admit, class};
+        let claim = Claim { principal: Principal::named("ann"), class: Class::Read, work: 1 };
         on_a_tab(async {
-            admit(claim, Access::Read).await.unwrap();
-            assert!(gives_way());
+            admit(claim).await.unwrap();
+            clear_tab();
+            assert_eq!(class(), Class::Read);
             release();
-            admit(claim, Access::Write).await.unwrap();
-            assert!(!gives_way());
+            assert_eq!(class(), Class::Delivery);
         })
         .await;
     }

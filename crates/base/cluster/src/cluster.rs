@@ -7,14 +7,13 @@ use std::{
 
 use bytes::Bytes;
 use futures::future::try_join_all;
-use halyard_budget::{aside_if_slow, step_aside, writes_are_patient};
 use halyard_exchange::{Mark, Partitions};
 use halyard_model::{
     ClusterMap, Commit, CommitNo, Error, Frontier, Node, Parcel, PartitionId, Record, ReignKind,
     Result, Roster, Seen, Shard, TypingRecord,
 };
 use halyard_protocol::{
-    Command, Disorder, Order, Owned, Query, Sender, Stamp, Write, licences::Voucher,
+    Command, Disorder, Order, Owned, Query, Sender, SentClass, Stamp, Write, licences::Voucher,
 };
 use halyard_wire::{Message, Network};
 use tokio::{
@@ -145,20 +144,14 @@ impl Cluster {
     /// command takes effect at most once, and never after it was answered. After `Unavailable` it
     /// may have, or may yet, but not over a write with a later [stamp](crate::stamped).
     pub async fn write<C: Command>(&self, command: C) -> Result<C::Reply> {
-        let writing = async {
-            let reply = match C::ORDER == Order::ByKey && !stamps::is_chosen() {
-                true => Box::pin(self.stamp_and_have_decided(&command)).await?,
-                false => self.have_decided(&command, None).await?.reply?,
-            };
-            if command.ends_sessions() {
-                Box::pin(self.enforce_logouts(command.owner())).await?;
-            }
-            Ok(reply)
+        let reply = match C::ORDER == Order::ByKey && !stamps::is_chosen() {
+            true => Box::pin(self.stamp_and_have_decided(&command)).await?,
+            false => self.have_decided(&command, None).await?.reply?,
         };
-        match C::AWAITS_JOBS {
-            true => Box::pin(aside_if_slow(writing, step_aside)).await,
-            false => writing.await,
+        if command.ends_sessions() {
+            Box::pin(self.enforce_logouts(command.owner())).await?;
         }
+        Ok(reply)
     }
 
     pub(crate) async fn have_decided<C: Command>(
@@ -167,24 +160,24 @@ impl Cluster {
         voucher: Option<Voucher>,
     ) -> Result<Answer<C::Reply>> {
         let owning = || self.0.links.map.borrow().partition_of(command.owner());
-        self.0.throttle.check(owning(), || command.claim())?;
+        let claim = command.claim(halyard_budget::class());
+        self.0.throttle.check(owning(), claim)?;
         self.refuse_after_loss().await?;
         let (request, stamp) = (halyard_protocol::new_request_id(), stamps::current());
         let sender = &Sender::new(payer(), voucher);
+        let class = SentClass::new(claim.class, self.format());
         let attempt = |settles| {
             let links = &self.0.links;
             self.across_splits(move || {
                 let partition = owning();
-                let (command, is_patient) = (command.clone(), writes_are_patient());
-                let sender = sender.clone();
-                let write =
-                    Write { partition, request, settles, is_patient, stamp, sender, command };
+                let (command, sender) = (command.clone(), sender.clone());
+                let write = Write { partition, request, settles, class, stamp, sender, command };
                 links.ask_leader(partition, write)
             })
         };
         let mut answer = attempt(false).await;
         if answer.is_shed {
-            self.0.throttle.note_refusal(owning(), command.claim());
+            self.0.throttle.note_refusal(owning(), claim);
         }
         // A refusal, or a success that changed nothing, leaves no trace that would stop a stray.
         let may_be_overturned = match &answer.reply {

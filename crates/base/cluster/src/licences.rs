@@ -104,7 +104,7 @@ impl Cluster {
             partition,
             request,
             settles: false,
-            is_patient: false,
+            class: Default::default(),
             stamp,
             sender: halyard_protocol::Sender::Unnamed,
             command,

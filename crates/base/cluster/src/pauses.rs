@@ -65,9 +65,7 @@ impl Pauses {
     /// Waits until a round may begin, which is at once if the group has been answering.
     pub async fn permit(&self) -> Option<Permit<'_>> {
         let answered = self.answered.notified();
-        if self.outage()?.began.elapsed() > FAILOVER {
-            halyard_budget::note_outage();
-        }
+        self.outage()?;
         let permitted = async {
             let permit = self.permits.lock().await;
             sleep_until(self.outage()?.next_round).await;

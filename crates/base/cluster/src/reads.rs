@@ -4,7 +4,7 @@
 //! not suffice, the caller sets more memory aside and asks again. Each allowance is many times the
 //! last, so the attempts that were cut short add little to a large read.
 
-use halyard_budget::{self as budget, largest_answer, memory_for};
+use halyard_budget::{self as budget, Class, largest_answer, memory_for};
 use halyard_model::{Error, Frontier, PartitionId, Result};
 use halyard_protocol::{Allowance, Measured, Query, Read};
 
@@ -39,7 +39,7 @@ pub async fn read<Q: Query>(
     };
     // Background tasks are few, and read in batches.
     let mut bytes = FIRST_ALLOWANCE_BYTES * if budget::has_tab() { 1 } else { GROWTH };
-    let gives_way = budget::gives_way();
+    let gives_way = budget::class() >= Class::Read;
     budget::reading(async {
         let mut outcome = ask(Allowance { bytes, is_raised: false, gives_way }).await?;
         loop {
@@ -52,7 +52,7 @@ pub async fn read<Q: Query>(
                 memory_for(bytes),
                 ask(Allowance { bytes, is_raised: true, gives_way }),
             );
-            outcome = Box::pin(budget::on_a_tab(again)).await?;
+            outcome = Box::pin(links.network.resources().on_a_tab(again)).await?;
         }
     })
     .await

@@ -153,7 +153,7 @@ mod tests {
     };
 
     use futures::{FutureExt, future::join_all};
-    use halyard_budget::{Access, Claim, Party, admit, on_a_tab};
+    use halyard_budget::{Claim, Class, Principal, Resources, admit};
     use halyard_model::Error;
     use parking_lot::Mutex;
     use tokio::{net::TcpListener, task::JoinHandle, time::sleep};
@@ -236,17 +236,18 @@ mod tests {
         network.on(|Ask| async { Err(Declined::Elsewhere { leader: None }) });
         let (route, search) = (Route::default(), Search::for_leader("the leader"));
         let ask = || route.ask(&network, search, || Candidates::only(vec!["here".into()]), Ask);
+        let resources = Resources::default();
         let has_waited = async |nth: u64| {
             sleep(Duration::from_millis(20 * nth)).await;
-            let claim = Claim { party: Party::named(nth), work: 1, gives_way: false };
-            let has_waited = admit(claim, Access::Write).await.unwrap_or(true);
-            // The first show the gate what a request takes.
+            let claim = Claim { principal: Principal::named(nth), class: Class::Write, work: 1 };
+            let has_waited = admit(claim).await.unwrap_or(true);
+            // The first are quick.
             if nth >= 100 {
                 ask().await.reply.unwrap_err();
             }
             has_waited
         };
-        let requests = join_all((0..1500).map(|nth| on_a_tab(has_waited(nth)))).await;
+        let requests = join_all((0..1500).map(|nth| resources.on_a_tab(has_waited(nth)))).await;
         assert!(!requests.contains(&true));
     }
 
@@ -260,16 +261,17 @@ mod tests {
                 route.ask(&network, search, || Candidates::only(vec!["here".into()]), Ask).await;
             }
         });
+        let resources = Resources::default();
         let has_waited = async |nth: u64| {
             sleep(Duration::from_millis(20 * nth)).await;
-            let claim = Claim { party: Party::named(nth), work: 1, gives_way: false };
-            let has_waited = admit(claim, Access::Read).await.unwrap_or(true);
+            let claim = Claim { principal: Principal::named(nth), class: Class::Write, work: 1 };
+            let has_waited = admit(claim).await.unwrap_or(true);
             if nth >= 100 {
                 sleep(Duration::from_secs(25)).await;
             }
             has_waited
         };
-        let requests = join_all((0..3000).map(|nth| on_a_tab(has_waited(nth)))).await;
+        let requests = join_all((0..3000).map(|nth| resources.on_a_tab(has_waited(nth)))).await;
         assert!(!requests.contains(&true));
     }
 

@@ -9,4 +9,4 @@ mod window;
 
 pub use meter::Meter;
 pub use reading::{LATE, Reading};
-pub use requeue::requeue;
+pub use requeue::{requeue, wait_for_a_thread};

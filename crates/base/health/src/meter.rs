@@ -12,7 +12,7 @@ use tokio::{
 use crate::{
     Reading,
     reading::QUEUEING,
-    requeue::{requeue, work_so_far},
+    requeue::{wait_for_a_thread, work_so_far},
     window::Window,
 };
 
@@ -42,7 +42,7 @@ impl Meter {
             };
             sleep_until(due).await;
             // A task that a timer has woken may run ahead of the queue.
-            requeue().await;
+            wait_for_a_thread().await;
             let (now, worked) = (Instant::now(), work_so_far());
             if self.update(|window| window.note_probe(now - due, worked, now.into_std())) {
                 let reading = self.read();
@@ -88,7 +88,7 @@ impl Meter {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::LATE;
+    use crate::{LATE, requeue};
 
     #[tokio::test]
     async fn the_delay_includes_the_wait_behind_other_tasks() {

@@ -2,7 +2,7 @@
 
 use std::{future::poll_fn, task::Poll, time::Duration};
 
-use tokio::runtime::Handle;
+use tokio::{runtime::Handle, task::spawn_blocking};
 
 /// Goes behind the tasks that are ready. Tokio's `yield_now` would wait for the sockets' too.
 pub async fn requeue() {
@@ -15,6 +15,15 @@ pub async fn requeue() {
         Poll::Pending
     })
     .await;
+}
+
+/// Ends when the tasks that are ready now have run.
+pub async fn wait_for_a_thread() {
+    requeue().await;
+    // Tasks overflow from a thread's own queue into a shared one, which only another thread can join.
+    if Handle::current().metrics().global_queue_depth() > 0 {
+        _ = spawn_blocking(|| ()).await;
+    }
 }
 
 /// For an average thread of the runtime.

@@ -84,7 +84,7 @@ impl Absence {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NumberAbsence(pub OwnedUserId);
 request!(Command NumberAbsence -> u64 {
-    const GIVES_WAY: bool = true;
+    const CLASS: crate::Class = crate::Class::Background;
 });
 
 impl Owned for NumberAbsence {
@@ -97,7 +97,7 @@ impl Owned for NumberAbsence {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct AwaitTurns;
 request!(Command AwaitTurns -> () {
-    const GIVES_WAY: bool = true;
+    const CLASS: crate::Class = crate::Class::Background;
     const AWAITS_JOBS: bool = true;
 });
 
@@ -114,7 +114,7 @@ pub struct KeepAbsence {
     pub absence: Absence,
 }
 request!(Command KeepAbsence by user -> () {
-    const GIVES_WAY: bool = true;
+    const CLASS: crate::Class = crate::Class::Background;
 });
 ordered!(ByState: NumberAbsence, AwaitTurns, KeepAbsence);
 

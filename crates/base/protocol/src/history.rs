@@ -384,7 +384,7 @@ pub struct SetReceipt {
     pub receipt: Receipt,
 }
 request!(Command SetReceipt by room -> () {
-    const GIVES_WAY: bool = true;
+    const CLASS: crate::Class = crate::Class::Signal;
 });
 
 /// A receipt that has waited for its sender's join, or behind their leave. The caller has seen them
@@ -395,7 +395,7 @@ pub struct SetLateReceipt {
     pub receipt: Receipt,
 }
 request!(Command SetLateReceipt by room -> () {
-    const GIVES_WAY: bool = true;
+    const CLASS: crate::Class = crate::Class::Signal;
 });
 
 /// Does nothing unless the user is joined or invited. Clients are told only in an encrypted room.

@@ -17,7 +17,7 @@ pub struct PurgeHistory {
     pub before_ms: u64,
 }
 request!(Command PurgeHistory by room -> () {
-    const GIVES_WAY: bool = true;
+    const CLASS: crate::Class = crate::Class::Background;
 });
 
 /// Has our users leave a room, deletes its aliases and takes it out of the directory. The reply waits
@@ -90,7 +90,7 @@ pub struct ContinuePurge {
     pub room: OwnedRoomId,
 }
 request!(Command ContinuePurge by room -> () {
-    const GIVES_WAY: bool = true;
+    const CLASS: crate::Class = crate::Class::Background;
 });
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -117,7 +117,7 @@ pub struct CountTime {
     pub waited_ms: u64,
 }
 request!(Command CountTime -> u64 {
-    const GIVES_WAY: bool = true;
+    const CLASS: crate::Class = crate::Class::Background;
 });
 
 ordered!(ByState: CountTime, ExpireHistory);
@@ -165,7 +165,7 @@ pub struct ExpireHistory {
     pub policy: Policy,
 }
 request!(Command ExpireHistory by room -> bool {
-    const GIVES_WAY: bool = true;
+    const CLASS: crate::Class = crate::Class::Background;
 });
 
 /// Between two steps of a purge.

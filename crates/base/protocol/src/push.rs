@@ -87,7 +87,7 @@ pub struct AdvancePusher {
     pub epoch: Epoch,
 }
 request!(Command AdvancePusher -> () {
-    const GIVES_WAY: bool = true;
+    const CLASS: crate::Class = crate::Class::External;
 });
 
 /// For how long a gateway has failed since it last took a notification, as the pauses between
@@ -99,7 +99,7 @@ pub struct NotePushFailing {
     pub failing_for: Duration,
 }
 request!(Command NotePushFailing -> () {
-    const GIVES_WAY: bool = true;
+    const CLASS: crate::Class = crate::Class::External;
 });
 
 /// Deletes a pusher that its gateway has rejected, unless it has been set again since.
@@ -202,7 +202,7 @@ pub struct SetWatches {
     pub since_join: bool,
 }
 request!(Command SetWatches by room -> () {
-    const GIVES_WAY: bool = true;
+    const CLASS: crate::Class = crate::Class::External;
 });
 
 /// In the order asked for, with `None` for a user who has no account.

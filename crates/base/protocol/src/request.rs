@@ -2,8 +2,9 @@
 
 use std::sync::LazyLock;
 
-use halyard_budget::{Claim, Party, Share};
-use halyard_model::{Commit, CommitNo, Error, Horizon, PartitionId, Position};
+pub use halyard_budget::Class;
+use halyard_budget::{Claim, Principal, Share};
+use halyard_model::{Commit, CommitNo, Error, Format, Horizon, PartitionId, Position};
 use halyard_wire::{Lane, Message};
 use ruma::{OwnedUserId, ServerName, UserId, owned_user_id, user_id};
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
@@ -26,8 +27,8 @@ pub trait Owned {
 pub trait Command: Owned + HasOrder + Portable {
     const NAME: &'static str;
     const LANE: Lane = Lane::Quick;
-    /// In a busy partition it lets other commands pass, and is refused before them.
-    const GIVES_WAY: bool = false;
+    /// At a busy partition. It has that of its request instead, if that is lower.
+    const CLASS: Class = Class::Write;
     /// Its reply may wait for jobs that need other partitions, so its time need not be queueing.
     const AWAITS_JOBS: bool = false;
     /// While a partition is down, its reply waits only briefly for those jobs, which follow in their time.
@@ -47,8 +48,12 @@ pub trait Command: Owned + HasOrder + Portable {
         false
     }
 
-    fn claim(&self) -> Claim {
-        Claim { party: Party::named(self.owner()), work: 1, gives_way: Self::GIVES_WAY }
+    fn claim(&self, of_request: Class) -> Claim {
+        Claim {
+            principal: Principal::named(self.owner()),
+            class: Self::CLASS.max(of_request),
+            work: 1,
+        }
     }
 }
 
@@ -132,13 +137,31 @@ pub struct Write<C> {
     pub request: u128,
     /// Keep the reply even if nothing changes, because another attempt may still arrive.
     pub settles: bool,
-    /// A crowd is returning to its worker, so an overload will end, and it had better wait than be refused.
-    pub is_patient: bool,
+    pub class: SentClass,
     /// Without one, the command takes its turn whenever it arrives.
     pub stamp: Option<Stamp>,
     pub sender: Sender,
     /// Nothing can follow it, since it may gain fields.
     pub command: C,
+}
+
+/// The class of the request that a command serves. Before format 7 this byte was a flag, so
+/// its first two values name no class.
+#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+pub struct SentClass(u8);
+
+impl SentClass {
+    const FIRST: u8 = 2;
+
+    pub fn new(class: Class, cluster: Format) -> Self {
+        if cluster >= Format(7) { Self(Self::FIRST + class as u8) } else { Self::default() }
+    }
+
+    pub fn get(self) -> Class {
+        let named =
+            self.0.checked_sub(Self::FIRST).and_then(|nth| Class::ALL.get(usize::from(nth)));
+        named.copied().unwrap_or(Class::Write)
+    }
 }
 
 /// Whose quota it is, and which of theirs.

@@ -140,7 +140,7 @@ impl SendEvents {
     }
 }
 request!(Command SendEvents in Bulk by room -> () {
-    const GIVES_WAY: bool = true;
+    const CLASS: crate::Class = crate::Class::Background;
 });
 
 /// Places a draft on the tips and checks it, without adding it: the template for `make_join` and

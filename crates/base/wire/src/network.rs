@@ -2,6 +2,7 @@
 
 use std::{io, sync::Arc, time::Duration};
 
+use halyard_budget::Resources;
 use halyard_health::Meter;
 use halyard_schedule::Schedule;
 use parking_lot::RwLock;
@@ -26,6 +27,7 @@ struct Shared {
     address: String,
     listening_at: std::sync::OnceLock<std::net::SocketAddr>,
     terms: Terms,
+    resources: Resources,
     handlers: Handlers,
     dialogues: Dialogues,
     urgent: Connections,
@@ -34,7 +36,8 @@ struct Shared {
     may_reach: RwLock<Reach>,
     closed: CancellationToken,
     schedule: Arc<Schedule>,
-    meter: std::sync::OnceLock<Arc<Meter>>,
+    meter: Arc<Meter>,
+    meter_started: std::sync::Once,
 }
 
 type Reach = Box<dyn Fn(&str) -> bool + Send + Sync>;
@@ -48,10 +51,12 @@ enum Started<Reply> {
 impl Network {
     /// `own_address` is where other nodes reach this one. Calls to it use no socket or encoding.
     pub fn new(secret: &[u8; 32], own_address: impl Into<String>) -> Self {
+        let meter = Arc::<Meter>::default();
         let network = Self(Arc::new(Shared {
             address: own_address.into(),
             listening_at: Default::default(),
             terms: Terms::new(secret),
+            resources: Resources::new(meter.clone()),
             handlers: Handlers::default(),
             dialogues: Dialogues::default(),
             urgent: Connections::default(),
@@ -59,7 +64,8 @@ impl Network {
             bulk: Connections::default(),
             may_reach: RwLock::new(Box::new(|_| true)),
             closed: CancellationToken::new(),
-            meter: Default::default(),
+            meter,
+            meter_started: std::sync::Once::new(),
             schedule: Arc::new(Schedule::new(
                 std::time::UNIX_EPOCH.elapsed().unwrap_or_default(),
                 tokio::time::Instant::now().into_std(),
@@ -78,6 +84,11 @@ impl Network {
         self.0.listening_at.get().copied()
     }
 
+    /// What all of this node's roles share out.
+    pub fn resources(&self) -> Resources {
+        self.0.resources
+    }
+
     pub fn terms(&self) -> &Terms {
         &self.0.terms
     }
@@ -89,11 +100,9 @@ impl Network {
 
     /// The one that measures this node. The first call starts it, on the caller's runtime.
     pub fn meter(&self) -> &Arc<Meter> {
-        self.0.meter.get_or_init(|| {
-            let meter = Arc::<Meter>::default();
-            self.spawn(meter.clone().run(self.0.schedule.clone()));
-            meter
-        })
+        let Shared { meter, schedule, meter_started, .. } = &*self.0;
+        meter_started.call_once(|| self.spawn(meter.clone().run(schedule.clone())));
+        meter
     }
 
     /// From now on, connections are opened only to the addresses that pass. Calls to others fail.

@@ -24,6 +24,7 @@ use std::{
 pub use answers::{Receipt, bad_answer};
 pub use events::{Checked, Pdu};
 use futures::future::BoxFuture;
+use halyard_budget::Resources;
 use halyard_cluster::outlet::Outlet;
 use halyard_identity::Identity;
 #[cfg(doc)]
@@ -55,6 +56,8 @@ pub struct PeerSettings {
     pub private_ca: Option<PathBuf>,
     /// Servers that are trusted to tell us the keys of servers that cannot tell us themselves.
     pub notaries: Vec<OwnedServerName>,
+    /// The node's, whose memory other servers' answers take.
+    pub resources: Resources,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -73,6 +76,7 @@ pub struct Peers(Arc<Shared>);
 
 struct Shared {
     identity: Identity,
+    resources: Resources,
     /// Requests take it from [`Peers::transport`].
     transport: Transport,
     outlet: OnceLock<Outlet>,
@@ -104,6 +108,7 @@ impl Peers {
         let transport = Transport::new(settings, Arc::new(dns::System::new()), address::is_public)?;
         Ok(Self(Arc::new(Shared {
             identity,
+            resources: settings.resources,
             transport,
             outlet: OnceLock::new(),
             keyring: Keyring::new(archive, settings.notaries.clone()),

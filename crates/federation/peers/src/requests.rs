@@ -3,7 +3,7 @@
 use std::fmt::Display;
 
 use bytes::{Bytes, BytesMut};
-use halyard_budget::{contain, on_a_tab, step_aside};
+use halyard_budget::contain;
 use halyard_identity::{Identity, canonical, canonical_at_any_depth, defused};
 use halyard_model::{Error, Json, Result};
 use halyard_protocol::outgoing::Payload;
@@ -81,22 +81,26 @@ impl Peers {
             self.admit(server).await?;
         }
         let request = (R::METHOD, uri.as_str(), body);
-        step_aside();
-        on_a_tab(async {
-            let response =
-                self.transport().await?.exchange(self.identity(), server, request, limits).await?;
-            let (parts, body) = response.into_parts();
-            let decode = by_size(body.len(), move || {
-                contain("answer", || {
-                    let body = defused(&body);
-                    decode(http::Response::from_parts(parts, &body[..]))
-                        .map_err(|it| it.to_string())
-                })
-            });
-            let decoded = decode.await.map_err(|error| not_from(server, error))?;
-            decoded.map_err(|error| not_from(server, error))
-        })
-        .await
+        self.0
+            .resources
+            .on_a_tab(async {
+                let response = self
+                    .transport()
+                    .await?
+                    .exchange(self.identity(), server, request, limits)
+                    .await?;
+                let (parts, body) = response.into_parts();
+                let decode = by_size(body.len(), move || {
+                    contain("answer", || {
+                        let body = defused(&body);
+                        decode(http::Response::from_parts(parts, &body[..]))
+                            .map_err(|it| it.to_string())
+                    })
+                });
+                let decoded = decode.await.map_err(|error| not_from(server, error))?;
+                decoded.map_err(|error| not_from(server, error))
+            })
+            .await
     }
 
     /// A signed `GET` whose answer is not JSON. The caller bounds how much of the body it reads.
@@ -143,12 +147,21 @@ impl Peers {
         );
         let uri = format!("/_matrix/federation/v1/send/{id:x}");
         let request = (Method::PUT, uri.as_str(), body.into());
-        on_a_tab(async {
-            let attempt =
-                self.transport().await?.attempt(self.identity(), server, request, TRANSACTION.time);
-            answers::receipt(server, read_body(attempt.await?, TRANSACTION.response_bytes).await?)
-        })
-        .await
+        self.0
+            .resources
+            .on_a_tab(async {
+                let attempt = self.transport().await?.attempt(
+                    self.identity(),
+                    server,
+                    request,
+                    TRANSACTION.time,
+                );
+                answers::receipt(
+                    server,
+                    read_body(attempt.await?, TRANSACTION.response_bytes).await?,
+                )
+            })
+            .await
     }
 
     /// The server that signed `request`.

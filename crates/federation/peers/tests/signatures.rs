@@ -426,21 +426,22 @@ async fn a_notary_s_old_copy_does_not_move_the_expiry_that_a_server_published() 
 
 #[tokio::test(start_paused = true)]
 async fn a_request_that_has_turned_to_another_server_is_no_queue_at_the_gate() {
-    use halyard_budget::{Access, Claim, Party, admit, on_a_tab};
+    use halyard_budget::{Claim, Class, Principal, Resources, admit};
     use ruma::api::federation::discovery::get_server_version::v1::Request;
     use tokio::time::sleep;
 
     let us = Remote::default().us().await;
+    let resources = Resources::default();
     let ask = async |nth: u64| {
         sleep(Duration::from_millis(20 * nth)).await;
-        let claim = Claim { party: Party::named(nth), work: 1, gives_way: false };
-        assert_eq!(admit(claim, Access::Write).await, Ok(false), "request {nth} had to wait");
-        // The first show the gate what a request takes.
+        let claim = Claim { principal: Principal::named(nth), class: Class::Write, work: 1 };
+        assert_eq!(admit(claim).await, Ok(false), "request {nth} had to wait");
+        // The first are quick.
         if nth >= 100 {
             // A private address that is no listed peer's is never dialled.
             us.send(server_name!("127.0.0.1:1"), Request::new()).await.unwrap_err();
             sleep(Duration::from_secs(10)).await;
         }
     };
-    futures::future::join_all((0..1500).map(|nth| on_a_tab(ask(nth)))).await;
+    futures::future::join_all((0..1500).map(|nth| resources.on_a_tab(ask(nth)))).await;
 }

@@ -62,7 +62,7 @@ pub struct SweepPeople {
 }
 halyard_protocol::ordered!(ByState: SweepPeople);
 request!(Command SweepPeople by room -> bool {
-    const GIVES_WAY: bool = true;
+    const CLASS: halyard_protocol::Class = halyard_protocol::Class::Background;
 });
 
 impl Job for SweepPeople {

@@ -47,7 +47,7 @@ struct GoOnRedacting {
 }
 halyard_protocol::ordered!(ByState: GoOnRedacting);
 request!(Command GoOnRedacting by room -> () {
-    const GIVES_WAY: bool = true;
+    const CLASS: halyard_protocol::Class = halyard_protocol::Class::Background;
 });
 
 impl Job for GoOnRedacting {

@@ -76,7 +76,7 @@ impl Worker {
         let has_seat = directory.shards.has_seat(&Seat::new(&user, &room))
             || directory.user(&user).is_some_and(|user| user.follows_rooms());
         drop(directory);
-        if !has_seat && !halyard_budget::writes_are_patient() {
+        if !has_seat && self.0.catch_ups.available_permits() > 0 {
             let worker = self.clone();
             self.0.backend.run(async move { drop(worker.read_seat(&user, &room).await) });
         }

@@ -11,7 +11,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 use tokio::time::{sleep, sleep_until};
 
 use super::*;
-use crate::{Access, Throttle, admit, charge, on_a_tab, returning::Returning, take_share};
+use crate::{Access, Class, Principal, Resources, Throttle, admit, charge, take_share};
 
 const CAPACITY: u32 = 1000;
 const REFUSAL: Duration = Duration::from_micros(250);
@@ -21,9 +21,8 @@ const MS: Duration = Duration::from_millis(1);
 struct Node {
     gate: Gate,
     began: Instant,
-    free_at: RefCell<Instant>,
+    free_at: Arc<Mutex<Instant>>,
     link: Duration,
-    returning: Returning,
 }
 
 #[derive(Clone, Copy)]
@@ -33,14 +32,24 @@ struct Outcome {
 }
 
 fn user(nth: u32) -> Claim {
-    Claim { party: Party::named(nth), work: 1, gives_way: false }
+    Claim { principal: Principal::named(nth), class: Class::Write, work: 1 }
+}
+
+fn of_class(class: Class) -> impl Fn(u32) -> Claim {
+    move |nth| Claim { class, ..user(nth) }
 }
 
 impl Node {
     fn behind(link: Duration) -> Rc<Self> {
         let now = Instant::now();
-        let (gate, returning) = (Gate::for_writes(), Returning::new());
-        Rc::new(Self { gate, began: now, free_at: now.into(), link, returning })
+        let free_at = Arc::new(Mutex::new(now));
+        let probed = free_at.clone();
+        let gate = Gate::probing(
+            800,
+            Arc::default(),
+            Box::new(move || sleep_until(*probed.lock()).boxed()),
+        );
+        Rc::new(Self { gate, began: now, free_at, link })
     }
 
     async fn serve(&self) {
@@ -48,14 +57,14 @@ impl Node {
     }
 
     fn spend(&self, time: Duration) -> Instant {
-        let done = (*self.free_at.borrow()).max(Instant::now()) + time;
-        self.free_at.replace(done);
+        let done = (*self.free_at.lock()).max(Instant::now()) + time;
+        *self.free_at.lock() = done;
         done
     }
 
     /// A request whose refusal takes the node's time too.
     async fn call(&self, claim: Claim) -> Result<()> {
-        let _pass = self.gate.enter(claim).await.inspect_err(|_| _ = self.spend(REFUSAL))?;
+        self.gate.enter(claim).await.inspect_err(|_| _ = self.spend(REFUSAL))?;
         self.serve().await;
         Ok(())
     }
@@ -131,7 +140,7 @@ async fn a_failover_near_capacity_refuses_nothing() {
     let node = Node::behind(10 * MS);
     let stall = async {
         sleep(2000 * MS).await;
-        node.free_at.replace(Instant::now() + 1000 * MS);
+        *node.free_at.lock() = Instant::now() + 1000 * MS;
     };
     let (outcomes, ()) = tokio::join!(node.load(0..15, 950), stall);
     assert_eq!(served(&outcomes), 15 * 950);
@@ -185,12 +194,11 @@ async fn clients_that_retry_until_they_are_served_do_not_take_the_nodes_time() {
 
 #[tokio::test(start_paused = true)]
 async fn a_node_that_is_slow_for_a_moment_tells_short_delays_and_one_that_stays_slow_long_ones() {
-    let (node, places) = (Node::behind(10 * MS), tokio::sync::Semaphore::new(1));
+    let node = Node::behind(10 * MS);
     let is_slow = |at| (2..6).contains(&at) || (20..24).contains(&at) || at >= 40;
     let told = async |nth| match node.gate.enter(user(nth)).await {
-        Ok(_pass) => {
-            let _place = places.acquire().await;
-            sleep(if is_slow(node.began.elapsed().as_secs()) { 20 * MS } else { MS }).await;
+        Ok(_) => {
+            node.spend(if is_slow(node.began.elapsed().as_secs()) { 20 * MS } else { MS });
             0
         }
         Err(Error::Overloaded { retry_after_ms }) => retry_after_ms,
@@ -206,15 +214,15 @@ async fn a_node_that_is_slow_for_a_moment_tells_short_delays_and_one_that_stays_
 }
 
 #[tokio::test(start_paused = true)]
-async fn writes_wait_out_a_returning_crowd_and_then_take_all_the_nodes_time() {
+async fn a_returning_crowd_takes_all_the_time_that_writes_leave_and_no_more() {
     for per_s in [300, 400, 600] {
         let (node, back_at) = (Node::behind(10 * MS), Cell::new(Duration::ZERO));
         let (places, before) = (tokio::sync::Semaphore::new(16), 2000 * MS);
-        // Catch-ups pass no gate, and take most of the node.
-        let device = async |_| {
+        // Catch-ups would take all of the node.
+        let device = async |nth: u32| {
             sleep(before).await;
-            let _on_its_way = node.returning.add(&node.gate, false);
             let _place = places.acquire().await;
+            node.gate.wait_for_turn(Claim { work: 20, ..of_class(Class::Read)(nth) }).await;
             sleep_until(node.spend(20 * MS)).await;
             back_at.set(node.began.elapsed());
         };
@@ -225,54 +233,97 @@ async fn writes_wait_out_a_returning_crowd_and_then_take_all_the_nodes_time() {
         };
         let (slow, _) =
             tokio::join!(node.each(0..35, per_s, write), join_all((0..500).map(device)));
-        assert!((12..17).contains(&back_at.get().as_secs()), "{back_at:?}");
         // The devices' ten seconds must come out of the time that writes leave.
         let soonest = before + 10_000 * MS * CAPACITY / (CAPACITY - per_s);
         let last = slow.into_iter().flatten().max().unwrap();
-        assert!(last < soonest + 1000 * MS, "{last:?}, {soonest:?}");
+        assert!(back_at.get() < soonest + 1000 * MS, "{back_at:?}, {soonest:?}");
+        assert!(last < before + 3000 * MS, "{last:?}");
     }
 }
 
 #[tokio::test(start_paused = true)]
-async fn beside_a_crowd_signals_and_a_flooder_get_short_delays_and_a_lasting_overload_long_ones() {
+async fn each_class_keeps_its_share_when_all_want_more() {
     let node = Node::behind(10 * MS);
-    let _crowd: Vec<_> = (0..100).map(|_| node.returning.add(&node.gate, false)).collect();
-    let longest_delay = async |seconds, per_s, claim: fn(u32) -> Claim| {
-        let told = async |nth| match node.call(claim(nth)).await {
-            Err(Error::Overloaded { retry_after_ms }) => retry_after_ms,
-            _ => 0,
-        };
-        node.each(seconds, per_s, told).await.into_iter().max().unwrap()
+    let shares = [
+        (Class::Write, 56),
+        (Class::External, 10),
+        (Class::Read, 20),
+        (Class::Signal, 8),
+        (Class::Background, 2),
+    ];
+    let check = async |(class, percent): (Class, u32)| {
+        let offer =
+            |seconds| node.offer(seconds, 800, of_class(class), async || node.serve().await);
+        let (_, later) = tokio::join!(offer(0..8), offer(8..14));
+        assert!(served(&later) >= 6 * CAPACITY * percent / 100, "{class:?}: {}", served(&later));
+        assert!(slowest(later.iter().filter(|it| !it.is_served)) <= 100 * MS, "{class:?}");
     };
-    let delays = tokio::join!(
-        longest_delay(0..20, 1100, |nth| user(nth % 100)),
-        longest_delay(0..20, 300, |nth| Claim { gives_way: true, ..user(nth) }),
-        longest_delay(0..20, 10, |_| Claim { work: 100, ..user(0) }),
-        longest_delay(90..110, 2000, user),
-        node.each(0..110, 1, async |_| drop(node.returning.add(&node.gate, false))),
-    );
-    assert!(matches!(delays, (..=4000, 1..=4000, 1..=4000, 25_000.., _)), "{delays:?}");
+    join_all(shares.map(check)).await;
 }
 
 #[tokio::test(start_paused = true)]
-async fn only_a_crowd_makes_a_gate_patient_and_that_ends_half_a_minute_after_it() {
-    let node = Node::behind(MS);
-    let come_back =
-        |count| drop(Vec::from_iter((0..count).map(|_| node.returning.add(&node.gate, false))));
-    come_back(10);
-    // A shard of Tern moves.
-    drop(Vec::from_iter((0..150).map(|_| node.returning.add(&node.gate, true))));
-    assert_eq!(node.gate.patience(), None);
-    come_back(100);
-    assert!(node.gate.patience().is_some());
-    sleep(30_000 * MS).await;
-    assert_eq!(node.gate.patience(), None);
+async fn deliveries_wait_little_in_an_overload_whose_cost_comes_late() {
+    let node = Node::behind(30 * MS);
+    // Most of a write's cost is in the polls that it wakes, once it has been ordered.
+    let write = async || {
+        sleep_until(node.spend(MS / 10) + node.link).await;
+        sleep_until(node.spend(MS * 9 / 10)).await;
+    };
+    let delivery = async |_| node.spend(Duration::ZERO) - Instant::now();
+    let (_, during, waits) = tokio::join!(
+        node.offer(0..5, 3 * CAPACITY, user, write),
+        node.offer(5..10, 3 * CAPACITY, user, write),
+        node.each(5..10, 200, delivery),
+    );
+    assert!(served(&during) >= 5 * CAPACITY * 95 / 100, "{}", served(&during));
+    assert!(waits.iter().max() <= Some(&(120 * MS)), "{:?}", waits.iter().max());
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_node_that_is_often_stalled_but_has_room_refuses_nothing() {
+    let node = Node::behind(10 * MS);
+    let (outcomes, _) =
+        tokio::join!(node.load(0..20, 300), node.each(0..20, 5, async |_| node.spend(120 * MS)));
+    assert_eq!(served(&outcomes), 20 * 300);
+    assert!(slowest(&outcomes) <= 500 * MS, "{:?}", slowest(&outcomes));
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_long_overload_leaves_no_mark_on_the_delays_of_the_next() {
+    let node = Node::behind(10 * MS);
+    let told = async |nth| match node.gate.enter(user(nth)).await {
+        Err(Error::Overloaded { retry_after_ms }) => retry_after_ms,
+        _ => node.serve().map(|()| 0).await,
+    };
+    let (long, calm, next) = tokio::join!(
+        node.each(0..15, 3 * CAPACITY, told),
+        node.each(16..18, 500, told),
+        node.each(18..19, 2 * CAPACITY + 600, told),
+    );
+    let next = next.into_iter().filter(|delay| *delay > 0).take(100).collect();
+    let longest = [long, calm, next].map(|delays| delays.into_iter().max().unwrap());
+    assert!(matches!(longest, [10_000..=30_000, 0, 1..=2000]), "{longest:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_line_behind_the_gate_counts_as_delay() {
+    let gate = Gate::new(800, Arc::default());
+    gate.note_line(7, 3);
+    assert!(gate.try_enter(user(0)));
+    sleep(200 * MS).await;
+    assert!(!gate.try_enter(user(1)));
+    assert!(gate.try_enter(of_class(Class::Delivery)(1)));
+    let moves_on = async {
+        sleep(200 * MS).await;
+        gate.note_line(10, 0);
+    };
+    assert_eq!(tokio::join!(gate.enter(user(1)), moves_on).0, Ok(true));
 }
 
 /// A write through one of many workers to a partition.
 async fn through(workers: &[Throttle], nth: u32, partition: &Node, claim: Claim) -> bool {
-    let worker = &workers[Party::named(nth).0 as usize % workers.len()];
-    if worker.check(PartitionId(0), || claim).is_err() {
+    let worker = &workers[Principal::named(nth).hash_value() as usize % workers.len()];
+    if worker.check(PartitionId(0), claim).is_err() {
         return false;
     }
     let outcome = partition.call(claim).await;
@@ -310,9 +361,9 @@ async fn workers_that_refuse_for_a_hot_room_pass_on_the_other_rooms_writes() {
 
 #[tokio::test(start_paused = true)]
 async fn a_flood_of_reads_leaves_writes_a_short_queue_and_gets_the_rest() {
-    let (node, reads) = (Node::behind(10 * MS), Gate::for_reads());
+    let node = Node::behind(10 * MS);
     let read = async |nth| {
-        let Ok(_pass) = reads.enter(user(nth)).await else { return false };
+        let Ok(_) = node.gate.enter(of_class(Class::Read)(nth)).await else { return false };
         node.serve().await;
         true
     };
@@ -331,14 +382,14 @@ async fn a_flood_of_reads_leaves_writes_a_short_queue_and_gets_the_rest() {
 async fn a_flooder_and_then_signals_are_refused_before_messages() {
     let node = Node::behind(10 * MS);
     let serve = async || node.serve().await;
-    let signal = |nth| Claim { gives_way: true, ..user(nth + 1_000_000) };
+    let signal = |nth| of_class(Class::Signal)(nth + 1_000_000);
     let (_, messages, signals, flood) = tokio::join!(
         node.load(0..5, 4 * CAPACITY),
         node.load(5..10, 400),
         node.offer(5..10, 300, signal, serve),
         node.offer(5..10, 3000, |_| user(0), serve),
     );
-    // Parties share buckets, so one in some thousands is taken for the flooder.
+    // Principals share buckets, so one in some thousands is taken for the flooder.
     assert!(served(&messages) >= 5 * 400 - 10, "{}", served(&messages));
     assert!(served(&signals) >= 5 * 300 * 9 / 10, "{}", served(&signals));
     assert!(served(&flood) >= 5 * 200, "what is left is not wasted: {}", served(&flood));
@@ -349,22 +400,26 @@ async fn a_flooder_and_then_signals_are_refused_before_messages() {
         node.load(5..10, 800),
         node.offer(5..10, 3000, signal, async || node.serve().await),
     );
-    assert_eq!(served(&messages), 5 * 800);
+    // Nothing tells the first two from the last of the flood, which came just before them.
+    assert_eq!(served(&messages[2..]), 5 * 800 - 2);
     assert!(served(&signals) < 5 * 400);
 }
 
 #[tokio::test(start_paused = true)]
-async fn one_partys_heavy_requests_go_one_at_a_time_and_others_pass_them() {
+async fn one_principals_heavy_requests_go_one_at_a_time_and_others_pass_them() {
+    let resources = Resources::default();
     let ended = async |name, work, bytes| {
-        let (claim, began) =
-            (Claim { party: Party::named(name), work, gives_way: false }, Instant::now());
+        let (claim, began) = (
+            Claim { principal: Principal::named(name), class: Class::Write, work },
+            Instant::now(),
+        );
         let request = async {
-            admit(claim, Access::Write).await.unwrap();
-            take_share(claim.party, Access::Write).await.unwrap();
+            admit(claim).await.unwrap();
+            take_share(claim.principal, Access::Write).await.unwrap();
             charge(bytes).await.unwrap();
             sleep(100 * MS).await;
         };
-        on_a_tab(request).await;
+        resources.on_a_tab(request).await;
         began.elapsed()
     };
     for (work, bytes) in [(1000, 0), (1, 40 << 20)] {

@@ -38,7 +38,7 @@ async fn write_once(site: &Site, user: &str, kind: &str) -> Result<bool> {
         partition,
         request,
         settles: false,
-        is_patient: false,
+        class: Default::default(),
         stamp: None,
         sender: halyard_protocol::Sender::Unnamed,
         command,

@@ -24,6 +24,8 @@ use crate::{Rows, shard_index::ShardIndex, view::Translations};
 
 /// Commands that one partition has taken in and not yet answered.
 const UNANSWERED_MAX: usize = 8192;
+/// Commands a second that any partition manages. A new leader knows no better.
+const FIRST_RATE: u32 = 3000;
 /// How long a reader waits for this replica to catch up, before it is sent to another.
 const CATCH_UP_WAIT: Duration = Duration::from_millis(500);
 const PAUSE_BEFORE_LEADING_AGAIN: Duration = Duration::from_millis(20);
@@ -167,7 +169,8 @@ async fn hold(store: &Store, id: PartitionId, first: Members) -> io::Result<bool
     let ledger = Ledger::new(&store.0.builder, id, publish);
     let group = store.0.host.open(GroupId(id.0.into()), ledger, first).await?;
     let unanswered = Semaphore::new(UNANSWERED_MAX);
-    let ((inbox, findings), gate) = (Default::default(), Gate::for_writes());
+    let ((inbox, findings), gate) =
+        (Default::default(), Gate::new(FIRST_RATE, store.0.cluster.network().meter().clone()));
     let (translations, shard_index, migrating) = Default::default();
     let hosted = Arc::new(Hosted {
         id,

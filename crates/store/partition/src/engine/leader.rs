@@ -179,6 +179,7 @@ impl<'a> Leader<'a> {
                 self.work();
             }
         }
+        self.turns.show_to(&self.hosted.gate);
         self.propose()?;
         let has_work = self.has_work();
         if has_work {
@@ -364,6 +365,12 @@ impl<'a> Leader<'a> {
             let owed = Owed { owner, queues: Vec::new(), reply: None };
             self.pipeline.seal(Prepared::whole(Draft::silent(changes), None), owed);
         }
+    }
+}
+
+impl Drop for Leader<'_> {
+    fn drop(&mut self) {
+        Turns::default().show_to(&self.hosted.gate);
     }
 }
 

@@ -7,7 +7,7 @@ use std::{
 
 use bytes::Bytes;
 use futures::FutureExt;
-use halyard_budget::{Budget, Claim, Party, Share, aside_if_slow, contain};
+use halyard_budget::{Budget, Claim, Class, Principal, Share, contain};
 use halyard_cluster::unless;
 use halyard_model::Error;
 use halyard_protocol::{
@@ -37,8 +37,6 @@ use crate::{
 };
 
 const QUICK_QUERY: Duration = Duration::from_millis(1);
-/// A worker gives a command up after ten seconds.
-const LONGEST_PATIENT_WAIT: Duration = Duration::from_secs(8);
 /// By then the caller has gone, and the call would only fill its connection.
 const LONGEST_WAIT_FOR_JOBS: Duration = Duration::from_secs(10);
 const BRIEF_WAIT_FOR_JOBS: Duration = Duration::from_millis(700);
@@ -72,11 +70,8 @@ pub(crate) fn serve_command<C: Command>(store: &Store) {
             if let Some((era, position)) = write.stamp.and_then(Stamp::seen).or(vouched_at) {
                 hosted.audit_if_unknown(&store, era, position).await?;
             }
-            if write.is_patient {
-                hosted.gate.be_patient(LONGEST_PATIENT_WAIT);
-            }
-            let pass = hosted.gate.enter(write.command.claim()).await;
-            let mut pass = pass.inspect_err(|_| count_refusal()).map_err(Declined::Shed)?;
+            let entered = hosted.gate.enter(write.command.claim(write.class.get())).await;
+            entered.inspect_err(|_| count_refusal()).map_err(Declined::Shed)?;
             let admitted =
                 hosted.unanswered.try_acquire().map_err(|_| Declined::Failed(overloaded()))?;
             let Write { request, settles, stamp, sender, command, .. } = write;
@@ -120,11 +115,7 @@ pub(crate) fn serve_command<C: Command>(store: &Store) {
                 }
                 Ok(encoded)
             };
-            let reply = match C::AWAITS_JOBS {
-                true => Box::pin(aside_if_slow(reply, || pass.step_aside())).await,
-                false => reply.await,
-            };
-            let encoded = reply.map_err(Declined::Failed)?;
+            let encoded = reply.await.map_err(Declined::Failed)?;
             let elapsed = started.elapsed();
             took.record(elapsed);
             if !C::AWAITS_JOBS {
@@ -146,9 +137,9 @@ pub(crate) fn serve_imports<C: Import>(store: &Store) {
                 return Err(hosted.elsewhere());
             }
             let work = commands.len() as u32;
-            let claim = Claim { party: Party::named(C::NAME), work, gives_way: true };
-            let _pass =
-                hosted.gate.enter(claim).await.map_err(|_| Declined::Failed(overloaded()))?;
+            let claim =
+                Claim { principal: Principal::named(C::NAME), class: Class::Background, work };
+            hosted.gate.enter(claim).await.map_err(|_| Declined::Failed(overloaded()))?;
             // Half of the places stay for other commands.
             let admitted = hosted.unanswered.try_acquire_many(work).ok();
             let _admitted = admitted

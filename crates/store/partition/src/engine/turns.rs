@@ -7,6 +7,7 @@ use std::{
 };
 
 use bytes::Bytes;
+use halyard_budget::Gate;
 use halyard_model::Result;
 use halyard_protocol::{Command, absences::AwaitTurns};
 use tokio::sync::oneshot;
@@ -43,6 +44,7 @@ pub struct Turns {
     waiting: HashMap<Arc<str>, VecDeque<Task>>,
     /// Owners with a task waiting and no turn under way.
     ready: VecDeque<Arc<str>>,
+    begun: u64,
     /// Each [`AwaitTurns`], with the owners whose turns it still waits for.
     following: Vec<(Task, HashSet<Arc<str>>)>,
 }
@@ -76,7 +78,14 @@ impl Turns {
 
     /// The owner's next task waits until [`Self::end`].
     pub fn begin(&mut self) -> Option<Task> {
-        self.waiting.get_mut(&self.ready.pop_front()?)?.pop_front()
+        let owner = self.ready.pop_front()?;
+        self.begun += 1;
+        self.waiting.get_mut(&owner)?.pop_front()
+    }
+
+    /// A wait for the leader's time is the partition's delay. One for the owner's last command is not.
+    pub fn show_to(&self, gate: &Gate) {
+        gate.note_line(self.begun, self.ready.len());
     }
 
     pub fn end(&mut self, owner: &Arc<str>) {

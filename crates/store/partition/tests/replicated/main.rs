@@ -13,7 +13,7 @@ use std::{
 };
 
 use futures::future::join_all;
-use halyard_budget::{Access, Claim, Party, admit, on_a_tab, step_aside};
+use halyard_budget::{Claim, Class, Principal, Resources, admit};
 use halyard_cluster::Source;
 use halyard_model::{AccountChange, Commit, CommitNo, Error};
 use halyard_protocol::Declined;
@@ -187,18 +187,21 @@ async fn owners_wait_for_a_slow_disk_side_by_side_and_each_stays_in_turn() {
 #[tokio::test]
 async fn writes_that_wait_for_their_jobs_keep_nobody_at_the_gate() {
     let (_shared, rig) = (PROCESS.read().await, Rig::start().await);
+    let resources = Resources::default();
     let has_waited = async |nth: u64| {
         tokio::time::sleep(Duration::from_millis(20 * nth)).await;
-        let claim = Claim { party: Party::named(nth), work: 1, gives_way: false };
-        let has_waited = admit(claim, Access::Write).await.unwrap_or(true);
+        let claim = Claim { principal: Principal::named(nth), class: Class::Write, work: 1 };
+        let has_waited = admit(claim).await.unwrap_or(true);
         let command = AwaitForEver { counter: counter(&format!("user-{nth}")) };
-        // The first show the gate what a request takes. One that fails early says nothing.
-        if nth >= 25 && timeout(Duration::from_secs(2), rig.client.write(command)).await.is_ok() {
-            step_aside();
+        // The first are quick.
+        if nth >= 25 {
+            _ = timeout(Duration::from_secs(2), rig.client.write(command)).await;
         }
         has_waited
     };
-    assert!(!join_all((0..250).map(|nth| on_a_tab(has_waited(nth)))).await.contains(&true));
+    assert!(
+        !join_all((0..250).map(|nth| resources.on_a_tab(has_waited(nth)))).await.contains(&true)
+    );
 }
 
 #[tokio::test]

@@ -165,7 +165,7 @@ impl Rig {
 
     pub async fn ask(&self, name: &str, request: u128, command: Add) -> Result<u64, Declined> {
         let write = Write {
-            is_patient: false,
+            class: Default::default(),
             partition: PARTITION,
             request,
             settles: false,

@@ -68,7 +68,7 @@ async fn deliver_strays(rig: &Rig, request: Stamp, old: &Frontier) {
     assert_eq!(Disorder::of(&refusal), Some(Disorder::Overtaken));
     let (stamp, request) = (Some(Stamp::of_job(old.position, old)), new_request_id());
     let stray = Write {
-        is_patient: false,
+        class: Default::default(),
         partition: PARTITION,
         request,
         settles: false,

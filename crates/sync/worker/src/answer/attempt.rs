@@ -138,7 +138,7 @@ impl<B: Backend> Poll<'_, B> {
     /// The fence must have passed, and the user's rooms must have been asked for.
     pub async fn work_out(&self, user: &User, quiet_upto: Position) -> Result<Outcome, Halt> {
         // Nothing is left of an earlier attempt.
-        budget::release();
+        budget::clear_tab();
         let shared = &**self.shared;
         let (frontier, mut own) = self.check_in_now(user, self.heeded(quiet_upto)).await?;
         self.check_pos(&own)?;

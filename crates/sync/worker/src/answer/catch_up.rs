@@ -26,8 +26,8 @@ use crate::{
 /// A huge account, or one that needs a dead partition, goes on without keeping others out. Its
 /// reads still alternate with theirs, for each partition.
 const LONGEST_WITH_PERMIT: Duration = Duration::from_secs(1);
-/// What each then takes, so that fewer catch up at a time.
-const PERMITS_IN_OVERLOAD: u32 = 4;
+/// What a device that has been away claims of the gate.
+const WORK: u32 = 2;
 /// What each read takes, unless its device began alone and gives way at the stores.
 const PERMITS_FOR_A_READ: u32 = 8;
 
@@ -39,8 +39,6 @@ impl<B: Backend> Poll<'_, B> {
 
     pub async fn catch_up(&self, user: &Arc<User>, quiet_upto: Position) -> Result<Outcome, Halt> {
         let (shared, fenced) = (self.shared, self.shared.published.now().clone());
-        let _on_its_way =
-            matches!(self.token, Ok(Some(_))).then(|| budget::device_returns(self.is_handover()));
         let upto = fenced.position;
         let own = user.with_account(upto, |account| self.check_in(account, &fenced, quiet_upto));
         shared.follow_rooms(user, own.await??.since.position().unwrap_or_default());
@@ -75,11 +73,12 @@ impl<B: Backend> Poll<'_, B> {
         let permit = if is_handover {
             self.shared.handovers.acquire().await
         } else {
-            budget::give_way();
-            let count = if budget::writes_are_waiting() { PERMITS_IN_OVERLOAD } else { 1 };
-            self.shared.catch_ups.acquire_many(count).await
+            self.shared.catch_ups.acquire().await
         };
         let mut permit = Some(permit.map_err(Error::unavailable)?);
+        if !is_handover {
+            budget::wait_for_turn(budget::Class::Read, WORK).await;
+        }
         let is_alone =
             !is_handover && self.shared.catch_ups.available_permits() == CATCH_UPS_AT_ONCE - 1;
         let for_a_read = if is_alone { 1 } else { PERMITS_FOR_A_READ };

@@ -8,7 +8,7 @@ use std::{
     time::Duration,
 };
 
-use halyard_budget::with_tab;
+use halyard_budget::{Class, Resources};
 use halyard_model::{MEMBER, Position, StateKey};
 use halyard_worker::{Body, Worker};
 use serde_json::json;
@@ -180,7 +180,9 @@ async fn the_readers_of_a_merge_let_other_tasks_pass() {
         client.sync(&worker).await;
         client.timeout = Duration::from_secs(30);
         let worker = worker.clone();
-        polls.spawn(async move { with_tab(pin!(client.ask(&worker))).await });
+        polls.spawn(async move {
+            Resources::default().serve(Class::Delivery, pin!(client.ask(&worker))).await
+        });
     }
     tokio::time::sleep(Duration::from_millis(1)).await;
 
@@ -244,7 +246,9 @@ async fn a_device_from_a_dead_worker_does_not_wait_for_those_that_read_a_merge()
     let mut polls = JoinSet::new();
     for client in readers.into_iter().chain([bystander]) {
         let worker = worker.clone();
-        polls.spawn(async move { with_tab(pin!(client.ask(&worker))).await });
+        polls.spawn(async move {
+            Resources::default().serve(Class::Delivery, pin!(client.ask(&worker))).await
+        });
     }
     let answers = polls.join_all().await.into_iter().map(|answer| parse(&answer.unwrap()));
     let mut rooms = answers.map(|answer| answer["rooms"]["join"].clone());

@@ -3,6 +3,7 @@
 use std::{
     collections::HashMap,
     hash::{BuildHasher, Hash, RandomState},
+    num::NonZero,
     sync::{Arc, LazyLock},
     time::Duration,
 };
@@ -26,33 +27,43 @@ const LARGE_ANSWERS: usize = 4;
 
 /// A device, an account, a room or another server. Nobody can choose a name that collides with another's.
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub struct Party(pub(crate) u64);
+pub struct Principal(NonZero<u64>);
 
-impl Party {
+impl Principal {
     pub fn named(name: impl Hash) -> Self {
         static KEY: LazyLock<RandomState> = LazyLock::new(RandomState::new);
-        Self(KEY.hash_one(name))
+        Self(NonZero::new(KEY.hash_one(name)).unwrap_or(NonZero::<u64>::MIN))
+    }
+
+    pub(crate) fn hash_value(self) -> u64 {
+        self.0.get()
     }
 }
 
-/// Kept only while the party has requests under way.
+/// Kept only while the principal has requests under way.
 pub struct Allotment {
     pub reads: Window,
     pub writes: Window,
     /// For an answer that draws on the budget at all.
     pub large_answers: Arc<Semaphore>,
-    /// For the one that need not make do with what all parties' further ones share.
+    /// For the one that need not make do with what all principals' further ones share.
     pub foremost_answer: Arc<Semaphore>,
     /// For one that takes a good part of it.
     pub huge_answer: Arc<Semaphore>,
 }
 
-static ALLOTMENTS: LazyLock<Mutex<HashMap<Party, Arc<Allotment>>>> = LazyLock::new(Mutex::default);
+#[derive(Default)]
+pub struct Allotments(Mutex<HashMap<Principal, Arc<Allotment>>>);
 
-pub struct Present(Party, Option<Arc<Allotment>>);
+/// Keeps a principal's allotment.
+pub struct Present {
+    all: &'static Allotments,
+    principal: Principal,
+    own: Option<Arc<Allotment>>,
+}
 
-impl Present {
-    pub fn new(party: Party) -> Self {
+impl Allotments {
+    pub fn of(&'static self, principal: Principal) -> Present {
         let new = || {
             Arc::new(Allotment {
                 reads: Window::new(READ_WORK),
@@ -62,19 +73,22 @@ impl Present {
                 huge_answer: Arc::new(Semaphore::new(1)),
             })
         };
-        Self(party, Some(ALLOTMENTS.lock().entry(party).or_insert_with(new).clone()))
+        let own = Some(self.0.lock().entry(principal).or_insert_with(new).clone());
+        Present { all: self, principal, own }
     }
+}
 
+impl Present {
     pub fn allotment(&self) -> &Allotment {
-        self.1.as_ref().expect("it is taken only by drop")
+        self.own.as_ref().expect("it is taken only by drop")
     }
 }
 
 impl Drop for Present {
     fn drop(&mut self) {
-        let mut allotments = ALLOTMENTS.lock();
-        if self.1.take().is_some_and(|own| Arc::strong_count(&own) == 2) {
-            allotments.remove(&self.0);
+        let mut allotments = self.all.0.lock();
+        if self.own.take().is_some_and(|own| Arc::strong_count(&own) == 2) {
+            allotments.remove(&self.principal);
         }
     }
 }
