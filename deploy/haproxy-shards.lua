@@ -1,15 +1,13 @@
--- Keeps HAProxy's table of shards equal to the map that the cluster publishes, and decides which
+-- Keeps HAProxy's table of shards equal to the deal that the cluster publishes, and decides which
 -- workers are down. See haproxy.cfg.
 
-local INTERVAL_MS = 1000
-local LOOK_EVERY_MS = 100
+local INTERVAL_MS = 500
+local LOOK_EVERY_MS = 50
 -- HAProxy names a table after the file that it starts from, and this one starts empty.
 local TABLE = "/dev/null"
 local SHARDS = 4096
--- A worker that was down has cold caches, so its shards return over this many seconds.
-local RETURN_S = 20
 -- A worker whose checks time out is only slow, if it has answered a client within this time.
-local SLOW_S = 1
+local SLOW_S = 0.6
 -- Once a quarter of the workers have been down for a moment, the rest carry their users. One of
 -- those must fail for much longer, since its own would only swamp the next.
 local MOMENT_S, PATIENCE_S = 2, 10
@@ -19,7 +17,12 @@ local LONGEST_RECOVERY_S = 60
 -- A worker is expected for this long after that began, and after each check that it refused.
 local EXPECTED_S = 10
 
-local holders = {}
+-- By shard: the workers that the deal lists, best first, and what the table says.
+local holders, entries = {}, {}
+-- The deal's text, and when the request for it began.
+local deal, read_at = nil, 0
+-- The names of the workers that are up, in HAProxy's order.
+local up = {}
 -- Each is by worker, and says when it was last seen so.
 local down_at, up_at, well_at, answered_at = {}, {}, {}, {}
 -- By worker, how many it has given to clients.
@@ -33,6 +36,35 @@ end
 
 local function is_up(server)
     return server:get_stats()["status"]:match("^UP")
+end
+
+-- What `hash-type map-based sdbm` makes of a key: a place among the workers that are up.
+local function place_of(key)
+    local hash = 0
+    for _, byte in ipairs({ key:byte(1, -1) }) do
+        hash = (hash * 65599 + byte) & 0xffffffff
+    end
+    return hash % #up + 1
+end
+
+local function note_who_is_up(servers)
+    local now_up = {}
+    for name, server in pairs(servers) do
+        now_up[#now_up + 1] = is_up(server) and name or nil
+    end
+    table.sort(now_up, function(one, other)
+        return tonumber(servers[one]:get_stats()["sid"]) < tonumber(servers[other]:get_stats()["sid"])
+    end)
+    up = now_up
+    local keys, found, number = {}, 0, 0
+    while found < #up do
+        local name = up[place_of(tostring(number))]
+        found, keys[name] = found + (keys[name] and 0 or 1), keys[name] or tostring(number)
+        number = number + 1
+    end
+    for name in pairs(servers) do
+        core.set_map(TABLE, "@" .. name, keys[name] or name)
+    end
 end
 
 -- Marks it down if that is due, and says whether it is up.
@@ -59,6 +91,8 @@ local function judge(name, server, now, patience)
     return true
 end
 
+local last_down
+
 local function note_who_is_down()
     local now, count, long_down, down = seconds(), 0, 0, {}
     local servers = core.backends["workers"].servers
@@ -71,6 +105,11 @@ local function note_who_is_down()
             down_at[name], down[#down + 1] = now, name
         end
     end
+    table.sort(down)
+    if last_down ~= table.concat(down, " ") then
+        last_down = table.concat(down, " ")
+        note_who_is_up(servers)
+    end
     local are_most_down = 2 * #down > count
     if #down == count or are_most_down and not were_most_down and not recovers_since then
         recovers_since = now
@@ -80,7 +119,6 @@ local function note_who_is_down()
     if not recovers_since then
         return
     end
-    down_at = {}
     local expected = 0
     for _, name in ipairs(down) do
         if now < math.max(answered_at[name] or 0, recovers_since) + EXPECTED_S then
@@ -105,43 +143,80 @@ local function fetch(server)
     return answer.status == 200 and answer.body
 end
 
-local function adopt(map)
-    local wanted, now = {}, seconds()
-    for worker, shards in map:gmatch("\n(%S+)([^\n]*)") do
+-- A later line outranks an earlier one.
+local function parse(text)
+    local listed = {}
+    for worker, shards in text:gmatch("\n(%S+)([^\n]*)") do
         for shard in shards:gmatch("%d+") do
-            wanted[tonumber(shard)] = worker
+            shard = tonumber(shard)
+            listed[shard] = listed[shard] or {}
+            table.insert(listed[shard], 1, worker)
         end
     end
-    for shard = 0, SHARDS - 1 do
-        local worker = wanted[shard] or holders[shard]
-        if down_at[worker] and now <= down_at[worker] + 0.5 + shard % RETURN_S then
-            worker = nil
+    return listed
+end
+
+local function catch_up()
+    for _, name in ipairs(up) do
+        local began = seconds()
+        local text = fetch(core.backends["workers"].servers[name])
+        if text then
+            holders, deal, read_at = text == deal and holders or parse(text), text, began
+            return
         end
-        if worker ~= holders[shard] then
-            if worker then
-                core.set_map(TABLE, tostring(shard), worker)
-            else
-                core.del_map(TABLE, tostring(shard))
-            end
-            holders[shard] = worker
+    end
+end
+
+-- A worker that has been down may have restarted since the deal was read, so it comes after the other
+-- holders. A shard with fewer than two that are up gets others, which share such shards evenly.
+local function entry_of(shard, standing)
+    local listed, order = holders[shard] or {}, {}
+    for _, wanted in ipairs({ "trusted", "back" }) do
+        for _, name in ipairs(listed) do
+            order[#order + 1] = standing[name] == wanted and name or nil
+        end
+    end
+    for nth = 0, #up > 0 and 1 or -1 do
+        local name = up[(shard + nth) % #up + 1]
+        order[#order + 1] = name ~= order[1] and name or nil
+    end
+    local first = recovers_since and listed[1] or order[1]
+    return first and first .. "/@" .. (order[2] or first)
+end
+
+local written_deal, written_for
+
+local function write_table()
+    local standing, summary = {}, { tostring(recovers_since) }
+    for _, name in ipairs(up) do
+        standing[name] = (down_at[name] or -1) < read_at and "trusted" or "back"
+        summary[#summary + 1] = name .. standing[name]
+    end
+    if written_deal == deal and written_for == table.concat(summary) then
+        return
+    end
+    written_deal, written_for = deal, table.concat(summary)
+    for shard = 0, SHARDS - 1 do
+        local entry = entry_of(shard, standing)
+        if entry and entry ~= entries[shard] then
+            core.set_map(TABLE, tostring(shard), entry)
+            entries[shard] = entry
             core.yield()
         end
     end
 end
 
-local function catch_up()
-    for _, server in pairs(core.backends["workers"].servers) do
-        local map = is_up(server) and fetch(server)
-        if map then
-            return adopt(map)
-        end
-    end
-end
-
--- Apart from fetching the map, which a hung worker holds up.
+-- Apart from fetching the deal, which a hung worker holds up.
 core.register_task(function()
     while true do
         note_who_is_down()
+        core.msleep(LOOK_EVERY_MS)
+    end
+end)
+
+core.register_task(function()
+    while true do
+        write_table()
         core.msleep(LOOK_EVERY_MS)
     end
 end)

@@ -260,6 +260,7 @@ impl Node {
                 let policy = config.retention.map(|it| it.policy());
                 halyard_room_api::apply_retention(cluster.clone(), policy);
                 self.vitals.services.get_or_init(|| services.clone());
+                cluster.disown_predecessor().await;
                 let listener = halyard_server::listen(address)
                     .with_context(|| format!("cannot listen for clients on {address}"))?;
                 let serving =
@@ -339,8 +340,12 @@ impl Node {
         }
     }
 
-    /// Answers its clients, then hands over what it leads, so that nobody waits for an election.
+    /// Hands over its shards, answers its clients, and then hands over what it leads, so that nobody
+    /// waits for a cold worker or an election.
     pub async fn stop(&self) {
+        if let Some(cluster) = self.vitals.cluster.get() {
+            cluster.hand_over_shards().await;
+        }
         self.draining.cancel();
         self.serving_clients.close();
         let resigned = async {

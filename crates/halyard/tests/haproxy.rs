@@ -6,7 +6,7 @@ use std::{
     path::Path,
     process::Stdio,
     sync::{
-        Arc,
+        Arc, Mutex,
         atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed},
     },
     time::{Duration, Instant},
@@ -16,12 +16,14 @@ use anyhow::{Context, Result, ensure};
 use axum::{
     Router,
     http::{StatusCode, Uri},
+    middleware::map_response,
+    response::Response,
     routing::get,
 };
 use futures::future::{join_all, try_join_all};
 use halyard_sim::{
-    Device, Dialect, Launch, Launched, Method, Node, Remotes, Topology, escape, free_address, kill,
-    sliding,
+    Device, Dialect, Homeserver, Launch, Launched, Method, Node, Remotes, Topology, escape,
+    free_address, kill, sliding,
 };
 use nix::{sys::signal::Signal, unistd::Pid};
 use serde_json::json;
@@ -29,6 +31,7 @@ use tempfile::TempDir;
 use tokio::{
     process::{Child, Command},
     sync::Semaphore,
+    task::JoinHandle,
     time::timeout,
 };
 
@@ -101,10 +104,13 @@ impl Stage {
         let began = Instant::now();
         loop {
             let map = client.get(&url).send().await?.text().await?;
-            let lines: Vec<Vec<_>> =
-                map.lines().skip(1).map(|it| it.split(' ').collect()).collect();
-            let mut is_followed =
-                lines.len() == holders && lines.iter().all(|line| line.len() == 1 + 4096 / holders);
+            // The warm owners come last.
+            let lines = map.lines().rev().take(holders).map(|it| Vec::from_iter(it.split(' ')));
+            let lines = Vec::from_iter(lines);
+            let listed = map.lines().skip(1).map(|line| line.split(' ').count() - 1).sum::<usize>();
+            let mut is_followed = listed == 4096 * holders
+                && map.lines().count() == 1 + holders * holders
+                && lines.iter().all(|line| line.len() == 1 + 4096 / holders);
             for user in &self.users {
                 let shard = user.access_token.split('_').nth(1).context("no shard")?;
                 let holder = lines.iter().find(|line| line.contains(&shard)).map(|line| line[0]);
@@ -247,6 +253,8 @@ struct Mocks {
     ready: Arc<AtomicUsize>,
     /// The last answers no check.
     is_last_slow: Arc<AtomicBool>,
+    deal: Arc<Mutex<String>>,
+    servers: Vec<JoinHandle<std::io::Result<()>>>,
     url: String,
     client: reqwest::Client,
     _running: (Child, TempDir),
@@ -257,6 +265,7 @@ impl Mocks {
         let (ready, is_last_slow) =
             (Arc::new(AtomicUsize::new(MOCKS)), Arc::<AtomicBool>::default());
         let map = String::from_iter((1..=MOCKS).map(|it| format!("\nsync-{it} {it}")));
+        let (deal, mut servers) = (Arc::new(Mutex::new(map)), Vec::new());
         let (mut addresses, checks) = (Vec::new(), Arc::new(Semaphore::new(0)));
         for number in 1..=MOCKS {
             let (ready, is_last_slow) = (ready.clone(), is_last_slow.clone());
@@ -271,15 +280,19 @@ impl Mocks {
                     false => (StatusCode::SERVICE_UNAVAILABLE, number.to_string()),
                 }
             };
-            let router = Router::new().route("/shards", get(map.clone())).fallback(answer);
+            let deal = deal.clone();
+            let show = get(move || std::future::ready(deal.lock().unwrap().clone()));
+            let close = map_response(async |it: Response| ([("connection", "close")], it));
+            let router = Router::new().route("/shards", show).fallback(answer).layer(close);
             let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await?;
             addresses.push(listener.local_addr()?.to_string());
-            tokio::spawn(axum::serve(listener, router).into_future());
+            servers.push(tokio::spawn(axum::serve(listener, router).into_future()));
         }
         let (folder, client) =
             (tempfile::tempdir()?, reqwest::Client::builder().no_proxy().build()?);
         let (haproxy, url) = start_haproxy(folder.path(), &addresses)?;
-        let mocks = Self { ready, is_last_slow, url, client, _running: (haproxy, folder) };
+        let mocks =
+            Self { ready, is_last_slow, deal, servers, url, client, _running: (haproxy, folder) };
         // A worker that fails its very first check is down at once.
         timeout(PATIENCE, checks.acquire_many(3 * MOCKS as u32)).await??.forget();
         timeout(PATIENCE, mocks.await_all_at_home()).await?;
@@ -347,19 +360,73 @@ async fn a_worker_whose_checks_time_out_keeps_its_shards_while_it_answers_client
     Ok(timeout(PATIENCE, asking_seldom).await?)
 }
 
+/// At first by HAProxy's retry, since no check has failed yet.
 #[tokio::test]
-async fn a_worker_that_was_down_gets_its_users_back_a_few_at_a_time() -> Result<()> {
+async fn each_shard_of_a_dead_worker_goes_to_its_own_standby_from_the_first_request() -> Result<()>
+{
+    let mut mocks = Mocks::start().await?;
+    // Shard 305 is owned by the third worker, and the fifth stands by.
+    let shards = |owner| (1..=MOCKS).filter(move |it| *it != owner).map(move |it| 100 * owner + it);
+    let line = |worker, shard| format!("\nsync-{worker} {shard}");
+    let lines = shards(3).chain(shards(7)).map(|it| line(it % 100, it) + &line(it / 100, it));
+    *mocks.deal.lock().unwrap() += &(String::from_iter(lines) + &line(1, 4095));
+    timeout(PATIENCE, async { while mocks.worker_of(4095).await != Some(1) {} }).await?;
+    for (owner, dead) in [(3, 3), (7, 3)] {
+        let shards = Vec::from_iter(shards(owner).filter(|it| it % 100 != dead));
+        assert_eq!(mocks.worker_of(shards[0]).await, Some(owner));
+        let server = mocks.servers.remove(owner - if owner > dead { 2 } else { 1 });
+        server.abort();
+        drop(server.await);
+        for _ in 0..2 {
+            let found = join_all(shards.iter().map(|shard| mocks.worker_of(*shard))).await;
+            assert_eq!(found, Vec::from_iter(shards.iter().map(|shard| Some(shard % 100))));
+            tokio::time::sleep(PROMPT).await;
+        }
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_worker_that_was_down_gets_its_users_back_only_when_the_deal_says_so() -> Result<()> {
+    let mocks = Mocks::start().await?;
+    mocks.ready.store(MOCKS - 1, Relaxed);
+    *mocks.deal.lock().unwrap() += &format!("\nsync-4 {MOCKS}");
+    timeout(PATIENCE, async { while mocks.worker_of(MOCKS).await != Some(4) {} }).await?;
+    mocks.ready.store(MOCKS, Relaxed);
+    let returns = timeout(PROMPT, async { while mocks.worker_of(MOCKS).await == Some(4) {} });
+    assert!(returns.await.is_err());
+    *mocks.deal.lock().unwrap() += &format!("\nsync-{MOCKS} {MOCKS}");
+    Ok(timeout(PATIENCE, mocks.await_all_at_home()).await?)
+}
+
+#[tokio::test]
+async fn a_worker_that_was_paused_gets_its_users_back() -> Result<()> {
     let stage = Stage::new().await?;
-    let workers = || try_join_all(stage.users.iter().map(|user| stage.worker_of(user, false)));
-    let homes = workers().await?;
     stage.signal(0, Signal::SIGSTOP)?;
     tokio::time::sleep(Duration::from_secs(6)).await;
     stage.signal(0, Signal::SIGCONT)?;
-    let has_returned =
-        |now: Result<Vec<String>>| now.ok().filter(|it| it.contains(&"sync-1".into()));
-    timeout(PATIENCE, async { while has_returned(workers().await).is_none() {} }).await?;
-    assert_ne!(workers().await?, homes);
+    let is_back = async || {
+        let workers = try_join_all(stage.users.iter().map(|user| stage.worker_of(user, false)));
+        workers.await.is_ok_and(|it| it.contains(&"sync-1".into()))
+    };
+    timeout(PATIENCE, async { while !is_back().await {} }).await?;
     stage.await_map(2).await
+}
+
+#[tokio::test]
+async fn a_worker_that_is_told_to_stop_has_lost_its_users_before_it_does() -> Result<()> {
+    let stage = Stage::new().await?;
+    let direct =
+        Homeserver::new("any", &[stage.workers[0].client_url.as_ref().context("no URL")?])?;
+    stage.signal(0, Signal::SIGTERM)?;
+    let workers = || try_join_all(stage.users.iter().map(|user| stage.worker_of(user, false)));
+    timeout(PATIENCE, async {
+        while workers().await?.contains(&"sync-1".into()) {}
+        ensure!(direct.is_healthy().await, "it stopped first");
+        while direct.is_healthy().await {}
+        Ok(())
+    })
+    .await?
 }
 
 /// As long as Element X's, with 30 subscriptions. Nothing but HAProxy sends it again.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use halyard_cluster::{
     admin::{self, AuditAll, NoDiskWentBack},
     calls::{GetFrontier, Heartbeat, Petition, ReportLoss},
-    shards::{GetDealt, GetShards},
+    shards,
 };
 use halyard_wire::{Message, Network};
 
@@ -45,8 +45,9 @@ pub fn register(network: &Network, leader: &Arc<Leader>, keeper: &Arc<Keeper>) {
     serve(network, &audits, async |audits, AuditAll| audits.of_all().await);
     serve(network, &audits, async |audits, NoDiskWentBack| audits.hear_operator().await);
     serve(network, keeper, async |keeper, heartbeat: Heartbeat| keeper.hear(heartbeat));
-    serve(network, keeper, async |keeper, GetDealt(worker)| keeper.dealt_to(&worker));
-    serve(network, keeper, async |keeper, GetShards(known)| keeper.shards_or_newer(known));
+    serve(network, keeper, async |keeper, report| keeper.hear_warmth(report));
+    let own = leader.clone();
+    shards::answer_format_6(network, move || own.frontier().map.clone());
     serve(network, keeper, async |keeper, request: admin::Request| keeper.obey(request).await);
 }
 

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use halyard_cluster::{
     Cluster, Feed,
     calls::{FetchPackedBody, GetFrontier, Heard, Heartbeat, MapNews},
-    shards::{GetDealt, GetShards},
+    shards,
 };
 use halyard_model::{Result, Role};
 use halyard_protocol::Declined;
@@ -43,8 +43,9 @@ pub fn start(cluster: &Cluster, feed: &Feed) {
             Ok(if is_stale { Heard { news: MapNews::Whole(own), ..heard } } else { heard })
         }
     });
-    pass_up(cluster, async |cluster, GetShards(known)| cluster.shards_or_newer(known).await);
-    pass_up(cluster, async |cluster, GetDealt(worker)| cluster.dealt_to(worker).await);
+    pass_up(cluster, async |cluster, report| cluster.pass_on_warmth(report).await);
+    let maps = cluster.watch_map();
+    shards::answer_format_6(cluster.network(), move || maps.borrow().clone());
 
     let bodies = Arc::new(PackedBodies::default());
     pass_up(cluster, move |cluster, wanted: FetchPackedBody| {

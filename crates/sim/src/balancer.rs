@@ -6,7 +6,7 @@ use std::{collections::HashMap, time::Duration};
 
 use anyhow::{Context, Result};
 use http::{Method, uri::Authority};
-use tokio::time::{sleep, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::health::Health;
@@ -18,33 +18,43 @@ use crate::{
 
 pub const SHARDS: usize = 4096;
 /// As in the shipped HAProxy set-up.
-const FOLLOW_INTERVAL: Duration = Duration::from_secs(1);
+const FOLLOW_INTERVAL: Duration = Duration::from_millis(500);
 const RETRIES: usize = 3;
-const FIRST_ATTEMPTS: usize = 10;
+const FIRST_ATTEMPTS: usize = 20;
 const SLICES_PER_ASKED_WORKER: usize = 16;
 
 #[derive(Default)]
 pub struct Balancer {
     pub addresses: Vec<Authority>,
-    /// By shard, an index into `addresses`. Empty unless the server's map is followed.
-    holders: Vec<Option<u16>>,
+    /// By shard, indices into `addresses`, best first. Empty unless the server's deal is followed.
+    holders: Vec<Vec<usize>>,
+    /// What they were read from, and when the request for it began.
+    lines: String,
+    read_at: Option<Instant>,
     pub health: Health,
 }
 
 impl Balancer {
     pub fn new(addresses: Vec<Authority>) -> Self {
-        Self { health: Health::new(addresses.len()), addresses, holders: Vec::new() }
+        Self { health: Health::new(addresses.len()), addresses, ..Self::default() }
     }
 
-    /// The route's own worker, unless that is down or has `failed` this request. Its stand-in is
-    /// then chosen by a hash, so a worker's routes spread over all others, and each stays with one.
+    /// The best of the route's holders that is up and has not `failed` this request. One that has been
+    /// down since the deal was read may have restarted, and comes last. With no holder left a hash
+    /// chooses, so a worker's routes spread over all others, and each stays with one.
     pub fn pick(&self, route: usize, failed: &[usize]) -> usize {
         let count = self.addresses.len();
-        let holder = self.holders.get(route % SHARDS).copied().flatten();
-        let own = holder.map_or(route % count, usize::from);
-        let is_fit = |worker: &usize| self.health.is_up(*worker) && !failed.contains(worker);
-        if is_fit(&own) && self.health.has_taken_back(own, route) || self.health.is_recovering() {
+        let by_number = [route % count];
+        let holders = self.holders.get(route % SHARDS).filter(|holders| !holders.is_empty());
+        let holders = holders.map_or(&by_number[..], Vec::as_slice);
+        let own = holders[0];
+        if self.health.is_recovering() {
             return own;
+        }
+        let is_fit = |worker: &usize| self.health.is_up(*worker) && !failed.contains(worker);
+        let fit = holders.iter().copied().filter(is_fit);
+        if let Some(holder) = fit.min_by_key(|it| self.health.down_at(*it) > self.read_at) {
+            return holder;
         }
         let affinity = |worker: &usize| xxh3_64_with_seed(&worker.to_le_bytes(), route as u64);
         (0..count).filter(is_fit).max_by_key(affinity).unwrap_or(own)
@@ -70,19 +80,28 @@ impl Balancer {
         }
     }
 
-    /// Each of `lines` is a worker's name and its shards. Returns how many shards have moved.
-    fn adopt(&mut self, lines: &str, names: &HashMap<Authority, String>) -> usize {
+    /// Each of `lines` is a worker's name and some shards, and outranks those before it. Returns how many
+    /// shards have another first choice.
+    fn adopt(&mut self, lines: &str, names: &HashMap<Authority, String>, asked: Instant) -> usize {
+        self.read_at = Some(asked);
+        if self.lines == lines {
+            return 0;
+        }
         let named = self.addresses.iter().zip(0..);
         let indices: HashMap<_, _> = named
             .filter_map(|(address, index)| Some((names.get(address)?.as_str(), index)))
             .collect();
-        let mut holders = vec![None; SHARDS];
-        for mut words in lines.lines().map(str::split_whitespace) {
+        let mut holders = vec![Vec::new(); SHARDS];
+        for mut words in lines.lines().rev().map(str::split_whitespace) {
             let index = words.next().and_then(|name| indices.get(name).copied());
-            words.flat_map(str::parse::<usize>).for_each(|shard| holders[shard % SHARDS] = index);
+            words.flat_map(str::parse::<usize>).for_each(|it| holders[it % SHARDS].extend(index));
         }
-        let moved = self.holders.iter().zip(&holders).filter(|(old, new)| old != new).count();
+        let pairs = self.holders.iter().zip(&holders);
+        let moved = pairs.filter(|(old, new)| old.first() != new.first()).count();
         self.holders = holders;
+        // Otherwise they are read again, once all names are known.
+        self.lines =
+            if indices.len() == self.addresses.len() { lines.into() } else { String::new() };
         moved
     }
 }
@@ -130,10 +149,13 @@ impl MapFollower {
         let names =
             nameless.map(async |address| Some((address.clone(), self.ask(address).await.ok()?.0)));
         self.names.extend(futures::future::join_all(names).await.into_iter().flatten());
+        let is_up = |it: &usize| self.homeserver.balancer.read().health.is_up(it % addresses.len());
+        self.asked = (self.asked..self.asked + addresses.len()).find(is_up).unwrap_or(self.asked);
+        let began = Instant::now();
         match self.ask(&addresses[self.asked % addresses.len()]).await {
             // The cluster has just started, and has dealt nothing yet.
             Ok((_, lines)) if lines.is_empty() => 0,
-            Ok((_, lines)) => self.homeserver.balancer.write().adopt(&lines, &self.names),
+            Ok((_, lines)) => self.homeserver.balancer.write().adopt(&lines, &self.names, began),
             Err(_) => {
                 self.asked += 1;
                 0
@@ -164,17 +186,17 @@ mod tests {
         let addresses = ["a", "b", "c"].map(Authority::from_static);
         let names = addresses.iter().map(|it| (it.clone(), format!("sync-{it}"))).collect();
         let mut balancer = Balancer::new(addresses.into());
-        balancer.adopt("sync-c 0 1\nsync-a 2\nsync-z 4\n", &names);
+        balancer.adopt("sync-c 0 1\nsync-a 2\nsync-z 4\n", &names, Instant::now());
         assert_eq!([0, 1, 2, 3, 4].map(|shard| balancer.pick(shard, &[])), [2, 2, 0, 0, 1]);
         assert_ne!(balancer.pick(0, &[2]), 2);
-        assert_eq!(balancer.adopt("sync-c 0\nsync-a 2 1\n", &names), 1);
+        assert_eq!(balancer.adopt("sync-c 0\nsync-a 2 1\n", &names, Instant::now()), 1);
         assert_eq!(balancer.pick(1, &[]), 0);
     }
 
     fn checked(workers: usize) -> Balancer {
         let name = |worker| Authority::try_from(format!("w{worker}")).unwrap();
         let mut balancer = Balancer::new((0..workers).map(name).collect());
-        balancer.holders = (0..SHARDS).map(|it| Some((it * workers / SHARDS) as u16)).collect();
+        balancer.holders = (0..SHARDS).map(|it| vec![it * workers / SHARDS]).collect();
         balancer.health.is_checked = true;
         balancer
     }
@@ -195,7 +217,27 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
-    async fn the_shards_of_dead_neighbours_spread_over_all_others_and_return_a_few_at_a_time() {
+    async fn the_standby_takes_over_and_keeps_a_shard_until_a_later_deal_gives_it_back() {
+        let mut balancer = checked(9);
+        let names = balancer.addresses.iter().map(|it| (it.clone(), it.to_string())).collect();
+        let read = async |balancer: &mut Balancer, lines| {
+            tokio::time::advance(FOLLOW_INTERVAL).await;
+            balancer.adopt(lines, &names, Instant::now());
+            tokio::time::advance(FOLLOW_INTERVAL).await;
+            balancer.pick(0, &[])
+        };
+        assert_eq!(read(&mut balancer, "w3 0\nw7 0\nw5 0\n").await, 5);
+        assert_eq!([&[5][..], &[5, 7]].map(|failed| balancer.pick(0, failed)), [7, 3]);
+        for passed in [false, true] {
+            check_twice(&mut balancer, 5..6, passed);
+            assert_eq!(balancer.pick(0, &[]), 7);
+        }
+        assert_eq!(read(&mut balancer, "w5 0\nw7 0\n").await, 7);
+        assert_eq!(read(&mut balancer, "w7 0\nw5 0\n").await, 5);
+    }
+
+    #[test]
+    fn shards_with_no_holder_left_spread_over_all_others() {
         let mut balancer = checked(77);
         let picks = |balancer: &Balancer| Vec::from_iter((0..425).map(|it| balancer.pick(it, &[])));
         let (before, redispatched) = (picks(&balancer), balancer.pick(0, &Vec::from_iter(0..8)));
@@ -204,11 +246,7 @@ mod tests {
         assert!(taken.iter().all(|(worker, shards)| *worker >= 8 && *shards <= 16), "{taken:?}");
         assert_eq!(balancer.pick(0, &[0]), redispatched);
         check_twice(&mut balancer, 0..8, true);
-        for (seconds, returned) in [(0, 20..80), (10, 220..290), (10, 425..426)] {
-            tokio::time::advance(Duration::from_secs(seconds)).await;
-            let count = picks(&balancer).iter().zip(&before).filter(|(a, b)| a == b).count();
-            assert!(returned.contains(&count), "{count}");
-        }
+        assert_eq!(picks(&balancer), before);
     }
 
     /// Whether a request that is open meanwhile is cut.
@@ -267,7 +305,7 @@ mod tests {
     }
 
     fn count_strays(balancer: &Balancer) -> usize {
-        let is_away = |it: &usize| Some(balancer.pick(*it, &[]) as u16) != balancer.holders[*it];
+        let is_away = |it: &usize| balancer.pick(*it, &[]) != balancer.holders[*it][0];
         (0..SHARDS).filter(is_away).count()
     }
 

@@ -116,11 +116,6 @@ impl GuessLimiter {
         self.reserve.check(&format!("familiar to {user}"))
     }
 
-    /// So that refused guesses cost the log next to nothing.
-    pub(crate) fn may_read_shards(&self) -> bool {
-        self.reserve.check("shards").is_ok()
-    }
-
     /// For a request with the user's token, whose allowance no stranger can touch.
     pub fn check_logged_in(&self, user: &UserId) -> Result<()> {
         self.by_account.check(&format!("session of {user}"))

@@ -1,45 +1,67 @@
-//! `GET /shards`: the map that load balancers follow.
+//! `GET /shards`: the deal, as load balancers follow it.
 
-use std::{fmt::Write, sync::Arc, time::Duration};
+use std::{fmt::Write, sync::Arc};
 
 use axum::{Extension, Router, routing::get};
 use bytes::Bytes;
 use halyard_http::{Ctx, PeerAddress};
+use halyard_model::{Deal, Holding, ShardSet};
 use http::{HeaderMap, StatusCode};
-use tokio::{sync::Mutex, time::Instant};
+use parking_lot::Mutex;
 
-/// However many balancers ask, the log is asked no more often.
-const KEPT_FOR: Duration = Duration::from_millis(250);
-
-type Answer = (StatusCode, Bytes);
+type Shown = (Arc<Deal>, Bytes);
 
 pub fn route(ctx: Ctx) -> Router {
-    let latest: Arc<Mutex<Option<(Instant, Answer)>>> = Arc::default();
+    let latest: Arc<Mutex<Option<Shown>>> = Arc::default();
     let answer = move |Extension(PeerAddress(peer)), headers: HeaderMap| async move {
-        let is_proxy = ctx.settings.is_proxy(peer);
-        if !is_proxy || headers.contains_key("x-forwarded-for") {
+        if !ctx.settings.is_proxy(peer) || headers.contains_key("x-forwarded-for") {
             return (StatusCode::FORBIDDEN, "only for `trusted_proxies` themselves\n".into());
+        } else if ctx.feed.is_stalled() {
+            return (StatusCode::SERVICE_UNAVAILABLE, "out of touch with the log\n".into());
         }
-        let mut latest = latest.lock().await;
-        if let Some((_, answer)) = latest.as_ref().filter(|(at, _)| at.elapsed() < KEPT_FOR) {
-            return answer.clone();
-        }
-        let answer = fetch(&ctx).await;
-        latest.insert((Instant::now(), answer)).1.clone()
+        let (deal, mut latest) = (ctx.cluster.map().deal_or_even(), latest.lock());
+        latest.take_if(|(shown, _)| *shown != deal);
+        let show = || (deal.clone(), format!("# {}\n{}", ctx.cluster.name(), lines(&deal)).into());
+        (StatusCode::OK, Bytes::clone(&latest.get_or_insert_with(show).1))
     };
     Router::new().route("/shards", get(answer))
 }
 
-/// This node's name in a comment, and then a line for each worker: its name and its shards.
-async fn fetch(ctx: &Ctx) -> Answer {
-    let Ok(map) = ctx.cluster.shards().await else {
-        return (StatusCode::SERVICE_UNAVAILABLE, "out of touch with the log\n".into());
-    };
-    let mut text = format!("# {}\n", ctx.cluster.name());
-    for (worker, shards) in &map.holdings {
-        text += worker;
-        shards.iter().for_each(|shard| write!(text, " {shard}").expect("a string takes any text"));
-        text.push('\n');
+/// Each is a worker's name and some of its shards. A request goes to the last worker that lists its
+/// shard and is up: the owner, then the standby, and one that is still cold only after both.
+fn lines(deal: &Deal) -> String {
+    let ranks: [fn(&Holding) -> ShardSet; 4] = [
+        |it| &it.spare & &it.cold,
+        |it| &it.owned & &it.cold,
+        |it| &it.spare - &it.cold,
+        |it| &it.owned - &it.cold,
+    ];
+    let mut text = String::new();
+    for rank in ranks {
+        let parts = deal.holdings.iter().map(|(worker, holding)| (worker, rank(holding)));
+        for (worker, shards) in parts.filter(|(_, shards)| !shards.is_empty()) {
+            text += worker;
+            shards.iter().for_each(|it| write!(text, " {it}").expect("a string takes any text"));
+            text.push('\n');
+        }
     }
-    (StatusCode::OK, text.into())
+    text
+}
+
+#[cfg(test)]
+mod tests {
+    use halyard_model::Shard;
+
+    use super::*;
+
+    #[test]
+    fn a_warm_standby_is_listed_after_a_cold_owner_and_before_a_warm_one() {
+        let holding = |sets: [&[u16]; 3]| {
+            let [owned, spare, cold] = sets.map(|it| it.iter().copied().map(Shard).collect());
+            Arc::new(Holding { owned, spare, cold, ..Holding::default() })
+        };
+        let (a, b) = (holding([&[0, 1], &[2], &[1, 2]]), holding([&[2], &[0, 1], &[]]));
+        let deal = Deal { holdings: [("a".into(), a), ("b".into(), b)].into(), versions: 0 };
+        assert_eq!(lines(&deal), "a 2\na 1\nb 0 1\na 0\nb 2\n");
+    }
 }

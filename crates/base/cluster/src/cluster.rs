@@ -10,7 +10,7 @@ use futures::future::try_join_all;
 use halyard_exchange::{Mark, Partitions};
 use halyard_model::{
     ClusterMap, Commit, CommitNo, Error, Frontier, Node, Parcel, PartitionId, Record, ReignKind,
-    Result, Roster, Seen, Shard, TypingRecord,
+    Result, Roster, Seen, TypingRecord,
 };
 use halyard_protocol::{
     Command, Disorder, Order, Owned, Query, Sender, SentClass, Stamp, Write, licences::Voucher,
@@ -35,7 +35,6 @@ use crate::{
     payers::{Meter, payer},
     reads,
     route::Answer,
-    shards::{GetDealt, GetShards, ShardMap},
     stamps,
     warmth::Warmth,
 };
@@ -55,7 +54,6 @@ struct Shared {
     throttle: halyard_budget::Throttle,
     meter: Meter,
     heartbeats: Arc<Heartbeats>,
-    shards: parking_lot::Mutex<Arc<ShardMap>>,
     warmth: watch::Sender<Warmth>,
 }
 
@@ -91,7 +89,6 @@ impl Cluster {
             bodies: Bodies::start(links.clone()),
             frontiers: Batcher::start(&links.network, usize::MAX, get_frontier),
             roll_calls: roll_calls(&links),
-            shards: Default::default(),
             warmth: Default::default(),
             throttle: Default::default(),
             meter: Meter::default(),
@@ -366,26 +363,6 @@ impl Cluster {
     pub fn report_serving_clients(&self) {
         self.0.heartbeats.serves_clients.store(true, Relaxed);
         self.network().spawn(self.clone().keep_warmth_known());
-    }
-
-    pub async fn shards(&self) -> Result<Arc<ShardMap>> {
-        let known = self.0.shards.lock().clone();
-        let map = self.shards_or_newer(known).await?;
-        *self.0.shards.lock() = map.clone();
-        Ok(map)
-    }
-
-    /// What [`Self::shards`] has last given.
-    pub fn last_shards(&self) -> Arc<ShardMap> {
-        self.0.shards.lock().clone()
-    }
-
-    pub async fn shards_or_newer(&self, known: Arc<ShardMap>) -> Result<Arc<ShardMap>> {
-        self.0.links.ask_log(GetShards(known)).await
-    }
-
-    pub async fn dealt_to(&self, worker: String) -> Result<Option<Vec<Shard>>> {
-        self.0.links.ask_log(GetDealt(worker)).await
     }
 
     /// Passes nodes' reports to the log, and takes in any newer map.

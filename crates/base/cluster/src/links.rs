@@ -117,7 +117,9 @@ impl Links {
     pub fn adopt(&self, map: &Arc<ClusterMap>) {
         self.map.send_if_modified(|held| {
             let newer = map.version > held.version;
-            if newer {
+            if newer && map.version_without_deal() == held.version_without_deal() {
+                *held = map.clone();
+            } else if newer {
                 let lists =
                     |map: &ClusterMap, at: &str| map.nodes.values().any(|it| it.address == at);
                 self.configured_log.write().retain(|at| lists(map, at) || !lists(held, at));

@@ -1,38 +1,47 @@
-//! Which worker each shard's requests should go to, and how long work waits on this worker.
-//!
-//! Any worker answers any user, so the map is advice to load balancers, and soft state.
+//! What workers of format 6 ask about shards, and say of their load.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{collections::BTreeMap, future::ready, sync::Arc, time::Duration};
 
-use halyard_model::Shard;
+use halyard_model::{ClusterMap, Shard};
 use halyard_protocol::Declined;
-use halyard_wire::Message;
+use halyard_wire::{Message, Network};
 use serde::{Deserialize, Serialize};
 
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct ShardMap {
-    /// Grows with every change.
-    pub version: u64,
-    /// By the worker's name. The last to come is the first to go.
-    pub holdings: BTreeMap<String, Vec<Shard>>,
+#[derive(Serialize, Deserialize)]
+struct ShardMap {
+    version: u64,
+    owned: BTreeMap<String, Vec<Shard>>,
 }
 
-/// Brings the caller's copy, from which a new leader of the log carries on.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetShards(pub Arc<ShardMap>);
+#[derive(Serialize, Deserialize)]
+struct GetShards(ShardMap);
 
 impl Message for GetShards {
     const NAME: &'static str = "log.GetShards";
-    type Reply = Result<Arc<ShardMap>, Declined>;
+    type Reply = Result<ShardMap, Declined>;
 }
 
-/// Asks for one worker's shards, by its name. `None` until a balancer has asked for the map.
-#[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct GetDealt(pub String);
+/// Asks for one worker's shards, by its name.
+#[derive(Serialize, Deserialize)]
+struct GetDealt(String);
 
 impl Message for GetDealt {
     const NAME: &'static str = "log.GetDealt";
     type Reply = Result<Option<Vec<Shard>>, Declined>;
+}
+
+/// Workers of format 6 ask the log or a relay who owns each shard, where later ones read their map.
+pub fn answer_format_6(
+    network: &Network,
+    map: impl Fn() -> Arc<ClusterMap> + Clone + Send + Sync + 'static,
+) {
+    let owned = move || {
+        let holdings = map().deal_or_even().holdings.clone().into_iter();
+        BTreeMap::from_iter(holdings.map(|(name, it)| (name, Vec::from_iter(it.owned.iter()))))
+    };
+    let all = owned.clone();
+    network.on(move |GetShards(_)| ready(Ok(ShardMap { version: 1, owned: all() })));
+    network.on(move |GetDealt(worker)| ready(Ok(owned().remove(&worker))));
 }
 
 /// How a worker has fared since its last report.

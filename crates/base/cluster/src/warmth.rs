@@ -3,17 +3,24 @@
 //! It speaks only while the map says something else, and until the map agrees. So a settled cluster
 //! sends nothing, and a lost or late report, a new leader and a restart all mend themselves.
 
-use std::time::Duration;
+use std::{sync::Arc, time::Duration};
 
-use halyard_model::{ClusterMap, Shard, ShardSet};
+use halyard_model::{ClusterMap, Role, Shard, ShardSet};
 use halyard_protocol::Declined;
 use halyard_wire::Message;
 use serde::{Deserialize, Serialize};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::Cluster;
 
 const REPORT_AT_MOST_EVERY: Duration = Duration::from_millis(250);
+/// For the map to show a report. A log that is away, sealed or full cannot change it.
+const SHOWN_WITHIN: Duration = Duration::from_millis(1500);
+/// For shards that must first be given a standby. A node has 30 s to stop.
+const HAND_OVER_WITHIN: Duration = Duration::from_secs(10);
+/// Balancers read the deal twice in this time.
+const FOLLOWED_WITHIN: Duration = Duration::from_secs(1);
+const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Warmth {
@@ -47,6 +54,41 @@ impl Cluster {
     /// It is cheap, and changes are sent together.
     pub fn report_warm(&self, shard: Shard, is_warm: bool) {
         self.warmth().send_if_modified(|warmth| warmth.warm.set(shard, is_warm));
+    }
+
+    /// For a worker that is about to listen. It waits until the map no longer takes it for its warm
+    /// predecessor, since balancers would send it that one's devices.
+    pub async fn disown_predecessor(&self) {
+        let is_honest = |map: &Arc<ClusterMap>| {
+            let shown = map.deal().map(|deal| deal.holding(self.name()).warm());
+            shown.is_none_or(|shown| (&shown - &self.warmth().borrow().warm).is_empty())
+        };
+        drop(timeout(SHOWN_WITHIN, self.watch_map().wait_for(is_honest)).await);
+    }
+
+    /// For a worker that is about to stop. It waits until warm standbys own its shards and the balancers
+    /// have followed, unless no worker is left to take them or the log is away.
+    pub async fn hand_over_shards(&self) {
+        let began = Instant::now();
+        self.warmth().send_modify(|warmth| warmth.is_stopping = true);
+        loop {
+            let map = self.map();
+            let Some(deal) = map.deal() else { return };
+            let own = deal.holding(self.name());
+            let is_heir = |name: &str| name != self.name() && !deal.holding(name).is_stopping;
+            let has_heir =
+                map.nodes.iter().any(|(name, it)| it.serves(Role::Sync) && is_heir(name));
+            let heard = *self.links().last_heard.read();
+            let is_log_away = heard.is_none_or(|(_, at)| at.elapsed() > SHOWN_WITHIN)
+                || !own.is_stopping && began.elapsed() > SHOWN_WITHIN;
+            if !has_heir || is_log_away || own.held().is_empty() {
+                return;
+            } else if own.owned.is_empty() || began.elapsed() > HAND_OVER_WITHIN {
+                tracing::info!(left = own.owned.len(), "other workers have taken over its shards");
+                return sleep(FOLLOWED_WITHIN).await;
+            }
+            sleep(LOOK_EVERY).await;
+        }
     }
 
     pub(crate) async fn keep_warmth_known(self) {

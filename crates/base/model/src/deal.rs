@@ -131,6 +131,6 @@ impl ClusterMap {
 
     /// Grows with every change but those of the deal alone, which are many.
     pub fn version_without_deal(&self) -> u64 {
-        self.version - self.deal().map_or(0, |deal| deal.versions)
+        self.version.wrapping_sub(self.deal().map_or(0, |deal| deal.versions))
     }
 }

@@ -13,9 +13,9 @@ use halyard_cluster::{
     admin::{Request, Status},
     calls::{Heard, Heartbeat, Licensing, Summon},
     next_tick,
-    shards::ShardMap,
+    warmth::ReportWarmth,
 };
-use halyard_model::{ClusterMap, Error, Licence, MapChange, Record, Role};
+use halyard_model::{ClusterMap, Deal, Error, Licence, MapChange, Record, Role};
 use halyard_protocol::Declined;
 use halyard_replica::Leadership;
 use halyard_wire::Network;
@@ -78,8 +78,10 @@ impl Keeper {
         let mut liveness = self.liveness.lock();
         for report in heartbeat.reports {
             if let Some(strain) = report.strain {
-                self.dealer.lock().hear(&report.name, strain);
                 self.network.schedule().note_worker(strain.busy);
+            }
+            if is_worker_at(&map, &report.name, &report.node.address) {
+                self.dealer.lock().hear(&report.name, report.strain.is_some());
             }
             let Licensing { wanted, retired } = &report.licensing;
             let unlisted = wanted.filter(|wanted| !map.licences().contains_key(wanted));
@@ -91,14 +93,12 @@ impl Keeper {
         Ok(Heard::since(heartbeat.map_version, &self.leader.tail.borrow()))
     }
 
-    pub fn shards_or_newer(&self, known: Arc<ShardMap>) -> Result<Arc<ShardMap>, Declined> {
+    pub fn hear_warmth(&self, report: ReportWarmth) -> Result<(), Declined> {
         self.leader.leadership()?;
-        Ok(self.dealer.lock().map_or_newer(known))
-    }
-
-    pub fn dealt_to(&self, worker: &str) -> Result<Option<Vec<halyard_model::Shard>>, Declined> {
-        self.leader.leadership()?;
-        Ok(self.dealer.lock().dealt_to(worker))
+        if is_worker_at(&self.map(), &report.worker, &report.address) {
+            self.dealer.lock().hear_warmth(report.worker, report.warmth);
+        }
+        Ok(())
     }
 
     pub async fn obey(&self, request: Request) -> Result<Status, Declined> {
@@ -127,7 +127,7 @@ impl Keeper {
             match timeout_at(next_tick(&network, TICK), changes.changed()).await {
                 Ok(Ok(())) => {
                     *self.liveness.lock() = Liveness::default();
-                    self.dealer.lock().start_again();
+                    *self.dealer.lock() = Dealer::default();
                 }
                 Ok(Err(_closed)) => return,
                 Err(_elapsed) => self.tick(),
@@ -197,7 +197,6 @@ impl Keeper {
         for (licence, holder) in std::mem::take(&mut *self.licences.lock()) {
             map.set_licence(licence, holder);
         }
-        self.dealer.lock().tick(TICK, &map, |name| liveness.is_lost(name));
 
         let absences = self.absences.lock();
         let overdue = BTreeSet::from_iter(absences.overdue(before));
@@ -217,6 +216,11 @@ impl Keeper {
         let facts = Facts { role: Role::Log, nodes, zones, is_lost, full, led, weights: &[] };
         placement::improve(facts, std::slice::from_mut(&mut map.log));
         splits::keep_parents_holders(before, &mut map);
+        let is_deal_alone = map == *before;
+        if let Some(holdings) = self.dealer.lock().tick(TICK, &map) {
+            let versions = map.deal().map_or(0, |deal| deal.versions) + u64::from(is_deal_alone);
+            map.set_deal(Arc::new(Deal { holdings, versions }));
+        }
         map
     }
 
@@ -247,6 +251,11 @@ impl Keeper {
             has_other_half: false,
         })
     }
+}
+
+/// Another process of that name may be waiting for this one to stop.
+fn is_worker_at(map: &ClusterMap, name: &str, address: &str) -> bool {
+    map.nodes.get(name).is_some_and(|it| it.address == address && it.roles.contains(&Role::Sync))
 }
 
 fn log_changes(before: &ClusterMap, after: &ClusterMap) {

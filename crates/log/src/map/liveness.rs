@@ -13,7 +13,7 @@ use halyard_model::{ClusterMap, Format, Node, PartitionId};
 
 /// Six missed heartbeats. Callers fail over long before this; it only saves them the detour.
 pub const DEAD_AFTER: Duration = Duration::from_secs(3);
-/// Long enough for a process to restart. A worker then loses its shards. Replicas
+/// Long enough for a process to restart. Replicas
 /// [wait for longer](super::absence), and at least for so long under one leader.
 const LOST_AFTER: Duration = Duration::from_secs(15);
 

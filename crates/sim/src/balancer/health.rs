@@ -1,7 +1,7 @@
 //! Which workers are up, by the rules of the shipped HAProxy set-up.
 //!
 //! Under constant checks all slices together are one balancer. Each checks a few workers, its *wards*,
-//! and learns of the others at the [roll call](crate::roll). So a worker is checked four times a second
+//! and learns of the others at the [roll call](crate::roll). So a worker is checked ten times a second
 //! however many slices there are, and all slices send a shard the same way.
 //! Otherwise a worker is checked only from a failed request until it is well, and nothing is cut.
 //!
@@ -38,10 +38,10 @@ use crate::{
     roll::Roll,
 };
 
-const CHECK_INTERVAL: Duration = Duration::from_millis(250);
-const CHECK_TIMEOUT: Duration = Duration::from_millis(450);
+const CHECK_INTERVAL: Duration = Duration::from_millis(100);
+const CHECK_TIMEOUT: Duration = Duration::from_millis(300);
 /// A worker whose checks time out is only slow, if it has answered a client within this time.
-const SLOW: Micros = 1_000_000;
+const SLOW: Micros = 600_000;
 /// Once a quarter of the workers have been down for a `MOMENT`, a further one must fail for this long.
 const PATIENCE: Duration = Duration::from_secs(10);
 const MOMENT: Duration = Duration::from_secs(2);
@@ -49,8 +49,6 @@ const MOMENT: Duration = Duration::from_secs(2);
 const LONGEST_RECOVERY: Duration = Duration::from_secs(60);
 /// A worker is expected for this long after a recovery began, and after each check that it refused.
 const EXPECTED_FOR: Duration = Duration::from_secs(10);
-/// A worker that was down gets its routes back over this many seconds.
-const RETURN_SECONDS: usize = 20;
 
 /// Of a worker that is down, it says how the last check went.
 #[derive(Debug, Default, Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -85,7 +83,7 @@ struct Worker {
     down_since: Option<Instant>,
     /// To one of this slice's clients.
     responded_at: AtomicU64,
-    /// When it was last seen down, while others stood in.
+    /// When it was last seen down.
     down_at: Option<Instant>,
     answered_at: Option<Instant>,
     /// When a check last got no answer at all.
@@ -106,12 +104,13 @@ impl Worker {
 
     /// Says whether that marks it down.
     fn turn(&mut self, state: State) -> bool {
-        let falls = std::mem::replace(&mut self.state, state) == State::Up && self.is_down();
+        let was_down = std::mem::replace(&mut self.state, state) != State::Up;
+        let falls = !was_down && self.is_down();
         if falls {
             self.cut.notify_waiters();
         }
         self.down_since = self.is_down().then(|| self.down_since.unwrap_or_else(Instant::now));
-        self.down_at = self.is_down().then(Instant::now).or(self.down_at);
+        self.down_at = (was_down || self.is_down()).then(Instant::now).or(self.down_at);
         falls
     }
 }
@@ -133,9 +132,8 @@ impl Health {
         self.is_constant.then(|| self.workers[worker].cut.clone())
     }
 
-    pub fn has_taken_back(&self, worker: usize, route: usize) -> bool {
-        let delay = Duration::from_secs((route % RETURN_SECONDS) as u64);
-        self.workers[worker].down_at.is_none_or(|at| at.elapsed() >= delay)
+    pub fn down_at(&self, worker: usize) -> Option<Instant> {
+        self.workers[worker].down_at
     }
 
     pub fn is_recovering(&self) -> bool {
@@ -214,7 +212,6 @@ impl Health {
             self.recovers_since = Some(now);
         }
         let Some(since) = self.recovers_since else { return };
-        self.workers.iter_mut().for_each(|worker| worker.down_at = None);
         let down = self.workers.iter().filter(|worker| worker.is_down());
         let is_expected =
             |it: &&Worker| now < it.answered_at.map_or(since, |at| at.max(since)) + EXPECTED_FOR;
@@ -281,6 +278,7 @@ async fn keep_checking(homeserver: Homeserver, roll: Arc<Roll>) {
             let due = balancer.health.due().into_iter();
             due.map(|worker| (worker, balancer.addresses[worker].clone())).collect()
         };
-        tokio::join!(join_all(due.into_iter().map(check)), sleep(CHECK_INTERVAL));
+        join_all(due.into_iter().map(check)).await;
+        sleep(CHECK_INTERVAL).await;
     }
 }

@@ -58,13 +58,9 @@ impl Services {
 
     /// A login has no token, so the balancer need not have sent it to the user's worker.
     async fn ask_worker_of(&self, user: &UserId, address: IpAddr) -> Option<bool> {
-        let cluster = &self.cluster;
-        let shards = match self.guess_limiter.may_read_shards() {
-            true => cluster.shards().await.ok()?,
-            false => cluster.last_shards(),
-        };
-        let (map, shard) = (cluster.map(), Shard::of(user));
-        let (worker, _) = shards.holdings.iter().find(|(_, held)| held.contains(&shard))?;
+        let (cluster, map) = (&self.cluster, self.cluster.map());
+        let deal = map.deal_or_even();
+        let worker = deal.owner(Shard::of(user))?;
         let question = IsFamiliar { user: user.into(), address };
         cluster.call_node(&map.nodes.get(worker)?.address, question).await.ok()
     }

@@ -1,382 +1,334 @@
-//! The dealer against modelled workers, with cold loads, stalls and bursts.
-
-use std::collections::VecDeque;
-
-use halyard_model::Node;
+use halyard_model::{Holding, MapChange, Node, ShardSet};
 use rand::{RngExt, SeedableRng, rngs::StdRng};
 
-use super::*;
+use super::{table::shards, *};
 
-/// Between a worker's reports, in seconds.
-const STEP: f32 = 0.5;
-/// The steps that balancers and devices take to follow a map.
-const FOLLOWING: usize = 3;
-const OVERHEAD: f32 = 0.1;
-/// Loading a shard's users costs as much as serving them for so many seconds.
-const COLD_LOAD: f32 = 3.0;
-/// A device has one request at a time, which bounds a worker's queue. In seconds.
-const LONGEST_QUEUE: f32 = 0.5;
-/// The mean delay of a worker whose users have a p99 of about 200 ms.
-const TOLERABLE: f32 = 0.03;
-const SEEDS: std::ops::Range<u64> = 0..5;
+const TICK: Duration = Duration::from_millis(250);
 
+/// Workers that fill what they are dealt in one tick, around a dealer.
 #[derive(Default)]
-struct Machine {
-    /// 0 if it is lost.
-    speed: f32,
-    /// Of the shards that it serves.
-    weight: f32,
-    cold: f32,
-    queue: f32,
-    /// Without stalls and bursts.
-    delay: f32,
-}
-
-struct Model {
+struct World {
+    map: ClusterMap,
     dealer: Dealer,
-    nodes: ClusterMap,
-    machines: BTreeMap<String, Machine>,
-    maps: VecDeque<Arc<ShardMap>>,
-    weights: Vec<f32>,
-    /// What an even share adds to a worker of speed 1.
-    load: f32,
-    rng: StdRng,
+    /// Those that run.
+    running: BTreeMap<String, Warmth>,
+    /// These never get warm.
+    stuck: BTreeSet<String>,
+    /// How many shards have gone to an owner that was cold.
+    cold_swaps: usize,
+    most_bytes: usize,
 }
 
-impl Model {
-    /// Its leader has watched for long enough.
-    fn new(seed: u64, workers: usize, load: f32) -> Self {
-        let mut model = Self::just_started(seed, workers);
-        model.dealer.round += WATCHING_ROUNDS;
-        model.seconds(10);
-        model.load = load;
-        model
+fn name(number: usize) -> String {
+    format!("sync-{number}")
+}
+
+impl World {
+    /// The zones take turns.
+    fn settled(workers: usize, zones: usize) -> Self {
+        let mut world = Self::default();
+        world.map.raise_format(Format(7));
+        (0..workers).for_each(|it| world.join(it, (zones > 0).then(|| it % zones)));
+        world.seconds(6);
+        (world.cold_swaps, world.most_bytes) = (0, 0);
+        world
     }
 
-    fn just_started(seed: u64, workers: usize) -> Self {
-        let mut rng = StdRng::seed_from_u64(seed);
-        let weights = (0..Shard::COUNT).map(|_| rng.random_range(0.5..1.5)).collect();
-        let (dealer, nodes, machines, maps) = Default::default();
-        let mut model = Self { dealer, nodes, machines, maps, weights, load: 0.0, rng };
-        (0..workers).for_each(|worker| model.set_speed(worker, 1.0));
-        model.step();
-        model.dealer.map_or_newer(Arc::default());
-        model
+    fn join(&mut self, number: usize, zone: Option<usize>) {
+        self.map.nodes.insert(name(number), Node::new("", [Role::Sync]));
+        self.map.set_zone(&name(number), zone.map(|it| it.to_string()));
+        self.running.insert(name(number), Warmth::default());
     }
 
-    fn set_speed(&mut self, worker: usize, speed: f32) {
-        self.nodes.nodes.insert(worker.to_string(), Node::new("", [Role::Sync]));
-        self.machines.entry(worker.to_string()).or_default().speed = speed;
+    fn node(&mut self, number: usize) -> &mut Node {
+        self.map.nodes.get_mut(&name(number)).unwrap()
     }
 
-    fn shards(&self, worker: impl ToString) -> &[Shard] {
-        self.dealer.map.holdings.get(&worker.to_string()).map_or(&[], Vec::as_slice)
+    fn kill(&mut self, number: usize) {
+        self.node(number).live = false;
+        self.running.remove(&name(number));
     }
 
-    /// The work that the newest map gives the busiest worker, as a share of what it can do.
-    fn most_demand(&self) -> f32 {
-        let per_weight = self.load * self.machines.len() as f32 / f32::from(Shard::COUNT);
-        let demand = |(name, machine): (&String, &Machine)| {
-            let weight: f32 = self.shards(name).iter().map(|it| self.weights[it.0 as usize]).sum();
-            (OVERHEAD + weight * per_weight) / machine.speed
-        };
-        self.machines.iter().map(demand).fold(0.0, f32::max)
+    fn start(&mut self, number: usize) {
+        self.kill(number);
+        self.node(number).live = true;
+        self.dealer.hear(&name(number), false);
+        self.step();
+        self.running.insert(name(number), Warmth::default());
     }
 
-    fn worst_delay(&self) -> f32 {
-        self.machines.values().map(|machine| machine.delay).fold(0.0, f32::max)
+    fn deal(&self) -> Arc<Deal> {
+        self.map.deal().cloned().unwrap_or_default()
+    }
+
+    fn of(&self, number: usize) -> Arc<Holding> {
+        self.deal().holding(&name(number))
     }
 
     fn step(&mut self) {
-        self.maps.push_front(self.dealer.map.clone());
-        self.maps.truncate(FOLLOWING);
-        let followed = &self.maps.back().unwrap().holdings;
-        let per_weight = self.load * self.machines.len() as f32 / f32::from(Shard::COUNT);
-        // A large room wakes polls on every worker.
-        let burst = if self.rng.random_bool(0.15) { 0.04 } else { 0.0 };
-        for (name, it) in self.machines.iter_mut().filter(|(_, it)| it.speed > 0.0) {
-            let shards = followed.get(name).into_iter().flatten();
-            let weight: f32 = shards.map(|shard| self.weights[shard.0 as usize]).sum();
-            it.cold += (weight - it.weight).max(0.0) * per_weight * COLD_LOAD;
-            it.weight = weight;
-            it.cold /= 2.0;
-            let demand = OVERHEAD + weight * per_weight * self.rng.random_range(0.9..1.1);
-            let busy = (demand + it.cold / STEP) / it.speed;
-            it.queue = (it.queue + (busy - 1.0) * STEP).clamp(0.0, LONGEST_QUEUE);
-            it.delay = it.queue + 0.002 / (1.0 - busy.min(0.95));
-            let stall =
-                if self.rng.random_bool(0.05) { self.rng.random_range(0.0..0.06) } else { 0.0 };
-            let delay = (it.delay + burst / it.speed) * self.rng.random_range(0.6..1.4) + stall;
-            self.dealer.hear(
-                name,
-                Strain {
-                    delay: Duration::from_secs_f32(delay),
-                    busy: (busy + it.queue / STEP).min(1.0),
-                },
-            );
-        }
-        let is_lost = |name: &str| self.machines[name].speed == 0.0;
-        self.dealer.tick(Duration::from_secs_f32(STEP), &self.nodes, is_lost);
-    }
-
-    /// Returns how many shards moved.
-    fn seconds(&mut self, count: usize) -> usize {
-        let mut moved = 0;
-        for _ in 0..2 * count {
-            let before = self.dealer.map.clone();
-            self.step();
-            if before.version == self.dealer.map.version {
-                continue;
-            }
-            for (worker, shards) in &before.holdings {
-                let kept: BTreeSet<_> = self.shards(worker).iter().collect();
-                moved += shards.iter().filter(|shard| !kept.contains(shard)).count();
-            }
-            let all = self.dealer.map.holdings.values().flatten().map(|shard| shard.0).sorted();
-            assert!(all.eq(0..Shard::COUNT));
-        }
-        moved
-    }
-}
-
-#[test]
-fn nothing_moves_while_nobody_is_late_or_all_are() {
-    for (seed, load) in SEEDS.cartesian_product([0.0, 0.3, 0.6, 2.0]) {
-        let mut model = Model::new(seed, 80, load);
-        assert!((0..80).all(|worker| (51..=52).contains(&model.shards(worker).len())), "{load}");
-        assert_eq!(model.seconds(75), 0, "{seed}, {load}");
-    }
-}
-
-#[test]
-fn a_tenth_at_half_speed_is_relieved_within_ten_seconds_and_stays_so() {
-    for (seed, workers) in SEEDS.cartesian_product([10, 80, 250]) {
-        let mut model = Model::new(seed, workers, 0.55);
-        (0..seed).for_each(|_| model.step());
-        (0..workers / 10).for_each(|worker| model.set_speed(worker, 0.5));
-        model.seconds(2);
-        assert!(model.worst_delay() > 0.2);
-        model.seconds(8);
-        assert!(model.worst_delay() < TOLERABLE, "{seed}, {workers}: {}", model.worst_delay());
-        let kept: usize = (0..workers / 10).map(|worker| model.shards(worker).len()).sum();
-        assert!(kept > 100, "{kept}");
-        model.seconds(10);
-        let moved = model.seconds(140);
-        assert!(moved < 80 && model.worst_delay() < TOLERABLE, "{seed}, {workers}: {moved}");
-    }
-}
-
-#[test]
-fn slow_workers_are_dealt_no_more_than_they_can_do_within_five_seconds() {
-    let mut model = Model::new(1, 80, 0.6);
-    (0..8).for_each(|worker| model.set_speed(worker, 0.5));
-    assert!(model.most_demand() > 1.3);
-    let moved = model.seconds(5);
-    assert!(model.most_demand() < 0.9 && moved < 300, "{} after {moved}", model.most_demand());
-    model.seconds(10);
-    let moved = model.seconds(125);
-    assert!(moved < 20, "{moved}");
-}
-
-#[test]
-fn workers_that_are_well_again_get_their_share_back_within_fifteen_seconds_and_keep_it() {
-    for seed in SEEDS {
-        let mut model = Model::new(seed, 80, 0.6);
-        (0..8).for_each(|worker| model.set_speed(worker, 0.5));
-        model.seconds(140);
-        assert!((0..8).all(|worker| model.shards(worker).len() < 30));
-        (0..8).for_each(|worker| model.set_speed(worker, 1.0));
-        model.seconds(15);
-        let shares = Vec::from_iter((0..8).map(|worker| model.shards(worker).len()));
-        assert!(shares.iter().all(|share| *share >= 45), "{seed}: {shares:?}");
-        assert_eq!(model.seconds(120), 0, "{seed}");
-    }
-}
-
-#[test]
-fn workers_that_stay_slow_start_no_flapping_when_the_load_rises() {
-    for seed in SEEDS {
-        let mut model = Model::new(seed, 80, 0.6);
-        (0..8).for_each(|worker| model.set_speed(worker, 0.5));
-        model.seconds(140);
-        model.load = 0.7;
-        let moved = model.seconds(315);
-        assert!(moved < 400, "{seed}: {moved}");
-    }
-}
-
-#[test]
-fn the_budget_lasts_for_a_second_tenth_that_slows_twenty_seconds_after_the_first() {
-    for seed in SEEDS {
-        let mut model = Model::new(seed, 80, 0.5);
-        (0..8).for_each(|worker| model.set_speed(worker, 0.5));
-        model.seconds(20);
-        (8..16).for_each(|worker| model.set_speed(worker, 0.5));
-        model.seconds(10);
-        assert!(model.worst_delay() < TOLERABLE, "{seed}: {}", model.worst_delay());
-    }
-}
-
-#[test]
-fn machines_that_differ_twofold_have_room_to_spare_within_twenty_seconds() {
-    for (workers, most) in [(2, 0.85), (20, 0.85), (80, 0.85), (500, 0.95)] {
-        let mut model = Model::new(1, workers, 0.6);
-        for worker in 0..workers {
-            model.set_speed(worker, 0.67 + 0.66 * worker as f32 / (workers - 1) as f32);
-        }
-        model.seconds(20);
-        assert!(model.most_demand() < most, "{workers}: {}", model.most_demand());
-        // Of 500 workers, each has so few shards that those who took one are still loading it.
-        let worst = model.worst_delay();
-        assert!(worst < TOLERABLE || workers == 500, "{workers}: {worst}");
-        let moved = model.seconds(50);
-        assert!(moved < 80, "{workers}: {moved}");
-    }
-}
-
-#[test]
-fn machines_that_differ_twofold_settle() {
-    for (seed, workers) in SEEDS.cartesian_product([2, 20, 80, 250]) {
-        let mut model = Model::new(seed, workers, 0.6);
-        for worker in 0..workers {
-            model.set_speed(worker, 0.67 + 0.66 * worker as f32 / (workers - 1) as f32);
-        }
-        model.seconds(40);
-        let moved = model.seconds(20);
-        let worst = model.worst_delay();
-        assert!(moved < 60 && worst < 0.05, "{seed}, {workers}: {moved}, {worst}");
-    }
-}
-
-#[test]
-fn whatever_workers_report_the_moves_keep_to_their_budget() {
-    let mut model = Model::new(0, 80, 0.3);
-    (0..20).for_each(|worker| model.set_speed(worker, 0.05));
-    let (first, next) = (model.seconds(20), model.seconds(20));
-    assert!((450..510).contains(&first) && (180..210).contains(&next), "{first}, {next}");
-}
-
-#[test]
-fn spells_that_pass_from_worker_to_worker_are_not_chased() {
-    for (seed, lasts) in SEEDS.cartesian_product([4, 10]) {
-        let mut model = Model::new(seed, 80, 0.5);
-        let mut churn = |seconds: usize| -> usize {
-            let spell = |_| {
-                for worker in 0..80 {
-                    let speed = if model.rng.random_bool(0.2) { 0.3 } else { 1.0 };
-                    model.set_speed(worker, speed);
-                }
-                model.seconds(lasts)
-            };
-            (0..seconds / lasts).map(spell).sum()
+        let (before, deal) = (self.map.clone(), self.deal());
+        let all = |part: fn(&Holding) -> ShardSet, deal: &Deal| {
+            deal.holdings.values().fold(ShardSet::default(), |all, it| &all | &part(it))
         };
-        let (first, next) = (churn(40), churn(120));
-        assert!(first < 420 && next == 0, "{seed}, {lasts}: {first}, {next}");
-    }
-}
-
-#[test]
-fn a_worker_gets_nothing_back_between_one_spell_and_the_next() {
-    for seed in SEEDS {
-        let mut model = Model::new(seed, 18, 0.55);
-        let moved = [(); 2].map(|()| {
-            model.set_speed(0, 0.5);
-            let given = model.seconds(15);
-            model.set_speed(0, 1.0);
-            given + model.seconds(10)
-        });
-        assert!(moved[0] > 0 && moved[1] == 0 && model.shards(0).len() < 130, "{seed}: {moved:?}");
-    }
-}
-
-#[test]
-fn a_third_that_stays_slow_is_relieved_once_that_is_no_spell() {
-    for seed in SEEDS {
-        let mut model = Model::new(seed, 30, 0.5);
-        (0..10).for_each(|worker| model.set_speed(worker, 0.5));
-        assert_eq!(model.seconds(38), 0, "{seed}");
-        model.seconds(80);
-        assert!(model.worst_delay() < TOLERABLE, "{seed}: {}", model.worst_delay());
-    }
-}
-
-#[test]
-fn nothing_moves_while_the_whole_cluster_starts() {
-    for seed in SEEDS {
-        let mut model = Model::just_started(seed, 77);
-        (0..77).for_each(|worker| model.set_speed(worker, 0.0));
-        model.dealer.start_again();
-        model.load = 0.5;
-        let mut moved = 0;
-        // They return over 26 s, and each then loads all its users.
-        for worker in 0..77 {
-            model.set_speed(worker, 1.0);
-            model.machines.get_mut(&worker.to_string()).unwrap().cold = 1e6;
-            moved += model.seconds(usize::from(worker % 3 == 0));
+        let sources = all(Holding::warm, &deal);
+        for (name, warmth) in &mut self.running {
+            let holding = deal.holding(name);
+            if !self.stuck.contains(name) {
+                warmth.warm = &(&(&warmth.warm | &sources) & &holding.spare) | &holding.owned;
+            }
+            self.dealer.hear(name, true);
+            if warmth.warm != holding.warm() || warmth.is_stopping != holding.is_stopping {
+                self.dealer.hear_warmth(name.clone(), warmth.clone());
+            }
         }
-        assert!(model.worst_delay() > 0.2);
-        assert_eq!(moved + model.seconds(50), 0, "{seed}");
+        let Some(holdings) = self.dealer.tick(TICK, &self.map) else { return };
+        self.map.set_deal(Arc::new(Deal { holdings, versions: 0 }));
+        let after = self.deal();
+        let owned: usize = after.holdings.values().map(|it| it.owned.len()).sum();
+        assert_eq!((owned, all(|it| it.owned.clone(), &after).len()), (4096, 4096));
+        for (name, now) in &after.holdings {
+            assert!((&now.owned & &now.spare).is_empty());
+            self.cold_swaps += (&(&now.owned - &deal.holding(name).owned) & &now.cold).len();
+        }
+        let bytes = postcard::to_stdvec(&MapChange::between(&before, &self.map)).unwrap().len();
+        self.most_bytes = self.most_bytes.max(bytes);
+    }
+
+    fn seconds(&mut self, count: usize) {
+        (0..4 * count).for_each(|_| self.step());
+    }
+
+    /// Each shard has two warm holders in two zones, the running workers own about as many, and it stays so.
+    #[track_caller]
+    fn assert_whole(&mut self) {
+        let deal = self.deal();
+        let mut zones = vec![Vec::new(); 4096];
+        for (name, holding) in &deal.holdings {
+            assert!(holding.cold.is_empty() && holding.going.is_empty(), "{name}: {holding:?}");
+            let zone = self.map.zone_of(name).unwrap_or(name);
+            holding.held().iter().for_each(|shard| zones[usize::from(shard.0)].push(zone));
+        }
+        assert!(zones.iter().all(|it| it.len() == 2 && it[0] != it[1]));
+        let owned = deal.holdings.values().map(|it| it.owned.len());
+        let (least, most) = owned.minmax().into_option().unwrap();
+        assert!(most - least <= 2, "from {least} to {most}");
+        self.seconds(3);
+        assert_eq!(self.deal(), deal);
     }
 }
 
 #[test]
-fn a_new_leader_watches_for_a_minute_before_it_relieves_anyone() {
-    let mut model = Model::new(0, 80, 0.55);
-    (0..8).for_each(|worker| model.set_speed(worker, 0.5));
-    model.dealer.start_again();
-    assert_eq!(model.seconds(60), 0);
-    model.seconds(10);
-    assert!(model.worst_delay() < TOLERABLE, "{}", model.worst_delay());
+fn there_is_no_deal_before_format_7() {
+    let mut world = World::default();
+    world.join(0, None);
+    world.seconds(2);
+    assert_eq!(world.map.deal(), None);
+    assert_eq!(world.map.deal_or_even().owner(Shard(9)), Some("sync-0"));
 }
 
 #[test]
-fn only_the_shards_of_a_lost_or_drained_worker_move_and_a_new_one_is_filled() {
-    let mut model = Model::new(0, 8, 0.2);
-    model.set_speed(0, 0.0);
-    model.nodes.nodes.get_mut("1").unwrap().draining = true;
-    assert_eq!(model.seconds(6), 1024);
-    assert!(model.shards(0).is_empty() && model.shards(1).is_empty());
-    model.set_speed(8, 1.0);
-    assert_eq!(model.seconds(7), 585);
-    assert_eq!((model.shards(8).len(), model.seconds(13)), (585, 0));
-}
-
-#[test]
-fn until_the_map_is_asked_for_each_listed_worker_has_one_range_in_the_order_of_their_numbers() {
-    let (few, many) = (Model::new(0, 5, 0.2), Model::new(0, 16, 0.2));
-    let mut dealer = Dealer::default();
-    dealer.tick(ROUND, &few.nodes, |_| false);
-    dealer.hear("3", Strain { delay: Duration::from_secs(1), busy: 1.0 });
-    dealer.tick(ROUND, &many.nodes, |_| false);
-    let map = dealer.map_or_newer(Arc::default());
-    for worker in 0..16 {
-        let shards = map.holdings[&worker.to_string()].iter().map(|shard| shard.0);
-        assert!(shards.eq(256 * worker..256 * (worker + 1)));
+fn the_first_workers_get_a_range_each_with_its_standbys_spread_over_the_other_zones() {
+    let mut world = World::settled(0, 0);
+    for number in [3, 11, 0, 1, 2, 4, 5, 6, 7, 8, 9, 10] {
+        world.join(number, Some(number % 3));
+        world.seconds(1);
+    }
+    world.assert_whole();
+    assert_eq!(world.of(11).owned, (3754..4096).map(Shard).collect());
+    for other in (0..11).filter(|it| it % 3 != 2) {
+        let taken = (&world.of(11).owned & &world.of(other).spare).len();
+        assert!((34..=52).contains(&taken), "{other} stands by for {taken}");
     }
 }
 
 #[test]
-fn a_silent_worker_keeps_its_shards_and_a_new_leader_carries_on_from_a_workers_copy() {
-    let model = Model::new(0, 2, 0.2);
-    let mut dealer = Dealer::default();
-    assert_eq!(dealer.map_or_newer(model.dealer.map.clone()), model.dealer.map);
-    dealer.hear("0", Strain::default());
-    dealer.tick(ROUND, &model.nodes, |_| false);
-    assert_eq!(dealer.map_or_newer(Arc::default()), model.dealer.map);
+fn a_lone_worker_owns_all_and_without_zones_the_standby_is_any_other() {
+    assert_eq!(World::settled(1, 0).of(0).owned, ShardSet::all());
+    [2, 3, 7].into_iter().for_each(|count| World::settled(count, 0).assert_whole());
 }
 
 #[test]
-fn workers_that_were_slow_only_briefly_have_their_share_when_the_load_rises() {
-    for seed in SEEDS {
-        let mut model = Model::new(seed, 80, 0.6);
-        (0..8).for_each(|worker| model.set_speed(worker, 0.5));
-        model.seconds(15);
-        (0..8).for_each(|worker| model.set_speed(worker, 1.0));
-        model.seconds(125);
-        assert!((0..8).all(|worker| model.shards(worker).len() >= 45), "{seed}");
-        model.load = 0.8;
-        model.seconds(25);
-        assert!((0..8).all(|worker| model.shards(worker).len() >= 45), "{seed}");
-        assert!(model.most_demand() < 1.0, "{seed}: {}", model.most_demand());
+fn a_dead_zones_shards_go_to_their_standbys_at_once_and_come_back_only_when_it_is_warm() {
+    let mut world = World::settled(9, 3);
+    let places = |world: &World| (0..9).map(|it| world.of(it).held()).collect_vec();
+    let before = places(&world);
+    [0, 3, 6].into_iter().for_each(|it| world.kill(it));
+    world.step();
+    assert!([0, 3, 6].iter().all(|it| world.of(*it).owned.is_empty()));
+    world.seconds(50);
+    world.stuck.extend([0, 3, 6].map(name));
+    [0, 3, 6].into_iter().for_each(|it| world.start(it));
+    world.seconds(20);
+    assert!(world.of(0).owned.is_empty());
+    world.stuck.clear();
+    world.seconds(1);
+    assert!((1..=114).contains(&world.of(0).owned.len()), "its return is paced");
+    world.seconds(5);
+    world.assert_whole();
+    assert!(places(&world) == before && world.cold_swaps == 0);
+}
+
+#[test]
+fn a_zone_that_stays_away_is_replaced_at_a_pace_and_only_where_there_is_room() {
+    let mut world = World::settled(6, 3);
+    world.dealer.advice.insert(name(1), Advice { has_room: false, ..Advice::default() });
+    world.stuck.insert(name(2));
+    let before = world.of(1).held();
+    [0, 3].into_iter().for_each(|it| world.kill(it));
+    world.seconds(70);
+    assert_eq!((world.of(1).held(), world.of(2).cold.len()), (before, 512));
+    (world.dealer.advice, world.stuck) = Default::default();
+    world.seconds(15);
+    world.assert_whole();
+    [0, 3].into_iter().for_each(|it| world.start(it));
+    world.seconds(20);
+    world.assert_whole();
+    assert_eq!((world.deal().holdings.len(), world.cold_swaps), (6, 0));
+}
+
+#[test]
+fn a_new_worker_is_filled_from_many_and_a_drained_one_is_emptied_with_no_cold_move() {
+    let mut world = World::settled(11, 3);
+    world.join(11, Some(2));
+    world.seconds(20);
+    world.assert_whole();
+    let shared = (0..11).map(|it| (&world.of(it).held() & &world.of(11).held()).len());
+    assert!(shared.max() < Some(170) && world.of(11).owned.len() >= 340);
+    world.node(4).draining = true;
+    world.step();
+    assert!(world.of(4).owned.is_empty());
+    world.seconds(20);
+    world.assert_whole();
+    assert_eq!((world.of(4), world.cold_swaps), (Arc::default(), 0));
+}
+
+#[test]
+fn a_stopping_worker_hands_over_only_to_the_warm_and_gets_a_standby_where_its_own_is_down() {
+    let mut world = World::settled(3, 3);
+    world.kill(1);
+    world.seconds(1);
+    world.stuck.insert(name(2));
+    world.running.get_mut(&name(0)).unwrap().is_stopping = true;
+    world.seconds(2);
+    assert!(!world.of(0).owned.is_empty() && world.of(0).owned == world.of(2).cold);
+    world.stuck.clear();
+    world.step();
+    assert_eq!((world.of(2).owned.len(), world.cold_swaps), (4096, 0));
+    [0, 1].into_iter().for_each(|it| world.start(it));
+    world.seconds(20);
+    world.assert_whole();
+}
+
+#[test]
+fn a_worker_that_restarts_unnoticed_loses_its_shards_to_the_warm() {
+    let mut world = World::settled(3, 0);
+    world.start(0);
+    assert!(world.of(0).owned.is_empty() && world.of(0).warm().is_empty());
+}
+
+#[test]
+fn a_shard_whose_holders_are_both_dead_gets_a_live_owner() {
+    let mut world = World::settled(4, 0);
+    [0, 1].into_iter().for_each(|it| world.kill(it));
+    world.step();
+    assert_eq!(world.of(2).owned.len() + world.of(3).owned.len(), 4096);
+}
+
+#[test]
+fn a_new_leader_changes_nothing_and_after_a_restart_of_everything_owners_keep_their_shards() {
+    let mut world = World::settled(9, 3);
+    let before = world.deal();
+    world.dealer = Dealer::default();
+    world.seconds(20);
+    assert_eq!(world.deal(), before);
+    world.dealer = Dealer::default();
+    (0..9).for_each(|it| world.kill(it));
+    for number in 0..9 {
+        world.start(number);
+        world.seconds(if number < 4 { 5 } else { 0 });
+        assert_eq!(world.of(number).owned, before.holding(&name(number)).owned);
+    }
+    world.seconds(2);
+    assert_eq!(world.deal(), before);
+}
+
+#[test]
+fn a_slow_worker_is_relieved_at_once_as_far_as_its_standbys_may_own_more() {
+    let mut world = World::settled(4, 0);
+    let capped = |most_owned| Advice { most_owned, ..Advice::default() };
+    world.dealer.advice.extend([(name(0), capped(400)), (name(1), capped(1030))]);
+    world.step();
+    assert_eq!([0, 1].map(|it| world.of(it).owned.len()), [400, 1030]);
+    world.seconds(5);
+    assert_eq!(world.of(0).owned.len(), 400);
+    world.dealer.advice.clear();
+    world.seconds(5);
+    world.assert_whole();
+    assert_eq!(world.cold_swaps, 0);
+}
+
+#[test]
+fn a_worker_of_half_the_speed_comes_to_own_and_hold_half_as_much() {
+    let mut world = World::settled(6, 3);
+    world.dealer.advice.insert(name(0), Advice { share: 0.5, ..Advice::default() });
+    world.seconds(15);
+    assert!(world.of(0).owned.len().abs_diff(372) <= 2 && world.of(0).held().len() < 1150);
+}
+
+#[test]
+fn the_lone_worker_of_a_small_zone_does_not_stand_by_for_everyone() {
+    let mut world = World::settled(0, 0);
+    (0..10).for_each(|it| world.join(it, Some(usize::from(it == 9))));
+    world.seconds(10);
+    assert!(world.of(9).held().len() <= 1230);
+    let settled = world.deal();
+    world.seconds(5);
+    assert!(shards().all(|shard| settled.holders(shard).count() == 2) && world.deal() == settled);
+}
+
+#[test]
+fn a_deal_that_names_none_of_the_workers_is_made_afresh() {
+    let mut world = World::settled(3, 0);
+    (world.map.nodes, world.running, world.dealer) = Default::default();
+    (3..6).for_each(|it| world.join(it, None));
+    world.seconds(1);
+    world.assert_whole();
+}
+
+#[test]
+fn among_500_workers_a_death_costs_each_node_2_kb_and_a_zones_at_most_40() {
+    let mut world = World::settled(500, 3);
+    world.kill(7);
+    world.step();
+    println!("a death: {} bytes", world.most_bytes);
+    assert!(world.most_bytes < 2000);
+    (0..500).step_by(3).for_each(|it| world.kill(it));
+    world.step();
+    println!("a zone: {} bytes", world.most_bytes);
+    assert!(world.most_bytes < 40_000);
+}
+
+#[test]
+fn whatever_has_happened_the_deal_becomes_whole_again() {
+    for seed in 0..4 {
+        let (mut world, mut random) = (World::settled(6, 3), StdRng::seed_from_u64(seed));
+        for _ in 0..20 {
+            let number = random.random_range(0..6);
+            match random.random_range(0..6) {
+                0 => world.kill(number),
+                1 => world.start(number),
+                2 => world.node(number).draining ^= true,
+                3 => _ = world.running.get_mut(&name(number)).map(|it| it.is_stopping = true),
+                4 => world.dealer = Dealer::default(),
+                _ => world.dealer.now += GONE_AFTER,
+            }
+            (0..random.random_range(1..8)).for_each(|_| world.step());
+        }
+        for number in 0..6 {
+            world.node(number).draining = false;
+            world.start(number);
+        }
+        world.seconds(30);
+        world.assert_whole();
     }
 }

@@ -104,13 +104,14 @@ impl Typists {
             admitted,
             until,
             outgoing: *outgoing,
-            map_version: log.map.version,
+            map_version: log.map.version_without_deal(),
         };
         if let Some(known) = list.value.iter_mut().find(|known| known.user == *user) {
             // Answers may have left them out: since their time ran out, or at a worker that has
             // started or come back since, which changes the map.
             let last = std::mem::replace(known, typist);
-            let had_ended = last.if_still_typing().is_none() || last.map_version != log.map.version;
+            let had_ended = last.if_still_typing().is_none()
+                || last.map_version != log.map.version_without_deal();
             list.position = if had_ended { position } else { list.position };
             return had_ended;
         }
