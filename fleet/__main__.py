@@ -6,6 +6,7 @@ from pathlib import Path
 
 import local
 import merge
+import node_trials
 import over_ssh
 import play
 import prepare
@@ -70,7 +71,15 @@ def parse() -> argparse.Namespace:
         metavar=",".join(zones.TRIALS),
         help="at the end, do each of these to the next zone",
     )
-    planning.add_argument("--away-s", type=int, default=30, help="how long such a zone is away")
+    planning.add_argument(
+        "--node-trials",
+        type=node_trials.trials,
+        default=[],
+        metavar=",".join(node_trials.TRIALS),
+        help="then kill a tenth of the workers, or restart every node in turn",
+    )
+    planning.add_argument("--away-s", type=int, default=30, help="for such a zone or tenth")
+    planning.add_argument("--restart-s", type=int, default=10, help="for each node in turn")
     planning.add_argument(
         "--spend-world", action="store_true", help="play on the world and not on a copy, once"
     )

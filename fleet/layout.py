@@ -65,7 +65,9 @@ class Layout:
     machines: list[Machine]
     first_port: int
     scale: float
-    faults: list[dict[str, Any]]  # Beside the workload's: `slow` or `zone` stands for `kill`.
+    faults: list[
+        dict[str, Any]
+    ]  # Beside the workload's, with `slow`, `zone` or `nodes` for `kill`.
     world: str  # Differs whenever the accounts, the rooms or the machines that keep them do.
     admin_password: str
     spends_world: bool  # The play changes the world itself, and not a copy.

@@ -256,7 +256,12 @@ class NodePart(Part):
 
     def strike(self, fault: dict[str, Any]) -> None:
         super().strike(fault)
-        if "zone" not in fault:
+        if "nodes" in fault:
+            if self.machine.name in fault["nodes"] and fault["how"] == "restart":
+                self.restart((self.meeting.start or 0) + fault["until_s"])
+            elif self.machine.name in fault["nodes"]:
+                self.node.stop(wait_s=0) if fault["begins"] else self.node.start()
+        elif "zone" not in fault:
             at_s = time.monotonic() - (self.meeting.start or 0)
             if self.node.suffer(fault) and fault.get("kill") != "all":
                 what = "killed" if "kill" in fault else "slowed"
@@ -270,6 +275,16 @@ class NodePart(Part):
                 self.node.pause(fault["begins"])
             elif fault["how"] == "kill":
                 self.node.stop(wait_s=0) if fault["begins"] else self.node.start()
+
+    def restart(self, deadline: float) -> None:
+        """By SIGTERM. The next node's turn comes at the deadline."""
+        say("Restarting the node")
+        self.node.stop()
+        self.node.start()
+        while not self.node.is_healthy() and time.monotonic() < deadline:
+            time.sleep(0.1)
+        if time.monotonic() >= deadline:
+            self.notes.append(f"{self.machine.name} WAS NOT HEALTHY by the next node's restart")
 
     def start_empty(self) -> None:
         self.node.start()

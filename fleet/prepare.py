@@ -12,6 +12,7 @@ from dataclasses import replace
 from pathlib import Path
 from typing import Any
 
+import node_trials
 import zones
 from layout import NODE_ROLES, SERVER_NAME, SIMULATOR, FleetError, Layout, Machine, Port, read_hosts
 from toml_writer import Table, write_toml
@@ -92,6 +93,9 @@ def prepare(args: Namespace, has_proxies: bool = False) -> Layout:
         keep_only_steps(workload, args.steps)
     if args.zone_trials:
         layout.faults.extend(zones.add_trials(workload, layout, args.zone_trials, args.away_s))
+    if args.node_trials:
+        times = args.away_s, args.restart_s
+        layout.faults.extend(node_trials.add_trials(workload, layout, args.node_trials, *times))
     write_toml(folder / "workload.toml", workload)
     servers = remotes.get("servers", 0)
     write_toml(folder / "plan.toml", plan(layout, partitions, servers, has_proxies))

@@ -37,18 +37,26 @@ def add_trials(workload: Table, layout: Layout, hows: list[str], away_s: int) ->
     for machine in layout.machines if "power" in hows else []:
         if len({it.zone for it in layout.on_host(machine.host)}) > 1:
             raise FleetError(f"{machine.host} cannot lose power: not all of it is in one zone")
-    phases = workload.setdefault("phases", [{"name": "the run", "at_s": 0}])
-    load, faults = phases[-1].get("load", 1), []
+    faults = []
     for nth, (how, zone) in enumerate(zip(hows, cycle(zones)), 1):
-        strikes_s = workload["duration_s"] + STRIKES_AFTER_S
-        starts = {TRIALS[how]: -STRIKES_AFTER_S, "stays away": away_s / 3, "returns": away_s}
-        for what, after_s in starts.items():
-            name = f"{nth}: zone {zone} {what}"
-            phases.append({"name": name, "at_s": strikes_s + after_s, "load": load})
-        for at_s, begins in ((strikes_s, True), (strikes_s + away_s, False)):
-            faults.append({"zone": zone, "how": how, "at_s": at_s, "begins": begins})
-        workload["duration_s"] = strikes_s + 2 * away_s
+        times = add_absence(workload, f"{nth}: zone {zone}", TRIALS[how], away_s)
+        faults += [{"zone": zone, "how": how, **time} for time in times]
     return faults
+
+
+def add_phase(workload: Table, name: str, at_s: float) -> None:
+    phases = workload.setdefault("phases", [{"name": "the run", "at_s": 0}])
+    phases.append({"name": name, "at_s": at_s, "load": phases[-1].get("load", 1)})
+
+
+def add_absence(workload: Table, who: str, suffers: str, away_s: int) -> list[Table]:
+    """Appends its three phases. Gives the times at which it begins and ends."""
+    strikes_s = workload["duration_s"] + STRIKES_AFTER_S
+    starts = {suffers: -STRIKES_AFTER_S, "stays away": away_s / 3, "returns": away_s}
+    for what, after_s in starts.items():
+        add_phase(workload, f"{who} {what}", strikes_s + after_s)
+    workload["duration_s"] = strikes_s + 2 * away_s
+    return [{"at_s": strikes_s, "begins": True}, {"at_s": strikes_s + away_s, "begins": False}]
 
 
 class Cutter:

@@ -136,6 +136,23 @@ fn zones_are_killed_paused_and_cut_off_and_devices_poll_elsewhere() {
 }
 
 #[test]
+fn a_tenth_of_the_workers_is_killed_and_every_node_is_restarted_in_turn() {
+    let folder = tempfile::tempdir().unwrap();
+    let smoke = include_str!("../../../workloads/smoke.toml");
+    let plain = &smoke[..smoke.find("leaves_per_s").unwrap()];
+    fs::write(folder.path().join("workload.toml"), format!("prompt_s = 25\n{plain}")).unwrap();
+    let line =
+        "local workload.toml log+store:3 sync:2 sim:1 --steps=0.3x1 --away-s=5 --restart-s=6";
+    let line = format!("{line} --node-trials=tenth,roll --first-address={}.1", own_net());
+    let (printed, report) = fleet(folder.path(), &Vec::from_iter(line.split(' ')));
+    let is_reported = |phase: usize, what: &str| !report["headlines"][phase][what].is_null();
+    assert!((1..=2).any(|phase| is_reported(phase, "slowest_to_poll_again_ms")), "{printed}");
+    assert_eq!(report["usage"][5]["name"], "2: rolling restart of sync");
+    assert!(is_reported(4, "slowest_message_accepted_ms") && is_reported(5, "slowest_delivery_ms"));
+    assert_eq!(report["compared_percent"], 100.0);
+}
+
+#[test]
 fn a_zone_that_lost_power_rejoins_and_both_its_lives_are_reported() {
     let folder = tempfile::tempdir().unwrap();
     let smoke = include_str!("../../../workloads/smoke.toml");
