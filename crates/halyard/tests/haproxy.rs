@@ -236,11 +236,11 @@ async fn the_first_worker_back_from_an_outage_of_all_gets_only_its_own_users() -
     let stage = Stage::new().await?;
     let homes = try_join_all(stage.users.iter().map(|user| stage.worker_of(user, false))).await?;
     let user_of = |name| &stage.users[homes.iter().position(|home| home == name).unwrap()];
-    (0..2).try_for_each(|worker| stage.signal(worker, Signal::SIGSTOP))?;
+    (0..2).try_for_each(|worker| stage.signal(worker, Signal::SIGKILL))?;
     tokio::time::sleep(Duration::from_secs(3)).await;
     ensure!(stage.worker_of(user_of("sync-1"), false).await.is_err(), "no worker is up");
-    stage.signal(1, Signal::SIGKILL)?;
-    stage.signal(0, Signal::SIGCONT)?;
+    let [program, words @ ..] = &stage.workers[0].command[..] else { panic!("no command") };
+    let _restarted = Command::new(program).args(words).kill_on_drop(true).spawn()?;
     let is_down = async || stage.worker_of(user_of("sync-1"), false).await.is_err();
     timeout(PATIENCE, async { while is_down().await {} }).await?;
     assert!(stage.worker_of(user_of("sync-2"), false).await.is_err());

@@ -23,8 +23,11 @@ const ROUND: Duration = Duration::from_secs(1);
 /// A worker keeps its places for so long. A restart then changes no other worker's, and those who stand
 /// in for a zone are not also filling while they take its devices.
 const GONE_AFTER: Duration = Duration::from_secs(60);
-/// For so long a new leader takes nothing from a worker that it has yet to hear, unless a warm standby
-/// wants it. If most are still silent then, the whole cluster is starting, and it waits for nine in ten.
+/// A worker that has been silent for longer takes nothing, since it may have died with the giver.
+const HEARD_WITHIN: Duration = Duration::from_millis(1500);
+/// Once most workers are not ready, the first ones back must not get everybody's shards. So the others are
+/// awaited for this long, or until nine in ten are back. If most are still missing then, those that are
+/// starting or that this leader has never heard are awaited until they are gone.
 const AWAITED_FOR: Duration = Duration::from_secs(15);
 /// The first workers of a cluster join one by one. While each follows the last within this time, all is
 /// dealt afresh, so that each owns one range, and a balancer that serves a range needs few workers.
@@ -55,7 +58,8 @@ pub struct Dealer {
     now: Duration,
     next_round: Duration,
     founding_until: Duration,
-    awaits_the_unheard: bool,
+    were_most_missing: bool,
+    outage: Option<Outage>,
     /// When each was last heard to serve clients.
     served_at: BTreeMap<String, Duration>,
     /// Their last heartbeat said that they do not.
@@ -64,6 +68,13 @@ pub struct Dealer {
     reports: BTreeMap<String, Warmth>,
     /// What the last round found nothing to change in.
     settled: Option<(Arc<Deal>, Vec<Worker>)>,
+}
+
+/// See [`AWAITED_FOR`].
+#[derive(Clone, Copy)]
+struct Outage {
+    since: Duration,
+    is_long: bool,
 }
 
 impl Dealer {
@@ -121,22 +132,44 @@ impl Dealer {
         (holdings != before.holdings).then_some(holdings)
     }
 
+    fn note_outage(&mut self, ready: usize, listed: usize) {
+        let are_most_missing = 2 * ready < listed;
+        if !std::mem::replace(&mut self.were_most_missing, are_most_missing) && are_most_missing {
+            self.outage.get_or_insert(Outage { since: self.now, is_long: true });
+        }
+        self.outage.take_if(|Outage { since, is_long }| {
+            *is_long &= are_most_missing || self.now > *since + AWAITED_FOR;
+            let lasts = if *is_long { GONE_AFTER } else { AWAITED_FOR };
+            10 * ready >= 9 * listed || self.now >= *since + lasts
+        });
+    }
+
     /// Those in the map, and those that are only left in the deal.
     fn workers(&mut self, map: &ClusterMap, deal: &Deal) -> Vec<Worker> {
         let node = |name: &str| map.nodes.get(name).filter(|it| it.roles.contains(&Role::Sync));
         let listed = map.nodes.keys().filter(|name| node(name).is_some()).collect_vec();
-        self.awaits_the_unheard = match self.now < AWAITED_FOR {
-            true => 2 * self.served_at.len() < listed.len(),
-            false => self.awaits_the_unheard && 10 * self.served_at.len() < 9 * listed.len(),
+        let is_up = |this: &Self, name: &str| {
+            node(name).is_some_and(|it| it.live) && !this.starting.contains(name)
         };
+        let is_ready = |this: &Self, name: &str| {
+            is_up(this, name)
+                && this.served_at.get(name).is_some_and(|at| this.now <= *at + HEARD_WITHIN)
+        };
+        self.note_outage(listed.iter().filter(|name| is_ready(self, name)).count(), listed.len());
         let worker = |name: &String| {
-            let is_up = node(name).is_some_and(|it| it.live) && !self.starting.contains(name);
-            let state = match self.served_at.get(name).copied() {
-                _ if node(name).is_none() => State::Gone,
-                Some(_) if is_up => State::Ready,
-                at if self.now >= at.unwrap_or_default() + GONE_AFTER => State::Gone,
-                None if self.now < AWAITED_FOR || self.awaits_the_unheard => State::Awaited,
-                _ => State::Away,
+            let (is_up, served_at) = (is_up(self, name), self.served_at.get(name).copied());
+            let is_expected = served_at.is_none() || self.starting.contains(name);
+            let is_awaited =
+                self.outage.is_some_and(|it| is_expected || self.now < it.since + AWAITED_FOR);
+            let state = if is_ready(self, name) {
+                State::Ready
+            } else if node(name).is_none() || self.now >= served_at.unwrap_or_default() + GONE_AFTER
+            {
+                State::Gone
+            } else if is_up || is_awaited {
+                State::Awaited
+            } else {
+                State::Away
             };
             Worker {
                 name: name.clone(),

@@ -27,7 +27,7 @@ pub struct Worker {
 pub enum State {
     /// It serves clients.
     Ready,
-    /// A new leader has yet to hear that it does.
+    /// It may soon be heard to. It takes nothing, and only a warm standby takes from it.
     Awaited,
     /// It does not, but keeps its places.
     Away,

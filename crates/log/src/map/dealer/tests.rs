@@ -253,6 +253,23 @@ fn a_new_leader_changes_nothing_and_after_a_restart_of_everything_owners_keep_th
 }
 
 #[test]
+fn the_first_worker_back_from_an_outage_of_all_gets_the_others_shards_only_if_they_stay_away() {
+    let mut world = World::settled(3, 0);
+    let before = world.deal();
+    world.running.clear();
+    world.seconds(3);
+    for number in 0..3 {
+        world.kill(number);
+        world.step();
+    }
+    world.start(0);
+    world.seconds(10);
+    assert_eq!(world.of(0).owned, before.holding(&name(0)).owned);
+    world.seconds(5);
+    assert_eq!(world.of(0).owned, ShardSet::all());
+}
+
+#[test]
 fn a_slow_worker_is_relieved_at_once_as_far_as_its_standbys_may_own_more() {
     let mut world = World::settled(4, 0);
     let capped = |most_owned| Advice { most_owned, ..Advice::default() };
