@@ -34,8 +34,8 @@ cores of an overloaded machine, in turn. All 2,256 pushes came in each run, so t
 | One at a time | 23.3, 24.1, 17.6 | 35.7, 37.2, 30.4 |
 | 16 rooms at a time | 1.6, 0.3, 1.2 | 6.8, 3.3, 7.4 |
 
-It has not been played on many machines since. The cost is that one pusher can hold 16 of its gateway's 256 places, where it held one. A single room still goes
-at one event a turn, which is a [known issue](../../../docs/known-issues.md).
+It has not been played on many machines since. The cost is that one pusher can hold 16 of its gateway's 256 places, where it held one. A single room still went
+at one event a turn, [until its calls shared a fence](../../pushing-from-memory.md).
 
 Such a room also held up the pusher's others, since what came during a round waited for all of it. A round now ends after any turn at which another room is due,
 and the next carries its backlog on. Each event of a carried backlog is read again before its call. The stored cursor stays at the oldest backlog.

@@ -1,39 +1,23 @@
-//! One pusher's task: it reads the rooms that are due, pushes, and moves its cursor.
+//! One pusher's task: it takes what is due, has it chosen and sent, and moves its cursor.
 //!
-//! Each call to the gateway follows a fence, so that it heeds every removal, setting and logout. That
-//! takes tens of milliseconds, and only a room's own events have an order. So a round goes in turns,
-//! each of which pushes the next event of several rooms together.
+//! Only a room's own events have an order. So a round goes in turns, each of which pushes the next event
+//! of several rooms together.
 
-use std::{
-    collections::{HashSet, VecDeque},
-    convert::identity,
-    sync::Arc,
-    time::Duration,
-};
+use std::{collections::HashSet, sync::Arc, time::Duration};
 
-use futures::{FutureExt, future::try_join_all};
-use halyard_answer::Viewer;
-use halyard_model::{
-    Cursor, Epoch, Error, Frontier, Hint, Json, Membership, PartitionId, Position, Result, StateKey,
-};
-use halyard_protocol::{
-    At,
-    accounts::LoadAccounts,
-    history::{Entry, ReadEvent, ReadState, ReadTimeline},
-    push::{
-        AdvancePusher, Badge, DropPusher, NotePushFailing, PusherId, ReadPusher, ReadSurroundings,
-        ReadToPush, StoredPusher, Surroundings,
-    },
-};
-use halyard_rules::Effort;
-use ruma::OwnedRoomId;
-use serde_json::Value;
+use futures::future::try_join_all;
+use halyard_model::{Epoch, Error, Frontier, Hint, Membership, PartitionId, Position, Result};
+use halyard_protocol::push::{Badge, StoredPusher};
 use tokio::time::{Instant, sleep, timeout_at};
 
 use crate::{
-    badge::{PAUSE_AFTER_FAILURE, Shares},
-    judge::{self, Notification, Rules, Scene},
+    badge::{Counter, PAUSE_AFTER_FAILURE, Share},
+    choosing::{self, Backlog},
+    cursors::Progress,
+    judge::Notification,
+    reader::{Reader, Watched},
     registry::{Due, DueRooms, Span, Watcher},
+    sending::{LONGEST_RETRY_PAUSE, Sent, Turn},
     shared::{RETRY_PAUSE, Shared},
 };
 
@@ -41,20 +25,11 @@ const ROOMS_AT_ONCE: usize = 16;
 const EVENTS_A_PAGE: u32 = 20;
 /// In the pages of all those rooms together.
 const EVENTS_HELD: u32 = 64;
-/// A notification that has failed for so long is passed over, if its gateway takes mere counts.
-const GIVE_UP_AFTER: Duration = Duration::from_secs(24 * 3600);
 /// Receipts within this time share one notification of the lower counts.
 const RECOUNT_WITHIN: Duration = Duration::from_secs(3);
-/// How much a node that takes over may push again.
-const SAVE_PUSHED_WITHIN: Duration = Duration::from_secs(2);
-const SAVE_SILENT_WITHIN: Duration = Duration::from_secs(60);
-const LONGEST_RETRY_PAUSE: Duration = Duration::from_secs(600);
 
 struct Task<'a> {
-    shared: &'a Shared,
-    id: &'a PusherId,
-    watcher: &'a Arc<Watcher>,
-    since: Position,
+    reader: Reader<'a>,
     /// Of every position here. The task starts again in the next.
     epoch: Epoch,
     /// All up to here has been pushed.
@@ -63,16 +38,9 @@ struct Task<'a> {
     taken: Position,
     open: Vec<Backlog>,
     waiting: DueRooms,
-    /// Those that the user is in or invited to, or was after the cursor.
-    rooms: Vec<Arc<Watched>>,
-    /// The user's member events have not changed since.
-    memberships_since: Position,
-    /// Nor has their account.
-    account_since: Position,
-    /// The pusher, if it has been read since then.
-    stored: Option<StoredPusher>,
-    save_by: Option<Instant>,
-    shares: Shares,
+    /// In the order of their hints.
+    rooms: Vec<Room>,
+    counter: Counter,
     /// What the gateway was last told, as far as this task knows.
     told: Badge,
     /// When to see whether the counts have fallen below that.
@@ -81,40 +49,24 @@ struct Task<'a> {
     recount_pause: Duration,
 }
 
-struct Watched {
+struct Room {
     hint: Hint,
-    room: OwnedRoomId,
-    memberships: Vec<At<Option<Membership>>>,
+    watched: Arc<Watched>,
+    /// Its last commit that has been taken is no later.
+    changed: Position,
+    /// While the user is joined.
+    share: Option<Share>,
 }
 
-/// What is left of one span of a room.
-struct Backlog {
-    room: Arc<Watched>,
-    waiting: VecDeque<Notification>,
-    /// Where the next page begins, if there is one.
-    after: Option<Cursor>,
-    span: Span,
-    /// It is from an earlier round, so what is due no longer has all that came since it was read.
-    is_carried: bool,
-}
-
-/// Of one attempt to push.
-#[derive(PartialEq)]
-enum Outcome {
-    Taken,
-    /// It was withheld, or the gateway will never take it.
-    Dropped,
-    KeyRejected,
-    Failed,
-}
-
-pub async fn serve(shared: &Shared, id: &PusherId, watcher: &Arc<Watcher>) {
+pub async fn serve(shared: &Shared, watcher: &Arc<Watcher>) {
     loop {
-        match Task::run(shared, id, watcher).await {
+        let outcome = Task::run(shared, watcher).await;
+        watcher.set_resting(false);
+        match outcome {
             Ok(false) => return,
             Ok(true) => {}
             Err(error) => {
-                tracing::debug!(%error, user = %id.user, "a pusher goes back to its stored cursor");
+                tracing::debug!(%error, user = %watcher.id.user, "a pusher goes back to its cursor");
                 sleep(RETRY_PAUSE).await;
             }
         }
@@ -123,39 +75,12 @@ pub async fn serve(shared: &Shared, id: &PusherId, watcher: &Arc<Watcher>) {
 
 impl<'a> Task<'a> {
     /// Returns false if there is no such pusher, and true if it went while being served.
-    async fn run(shared: &'a Shared, id: &'a PusherId, watcher: &'a Arc<Watcher>) -> Result<bool> {
-        let place = shared.place_to_read(id.user.as_str()).await;
-        let log = shared.ctx.feed.fresh().await?;
-        let found = shared.ctx.cluster.read(&log, ReadPusher { id: id.clone() }).await?;
-        let Some(StoredPusher { pusher: stored, epoch, .. }) = found else { return Ok(false) };
-        drop(place);
-        let cursor = resume_at(stored.cursor, epoch, &log);
-        // From here on, no change of the user's rooms or account goes unnoted.
-        let noted =
-            shared.registry.lock().watch(watcher, HashSet::from([Hint::of(id.user.as_str())]));
-        let mut task = Self {
-            shared,
-            id,
-            watcher,
-            since: stored.since,
-            epoch: log.epoch,
-            cursor,
-            taken: cursor,
-            open: Vec::new(),
-            waiting: DueRooms::default(),
-            rooms: Vec::new(),
-            memberships_since: noted,
-            account_since: noted,
-            stored: None,
-            save_by: (epoch != Some(log.epoch)).then(Instant::now),
-            shares: Shares::default(),
-            told: Badge::default(),
-            recount_by: None,
-            recount_pause: RETRY_PAUSE,
+    async fn run(shared: &'a Shared, watcher: &'a Arc<Watcher>) -> Result<bool> {
+        let Some(mut task) = Box::pin(Self::start(shared, watcher)).await? else {
+            watcher.with_progress(|progress| *progress = None);
+            return Ok(false);
         };
-        let mut due = DueRooms::default();
-        task.load_rooms(&log, &log.map.partition_ids().collect(), &mut due).await?;
-        while task.round(&mut due).await? {
+        while task.round().await? {
             if task.cursor == task.taken {
                 task.rest().await;
             }
@@ -163,181 +88,227 @@ impl<'a> Task<'a> {
         Ok(true)
     }
 
-    /// Reads those of `partitions` again, and adds to `due` the rooms that were not watched before,
-    /// unless they have not changed since the cursor.
+    async fn start(shared: &'a Shared, watcher: &'a Arc<Watcher>) -> Result<Option<Self>> {
+        let mut reader = Reader::new(shared, watcher).await;
+        let log = shared.fence().await?;
+        let Some(target) = reader.first_target(&log).await? else { return Ok(None) };
+        let cursor = watcher.with_progress(|known| resume(known, &target.stored, &log));
+        if target.stored.epoch != Some(log.epoch) {
+            shared.has_progress.notify_one();
+        }
+        let mut task = Self {
+            reader,
+            epoch: log.epoch,
+            cursor,
+            taken: cursor,
+            open: Vec::new(),
+            waiting: DueRooms::default(),
+            rooms: Vec::new(),
+            counter: Counter::default(),
+            told: Badge::default(),
+            recount_by: None,
+            recount_pause: RETRY_PAUSE,
+        };
+        task.load_rooms(&log, &log.map.partition_ids().collect()).await?;
+        Ok(Some(task))
+    }
+
+    /// Reads those of `partitions` again. Returns the rooms that were not watched before, unless they
+    /// have not changed since the cursor.
     async fn load_rooms(
         &mut self,
         log: &Frontier,
         partitions: &HashSet<PartitionId>,
-        due: &mut DueRooms,
-    ) -> Result<()> {
-        let _place = self.shared.place_to_read(self.id.user.as_str()).await;
+    ) -> Result<Vec<Hint>> {
+        let Reader { shared, watcher, .. } = self.reader;
         // Since they were noted, a split may have moved some of their rooms.
-        let feed = &self.shared.ctx.feed;
-        let is_due = |id| feed.current().map.ancestry(id).any(|id| partitions.contains(&id));
-        let read = self.shared.ctx.worker.rooms_on(&self.id.user, |id| is_due(*id)).await?;
-        let known: HashSet<_> = self.rooms.iter().map(|it| it.room.clone()).collect();
-        self.rooms.retain(|it| !is_due(log.map.partition_of(it.room.as_str())));
-        self.rooms.extend(read.into_iter().map(|it| {
-            let hint = Hint::of(it.room.as_str());
-            Arc::new(Watched { hint, room: it.room, memberships: it.memberships })
-        }));
-        self.rooms.retain(|room| {
-            room.memberships.last().is_some_and(|last| {
-                matches!(last.value, Some(Membership::Join | Membership::Invite))
-                    || last.position > self.cursor
-            })
-        });
-        let is_joined = |room: &&Arc<Watched>| {
-            room.memberships.last().is_some_and(|last| last.value == Some(Membership::Join))
-        };
-        self.shares.set_rooms(self.rooms.iter().filter(is_joined).map(|it| &*it.room));
+        let is_due =
+            |id| shared.ctx.feed.current().map.ancestry(id).any(|id| partitions.contains(&id));
+        let (mut rooms, mut new) = (Vec::new(), HashSet::new());
+        for read in self.reader.rooms(log, is_due).await? {
+            let Some(last) = read.value.memberships.last() else { continue };
+            let is_joined = last.value == Some(Membership::Join);
+            if is_joined || last.value == Some(Membership::Invite) || last.position > self.cursor {
+                let (hint, watched) = (Hint::of(read.value.room.as_str()), Arc::new(read.value));
+                let known = self.find(hint, &watched);
+                new.extend(known.is_none().then(|| watched.room.clone()));
+                let share = is_joined.then(|| known.and_then(|it| it.share).unwrap_or_default());
+                let changed = known.map_or(Position(0), |it| it.changed);
+                rooms.push(Room { hint, watched, changed, share });
+            }
+        }
+        self.rooms.retain(|it| !is_due(log.map.partition_of(it.watched.room.as_str())));
+        self.rooms.extend(rooms);
+        self.rooms.sort_unstable_by_key(|it| it.hint);
+        self.rooms.shrink_to_fit();
         let hints = self.rooms.iter().map(|it| it.hint);
-        let watched = hints.chain([Hint::of(self.id.user.as_str())]).collect();
-        self.shared.registry.lock().watch(self.watcher, watched);
-        let mut new = Vec::from_iter(self.rooms.iter().filter(|it| !known.contains(&it.room)));
+        let hints = hints.chain([Hint::of(watcher.id.user.as_str())]).collect();
+        let unnoted = shared.registry.lock().watch(watcher, hints);
         if new.len() > 1 {
             // Only a read that follows the watching covers all that went unnoted.
-            let read = self.shared.ctx.worker.rooms_on(&self.id.user, |id| is_due(*id)).await?;
-            let quiet = read.iter().filter(|it| it.latest.position <= self.cursor);
-            let quiet: HashSet<_> = quiet.map(|it| &it.room).collect();
-            new.retain(|it| !quiet.contains(&it.room));
+            for read in self.reader.rooms(&unnoted, is_due).await? {
+                if read.position <= self.cursor {
+                    new.remove(&read.value.room);
+                }
+            }
         }
-        for room in new {
-            // This round ends before the watching began, so the next one reads it too.
-            due.add(room.hint, Span::ALL);
-            self.watcher.note(|due| due.rooms.add(room.hint, Span::ALL));
-        }
-        Ok(())
+        let new = Vec::from_iter(new.iter().map(|room| Hint::of(room.as_str())));
+        // This round ends before the watching began, so the next one reads them too.
+        new.iter().for_each(|room| watcher.note(|due| due.add_room(*room, Span::ALL)));
+        Ok(new)
     }
 
-    /// Returns false once the pusher is gone. `rooms` keeps what is due until it has been read.
-    async fn round(&mut self, rooms: &mut DueRooms) -> Result<bool> {
-        let (due, frontier) = self.shared.registry.lock().take(self.watcher);
-        if frontier.epoch != self.epoch {
+    fn alike(&self, hint: Hint) -> std::ops::Range<usize> {
+        let first = self.rooms.partition_point(|it| it.hint < hint);
+        first..first + self.rooms[first..].iter().take_while(|it| it.hint == hint).count()
+    }
+
+    fn find(&self, hint: Hint, room: &Watched) -> Option<&Room> {
+        self.rooms[self.alike(hint)].iter().find(|it| it.watched.room == room.room)
+    }
+
+    /// Returns false once the pusher is gone.
+    async fn round(&mut self) -> Result<bool> {
+        let (mut due, log) = self.reader.shared.registry.lock().take(self.reader.watcher);
+        if log.epoch != self.epoch {
             return Err(Error::unavailable("the log is in another epoch"));
         }
-        due.rooms.0.into_iter().for_each(|(room, span)| rooms.add(room, span));
-        let mut may_fall = due.account || !due.memberships.is_empty();
-        if due.account {
-            (self.account_since, self.stored) = (frontier.position, None);
-        }
+        self.reader.take_in(&due, &log);
         if !due.memberships.is_empty() {
-            self.memberships_since = frontier.position;
-            self.load_rooms(&frontier, &due.memberships, rooms).await?;
+            let new = Box::pin(self.load_rooms(&log, &due.memberships)).await?;
+            new.into_iter().for_each(|room| due.rooms.add(room, Span::ALL));
         }
-        if due.pusher && self.current().await?.is_none() {
+        if due.pusher && self.reader.target(&log).await?.is_none() {
             return Ok(false);
         }
-        let due_rooms = self.rooms.iter().filter(|it| rooms.0.contains_key(&it.hint));
-        due_rooms.for_each(|it| may_fall |= self.shares.note_change(&it.room));
+        let may_fall =
+            self.sift(due.rooms, &log).await || due.account || !due.memberships.is_empty();
         if may_fall && self.told.unread > 0 {
-            bring_forward(&mut self.recount_by, RECOUNT_WITHIN);
+            self.recount_by.get_or_insert_with(|| Instant::now() + RECOUNT_WITHIN);
         }
-        if self.taken < frontier.position {
-            for (room, Span { after, upto }) in rooms.0.drain() {
-                self.waiting.add(
-                    room,
-                    Span { after: after.max(self.taken), upto: upto.min(frontier.position) },
-                );
+        self.taken = self.taken.max(log.position);
+        let has_work = !self.open.is_empty() || !self.waiting.0.is_empty();
+        if !has_work {
+            self.advance(self.taken);
+        }
+        // Boxed, so that a pusher at rest holds little memory.
+        let is_recount_due = self.recount_by.is_some_and(|it| it <= Instant::now());
+        Ok((!has_work || Box::pin(self.push_rooms(&log)).await?)
+            && (!is_recount_due || Box::pin(self.lower_badge(&log)).await?))
+    }
+
+    /// Adds to `waiting` the spans that may hold a notification. Returns whether the counts may have fallen.
+    async fn sift(&mut self, due: DueRooms, log: &Frontier) -> bool {
+        if due.0.is_empty() {
+            return false;
+        }
+        let (user, mut may_fall) = (self.reader.user(), false);
+        let account = self.reader.account_in_memory(log).await;
+        for (hint, Span { after, upto }) in due.0 {
+            let whole = Span { after, upto: upto.min(log.position) };
+            let span = Span { after: after.max(self.taken), ..whole };
+            for place in self.alike(hint) {
+                let Room { watched, changed, share, .. } = &mut self.rooms[place];
+                *changed = span.upto;
+                let held = self.reader.room_in_memory(log, &watched.room).await;
+                may_fall |= share.as_mut().is_some_and(|it| it.note_change(held.as_ref(), whole));
+                let commits = held.as_ref().and_then(|it| it.commits(span.after, span.upto));
+                let is_silent = commits.zip(account.as_ref()).is_some_and(|(mut all, account)| {
+                    all.all(|it| choosing::is_silent(it, &watched.room, user, &account.settings))
+                });
+                if !is_silent && span.after < span.upto {
+                    self.waiting.add(hint, span);
+                }
             }
-            self.taken = frontier.position;
         }
-        Ok(self.push_rooms(&frontier).await? && self.lower_badge(&frontier).await?)
+        self.report(|progress| progress.judged = log.position);
+        may_fall
     }
 
     /// Takes turns until nothing is left, or another room is due and could join them.
     /// Returns false once the pusher is gone.
-    async fn push_rooms(&mut self, frontier: &Frontier) -> Result<bool> {
-        for backlog in &mut self.open {
-            let now = self.rooms.iter().find(|it| it.room == backlog.room.room);
-            (backlog.room, backlog.is_carried) = (now.unwrap_or(&backlog.room).clone(), true);
+    async fn push_rooms(&mut self, log: &Frontier) -> Result<bool> {
+        for place in 0..self.open.len() {
+            let Backlog { hint, room, .. } = &self.open[place];
+            self.open[place].room = self.find(*hint, room).map_or(room, |it| &it.watched).clone();
         }
         loop {
             self.open_waiting();
             if self.open.is_empty() {
-                self.cursor = self.taken;
+                self.advance(self.taken);
+                (self.open, self.waiting) = Default::default();
                 return Ok(true);
             }
-            let mut open = std::mem::take(&mut self.open);
-            let limit = (EVENTS_HELD / open.len() as u32).clamp(1, EVENTS_A_PAGE);
-            let reads = open.iter_mut().map(|it| self.refill(frontier, it, limit));
-            if try_join_all(reads).await?.contains(&true) {
-                bring_forward(&mut self.save_by, SAVE_SILENT_WITHIN);
-            }
-            self.open = open;
-            let turn = Vec::from_iter(self.open.iter_mut().filter_map(|it| it.waiting.pop_front()));
+            let limit = (EVENTS_HELD / self.open.len() as u32).clamp(1, EVENTS_A_PAGE);
+            try_join_all(self.open.iter_mut().map(|it| it.refill(&self.reader, log, limit)))
+                .await?;
+            let turn = Vec::from_iter(self.open.iter_mut().filter_map(Backlog::pop));
             if !turn.is_empty() {
-                let badge = self.badge(frontier).await?;
-                if !self.push(turn, badge).await? {
+                let badge = self.badge(log).await?;
+                if !self.send(turn, badge).await? {
                     return Ok(false);
                 }
+                self.report(|progress| progress.pushed = log.position);
             }
-            self.open.retain(|it| !it.waiting.is_empty() || it.after.is_some());
+            self.open.retain(|it| !it.is_done());
             let left = self.open.iter().map(|it| &it.span).chain(self.waiting.0.values());
             let Some(oldest) = left.map(|span| span.after).min() else { continue };
+            self.advance(oldest);
             let is_another_due = |due: &Due| {
                 !due.memberships.is_empty() || due.rooms.0.keys().any(|room| !self.is_open(*room))
             };
             let has_place = self.open.len() < ROOMS_AT_ONCE
                 && self.waiting.0.keys().all(|it| self.is_open(*it));
+            let Reader { shared, watcher, .. } = self.reader;
             if has_place
                 && oldest < self.taken
-                && self.shared.registry.lock().may_be_due(self.watcher, frontier, is_another_due)
+                && shared.registry.lock().may_be_due(watcher, log, is_another_due)
             {
-                self.cursor = oldest;
-                if self.save_by.is_some_and(|deadline| deadline <= Instant::now()) {
-                    self.save().await;
-                }
                 return Ok(true);
             }
         }
     }
 
     fn is_open(&self, room: Hint) -> bool {
-        self.open.iter().any(|it| it.room.hint == room)
+        self.open.iter().any(|it| it.hint == room)
     }
 
-    /// Rooms that have one hint share a span, and so are opened together.
+    /// The oldest first. Rooms that have one hint share a span, and so are opened together.
     fn open_waiting(&mut self) {
-        if self.open.len() >= ROOMS_AT_ONCE || self.waiting.0.keys().all(|it| self.is_open(*it)) {
-            return;
-        }
-        let (mut opened, mut watched) = (DueRooms::default(), DueRooms::default());
-        for room in &self.rooms {
-            let Some(&span) = self.waiting.0.get(&room.hint) else { continue };
-            let has_place = self.open.len() < ROOMS_AT_ONCE && !self.is_open(room.hint);
-            if has_place || opened.0.contains_key(&room.hint) {
-                opened.add(room.hint, span);
-                let (room, after) = (room.clone(), Some(Cursor::end_of(span.after)));
-                self.open.push(Backlog {
-                    room,
-                    waiting: VecDeque::new(),
-                    after,
-                    span,
-                    is_carried: false,
-                });
-            } else {
-                watched.add(room.hint, span);
+        while self.open.len() < ROOMS_AT_ONCE
+            && let closed = self.waiting.0.iter().filter(|it| !self.is_open(*it.0))
+            && let Some((&hint, &span)) = closed.min_by_key(|it| it.1.after)
+        {
+            self.waiting.0.remove(&hint);
+            for room in &self.rooms[self.alike(hint)] {
+                let quiet_upto = if room.changed <= span.upto { self.taken } else { span.upto };
+                self.open.push(Backlog::new(hint, room.watched.clone(), span, quiet_upto));
             }
         }
-        self.waiting = watched;
     }
 
-    async fn badge(&mut self, frontier: &Frontier) -> Result<Option<Badge>> {
-        let rules = self.rules(frontier).await?;
-        Ok(self.shares.sum(self.shared, frontier, &self.id.user, &rules).await)
+    async fn badge(&mut self, log: &Frontier) -> Result<Option<Badge>> {
+        let shares =
+            self.rooms.iter_mut().filter_map(|it| Some((&*it.watched.room, it.share.as_mut()?)));
+        self.counter.sum(&self.reader, log, shares.collect()).await
     }
 
-    /// Tells the gateway of counts that have fallen, when it is time to. Returns false once the pusher is gone.
-    async fn lower_badge(&mut self, frontier: &Frontier) -> Result<bool> {
-        if self.recount_by.take_if(|deadline| *deadline <= Instant::now()).is_none() {
-            return Ok(true);
+    /// Returns false once the pusher is gone.
+    async fn send(&mut self, turn: Vec<Notification>, badge: Option<Badge>) -> Result<bool> {
+        let sent = Turn { reader: &self.reader, badge }.send(turn).await?;
+        if sent == Sent::Told {
+            self.told = badge.unwrap_or(self.told);
+            self.reader.watcher.set_badge(self.told.unread > 0);
         }
-        let badge = self.badge(frontier).await?;
+        Ok(sent != Sent::PusherIsGone)
+    }
+
+    /// Tells the gateway of counts that have fallen. Returns false once the pusher is gone.
+    async fn lower_badge(&mut self, log: &Frontier) -> Result<bool> {
+        let badge = self.badge(log).await?;
         let is_lower = |told: Badge| badge.map(|it| it.unread < told.unread);
         if is_lower(self.told) == Some(true)
-            && !self.push(vec![Notification::of_counts()], badge).await?
+            && !self.send(vec![Notification::of_counts()], badge).await?
         {
             return Ok(false);
         }
@@ -350,359 +321,39 @@ impl<'a> Task<'a> {
         Ok(true)
     }
 
-    /// Waits until something is due, and stores the cursor when it is time to.
-    async fn rest(&mut self) {
-        while let Some(deadline) = self.save_by.into_iter().chain(self.recount_by).min() {
-            if Instant::now() < deadline
-                && timeout_at(deadline, self.watcher.wake.notified()).await.is_ok()
-                || self.save_by != Some(deadline)
-            {
-                return;
-            }
-            self.save().await;
+    /// Waits until something is due.
+    async fn rest(&self) {
+        self.reader.watcher.set_resting(true);
+        let woken = self.reader.watcher.wake.notified();
+        match self.recount_by {
+            Some(deadline) => drop(timeout_at(deadline, woken).await),
+            None => woken.await,
         }
-        self.watcher.wake.notified().await;
     }
 
-    async fn save(&mut self) {
-        let Self { since, cursor, epoch, .. } = *self;
-        let advance = AdvancePusher { id: self.id.clone(), since, cursor, epoch };
-        let failed = self.shared.ctx.cluster.write(advance).await.is_err();
-        self.save_by = failed.then(|| Instant::now() + SAVE_PUSHED_WITHIN);
+    fn advance(&mut self, cursor: Position) {
+        self.cursor = cursor;
+        self.report(|progress| progress.cursor = progress.cursor.max(cursor));
     }
 
-    async fn rules(&self, frontier: &Frontier) -> Result<Arc<Rules>> {
-        self.rules_since(frontier, self.account_since).await
-    }
-
-    async fn rules_since(&self, frontier: &Frontier, since: Position) -> Result<Arc<Rules>> {
-        let user = &self.id.user;
-        let account = LoadAccounts { users: vec![user.clone()] };
-        let rules = self.shared.recall.read((frontier, since), user.as_str(), account, |found| {
-            let settings = found.into_iter().flatten().flat_map(|account| account.settings);
-            Rules::new(user, &Vec::from_iter(settings))
+    fn report(&self, change: impl FnOnce(&mut Progress)) {
+        let is_unsaved = self.reader.watcher.with_progress(|progress| {
+            progress.as_mut().is_some_and(|it| (change(it), it.has_news()).1)
         });
-        rules.await
-    }
-
-    /// The pusher as it is now, unless it has been deleted.
-    async fn current(&self) -> Result<Option<StoredPusher>> {
-        let stored = self.shared.ctx.read(ReadPusher { id: self.id.clone() }).await?;
-        Ok(stored.filter(|stored| stored.pusher.since == self.since))
-    }
-
-    /// Reads and judges the room's next page, unless some of the last still wait. Returns whether an
-    /// event was judged.
-    async fn refill(&self, frontier: &Frontier, backlog: &mut Backlog, limit: u32) -> Result<bool> {
-        let Backlog { room, waiting, after: next, span, .. } = backlog;
-        let Some(after) = next.take_if(|_| waiting.is_empty()) else { return Ok(false) };
-        let (Watched { room, memberships, .. }, upto) = (&**room, span.upto);
-        let (shared, user) = (self.shared, &self.id.user);
-        let recall = &shared.recall;
-        let place = shared.place_to_read(room.as_str()).await;
-        let viewer = Viewer { user, memberships }.upto(frontier.position);
-        let at = self.memberships_since;
-        let own_member = || {
-            let query = ReadState {
-                room: room.clone(),
-                at,
-                non_members: false,
-                members: false,
-                keys: vec![StateKey::member(user)],
-                deleted: false,
-            };
-            recall.read((frontier, at), room.as_str(), query, |state| state.events)
-        };
-
-        let mut events = Vec::new();
-        let joined = stay_after(viewer, after.position).map(Cursor::start_of);
-        let before = Cursor::end_of(upto);
-        if let Some(after) = joined.map(|it| it.max(after)).filter(|after| *after < before) {
-            let query = ReadToPush(ReadTimeline {
-                room: room.clone(),
-                after,
-                before,
-                backwards: false,
-                limit,
-            });
-            let (page, around) =
-                &*recall.read((frontier, upto), room.as_str(), query, identity).await?;
-            *next = page.entries.last().filter(|_| page.more).map(|last| last.cursor);
-            let is_theirs = |entry: &Entry| {
-                viewer.membership_at(entry.cursor.position) == Some(Membership::Join)
-                    && viewer.can_see(entry)
-            };
-            for (entry, around) in page.entries.iter().zip(around) {
-                if !entry.event.backfill && is_theirs(entry) {
-                    events.push((entry.event.event.clone(), around.clone()));
-                }
-                for event in entry.event.event.late_messages() {
-                    let late = shared.ctx.read(ReadEvent { room: room.clone(), event }).await?;
-                    let Some(late) = late.filter(is_theirs) else { continue };
-                    let (at, sender) = (entry.cursor.position, late.event.event.sender.clone());
-                    let query = ReadSurroundings { room: room.clone(), at, sender };
-                    let around = recall.read((frontier, upto), room.as_str(), query, identity);
-                    events.push((late.event.event, Arc::unwrap_or_clone(around.await?)));
-                }
-            }
+        if is_unsaved {
+            self.reader.shared.has_progress.notify_one();
         }
-        let invite = viewer.memberships.last().filter(|last| {
-            last.value == Some(Membership::Invite)
-                && span.after < last.position
-                && last.position <= upto
-        });
-        if let Some(invite) = invite.filter(|_| next.is_none()) {
-            for event in own_member().await?.iter() {
-                let (at, sender) = (invite.position, event.sender.clone());
-                let query = ReadSurroundings { room: room.clone(), at, sender };
-                let around = recall.read((frontier, upto), room.as_str(), query, identity).await?;
-                events.push((event.clone(), Arc::unwrap_or_clone(around)));
-            }
-        }
-        events.retain(|(event, _)| {
-            event.sender != *user && event.unsigned.redacted_because.is_none()
-        });
-        if events.is_empty() {
-            return Ok(false);
-        }
-
-        let (rules, own) = futures::try_join!(self.rules(frontier), own_member())?;
-        let scenes = events.into_iter().map(|(event, Surroundings { joined, state })| Scene {
-            event,
-            user: user.clone(),
-            room: room.clone(),
-            joined,
-            rules: rules.clone(),
-            state: own.iter().chain(&state).cloned().collect(),
-        });
-        let scenes: Arc<[Scene]> = scenes.collect();
-        drop(place);
-        *waiting = self.judge(scenes).await.into();
-        Ok(true)
-    }
-
-    async fn judge(&self, scenes: Arc<[Scene]>) -> Vec<Notification> {
-        let (shared, user) = (self.shared, &self.id.user);
-        let ways =
-            [(&shared.judging, Effort::quick()), (&shared.judging_slowly, Effort::unlimited())];
-        for (places, effort) in ways {
-            let (place, scenes) = (places.take(user.clone()).await, scenes.clone());
-            let judge = move || (judge::notifications(&scenes, &effort), drop(place)).0;
-            if let Ok(Some(notifications)) = tokio::task::spawn_blocking(judge).await {
-                return notifications;
-            }
-        }
-        Vec::new()
-    }
-
-    /// Tries until each is taken, refused or given up on: all together, but one that has failed
-    /// alone. No two are of one room. Returns false once the pusher is gone.
-    async fn push(&mut self, mut left: Vec<Notification>, badge: Option<Badge>) -> Result<bool> {
-        let mut last_pause: Option<Duration> = None;
-        while !left.is_empty() {
-            let tried = left.split_off(if last_pause.is_some() { left.len() - 1 } else { 0 });
-            let attempts = try_join_all(tried.iter().map(|it| self.attempt(it, badge))).await?;
-            let (untried, mut failing_for, mut is_taken) = (left.len(), Duration::ZERO, false);
-            let (mut rejected, mut is_told) = (None, false);
-            for (notification, attempt) in tried.into_iter().zip(attempts) {
-                let Some((stored, outcome)) = attempt else { return Ok(false) };
-                failing_for = stored.failing_for;
-                is_taken |= outcome == Outcome::Taken;
-                // Counts that the gateway refuses are not offered again.
-                if outcome == Outcome::Dropped && notification.about.is_none() && !stored.is_locked
-                {
-                    is_told = true;
-                }
-                if outcome == Outcome::KeyRejected {
-                    rejected = Some(stored.pusher.clone());
-                }
-                // Counts alone must not hold up the events behind them.
-                if notification.about.is_some()
-                    && matches!(outcome, Outcome::KeyRejected | Outcome::Failed)
-                {
-                    let is_at_fault = failing_for >= GIVE_UP_AFTER
-                        && last_pause.is_some()
-                        && !self.fails(&Notification::of_counts(), badge).await?;
-                    if is_at_fault {
-                        // The gateway may have returned only just now.
-                        self.fails(&notification, badge).await?;
-                        is_taken = true;
-                    } else {
-                        left.push(notification);
-                    }
-                }
-                self.stored = Some(stored);
-            }
-            if let Some(rejected) = rejected {
-                // If it has been set again meanwhile, it stays and is tried again.
-                self.shared.ctx.cluster.write(DropPusher { id: self.id.clone(), rejected }).await?;
-            }
-            if is_taken || is_told {
-                self.told = badge.unwrap_or(self.told);
-                self.watcher.set_badge(self.told.unread > 0);
-            }
-            if is_taken && !std::mem::take(&mut failing_for).is_zero() {
-                self.note_failing(Duration::ZERO).await;
-            }
-            let pause = last_pause.map_or(RETRY_PAUSE, |last| LONGEST_RETRY_PAUSE.min(last * 2));
-            last_pause = (left.len() > untried).then_some(pause);
-            if last_pause.is_some() {
-                tokio::select! {
-                    () = wait_to_retry(pause) => {}
-                    () = self.until_replaced() => (last_pause, self.stored) = (None, None),
-                }
-                if last_pause == Some(LONGEST_RETRY_PAUSE) {
-                    self.note_failing(failing_for + pause).await;
-                }
-            }
-        }
-        bring_forward(&mut self.save_by, SAVE_PUSHED_WITHIN);
-        Ok(true)
-    }
-
-    async fn fails(&self, notification: &Notification, badge: Option<Badge>) -> Result<bool> {
-        Ok(self.attempt(notification, badge).await?.is_none_or(|it| it.1 == Outcome::Failed))
-    }
-
-    /// Or deleted, since the last attempt.
-    async fn until_replaced(&self) {
-        let version = |it: &StoredPusher| (it.pusher.set_ts, it.pusher.settings.clone());
-        loop {
-            self.watcher.changed.notified().await;
-            if self.current().await.ok().flatten().as_ref().map(version)
-                != self.stored.as_ref().map(version)
-            {
-                return;
-            }
-        }
-    }
-
-    /// Also returns the pusher as it was just before. `None` if that is gone.
-    async fn attempt(
-        &self,
-        notification: &Notification,
-        badge: Option<Badge>,
-    ) -> Result<Option<(StoredPusher, Outcome)>> {
-        let (ctx, sending) = (&self.shared.ctx, &self.shared.sending);
-        let (mut awaited, mut revised) = (None, None);
-        loop {
-            let notification = revised.as_ref().unwrap_or(notification);
-            // Nothing waits between this and the call, so it heeds all that was acknowledged.
-            let (Some(stored), is_gone, changed) = self.look_again(notification).await? else {
-                return Ok(None);
-            };
-            let mut is_withheld = stored.is_locked || is_gone;
-            if let Some(scene) = changed {
-                match self.judge([scene].into()).await.pop() {
-                    None => is_withheld = true,
-                    judged => {
-                        revised = judged;
-                        continue;
-                    }
-                }
-            }
-            if is_withheld {
-                count("withheld");
-                return Ok(Some((stored, Outcome::Dropped)));
-            }
-            let settings: Value = stored.pusher.settings.parse().unwrap_or_default();
-            let url = settings["data"]["url"].as_str().unwrap_or_default();
-            let Some(place) = awaited.take().or_else(|| sending.take(url.into()).now_or_never())
-            else {
-                awaited = Some(sending.take(url.into()).await);
-                continue;
-            };
-            let body = Json::of(&notification.body(&settings, stored.pusher.set_ts, badge));
-            let answer = ctx.peers.notify_gateway(url, &body).await;
-            drop(place);
-            count(if answer.is_ok() { "sent" } else { "failed" });
-            let outcome = match answer {
-                Ok(answer) => {
-                    let answer: Value = serde_json::from_slice(&answer).unwrap_or_default();
-                    let mut rejected = answer["rejected"].as_array().into_iter().flatten();
-                    let is_rejected = rejected.any(|key| *key == self.id.key);
-                    if is_rejected { Outcome::KeyRejected } else { Outcome::Taken }
-                }
-                Err(Error::Refused { status: 400 | 413, .. }) => Outcome::Dropped,
-                Err(error) => {
-                    tracing::debug!(%error, user = %self.id.user, "a push failed");
-                    Outcome::Failed
-                }
-            };
-            return Ok(Some((stored, outcome)));
-        }
-    }
-
-    /// If this is lost, giving up comes a little later, or the next success makes up for it.
-    async fn note_failing(&mut self, failing_for: Duration) {
-        self.stored = None;
-        let note = NotePushFailing { id: self.id.clone(), since: self.since, failing_for };
-        _ = self.shared.ctx.cluster.write(note).await;
-    }
-
-    /// The pusher as it is now, whether the event is gone, and its scene if the rules have changed. Each is read
-    /// only if a record has named the account, or the room, since this round began.
-    async fn look_again(
-        &self,
-        Notification { about, .. }: &Notification,
-    ) -> Result<(Option<StoredPusher>, bool, Option<Scene>)> {
-        let fence = self.shared.ctx.feed.fresh().await?;
-        // The same batch of records has woken the registry.
-        tokio::task::yield_now().await;
-        let is_its =
-            |backlog: &&Backlog| about.as_ref().is_some_and(|it| it.room == backlog.room.room);
-        let is_carried = self.open.iter().filter(is_its).any(|it| it.is_carried);
-        let is_due = |what: &dyn Fn(&Due) -> bool| {
-            is_carried || self.shared.registry.lock().may_be_due(self.watcher, &fence, what)
-        };
-        let is_account_due = is_due(&|due| due.account);
-        let in_due_room = about
-            .as_ref()
-            .filter(|it| is_due(&|due| due.rooms.0.contains_key(&Hint::of(it.room.as_str()))));
-        let known = self.stored.clone().filter(|_| !is_account_due);
-        let stored = async { if known.is_some() { Ok(known) } else { self.current().await } };
-        let changed = async {
-            let Some(scene) = about.as_ref().filter(|_| is_account_due) else { return Ok(None) };
-            let rules = self.rules_since(&fence, fence.position).await?;
-            Ok((!rules.judge_as(&scene.rules)).then(|| Scene { rules, ..scene.clone() }))
-        };
-        futures::try_join!(stored, self.is_gone(in_due_room), changed)
-    }
-
-    /// Whether it has been redacted or purged.
-    async fn is_gone(&self, about: Option<&Scene>) -> Result<bool> {
-        let Some(Scene { room, event, .. }) = about else { return Ok(false) };
-        let query = ReadEvent { room: room.clone(), event: event.id.clone() };
-        let now = self.shared.ctx.read(query).await?.map(|entry| entry.event.event);
-        Ok(now.is_none_or(|now| {
-            now.unsigned.redacted_because.is_some() || now.is_blank() && !event.is_blank()
-        }))
     }
 }
 
-async fn wait_to_retry(pause: Duration) {
-    fail::fail_point!("push.pause", |_| ());
-    sleep(pause).await;
-}
-
-fn bring_forward(deadline: &mut Option<Instant>, within: Duration) {
-    *deadline = deadline.iter().copied().chain([Instant::now() + within]).min();
-}
-
-fn count(outcome: &'static str) {
-    metrics::counter!("halyard_pushes_total", "outcome" => outcome).increment(1);
-}
-
-/// A new epoch gives out again the positions after its start, which a cursor may have passed.
-fn resume_at(cursor: Position, epoch: Option<Epoch>, log: &Frontier) -> Position {
-    let is_of_another = epoch.is_some_and(|epoch| epoch != log.epoch);
-    cursor.min(if is_of_another { log.inherited } else { log.position })
-}
-
-/// The first position from `from` on at which the user is joined.
-fn stay_after(viewer: Viewer, from: Position) -> Option<Position> {
-    let changes = viewer.memberships;
-    let current = changes.partition_point(|change| change.position <= from).saturating_sub(1);
-    let join = changes[current..].iter().find(|change| change.value == Some(Membership::Join))?;
-    Some(join.position.max(from))
+/// Returns where to carry on: at the stored cursor, or where this node had got to.
+fn resume(known: &mut Option<Progress>, stored: &StoredPusher, log: &Frontier) -> Position {
+    let (since, is_of_this_epoch) = (stored.pusher.since, stored.epoch == Some(log.epoch));
+    // A new epoch gives out again the positions after its start, which a cursor may have passed.
+    let end = if is_of_this_epoch || stored.epoch.is_none() { log.position } else { log.inherited };
+    let cursor = stored.pusher.cursor.min(end);
+    known.take_if(|it| (it.since, it.epoch) != (since, log.epoch));
+    let progress = known.get_or_insert(Progress::new(since, log.epoch, cursor, is_of_this_epoch));
+    progress.cursor = progress.cursor.max(cursor).min(log.position);
+    progress.cursor
 }

@@ -1,5 +1,4 @@
-//! Remembers what the stores said, so that a room's pushers share one read of each message, and a
-//! user's rules are read once for each change.
+//! Remembers what the stores said, so that a room's pushers share one read of each message.
 
 use std::{any::Any, sync::Arc};
 
@@ -10,8 +9,9 @@ use halyard_protocol::Query;
 use quick_cache::{Weighter, sync::Cache};
 
 const MOST_BYTES: u64 = 64 << 20;
-/// Added to each entry's weight. It covers the default rules, which no reply holds.
-const BYTES_BESIDES: u64 = 8 << 10;
+/// Added to each entry's weight.
+const BYTES_BESIDES: u64 = 1 << 10;
+const TYPICAL_BYTES: u64 = 8 << 10;
 
 type Key = (Epoch, Position, Vec<u8>);
 type Held = (Arc<dyn Any + Send + Sync>, u64);
@@ -32,7 +32,7 @@ pub struct Recall {
 
 impl Recall {
     pub fn new(cluster: Cluster) -> Self {
-        let entries = (MOST_BYTES / BYTES_BESIDES) as usize;
+        let entries = (MOST_BYTES / TYPICAL_BYTES) as usize;
         Self { cluster, held: Cache::with_weighter(entries, MOST_BYTES, ByBytes) }
     }
 

@@ -2,17 +2,17 @@
 
 use std::{
     collections::{HashMap, HashSet},
-    sync::{
-        Arc,
-        atomic::{AtomicBool, Ordering::SeqCst},
-    },
+    sync::Arc,
 };
 
 use halyard_cluster::Update;
 use halyard_model::{Frontier, Hint, PartitionId, Position, Record};
 use halyard_protocol::push::PusherId;
 use parking_lot::Mutex;
+use rustc_hash::FxHashMap;
 use tokio::sync::Notify;
+
+use crate::cursors::Progress;
 
 /// What may have changed since a pusher's last round.
 #[derive(Default)]
@@ -22,6 +22,19 @@ pub struct Due {
     /// Where the user's own have.
     pub memberships: HashSet<PartitionId>,
     pub rooms: DueRooms,
+    /// The position before the first record that may have to be pushed.
+    after: Option<Position>,
+}
+
+impl Due {
+    pub fn add_room(&mut self, room: Hint, span: Span) {
+        self.rooms.add(room, span);
+        self.owe(span.after);
+    }
+
+    fn owe(&mut self, after: Position) {
+        self.after = Some(self.after.map_or(after, |earlier| earlier.min(after)));
+    }
 }
 
 /// It holds all of a room's commits that are due. Pushers who are level have the same, whatever
@@ -37,7 +50,7 @@ impl Span {
 }
 
 #[derive(Default)]
-pub struct DueRooms(pub HashMap<Hint, Span>);
+pub struct DueRooms(pub FxHashMap<Hint, Span>);
 
 impl DueRooms {
     pub fn add(&mut self, room: Hint, Span { after, upto }: Span) {
@@ -46,55 +59,98 @@ impl DueRooms {
     }
 }
 
-#[derive(Default)]
 pub struct Watcher {
-    /// Changed only under the registry's lock, so that it is whole up to the registry's frontier.
-    due: Mutex<Due>,
+    pub id: PusherId,
+    state: Mutex<State>,
     hints: Mutex<HashSet<Hint>>,
     pub wake: Notify,
     /// Only for a change of the pusher itself.
     pub changed: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    /// It is whole up to the registry's frontier, since records are noted under the registry's lock.
+    due: Due,
+    /// Once the stored cursor has been read.
+    progress: Option<Progress>,
+    /// Its task has dealt with all but `due`.
+    is_resting: bool,
     /// Its gateway shows a count, which a change of settings may lower.
-    has_badge: AtomicBool,
+    has_badge: bool,
+}
+
+impl State {
+    /// A pusher for which nothing is due keeps up with the log without waking.
+    fn keep_up(&mut self, noted: &Frontier) {
+        let Self { due, progress, is_resting, .. } = self;
+        if let Some(progress) =
+            progress.as_mut().filter(|it| *is_resting && it.epoch == noted.epoch)
+        {
+            let reached = due.after.map_or(noted.position, |after| after.min(noted.position));
+            progress.cursor = progress.cursor.max(reached);
+        }
+    }
 }
 
 impl Watcher {
     pub fn note(&self, change: impl FnOnce(&mut Due)) {
-        change(&mut self.due.lock());
+        change(&mut self.state.lock().due);
         self.wake.notify_one();
     }
 
     /// Without a badge it matters only once a room is due.
     fn note_account(&self) {
-        self.due.lock().account = true;
-        if self.has_badge.load(SeqCst) {
+        let mut state = self.state.lock();
+        state.due.account = true;
+        if state.has_badge {
             self.wake.notify_one();
         }
     }
 
     pub fn set_badge(&self, has_badge: bool) {
-        self.has_badge.store(has_badge, SeqCst);
-        if has_badge && self.due.lock().account {
+        let mut state = self.state.lock();
+        state.has_badge = has_badge;
+        if has_badge && state.due.account {
             self.wake.notify_one();
         }
+    }
+
+    pub fn set_resting(&self, is_resting: bool) {
+        self.state.lock().is_resting = is_resting;
+    }
+
+    pub fn with_progress<T>(&self, change: impl FnOnce(&mut Option<Progress>) -> T) -> T {
+        change(&mut self.state.lock().progress)
+    }
+
+    /// The registry must have reached `noted`.
+    pub fn progress(&self, noted: &Frontier) -> Option<Progress> {
+        let mut state = self.state.lock();
+        state.keep_up(noted);
+        state.progress
     }
 }
 
 pub struct Registry {
     /// How far the records have been noted.
-    frontier: Arc<Frontier>,
+    pub frontier: Arc<Frontier>,
     pub watchers: HashMap<PusherId, Arc<Watcher>>,
+    /// Those that it has ceased to serve, and whose cursors may have yet to be stored.
+    pub departed: Vec<Arc<Watcher>>,
     /// By their users and their rooms.
-    by_hint: HashMap<Hint, Vec<Arc<Watcher>>>,
+    by_hint: FxHashMap<Hint, Vec<Arc<Watcher>>>,
 }
 
 impl Registry {
     pub fn new(frontier: Arc<Frontier>) -> Self {
-        Self { frontier, watchers: HashMap::new(), by_hint: HashMap::new() }
+        let (watchers, departed, by_hint) = Default::default();
+        Self { frontier, watchers, departed, by_hint }
     }
 
     pub fn add(&mut self, id: &PusherId) -> Arc<Watcher> {
-        let watcher = Arc::<Watcher>::default();
+        let (state, hints, wake, changed) = Default::default();
+        let watcher = Arc::new(Watcher { id: id.clone(), state, hints, wake, changed });
         self.watchers.insert(id.clone(), watcher.clone());
         watcher
     }
@@ -105,16 +161,19 @@ impl Registry {
         watcher.changed.notify_one();
     }
 
-    pub fn remove(&mut self, id: &PusherId, watcher: &Arc<Watcher>) {
+    pub fn remove(&mut self, watcher: &Arc<Watcher>) {
+        watcher.progress(&self.frontier);
+        watcher.set_resting(false);
         self.watch(watcher, HashSet::new());
         // Its slot may have gone and come back, with another task.
-        if self.watchers.get(id).is_some_and(|current| Arc::ptr_eq(current, watcher)) {
-            self.watchers.remove(id);
+        if self.watchers.get(&watcher.id).is_some_and(|current| Arc::ptr_eq(current, watcher)) {
+            self.watchers.remove(&watcher.id);
         }
+        self.departed.push(watcher.clone());
     }
 
-    /// Returns the position up to which the new hints' records went unnoted.
-    pub fn watch(&mut self, watcher: &Arc<Watcher>, hints: HashSet<Hint>) -> Position {
+    /// Returns the frontier up to which the new hints' records went unnoted.
+    pub fn watch(&mut self, watcher: &Arc<Watcher>, hints: HashSet<Hint>) -> Arc<Frontier> {
         let mut known = watcher.hints.lock();
         for gone in known.difference(&hints) {
             let others = self.by_hint.entry(*gone).or_default();
@@ -127,12 +186,15 @@ impl Registry {
             self.by_hint.entry(*new).or_default().push(watcher.clone());
         }
         *known = hints;
-        self.frontier.position
+        self.frontier.clone()
     }
 
-    /// All that is due up to the frontier.
+    /// All that is due up to the frontier. The pusher's rest is over.
     pub fn take(&self, watcher: &Watcher) -> (Due, Arc<Frontier>) {
-        (std::mem::take(&mut watcher.due.lock()), self.frontier.clone())
+        let mut state = watcher.state.lock();
+        state.keep_up(&self.frontier);
+        state.is_resting = false;
+        (std::mem::take(&mut state.due), self.frontier.clone())
     }
 
     /// Up to `fence`.
@@ -144,7 +206,7 @@ impl Registry {
     ) -> bool {
         let is_level =
             self.frontier.epoch == fence.epoch && self.frontier.position >= fence.position;
-        !is_level || what(&watcher.due.lock())
+        !is_level || what(&watcher.state.lock().due)
     }
 
     pub fn take_in(&mut self, update: Update) {
@@ -153,10 +215,10 @@ impl Registry {
             Update::Restart(frontier) => {
                 for watcher in self.watchers.values() {
                     let rooms = watcher.hints.lock().iter().map(|it| (*it, Span::ALL)).collect();
-                    let rooms = DueRooms(rooms);
+                    let (rooms, after) = (DueRooms(rooms), Some(Span::ALL.after));
                     watcher.note(|due| {
                         let memberships = frontier.map.partition_ids().collect();
-                        *due = Due { pusher: true, account: true, memberships, rooms }
+                        *due = Due { pusher: true, account: true, memberships, rooms, after }
                     });
                 }
                 return self.frontier = frontier;
@@ -173,25 +235,35 @@ impl Registry {
                 continue;
             };
             let span = Span { after: upto.previous(), upto };
-            watching(room).for_each(|it| it.note(|due| due.rooms.add(room, span)));
-            named.for_each(|it| it.note(|due| _ = due.memberships.insert(record.partition)));
+            watching(room).for_each(|it| it.note(|due| due.add_room(room, span)));
+            for watcher in named {
+                watcher.note(|due| {
+                    due.memberships.insert(record.partition);
+                    due.owe(span.after);
+                });
+            }
         }
         self.frontier = batch.frontier_after;
     }
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use halyard_cluster::Batch;
     use halyard_model::{CommitNo, CommitRecord, Epoch};
 
     use super::*;
 
+    pub fn pusher(user: usize) -> PusherId {
+        let user = format!("@{user}:a").try_into().unwrap();
+        PusherId { user, app: "app".into(), key: "key".into() }
+    }
+
     #[test]
     fn a_remote_newcomer_has_no_pusher_read_its_users_rooms_again() {
         let mut log = Frontier::new(Epoch(1), Default::default());
         let mut registry = Registry::new(Arc::new(log.clone()));
-        let (watcher, user, room) = (Arc::default(), Hint::of("@ann:a"), Hint::of("!r:a"));
+        let (watcher, user, room) = (registry.add(&pusher(0)), Hint::of("@0:a"), Hint::of("!r:a"));
         registry.watch(&watcher, HashSet::from([user, room]));
         for (named, is_reloaded) in [(room, false), (user, true)] {
             let record = Record::Commit(CommitRecord {

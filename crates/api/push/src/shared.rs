@@ -12,12 +12,16 @@ use halyard_protocol::{
 use halyard_runner::{Bounds, Place, Places, Tasks, run_tasks};
 use parking_lot::Mutex;
 use ruma::OwnedUserId;
-use tokio::sync::Notify;
+use tokio::{
+    sync::{Notify, Semaphore},
+    time::Instant,
+};
 
 use crate::{
     pusher,
     recall::Recall,
     registry::{Registry, Watcher},
+    saving,
 };
 
 /// Pushers that read the stores at once. The others' rounds grow meanwhile, and so get cheaper.
@@ -25,6 +29,10 @@ const READING: Bounds = Bounds { all: 64, each: 16, spare: 256 };
 const JUDGING: Bounds = Bounds { all: 16, each: 1, spare: 0 };
 const JUDGING_SLOWLY: Bounds = Bounds { all: 4, each: 1, spare: 0 };
 const SENDING: Bounds = Bounds { all: 512, each: 256, spare: 128 };
+/// The users whom the worker follows for their pushers. Any others are read from the stores.
+const MOST_FOLLOWED: usize = 50_000;
+/// A fence takes tens of milliseconds, so with one for each call a busy room would fall behind.
+const FENCE_SHARED_FOR: Duration = Duration::from_millis(200);
 /// The wait after the cluster itself failed to answer.
 pub const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
@@ -38,7 +46,13 @@ pub struct Shared {
     pub judging_slowly: Places<OwnedUserId>,
     /// By the gateway's URL.
     pub sending: Places<String>,
+    pub followed: Arc<Semaphore>,
     has_pushers: Notify,
+    /// Some pusher has a cursor to store.
+    pub has_progress: Notify,
+    /// When the last fence that has passed began.
+    fenced: Mutex<Option<Instant>>,
+    wants_fence: Notify,
 }
 
 /// Runs until the cluster's network closes.
@@ -52,9 +66,15 @@ pub fn start(ctx: Ctx) {
         judging: Places::new(JUDGING),
         judging_slowly: Places::new(JUDGING_SLOWLY),
         sending: Places::new(SENDING),
+        followed: Arc::new(Semaphore::new(MOST_FOLLOWED)),
         has_pushers: Notify::new(),
+        has_progress: Notify::new(),
+        fenced: Mutex::default(),
+        wants_fence: Notify::new(),
     });
     run_tasks(shared.ctx.cluster.clone(), shared.ctx.feed.clone(), shared.clone());
+    network.spawn(saving::keep_saving(shared.clone()));
+    network.spawn(shared.clone().fence_ahead());
     network.spawn(async move { shared.follow_records().await });
 }
 
@@ -67,7 +87,7 @@ impl Tasks for Shared {
 
     async fn run(&self, id: &PusherId, changed: &Notify) {
         let watcher = self.registry.lock().add(id);
-        let _watching = Watching(self, id, &watcher);
+        let _watching = Watching(self, &watcher);
         self.has_pushers.notify_one();
         let note_changes = async {
             loop {
@@ -76,17 +96,18 @@ impl Tasks for Shared {
             }
         };
         tokio::select! {
-            () = pusher::serve(self, id, &watcher) => {}
+            () = pusher::serve(self, &watcher) => {}
             () = note_changes => {}
         }
     }
 }
 
-struct Watching<'a>(&'a Shared, &'a PusherId, &'a Arc<Watcher>);
+struct Watching<'a>(&'a Shared, &'a Arc<Watcher>);
 
 impl Drop for Watching<'_> {
     fn drop(&mut self) {
-        self.0.registry.lock().remove(self.1, self.2);
+        self.0.registry.lock().remove(self.1);
+        self.0.has_progress.notify_one();
     }
 }
 
@@ -94,6 +115,38 @@ impl Shared {
     pub async fn place_to_read(&self, owner: &str) -> Place<PartitionId> {
         let partition = self.ctx.cluster.map().partition_of(owner);
         self.reading.take(partition).await
+    }
+
+    /// A frontier with all that was acknowledged before this call.
+    pub async fn fence(&self) -> Result<Arc<Frontier>> {
+        metrics::counter!("halyard_push_fences_awaited_total").increment(1);
+        self.pass_fence().await
+    }
+
+    async fn pass_fence(&self) -> Result<Arc<Frontier>> {
+        let began = Instant::now();
+        let log = self.ctx.feed.fresh().await?;
+        let mut fenced = self.fenced.lock();
+        *fenced = fenced.max(Some(began));
+        Ok(log)
+    }
+
+    /// A frontier with all that this node has heard of, and all that was acknowledged
+    /// [a moment](FENCE_SHARED_FOR) before this call.
+    pub async fn recent_fence(&self) -> Result<Arc<Frontier>> {
+        if self.fenced.lock().is_none_or(|began| began.elapsed() > FENCE_SHARED_FOR) {
+            return self.fence().await;
+        }
+        self.wants_fence.notify_one();
+        Ok(self.ctx.feed.current())
+    }
+
+    /// While a backlog is being sent, the next fence passes beside its calls.
+    async fn fence_ahead(self: Arc<Self>) {
+        loop {
+            self.wants_fence.notified().await;
+            _ = self.pass_fence().await;
+        }
     }
 
     async fn follow_records(&self) {

@@ -4,14 +4,14 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use halyard_model::{
-    AccountWatch, ClusterMap, CountingRules, Epoch, Event, Hint, Json, Position, Watch,
+    AccountWatch, ClusterMap, CountingRules, Epoch, Era, Event, Format, Hint, Json, Position, Watch,
 };
 use halyard_wire::Message;
 use ruma::{OwnedDeviceId, OwnedRoomId, OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    At,
+    At, PARTITION_ITSELF,
     accounts::Likeness,
     history::{Page, ReadTimeline},
     request,
@@ -40,7 +40,7 @@ pub struct Pusher {
     pub set_ts: u64,
     /// When it was first set. It tells a pusher from a deleted one with the same id.
     pub since: Position,
-    /// Everything up to here has been pushed.
+    /// Everything up to here has been pushed. [`ReadPusher`] gives it with all of [`AdvancePushers`].
     pub cursor: Position,
 }
 
@@ -89,6 +89,48 @@ pub struct AdvancePusher {
 request!(Command AdvancePusher -> () {
     const CLASS: crate::Class = crate::Class::External;
 });
+
+/// Names one position that stands for the cursors of many pushers: those of one partition that one
+/// worker serves, and that keep up. It is random, so a worker vouches only for those that it has added.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MarkId(pub u64);
+
+/// Moves some cursors of a partition's pushers, and then a mark. The reply has the places of the moves
+/// that were passed over, since their pusher is gone or another worker has taken it further.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct AdvancePushers {
+    pub mark: MarkId,
+    /// Of every position here.
+    pub epoch: Epoch,
+    pub era: Era,
+    pub moves: Vec<CursorMove>,
+    /// Everyone who then follows the mark has been pushed all up to here.
+    pub upto: Option<Position>,
+}
+request!(Command AdvancePushers -> Vec<u32> {
+    const CLASS: crate::Class = crate::Class::External;
+});
+crate::ordered!(ByState: AdvancePushers);
+
+impl AdvancePushers {
+    pub const SINCE: Format = Format(7);
+}
+
+impl crate::Owned for AdvancePushers {
+    fn owner(&self) -> &str {
+        PARTITION_ITSELF
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct CursorMove {
+    pub id: PusherId,
+    /// See [`Pusher::since`].
+    pub since: Position,
+    pub cursor: Position,
+    /// The mark, from now on. Otherwise the cursor stays here.
+    pub follows: bool,
+}
 
 /// For how long a gateway has failed since it last took a notification, as the pauses between
 /// attempts add up. Does nothing unless the pusher is still the one from `since`.

@@ -6,8 +6,8 @@
 use std::{collections::BTreeSet, sync::Arc};
 
 use halyard_model::{
-    AccountWatch, Condition, CountingRule, CountingRules, Ignored, Reach, Traits, Urgency, Watch,
-    WatchId,
+    AccountWatch, Condition, CountingRule, CountingRules, Event, Ignored, Reach, Traits, Urgency,
+    Watch, WatchId,
 };
 use ruma::{RoomId, UserId};
 use sha2::{Digest, Sha256};
@@ -16,7 +16,7 @@ use crate::{
     PushRules,
     glob::{WILDCARDS, is_same},
     push_rules::PushRule,
-    traits::take_traits,
+    traits::{take_traits, traits_given},
     watchlist::keyword,
 };
 
@@ -37,28 +37,55 @@ pub struct Counting {
     /// For the rooms that no rule names.
     general: Arc<CountingRules>,
     is_general_default: bool,
+    /// No rule was left out for the quota.
+    is_whole: bool,
 }
 
 impl Default for Counting {
     fn default() -> Self {
         let rules = CountingRules::or_default(None).rules.iter();
-        Self::of(rules.map(|rule| (None, rule.clone())).collect(), Arc::default())
+        Self::of(rules.map(|rule| (None, rule.clone())).collect(), Arc::default(), true)
     }
 }
 
 impl Counting {
     pub fn with_rules(&self, rules: &PushRules) -> Self {
-        Self::of(Split::of(rules).rules, self.general.ignored.clone())
+        let Split { rules, used, wanted, .. } = Split::of(rules);
+        Self::of(rules, self.general.ignored.clone(), used == wanted)
     }
 
     pub fn with_ignored(&self, ignored: Arc<Ignored>) -> Self {
-        Self::of(self.rules.clone(), ignored)
+        Self::of(self.rules.clone(), ignored, self.is_whole)
     }
 
-    fn of(rules: Vec<(Option<Condition>, CountingRule)>, ignored: Arc<Ignored>) -> Self {
+    fn of(
+        rules: Vec<(Option<Condition>, CountingRule)>,
+        ignored: Arc<Ignored>,
+        is_whole: bool,
+    ) -> Self {
         let general = rules.iter().filter(|(room, _)| room.is_none()).map(|(_, rule)| rule.clone());
         let general = Arc::new(CountingRules { ignored, rules: general.collect() });
-        Self { rules, is_general_default: *general == *CountingRules::or_default(None), general }
+        let is_general_default = *general == *CountingRules::or_default(None);
+        Self { rules, general, is_general_default, is_whole }
+    }
+
+    /// Whether the event's traits alone show that the account's push rules do not notify of it. That
+    /// costs a fraction of trying them, and settles most events of a muted room.
+    pub fn silences(&self, user: &UserId, event: &Event, room: &RoomId, joined: u32) -> bool {
+        let (traits, named) = traits_given(event, joined, || true);
+        let is_special = traits.has(Traits::ROOM_MENTION)
+            || named.contains(user)
+            || event.state_key.as_deref() == Some(user.as_str());
+        // A rule that silences only if its watch is met leaves the matter to the later ones.
+        let may_decide = |(only, rule): &&(Option<Condition>, CountingRule)| {
+            traits.has(rule.traits)
+                && !rule.names_reader
+                && (rule.watch.is_none() || rule.urgency != Urgency::Silent)
+                && rule.sender.as_ref().is_none_or(|sender| *sender == event.sender)
+                && is_about(only, room)
+        };
+        let first = || self.rules.iter().find(may_decide);
+        self.is_whole && !is_special && first().is_none_or(|it| it.1.urgency == Urgency::Silent)
     }
 
     /// `None` if the default rules apply there.
@@ -115,7 +142,7 @@ fn names_a_room(condition: &Condition) -> bool {
     }
 }
 
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 struct Usage {
     keywords: usize,
     passes: usize,
@@ -206,7 +233,11 @@ fn encoded<T: serde::Serialize>(value: &T) -> Vec<u8> {
 
 #[cfg(test)]
 mod tests {
-    use ruma::{push::Ruleset, room_id, user_id};
+    use halyard_model::Json;
+    use ruma::{
+        push::{Action, Ruleset},
+        room_id, user_id,
+    };
     use serde_json::{Value, json};
 
     use super::*;
@@ -227,6 +258,45 @@ mod tests {
         assert_eq!(Counting::watches(&rules), BTreeSet::new());
         assert_eq!(counting.in_room(room_id!("!other:a")), None);
         assert!(counting.in_room(room_id!("!muted:a")).is_some());
+    }
+
+    #[test]
+    fn only_what_the_rules_leave_silent_is_sifted_out() {
+        let (ann, muted) = (user_id!("@ann:a"), room_id!("!muted:a"));
+        let own = |kind, id: &str, actions| defaults_with(kind, [(id.into(), actions)].into_iter());
+        let beyond_quota = (0..300).map(|nth| (format!("word{nth}"), json!(["notify"])));
+        let mut sifted = Vec::new();
+        for rules in [
+            own("room", muted.as_str(), json!([])),
+            own("sender", "@bob:a", json!([])),
+            own("content", "cake", json!([])),
+            own("content", "cake", json!(["notify"])),
+            defaults_with("content", beyond_quota),
+        ] {
+            let (counting, mut count) = (Counting::default().with_rules(&rules), 0);
+            for kind in ["m.room.message", "m.room.encrypted", "m.room.member", "m.reaction"] {
+                for content in [
+                    json!({ "body": "hi" }),
+                    json!({ "body": "cake" }),
+                    json!({ "body": "word299" }),
+                    json!({ "m.mentions": { "user_ids": [ann] } }),
+                    json!({ "m.mentions": { "room": true } }),
+                ] {
+                    let (sender, content) = (user_id!("@bob:a").into(), Json::of(&content));
+                    let base = Event::purged(ruma::owned_event_id!("$e"));
+                    let event = Event { kind: kind.into(), sender, content, ..(*base).clone() };
+                    let effort = Effort::unlimited();
+                    let mut subject = Subject::new(&event, muted, 3, &|_| None, &effort);
+                    let notifies =
+                        rules.actions(&mut subject, "").iter().any(Action::should_notify);
+                    let is_sifted = counting.silences(ann, &event, muted, 3);
+                    assert!(!(notifies && is_sifted), "{event:?}");
+                    count += usize::from(is_sifted);
+                }
+            }
+            sifted.push(count);
+        }
+        assert_eq!(sifted, [12, 12, 6, 6, 0]);
     }
 
     #[test]

@@ -48,6 +48,12 @@ impl PushRules {
         Self::new(user, &stored.map_or_else(|| Ruleset::server_default(user), |it| it.global))
     }
 
+    /// Whether [`Self::actions`] may need the user's name.
+    pub fn has_name(&self) -> bool {
+        let mut conditions = self.rules.iter().flat_map(|rule| &rule.conditions);
+        conditions.any(|it| matches!(it, Condition::HasDisplayName(_)))
+    }
+
     /// Those of the first rule that the event meets. `name` is the user's in that room.
     pub fn actions(&self, subject: &mut Subject, name: &str) -> &[Action] {
         let mut has_name = None;

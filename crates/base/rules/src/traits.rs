@@ -35,12 +35,21 @@ struct Content {
 
 /// An event's traits, and whom it mentions. `joined` and `state` are its room's.
 pub fn traits_of(event: &Event, joined: u32, state: State) -> (Traits, BTreeSet<OwnedUserId>) {
+    let may_notify_room =
+        || Powers::in_state(state).is_some_and(|it| it.may_notify(event.sender.as_str(), "room"));
+    traits_given(event, joined, may_notify_room)
+}
+
+pub(crate) fn traits_given(
+    event: &Event,
+    joined: u32,
+    may_notify_room: impl FnOnce() -> bool,
+) -> (Traits, BTreeSet<OwnedUserId>) {
     let Content { msgtype, mentions, relation } = event.content.parse().unwrap_or_default();
     let of_type = BY_TYPE.iter().find(|(_, kind, needs_empty_key)| {
         is_same(&event.kind, kind) && (!needs_empty_key || event.state_key.as_deref() == Some(""))
     });
-    let mentions_room = mentions["room"] == true
-        && Powers::in_state(state).is_some_and(|it| it.may_notify(event.sender.as_str(), "room"));
+    let mentions_room = mentions["room"] == true && may_notify_room();
     let traits = of_type.map_or(Traits::NONE, |it| it.0)
         | Traits::ONE_TO_ONE.only_if(joined == 2)
         | Traits::NOTICE.only_if(msgtype.as_str().is_some_and(|it| is_same(it, "m.notice")))

@@ -7,6 +7,7 @@ use std::{
         Arc,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
+    time::Instant,
 };
 
 use anyhow::{Context, Result};
@@ -47,8 +48,12 @@ pub async fn site_with_gateway(
 }
 
 pub async fn set_pusher(user: &Device) -> Result<()> {
+    set_pusher_with(user, "phone").await
+}
+
+async fn set_pusher_with(user: &Device, key: &str) -> Result<()> {
     let pusher = json!({
-        "kind": "http", "app_id": "app", "pushkey": "phone", "lang": "en",
+        "kind": "http", "app_id": "app", "pushkey": key, "lang": "en",
         "app_display_name": "App", "device_display_name": "Phone",
         "data": { "url": format!("https://push.test{NOTIFY}") },
     });
@@ -125,27 +130,130 @@ async fn so_is_one_that_waited_and_that_forcing_orders_again() -> Result<()> {
     timeout(PATIENCE, await_push).await?
 }
 
+/// The sum of a node's samples whose lines have all of `parts`.
+async fn counted(site: &Site, node: &str, parts: &[&str]) -> Result<usize> {
+    let metrics = site.metrics(node).await?;
+    let lines = metrics.lines().filter(|line| parts.iter().all(|it| line.contains(it)));
+    let samples =
+        lines.filter(|line| !line.starts_with('#')).filter_map(|it| it.rsplit(' ').next());
+    Ok(samples.map(str::parse::<usize>).sum::<Result<_, _>>()?)
+}
+
+/// Every query that a pusher may make.
+async fn reads(site: &Site) -> Result<usize> {
+    let mut reads = 0;
+    for query in [
+        "ReadToPush",
+        "ReadSurroundings",
+        "CountBadge",
+        "CountUnread",
+        "ReadPusher",
+        "LoadAccounts",
+        "RoomsOf",
+        "ReadEvent",
+        "ReadState",
+        "ReadTimeline",
+    ] {
+        reads += counted(site, NODES[1], &["_count{", &format!("Query.{query}\"")]).await?;
+    }
+    Ok(reads)
+}
+
+async fn next_event(taken: &mut mpsc::UnboundedReceiver<Value>) -> Result<Value> {
+    loop {
+        let mut pushed = timeout(PATIENCE, taken.recv()).await?.context("a push")?;
+        if pushed["notification"]["event_id"].is_string() {
+            return Ok(pushed["notification"].take());
+        }
+    }
+}
+
 #[tokio::test]
-async fn a_push_reads_its_event_and_its_badge_and_little_else() -> Result<()> {
-    const PUSHES: usize = 40;
-    const READS: [&str; 6] =
-        ["ReadToPush", "CountBadge", "ReadPusher", "ReadEvent", "ReadState", "ReadTimeline"];
+async fn a_push_reads_no_store_and_commits_no_cursor_of_its_own() -> Result<()> {
+    const PUSHERS: usize = 12;
     let (site, mut taken) = site_with_gateway(Arc::default()).await?;
+    let (ann, began) = (site.homeserver.register("ann").await?, Instant::now());
+    let room = ann.create_room(json!({ "preset": "public_chat", "name": "Plot" })).await?;
+    let mut users = Vec::new();
+    for number in 0..PUSHERS {
+        let user = site.homeserver.register(&format!("user{number}")).await?;
+        user.join(&room).await?;
+        set_pusher_with(&user, &format!("phone{number}")).await?;
+        users.push(user);
+    }
+    let mut before = 0;
+    for unread in 1..=20 {
+        // The first reads the room's name.
+        if unread == 2 {
+            before = reads(&site).await?;
+        }
+        let event = ann.say(&room, "hello").await?;
+        // Most changes of an account have no bearing on its pusher.
+        let marker = json!({ "m.fully_read": event });
+        users[0].post(&format!("/rooms/{room}/read_markers"), marker).await?;
+        for _ in 0..PUSHERS {
+            let pushed = next_event(&mut taken).await?;
+            assert_eq!(
+                (&pushed["event_id"], &pushed["room_name"]),
+                (&json!(event), &json!("Plot"))
+            );
+            assert_eq!(pushed["counts"]["unread"], unread);
+        }
+    }
+    assert_eq!(reads(&site).await? - before, 0);
+
+    let saves = async || counted(&site, NODES[1], &["_count{", "Command.AdvancePushers"]).await;
+    eventually("the cursors are saved", async || Ok(saves().await? > 0)).await?;
+    // There are four partitions.
+    assert!(saves().await? <= 4 * began.elapsed().as_secs().div_ceil(2) as usize);
+    assert_eq!(counted(&site, NODES[1], &["_count{", "Command.AdvancePusher\""]).await?, 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_worker_that_starts_again_carries_on_from_the_mark() -> Result<()> {
+    let is_down = Arc::new(AtomicBool::new(false));
+    let (mut site, mut taken) = site_with_gateway(is_down.clone()).await?;
     let (ann, bob) =
         (site.homeserver.register("ann").await?, site.homeserver.register("bob").await?);
     let room = bob.join(&ann.create_room(json!({ "preset": "public_chat" })).await?).await?;
     set_pusher(&bob).await?;
-    for _ in 0..PUSHES {
-        let event = ann.say(&room, "hello").await?;
-        let pushed = timeout(PATIENCE, taken.recv()).await?.context("a push")?;
-        assert_eq!(pushed["notification"]["event_id"], event);
+    let saves = async || counted(&site, NODES[1], &["_count{", "Command.AdvancePushers"]).await;
+    // The first save adds the pusher to the mark, and the second moves only that.
+    for saved in 0..2 {
+        let event = ann.say(&room, "pushed").await?;
+        assert_eq!(next_event(&mut taken).await?["event_id"], event);
+        eventually("the cursor is saved", async || Ok(saves().await? > saved)).await?;
     }
-    let metrics = site.metrics(NODES[1]).await?;
-    let is_counted = |line: &&str| {
-        line.contains("_count{") && READS.iter().any(|it| line.contains(&format!("Query.{it}\"")))
-    };
-    let counts = metrics.lines().filter(is_counted).filter_map(|line| line.rsplit(' ').next());
-    let reads = counts.map(str::parse::<usize>).sum::<Result<usize, _>>()?;
-    assert!((2 * PUSHES..3 * PUSHES).contains(&reads), "{reads} reads");
+    is_down.store(true, SeqCst);
+    let owed = ann.say(&room, "owed").await?;
+    site.kill(&NODES[2..]).await?;
+    is_down.store(false, SeqCst);
+    site.start(&NODES[2..])?;
+    assert_eq!(next_event(&mut taken).await?["event_id"], owed);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_busy_rooms_pushes_do_not_wait_for_a_fence_each() -> Result<()> {
+    const BACKLOG: usize = 100;
+    let is_down = Arc::new(AtomicBool::new(true));
+    let (site, mut taken) = site_with_gateway(is_down.clone()).await?;
+    let (ann, bob) =
+        (site.homeserver.register("ann").await?, site.homeserver.register("bob").await?);
+    let room = bob.join(&ann.create_room(json!({ "preset": "public_chat" })).await?).await?;
+    set_pusher(&bob).await?;
+    let mut owed = Vec::new();
+    for _ in 0..BACKLOG {
+        owed.push(ann.say(&room, "hello").await?);
+    }
+    is_down.store(false, SeqCst);
+    // That ends the pause after the last failure.
+    set_pusher(&bob).await?;
+    for event in owed {
+        assert_eq!(next_event(&mut taken).await?["event_id"], event);
+    }
+    let fences = counted(&site, NODES[2], &["halyard_push_fences_awaited_total"]).await?;
+    assert!((1..BACKLOG / 2).contains(&fences), "{fences} fences");
     Ok(())
 }

@@ -33,6 +33,7 @@ mod newcomers;
 mod oversight;
 mod pre_keys;
 mod profile_sync;
+mod push_cursors;
 mod pushers;
 mod quota;
 mod registration_tokens;

@@ -1,4 +1,4 @@
-//! Pushers and their cursors. Only a client's request or a push that was tried writes here.
+//! Pushers, with the cursors that they began at. Only a client's request or a push that was tried writes here.
 
 use std::time::Duration;
 
@@ -12,7 +12,7 @@ use ruma::{DeviceId, OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
 
 use crate::{
-    devices,
+    devices, push_cursors,
     tables::{CURSOR_EPOCHS, LOCKED, PUSH_KEYS, PUSHERS},
 };
 
@@ -51,25 +51,30 @@ pub fn register(builder: &mut Builder) {
         .command(sign)
         .job(|cluster, SignLate(sign)| async move { cluster.write(sign).await })
         .command(advance)
+        .command(push_cursors::advance)
         .command(note_failing)
         .command(drop_rejected)
         .job(|cluster, AnnouncePusher(id)| halyard_runner::announce(cluster, id))
-        .quick_query(|view, ReadPusher { id }| {
-            let key = (&id.user, &id.app, &id.key);
-            let (epoch, is_locked) =
-                (CURSOR_EPOCHS.get(view, key), LOCKED.contains(view, &id.user));
-            let failing_for = FAILING.get(view, key).unwrap_or_default();
-            Ok(PUSHERS.get(view, key).map(|pusher| StoredPusher {
-                pusher,
-                epoch,
-                is_locked,
-                failing_for,
-            }))
-        })
+        .quick_query(|view, ReadPusher { id }| Ok(read(view, &id)))
         .quick_query(|view, ListPushers { user }| {
             Ok(PUSHERS.scan(view, (user,)).map(|row| row.value).collect())
         })
         .quick_query(find);
+}
+
+fn read(view: &View, id: &PusherId) -> Option<StoredPusher> {
+    let key = (&id.user, &id.app, &id.key);
+    let pusher = PUSHERS.get(view, key)?;
+    let (cursor, epoch) = match push_cursors::of(view, id, pusher.since) {
+        Some((cursor, epoch)) => (cursor, Some(epoch)),
+        None => (pusher.cursor, CURSOR_EPOCHS.get(view, key)),
+    };
+    Some(StoredPusher {
+        pusher: Pusher { cursor, ..pusher },
+        epoch,
+        is_locked: LOCKED.contains(view, &id.user),
+        failing_for: FAILING.get(view, key).unwrap_or_default(),
+    })
 }
 
 fn sign(txn: &mut Txn, SignPushKey { user, sign }: SignPushKey) -> Result<()> {
@@ -114,7 +119,8 @@ fn set(txn: &mut Txn, SetPusher { id, pusher }: SetPusher) -> Result<()> {
 }
 
 fn delete(txn: &mut Txn, id: PusherId) {
-    if PUSHERS.contains(txn, (&id.user, &id.app, &id.key)) {
+    if let Some(Pusher { since, .. }) = PUSHERS.get(txn, (&id.user, &id.app, &id.key)) {
+        push_cursors::delete(txn, &id, since);
         PUSHERS.delete(txn, (&id.user, &id.app, &id.key));
         CURSOR_EPOCHS.delete(txn, (&id.user, &id.app, &id.key));
         FAILING.delete(txn, (&id.user, &id.app, &id.key));

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use halyard_model::{
-    AccountData, CountingRules, INVITE_PERMISSION, Ignored, Json, Position, blocks_invites,
+    AccountData, CountingRules, Event, INVITE_PERMISSION, Ignored, Json, Position, blocks_invites,
 };
 use halyard_rules::{Counting, PUSH_RULES, PushRules};
 use ruma::{RoomId, UserId, push::Ruleset};
@@ -88,6 +88,11 @@ impl Settings {
 
     pub fn ignores(&self, user: &UserId) -> bool {
         self.ignored.contains(user)
+    }
+
+    /// Whether the event is sure not to notify `user`. See [`Counting::silences`].
+    pub fn silences(&self, user: &UserId, event: &Event, room: &RoomId, joined: u32) -> bool {
+        self.ignores(&event.sender) || self.counting.silences(user, event, room, joined)
     }
 
     /// `None` if the default ones apply in that room.

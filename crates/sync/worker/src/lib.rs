@@ -14,6 +14,7 @@ mod answer;
 mod backend;
 mod cache;
 mod follow;
+mod for_pushes;
 mod for_writes;
 mod licence;
 mod load;
@@ -31,6 +32,7 @@ pub use cache::{
     copies::{Copies, CopyShards},
     prefetch::prefetch,
 };
+pub use for_pushes::{AccountToPush, Recipient, RoomToPush};
 pub use halyard_answer::{
     Body, Dialect, Gaps, PageReader, UnreadState,
     sliding::{Dialect as SlidingDialect, Request as SlidingRequest},

@@ -7,6 +7,7 @@ mod delayed;
 mod keys;
 mod old_rows;
 mod order;
+mod push_cursors;
 mod sessions;
 mod to_device;
 mod unanswered;

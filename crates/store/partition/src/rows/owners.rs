@@ -99,6 +99,7 @@ const LISTED: &[(Whose, &[TableNo])] = {
                 AbsenceNumbers,
                 EndedAbsences,
                 Retold,
+                PushMarks,
                 BridgeRegistryCopy,
                 BridgeRegistryEdition,
                 BridgeQueue,

@@ -186,6 +186,8 @@ pub enum TableNo {
     Pushers = 170,
     PushKeys = 171,
     CursorEpochs = 172,
+    PushProgress = 1470,
+    PushMarks = 1471,
     Retold = 173,
     Copies = 175,
     ErasedAccounts = 426,

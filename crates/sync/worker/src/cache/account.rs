@@ -28,6 +28,8 @@ pub struct Account {
     pub settings_data: Vec<AccountData>,
     /// When they last changed, if that was after the load.
     pub settings_changed: Position,
+    /// The same for its pushers, and for whether it is locked.
+    pub pushers_changed: Position,
     pub keys_changed: Position,
     is_locked: bool,
     pub is_suspended: bool,
@@ -91,6 +93,7 @@ impl Account {
             settings,
             settings_data: loaded.settings,
             settings_changed: Position(0),
+            pushers_changed: Position(0),
             keys_changed: loaded.keys_changed,
             is_locked: loaded.is_locked,
             is_suspended: loaded.is_suspended,
@@ -187,9 +190,11 @@ impl Account {
                 self.devices.retain(|device| *device.id != *ended)
             }
             AccountChange::KeysChanged => self.keys_changed = position,
-            AccountChange::Locked(is_locked) => self.is_locked = *is_locked,
+            AccountChange::Locked(is_locked) => {
+                (self.is_locked, self.pushers_changed) = (*is_locked, position)
+            }
             AccountChange::Suspended(is_suspended) => self.is_suspended = *is_suspended,
-            AccountChange::Pushers => {}
+            AccountChange::Pushers => self.pushers_changed = position,
         }
     }
 

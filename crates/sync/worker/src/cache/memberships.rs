@@ -287,6 +287,10 @@ impl Memberships {
         &self.rooms
     }
 
+    pub fn get(&self, room: &RoomId) -> Option<&OwnRoom> {
+        self.find(room).map(|place| &self.rooms[place as usize])
+    }
+
     pub fn is_joined(&self, room: &RoomId) -> bool {
         self.find(room).is_some_and(|place| self.rooms[place as usize].followed.is_some())
     }
