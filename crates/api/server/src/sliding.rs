@@ -11,7 +11,7 @@ use axum::{
 };
 use halyard_http::{ApiError, Connection, Ctx, access_token, read_body};
 use halyard_model::{Error, Result};
-use halyard_worker::{SlidingDialect as Dialect, SlidingRequest};
+use halyard_worker::{Selections, SlidingDialect as Dialect, SlidingRequest};
 use http::{HeaderValue, header};
 use quick_cache::{Weighter, sync::Cache};
 use serde::Deserialize;
@@ -75,7 +75,7 @@ fn take_parameters<'a>(
 }
 
 /// Parsed bodies, by their hash. A client repeats its body, and most send the very same one.
-pub struct Bodies(Cache<[u8; 32], Arc<SlidingRequest>, ByWeight>);
+pub struct Bodies(Cache<[u8; 32], Arc<SlidingRequest>, ByWeight>, Selections);
 
 #[derive(Clone)]
 struct ByWeight;
@@ -88,7 +88,8 @@ impl<K> Weighter<K, Arc<SlidingRequest>> for ByWeight {
 
 impl Default for Bodies {
     fn default() -> Self {
-        Self(Cache::with_weighter((PARSED_BYTES / TYPICAL_WEIGHT) as usize, PARSED_BYTES, ByWeight))
+        let count = (PARSED_BYTES / TYPICAL_WEIGHT) as usize;
+        Self(Cache::with_weighter(count, PARSED_BYTES, ByWeight), Selections::default())
     }
 }
 
@@ -122,7 +123,7 @@ impl Bodies {
         if let Some(known) = self.0.get(&hash) {
             return Ok(known);
         }
-        let request = Arc::new(SlidingRequest::parse(dialect, body)?);
+        let request = Arc::new(SlidingRequest::parse(dialect, body, &self.1)?);
         if request.repeats() {
             self.0.insert(hash, request.clone());
         }
@@ -133,9 +134,10 @@ impl Bodies {
 /// For a body that is large, comes in chunks, or waits to be asked for. A bridge's syncs of either
 /// kind also come this way.
 pub fn route(ctx: Ctx, draining: CancellationToken) -> Router {
+    let selections = Arc::new(Selections::default());
     let serve = move |request: Request| async move {
         let arrived = Instant::now();
-        match answer(&ctx, &draining, request).await {
+        match answer(&ctx, &draining, &selections, request).await {
             Ok(response) => response,
             Err(error) => ApiError::from(error).into_refusal(arrived).await.into_response(),
         }
@@ -146,7 +148,12 @@ pub fn route(ctx: Ctx, draining: CancellationToken) -> Router {
     SyncRequest::PATHS.iter().fold(router, |router, path| router.route(path, get(serve.clone())))
 }
 
-async fn answer(ctx: &Ctx, draining: &CancellationToken, request: Request) -> Result<Response> {
+async fn answer(
+    ctx: &Ctx,
+    draining: &CancellationToken,
+    selections: &Selections,
+    request: Request,
+) -> Result<Response> {
     let (parts, body) = request.into_parts();
     let (body, charge) = read_body(ctx, &parts, body, LARGEST_BODY).await?;
     let authorization = parts.headers.get(header::AUTHORIZATION).map(HeaderValue::as_bytes);
@@ -159,7 +166,7 @@ async fn answer(ctx: &Ctx, draining: &CancellationToken, request: Request) -> Re
     let mut asked = Asked::parse(query, access, false, sliding)?;
     if let Some(dialect) = sliding {
         take_parameters(&mut asked, dialect, &body)?;
-        asked.params.sliding = Some(Arc::new(SlidingRequest::parse(dialect, &body)?));
+        asked.params.sliding = Some(Arc::new(SlidingRequest::parse(dialect, &body, selections)?));
     }
     // A poll may park for minutes, and what is left of its body is small.
     drop((body, charge));

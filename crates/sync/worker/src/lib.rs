@@ -35,7 +35,7 @@ pub use cache::{
 pub use for_pushes::{AccountToPush, Recipient, RoomToPush};
 pub use halyard_answer::{
     Body, Dialect, Gaps, PageReader, UnreadState,
-    sliding::{Dialect as SlidingDialect, Request as SlidingRequest},
+    sliding::{Dialect as SlidingDialect, Request as SlidingRequest, Selections},
 };
 pub use shared::Config;
 pub use worker::{Device, Worker};

@@ -197,7 +197,8 @@ mod tests {
             "lists": {"l": {"ranges": [[0, 9]], "timeline_limit": 1, "filters": {"is_invite": false},
                 "required_state": [["x", "*"], ["m.room.member", "$LAZY"], ["*", "$ME"], ["x", "*"]]}},
             "room_subscriptions": {"!a:h": {"timeline_limit": 20, "required_state": [["*", "*"]]}}}"#;
-        let request = Request::parse(crate::sliding::Dialect::Unstable, body).unwrap();
+        let request =
+            Request::parse(crate::sliding::Dialect::Unstable, body, &Default::default()).unwrap();
         assert_eq!((request.connection, request.shape), (0xa0ad_ebec, 0x3109_ea5b_6f2f_d27d));
     }
 }

@@ -18,7 +18,7 @@ pub fn is_listed(membership: Option<Membership>) -> bool {
     matches!(membership, Some(Membership::Join | Membership::Invite | Membership::Knock))
 }
 
-#[derive(Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(default)]
 pub struct ListFilter {
     is_dm: Option<bool>,

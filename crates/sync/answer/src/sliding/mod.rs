@@ -21,6 +21,7 @@ pub use list_filter::{ListFilter, is_listed};
 pub(crate) use render::stub;
 pub use render::{Answer, Placing};
 pub use request::{ListRequest, Request, Subscription};
+pub use selection::Selections;
 pub use wants::Wants;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -4,13 +4,14 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use halyard_model::{Error, Result};
 use ruma::{OwnedRoomId, RoomId};
-use serde::{Deserialize, de::DeserializeOwned};
+use serde::Deserialize;
+use serde_json::value::RawValue;
 
 use super::{
     Dialect, ListFilter, Wants,
     connection::Mark,
     fingerprint,
-    selection::{Selection, StableSelection, UnstableSelection},
+    selection::{Selection, Selections},
     wants::RoomExtensions,
 };
 
@@ -64,11 +65,12 @@ pub struct Subscription {
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
-struct Body<S> {
+struct Body<'a> {
     conn_id: Option<String>,
     txn_id: Option<String>,
-    lists: BTreeMap<String, S>,
-    room_subscriptions: BTreeMap<OwnedRoomId, S>,
+    #[serde(borrow)]
+    lists: BTreeMap<String, &'a RawValue>,
+    room_subscriptions: BTreeMap<OwnedRoomId, &'a RawValue>,
     extensions: Extensions,
 }
 
@@ -126,13 +128,6 @@ impl Extensions {
 }
 
 impl Request {
-    pub fn parse(dialect: Dialect, json: &[u8]) -> Result<Self> {
-        match dialect {
-            Dialect::Unstable => Self::spelt::<UnstableSelection>(dialect, json),
-            Dialect::Stable => Self::spelt::<StableSelection>(dialect, json),
-        }
-    }
-
     /// Some fields of a body, which may be empty.
     pub fn decode<'a, T: Deserialize<'a>>(json: &'a [u8]) -> Result<T> {
         let fields = serde_json::from_slice(if json.is_empty() { b"{}" } else { json });
@@ -142,11 +137,8 @@ impl Request {
         })
     }
 
-    fn spelt<S: Default + DeserializeOwned + Into<Selection>>(
-        dialect: Dialect,
-        json: &[u8],
-    ) -> Result<Self> {
-        let Body::<S> { conn_id, txn_id, lists, room_subscriptions, mut extensions } =
+    pub fn parse(dialect: Dialect, json: &[u8], selections: &Selections) -> Result<Self> {
+        let Body { conn_id, txn_id, lists, room_subscriptions, mut extensions } =
             Self::decode(json)?;
         extensions.normalize(dialect)?;
         if lists.len().max(room_subscriptions.len()) > MOST_SELECTIONS {
@@ -154,27 +146,32 @@ impl Request {
                 "A request may have {MOST_SELECTIONS} lists and {MOST_SELECTIONS} subscriptions"
             )));
         }
-        let lists =
-            lists.into_iter().map(|(name, list)| ListRequest::new(name, list.into(), &extensions));
+        let lists = lists.into_iter().map(|(name, list)| {
+            ListRequest::new(name, &*selections.get(dialect, list)?, &extensions)
+        });
         let lists = lists.collect::<Result<Vec<_>>>()?;
         let mut weight = size_of::<Self>();
         weight += lists.iter().map(ListRequest::weight).sum::<usize>();
 
         let mut subscriptions = Vec::<Subscription>::with_capacity(room_subscriptions.len());
-        let mut last_asked = None;
-        for (room, selection) in room_subscriptions {
+        let mut last: Option<(Arc<Selection>, Arc<Wants>)> = None;
+        for (room, text) in room_subscriptions {
             let extensions = extensions.of(room.as_str(), |extension| &extension.rooms);
-            let asked = (selection.into().config, extensions);
-            let wants = match subscriptions.last().filter(|_| last_asked.as_ref() == Some(&asked)) {
-                Some(last) => last.wants.clone(),
-                None => {
-                    let wants = asked.0.wants(extensions)?;
+            let selection = selections.get(dialect, text)?;
+            let wants = match last {
+                Some((same, wants))
+                    if same.asks_as(&selection) && wants.extensions == extensions =>
+                {
+                    wants
+                }
+                _ => {
+                    let wants = selection.wants(extensions);
                     weight += wants.weight();
                     Arc::new(wants)
                 }
             };
-            let mark = Mark::of(asked.0.fingerprint(&room, &wants));
-            last_asked = Some(asked);
+            let mark = Mark::of(selection.fingerprint(&room, &wants));
+            last = Some((selection, wants.clone()));
             weight += size_of::<Subscription>() + room.as_str().len();
             subscriptions.push(Subscription { room, wants, mark });
         }
@@ -243,20 +240,20 @@ fn edges_of(ranges: &[(usize, usize)]) -> Result<Vec<usize>> {
 }
 
 impl ListRequest {
-    fn new(name: String, list: Selection, extensions: &Extensions) -> Result<Self> {
+    fn new(name: String, list: &Selection, extensions: &Extensions) -> Result<Self> {
         if list.ranges.iter().any(|(first, last)| first > last) {
             return Err(Error::invalid_param("A range must not end before it starts"));
         }
         let size = list.ranges.iter().map(|(_, last)| last.saturating_add(1)).max().unwrap_or(0);
-        let filter = list.filter.unwrap_or_default().checked()?;
+        let filter = list.filter.clone().unwrap_or_default().checked()?;
         let extensions = extensions.of(&name, |extension| &extension.lists);
-        let wants = list.config.wants(extensions)?;
+        let wants = list.wants(extensions);
         let edges = edges_of(&list.ranges)?;
         let fingerprint = match edges.is_empty() {
-            true => list.config.fingerprint((&name, &filter), &wants),
+            true => list.fingerprint((&name, &filter), &wants),
             false => {
                 let starts = Vec::from_iter(edges.iter().step_by(2));
-                list.config.fingerprint((&name, &filter, starts), &wants)
+                list.fingerprint((&name, &filter, starts), &wants)
             }
         };
         Ok(Self { fingerprint, name, size, edges, filter, wants })
@@ -274,7 +271,7 @@ mod tests {
     use super::*;
 
     fn parse(body: Value) -> Result<Request> {
-        Request::parse(Dialect::Unstable, body.to_string().as_bytes())
+        Request::parse(Dialect::Unstable, body.to_string().as_bytes(), &Selections::default())
     }
 
     #[test]
@@ -309,9 +306,30 @@ mod tests {
             (state(json!({"include": many, "exclude": many})), "256"),
             (json!({"extensions": {"to_device": {"enabled": true, "limit": 0}}}), "at least 1"),
         ] {
-            let error = Request::parse(Dialect::Stable, body.to_string().as_bytes()).unwrap_err();
+            let error = Request::parse(
+                Dialect::Stable,
+                body.to_string().as_bytes(),
+                &Selections::default(),
+            )
+            .unwrap_err();
             assert!(error.to_string().contains(cause), "{error}");
         }
+    }
+
+    #[test]
+    fn a_subscription_is_parsed_once_for_all_rooms_and_devices_of_one_dialect() {
+        let selections = Selections::default();
+        let parse = |dialect, rooms: std::ops::Range<u32>| {
+            let each = |nth| (format!("!{nth}:h"), json!({"required_state": [["x", ""]]}));
+            let body = json!({"room_subscriptions": BTreeMap::from_iter(rooms.map(each))});
+            Request::parse(dialect, body.to_string().as_bytes(), &selections)
+        };
+        let [one, other] = [0..30, 30..60].map(|rooms| parse(Dialect::Unstable, rooms).unwrap());
+        let is_shared =
+            |it: &Subscription| Arc::ptr_eq(&it.wants.state, &one.subscriptions[0].wants.state);
+        assert!(one.subscriptions.iter().chain(&other.subscriptions).all(is_shared));
+        assert_ne!(one.marks, other.marks);
+        assert!(parse(Dialect::Stable, 0..1).is_err(), "it has no pairs");
     }
 
     #[test]

@@ -1,10 +1,19 @@
 //! A list or a subscription, as each dialect spells it.
+//!
+//! Element X spells out the same subscription for each of thirty rooms, and so does every other device
+//! that runs it. So each text is parsed once, and what it means is shared.
+
+use std::sync::Arc;
 
 use halyard_model::{Error, MEMBER, Result};
+use quick_cache::{Weighter, sync::Cache};
 use serde::{Deserialize, Serialize};
+use serde_json::value::RawValue;
+use smallvec::SmallVec;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::{
-    ListFilter, Wants, fingerprint,
+    Dialect, ListFilter, Request, Wants,
     wants::{Patterns, RoomExtensions, WantedState},
 };
 
@@ -12,20 +21,31 @@ const ANY: &str = "*";
 const OWN: &str = "$ME";
 const LAZY: &str = "$LAZY";
 const MOST_STATE_PATTERNS: usize = 256;
+const KEPT_BYTES: u64 = 2 << 20;
+const TYPICAL_BYTES: u64 = 4 << 10;
+
+/// The selections that have been parsed lately, by their dialect and their text.
+pub struct Selections([Cache<Box<str>, Arc<Selection>, ByWeight>; 2]);
+
+#[derive(Clone)]
+struct ByWeight;
 
 pub struct Selection {
     pub ranges: Vec<(usize, usize)>,
     pub filter: Option<ListFilter>,
-    pub config: RoomConfig,
+    /// With no extensions.
+    wants: Wants,
+    /// Its [`RoomConfig`], as that goes into a fingerprint.
+    encoded: Box<[u8]>,
 }
 
-#[derive(PartialEq, Serialize)]
-pub struct RoomConfig {
+#[derive(Serialize)]
+struct RoomConfig {
     timeline_limit: usize,
     state: RequiredState,
 }
 
-#[derive(PartialEq, Serialize)]
+#[derive(Serialize)]
 #[serde(untagged)]
 enum RequiredState {
     /// Types and keys, sorted.
@@ -33,7 +53,7 @@ enum RequiredState {
     Rules(Rules),
 }
 
-#[derive(Default, PartialEq, Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 #[serde(default, expecting = "an object with `include`, `exclude` and `lazy_members`")]
 struct Rules {
     include: Vec<Element>,
@@ -41,7 +61,7 @@ struct Rules {
     lazy_members: bool,
 }
 
-#[derive(PartialEq, Serialize, Deserialize)]
+#[derive(Serialize, Deserialize)]
 #[serde(expecting = "an object with `type` and `state_key`, in `include` or `exclude`")]
 struct Element {
     #[serde(rename = "type")]
@@ -51,7 +71,7 @@ struct Element {
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
-pub struct UnstableSelection {
+struct UnstableSelection {
     ranges: Vec<(usize, usize)>,
     filters: Option<ListFilter>,
     required_state: Vec<(String, String)>,
@@ -60,43 +80,88 @@ pub struct UnstableSelection {
 
 #[derive(Default, Deserialize)]
 #[serde(default)]
-pub struct StableSelection {
+struct StableSelection {
     range: Option<(usize, usize)>,
     filters: Option<ListFilter>,
     required_state: Rules,
     timeline_limit: usize,
 }
 
-impl From<UnstableSelection> for Selection {
-    fn from(spelt: UnstableSelection) -> Self {
-        let UnstableSelection { ranges, filters, mut required_state, timeline_limit } = spelt;
-        required_state.sort_unstable();
-        required_state.dedup();
-        let config = RoomConfig { timeline_limit, state: RequiredState::Pairs(required_state) };
-        Self { ranges, filter: filters, config }
+impl Weighter<Box<str>, Arc<Selection>> for ByWeight {
+    fn weight(&self, text: &Box<str>, selection: &Arc<Selection>) -> u64 {
+        let Selection { ranges, filter, wants, encoded } = &**selection;
+        let filter = filter.as_ref().map_or(0, ListFilter::weight);
+        let bytes = text.len() + size_of_val(&ranges[..]) + filter + wants.weight() + encoded.len();
+        (size_of::<Selection>() + bytes) as u64
     }
 }
 
-impl From<StableSelection> for Selection {
-    fn from(spelt: StableSelection) -> Self {
-        let StableSelection { range, filters, required_state, timeline_limit } = spelt;
-        let config = RoomConfig { timeline_limit, state: RequiredState::Rules(required_state) };
-        Self { ranges: vec![range.unwrap_or((0, usize::MAX))], filter: filters, config }
+impl Default for Selections {
+    fn default() -> Self {
+        let count = (KEPT_BYTES / TYPICAL_BYTES) as usize;
+        Self([(); 2].map(|()| Cache::with_weighter(count, KEPT_BYTES, ByWeight)))
     }
 }
 
-impl RoomConfig {
-    pub fn wants(&self, extensions: RoomExtensions) -> Result<Wants> {
-        if self.state.len() > MOST_STATE_PATTERNS {
+impl Selections {
+    pub(super) fn get(&self, dialect: Dialect, text: &RawValue) -> Result<Arc<Selection>> {
+        let (known, text) = (&self.0[dialect as usize], text.get());
+        if let Some(selection) = known.get(text) {
+            return Ok(selection);
+        }
+        let selection = Arc::new(Selection::parse(dialect, text.as_bytes())?);
+        known.insert(text.into(), selection.clone());
+        Ok(selection)
+    }
+}
+
+impl Selection {
+    fn parse(dialect: Dialect, json: &[u8]) -> Result<Self> {
+        let (ranges, filter, config) = match dialect {
+            Dialect::Unstable => {
+                let UnstableSelection { ranges, filters, mut required_state, timeline_limit } =
+                    Request::decode(json)?;
+                required_state.sort_unstable();
+                required_state.dedup();
+                let state = RequiredState::Pairs(required_state);
+                (ranges, filters, RoomConfig { timeline_limit, state })
+            }
+            Dialect::Stable => {
+                let StableSelection { range, filters, required_state, timeline_limit } =
+                    Request::decode(json)?;
+                let (range, state) =
+                    (range.unwrap_or((0, usize::MAX)), RequiredState::Rules(required_state));
+                (vec![range], filters, RoomConfig { timeline_limit, state })
+            }
+        };
+        if config.state.len() > MOST_STATE_PATTERNS {
             let message = format!("required_state may have {MOST_STATE_PATTERNS} entries");
             return Err(Error::invalid_param(message));
         }
-        Ok(Wants::new(self.timeline_limit, self.state.meaning(), extensions))
+        let wants = Wants::new(config.timeline_limit, config.state.meaning(), Default::default());
+        let encoded = postcard::to_stdvec(&config).expect("it has an encoding").into();
+        Ok(Self { ranges, filter, wants, encoded })
+    }
+
+    /// Whether it asks the same of a room, however that is spelt.
+    pub fn asks_as(&self, other: &Self) -> bool {
+        std::ptr::eq(self, other) || self.wants == other.wants
+    }
+
+    pub fn wants(&self, extensions: RoomExtensions) -> Wants {
+        let mut wants = self.wants.clone();
+        wants.extensions = extensions;
+        wants
     }
 
     /// Of its `wants` for `subject`. Clients hold it in their `pos`, so what goes in must never change.
     pub fn fingerprint(&self, subject: impl Serialize, wants: &Wants) -> u64 {
-        fingerprint(&(subject, self, wants.extensions, wants.state.all_members))
+        let all =
+            postcard::to_extend(&subject, SmallVec::<[u8; 1024]>::new()).and_then(|mut all| {
+                all.extend_from_slice(&self.encoded);
+                postcard::to_extend(&(wants.extensions, wants.state.all_members), all)
+            });
+        xxh3_64(&all.expect("they have an encoding"))
     }
 }
 

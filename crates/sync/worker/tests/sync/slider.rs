@@ -94,7 +94,9 @@ impl Slider {
 
     pub fn asking(&mut self, body: &Value) -> &mut Client {
         let body = if self.dialect.is_stable() { &respelt(body.clone()) } else { body };
-        let request = SlidingRequest::parse(self.dialect, body.to_string().as_bytes()).unwrap();
+        let request =
+            SlidingRequest::parse(self.dialect, body.to_string().as_bytes(), &Default::default())
+                .unwrap();
         self.client.params.sliding = Some(Arc::new(request));
         &mut self.client
     }
