@@ -124,10 +124,8 @@ impl<'a, B: Backend> Poll<'a, B> {
         // Attempts have found nothing to say up to here.
         let mut quiet_upto = Position(0);
         loop {
-            let rung = match self.sliding.as_ref().is_none_or(|it| it.shows_rooms()) {
-                true => user.bell.notified(),
-                false => user.keys_bell.notified(),
-            };
+            let rung =
+                user.polls.next_wake(self.sliding.as_ref().is_none_or(|it| it.shows_rooms()));
             match self.try_to_answer(user, quiet_upto).await? {
                 Outcome::Answer(body) => return Ok(body),
                 Outcome::Quiet { upto, may_park } => {

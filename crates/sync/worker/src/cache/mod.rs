@@ -14,6 +14,7 @@ pub mod memo;
 pub mod misses;
 pub mod past;
 pub mod pending;
+pub mod polls;
 pub mod prefetch;
 pub mod recent;
 pub mod room;

@@ -13,7 +13,7 @@ use halyard_protocol::At;
 use parking_lot::Mutex;
 use ruma::{OwnedRoomId, UserId};
 use rustc_hash::FxHashMap;
-use tokio::{sync::Notify, time::Instant};
+use tokio::sync::Notify;
 
 use super::{
     absent::{Absent, Attendance},
@@ -27,7 +27,7 @@ use super::{
     user::User,
 };
 
-const MOST_MEMBERS_TOLD_AT_ONCE: u32 = 20;
+const MOST_MEMBERS_OF_A_SMALL_ROOM: u32 = 20;
 const MOST_MEMBERS_SERVED_BY_LEADER: u32 = 300;
 
 pub struct Room {
@@ -58,8 +58,6 @@ struct State {
     /// The last period in which the room was listed for a sweep, and in which a follower went.
     listed: u64,
     left: u64,
-    /// Since when there is typing or a receipt that the followers have not been woken for.
-    wake_owed_since: Option<Instant>,
 }
 
 struct Follower {
@@ -107,7 +105,6 @@ impl Room {
                 changed: Position(0),
                 listed: 0,
                 left: 0,
-                wake_owed_since: None,
             }),
             settled: Notify::new(),
             aging,
@@ -171,9 +168,12 @@ impl Room {
         all
     }
 
-    /// Whether it has so many members that typing and receipts should wait for other news.
     pub fn has_many_members(&self) -> bool {
-        self.joined().is_none_or(|joined| joined > MOST_MEMBERS_TOLD_AT_ONCE)
+        self.joined().is_none_or(|joined| joined > MOST_MEMBERS_OF_A_SMALL_ROOM)
+    }
+
+    pub fn is_direct_chat(&self) -> bool {
+        self.joined().is_some_and(|joined| joined <= 2)
     }
 
     /// Whether, in a large cluster, its fetches alone would hold up its partition's leader.
@@ -194,20 +194,9 @@ impl Room {
         Arc::make_mut(&mut self.state.lock().recent).learn(at, totals, company);
     }
 
-    /// Notes that a wake-up is owed from `now`, unless one already is. Returns whether it is new.
-    pub fn owe_wake(&self, now: Instant) -> bool {
-        let owed = &mut self.state.lock().wake_owed_since;
-        owed.is_none() && owed.replace(now).is_none()
-    }
-
-    pub fn wake_owed_since(&self) -> Option<Instant> {
-        self.state.lock().wake_owed_since
-    }
-
-    /// Whom to wake now, which settles any wake-up that is owed.
+    /// Whom to wake.
     pub fn take_wake(&self) -> Vec<Arc<User>> {
-        let mut state = self.state.lock();
-        state.wake_owed_since = None;
+        let state = self.state.lock();
         let mut all = Vec::with_capacity(state.wakeful.len());
         all.extend(state.wakeful.values().filter_map(|(user, _)| user.upgrade()));
         all

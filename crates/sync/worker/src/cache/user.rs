@@ -28,6 +28,7 @@ use super::{
     directory::Directory,
     memberships::{LoadedRoom, Memberships},
     pending::{Arrival, News, Pending},
+    polls::Polls,
     shown_typing::TypingReview,
 };
 
@@ -37,10 +38,9 @@ pub struct User {
     pub name: Arc<str>,
     /// Names this unbroken stretch of following.
     pub serial: u64,
-    /// Rung whenever an answer for the user might have become different.
-    pub bell: Notify,
-    /// The same for an answer that shows no room, which no message, receipt or typing changes.
-    pub keys_bell: Notify,
+    pub polls: Polls,
+    /// Rung whenever the account or the rooms have taken something in.
+    bell: Notify,
     /// The number of the last sweep at or after which the user had a request.
     pub last_used: AtomicU64,
     follows_rooms: AtomicBool,
@@ -129,7 +129,7 @@ impl User {
             name: id.as_str().into(),
             id,
             bell: Notify::new(),
-            keys_bell: Notify::new(),
+            polls: Polls::default(),
             last_used: AtomicU64::new(0),
             follows_rooms: AtomicBool::new(false),
             state: Mutex::default(),
@@ -137,10 +137,10 @@ impl User {
     }
 
     pub fn ring(&self, news: News) {
-        self.bell.notify_waiters();
         if news == News::State {
-            self.keys_bell.notify_waiters();
+            self.bell.notify_waiters();
         }
+        self.polls.wake(news);
     }
 
     pub fn weak(&self) -> Weak<Self> {

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use futures::future::join_all;
-use halyard_model::{AccessToken, Record, StateKey, TypingRecord};
+use halyard_model::{AccessToken, StateKey};
 use serde_json::json;
 use tokio::time::{Instant, sleep};
 
@@ -65,42 +65,6 @@ async fn a_body_that_comes_with_the_feed_needs_no_fetch_and_waits_for_earlier_on
     world.send("r", [message("cara", "hi")]);
     assert_eq!(bodies(&ann.woken(poll).await, "r"), [&long, "hi"]);
     assert_eq!(world.lock().bodies_fetched, 1);
-}
-
-#[tokio::test(start_paused = true)]
-async fn typing_in_a_room_of_many_members_waits_a_little_for_a_message_to_take_it_along() {
-    let world = World::new();
-    let worker = world.worker();
-    let mut ann = members(&world, &worker, 30).await.remove(0);
-    for (timeout_ms, said) in [(60_000, &["hi"][..]), (0, &[])] {
-        let poll = ann.park(&worker).await;
-        let typing = TypingRecord::new(room("r"), user("cara"), timeout_ms);
-        let start = tokio::time::Instant::now();
-        world.lock().order(Record::Typing(typing));
-        sleep(Duration::from_millis(300)).await;
-        assert!(!poll.is_finished());
-        said.iter().for_each(|text| world.send("r", [message("cara", text)]));
-        let response = ann.woken(poll).await;
-        let due = Duration::from_millis(if said.is_empty() { 500 } else { 300 });
-        assert!(start.elapsed() <= due + Duration::from_millis(5), "{:?}", start.elapsed());
-        assert_eq!(bodies(&response, "r"), said);
-        assert_eq!(pluck(&joined(&response, "r")["ephemeral"], "/type"), ["m.typing"]);
-    }
-}
-
-#[tokio::test(start_paused = true)]
-async fn typing_that_reaches_a_worker_late_waits_no_further() {
-    let world = World::new();
-    let worker = world.worker();
-    let mut ann = members(&world, &worker, 30).await.remove(0);
-    let poll = ann.park(&worker).await;
-    world.lock().withheld = Some(Vec::new());
-    world.lock().order(Record::Typing(TypingRecord::new(room("r"), user("cara"), 60_000)));
-    sleep(Duration::from_millis(600)).await;
-    world.lock().release();
-    sleep(Duration::from_millis(5)).await;
-    assert!(poll.is_finished());
-    assert_eq!(pluck(&joined(&ann.woken(poll).await, "r")["ephemeral"], "/type"), ["m.typing"]);
 }
 
 #[tokio::test(start_paused = true)]

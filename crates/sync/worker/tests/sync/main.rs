@@ -21,6 +21,7 @@ mod racing;
 mod readings;
 mod returns;
 mod rooms;
+mod signals;
 mod slider;
 mod sliding;
 mod sliding_exact;
