@@ -253,6 +253,8 @@ impl Exchange {
                     sharers.insert(id, (line, told.is_some()));
                     greetings.extend(told.map(|told| (id, told)));
                 }
+                let network = &self.0.network;
+                state.hub.set_health(network.meter().read(), network.terms().format());
                 let actions = state.hub.poll(&tail.borrow_and_update(), now);
                 self.0.asks_sent.store(state.hub.asks_sent(), SeqCst);
                 let ended = std::mem::take(&mut state.ended);

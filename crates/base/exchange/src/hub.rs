@@ -7,7 +7,8 @@ use std::{
     time::{Duration, Instant},
 };
 
-use halyard_model::{Error, Hint, Parcel, ParcelId, Record};
+use halyard_health::{Reading, SHOWS_AFTER};
+use halyard_model::{Added, Error, Format, Hint, Parcel, ParcelId, Record};
 use halyard_schedule::{LONGEST_PERIOD, Load, Schedule};
 
 use crate::{
@@ -23,6 +24,8 @@ use crate::{
 /// A node that follows the feed asks at least this often, to know that it is in touch with the log.
 /// All do so at the same moments, and so share a round.
 const CHECK_EVERY: Duration = Duration::from_millis(200);
+/// A source does as much for itself as for so many readers.
+const OWN_UNITS: u32 = 2;
 /// The asks of a trial. No ask of the node's own has these numbers.
 const FIRST_TRIP: u64 = 0;
 const TRIP_WITH_DISKS: u64 = u64::MAX - 1;
@@ -63,6 +66,8 @@ pub struct Hub {
     schedule: Arc<Schedule>,
     /// Only the log's leader measures it.
     load: Load,
+    /// This node's, and the cluster's format.
+    health: (Reading, Format),
     uplink: Uplink,
     search: Search,
     line: LineState,
@@ -91,6 +96,7 @@ impl Hub {
             duty,
             schedule,
             load: Load::default(),
+            health: (Reading::default(), Format::OLDEST_WRITTEN),
             uplink: Uplink::new(now),
             search: Search::default(),
             line: LineState::default(),
@@ -106,6 +112,21 @@ impl Hub {
 
     pub fn set_duty(&mut self, duty: Duty) {
         self.duty = duty;
+    }
+
+    /// Its readers hear of this with each packet, if the cluster's format lets them.
+    pub fn set_health(&mut self, reading: Reading, cluster: Format) {
+        self.health = (reading, cluster);
+    }
+
+    /// Trials count as readers, so those that come together do not all find room.
+    fn load_for_readers(&self, now: Instant) -> Added<halyard_health::Load, 7> {
+        let shows = |it: &&Reader| it.since.is_some_and(|since| since + SHOWS_AFTER <= now);
+        let shown = self.readers.values().filter(shows).count() as u32;
+        let (all, (reading, format)) = (self.readers.len() as u32, self.health);
+        let measured = halyard_health::Load { reading, units: OWN_UNITS + shown };
+        let reading = measured.with((all - shown) as i32);
+        Added::if_allowed(format, halyard_health::Load { reading, units: OWN_UNITS + all })
     }
 
     /// Best first.
@@ -186,6 +207,7 @@ impl Hub {
         self.schedule.hear(up.cue, now);
         self.schedule.add_writers(up.writers);
         let Some(reader) = self.readers.get_mut(&line) else { return };
+        reader.since.get_or_insert(now);
         self.uplink.arrive(Path::Reader(line), up.work, self.schedule.beats(now), now);
         let news = reader.wanted.change(take(&mut up.wants));
         news.into_iter().for_each(|(hint, is_wanted)| self.wants.set(hint, is_wanted));
@@ -202,6 +224,7 @@ impl Hub {
             let leader = down.leader.unwrap_or_else(|| source.address.clone());
             self.search.hear_of_leader(&leader);
         }
+        self.search.hear_load(line, down.load.into_inner());
         if self.search.line.as_ref().is_none_or(|(own, _)| *own != line) {
             return self.hear_trial(line, down.answers.first(), now);
         }
@@ -308,12 +331,12 @@ impl Hub {
             && self.line.has_quick_rounds
             && self.uplink.awaits_round()
             && !self.actions.iter().any(|action| matches!(action, Action::Answered(_)));
-        let cue = Some(self.schedule.cue(now));
+        let (cue, load) = (Some(self.schedule.cue(now)), self.load_for_readers(now));
         let is_held = self.overtaken.holds(now);
         for (line, reader) in self.readers.iter_mut().filter(|_| !is_held) {
             while let Some(down) = reader.next_packet(tail, &self.parcels, is_answer_near) {
                 self.actions
-                    .push(Action::Down(*line, Down { leader: leader.clone(), cue, ..down }));
+                    .push(Action::Down(*line, Down { leader: leader.clone(), cue, load, ..down }));
             }
         }
         take(&mut self.actions)

@@ -5,7 +5,8 @@ use std::{
     sync::Arc,
 };
 
-use halyard_model::{Era, Frontier, Ordered, Parcel, PartitionId, Position, Record, Result};
+use halyard_health::Load;
+use halyard_model::{Added, Era, Frontier, Ordered, Parcel, PartitionId, Position, Record, Result};
 use halyard_schedule::Cue;
 use serde::{Deserialize, Serialize};
 
@@ -98,6 +99,8 @@ pub struct Down {
     pub(crate) leader: Option<String>,
     /// The quorum gives none.
     pub(crate) cue: Option<Cue>,
+    /// The source's, as it will be with all the readers that have just come.
+    pub(crate) load: Added<Load, 7>,
 }
 
 impl Down {

@@ -1,6 +1,9 @@
 //! What a source keeps for one reader: its asks, its place in the feed, and what it wants.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::{
+    collections::{BTreeSet, VecDeque},
+    time::Instant,
+};
 
 use halyard_model::PartitionId;
 
@@ -17,6 +20,8 @@ pub const WINDOW_BYTES: usize = 4 << 20;
 #[derive(Default)]
 pub struct Reader {
     asks: VecDeque<Passed>,
+    /// When its first ask came.
+    pub since: Option<Instant>,
     pub reads_feed: bool,
     follow: Option<Follow>,
     /// The tail has reached a fence that began after the reader gave its mark. Until then, a mark
@@ -140,8 +145,6 @@ impl Reader {
 
 #[cfg(test)]
 mod tests {
-    use std::time::Instant;
-
     use halyard_model::Record;
 
     use super::*;

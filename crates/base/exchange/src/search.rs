@@ -3,9 +3,13 @@
 //! While its line is slow or closed, a node opens *trials* to other sources, each with one empty
 //! ask. It moves only to one that has answered much sooner than its line does. A source holds a
 //! trial until it can answer, so nobody polls for a new leader, and a slow log gets no more work.
+//!
+//! A relay that still answers in time may say that it is slow. The node then tries its other sources
+//! in turn, and moves to the first that the [planner](halyard_health::Plan) finds better.
 
 use std::time::{Duration, Instant};
 
+use halyard_health::{Load, Planner};
 use rustc_hash::FxHashMap;
 
 use crate::LineId;
@@ -18,6 +22,8 @@ const SPARES_AFTER: Duration = Duration::from_millis(500);
 const LONGEST_TRIAL: Duration = Duration::from_secs(3);
 const LONGEST_PAUSE: Duration = Duration::from_millis(500);
 const RETURN_EVERY: Duration = Duration::from_secs(5);
+/// Until another source is tried in place of a slow one, if none would do better.
+const LOOK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Source {
@@ -46,6 +52,10 @@ pub struct Need {
 #[derive(Default)]
 pub struct Search {
     pub line: Option<(LineId, Source)>,
+    /// What the line's source last said of itself.
+    load: Option<Load>,
+    /// While that is slow: how many others have been tried, and when the next is.
+    looking: (usize, Option<Instant>),
     /// Best first.
     sources: Vec<Source>,
     /// The log's leader, as one of its nodes last said.
@@ -62,6 +72,7 @@ struct Trial {
     line: LineId,
     source: Source,
     opened: Instant,
+    load: Option<Load>,
 }
 
 struct Trouble {
@@ -83,6 +94,34 @@ impl Search {
         if self.leader.as_deref() != Some(address) {
             (self.leader, self.return_at) = (Some(address.to_owned()), None);
         }
+    }
+
+    pub fn hear_load(&mut self, line: LineId, load: Option<Load>) {
+        match self.trials.iter_mut().find(|trial| trial.line == line) {
+            Some(trial) => trial.load = load,
+            None => self.load = load,
+        }
+    }
+
+    /// Those that might relieve the line's source, if that is slow. Every way leads to the log's leader.
+    fn reliefs(&self) -> Vec<&Source> {
+        let is_on_node = self.line.as_ref().is_some_and(|(_, on)| on.kind == SourceKind::Node);
+        let is_slow = is_on_node && self.load.is_some_and(|load| load.reading.is_slow());
+        self.sources.iter().filter(|it| is_slow && !it.is_spare && !self.is_on(it)).collect()
+    }
+
+    /// Whether a trial's source should have this node's line, going by both sources' loads.
+    fn is_better(&self, trial: &Trial, now: Instant) -> bool {
+        let is_first = self.first_choice() == Some(&trial.source);
+        let Some((own, other)) = self.load.zip(trial.load) else { return is_first };
+        // No node is spared by a detour on the way to the log's leader.
+        let is_direct = is_first && trial.source.kind != SourceKind::Node;
+        let mut planner = Planner::default();
+        let plan = planner.plan([("own", own), ("other", other)], now);
+        // The other has counted the trial among its readers.
+        is_direct
+            || plan.relieves("own", "other", 0)
+            || is_first && plan.may_return("own", "other", 0)
     }
 
     fn first_choice(&self) -> Option<&Source> {
@@ -108,6 +147,9 @@ impl Search {
     fn next(&self) -> Option<(Option<Instant>, &Source)> {
         let is_untried = |source: &&Source| self.trials.iter().all(|it| it.source != **source);
         let Some(Trouble { began, last_trial, failed }) = &self.trouble else {
+            if let ((tried, due), reliefs @ [_, ..]) = (self.looking, &self.reliefs()[..]) {
+                return self.trials.is_empty().then(|| (due, reliefs[tried % reliefs.len()]));
+            }
             let first = self.first_choice().filter(|it| self.line.is_some() && !self.is_on(it));
             return Some((self.return_at, first.filter(is_untried)?));
         };
@@ -140,9 +182,15 @@ impl Search {
             self.closed(stale.line, now);
         }
         let source = self.next().filter(|(due, _)| *due <= Some(now))?.1.clone();
-        self.trials.push(Trial { line, source: source.clone(), opened: now });
+        self.trials.push(Trial { line, source: source.clone(), opened: now, load: None });
+        let reliefs = self.reliefs().len();
         match &mut self.trouble {
             Some(trouble) => trouble.last_trial = Some(now),
+            None if reliefs > 0 => {
+                let tried = self.looking.0 + 1;
+                let is_last = tried.is_multiple_of(reliefs);
+                self.looking = (tried, is_last.then(|| now + LOOK_AGAIN_AFTER));
+            }
             None => self.return_at = Some(now + RETURN_EVERY),
         }
         Some(source)
@@ -175,16 +223,17 @@ impl Search {
 
     /// Ends a trial that has had its answer. Returns whether it has become the node's line.
     pub fn answered(&mut self, line: LineId, need: Need, now: Instant) -> bool {
-        let Some(Trial { source, opened, .. }) = self.take_trial(line) else { return false };
+        let Some(trial) = self.take_trial(line) else { return false };
         let lag = need.waiting_since.map_or(Duration::ZERO, |since| now - since);
-        let is_wanted = lag >= SLOW || self.first_choice() == Some(&source);
+        let is_wanted = lag >= SLOW || self.is_better(&trial, now);
+        let Trial { source, opened, load, .. } = trial;
         if self.line.is_some() && !(is_wanted && 2 * (now - opened) <= lag.max(SLOW)) {
             self.dropped.push(line);
             return false;
         }
         self.dropped.extend(self.line.replace((line, source)).map(|(old, _)| old));
         self.drop_trials();
-        self.trouble = None;
+        (self.trouble, self.load, self.looking) = (None, load, Default::default());
         true
     }
 

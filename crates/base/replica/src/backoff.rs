@@ -2,21 +2,21 @@
 //!
 //! On starved machines a vote or a heartbeat can take longer than the election timeout, and then
 //! each campaign undoes the last. So once terms follow each other quickly, a replica bears ever
-//! longer silences before it campaigns. So does one whose node limps, since it may be the one that
+//! longer silences before it campaigns. So does one whose node is late, since it may be the one that
 //! was not listening. Either votes for others as before.
 
 use std::{convert::Infallible, io, sync::atomic::Ordering::Relaxed, time::Duration};
 
 use openraft::{ServerState, async_runtime::WatchReceiver};
 
-use crate::{campaign::LEASE, pace::TICK, plan::LIMPING, replica::Replica, types::Raft};
+use crate::{campaign::LEASE, pace::TICK, replica::Replica, types::Raft};
 
 /// A failover with a split vote, and the handover back, are not slowed.
 const FREE_TERMS: u32 = 3;
 const MOST_DOUBLINGS: u32 = 3;
 /// So much time under a leader takes one term off the count.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(1);
-const LIMPING_PATIENCE: Duration = TICK.saturating_mul(3);
+const PATIENCE_WHEN_LATE: Duration = TICK.saturating_mul(3);
 
 pub async fn hold_back_hasty_elections(replica: &Replica, raft: &Raft) -> io::Result<Infallible> {
     let (mut backoff, pulse) = (Backoff::default(), &replica.pulse);
@@ -28,8 +28,8 @@ pub async fn hold_back_hasty_elections(replica: &Replica, raft: &Raft) -> io::Re
         };
         let is_heard = replica.leaders_silence(raft).is_some_and(|silence| silence < 2 * TICK);
         // A leader whose handover failed must be free to campaign.
-        let is_limping = !leads && pulse.limp() >= LIMPING;
-        let may_campaign = backoff.tick(term, is_heard || leads, is_limping);
+        let is_late = !leads && pulse.load().reading.is_late();
+        let may_campaign = backoff.tick(term, is_heard || leads, is_late);
         replica.may_campaign.store(may_campaign, Relaxed);
         // Raft's own timer knows nothing of roll calls.
         let has_timer =
@@ -55,7 +55,7 @@ struct Backoff {
 
 impl Backoff {
     /// Returns whether this replica may campaign until the next tick.
-    fn tick(&mut self, term: u64, is_led: bool, is_limping: bool) -> bool {
+    fn tick(&mut self, term: u64, is_led: bool, is_late: bool) -> bool {
         if self.term.replace(term).is_some_and(|last| last != term) {
             self.recent_terms = (self.recent_terms + 1).min(FREE_TERMS + MOST_DOUBLINGS);
             (self.led, self.quiet, self.jitter) = (Duration::ZERO, Duration::ZERO, rand::random());
@@ -70,7 +70,7 @@ impl Backoff {
         let doublings = self.recent_terms.saturating_sub(FREE_TERMS);
         let backed_off = (LEASE * (1 << doublings)).mul_f32(0.5 + self.jitter / 2.0);
         (doublings == 0 || self.quiet >= backed_off)
-            && (!is_limping || self.quiet >= LIMPING_PATIENCE)
+            && (!is_late || self.quiet >= PATIENCE_WHEN_LATE)
     }
 }
 
@@ -84,7 +84,7 @@ mod tests {
     }
 
     #[test]
-    fn a_limping_replica_campaigns_only_after_several_of_its_own_ticks_without_a_leader() {
+    fn a_late_replica_campaigns_only_after_several_of_its_own_ticks_without_a_leader() {
         let mut backoff = Backoff::default();
         let is_led = [true, false, false, true, false, false, false];
         let may_campaign = is_led.map(|is_led| backoff.tick(1, is_led, true));

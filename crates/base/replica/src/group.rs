@@ -120,11 +120,6 @@ impl<M: Machine> Group<M> {
         self.0.replica.pace.keep_to_beat(&self.0.replica.pulse);
     }
 
-    /// For a leader, which gives way if its commands take much longer than on its peers.
-    pub fn note_command(&self, took: Duration) {
-        self.0.replica.pulse.commands.lock().note(self.0.replica.group, took);
-    }
-
     /// For a group whose followers serve no reads. They learn of a commit with the next entry, if
     /// that comes within a tick.
     pub fn hold_commit_notices(&self) {

@@ -79,7 +79,7 @@ enum Found<'a> {
 
 impl Host {
     pub fn new(disk: Disk, network: Network) -> Self {
-        let pulse = Arc::new(Pulse::new(network.schedule().clone()));
+        let pulse = Arc::new(Pulse::new(&network));
         let (open, changing, forced, outside, giving_way, overdrawn) = Default::default();
         let replicas = Replicas {
             disk,

@@ -2,6 +2,7 @@
 //! steer the group towards the wanted members.
 
 use std::{
+    collections::BTreeMap,
     convert::Infallible,
     io,
     sync::atomic::{AtomicBool, Ordering::Relaxed},
@@ -21,7 +22,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::{
     sync::mpsc,
-    time::{sleep, timeout},
+    time::{Instant, sleep, timeout},
 };
 
 use crate::{
@@ -29,13 +30,12 @@ use crate::{
     campaign::LEASE,
     machine::Machine,
     muting::allowance,
-    pace::CRIPPLING,
-    plan::{FAILING, LIMPING, Step, must_go, next_step},
+    plan::{Step, must_go, next_step},
     proposals::Proposals,
     quiet::renew_lease,
     recovery::Reports,
     replica::{Phase, Replica},
-    standing::{self, ANSWERS_WITHIN, Probations},
+    standing::{self, ANSWERS_WITHIN, Probations, UNITS_OF_A_LEAD},
     survey::Survey,
     types::{LogId, Members, Membership, Proposal, Raft, ReplicaId},
 };
@@ -50,6 +50,10 @@ const LEASE_TO_SPARE: Duration = Duration::from_millis(30);
 const HANDOVER_PATIENCE: Duration = Duration::from_millis(300);
 /// How long a successor's slow disk is given for its vote: the round under way, and the next.
 const SLOW_VOTE: Duration = Duration::from_secs(2);
+/// With waits this long, a leader's lease keeps running out.
+const CRIPPLING: Duration = Duration::from_millis(150);
+/// With waits this long, even a slow disk is a better leader.
+const FAILING: Duration = Duration::from_secs(1);
 const PROPOSALS_AT_ONCE: usize = 1024;
 
 /// How a replica would fare as a candidate.
@@ -92,15 +96,15 @@ async fn lead_when_elected<M: Machine>(
             () = &mut spells => continue,
             successor = steer(replica, raft, probations) => successor?,
         };
-        let (limp, commands_take) =
-            (replica.pulse.limp(), replica.pulse.commands.lock().read().usual);
-        tracing::info!(group = %replica.group, ?limp, ?commands_take, "handing over");
+        let reading = replica.pulse.load().reading;
+        let (waits, busy) = (reading.wait(), reading.busy);
+        tracing::info!(group = %replica.group, ?waits, busy, "handing over");
+        metrics::counter!("halyard_replica_handovers_total").increment(1);
         probations.lock().note_handover(successor);
-        replica.pulse.commands.lock().note_handover();
         is_leaving.store(true, Relaxed);
         proposals.wind_down();
         // A crippled leader's successor ends what is in flight sooner than it could.
-        let is_crippled = replica.pulse.limp() >= CRIPPLING;
+        let is_crippled = waits >= CRIPPLING;
         drop(timeout(if is_crippled { Duration::ZERO } else { HANDOVER_PATIENCE }, spells).await);
         if fitness == Fitness::SlowDisk {
             replica.storage.log.ballot.give_way(SLOW_VOTE);
@@ -291,23 +295,37 @@ async fn possible_step(
     trusted: &[ReplicaId],
 ) -> (Option<Step>, Fitness) {
     let (me, mut slow, mut fit) = (replica.name(), None, Vec::new());
+    let loads = reports.iter().map(|(name, report)| (name.clone(), report.standing.load()));
+    let mut loads = BTreeMap::from_iter(loads);
+    let node_of = |id| members.locate(membership.get_node(&id).expect("a voter has a node"));
     loop {
-        let step = next_step(me, membership, members, &reports, trusted);
+        let step = {
+            let (mut planner, now) = (replica.pulse.planner.lock(), Instant::now().into_std());
+            let mut health = planner.plan(loads.iter().map(|(name, it)| (name.as_str(), *it)), now);
+            let step = next_step(me, membership, members, &reports, trusted, &health);
+            if let Some(Step::HandOver(successor)) = step
+                && fit.contains(&successor)
+            {
+                health.book(me, &node_of(successor).name, UNITS_OF_A_LEAD);
+                return (step, Fitness::Fit(Duration::ZERO));
+            }
+            step
+        };
         let successor = match step {
-            Some(Step::HandOver(successor)) if !fit.contains(&successor) => successor,
-            Some(Step::HandOver(_)) => return (step, Fitness::Fit(Duration::ZERO)),
+            Some(Step::HandOver(successor)) => successor,
             _ => {
-                let own = &reports[me];
-                let last_resort = slow.filter(|_| must_go(me, members, own) || own.limp >= FAILING);
+                let is_failing = loads[me].reading.wait() >= FAILING;
+                let last_resort = slow.filter(|_| is_failing || must_go(me, members, &reports[me]));
                 return (last_resort.map(Step::HandOver).or(step), Fitness::SlowDisk);
             }
         };
-        let node = members.locate(membership.get_node(&successor).expect("a voter has a node"));
+        let node = node_of(successor);
         let fitness = Survey::new(&replica.network, replica.group).rehearse(node).await;
         let report = reports.get_mut(&node.name).expect("a successor has reported");
         match fitness {
             Fitness::Fit(round_trip) => {
-                report.limp = report.limp.max(round_trip);
+                let links = &mut loads.get_mut(&node.name).expect("it has reported").reading.links;
+                *links = round_trip.max(*links);
                 fit.push(successor);
             }
             Fitness::SlowDisk => (slow, report.can_lead) = (slow.or(Some(successor)), false),
@@ -345,8 +363,7 @@ pub async fn reaches_majority(replica: &Replica, raft: &Raft, term: Option<u64>)
 
 /// Whether there is surely nothing to do, which spares a healthy group all probes.
 pub fn is_settled(replica: &Replica, raft: &Raft) -> bool {
-    let is_slow =
-        replica.pulse.limp() >= LIMPING || replica.pulse.commands.lock().read().is_queueing();
+    let is_slow = replica.pulse.load().reading.is_slow();
     if !replica.can_lead() || is_slow || replica.doubts.now().is_some() {
         return false;
     }

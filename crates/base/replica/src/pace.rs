@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, timeout_at};
 
-pub use self::pulse::{CRIPPLING, Pulse, TICK};
+pub use self::pulse::{Pulse, TICK};
 use crate::types::Types;
 
 /// How long after its beat an entry is still expected.
@@ -109,7 +109,7 @@ mod tests {
         for (is_paced, expected) in [(false, vec![0, 1, 0]), (true, vec![1, 0])] {
             let pace = Pace::default();
             if is_paced {
-                let pulse = Pulse::new(Network::new(&[0; 32], "here").schedule().clone());
+                let pulse = Pulse::new(&Network::new(&[0; 32], "here"));
                 pulse.schedule.set_period(LONGEST_PERIOD);
                 pace.keep_to_beat(&pulse);
             }

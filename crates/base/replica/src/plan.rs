@@ -5,18 +5,16 @@
 
 use std::{collections::BTreeSet, time::Duration};
 
+use halyard_health::Plan;
+
 use crate::{
     recovery::{Report, Reports},
+    standing::UNITS_OF_A_LEAD,
     types::{Member, Members, Membership, ReplicaId},
 };
 
 /// A replica this many entries behind the leader still counts as caught up.
 const MAX_LAG: u64 = 500;
-/// A node that [limps](crate::standing) this much gives way to one that does much less so.
-pub const LIMPING: Duration = Duration::from_millis(50);
-/// With this much, even a slow disk is a better leader.
-pub const FAILING: Duration = Duration::from_secs(1);
-const MUCH_LESS: u32 = 4;
 /// Nodes that started together are cleared of doubt within less.
 const LASTING_DOUBT: Duration = Duration::from_secs(1);
 
@@ -29,13 +27,14 @@ pub enum Step {
 }
 
 /// `reports` must have been taken after the leader's own, which is among them. The
-/// `trusted` are past their probation.
+/// `trusted` are past their probation, and `health` has the nodes' loads.
 pub fn next_step(
     me: &str,
     membership: &Membership,
     members: &Members,
     reports: &Reports,
     trusted: &[ReplicaId],
+    health: &Plan,
 ) -> Option<Step> {
     let group = Group { membership, members, reports, own: &reports[me] };
     let voters = match &membership.get_joint_config()[..] {
@@ -44,7 +43,7 @@ pub fn next_step(
         joint => return joint.last().cloned().map(Step::SetVoters),
     };
     group
-        .successor(me, voters, trusted)
+        .successor(me, voters, trusted, health)
         .map(Step::HandOver)
         .or_else(|| group.change_of_learners())
         .or_else(|| group.next_voters(voters).map(Step::SetVoters))
@@ -81,43 +80,35 @@ impl Group<'_> {
         })
     }
 
-    /// The preferred leader if it is well and trusted. If we must go, limp, or are preferred and our
-    /// commands queue, any voter that would do better.
+    /// The preferred leader if it is trusted and has room. If we must go or are slow, the voter that
+    /// would do best.
     fn successor(
         &self,
         me: &str,
         voters: &BTreeSet<ReplicaId>,
         trusted: &[ReplicaId],
+        health: &Plan,
     ) -> Option<ReplicaId> {
         let own = self.own;
         let must_go = must_go(me, self.members, own);
-        let is_preferred = self.members.wanted.first().is_some_and(|first| first.name == me);
         let others = self.members.wanted.iter().enumerate().filter(|(_, it)| it.name != me);
         let able = others.filter_map(|(rank, member)| {
             let report = self.caught_up(&member.name)?;
             // Two nodes that prefer each other would pass the lead back and forth.
             let agrees = report.wanted == own.wanted || !own.can_lead;
             let id = report.id.filter(|id| voters.contains(id) && report.can_lead && agrees)?;
-            // Far apart, so that neither undoes the other while all nodes are about equally busy.
-            let is_well = report.limp <= own.limp.max(LIMPING / 2);
-            // A busy leader limps a little, and a node that could not carry the lead does not.
-            let stays_away = report.commands.stays_away_from(own.commands);
-            let borne = if stays_away { 2 * LIMPING } else { LIMPING };
-            let is_much_better = own.limp >= borne.max(MUCH_LESS * report.limp);
-            // A leader in doubt takes no writes, which outweighs any limp.
-            let (is_well, is_much_better) = match (own.doubt, report.doubt) {
-                (None, Some(_)) => (false, false),
-                (Some(doubted), None) => (is_well, is_much_better || doubted.age >= LASTING_DOUBT),
-                _ => (is_well, is_much_better),
-            };
-            let is_trusted = trusted.contains(&id);
+            let to = &member.name;
+            let is_better = health.relieves(me, to, UNITS_OF_A_LEAD);
             // Every handover interrupts writes, so a second choice is not worth one.
-            let is_its_turn = match rank {
-                0 => !stays_away,
-                _ => is_preferred && own.commands.gives_way_to(report.commands),
-            };
-            let is_due = must_go || is_much_better || (is_its_turn && is_well && is_trusted);
-            is_due.then_some((!is_well, !is_trusted, rank, id))
+            let is_its_turn = rank == 0 && health.may_return(me, to, UNITS_OF_A_LEAD);
+            // A leader in doubt takes no writes, which outweighs any slowness.
+            let adds_doubt = own.doubt.is_none() && report.doubt.is_some();
+            let ends_doubt =
+                own.doubt.is_some_and(|it| it.age >= LASTING_DOUBT) && report.doubt.is_none();
+            let is_trusted = trusted.contains(&id);
+            let is_due = ends_doubt || is_better || (is_its_turn && is_trusted);
+            let fit = (adds_doubt, !is_trusted, !is_its_turn, health.rank(to, UNITS_OF_A_LEAD));
+            (must_go || (is_due && !adds_doubt)).then_some((fit, rank, id))
         });
         able.min().map(|(.., id)| id)
     }
@@ -151,143 +142,128 @@ impl Group<'_> {
 
 #[cfg(test)]
 mod tests {
-    use std::collections::BTreeMap;
+    use std::{collections::BTreeMap, time::Instant};
+
+    use halyard_health::{LATE, Load, Planner, Reading};
+    use halyard_model::Format;
 
     use super::*;
-    use crate::{
-        recovery::State,
-        standing::queueing::{CommandMeter, CommandTimes},
-        types::GroupId,
-    };
+    use crate::recovery::{Standing, State};
 
-    /// Whom `leader` hands over to, among nodes 0, 1 and 2 with these limps. Node 0 is preferred.
-    fn successor(leader: u64, limps_ms: [u64; 3]) -> Option<ReplicaId> {
-        successor_among(&[0, 1, 2], leader, limps_ms)
+    const ALL: &[u64] = &[0, 1, 2];
+    const MS: Duration = Duration::from_millis(1);
+
+    /// Of a node with three copies, which has just had this delay.
+    fn load(delay_ms: u32, busy: f32, leads: u32) -> Load {
+        let reading = Reading { delay: MS * delay_ms, busy, ..Reading::default() };
+        let reading = Reading { is_resting: reading.is_slow(), ..reading };
+        Load { reading, units: 3 + UNITS_OF_A_LEAD * leads }
     }
 
-    fn successor_among(trusted: &[u64], leader: u64, limps_ms: [u64; 3]) -> Option<ReplicaId> {
-        let report = |ms| Report { limp: Duration::from_millis(ms), ..Report::default() };
-        successor_by(trusted, leader, limps_ms.map(report))
+    /// Whom `leader` hands over to, among idle nodes 0, 1 and 2 with these delays. Node 0 is preferred.
+    fn successor(leader: u64, delays_ms: [u32; 3]) -> Option<ReplicaId> {
+        successor_among(ALL, leader, delays_ms)
     }
 
-    fn successor_by(trusted: &[u64], leader: u64, reports: [Report; 3]) -> Option<ReplicaId> {
+    /// It is the same in format 6, which tells only of waits.
+    fn successor_among(trusted: &[u64], leader: u64, delays_ms: [u32; 3]) -> Option<ReplicaId> {
+        let [earlier, newest] = [Format(6), Format::NEWEST].map(|format| {
+            let loads = delays_ms.map(|ms| Standing::new(load(ms, 0.0, 0), format).load());
+            successor_by(&mut Planner::default(), trusted, leader, loads)
+        });
+        assert_eq!(earlier, newest);
+        newest
+    }
+
+    fn successor_by(
+        planner: &mut Planner,
+        trusted: &[u64],
+        leader: u64,
+        loads: [Load; 3],
+    ) -> Option<ReplicaId> {
+        let names = ["0", "1", "2"];
         let member = |id: u64| Member { name: id.to_string(), address: String::new() };
         let nodes = BTreeMap::from([0, 1, 2].map(|id| (id, member(id))));
         let members = Members { wanted: nodes.values().cloned().collect(), ..Members::default() };
         let membership = Membership::new(vec![nodes.keys().copied().collect()], nodes).unwrap();
-        let reports = (0..).zip(reports).map(|(id, report)| {
-            (id.to_string(), Report { id: Some(id), state: State::Ready, can_lead: true, ..report })
-        });
-        next_step(&leader.to_string(), &membership, &members, &reports.collect(), trusted).map(
-            |step| {
-                let Step::HandOver(successor) = step else { panic!("{step:?}") };
-                successor
-            },
-        )
+        let ready = Report { state: State::Ready, can_lead: true, ..Report::default() };
+        let reports = (0..3).map(|id| (id.to_string(), Report { id: Some(id), ..ready.clone() }));
+        let mut health = planner.plan(names.into_iter().zip(loads), Instant::now());
+        let me = names[leader as usize];
+        let step = next_step(me, &membership, &members, &reports.collect(), trusted, &health)?;
+        let Step::HandOver(successor) = step else { panic!("{step:?}") };
+        health.book(me, names[successor as usize], UNITS_OF_A_LEAD);
+        Some(successor)
     }
 
     #[test]
-    fn a_limping_leader_gives_way_until_it_is_well() {
+    fn a_late_leader_gives_way_until_it_is_well() {
         assert_eq!(successor(0, [200, 1, 1]), Some(1));
         assert_eq!(successor(0, [200, 200, 1]), Some(2));
-        assert_eq!(successor(1, [200, 200, 1]), Some(0), "no worse, and it will pass it on");
+        assert_eq!(successor(1, [200, 200, 1]), Some(2));
         assert_eq!(successor(1, [200, 1, 1]), None);
-        assert_eq!(successor(1, [40, 1, 1]), None);
+        assert_eq!(successor(1, [50, 1, 1]), None);
         assert_eq!(successor(1, [5, 1, 1]), Some(0));
     }
 
     #[test]
-    fn probation_keeps_the_lead_from_a_node_unless_no_other_can_relieve_a_limping_leader() {
+    fn probation_keeps_the_lead_from_a_node_unless_no_other_can_relieve_a_late_leader() {
         assert_eq!(successor_among(&[2], 1, [1, 1, 1]), None);
         assert_eq!(successor_among(&[2], 1, [1, 200, 1]), Some(2));
         assert_eq!(successor_among(&[], 1, [1, 200, 1]), Some(0));
     }
 
     #[test]
-    fn nodes_that_are_about_equally_busy_keep_their_leader() {
-        for limps in [[30, 1, 1], [200, 200, 200], [300, 100, 150]] {
-            assert_eq!(successor(0, limps), None, "{limps:?}");
+    fn nodes_that_are_about_equally_late_keep_their_leader() {
+        for delays in [[30, 1, 1], [200, 200, 200], [300, 100, 150]] {
+            assert_eq!(successor(0, delays), None, "{delays:?}");
         }
     }
 
-    /// A known issue: this asserts the fault. Slow links and a starved processor make the same limp.
     #[test]
-    fn a_leader_with_slow_links_keeps_the_lead_while_its_followers_are_starved() {
-        for round_trip in [140, 200] {
-            assert_eq!(successor(0, [round_trip, 1, 1]), Some(1));
-            assert_eq!(successor(0, [round_trip, 55, 55]), None);
+    fn a_leader_with_slow_links_gives_way_although_its_followers_are_starved() {
+        for links in [MS * 140, MS * 200] {
+            let far = Load { reading: Reading { links, ..Reading::default() }, units: 5 };
+            let loads = [far, load(55, 0.3, 0), load(55, 0.3, 0)];
+            assert_eq!(successor_by(&mut Planner::default(), ALL, 0, loads), Some(1));
         }
     }
 
-    /// The second of each handover of one group, and its successor. `took_ms` is given the second,
-    /// a node and whether that leads this group. It gives 0 for a node that leads none.
-    fn handovers(seconds: u64, took_ms: impl Fn(u64, u64, bool) -> u64) -> Vec<(u64, ReplicaId)> {
-        let (mut meters, mut leader) = (<[CommandMeter; 3]>::default(), 0);
-        let handover = |second| {
-            for (node, meter) in (0..).zip(&mut meters) {
-                let took = Duration::from_millis(took_ms(second, node, node == leader));
-                (0..500).filter(|_| !took.is_zero()).for_each(|_| meter.note(GroupId(0), took));
-                meter.end_second();
-            }
-            let report =
-                |meter: &CommandMeter| Report { commands: meter.read(), ..Report::default() };
-            let next = successor_by(&[0, 1, 2], leader, meters.each_ref().map(report))?;
-            meters[std::mem::replace(&mut leader, next) as usize].note_handover();
-            Some((second, leader))
+    #[test]
+    fn a_full_leader_gives_way_only_to_a_voter_with_room() {
+        let successor = |one, other| {
+            let loads = [load(10, 0.98, 1), load(1, one, 1), load(1, other, 1)];
+            successor_by(&mut Planner::default(), ALL, 0, loads)
         };
-        (1..=seconds).filter_map(handover).collect()
+        let successors = [successor(0.6, 0.45), successor(0.45, 0.6), successor(0.75, 0.75)];
+        assert_eq!(successors, [Some(2), Some(1), None]);
     }
 
     #[test]
-    fn a_leader_whose_commands_queue_gives_way_in_three_seconds_and_stays_away_ever_longer() {
-        let took_ms = |_, node, leads| if node > 0 { 40 } else { 200 * u64::from(leads) };
-        assert_eq!(handovers(400, took_ms), [(3, 1), (65, 0), (68, 1), (190, 0), (193, 1)]);
-    }
-
-    #[test]
-    fn a_leader_that_is_only_three_times_as_slow_stays() {
-        assert_eq!(handovers(100, |_, _, leads| if leads { 210 } else { 70 }), []);
-    }
-
-    #[test]
-    fn a_slight_limp_returns_no_lead_to_a_node_whose_commands_took_longer() {
-        let ms = Duration::from_millis;
-        let report = |limp, usual, remembered| Report {
-            limp: ms(limp),
-            commands: CommandTimes {
-                usual: ms(usual),
-                remembered: ms(remembered),
-                worst: ms(remembered),
-            },
-            ..Report::default()
+    fn the_lead_does_not_return_to_a_node_that_looks_well_only_because_it_follows() {
+        let successor = |busy| {
+            let loads = [load(3, busy, 0), load(1, 0.8, 2), load(1, 0.6, 1)];
+            successor_by(&mut Planner::default(), ALL, 1, loads)
         };
-        let successor = |limp| {
-            successor_by(
-                &[0, 1, 2],
-                1,
-                [report(5, 0, 400), report(limp, 190, 190), report(60, 90, 90)],
-            )
+        assert_eq!([0.6, 0.36].map(successor), [None, Some(0)]);
+    }
+
+    #[test]
+    fn a_nodes_groups_leave_for_different_voters_and_only_as_many_as_must() {
+        let of_six = |own| {
+            let (mut planner, other) = (Planner::default(), load(1, 0.3, 1));
+            [(); 6].map(|()| successor_by(&mut planner, ALL, 0, [own, other, other]))
         };
-        assert_eq!([70, 100].map(successor), [None, Some(0)]);
-    }
-
-    #[test]
-    fn nobody_gives_way_when_all_commands_slow_down_or_to_a_node_that_leads_nothing() {
-        let one_by_one = |second, node, _| if second < 10 + node { 40 } else { 900 / (1 + node) };
-        assert_eq!(handovers(100, one_by_one), []);
-        assert_eq!(handovers(100, |_, _, leads| 900 * u64::from(leads)), []);
-    }
-
-    #[test]
-    fn a_group_that_is_too_busy_for_any_node_tries_each_once_and_comes_home() {
-        let took_ms = |_, _, leads| if leads { 200 } else { 40 };
-        assert_eq!(handovers(60, took_ms), [(3, 1), (6, 0), (9, 2), (12, 0)]);
+        assert_eq!(of_six(load(10, 1.0, 6)), [Some(1), Some(2), None, None, None, None]);
+        assert_eq!(of_six(load(2 * LATE.as_millis() as u32, 0.5, 6)), [1, 2, 1, 2, 1, 2].map(Some));
     }
 
     proptest::proptest! {
         #[test]
-        fn the_lead_comes_to_rest(limps in [0..400_u64, 0..400, 0..400], first in 0..3_u64) {
-            let leaders = std::iter::successors(Some(first), |leader| successor(*leader, limps));
+        fn the_lead_comes_to_rest(delays in [0..400_u32, 0..400, 0..400], first in 0..3_u64) {
+            let loads = delays.map(|ms| load(ms, 0.0, 0));
+            let next = |leader: &u64| successor_by(&mut Planner::default(), ALL, *leader, loads);
+            let leaders = std::iter::successors(Some(first), next);
             proptest::prop_assert!(leaders.take(5).count() <= 3);
         }
     }

@@ -57,7 +57,7 @@ use serde::{Deserialize, Serialize};
 
 use self::grants::Grant;
 pub use self::{
-    report::{Doubted, History, Office, Report, Reports, is_removed},
+    report::{Doubted, History, Office, Report, Reports, Standing, is_removed},
     verdict::{Hearing, Verdict, has_majority, keeps_majority, unaware_of_doubt},
 };
 use crate::{

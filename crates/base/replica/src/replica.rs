@@ -32,7 +32,7 @@ use crate::{
     proposals::unpack,
     quiet::Quiet,
     recovery::{
-        Doubted, Office, Report, Reports, State,
+        Doubted, Office, Report, Reports, Standing, State,
         arbiters::{Docket, Rider},
         grants::Grant,
         pledges::{Bond, Custody},
@@ -293,8 +293,7 @@ impl Replica {
             wanted: self.members.borrow().wanted_names(),
             may_found: self.may_found.load(SeqCst),
             can_lead: self.can_lead(),
-            limp: self.pulse.limp(),
-            commands: self.pulse.commands.lock().read(),
+            standing: Standing::new(self.pulse.load(), self.network.terms().format()),
             ..stored
         })
     }

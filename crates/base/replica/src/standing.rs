@@ -1,16 +1,11 @@
 //! How a node is judged as a leader.
 //!
-//! One figure, the node's *limp*, says how long a round of its work waits, for whatever reason: for the
-//! processor, for its links to a majority, or for its disk. A leader gives way to a replica that limps
-//! much less, as [`plan`](crate::plan) decides.
-//!
-//! The preferred leader also gives way if its [commands queue](queueing) and a peer's do not.
+//! Its [reading](halyard_health) says how long a round of its work waits, and how much room it has. A
+//! leader that is slow gives way to a replica that would do better, as [`plan`](crate::plan) decides.
 //!
 //! A node cannot measure its own absence. So a leader also watches whether the others answer it, and
 //! hands the lead back only to one that has done so throughout its *probation*. That doubles each time,
 //! so a node that keeps failing ends up left alone.
-
-pub mod queueing;
 
 use std::{collections::BTreeMap, convert::Infallible, time::Duration};
 
@@ -26,21 +21,26 @@ use crate::{
 
 /// A follower that is unheard for longer would have been replaced, had it led.
 pub const ANSWERS_WITHIN: Duration = TICK.saturating_mul(3);
+/// Leading a group takes about twice as much of a node as keeping a copy of it does, on top of that.
+const UNITS_OF_A_COPY: u32 = 1;
+pub const UNITS_OF_A_LEAD: u32 = 2;
 const FIRST_PROBATION: Duration = Duration::from_secs(1);
 const MOST_DOUBLINGS: u32 = 6;
 /// So much time without a handover to a node takes one doubling back.
 const FORGIVEN_AFTER: Duration = Duration::from_secs(600);
 
-/// Adds this replica's waits to its node's limp, and watches the others while it leads.
+/// Adds this replica's work and waits to its node's load, and watches the others while it leads.
 pub async fn watch(replica: &Replica, raft: &Raft, probations: &Mutex<Probations>) -> Infallible {
     loop {
         replica.pulse.ticks(1).await;
-        replica.pulse.note_stall(replica.disk.stall());
         if !raft.is_leader() {
+            replica.pulse.note_replica(UNITS_OF_A_COPY, Duration::ZERO, replica.disk.stall());
             probations.lock().tick([]);
             continue;
         }
-        replica.pulse.note_round_trip(round_trip_to_majority(replica, raft));
+        let (units, trip) =
+            (UNITS_OF_A_COPY + UNITS_OF_A_LEAD, round_trip_to_majority(replica, raft));
+        replica.pulse.note_replica(units, trip, replica.disk.stall());
         let metrics = raft.metrics();
         let now = metrics.borrow_watched();
         let voters = now.membership_config.voter_ids();

@@ -47,6 +47,8 @@ pub struct Judge {
     pub pushed: usize,
     pub fetched: usize,
     pub reloads: usize,
+    /// When a node took a source, and both.
+    pub moves: Vec<(Time, usize, usize)>,
     digest: DefaultHasher,
 }
 
@@ -85,6 +87,7 @@ impl Judge {
             pushed: 0,
             fetched: 0,
             reloads: 0,
+            moves: Vec::new(),
             digest: DefaultHasher::new(),
         }
     }

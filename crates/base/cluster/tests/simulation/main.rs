@@ -10,9 +10,10 @@ mod quorum;
 mod waits;
 mod world;
 
-use std::time::Duration;
+use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use faults::Faults;
+use halyard_health::Reading;
 use world::{Shape, World};
 
 const SYNC: Duration = Duration::from_millis(1);
@@ -55,6 +56,54 @@ fn a_relay_that_stalls_still_sends_each_body_with_its_record() {
         println!("{judge}");
         assert!(judge.pushed > 30_000 && judge.fetched * 1000 < judge.pushed, "{judge}");
     }
+}
+
+/// The moves from the third second on, in ms from then, when relays read as `health` says.
+fn moves_with(health: fn(usize, Duration) -> Reading) -> Vec<(u128, usize, usize)> {
+    let mut world = World::new(FLAT, Faults::None, 1);
+    (world.health, world.network.loss) = (health, 0.0);
+    let judge = world.play(Duration::from_secs(30));
+    assert_eq!(judge.reloads, 0);
+    let since = |(at, node, to): (Duration, _, _)| Some((at.checked_sub(SPELL.start)?, node, to));
+    judge.moves.into_iter().filter_map(since).map(|it| (it.0.as_millis(), it.1, it.2)).collect()
+}
+
+const SPELL: Range<Duration> = Duration::from_secs(3)..Duration::from_secs(20);
+const SLOW_RELAY: usize = world::LOGS + FLAT.stores;
+const AT_EASE: Reading = Reading {
+    delay: SYNC,
+    links: Duration::ZERO,
+    disk: Duration::ZERO,
+    busy: 0.3,
+    is_resting: false,
+};
+const FULL: Reading =
+    Reading { delay: Duration::from_millis(10), busy: 1.0, is_resting: true, ..AT_EASE };
+
+#[test]
+fn readers_leave_a_relay_that_says_it_is_slow_and_return_only_after_its_spell() {
+    let moves = moves_with(|node, at| match node == SLOW_RELAY && SPELL.contains(&at) {
+        true if at < SPELL.start + Duration::from_secs(1) => FULL,
+        // Alone it keeps up, and has no room.
+        true => Reading { busy: 0.6, ..AT_EASE },
+        false => AT_EASE,
+    });
+    let (back, away) = moves.iter().copied().partition::<Vec<_>, _>(|it| it.2 == SLOW_RELAY);
+    let readers = |moves: &[(_, usize, _)]| BTreeSet::from_iter(moves.iter().map(|it| it.1));
+    assert!(away.len() >= 4 && away.iter().all(|(ms, ..)| *ms <= 250), "{moves:?}");
+    assert!(back.iter().all(|(ms, ..)| *ms >= (SPELL.end - SPELL.start).as_millis()), "{moves:?}");
+    assert_eq!((readers(&away), away.len()), (readers(&back), back.len()));
+}
+
+#[test]
+fn nobody_moves_when_all_relays_are_slow_or_the_others_have_no_room() {
+    assert_eq!(moves_with(|_, at| if SPELL.contains(&at) { FULL } else { AT_EASE }), []);
+    let without_room = |node, at| match SPELL.contains(&at) {
+        true if node == SLOW_RELAY => FULL,
+        true => Reading { busy: 0.88, ..AT_EASE },
+        false => AT_EASE,
+    };
+    assert_eq!(moves_with(without_room), []);
 }
 
 /// Each of these relays has one worker, which wants a third of the rooms.

@@ -10,9 +10,10 @@ use halyard_cluster::topology;
 use halyard_exchange::{
     Action, Answer, Duty, Hub, LineId, Mark, Source, SourceKind, Tail, Up, WantChanges, Wanted,
 };
+use halyard_health::Reading;
 use halyard_model::{
-    ClusterMap, CommitHash, CommitNo, CommitRecord, Epoch, Frontier, Hint, Parcel, ParcelId,
-    PartitionId, Placement, Position, Record, Role,
+    ClusterMap, CommitHash, CommitNo, CommitRecord, Epoch, Format, Frontier, Hint, Parcel,
+    ParcelId, PartitionId, Placement, Position, Record, Role,
 };
 use halyard_schedule::Schedule;
 use rand::{RngExt, SeedableRng, rngs::StdRng};
@@ -71,6 +72,7 @@ pub struct Node {
     is_dead: bool,
     pub tail: Tail,
     wires: BTreeMap<LineId, (usize, End)>,
+    source: Option<usize>,
     wakes_at: Option<Time>,
     /// How far a worker has read.
     read: Option<Mark>,
@@ -92,6 +94,8 @@ pub struct World {
     pub network: Network,
     pub leader: Option<usize>,
     pub faults: Faults,
+    /// What a node reads at a time.
+    pub health: fn(usize, Time) -> Reading,
     pub rng: StdRng,
     pub now: Time,
     began: Instant,
@@ -135,6 +139,7 @@ impl World {
             network: Network::default(),
             leader: None,
             faults,
+            health: |_, _| Reading::default(),
             rng: StdRng::seed_from_u64(seed),
             now: Time::ZERO,
             began,
@@ -367,6 +372,11 @@ impl World {
             Role::Relay => {}
         }
         let (node, now) = (&mut self.nodes[index], self.began + self.now);
+        let source = node.hub.source().map(|it| it.address.parse().unwrap());
+        if std::mem::replace(&mut node.source, source) != source {
+            self.judge.moves.extend(source.map(|to| (self.now, index, to)));
+        }
+        node.hub.set_health((self.health)(index, self.now), Format::NEWEST);
         for action in node.hub.poll(&node.tail, now) {
             self.carry_out(index, action);
         }
@@ -479,6 +489,7 @@ impl Node {
             is_dead: true,
             tail: Tail::new(now),
             wires: BTreeMap::new(),
+            source: None,
             wakes_at: None,
             read: None,
             fences: BTreeMap::new(),

@@ -1,55 +1,74 @@
 //! The one timer behind the periodic work of all a node's replicas.
 //!
 //! Waking up costs a small machine more than the work does. So heartbeats and checks share a tick,
-//! and with it a wake-up and one packet to each peer. How late the ticks come is part of the
-//! node's [limp](crate::standing).
+//! and with it a wake-up and one packet to each peer.
 
 use std::{collections::VecDeque, sync::Arc, time::Duration};
 
+use halyard_health::{Load, Meter, Planner};
 use halyard_schedule::Schedule;
+use halyard_wire::Network;
 use parking_lot::Mutex;
 use tokio::{
     sync::Notify,
     time::{Instant, sleep_until},
 };
 
-use crate::standing::queueing::CommandMeter;
-
 pub const TICK: Duration = Duration::from_millis(100);
-const TICKS_IN_A_SECOND: u64 = 10;
-/// With round trips this long, a leader's lease keeps running out.
-pub const CRIPPLING: Duration = Duration::from_millis(150);
-/// Most of so many ticks must be late, so that a few stalls change nothing.
-const TICKS_JUDGED: usize = 9;
 /// A timer that is later than this has waited for the processor.
 const ON_TIME: Duration = Duration::from_millis(5);
 const TICKS_OF_STARVATION: usize = 30;
-/// A limp is remembered for so many ticks, so that a node must stay well to lead again.
-const TICKS_REMEMBERED: usize = 100;
 
 pub struct Pulse {
     pub schedule: Arc<Schedule>,
-    pub commands: Mutex<CommandMeter>,
+    /// Shared by the node's leaders, so that they do not all leave, nor all for one successor.
+    pub planner: Mutex<Planner>,
+    meter: Arc<Meter>,
     ticked: Notify,
-    lateness: Mutex<Lateness>,
+    ticks: Mutex<Ticks>,
+}
+
+#[derive(Default)]
+struct Ticks {
+    /// Newest first.
+    starved: VecDeque<Duration>,
+    /// What the replicas have said since the last tick.
+    noted: Noted,
+    /// Of the tick before.
+    units: u32,
+}
+
+#[derive(Default)]
+struct Noted {
+    units: u32,
+    round_trip: Duration,
+    stall: Duration,
 }
 
 impl Pulse {
-    pub fn new(schedule: Arc<Schedule>) -> Self {
-        let (commands, ticked, lateness) = Default::default();
-        Self { schedule, commands, ticked, lateness }
+    pub fn new(network: &Network) -> Self {
+        let (planner, ticked, ticks) = Default::default();
+        let (schedule, meter) = (network.schedule().clone(), network.meter().clone());
+        Self { schedule, planner, meter, ticked, ticks }
     }
 
     pub async fn run(self: Arc<Self>) {
-        for tick in 1_u64.. {
+        loop {
             let due = self.schedule.next_multiple(TICK, Instant::now().into_std()).into();
             sleep_until(due).await;
-            self.lateness.lock().note(due.elapsed());
-            if tick.is_multiple_of(TICKS_IN_A_SECOND) {
-                self.commands.lock().end_second();
-            }
-            self.ticked.notify_waiters();
+            self.tick(due.elapsed());
         }
+    }
+
+    fn tick(&self, late: Duration) {
+        let mut ticks = self.ticks.lock();
+        ticks.starved.push_front(late.saturating_sub(ON_TIME));
+        ticks.starved.truncate(TICKS_OF_STARVATION);
+        let Noted { units, round_trip, stall } = std::mem::take(&mut ticks.noted);
+        ticks.units = units;
+        drop(ticks);
+        self.meter.note_links_and_disk(round_trip, stall);
+        self.ticked.notify_waiters();
     }
 
     /// Waits for so many ticks.
@@ -59,54 +78,22 @@ impl Pulse {
         }
     }
 
-    /// Counts like a late tick.
-    pub fn note_round_trip(&self, trip: Duration) {
-        let noted = &mut self.lateness.lock().round_trip;
-        *noted = trip.max(*noted);
+    /// Each replica calls this once in a tick.
+    pub fn note_replica(&self, units: u32, round_trip: Duration, stall: Duration) {
+        let noted = &mut self.ticks.lock().noted;
+        noted.units += units;
+        (noted.round_trip, noted.stall) =
+            (noted.round_trip.max(round_trip), noted.stall.max(stall));
     }
 
-    /// Counts at once, since it has lasted already.
-    pub fn note_stall(&self, stall: Duration) {
-        self.lateness.lock().medians.front_mut().into_iter().for_each(|it| *it = stall.max(*it));
-    }
-
-    /// How long its last ticks have waited for the processor, all together. Links and disks play no part.
+    /// How long its last ticks have waited for the processor, all together. Unlike the node's reading,
+    /// this has every stall in it, and at once.
     pub fn starvation(&self) -> Duration {
-        self.lateness.lock().starved.iter().sum()
+        self.ticks.lock().starved.iter().sum()
     }
 
-    /// How long this node's work usually waited, in its worst recent spell.
-    pub fn limp(&self) -> Duration {
-        self.lateness.lock().worst()
-    }
-}
-
-#[derive(Default)]
-struct Lateness {
-    /// All three are newest first.
-    starved: VecDeque<Duration>,
-    ticks: VecDeque<Duration>,
-    medians: VecDeque<Duration>,
-    /// The longest since the last tick.
-    round_trip: Duration,
-}
-
-impl Lateness {
-    fn note(&mut self, late: Duration) {
-        self.starved.push_front(late.saturating_sub(ON_TIME));
-        self.starved.truncate(TICKS_OF_STARVATION);
-        let trip = std::mem::take(&mut self.round_trip);
-        // Such trips stop the work, so fewer of them are borne.
-        let times = if trip >= CRIPPLING { 2 } else { 1 };
-        (0..times).for_each(|_| self.ticks.push_front(late.max(trip)));
-        self.ticks.resize(TICKS_JUDGED, Duration::ZERO);
-        let mut ticks = Vec::from(self.ticks.clone());
-        self.medians.push_front(*ticks.select_nth_unstable(TICKS_JUDGED / 2).1);
-        self.medians.truncate(TICKS_REMEMBERED);
-    }
-
-    fn worst(&self) -> Duration {
-        self.medians.iter().max().copied().unwrap_or_default()
+    pub fn load(&self) -> Load {
+        Load { reading: self.meter.read(), units: self.ticks.lock().units }
     }
 }
 
@@ -114,43 +101,30 @@ impl Lateness {
 mod tests {
     use super::*;
 
-    #[test]
-    fn only_lasting_lateness_is_a_limp_and_it_is_long_remembered() {
-        let mut lateness = Lateness::default();
-        let mut after = |ticks, late_ms| {
-            (0..ticks).for_each(|_| lateness.note(Duration::from_millis(late_ms)));
-            lateness.worst().as_millis()
-        };
-        assert_eq!([after(4, 5000), after(9, 1)], [0, 1], "a few stalls");
-        assert_eq!([after(5, 200), after(100, 1), after(5, 1)], [200, 200, 1]);
-    }
+    const MS: Duration = Duration::from_millis(1);
 
-    #[test]
-    fn only_late_timers_are_starvation_and_it_is_soon_forgotten() {
-        let pulse = Pulse::new(Schedule::new(Duration::ZERO, Instant::now().into_std()).into());
+    #[tokio::test]
+    async fn only_late_timers_are_starvation_and_it_is_soon_forgotten() {
+        let pulse = Pulse::new(&Network::new(&[0; 32], "here"));
         let after = |ticks, late_ms| {
             for _ in 0..ticks {
-                pulse.note_round_trip(CRIPPLING);
-                pulse.lateness.lock().note(Duration::from_millis(late_ms));
+                pulse.note_replica(1, 2 * TICK, TICK);
+                pulse.tick(MS * late_ms);
             }
             pulse.starvation().as_millis()
         };
         assert_eq!([after(30, 2), after(10, 55), after(30, 2)], [0, 500, 0]);
     }
 
-    #[test]
-    fn slow_links_and_a_stalled_disk_make_a_limp_too() {
-        let pulse = Pulse::new(Schedule::new(Duration::ZERO, Instant::now().into_std()).into());
-        let after = |ticks, trip_ms| {
-            for _ in 0..ticks {
-                pulse.note_round_trip(Duration::from_millis(trip_ms));
-                pulse.lateness.lock().note(Duration::ZERO);
-            }
-            pulse.limp().as_millis()
-        };
-        assert_eq!([after(4, 90), after(1, 90), after(110, 1)], [0, 90, 1]);
-        assert_eq!([after(2, 190), after(1, 190), after(110, 1)], [1, 190, 1]);
-        pulse.note_stall(Duration::from_secs(1));
-        assert_eq!([after(0, 1), after(99, 1), after(1, 1)], [1000, 1000, 1]);
+    #[tokio::test]
+    async fn the_load_has_the_work_of_all_replicas_and_the_waits_of_the_worst() {
+        let pulse = Pulse::new(&Network::new(&[0; 32], "here"));
+        for _ in 0..3 {
+            pulse.note_replica(3, MS * 90, Duration::ZERO);
+            pulse.note_replica(1, Duration::ZERO, MS * 1000);
+            pulse.tick(Duration::ZERO);
+        }
+        let Load { reading, units } = pulse.load();
+        assert_eq!((units, reading.links, reading.disk), (4, MS * 90, MS * 1000));
     }
 }

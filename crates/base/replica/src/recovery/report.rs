@@ -5,12 +5,13 @@ use std::{
     time::Duration,
 };
 
+use halyard_health::{LATE, Load, Reading};
+use halyard_model::{Added, Format};
 use serde::{Deserialize, Serialize};
 
 use super::{State, arbiters::Rider, pledges::Pledge, rivals::Rivalry};
 use crate::{
     generation::{Generation, Lineage},
-    standing::queueing::CommandTimes,
     types::{LogId, ReplicaId, StoredMembership},
 };
 
@@ -48,9 +49,7 @@ pub struct Report {
     pub may_give_way: bool,
     /// It is ready, has room on its disk and is not shutting down.
     pub can_lead: bool,
-    /// See [`standing`](crate::standing).
-    pub limp: Duration,
-    pub commands: CommandTimes,
+    pub standing: Standing,
 
     /// With the replica that asked, which is the one to find that out.
     #[serde(skip)]
@@ -60,6 +59,30 @@ pub struct Report {
     pub pledge: Option<Pledge>,
     #[serde(skip)]
     pub rider: Option<Rider>,
+}
+
+/// A node's [`Load`]. It is the last of a report that is sent.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Standing {
+    /// All that format 6 has: the node's longest wait, which is over [`WELL`] while it rests.
+    wait: Duration,
+    unused: [Duration; 3],
+    load: Added<Load, 7>,
+}
+
+const WELL: Duration = LATE.checked_div(2).unwrap();
+
+impl Standing {
+    pub fn new(load: Load, cluster: Format) -> Self {
+        let least = if load.reading.is_resting { WELL + WELL / 10 } else { Duration::ZERO };
+        let wait = load.reading.wait().max(least);
+        Self { wait, unused: Default::default(), load: Added::if_allowed(cluster, load) }
+    }
+
+    pub fn load(&self) -> Load {
+        let reading = Reading { delay: self.wait, is_resting: self.wait > WELL, ..<_>::default() };
+        self.load.into_inner().unwrap_or(Load { reading, units: 1 })
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -94,29 +94,23 @@ fn a_limping_leader_gives_way_and_does_not_lead_again_while_it_limps() {
 }
 
 #[test]
-fn a_leader_whose_commands_queue_gives_way_until_its_successor_does_no_better() {
+fn a_leader_that_is_full_gives_way_and_leads_again_only_once_it_has_room() {
     let mut cluster = Cluster::started(3, 0);
-    // The others' are those of groups that they would lead.
-    let serve = |cluster: &Cluster, took_ms: [u64; 3]| {
-        for (node, took) in took_ms.map(Duration::from_millis).into_iter().enumerate() {
-            let count = if node > 0 || cluster.leads(0) { 100 } else { 0 };
-            (0..count).for_each(|_| cluster.node(node).group.note_command(took));
+    // In pieces so short that nothing waits long enough to count as late.
+    let rival = cluster.node(0).runtime.spawn(async {
+        loop {
+            sleep(Duration::from_millis(6));
+            tokio::task::yield_now().await;
         }
-    };
-    eventually("another node leads", || {
-        serve(&cluster, [200, 40, 40]);
-        (cluster.leads(1) || cluster.leads(2)).then_some(())
     });
+    eventually("another node leads", || (cluster.leads(1) || cluster.leads(2)).then_some(()));
     // Three times its probation.
     for _ in 0..30 {
-        serve(&cluster, [200, 40, 40]);
         sleep(Duration::from_millis(100));
         assert!(!cluster.leads(0));
     }
-    eventually("the preferred node leads", || {
-        serve(&cluster, [200; 3]);
-        cluster.leads(0).then_some(())
-    });
+    rival.abort();
+    eventually("the preferred node leads", || cluster.leads(0).then_some(()));
     cluster.write(10);
 }
 

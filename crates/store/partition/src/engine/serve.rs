@@ -116,11 +116,7 @@ pub(crate) fn serve_command<C: Command>(store: &Store) {
                 Ok(encoded)
             };
             let encoded = reply.await.map_err(Declined::Failed)?;
-            let elapsed = started.elapsed();
-            took.record(elapsed);
-            if !C::AWAITS_JOBS {
-                hosted.group.note_command(elapsed);
-            }
+            took.record(started.elapsed());
             Ok(decode(&encoded))
         }
     });

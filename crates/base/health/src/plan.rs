@@ -1,0 +1,155 @@
+//! Decides which work moves from one node to another. It has no IO and no clock.
+//!
+//! Whoever holds the work asks: a leader for its group, the log's leader for a worker's shards, and a
+//! reader for its line to a relay. Each counts work in *units* of its own, of which a node's
+//! [`Load`] says how many it carries. A node is taken to be busy in proportion to its units, so its
+//! reading tells how busy it would be with more, whatever its speed.
+//!
+//! A move shows in the readings only after a while. Until then it is *booked* against both nodes,
+//! so that a node gives away no more than it must, and none is handed more than it has room for.
+
+use std::{
+    collections::BTreeMap,
+    time::{Duration, Instant},
+};
+
+use serde::{Deserialize, Serialize};
+
+use crate::{LATE, Reading};
+
+/// From a move until both nodes' readings have it.
+pub const SHOWS_AFTER: Duration = Duration::from_millis(800);
+/// A full node is relieved to this, and work comes back only up to it.
+const COMFORTABLE: f32 = 0.8;
+/// Every move interrupts some work, so it must lower the higher pressure by this much.
+const WORTH_A_MOVE: f32 = 0.1;
+/// No node is busier than all of the time. Beyond that, this much delay stands for as much work again.
+const DELAY_OF_TWICE_THE_WORK: Duration = Duration::from_millis(200);
+/// Far apart, so that no move undoes another while all nodes are about equally late.
+const MUCH_LONGER: u32 = 4;
+/// A node that was slow may still be, so its work grows by one part in so many at a time.
+const RETURNS_IN_PARTS: u32 = 4;
+
+/// A node's reading, and the units of work that it had then.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Load {
+    pub reading: Reading,
+    /// With those that it has anyway, and cannot give away.
+    pub units: u32,
+}
+
+impl Load {
+    /// What its reading would be with so many more units, or fewer. `busy` may be over 1.
+    pub fn with(self, more: i32) -> Reading {
+        let units = self.units.max(1);
+        let share = units.saturating_add_signed(more) as f32 / units as f32;
+        let Reading { mut delay, busy, .. } = self.reading;
+        // A full node's delay is its own queue. Any other's comes from outside, and would stay.
+        if self.reading.is_full() {
+            delay = delay.mul_f32(share.min(1.0));
+        }
+        Reading { delay, busy: busy * share, ..self.reading }
+    }
+}
+
+/// About the share of a node that its work would take, if it kept up.
+fn pressure(reading: Reading) -> f32 {
+    reading.busy + reading.wait().div_duration_f32(DELAY_OF_TWICE_THE_WORK)
+}
+
+/// Slow links are compared by themselves too, since a round crosses them more often than it waits for
+/// the processor.
+fn waits_much_longer(own: Reading, other: Reading) -> bool {
+    let has_slower_links = own.links >= LATE.max(MUCH_LONGER * other.links);
+    let times = if has_slower_links { MUCH_LONGER / 2 } else { MUCH_LONGER };
+    own.wait() >= LATE.max(times * other.wait())
+}
+
+/// Remembers the moves that the readings do not show yet.
+#[derive(Default)]
+pub struct Planner {
+    /// By node: the units that it has gained or lost, and when they will all show.
+    booked: BTreeMap<String, (i32, Instant)>,
+}
+
+impl Planner {
+    /// `loads` are of all the nodes that may give or take.
+    pub fn plan<'a>(
+        &'a mut self,
+        loads: impl IntoIterator<Item = (&'a str, Load)>,
+        now: Instant,
+    ) -> Plan<'a> {
+        self.booked.retain(|_, (_, shows_at)| now < *shows_at);
+        let loads = BTreeMap::from_iter(loads);
+        let slow = loads.values().filter(|load| load.reading.is_slow()).count();
+        Plan { planner: self, is_overload: 2 * slow > loads.len(), loads, now }
+    }
+}
+
+/// The moves of one moment. A node without a load neither gives nor takes.
+pub struct Plan<'a> {
+    planner: &'a mut Planner,
+    loads: BTreeMap<&'a str, Load>,
+    /// Most nodes are slow, so work that moved would only be in another queue.
+    is_overload: bool,
+    now: Instant,
+}
+
+impl Plan<'_> {
+    fn booked(&self, node: &str) -> i32 {
+        self.planner.booked.get(node).map_or(0, |(units, _)| *units)
+    }
+
+    /// With all that is booked, and so many more units.
+    fn expected(&self, node: &str, more: u32) -> Option<Reading> {
+        Some(self.loads.get(node)?.with(self.booked(node).saturating_add_unsigned(more)))
+    }
+
+    /// Whether a node is slow, and will still be too busy or late after the moves so far.
+    pub fn needs_relief(&self, node: &str) -> bool {
+        let is_slow = self.loads.get(node).is_some_and(|load| load.reading.is_slow());
+        is_slow && self.expected(node, 0).is_some_and(|it| it.is_late() || it.busy > COMFORTABLE)
+    }
+
+    /// Whether moving so many units from a slow node to another would help.
+    pub fn relieves(&self, from: &str, to: &str, units: u32) -> bool {
+        let Some((giver, taker)) = self.expected(from, 0).zip(self.expected(to, units)) else {
+            return false;
+        };
+        let is_quicker = waits_much_longer(giver, taker) && taker.busy < pressure(giver).max(1.0);
+        let has_more_room = !self.is_overload
+            && self.loads[from].reading.is_full()
+            && !self.loads[to].reading.is_slow()
+            && pressure(taker) + WORTH_A_MOVE <= pressure(giver);
+        self.needs_relief(from) && (is_quicker || has_more_room)
+    }
+
+    /// Whether so many units may go to a node although they need not, as when they belong there. One
+    /// that is still in its spell looks well with little to do, but has no room.
+    pub fn may_return(&self, from: &str, to: &str, units: u32) -> bool {
+        let Some((holder, taker)) = self.expected(from, 0).zip(self.expected(to, units)) else {
+            return false;
+        };
+        let part = (self.loads[to].units / RETURNS_IN_PARTS).max(units);
+        !taker.is_resting
+            && !taker.is_late()
+            && self.booked(to).saturating_add_unsigned(units) <= part as i32
+            && taker.busy <= holder.busy.max(COMFORTABLE)
+    }
+
+    /// Sorts the nodes that could take so many units, with the best first. Those that differ little tie.
+    pub fn rank(&self, to: &str, units: u32) -> impl Ord + use<> {
+        let rank = |it: Reading| (it.is_resting, (pressure(it) / WORTH_A_MOVE) as u32);
+        self.expected(to, units).map_or((true, u32::MAX), rank)
+    }
+
+    pub fn book(&mut self, from: &str, to: &str, units: u32) {
+        for (node, change) in [(from, -(units as i32)), (to, units as i32)] {
+            let booked = (self.booked(node) + change, self.now + SHOWS_AFTER);
+            self.planner.booked.insert(node.to_owned(), booked);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests;
