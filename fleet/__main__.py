@@ -10,6 +10,7 @@ import node_trials
 import over_ssh
 import play
 import prepare
+import uneven
 import zones
 from layout import FleetError
 
@@ -101,6 +102,7 @@ def parse() -> argparse.Namespace:
     command.add_argument("--shared-cores", action="store_true", help="of all nodes, among all")
     command.add_argument("--round-trip-ms", type=float, default=0, help="between nodes")
     command.add_argument("--link-cores", type=local.cores, help="by default, the simulators'")
+    uneven.add_options(command)
     command.set_defaults(do=local.run)
 
     command = commands.add_parser("prepare", parents=[listing, planning], help="make the folder")

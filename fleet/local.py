@@ -15,6 +15,8 @@ from ipaddress import IPv4Address
 from pathlib import Path
 
 import namespaces
+import uneven
+from governor import Governor
 from layout import SIMULATOR, FleetError, Layout, Port
 from layout import cores as layout_cores
 from merge import write_report
@@ -73,6 +75,8 @@ def run(args: Namespace) -> int:
     args.hosts = folder / "hosts"
     args.hosts.write_text("".join(hosts_lines(args)))
     layout = prepare(args, has_proxies=args.round_trip_ms > 0)
+    uneven.check(args, layout)
+    governor = None if args.uneven is None else Governor(args, layout)
     hosts = [machine.host for machine in layout.machines if not machine.nth]
     of_slices = [core for machine in layout.with_role(SIMULATOR) for core in machine.cores]
     with ExitStack() as stack:
@@ -95,6 +99,8 @@ def run(args: Namespace) -> int:
             signal.signal(number, lambda *_: plays[layout.conductor.host].terminate())
         log = folder / "outputs" / layout.conductor.host / "play.log"
         print(f"Playing; the progress is in {log}", file=sys.stderr)
+        if governor:
+            governor.run(lambda: plays[layout.conductor.host].poll() is None)
         for each in plays.values():
             each.wait()
     for copy in [*folder.glob("data/*/live"), *folder.glob("data/*/*/live")]:
@@ -103,7 +109,10 @@ def run(args: Namespace) -> int:
     report = write_report(args.halyard, [folder / "outputs"], folder / "report")
     if "phases" not in report:
         raise FleetError(f"the play gave no result: {'; '.join(report['notes']) or f'see {log}'}")
-    print((folder / "report/summary.txt").read_text(), end="")
+    summary = folder / "report/summary.txt"
+    if governor:
+        summary.write_text(governor.summary(report) + summary.read_text())
+    print(summary.read_text(), end="")
     return 0 if report["passed"] else 1
 
 

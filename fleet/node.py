@@ -19,6 +19,7 @@ from meeting import say
 DOWN_S = 5
 ALL_DOWN_S = 1
 STOP_WAIT_S = 20
+PID_FILE = "node.pid"
 # Ends after the seconds given, or with its parent, however that ends.
 BUSY_LOOP = """import os, sys, time
 parent, end = os.getppid(), time.monotonic() + float(sys.argv[1])
@@ -44,6 +45,7 @@ class Node:
         environment = os.environ | {"HALYARD__NODE__DATA_DIR": str(self.data)}
         with self._lock, self.log.open("ab") as log:
             self._process = subprocess.Popen(self._command, env=environment, stdout=log, stderr=log)
+            self.log.with_name(PID_FILE).write_text(str(self._process.pid))
 
     def revive(self) -> None:
         """Starts it again if it has ended by itself, as a service manager would."""

@@ -90,6 +90,23 @@ fn one_machine_plays_another_binarys_nodes_over_delayed_links() {
 }
 
 #[test]
+fn a_node_on_an_uneven_machine_stalls_in_its_spell() {
+    let folder = tempfile::tempdir().unwrap();
+    let smoke = include_str!("../../../workloads/smoke.toml");
+    fs::write(folder.path().join("workload.toml"), format!("prompt_s = 25\n{smoke}")).unwrap();
+
+    let line = "local workload.toml log:1 store:1 sync:1 sim:1 --steps=1x3,1x4 --uneven=0 --busy=1";
+    let line = format!("{line} --need=1 --spell=store-1:0.9@3-7 --first-address={}.1", own_net());
+    let (printed, report) = fleet(folder.path(), &Vec::from_iter(line.split(' ')));
+    assert!(printed.contains("3 to 7 s: store-1 lost 90% of its speed of 1.00"), "{printed}");
+    // Most writes meet a stall, of which they wait out half.
+    assert!(
+        report["headlines"][1]["busiest_small_rooms_p50_ms"].as_f64() > Some(15.0),
+        "{printed}"
+    );
+}
+
+#[test]
 fn a_small_tern_lived_in_keeps_every_promise_to_devices_pushers_and_servers() {
     let folder = tempfile::tempdir().unwrap();
     let workload = include_str!("../../../workloads/tern-lived-in.toml")
