@@ -103,6 +103,6 @@ mod tests {
         };
         (0..40).for_each(|_| _ = tokio::spawn(work()));
         meter.slowed().await;
-        assert!(meter.read().delay >= LATE && meter.read().is_resting);
+        assert!(meter.read().delay >= LATE && meter.read().is_resting());
     }
 }

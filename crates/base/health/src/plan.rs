@@ -58,11 +58,11 @@ fn pressure(reading: Reading) -> f32 {
 }
 
 /// Slow links are compared by themselves too, since a round crosses them more often than it waits for
-/// the processor.
+/// the processor. A node that rests counts at its worst, since it may be well only for having given way.
 fn waits_much_longer(own: Reading, other: Reading) -> bool {
     let has_slower_links = own.links >= LATE.max(MUCH_LONGER * other.links);
     let times = if has_slower_links { MUCH_LONGER / 2 } else { MUCH_LONGER };
-    own.wait() >= LATE.max(times * other.wait())
+    own.wait() >= LATE.max(times * other.wait().max(other.worst))
 }
 
 /// Remembers the moves that the readings do not show yet.
@@ -119,7 +119,7 @@ impl Plan<'_> {
         let is_quicker = waits_much_longer(giver, taker) && taker.busy < pressure(giver).max(1.0);
         let has_more_room = !self.is_overload
             && self.loads[from].reading.is_full()
-            && !self.loads[to].reading.is_slow()
+            && !taker.is_resting()
             && pressure(taker) + WORTH_A_MOVE <= pressure(giver);
         self.needs_relief(from) && (is_quicker || has_more_room)
     }
@@ -131,7 +131,7 @@ impl Plan<'_> {
             return false;
         };
         let part = (self.loads[to].units / RETURNS_IN_PARTS).max(units);
-        !taker.is_resting
+        !taker.is_resting()
             && !taker.is_late()
             && self.booked(to).saturating_add_unsigned(units) <= part as i32
             && taker.busy <= holder.busy.max(COMFORTABLE)
@@ -139,7 +139,7 @@ impl Plan<'_> {
 
     /// Sorts the nodes that could take so many units, with the best first. Those that differ little tie.
     pub fn rank(&self, to: &str, units: u32) -> impl Ord + use<> {
-        let rank = |it: Reading| (it.is_resting, (pressure(it) / WORTH_A_MOVE) as u32);
+        let rank = |it: Reading| (it.is_resting(), (pressure(it) / WORTH_A_MOVE) as u32);
         self.expected(to, units).map_or((true, u32::MAX), rank)
     }
 

@@ -22,8 +22,8 @@ pub struct Reading {
     /// The share of the time between waking and sleeping again. Time that the host takes away counts, so
     /// a slow machine looks as full as it is.
     pub busy: f32,
-    /// It has been slow within the last few seconds.
-    pub is_resting: bool,
+    /// The longest wait of its last slow spell, for as long as it rests from that. Otherwise zero.
+    pub worst: Duration,
 }
 
 impl Reading {
@@ -38,6 +38,11 @@ impl Reading {
 
     pub fn is_full(&self) -> bool {
         self.busy >= FULL && self.delay >= QUEUEING
+    }
+
+    /// It is slow, or lately was.
+    pub fn is_resting(&self) -> bool {
+        !self.worst.is_zero()
     }
 
     pub fn is_slow(&self) -> bool {

@@ -10,7 +10,10 @@ use crate::Reading;
 const TICK: Duration = Duration::from_millis(100);
 const TICKS: usize = 5;
 /// A node that was slow must be well for so long before it is given work again.
-const REST: Duration = Duration::from_secs(5);
+const FIRST_REST: Duration = Duration::from_secs(5);
+/// That doubles if it is slow again this soon after a rest, as when the load comes with the work.
+const RELAPSE_WITHIN: Duration = Duration::from_secs(10);
+const LONGEST_REST: Duration = Duration::from_secs(40);
 
 #[derive(Default)]
 pub struct Window {
@@ -22,6 +25,7 @@ pub struct Window {
     delays: Ticks<Duration>,
     busy: Ticks<f32>,
     links: Ticks<Duration>,
+    rest: Duration,
     rests_until: Option<Instant>,
 }
 
@@ -51,10 +55,18 @@ impl Window {
     }
 
     fn judge(&mut self, now: Instant) {
-        if self.reading.is_slow() {
-            self.rests_until = Some(now + REST);
+        if !self.reading.is_slow() {
+            if self.rests_until.is_some_and(|until| until <= now) {
+                self.reading.worst = Duration::ZERO;
+            }
+            return;
         }
-        self.reading.is_resting = self.rests_until.is_some_and(|until| now < until);
+        if !self.reading.is_resting() {
+            let is_relapse = self.rests_until.is_some_and(|until| now < until + RELAPSE_WITHIN);
+            self.rest = if is_relapse { LONGEST_REST.min(2 * self.rest) } else { FIRST_REST };
+        }
+        self.reading.worst = self.reading.worst.max(self.reading.wait());
+        self.rests_until = Some(now + self.rest);
     }
 }
 
@@ -125,7 +137,7 @@ mod tests {
     #[test]
     fn two_stalls_are_no_spell_however_long_and_three_bad_ticks_are() {
         let mut node = Node::new();
-        assert!(!node.after(2, 5000, 1.0).is_slow() && !node.after(5, 1, 0.5).is_resting);
+        assert!(!node.after(2, 5000, 1.0).is_slow() && !node.after(5, 1, 0.5).is_resting());
         assert!(!node.after(2, 60, 0.1).is_slow() && node.after(1, 60, 0.1).is_late());
     }
 
@@ -148,12 +160,14 @@ mod tests {
     }
 
     #[test]
-    fn a_node_rests_for_five_seconds_after_it_was_last_slow() {
+    fn a_node_rests_for_five_seconds_and_twice_as_long_after_each_relapse() {
         let mut node = Node::new();
-        node.after(3, 60, 0.1);
-        let rested = node.after(45, 1, 0.1);
-        assert!(rested.is_resting && !rested.is_slow());
-        assert!(!node.after(10, 1, 0.1).is_resting);
+        let rests = [0, 0, 0, 0, 0, 110].map(|ticks_before| {
+            node.after(ticks_before, 0, 0.1);
+            assert_eq!(node.after(3, 60, 0.1).worst, MS * 60);
+            (0..).take_while(|_| node.after(1, 0, 0.1).is_resting()).count() / 10
+        });
+        assert_eq!(rests, [5, 10, 20, 40, 40, 5]);
     }
 
     #[test]

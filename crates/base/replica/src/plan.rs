@@ -156,7 +156,7 @@ mod tests {
     /// Of a node with three copies, which has just had this delay.
     fn load(delay_ms: u32, busy: f32, leads: u32) -> Load {
         let reading = Reading { delay: MS * delay_ms, busy, ..Reading::default() };
-        let reading = Reading { is_resting: reading.is_slow(), ..reading };
+        let reading = Reading { worst: reading.delay * reading.is_slow().into(), ..reading };
         Load { reading, units: 3 + UNITS_OF_A_LEAD * leads }
     }
 

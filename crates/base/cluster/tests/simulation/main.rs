@@ -75,10 +75,14 @@ const AT_EASE: Reading = Reading {
     links: Duration::ZERO,
     disk: Duration::ZERO,
     busy: 0.3,
-    is_resting: false,
+    worst: Duration::ZERO,
 };
-const FULL: Reading =
-    Reading { delay: Duration::from_millis(10), busy: 1.0, is_resting: true, ..AT_EASE };
+const FULL: Reading = Reading {
+    delay: Duration::from_millis(10),
+    busy: 1.0,
+    worst: Duration::from_millis(10),
+    ..AT_EASE
+};
 
 #[test]
 fn readers_leave_a_relay_that_says_it_is_slow_and_return_only_after_its_spell() {

@@ -118,6 +118,22 @@ fn nothing_moves_when_all_are_late_or_full_or_nobody_has_room() {
 }
 
 #[test]
+fn work_that_is_too_much_for_any_node_is_passed_on_ever_more_seldom() {
+    let mut machines = Machines::new(&[20.0; 3], 0);
+    machines.pieces.push((0, 0));
+    let mut moves_in = |seconds: u32| {
+        for _ in 0..seconds * 1000 / TICK_MS {
+            let held = machines.held();
+            machines.all.iter_mut().zip(held).for_each(|(it, held)| it.stalls_ms = 200 * held);
+            machines.tick();
+        }
+        machines.moves.drain(..).count()
+    };
+    moves_in(120);
+    assert!(moves_in(400) <= 3 * 10);
+}
+
+#[test]
 fn slow_links_give_way_to_starved_processors_and_not_the_other_way_round() {
     let (mut planner, now) = (Planner::default(), Instant::now());
     let load = |reading| Load { reading, units: 3 };

@@ -64,23 +64,21 @@ pub struct Report {
 /// A node's [`Load`]. It is the last of a report that is sent.
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
 pub struct Standing {
-    /// All that format 6 has: the node's longest wait, which is over [`WELL`] while it rests.
+    /// All that format 6 has: the node's longest recent wait.
     wait: Duration,
     unused: [Duration; 3],
     load: Added<Load, 7>,
 }
 
-const WELL: Duration = LATE.checked_div(2).unwrap();
-
 impl Standing {
     pub fn new(load: Load, cluster: Format) -> Self {
-        let least = if load.reading.is_resting { WELL + WELL / 10 } else { Duration::ZERO };
-        let wait = load.reading.wait().max(least);
+        let wait = load.reading.wait().max(load.reading.worst);
         Self { wait, unused: Default::default(), load: Added::if_allowed(cluster, load) }
     }
 
     pub fn load(&self) -> Load {
-        let reading = Reading { delay: self.wait, is_resting: self.wait > WELL, ..<_>::default() };
+        let worst = if self.wait >= LATE { self.wait } else { Duration::ZERO };
+        let reading = Reading { delay: self.wait, worst, ..Reading::default() };
         self.load.into_inner().unwrap_or(Load { reading, units: 1 })
     }
 }
