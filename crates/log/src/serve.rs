@@ -46,6 +46,7 @@ pub fn register(network: &Network, leader: &Arc<Leader>, keeper: &Arc<Keeper>) {
     serve(network, &audits, async |audits, NoDiskWentBack| audits.hear_operator().await);
     serve(network, keeper, async |keeper, heartbeat: Heartbeat| keeper.hear(heartbeat));
     serve(network, keeper, async |keeper, report| keeper.hear_warmth(report));
+    serve(network, keeper, async |keeper, asked| keeper.limit_licence(asked));
     let own = leader.clone();
     shards::answer_format_6(network, move || own.frontier().map.clone());
     serve(network, keeper, async |keeper, request: admin::Request| keeper.obey(request).await);

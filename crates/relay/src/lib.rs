@@ -44,6 +44,7 @@ pub fn start(cluster: &Cluster, feed: &Feed) {
         }
     });
     pass_up(cluster, async |cluster, report| cluster.pass_on_warmth(report).await);
+    pass_up(cluster, async |cluster, asked| cluster.limit_licence(asked).await);
     let maps = cluster.watch_map();
     shards::answer_format_6(cluster.network(), move || maps.borrow().clone());
 

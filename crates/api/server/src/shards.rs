@@ -61,7 +61,7 @@ mod tests {
             Arc::new(Holding { owned, spare, cold, ..Holding::default() })
         };
         let (a, b) = (holding([&[0, 1], &[2], &[1, 2]]), holding([&[2], &[0, 1], &[]]));
-        let deal = Deal { holdings: [("a".into(), a), ("b".into(), b)].into(), versions: 0 };
+        let deal = Deal { holdings: [("a".into(), a), ("b".into(), b)].into(), ..Deal::default() };
         assert_eq!(lines(&deal), "a 2\na 1\nb 0 1\na 0\nb 2\n");
     }
 }

@@ -29,7 +29,7 @@ use crate::{
         FetchPackedBody, GetFrontier, GetRoster, Leading, Licensing, Petition, Report, ReportLoss,
     },
     heartbeats::Heartbeats,
-    licences::{RollCall, roll_calls},
+    licences::{RollCalls, roll_calls},
     links::{Links, Seeds},
     pauses::FIRST_PAUSE,
     payers::{Meter, payer},
@@ -50,7 +50,7 @@ struct Shared {
     links: Arc<Links>,
     bodies: Bodies,
     frontiers: Batcher<(), Arc<Frontier>>,
-    roll_calls: Batcher<(), Arc<RollCall>>,
+    roll_calls: RollCalls,
     throttle: halyard_budget::Throttle,
     meter: Meter,
     heartbeats: Arc<Heartbeats>,
@@ -378,7 +378,7 @@ impl Cluster {
         self.0.heartbeats.licensing.lock()
     }
 
-    pub(crate) fn roll_calls(&self) -> &Batcher<(), Arc<RollCall>> {
+    pub(crate) fn roll_calls(&self) -> &RollCalls {
         &self.0.roll_calls
     }
 

@@ -8,7 +8,7 @@
 //!    a [`Voucher`], which names the licence. It goes only to a room that the worker knows the
 //!    sender to be in.
 //! 3. Whatever ends a session commits as usual. Before it is acknowledged, it reads the map, and
-//!    has the holder of each licence [catch up](CatchUp) with the log.
+//!    has the holder of each licence whose [scope] covers the user [catch up](CatchUp) with the log.
 //! 4. If a holder is silent, the partitions on which the user ever had a room [bar](Bar) its licence
 //!    instead. They then refuse its vouchers for good. The worker falls back on the fence, and asks
 //!    for a new licence.
@@ -16,9 +16,9 @@
 //!    at its [post](post), or every partition has barred it. From then on no logout waits for it.
 //!
 //! So when a logout is acknowledged, each licence is in one of three states. Its holder has seen the
-//! logout. Or it is barred wherever the token could be vouched for. Or it was listed later, and
-//! whoever reads that has read the logout. No clock is part of that: timeouts only choose between
-//! waiting and barring. `model` checks it.
+//! logout. Or it is barred wherever the token could be vouched for. Or it came to cover the user
+//! later, and whoever reads that has read the logout. No clock is part of that: timeouts only choose
+//! between waiting and barring. `model` checks it.
 //!
 //! A logout needs a partition other than its own only while a listed worker is silent. That much is
 //! inherent, since a worker and a partition that are both out of reach may be talking to each other.
@@ -29,7 +29,7 @@ use futures::{
     FutureExt,
     future::{join_all, select_ok, try_join_all},
 };
-use halyard_model::{ClusterMap, Error, Licence, PartitionId, Result, Role};
+use halyard_model::{ClusterMap, Error, Hint, Licence, PartitionId, Result, Role, Scope, Shard};
 use halyard_protocol::{
     Command, Write,
     history::LocateMember,
@@ -49,6 +49,7 @@ use crate::{
 #[cfg(test)]
 mod model;
 mod post;
+pub mod scope;
 
 /// How long a logout waits for a worker before it also tries to bar it.
 const PATIENCE: Duration = Duration::from_millis(250);
@@ -58,28 +59,35 @@ const GAP_PER_LOGOUT: Duration = Duration::from_millis(5);
 const LONGEST_GAP: Duration = Duration::from_millis(100);
 const TEND_EVERY: Duration = Duration::from_millis(500);
 
-/// Who has caught up with the log, of those whom the map listed.
-#[derive(Clone)]
+/// Who has not caught up with the log, of those whom the map listed.
 pub(crate) struct RollCall {
     map: Arc<ClusterMap>,
-    answered: Vec<Licence>,
     silent: Vec<Licence>,
 }
 
-pub(crate) fn roll_calls(links: &Arc<Links>) -> Batcher<(), Arc<RollCall>> {
-    let gap = |logouts| LONGEST_GAP.min(GAP_PER_LOGOUT * (logouts as u32 - 1));
-    let asking = links.clone();
-    Batcher::spaced(&links.network, usize::MAX, gap, move |_| call_roll(asking.clone()))
+/// Each is for one shard's logouts, or with `None` for a change that concerns every worker.
+pub(crate) type RollCalls = Batcher<Option<Shard>, Arc<RollCall>>;
+
+fn concerns(map: &ClusterMap, licence: Licence, shard: Option<Shard>) -> bool {
+    shard.is_none_or(|shard| Scope::covers(map.scope_of(licence), shard))
 }
 
-async fn call_roll(links: Arc<Links>) -> Result<Arc<RollCall>> {
+pub(crate) fn roll_calls(links: &Arc<Links>) -> RollCalls {
+    let gap = |logouts| LONGEST_GAP.min(GAP_PER_LOGOUT * (logouts as u32 - 1));
+    let asking = links.clone();
+    Batcher::spaced(&links.network, usize::MAX, gap, move |shards| {
+        call_roll(asking.clone(), shards)
+    })
+}
+
+async fn call_roll(links: Arc<Links>, shards: Vec<Option<Shard>>) -> Result<Arc<RollCall>> {
     let map = links.ask_log(GetFrontier).await?.map.clone();
-    let listed = Vec::from_iter(map.licences().keys().copied());
+    let mut listed = Vec::from_iter(map.licences().keys().copied());
+    listed.retain(|licence| shards.iter().any(|shard| concerns(&map, *licence, *shard)));
     let ask = |licence: &Licence| timeout(PATIENCE, catch_up(&links, &map, *licence));
     let replies = join_all(listed.iter().map(ask)).await;
-    let mut replies = replies.into_iter().map(|reply| reply == Ok(Ok(())));
-    let (answered, silent) = listed.into_iter().partition(|_| replies.next() == Some(true));
-    Ok(Arc::new(RollCall { map, answered, silent }))
+    let silent = listed.into_iter().zip(replies).filter(|(_, reply)| *reply != Ok(Ok(())));
+    Ok(Arc::new(RollCall { map, silent: silent.map(|(licence, _)| licence).collect() }))
 }
 
 fn address_of(map: &ClusterMap, licence: Licence) -> Option<&str> {
@@ -169,12 +177,15 @@ impl Cluster {
     /// [end sessions](Command::ends_sessions).
     pub async fn enforce_logouts(&self, user: &str) -> Result<()> {
         let enforcing = async {
-            let roll = self.roll_calls().submit(()).await?;
-            if roll.silent.is_empty() {
+            let shard = Some(Hint::of(user).shard());
+            let roll = self.roll_calls().submit(shard).await?;
+            let mut silent = roll.silent.clone();
+            silent.retain(|licence| concerns(&roll.map, *licence, shard));
+            if silent.is_empty() {
                 return Ok(());
             }
-            let late = roll.silent.iter().map(|late| catch_up(self.links(), &roll.map, *late));
-            let barred = self.bar(&roll.silent, || self.locate(user, &roll));
+            let late = silent.iter().map(|late| catch_up(self.links(), &roll.map, *late));
+            let barred = self.bar(&silent, || self.locate(user, &roll));
             select_ok([try_join_all(late).map(|all| all.map(drop)).boxed(), barred.boxed()])
                 .await
                 .map(drop)
@@ -188,7 +199,7 @@ impl Cluster {
     /// It is for a change that no partition can enforce, so a silent worker must first be retired.
     pub async fn await_workers(&self) -> Result<()> {
         let waiting = async {
-            while !self.roll_calls().submit(()).await?.silent.is_empty() {
+            while !self.roll_calls().submit(None).await?.silent.is_empty() {
                 tokio::time::sleep(PATIENCE).await;
             }
             Ok(())
@@ -201,7 +212,17 @@ impl Cluster {
     async fn locate(&self, user: &str, roll: &RollCall) -> Option<Vec<PartitionId>> {
         let address = match self.licence() {
             Some(_) => self.network().address(),
-            None => address_of(&roll.map, *roll.answered.first()?)?,
+            None => {
+                let others = roll.map.licences().iter().filter(|(licence, name)| {
+                    !roll.silent.contains(licence)
+                        && roll.map.nodes.get(*name).is_some_and(|it| it.live)
+                });
+                // One that covers the user has just answered.
+                let covers = |licence: &&Licence| {
+                    Scope::covers(roll.map.scope_of(**licence), Hint::of(user).shard())
+                };
+                address_of(&roll.map, *others.map(|(licence, _)| licence).max_by_key(covers)?)?
+            }
         };
         let located = self.call_node(address, LocateMember { user: user.try_into().ok()? });
         timeout(4 * PATIENCE, located).await.ok()?.ok()?.ok()

@@ -8,7 +8,7 @@ use std::{collections::BTreeMap, sync::Arc};
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Added, ClusterMap, Role, Shard, ShardSet};
+use crate::{Added, ClusterMap, Licence, Role, Scope, Shard, ShardSet};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Deal {
@@ -16,6 +16,8 @@ pub struct Deal {
     pub holdings: BTreeMap<String, Arc<Holding>>,
     /// How many versions of the map have changed nothing but the deal.
     pub versions: u64,
+    /// Of listed licences. Unlike the rest of the deal they bind, and change only at their holder's request.
+    pub scopes: BTreeMap<Licence, Arc<Scope>>,
 }
 
 /// One worker's part of the deal.
@@ -64,7 +66,7 @@ impl Deal {
         };
         let holdings =
             workers.iter().enumerate().map(|(nth, name)| ((*name).clone(), holding(nth)));
-        Self { holdings: holdings.collect(), versions: 0 }
+        Self { holdings: holdings.collect(), ..Self::default() }
     }
 
     /// Empty if the worker has no part.
@@ -88,11 +90,31 @@ impl Deal {
         warm.max_by_key(|(_, it)| it.owned.contains(shard)).map(|(name, _)| name)
     }
 
+    /// Takes each scope that is later than its licence's, and drops those of licences that `map` does not list.
+    pub fn with_scopes(
+        &self,
+        map: &ClusterMap,
+        asked: impl IntoIterator<Item = (Licence, Scope)>,
+    ) -> Self {
+        let mut scopes = self.scopes.clone();
+        for (licence, scope) in asked {
+            if scopes.get(&licence).is_none_or(|known| known.version < scope.version) {
+                scopes.insert(licence, Arc::new(scope));
+            }
+        }
+        scopes.retain(|licence, _| map.licences().contains_key(licence));
+        Self { scopes, ..self.clone() }
+    }
+
     /// What a change of the map carries: the holdings that differ, with an empty one for each that is gone.
+    /// Scopes go likewise, and one that is gone has version 0.
     pub(crate) fn changed_since(&self, before: &Self) -> Self {
         let changed = crate::map_change::difference(&before.holdings, &self.holdings);
         let holdings = changed.into_iter().map(|(name, now)| (name, now.unwrap_or_default()));
-        Self { holdings: holdings.collect(), ..*self }
+        let gone = || Arc::new(Scope { version: 0, shards: ShardSet::default() });
+        let scopes = crate::map_change::difference(&before.scopes, &self.scopes).into_iter();
+        let scopes = scopes.map(|(licence, now)| (licence, now.unwrap_or_else(gone))).collect();
+        Self { holdings: holdings.collect(), scopes, ..*self }
     }
 
     pub(crate) fn with(&self, changed: &Self) -> Self {
@@ -103,7 +125,10 @@ impl Deal {
                 false => holdings.insert(name.clone(), holding.clone()),
             };
         }
-        Self { holdings, ..*changed }
+        let mut scopes = self.scopes.clone();
+        scopes.extend(changed.scopes.clone());
+        scopes.retain(|_, scope| scope.version > 0);
+        Self { holdings, scopes, ..*changed }
     }
 }
 
@@ -119,6 +144,10 @@ impl ClusterMap {
         if deal.get().is_some() {
             self.edit_additions(|added| added.deal = deal);
         }
+    }
+
+    pub fn scope_of(&self, licence: Licence) -> Option<&Scope> {
+        Some(self.deal()?.scopes.get(&licence)?)
     }
 
     /// Where requests go, also while there is no deal.

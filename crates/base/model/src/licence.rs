@@ -4,6 +4,8 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
+use crate::{Shard, ShardSet};
+
 /// A process, and which of its licences this is. It is one number, which JSON can take as a key.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 #[serde(transparent)]
@@ -11,6 +13,24 @@ pub struct Licence(u128);
 
 /// The node that holds each licence, by name.
 pub type Licences = BTreeMap<Licence, String>;
+
+/// The shards for whose users a licence may vouch. One that has no scope covers all.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Scope {
+    /// Its holder numbers its requests, from 1.
+    pub version: u64,
+    pub shards: ShardSet,
+}
+
+impl Scope {
+    pub fn version_of(scope: Option<&Self>) -> u64 {
+        scope.map_or(0, |scope| scope.version)
+    }
+
+    pub fn covers(scope: Option<&Self>, shard: Shard) -> bool {
+        scope.is_none_or(|scope| scope.shards.contains(shard))
+    }
+}
 
 impl Licence {
     /// `process` is drawn at random. A name would not do: a paused process may share its successor's.

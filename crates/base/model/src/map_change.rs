@@ -96,6 +96,8 @@ pub(crate) fn difference<K: Ord + Clone, V: PartialEq + Clone>(
 
 #[cfg(test)]
 mod tests {
+    use std::sync::Arc;
+
     use super::*;
     use crate::Role;
 
@@ -148,5 +150,10 @@ mod tests {
         let holding = deal.holdings.remove("sync-7").unwrap();
         deal.holdings.insert("sync-500".into(), holding);
         assert!(bytes_to(&deal) < 70);
+        let scope = Arc::new(crate::Scope { version: 1, shards: crate::ShardSet::all() });
+        deal.scopes.extend((0..500).map(|nth| (Licence::first_of(nth), scope.clone())));
+        assert!(bytes_to(&deal) > 2000);
+        deal.scopes.pop_first();
+        assert!(bytes_to(&deal) < 30);
     }
 }

@@ -23,5 +23,6 @@ mod pushing;
 mod secrets;
 mod site;
 mod splits;
+mod standbys;
 mod twins;
 mod zones;

@@ -12,10 +12,11 @@ use std::{
 use halyard_cluster::{
     admin::{Request, Status},
     calls::{Heard, Heartbeat, Licensing, Summon},
+    licences::scope::LimitLicence,
     next_tick,
     warmth::ReportWarmth,
 };
-use halyard_model::{ClusterMap, Deal, Error, Licence, MapChange, Record, Role};
+use halyard_model::{ClusterMap, Error, Licence, MapChange, Record, Role, Scope};
 use halyard_protocol::Declined;
 use halyard_replica::Leadership;
 use halyard_wire::Network;
@@ -48,6 +49,8 @@ pub struct Keeper {
     dealer: Mutex<Dealer>,
     /// Each licence's holder in the next map. A worker asks until it sees that, so these may be lost.
     licences: Mutex<BTreeMap<Licence, Option<String>>>,
+    /// Likewise.
+    scopes: Mutex<Vec<(Licence, Scope)>>,
 }
 
 impl Keeper {
@@ -69,6 +72,7 @@ impl Keeper {
             splitter,
             dealer,
             licences: Mutex::default(),
+            scopes: Mutex::default(),
         }
     }
 
@@ -98,6 +102,15 @@ impl Keeper {
         if is_worker_at(&self.map(), &report.worker, &report.address) {
             self.dealer.lock().hear_warmth(report.worker, report.warmth);
         }
+        Ok(())
+    }
+
+    pub fn limit_licence(
+        &self,
+        LimitLicence(licence, scope): LimitLicence,
+    ) -> Result<(), Declined> {
+        self.leader.leadership()?;
+        self.scopes.lock().push((licence, scope));
         Ok(())
     }
 
@@ -217,9 +230,14 @@ impl Keeper {
         placement::improve(facts, std::slice::from_mut(&mut map.log));
         splits::keep_parents_holders(before, &mut map);
         let is_deal_alone = map == *before;
+        let known = map.deal().cloned().unwrap_or_default();
+        let mut deal = known.with_scopes(&map, std::mem::take(&mut *self.scopes.lock()));
         if let Some(holdings) = self.dealer.lock().tick(TICK, &map) {
-            let versions = map.deal().map_or(0, |deal| deal.versions) + u64::from(is_deal_alone);
-            map.set_deal(Arc::new(Deal { holdings, versions }));
+            deal.holdings = holdings;
+        }
+        if deal != *known {
+            deal.versions += u64::from(is_deal_alone);
+            map.set_deal(Arc::new(deal));
         }
         map
     }

@@ -1,6 +1,9 @@
 //! Checks a message's sender from memory, with no fence. `halyard_cluster::licences` has the protocol.
 
-use halyard_model::{AccessToken, Error, Frontier, Licence};
+use std::time::Duration;
+
+use halyard_cluster::next_tick;
+use halyard_model::{AccessToken, Error, Frontier, Licence, Shard};
 use halyard_protocol::{
     At,
     licences::{CatchUp, Voucher},
@@ -9,6 +12,8 @@ use halyard_protocol::{
 use ruma::{OwnedRoomId, OwnedUserId, RoomId};
 
 use crate::{Backend, Device, Worker, cache::directory::Directory};
+
+const SCOPE_TICK: Duration = Duration::from_millis(500);
 
 fn lists(log: &Frontier, licence: Licence) -> bool {
     log.map.licences().contains_key(&licence) && !log.is_provisional()
@@ -19,6 +24,7 @@ impl Worker {
         let (cluster, serving) = (&self.0.backend.cluster, self.0.clone());
         cluster.network().on(move |CatchUp(licence)| {
             let shared = serving.clone();
+            metrics::counter!("halyard_sync_roll_calls_total").increment(1);
             async move {
                 match shared.backend.cluster.licence() {
                     Some(own) if own.process() == licence.process() => shared.pass_fence().await,
@@ -27,6 +33,24 @@ impl Worker {
             }
         });
         cluster.seek_licence();
+        self.0.backend.run(self.clone().tend_scope());
+    }
+
+    async fn tend_scope(self) {
+        let cluster = &self.0.backend.cluster;
+        loop {
+            tokio::time::sleep_until(next_tick(cluster.network(), SCOPE_TICK)).await;
+            let map = self.0.published.now().map.clone();
+            let scope = cluster.licence().and_then(|own| map.scope_of(own));
+            let covered = scope.map_or(Shard::COUNT.into(), |scope| scope.shards.len());
+            metrics::gauge!("halyard_sync_licensed_shards").set(covered as f64);
+            let tick = |own| self.0.scoping.lock().tick(&map, cluster.name(), own);
+            if let Some(asked) = cluster.licence().and_then(tick)
+                && let Err(error) = cluster.limit_licence(asked).await
+            {
+                tracing::debug!(%error, "cannot change the licence's scope yet");
+            }
+        }
     }
 
     fn sought_licence(&self) -> Option<Licence> {
@@ -44,10 +68,12 @@ impl Worker {
         token.check_expiry().ok()?;
         let licence = self.sought_licence()?;
         let seat = Seat::new(&token.user, room);
+        self.0.scoping.lock().note_message(seat.user.shard());
         let look = || {
             let Directory { routed: log, shards, .. } = &*self.0.directory.read();
             let device =
                 shards.device(token).filter(|_| lists(log, licence) && shards.has_seat(&seat))?;
+            self.0.scoping.lock().admits(&log.map, licence, seat.user.shard()).then_some(())?;
             Some((device, Voucher { licence, era: log.era(), position: log.position }))
         };
         let (device, voucher) =

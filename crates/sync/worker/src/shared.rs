@@ -10,6 +10,7 @@ use std::{
 
 use halyard_answer::Tokens;
 use halyard_budget::Turns;
+use halyard_cluster::licences::scope::Scoping;
 use halyard_model::{Epoch, Error, Frontier, PartitionId, PerPartition, Position, Result, Shard};
 use halyard_protocol::{Owned, Query};
 use metrics::{Counter, Gauge, Histogram, counter, gauge, histogram};
@@ -90,6 +91,8 @@ pub struct Shared<B> {
     pub sweeps: AtomicU64,
     pub acknowledgements: Acknowledgements,
     pub sightings: Sightings,
+    /// Locked last.
+    pub scoping: Mutex<Scoping>,
     pub catch_ups: Semaphore,
     /// For devices whose token is later than `lately`.
     pub handovers: Semaphore,
@@ -150,6 +153,7 @@ impl<B: Backend> Shared<B> {
             sweeps: AtomicU64::new(0),
             acknowledgements: Acknowledgements::default(),
             sightings: Sightings::default(),
+            scoping: Mutex::default(),
             catch_ups: Semaphore::new(CATCH_UPS_AT_ONCE),
             handovers: Semaphore::new(CATCH_UPS_AT_ONCE),
             catch_up_reads: PerPartition::default(),

@@ -5,6 +5,9 @@
 //! of partition 1. Heartbeats and commands may be delayed for any time. The log and each partition
 //! may have a deposed leader that has not heard of it, and the log may go back to an earlier state.
 //! Timeouts are left out: a logout or a retirement may begin to bar at any moment.
+//!
+//! A second search leaves out the partitions' changes, and lets the first licence's scope lose and
+//! regain the user's shard. It has that at even versions.
 
 use stateright::{Checker, Model, Property};
 
@@ -13,6 +16,11 @@ type Set = u8;
 
 const LICENCES: u8 = 2;
 const CHILD: u8 = 2;
+const SCOPES: u8 = 4;
+
+fn covers(scope: u8) -> bool {
+    scope.is_multiple_of(2)
+}
 
 fn has(set: Set, member: u8) -> bool {
     set >> member & 1 == 1
@@ -44,6 +52,14 @@ enum Safeguard {
     Retry,
     /// A partition refuses a voucher from a history that the log has lost.
     Era,
+    /// A worker stops vouching for a shard before it asks to lose it.
+    Narrowing,
+    /// It begins again only once it has read that it may.
+    Widening,
+    /// And not by a scope that it read before it asked to lose the shard.
+    Recency,
+    /// The log takes no request for a scope after a later one.
+    Order,
 }
 
 use Safeguard::*;
@@ -52,6 +68,7 @@ use Safeguard::*;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 struct Log {
     listed: Set,
+    scope: u8,
     is_logged_out: bool,
     has_second_room: bool,
     has_child: bool,
@@ -108,6 +125,7 @@ struct World {
     /// As far as the worker has read.
     read: Log,
     wanted: u8,
+    wanted_scope: u8,
     command: Option<Command>,
     barred: [Set; 3],
     /// A partition, and what its deposed leader holds.
@@ -125,6 +143,8 @@ struct World {
 enum Event {
     List(u8),
     Unlist(u8),
+    AskForScope,
+    SetScope(u8),
     Join,
     Fork,
     OrderFork,
@@ -159,6 +179,7 @@ enum Event {
 
 struct Protocol {
     without: Option<Safeguard>,
+    has_scopes: bool,
 }
 
 fn require(condition: bool) -> Option<()> {
@@ -207,6 +228,16 @@ impl Protocol {
             Event::Unlist(licence) => {
                 require(licence < world.wanted || has(world.retired, licence))?;
                 world.log.listed &= !(1 << licence);
+                world.log.scope = if licence == 0 { 0 } else { log.scope };
+            }
+            Event::AskForScope => {
+                require(world.wanted_scope + 1 < SCOPES)?;
+                world.wanted_scope += 1;
+            }
+            Event::SetScope(scope) => {
+                require(has(log.listed, 0) && scope <= world.wanted_scope)?;
+                require(scope > log.scope || self.lacks(Order))?;
+                world.log.scope = scope;
             }
             Event::Join => world.log.has_second_room = true,
             Event::Fork => {
@@ -221,10 +252,12 @@ impl Protocol {
             }
             // The partitions have their commits ordered again, so only changes of the map are lost.
             Event::RollBack => {
-                let listed = world.old_log.take()?.listed;
-                require(world.logout == Logout::NotBegun && listed != log.listed)?;
-                world.log.listed = listed;
-                world.read.is_lost |= world.read.listed != listed;
+                let Log { listed, scope, .. } = world.old_log.take()?;
+                require(
+                    world.logout == Logout::NotBegun && (listed, scope) != (log.listed, log.scope),
+                )?;
+                (world.log.listed, world.log.scope) = (listed, scope);
+                world.read.is_lost |= (world.read.listed, world.read.scope) != (listed, scope);
             }
             Event::Elect(partition) => {
                 require(world.deposed.is_none() && (partition != CHILD || world.is_forked))?;
@@ -243,6 +276,11 @@ impl Protocol {
                 let (read, licence) = (world.read, world.wanted);
                 require(world.command.is_none() && !read.is_logged_out)?;
                 require(has(read.listed, licence) || self.lacks(Listing))?;
+                if licence == 0 {
+                    require(covers(world.wanted_scope) || self.lacks(Narrowing))?;
+                    require(covers(read.scope) || self.lacks(Widening))?;
+                    require(read.scope + 1 >= world.wanted_scope || self.lacks(Recency))?;
+                }
                 require(has(read.rooms(), room) || self.lacks(Seat))?;
                 require(world.logout == Logout::Acknowledged)?;
                 world.command = Some(Command { licence, room, is_lost: read.is_lost });
@@ -271,7 +309,8 @@ impl Protocol {
             }
             Event::CallRoll { by_deposed } => {
                 require(world.logout == Logout::Committed)?;
-                let silent = self.fence(world, by_deposed)?.listed;
+                let Log { listed, scope, .. } = self.fence(world, by_deposed)?;
+                let silent = listed & !u8::from(!covers(scope));
                 world.logout = Logout::Waiting { silent, barring: None };
             }
             Event::Answer { licence, by_successor, by_deposed } => {
@@ -324,10 +363,13 @@ impl Model for Protocol {
 
     fn actions(&self, _: &World, events: &mut Vec<Event>) {
         use Event::*;
-        events.extend([Join, Fork, OrderFork, ElectInLog, RollBack, Read, GiveUp]);
+        match self.has_scopes {
+            true => events.extend((1..SCOPES).map(SetScope).chain([AskForScope])),
+            false => events.extend([Join, Fork, OrderFork, Elect(0)]),
+        }
+        events.extend([ElectInLog, RollBack, Read, GiveUp]);
         events.extend([LogOut, RetryLogout, Acknowledge, Vouch { room: 0 }, Vouch { room: 1 }]);
         events.extend((0..=CHILD).flat_map(|at| [BarForLogout(at), BarForRetirement(at)]));
-        events.push(Elect(0));
         events.extend((0..LICENCES).flat_map(|it| [List(it), Unlist(it), BeginRetiring(it)]));
         for by_deposed in [false, true] {
             events.extend([Decide { by_deposed }, CallRoll { by_deposed }]);
@@ -343,7 +385,8 @@ impl Model for Protocol {
         // What no later event reads would only multiply the states.
         if !self.lacks(Quorum) {
             let old_log = world.old_log.filter(|_| world.logout == Logout::NotBegun);
-            world.old_log = old_log.map(|old| Log { listed: old.listed, ..Log::default() });
+            world.old_log =
+                old_log.map(|old| Log { listed: old.listed, scope: old.scope, ..Log::default() });
         }
         world.deposed = world.deposed.filter(|_| self.lacks(Succession));
         world.read = match world.read.is_logged_out {
@@ -377,18 +420,23 @@ impl Model for Protocol {
 
 #[test]
 fn no_token_writes_after_its_logout() {
-    let checked = Protocol { without: None }.checker().threads(2).spawn_bfs().join();
-    checked.assert_properties();
-    println!("{} states", checked.unique_state_count());
+    for has_scopes in [false, true] {
+        let checked =
+            Protocol { without: None, has_scopes }.checker().threads(2).spawn_bfs().join();
+        checked.assert_properties();
+        println!("{} states", checked.unique_state_count());
+    }
 }
 
 #[test]
 fn without_any_one_safeguard_a_token_does() {
     let of_workers = [Listing, Seat, CatchUp, Process, Retirement, Retry, Recount];
-    for safeguard in
-        of_workers.into_iter().chain([Quorum, Replication, Succession, Inheritance, Era])
-    {
-        let checked = Protocol { without: Some(safeguard) }.checker().spawn_bfs().join();
+    let of_groups = [Quorum, Replication, Succession, Inheritance, Era];
+    let of_scopes = [Narrowing, Widening, Recency, Order];
+    for safeguard in of_workers.into_iter().chain(of_groups).chain(of_scopes) {
+        let protocol =
+            Protocol { without: Some(safeguard), has_scopes: of_scopes.contains(&safeguard) };
+        let checked = protocol.checker().spawn_bfs().join();
         let found =
             checked.discovery(SAFE).unwrap_or_else(|| panic!("{safeguard:?} is not needed"));
         println!("{safeguard:?}: {:?}", found.into_actions());

@@ -82,7 +82,7 @@ impl World {
             }
         }
         let Some(holdings) = self.dealer.tick(TICK, &self.map) else { return };
-        self.map.set_deal(Arc::new(Deal { holdings, versions: 0 }));
+        self.map.set_deal(Arc::new(Deal { holdings, ..Deal::default() }));
         let after = self.deal();
         let owned: usize = after.holdings.values().map(|it| it.owned.len()).sum();
         assert_eq!((owned, all(|it| it.owned.clone(), &after).len()), (4096, 4096));
