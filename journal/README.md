@@ -186,6 +186,8 @@ became of each decision.
 | [Busy neighbours, at two sizes](neighbours-at-two-sizes.md) | A case for each, and a transaction's events go to their room without a read | Stands |
 | [Push](push.md) | A cursor for each pusher, off a message's path | **In part.** It is the path for backlogs. [The usual one](pushing-from-memory.md) reads no store |
 | [Pushing from memory](pushing-from-memory.md) | The worker's cache chooses and counts, and one mark stands for many cursors | Stands |
+| [An index beside the rows](an-index-beside-the-rows.md) | Each store derives an index for searches, and reads what that lacks from the rows | Stands |
+| [Push](push.md) | A cursor for each pusher, off a message's path | Stands |
 | [Badges, and giving up without a clock](badges-and-giving-up.md) | A pusher keeps each room's share of the badge, and adds up its pauses | Stands |
 | [Delays that end with the overload](delays-that-end-with-the-overload.md) | Short delays in a brief stall, and a cap while devices return | Stands |
 | [Bounding what one account can cost](bounding-one-account.md) | A quota, streamed contents and thinned memberships | Stands |

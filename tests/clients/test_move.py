@@ -128,6 +128,17 @@ def test_each_user_is_answered_as_before(moved: Scene) -> None:
     assert "Changed" not in moved.report
 
 
+def test_old_messages_are_found_by_those_who_may_see_them(moved: Scene) -> None:
+    def count(term: str) -> int:
+        criteria = {"search_categories": {"room_events": {"search_term": term}}}
+        found = moved.ann.call("POST", "/search", criteria)["search_categories"]["room_events"]
+        assert len(found["results"]) == min(found["count"], 10)
+        return found["count"]
+
+    assert count('"from afar"') == len(VERSIONS)
+    assert count("rude") == count("regretted") == count('"to be erased"') == 0
+
+
 def test_real_clients_go_on(moved: Scene) -> None:
     for device in moved.asleep:
         device.process.send_signal(signal.SIGCONT)

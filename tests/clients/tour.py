@@ -174,6 +174,9 @@ class Tour:
 
     def finding(self) -> None:
         self.call("GET /v1/rooms/{roomId}/threads")
+        around = {"before_limit": 1, "after_limit": 1, "include_profile": True}
+        criteria = {"search_term": "hello", "order_by": "recent", "event_context": around}
+        self.call("POST /search", {"search_categories": {"room_events": criteria}})
         self.call("POST /user_directory/search", {"search_term": "owner"})
         self.call("PUT /directory/list/room/{roomId}", {"visibility": "public"})
         self.call("GET /directory/list/room/{roomId}")

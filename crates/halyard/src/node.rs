@@ -224,7 +224,8 @@ impl Node {
             let space = move || Space { spare: disk.spare_bytes(), taken: disk.taken_bytes() };
             halyard_accounts::register_quota(&mut store, space.clone());
             cluster.network().on(move |GetSpace| std::future::ready(space()));
-            store.start(host, &cluster);
+            let store = store.start(host, &cluster);
+            halyard_search::start(store, &cluster, host.disk(), &node.data_dir);
         }
         if node.has(Role::Relay) || node.has(Role::Sync) {
             let feed = Feed::start(cluster.clone()).await;

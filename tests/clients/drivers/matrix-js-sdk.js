@@ -61,6 +61,18 @@ await serve(
       });
       return created.room_id;
     },
+    // As Element Web asks, through all pages.
+    search: async ({ term, room }) => {
+      const filter = { limit: 10, rooms: room ? [room] : undefined };
+      const found = await client.searchRoomEvents({ term, filter });
+      while (found.next_batch) await client.backPaginateRoomEventsSearch(found);
+      const bodies = ({ context }) => context.getTimeline().map((event) => event.getContent().body);
+      const results = found.results.map((result) => ({
+        body: result.context.getEvent().getContent().body,
+        timeline: bodies(result),
+      }));
+      return { count: found.count, highlights: found.highlights, results };
+    },
     members: ({ room }) => members.get(room) ?? [],
     unread: ({ room }) => client.getRoom(room)?.getUnreadNotificationCount(),
     membership: ({ room }) => client.getRoom(room)?.getMyMembership(),

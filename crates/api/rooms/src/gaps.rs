@@ -23,7 +23,7 @@ use halyard_protocol::{
     history::Entry,
     unchecked::{ContinueReview, IsUnderReview},
 };
-use ruma::{EventId, OwnedEventId};
+use ruma::{EventId, OwnedEventId, api::client::filter::RoomEventFilter};
 use tokio::time::{Instant, timeout};
 
 use crate::{
@@ -94,9 +94,27 @@ impl Walk<'_> {
         }
     }
 
-    /// As [`Self::run_filling`], for a side of a context. That is worth an answer even if it is empty.
-    pub async fn run_beside(&mut self, reader: &mut Reader) -> Result<Walked> {
-        Ok(self.run_to_obstacle(reader).await?.0)
+    /// As [`Self::run_filling`], for the events before and after one. A side is worth an answer even if it is empty.
+    pub async fn around(
+        reader: &mut Reader,
+        centre: Cursor,
+        [before, after]: [u32; 2],
+        filter: &RoomEventFilter,
+    ) -> Result<[Walked; 2]> {
+        let side = |from, backwards, limit| Walk {
+            from,
+            to: None,
+            backwards,
+            limit,
+            filter,
+            relation: None,
+            pause: None,
+        };
+        // In this order, since what fills a later hole may go before the centre.
+        let later = side(PageToken::after(centre), false, after).run_to_obstacle(reader).await?.0;
+        let earlier =
+            side(PageToken::before(centre), true, before).run_to_obstacle(reader).await?.0;
+        Ok([earlier, later])
     }
 
     async fn run_to_obstacle(&mut self, reader: &mut Reader) -> Result<(Walked, Option<Error>)> {

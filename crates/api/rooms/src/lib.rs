@@ -20,6 +20,7 @@ mod paging;
 mod people;
 mod purging;
 mod reader;
+mod search;
 mod send;
 mod settling;
 mod state;
@@ -52,6 +53,7 @@ pub fn routes() -> Routes {
         .merge(hierarchy::routes())
         .merge(join::routes())
         .merge(membership::routes())
+        .merge(search::routes())
         .merge(send::routes())
         .merge(state::routes())
         .merge(timeline::routes())

@@ -1,16 +1,12 @@
 //! Walks a room's timeline, keeping what one reader may see and asked for.
 
-use std::collections::{HashMap, HashSet};
-
 use halyard_answer::{EventFilter, MOST_TIMELINE_BYTES, PageToken};
 use halyard_model::{Cursor, Event, Result};
 use halyard_protocol::{
-    accounts::LoadAccounts,
     history::{Entry, Page, ReadRelations, ReadTimeline},
     rooms::Unreadable,
 };
-use ruma::{OwnedEventId, OwnedUserId, api::client::filter::RoomEventFilter};
-use serde::{Deserialize, de::IgnoredAny};
+use ruma::{OwnedEventId, api::client::filter::RoomEventFilter};
 
 use crate::reader::Reader;
 
@@ -53,7 +49,7 @@ pub struct Walked {
 
 impl Walk<'_> {
     pub async fn run(&self, reader: &Reader) -> Result<Walked> {
-        let (reach, ignored) = futures::try_join!(reader.reach(), ignored_users(reader))?;
+        let (reach, ignored) = futures::try_join!(reader.reach(), reader.ignored_users())?;
         let wanted = |event: &Event| event.state_key.is_some() || !ignored.contains(&event.sender);
         let filter = EventFilter::from(self.filter.clone());
         let mut sieve = filter.sieve();
@@ -144,19 +140,4 @@ impl Walk<'_> {
             }
         }
     }
-}
-
-pub async fn ignored_users(reader: &Reader) -> Result<HashSet<OwnedUserId>> {
-    /// As for sync, an entry that is no user id spoils no other.
-    #[derive(Deserialize)]
-    struct List {
-        ignored_users: HashMap<String, IgnoredAny>,
-    }
-    let accounts = reader.read_for(&reader.user, LoadAccounts { users: vec![reader.user.clone()] });
-    let settings = accounts.await?.into_iter().flatten().flat_map(|account| account.settings);
-    let lists = settings
-        .filter(|data| data.room.is_none() && data.kind == "m.ignored_user_list")
-        .filter_map(|data| data.content.parse::<List>().ok());
-    let names = lists.flat_map(|list| list.ignored_users.into_keys());
-    Ok(names.filter_map(|name| name.try_into().ok()).collect())
 }

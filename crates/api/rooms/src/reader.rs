@@ -1,7 +1,10 @@
 //! One user's view of one room, as of one position. Every room read goes through it, so that
 //! membership and history visibility are judged in one place.
 
-use std::sync::Arc;
+use std::{
+    collections::{HashMap, HashSet},
+    sync::Arc,
+};
 
 use futures::{Stream, TryStreamExt};
 use halyard_answer::{
@@ -14,11 +17,14 @@ use halyard_model::{
 };
 use halyard_protocol::{
     Owned, Query,
+    accounts::LoadAccounts,
     deferred::{Deferring, StateRange},
     history::{Entry, MemberRoom, ReadEvent, ReadState, RoomOf, State},
     moving::{Bearing, FindMoved},
 };
 use ruma::{DeviceId, EventId, OwnedDeviceId, OwnedRoomId, OwnedUserId, UserId, serde::Raw};
+use serde::{Deserialize, de::IgnoredAny};
+use tokio::sync::OnceCell;
 
 /// Which keys of a room's state to read.
 pub enum Select {
@@ -28,6 +34,7 @@ pub enum Select {
     NonMembersAnd(Vec<StateKey>),
 }
 
+#[derive(Clone)]
 pub struct Reader {
     pub ctx: Ctx,
     pub room: OwnedRoomId,
@@ -36,6 +43,7 @@ pub struct Reader {
     device: Option<OwnedDeviceId>,
     frontier: Arc<Frontier>,
     standing: Option<MemberRoom>,
+    ignored: Arc<OnceCell<HashSet<OwnedUserId>>>,
 }
 
 impl Reader {
@@ -43,7 +51,7 @@ impl Reader {
         let frontier = ctx.feed.current();
         let query = RoomOf { room: room.clone(), user: user.clone() };
         let standing = ctx.cluster.read(&frontier, query).await?.filter(|room| !room.forgotten);
-        Ok(Self { ctx, room, user, device: None, frontier, standing })
+        Ok(Self { ctx, room, user, device: None, frontier, standing, ignored: Arc::default() })
     }
 
     pub fn on_device(self, device: &DeviceId, life: Life) -> Self {
@@ -62,10 +70,8 @@ impl Reader {
         self.ctx.cluster.read(&self.frontier, query).await
     }
 
-    /// Puts `query` to the partition that keeps `user`.
-    pub async fn read_for<Q: Query>(&self, user: &UserId, query: Q) -> Result<Q::Reply> {
-        let partition = self.frontier.map.partition_of(user.as_str());
-        self.ctx.cluster.read_partition(&self.frontier, partition, query).await
+    pub async fn ignored_users(&self) -> Result<&HashSet<OwnedUserId>> {
+        self.ignored.get_or_try_init(|| ignored_by(&self.ctx, &self.frontier, &self.user)).await
     }
 
     pub fn viewer(&self) -> Viewer<'_> {
@@ -265,4 +271,25 @@ impl Reader {
         }
         state
     }
+}
+
+pub async fn ignored_by(
+    ctx: &Ctx,
+    frontier: &Frontier,
+    user: &UserId,
+) -> Result<HashSet<OwnedUserId>> {
+    /// As for sync, an entry that is no user id spoils no other.
+    #[derive(Deserialize)]
+    struct List {
+        ignored_users: HashMap<String, IgnoredAny>,
+    }
+    let partition = frontier.map.partition_of(user.as_str());
+    let query = LoadAccounts { users: vec![user.into()] };
+    let accounts = ctx.cluster.read_partition(frontier, partition, query);
+    let settings = accounts.await?.into_iter().flatten().flat_map(|account| account.settings);
+    let lists = settings
+        .filter(|data| data.room.is_none() && data.kind == "m.ignored_user_list")
+        .filter_map(|data| data.content.parse::<List>().ok());
+    let names = lists.flat_map(|list| list.ignored_users.into_keys());
+    Ok(names.filter_map(|name| name.try_into().ok()).collect())
 }

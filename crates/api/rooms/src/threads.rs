@@ -16,10 +16,7 @@ use ruma::{
 };
 use serde_json::{Value, json};
 
-use crate::{
-    paging::{Walked, ignored_users},
-    reader::Reader,
-};
+use crate::{paging::Walked, reader::Reader};
 
 const DEFAULT_THREADS: u32 = 20;
 const MOST_THREADS: u32 = 100;
@@ -115,7 +112,7 @@ impl<'a> Bundles<'a> {
             Err(error) if error.is_refusal() => return Ok(bundles),
             reach => reach?,
         };
-        bundles.ignored = ignored_users(reader).await?.into_iter().collect();
+        bundles.ignored = reader.ignored_users().await?.iter().cloned().collect();
         let (room, ignored) = (reader.room.clone(), bundles.ignored.clone());
         let most_bytes = Added::new(MOST_TIMELINE_BYTES);
         let query =

@@ -109,20 +109,9 @@ async fn context(
     reader.reach().await?;
     let centre = reader.fetch_event(&body.event_id).await?;
     let limit = page_size(body.filter.limit.map_or(body.limit, |limit| limit.min(body.limit)));
-    let side = |from, backwards, limit| Walk {
-        from,
-        to: None,
-        backwards,
-        limit,
-        filter: &body.filter,
-        relation: None,
-        pause: None,
-    };
-    let mut earlier = side(PageToken::before(centre.cursor), true, limit / 2);
-    let mut later = side(PageToken::after(centre.cursor), false, limit - limit / 2);
-    // In this order, since what fills a later hole may go before the centre.
-    let mut later = later.run_beside(&mut reader).await?;
-    let mut earlier = earlier.run_beside(&mut reader).await?;
+    let limits = [limit / 2, limit - limit / 2];
+    let [mut earlier, mut later] =
+        Walk::around(&mut reader, centre.cursor, limits, &body.filter).await?;
 
     let mut response = context::Response::new();
     (response.events_before, response.event, response.events_after) = futures::try_join!(

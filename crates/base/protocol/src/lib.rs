@@ -34,6 +34,7 @@ pub mod relations;
 pub mod reports;
 mod request;
 pub mod rooms;
+pub mod search;
 pub mod server_policy;
 pub mod sign_on;
 pub mod spool;

@@ -16,6 +16,7 @@ mod private_data;
 mod profiles_and_aliases;
 mod push;
 mod room_settings;
+mod search;
 mod sessions;
 mod stock_clients;
 mod sync_parameters;

@@ -20,6 +20,7 @@ mod nodes;
 mod one_dead;
 mod purging;
 mod pushing;
+mod searching;
 mod secrets;
 mod site;
 mod splits;

@@ -46,6 +46,10 @@ pub fn read(view: &View, query: ReadErasedUsers) -> Result<BTreeSet<OwnedUserId>
     Ok(unseen.map(|row| row.key.1).collect())
 }
 
+pub fn all(rows: &Rows, room: &RoomId) -> impl Iterator<Item = OwnedUserId> {
+    ERASED.scan(rows, (room,)).map(|row| row.key.1)
+}
+
 /// Where the event's subject was erased. As with a redaction, one after the horizon counts already.
 pub fn position(view: &View, room: &RoomId, event: &Event) -> Option<Position> {
     let (commit, erased) = ERASED.stamped(view, (room, subject_of(event)?))?;
@@ -61,7 +65,7 @@ pub fn hide_erased<'a>(
 ) {
     let mut all = None;
     for (index, event) in state.into_iter().enumerate() {
-        let scan = || BTreeSet::from_iter(ERASED.scan(rows, (room,)).map(|row| row.key.1));
+        let scan = || BTreeSet::from_iter(self::all(rows, room));
         let is_erased = |user: &UserId| match index < MOST_LOOKED_UP {
             true => ERASED.contains(rows, (room, user)),
             false => all.get_or_insert_with(scan).contains(user),

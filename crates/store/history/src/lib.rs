@@ -37,6 +37,7 @@ mod rekeyed;
 mod relations;
 mod remnants;
 mod roster;
+pub mod searching;
 mod state;
 mod sticky;
 mod thinning;

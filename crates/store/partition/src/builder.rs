@@ -9,7 +9,7 @@ use std::{
 
 use futures::{FutureExt, future::BoxFuture};
 use halyard_cluster::{Cluster, stamped};
-use halyard_model::{AccountCommit, Commit, CommitNo, Error, Result, RoomCommit, Roster};
+use halyard_model::{AccountCommit, Commit, CommitNo, Result, RoomCommit, Roster};
 use halyard_protocol::{Command, Import, Portable, Query, Stamp};
 
 use crate::{
@@ -147,12 +147,7 @@ impl Builder {
     ) -> &mut Self {
         let exactly = move |view: &View, query| {
             let reply = answer(view, query);
-            // Not `Unavailable`, after which the same horizon would be tried on other replicas.
-            if view.overtaken.get() {
-                Err(Error::Overloaded { retry_after_ms: 100 })
-            } else {
-                reply
-            }
+            view.require_exact().and(reply)
         };
         self.register::<Answer<Q>>(Q::NAME, Arc::new(exactly))
     }

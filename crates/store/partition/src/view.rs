@@ -2,7 +2,7 @@
 
 use std::{ops::Deref, sync::Arc, time::Instant};
 
-use halyard_model::{CommitNo, Era, Hint, Horizon, Position};
+use halyard_model::{CommitNo, Era, Error, Hint, Horizon, Position, Result};
 use halyard_protocol::At;
 use quick_cache::sync::Cache;
 
@@ -47,6 +47,12 @@ impl View {
     ) -> Option<T> {
         self.rows.deadline = Some(deadline);
         Some(read(&self)).filter(|_| !self.is_cut_short.get())
+    }
+
+    /// Fails if something that has been read was no longer to be had as of the horizon.
+    pub fn require_exact(&self) -> Result<()> {
+        // Not `Unavailable`, after which the same horizon would be tried on other replicas.
+        (!self.overtaken.get()).then_some(()).ok_or(Error::Overloaded { retry_after_ms: 100 })
     }
 
     /// `None` if the commit comes after the horizon. Commit 0 is at position 0.

@@ -201,7 +201,7 @@ impl Sieve<'_> {
             && filter.allows_content(&event.content)
     }
 
-    async fn allows_type(&mut self, kind: &str) -> bool {
+    pub async fn allows_type(&mut self, kind: &str) -> bool {
         if self.filter.wildcards.len() <= FEW_WILDCARDS {
             return self.filter.allows_type(kind);
         }

@@ -12,6 +12,7 @@ pub mod archiving;
 mod audit;
 mod bodies;
 mod deciding;
+mod deriving;
 mod hosting;
 mod in_place;
 mod jobs;
@@ -73,7 +74,7 @@ impl Store {
 
 impl Builder {
     /// Hosts whichever partitions the map places on this node, until its network closes.
-    pub fn start(mut self, host: &Host, cluster: &Cluster) {
+    pub fn start(mut self, host: &Host, cluster: &Cluster) -> Store {
         self.command(crate::licences::bar);
         crate::moving::register(&mut self);
         crate::amending::register(&mut self);
@@ -94,6 +95,7 @@ impl Builder {
         migrating::serve(&store);
         reshaping::serve(&store);
         rosters::serve(&store);
-        cluster.network().spawn(hosting::follow_map(store));
+        cluster.network().spawn(hosting::follow_map(store.clone()));
+        store
     }
 }

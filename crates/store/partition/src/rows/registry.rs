@@ -77,6 +77,7 @@ pub enum TableNo {
     RekeyedByUser = 342,
     RekeyedByCommit = 343,
     ErasedUsers = 420,
+    Revisions = 1462,
     ServersAtErasures = 421,
     Annotations = 422,
     PeopleByPhrase = 423,

@@ -1,0 +1,222 @@
+//! What the index holds of an event: its words, its place, and enough to tell who may see it.
+//!
+//! It holds no text and no id. Those are read from the rows, for the few events that are shown.
+
+use std::{ops::Bound::Included, sync::LazyLock};
+
+use halyard_history::Place;
+use halyard_model::{CommitNo, Event, TimelineEvent, Visibility};
+use halyard_protocol::search::{Key, Precedence};
+use serde::{Deserialize, de::IgnoredAny};
+use serde_json::Value;
+use tantivy::{
+    DocId, IndexBuilder, IndexSettings, SegmentReader, TantivyDocument, Term,
+    columnar::Column,
+    query::RangeQuery,
+    schema::{
+        FAST, Field, INDEXED, IndexRecordOption, STORED, Schema, TextFieldIndexing, TextOptions,
+    },
+    tokenizer::TokenizerManager,
+};
+
+use crate::words::Words;
+
+/// Raise it with any change of what an event becomes, tokens included. Older indexes are then made again.
+pub const VERSION: u32 = 1;
+const TOKENIZER: &str = "words";
+
+pub const START: Place = Place { commit: CommitNo(0), index: i64::MIN };
+pub const END: Place = Place { commit: CommitNo(u64::MAX - 1), index: i64::MAX };
+pub const VISIBILITIES: [Visibility; 4] =
+    [Visibility::WorldReadable, Visibility::Shared, Visibility::Invited, Visibility::Joined];
+
+pub struct Fields {
+    schema: Schema,
+    pub text: Field,
+    pub room: Field,
+    /// The room and the place, by which it is deleted. That of a room's mark is the room alone.
+    pub address: Field,
+    commit: Field,
+    index: Field,
+    origin_server_ts: Field,
+    sender: Field,
+    traits: Field,
+    /// Each user for whom the event's audience has an exception.
+    pub exception: Field,
+    /// Only the documents that hold rooms' marks have these.
+    pub is_mark: Field,
+    pub mark: Field,
+}
+
+pub static FIELDS: LazyLock<Fields> = LazyLock::new(|| {
+    let words = TextFieldIndexing::default().set_tokenizer(TOKENIZER);
+    let words = words.set_index_option(IndexRecordOption::WithFreqsAndPositions);
+    let mut schema = Schema::builder();
+    Fields {
+        text: schema.add_text_field("text", TextOptions::default().set_indexing_options(words)),
+        room: schema.add_u64_field("room", INDEXED | FAST),
+        address: schema.add_bytes_field("address", INDEXED),
+        commit: schema.add_u64_field("commit", FAST),
+        index: schema.add_i64_field("index", FAST),
+        origin_server_ts: schema.add_u64_field("origin_server_ts", FAST),
+        sender: schema.add_u64_field("sender", FAST),
+        traits: schema.add_u64_field("traits", FAST),
+        exception: schema.add_u64_field("exception", INDEXED),
+        is_mark: schema.add_bool_field("is_mark", INDEXED),
+        mark: schema.add_bytes_field("mark", STORED),
+        schema: schema.build(),
+    }
+});
+
+pub fn index_builder() -> IndexBuilder {
+    let tokenizers = TokenizerManager::default();
+    tokenizers.register(TOKENIZER, Words);
+    let settings = IndexSettings { docstore_compress_dedicated_thread: false, ..<_>::default() };
+    IndexBuilder::new().schema(FIELDS.schema.clone()).settings(settings).tokenizers(tokenizers)
+}
+
+/// Stands for the id of a room or a user. Nobody can choose an id that has another's.
+pub fn hash(id: impl AsRef<str>) -> u64 {
+    let hash = blake3::hash(id.as_ref().as_bytes());
+    u64::from_le_bytes(*hash.as_bytes().first_chunk().expect("a hash has 32 bytes"))
+}
+
+/// Its bytes sort as the places do.
+pub fn address(room: u64, Place { commit, index }: Place) -> Vec<u8> {
+    [room, commit.0, index.abs_diff(i64::MIN)].map(u64::to_be_bytes).concat()
+}
+
+pub fn addressed(address: &[u8]) -> Term {
+    Term::from_field_bytes(FIELDS.address, address)
+}
+
+/// A room's events from its start up to a place.
+pub fn all_upto(room: u64, last: Place) -> RangeQuery {
+    let [first, last] = [START, last].map(|place| Included(addressed(&address(room, place))));
+    RangeQuery::new(first, last)
+}
+
+/// The part of an event that can be searched.
+pub struct Text {
+    pub words: String,
+    key: Key,
+    has_url: bool,
+}
+
+impl Text {
+    pub fn of(event: &Event) -> Option<Self> {
+        #[derive(Default, Deserialize)]
+        #[serde(default)]
+        struct Content {
+            body: Value,
+            name: Value,
+            topic: Value,
+            #[serde(rename = "m.topic")]
+            rich_topic: Value,
+            url: Option<IgnoredAny>,
+        }
+        let key = Key::of_kind(&event.kind).filter(|_| !event.is_hidden())?;
+        let content = event.content.parse::<Content>().ok()?;
+        let words = match key {
+            Key::Body => content.body.as_str()?.to_owned(),
+            Key::Name => content.name.as_str()?.to_owned(),
+            Key::Topic => {
+                let forms = content.rich_topic["m.text"].as_array().into_iter().flatten();
+                let plain =
+                    forms.filter(|it| it["mimetype"].as_str().is_none_or(|it| it == "text/plain"));
+                let texts = plain.map(|it| &it["body"]).chain([&content.topic]);
+                Vec::from_iter(texts.filter_map(Value::as_str)).join("\n")
+            }
+        };
+        (!words.is_empty()).then_some(Self { words, key, has_url: content.url.is_some() })
+    }
+
+    pub fn into_document(self, room: u64, place: Place, shown: &TimelineEvent) -> TantivyDocument {
+        let (TimelineEvent { event, audience, .. }, Self { words, key, has_url }) = (shown, self);
+        let is_sticky = event.sticky().is_some();
+        let traits = Traits { key, visibility: audience.visibility, has_url, is_sticky };
+        let mut document = TantivyDocument::new();
+        document.add_text(FIELDS.text, words);
+        document.add_u64(FIELDS.room, room);
+        document.add_bytes(FIELDS.address, &address(room, place));
+        document.add_u64(FIELDS.commit, place.commit.0);
+        document.add_i64(FIELDS.index, place.index);
+        document.add_u64(FIELDS.origin_server_ts, event.origin_server_ts);
+        document.add_u64(FIELDS.sender, hash(&event.sender));
+        document.add_u64(FIELDS.traits, traits.packed());
+        for (user, _) in &audience.exceptions {
+            document.add_u64(FIELDS.exception, hash(user));
+        }
+        document
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Traits {
+    pub key: Key,
+    pub visibility: Visibility,
+    pub has_url: bool,
+    pub is_sticky: bool,
+}
+
+impl Traits {
+    /// Otherwise it is the room's state, which neither ignoring nor erasing its sender hides.
+    pub fn is_message(self) -> bool {
+        self.key == Key::Body
+    }
+
+    fn packed(self) -> u64 {
+        let flags = u64::from(self.has_url) | u64::from(self.is_sticky) << 1;
+        self.key as u64 | (self.visibility as u64) << 2 | flags << 4
+    }
+
+    fn unpacked(bits: u64) -> Self {
+        Self {
+            key: Key::ALL[bits as usize & 3],
+            visibility: VISIBILITIES[bits as usize >> 2 & 3],
+            has_url: bits >> 4 & 1 == 1,
+            is_sticky: bits >> 5 & 1 == 1,
+        }
+    }
+}
+
+/// An event as the index describes it.
+pub struct Described {
+    pub room: u64,
+    pub place: Place,
+    pub origin_server_ts: u64,
+    pub sender: u64,
+    pub traits: Traits,
+}
+
+impl Described {
+    pub fn precedence(&self, rank: u32) -> Precedence {
+        let Self { room, place: Place { commit, index }, origin_server_ts, .. } = *self;
+        Precedence { rank, origin_server_ts, room, commit, index }
+    }
+}
+
+/// Describes the events of one segment, which must have some.
+pub struct Columns {
+    unsigned: [Column<u64>; 5],
+    index: Column<i64>,
+}
+
+impl Columns {
+    pub fn of(segment: &SegmentReader) -> tantivy::Result<Self> {
+        let (columns, name) = (segment.fast_fields(), |field| FIELDS.schema.get_field_name(field));
+        let Fields { room, commit, origin_server_ts, sender, traits, index, .. } = *FIELDS;
+        let [a, b, c, d, e] =
+            [room, commit, origin_server_ts, sender, traits].map(|field| columns.u64(name(field)));
+        Ok(Self { unsigned: [a?, b?, c?, d?, e?], index: columns.i64(name(index))? })
+    }
+
+    pub fn describe(&self, document: DocId) -> Described {
+        const WHOLE: &str = "an event has every column";
+        let [room, commit, origin_server_ts, sender, traits] =
+            self.unsigned.each_ref().map(|column| column.first(document).expect(WHOLE));
+        let place =
+            Place { commit: CommitNo(commit), index: self.index.first(document).expect(WHOLE) };
+        Described { room, place, origin_server_ts, sender, traits: Traits::unpacked(traits) }
+    }
+}

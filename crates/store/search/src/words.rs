@@ -1,0 +1,158 @@
+//! Cuts a text, or a term that somebody has typed, into the tokens that are compared.
+//!
+//! A word matches in any case, with or without accents, and with any English ending. Chinese, Japanese and
+//! some other scripts put no spaces between words. Each of their characters is a token, and a run of
+//! them is sought as a phrase, so any part of a sentence is found without a dictionary.
+
+use std::{borrow::Cow, collections::BTreeSet};
+
+use frostem::{Algorithm, Stemmer};
+use halyard_protocol::finding::folded;
+use tantivy::tokenizer::{Token, TokenStream, Tokenizer};
+use unicode_normalization::{UnicodeNormalization, char::is_combining_mark};
+
+/// Longer words are compared by this many of their first characters.
+const LONGEST_WORD: usize = 64;
+const MOST_HIGHLIGHTS: usize = 8;
+
+/// Whether it is a token by itself.
+fn stands_alone(character: char) -> bool {
+    let is_in_such_a_script = matches!(
+        character,
+        '\u{0E00}'..='\u{0EFF}' // Thai and Lao
+            | '\u{1000}'..='\u{109F}' // Myanmar
+            | '\u{1780}'..='\u{17FF}' // Khmer
+            | '\u{3005}'..='\u{9FFF}' // Kana and Han
+            | '\u{AC00}'..='\u{D7AF}' // Hangul, whose particles join their words
+            | '\u{F900}'..='\u{FAFF}' | '\u{20000}'..='\u{323AF}' // Rare Han
+    );
+    let is_emoji = matches!(character, '\u{2600}'..='\u{27BF}' | '\u{1F300}'..='\u{1FAFF}');
+    is_emoji || is_in_such_a_script && (character.is_alphanumeric() || is_combining_mark(character))
+}
+
+/// With full-width letters, half-width kana and ligatures in their usual forms.
+fn normalized(text: &str) -> Cow<'_, str> {
+    if text.is_ascii() { text.into() } else { String::from_iter(text.nfkc()).into() }
+}
+
+/// Their offsets are in the [`normalized`] text.
+pub fn tokens(text: &str) -> Vec<Token> {
+    let (text, stemmer) = (normalized(text), Stemmer::new(Algorithm::English));
+    let (mut tokens, mut position, mut end_of_lone) = (Vec::new(), 0, None);
+    let mut characters = text.char_indices().peekable();
+    while let Some((from, first)) = characters.next() {
+        let mut to = from + first.len_utf8();
+        let compared = if stands_alone(first) {
+            // No phrase runs over the end of a sentence.
+            position += usize::from(end_of_lone.replace(to).is_some_and(|end| end < from));
+            first.to_string()
+        } else if first.is_alphanumeric() {
+            let goes_on = |(_, next): &(usize, char)| {
+                (next.is_alphanumeric() || !next.is_ascii() && is_combining_mark(*next))
+                    && !stands_alone(*next)
+            };
+            while let Some((at, next)) = characters.next_if(goes_on) {
+                to = at + next.len_utf8();
+            }
+            end_of_lone = None;
+            stem(&stemmer, &text[from..to])
+        } else {
+            continue;
+        };
+        let (offset_from, offset_to) = (from, to);
+        tokens.push(Token { offset_from, offset_to, position, text: compared, position_length: 1 });
+        position += 1;
+    }
+    tokens
+}
+
+fn stem(stemmer: &Stemmer, word: &str) -> String {
+    let is_accent = |character: &char| ('\u{0300}'..='\u{036F}').contains(character);
+    let plain = match word.is_ascii() {
+        true => word[..word.len().min(LONGEST_WORD)].to_ascii_lowercase(),
+        false => folded(word).nfd().filter(|it| !is_accent(it)).take(LONGEST_WORD).collect(),
+    };
+    match stemmer.stem(&plain) {
+        Cow::Borrowed(same) if same.len() == plain.len() => plain,
+        stem => stem.into_owned(),
+    }
+}
+
+/// What somebody seeks: phrases that must all be there, in any order.
+pub struct Sought(Vec<Phrase>);
+
+pub struct Phrase {
+    typed: String,
+    /// Never empty.
+    pub tokens: Vec<Token>,
+}
+
+impl Sought {
+    /// A phrase is whatever is in double quotes or has no space in it. `None` if there is no word.
+    pub fn parse(term: &str) -> Option<Self> {
+        let mut typed = BTreeSet::new();
+        for (nth, part) in term.split(['"', '“', '”', '„']).enumerate() {
+            match nth % 2 {
+                0 => typed.extend(part.split_whitespace()),
+                _ => typed.extend([part.trim()]),
+            }
+        }
+        let phrase = |typed: &str| Phrase { typed: typed.into(), tokens: tokens(typed) };
+        let phrases =
+            Vec::from_iter(typed.into_iter().map(phrase).filter(|it| !it.tokens.is_empty()));
+        (!phrases.is_empty()).then_some(Self(phrases))
+    }
+
+    pub fn phrases(&self) -> &[Phrase] {
+        &self.0
+    }
+
+    /// Whether `text` has every token, though perhaps not in the right order.
+    pub fn may_match(&self, text: &str) -> bool {
+        let held = tokens(text);
+        let mut sought = self.0.iter().flat_map(|phrase| &phrase.tokens);
+        sought.all(|token| held.iter().any(|it| it.text == token.text))
+    }
+
+    /// What a client should mark in a text that matches: each phrase, and the forms of single words.
+    pub fn highlights(&self, text: &str) -> BTreeSet<String> {
+        let is_sought = |token: &Token| {
+            self.0.iter().any(|it| matches!(&it.tokens[..], [only] if only.text == token.text))
+        };
+        let (written, found) = (normalized(text), tokens(text).into_iter().filter(is_sought));
+        let forms =
+            found.map(|it| format!("{:.LONGEST_WORD$}", &written[it.offset_from..it.offset_to]));
+        let forms = BTreeSet::from_iter(forms.map(|form| form.to_lowercase()));
+        let phrases = self.0.iter().filter(|it| it.tokens.len() > 1);
+        let phrases = phrases.map(|it| it.typed.to_lowercase());
+        forms.into_iter().take(MOST_HIGHLIGHTS).chain(phrases).collect()
+    }
+}
+
+/// Gives [`tokens`] to the index.
+#[derive(Clone)]
+pub struct Words;
+
+pub struct Stream(std::vec::IntoIter<Token>, Token);
+
+impl Tokenizer for Words {
+    type TokenStream<'a> = Stream;
+
+    fn token_stream(&mut self, text: &str) -> Stream {
+        Stream(tokens(text).into_iter(), Token::default())
+    }
+}
+
+impl TokenStream for Stream {
+    fn advance(&mut self) -> bool {
+        self.0.next().map(|next| self.1 = next).is_some()
+    }
+
+    fn token(&self) -> &Token {
+        &self.1
+    }
+
+    fn token_mut(&mut self) -> &mut Token {
+        &mut self.1
+    }
+}

@@ -1,0 +1,43 @@
+# An index beside the rows
+
+Staff who came from Synapse lost the search of messages on their first day: Element Web showed a raw 404. The search had to stay off the path of a write,
+cost nothing while unused, follow every kind of removal, and never give a short answer without saying so.
+
+## The options
+
+Only the last was built. The others were ruled out on paper.
+
+| Option | Why not |
+|---|---|
+| Postings as rows, written with each message | A dozen more rows for each message, through Raft, on every server whether anybody searches or not |
+| A role of its own that follows the log | Another kind of node to place and replicate. It would fetch every body, and history that fills a gap is in no body |
+| An index that follows a partition's commits | A commit's summary expires after half a million more, and a backfill's commit can be silent. One watermark also makes a search wait for rooms that it does not need |
+| **An index on each store, with a mark for each room, and the rows for the rest** | |
+
+A search reads the *backlog* of its own rooms from the rows, and puts what may match in a small index in memory. So freshness does not depend on the index,
+and the index can be written seldom and in bulk. Being behind is one case with one answer: the backlog is too long, so those rooms are indexed and the search waits or gets 503.
+
+Only changes behind a room's mark need a note: a redaction, history in a gap, another audience. `events::put` is the one place that writes an event, so it writes the note.
+
+## Smaller decisions
+
+- **The store judges visibility, and the worker judges it again.** With the check only on the worker, `count` and `next_batch` would tell whether a hidden message has a word.
+  The index has each event's commit and visibility, so a count is exact without reading every match.
+- **Rank uses no statistics of the corpus.** They differ between replicas and over time, which would break paging, and they tell of other rooms.
+- **Single characters and phrases for Chinese and Japanese.** A dictionary is tens of megabytes, and misses a word that it has cut differently.
+- **An erased user's messages are found by nobody,** though some members can still read them. That is stricter than `/messages`.
+
+## What it meets
+
+| It meets | What it does | Tested by |
+|---|---|---|
+| Forks | It indexes the timeline, and reads the user's memberships anew for each search | Random histories with competing branches and gaps, against a plain reading |
+| Readers | `Viewer` and `Audience` on the store, and `Reader` on the worker | The same, and a running server |
+| Removal | Redactions and purges count at once, from the rows. A sweep deletes them within ten minutes, and their segments are written again within four days. Erased and denied senders are left out | A word is sought in the files |
+| Credentials | It makes none. A `next_batch` gives no right | |
+| Retries | It writes nothing for a request | |
+| Failures | The index has an epoch, an era and a position, as a token does, and is deleted if the log does not vouch for them. A searched store tells the others to keep one. A partition without a majority is searched if it can be read | A dead store, an old disk, a lost folder, a split and a restore on a cluster. Damage in memory. No forced recovery and no full disk |
+| Rehearsals | The index reaches nothing outside. A result's context may fetch history, as `/context` does | |
+| Size | The term, the page, the backlog and the matches are bounded. A search's cost grows with its matches in the user's rooms. A note stays for good, and is far smaller than what a purged message leaves | |
+| Upgrades | 404 until the finalize, since earlier formats write no notes | |
+| Moves | Imported history is timeline like any other, and a later pass's removals are revisions and purges | A move from a real Synapse |
