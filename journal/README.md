@@ -88,6 +88,7 @@ became of each decision.
 | [Confirming a sender's token](confirming-a-senders-token.md) | Behind relays, ask the account's leader and not the fence | **Replaced** by the next, and then by [licences](no-fence-before-a-message.md) |
 | [A write asks no store](a-write-asks-no-store.md) | After the fence, the worker's memory answers | Stands. The next extends it to users who do not sync |
 | [Reading shards ahead](reading-shards-ahead.md) | A worker holds its shards' sessions and joined rooms | Stands |
+| [Rows by shard, and counts at once](rows-by-shard-and-counts-at-once.md) | A table that is ordered by shard replaces a scan of all users, and one load counts every room | Stands |
 | [Late writes](late-writes.md) | Stamps keep a user's writes to a key in order | Stands |
 | [The last late writes](the-last-late-writes.md) | The same for the graph, and for writes through other servers | Stands |
 | [Rows as of a position](rows-as-of-a-position.md) | Each row is stamped with its commit | Stands |
@@ -232,6 +233,8 @@ These hold measurements and findings, for the builds that they name. [Performanc
 
 | Entry | Holds |
 |---|---|
+| [What the fixes to 0.5.0 cost](what-the-fixes-to-0.5.0-cost.md) | Three minutes of lived-in Tern, before and after |
+| [Where streamed and whole answers differ](streamed-and-whole-answers.md) | Three differences, of which none loses a change |
 | [What the fixes to 0.4.0 cost](what-the-fixes-to-0.4.0-cost.md) | Three minutes at the peak, before and after |
 | [The baseline](baseline.md) | The first build that worked end to end |
 | [Review findings](review-findings.md) | What reading the server as a hostile user and peer found |

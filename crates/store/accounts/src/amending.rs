@@ -134,6 +134,7 @@ fn copy_device(later: &Later, txn: &mut Txn, user: &UserId, device: &DeviceId) -
     let keys = DEVICES.get(txn, key).and_then(|it| it.keys).or(row.keys);
     DEVICES.put(txn, key, &DeviceRow { keys, ..row });
     SESSIONS.put(txn, key, hash);
+    crate::passes::DEVICES_BY_SHARD.set(txn, user, device, true);
     later.copy(txn, &LIVES, key);
     later.copy(txn, &REFRESHES, key);
     let listed = [devices::all(txn, user), vec![device.into()]].concat();

@@ -2,9 +2,8 @@
 
 use halyard_model::{AccountChange, Added, Error, Life, Result, Session};
 use halyard_partition::{Builder, Rows, Txn};
-use halyard_protocol::{
-    accounts::{DeleteDevices, DeviceInfo, Devices, ListDevices, Login, ReadLife, RenameDevice},
-    writers::{Pass, ReadPasses},
+use halyard_protocol::accounts::{
+    DeleteDevices, DeviceInfo, Devices, ListDevices, Login, ReadLife, RenameDevice,
 };
 use ruma::{DeviceId, OwnedDeviceId, UserId};
 
@@ -12,7 +11,7 @@ use crate::{
     accounts::require_unchanged,
     delayed, device_keys, inbox,
     last_uses::LAST_USES,
-    oversight::require_free,
+    passes::DEVICES_BY_SHARD,
     pre_keys, pushers, sign_on,
     tables::{DEVICE_LISTS, DEVICES, DeviceRow, KEY_COUNTS, LIVES, LOGOUTS_OF_ALL, SESSIONS},
 };
@@ -21,12 +20,7 @@ const MAX_DEVICES: usize = 1000;
 const LISTED_DEVICES_MAX: usize = 16;
 
 pub fn register(builder: &mut Builder) {
-    let sessions = builder.list_by_shard(SESSIONS.id());
     builder
-        .query(move |view, ReadPasses(shards)| {
-            let all = sessions.of(view, &shards).into_iter();
-            Ok(all.filter_map(|(user, device)| pass(view, &user, device)).collect())
-        })
         .command(|txn, DeleteDevices { user, checked, devices }| {
             require_unchanged(txn, &user, checked)?;
             delete(txn, &user, devices)
@@ -44,11 +38,6 @@ pub fn register(builder: &mut Builder) {
             });
             Ok(devices.collect())
         });
-}
-
-fn pass(rows: &Rows, user: &UserId, device: OwnedDeviceId) -> Option<Pass> {
-    let token_hash = SESSIONS.get(rows, (user, &device))?;
-    require_free(rows, user).is_ok().then(|| Pass::new(user, Session { device, token_hash }))
 }
 
 pub fn find(rows: &Rows, user: &UserId, device: &DeviceId) -> Result<DeviceRow> {
@@ -110,6 +99,7 @@ fn start(txn: &mut Txn, user: &UserId, login: Login, imported: Added<bool, 6>) {
     };
     DEVICES.put(txn, (user, &session.device), &row);
     SESSIONS.put(txn, (user, &session.device), session.token_hash);
+    DEVICES_BY_SHARD.set(txn, user, &session.device, true);
     sign_on::forget_refreshes(txn, user, &session.device);
     if life != Life::default() {
         LIVES.put(txn, (user, &session.device), &life);
@@ -185,6 +175,7 @@ pub fn delete(txn: &mut Txn, user: &UserId, which: Devices) -> Result<()> {
 pub fn remove(txn: &mut Txn, user: &UserId, device: OwnedDeviceId) {
     DEVICES.delete(txn, (user, &device));
     SESSIONS.delete(txn, (user, &device));
+    DEVICES_BY_SHARD.set(txn, user, &device, false);
     LIVES.delete(txn, (user, &device));
     KEY_COUNTS.delete(txn, (user, &device));
     // The release before must not be sent even a deletion in this table.

@@ -31,6 +31,7 @@ mod migrations;
 mod moving;
 mod newcomers;
 mod oversight;
+mod passes;
 mod pre_keys;
 mod profile_sync;
 mod push_cursors;
@@ -79,6 +80,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     delayed::register(builder);
     device_keys::register(builder);
     devices::register(builder);
+    passes::register(builder);
     erasing::register(builder);
     last_uses::register(builder);
     files::register(builder);

@@ -82,6 +82,7 @@ pub fn commit(
     let newcomers = moves.iter().filter(|it| it.from.is_none() && !is_local(&it.user));
     let mut newcomers = Vec::from_iter(newcomers.map(|it| Hint::of(it.user.as_str())));
     moves.retain(|change| is_local(&change.user));
+    crate::seats::follow(txn, room, &moves);
 
     let joined = moves.iter().filter(|change| change.gain(Membership::Join) > 0);
     let joiners = joined.map(|change| &*change.user).collect();

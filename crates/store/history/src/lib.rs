@@ -38,6 +38,7 @@ mod relations;
 mod remnants;
 mod roster;
 pub mod searching;
+mod seats;
 mod state;
 mod sticky;
 mod thinning;
@@ -91,7 +92,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
     oversight::register(builder, &ours);
     people::register(builder, &ours);
     old_alerts::register(builder, &ours);
-    members::serve_seats(builder, ours.clone());
+    seats::register(builder, ours.clone());
     builder
         .room_events(commit::fill_body)
         .erase_in_bodies(erasure::erase_redacted)

@@ -9,13 +9,10 @@ use halyard_model::{
     CommitNo, Delta, Event, Hint, Membership, Result, RoomTotals, Roster, StateKey,
     THREADS_LISTED_UNASKED,
 };
-use halyard_partition::{
-    Builder, Rows, THIS_COMMIT, Table, TableNo, Txn, Versioned, View, amending::Later,
-};
+use halyard_partition::{Rows, THIS_COMMIT, Table, TableNo, Txn, Versioned, View, amending::Later};
 use halyard_protocol::{
     At,
     history::{HEROES_KEPT, MemberRoom, ReadHeroes, ReadServers, RoomOf, RoomsOf},
-    writers::{ReadSeats, Seat},
 };
 use ruma::{OwnedRoomId, OwnedServerName, OwnedUserId, RoomId, ServerName, UserId};
 use serde::{Deserialize, Serialize};
@@ -198,21 +195,6 @@ pub fn roster(rows: &Rows, server: &ServerName) -> Roster {
         }
     }
     roster
-}
-
-pub fn serve_seats(builder: &mut Builder, ours: OwnedServerName) {
-    let standings = builder.list_by_shard(STANDINGS.id());
-    builder.query(move |view, ReadSeats(shards)| {
-        let all = standings.of(view, &shards).into_iter();
-        let local = all.filter(|(user, _)| user.server_name() == ours);
-        Ok(local.filter_map(|(user, room)| seat(view, &user, &room)).collect())
-    });
-}
-
-fn seat(view: &View, user: &UserId, room: &RoomId) -> Option<Seat> {
-    let changes = Standing::read(STANDINGS.stamped(view, (user, room))?).changes;
-    let (_, membership) = changes.into_iter().rfind(|(commit, _)| *commit <= view.upto())?;
-    (membership == Some(Membership::Join)).then(|| Seat::new(user, room))
 }
 
 /// Whether the user ever had a membership.

@@ -20,7 +20,6 @@ use crate::{
     ledger::Summary,
     migration::Migrations,
     rows::decode,
-    shard_index::ListedTables,
     txn::Pace,
 };
 
@@ -70,7 +69,6 @@ pub struct Builder {
     fill_account: Option<FillAccount>,
     pub(crate) erase_in_bodies: Vec<EraseInBody>,
     pub(crate) migrations: Migrations,
-    pub(crate) listed_tables: ListedTables,
     /// Each puts one command or query on the network.
     pub(crate) mounts: Vec<fn(&Store)>,
 }

@@ -22,7 +22,6 @@ mod moving;
 mod order;
 mod positions;
 mod rows;
-mod shard_index;
 mod staging;
 pub mod testing;
 mod txn;
@@ -37,9 +36,8 @@ pub use engine::{
 pub use migration::Migration;
 pub use order::Stamping;
 pub use rows::{
-    AsKey, Holds, Key, Recent, Restored, Row, Rows, StartsWith, THIS_COMMIT, Table, TableId,
-    TableNo, Versioned,
+    AsKey, BY_SHARD_SINCE, ByShard, Holds, Key, Recent, Restored, Row, Rows, StartsWith,
+    THIS_COMMIT, Table, TableId, TableNo, Versioned,
 };
-pub use shard_index::KeysByShard;
 pub use txn::Txn;
 pub use view::View;

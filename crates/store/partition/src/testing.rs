@@ -21,7 +21,6 @@ use crate::{
     memo::Memo,
     migration::{PARTITION_ITSELF, raise_format},
     rows::{Applied, Overlay, Stamped, Written, decode, encode, owner_of},
-    shard_index::ShardIndex,
     staging,
     txn::{Draft, Pace, Verdict},
     view::Translations,
@@ -35,7 +34,6 @@ pub struct MemoryPartition {
     head: Head,
     memos: HashMap<String, Memo>,
     translations: Translations,
-    shard_index: ShardIndex,
 }
 
 /// Of owners' rows and the commits' summaries, before any compression. Summaries are not kept.
@@ -61,8 +59,8 @@ impl MemoryPartition {
     pub fn new(register: impl FnOnce(&mut Builder)) -> Self {
         let mut builder = Builder::default();
         register(&mut builder);
-        let (applied, head, memos, translations, shard_index) = Default::default();
-        Self { builder, applied, head, memos, translations, shard_index }
+        let (applied, head, memos, translations) = Default::default();
+        Self { builder, applied, head, memos, translations }
     }
 
     /// Lets its commands write the newest format, by a commit of its own.
@@ -175,7 +173,6 @@ impl MemoryPartition {
             rows: self.rows(commit).guarded(),
             horizon: Horizon { era: Default::default(), position, ordered, may_be_short: false },
             translations: self.translations.clone(),
-            shard_index: self.shard_index.clone(),
         }
     }
 

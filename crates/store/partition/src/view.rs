@@ -6,14 +6,13 @@ use halyard_model::{CommitNo, Era, Error, Hint, Horizon, Position, Result};
 use halyard_protocol::At;
 use quick_cache::sync::Cache;
 
-use crate::{Rows, ledger::COMMITS, positions, shard_index::ShardIndex};
+use crate::{Rows, ledger::COMMITS, positions};
 
 /// A snapshot of a replica that has applied at least its horizon's commit.
 pub struct View {
     pub(crate) rows: Rows,
     pub horizon: Horizon,
     pub(crate) translations: Translations,
-    pub(crate) shard_index: ShardIndex,
 }
 
 #[derive(Clone)]

@@ -2,9 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use halyard_model::{CommitNo, Error, PartitionId, Position, Shard};
+use halyard_model::{CommitNo, Error, Position};
 use halyard_partition::{Recent, THIS_COMMIT, Table, TableNo, Versioned, testing::MemoryPartition};
-use halyard_protocol::writers::Shards;
 use proptest::prelude::*;
 use ruma::{OwnedUserId, UserId, user_id};
 
@@ -209,49 +208,5 @@ fn every_user_of_a_table_is_found_among_any_number_of_their_other_rows() {
     assert_eq!(LISTED.users(&view, None).collect::<Vec<_>>(), listed);
     for (place, user) in listed.iter().enumerate() {
         assert_eq!(LISTED.users(&view, Some(user)).collect::<Vec<_>>(), listed[place + 1..]);
-    }
-}
-
-#[test]
-fn keys_are_listed_by_shard_however_many_other_rows_lie_between() {
-    const BEFORE: Table<(OwnedUserId, u32), ()> = Table::new(TableNo::Test1);
-    const LISTED: Table<(OwnedUserId, u32), ()> = Table::new(TableNo::Test2);
-    let mut listed = None;
-    let mut partition =
-        MemoryPartition::new(|builder| listed = Some(builder.list_by_shard(LISTED.id())));
-    let mut wanted = BTreeMap::<_, Vec<_>>::new();
-    for (before, own) in itertools::iproduct!([0_u32, 32, 33, 100], [0_u32, 1, 100]) {
-        let user = UserId::parse(format!("@{before}-{own}:here")).unwrap();
-        let written = partition.transact(user.as_str(), |txn| {
-            (0..before).for_each(|n| BEFORE.put(txn, (&user, n), &()));
-            (0..own).for_each(|n| LISTED.put(txn, (&user, n), &()));
-            Ok(())
-        });
-        written.unwrap();
-        wanted.entry(Shard::of(&user)).or_default().extend((0..own).map(|n| (user.clone(), n)));
-    }
-    let (view, listed) = (partition.view_at(partition.position()), listed.unwrap());
-    for (shard, keys) in wanted {
-        let shards = Shards { partition: PartitionId(0), shards: vec![shard] };
-        assert_eq!(listed.of(&view, &shards), keys);
-    }
-}
-
-#[test]
-fn a_list_by_shard_goes_with_the_copy_that_it_was_made_from() {
-    const LISTED: Table<(OwnedUserId, u32), ()> = Table::new(TableNo::Test2);
-    let (user, mut listed) = (UserId::parse("@ann:here").unwrap(), None);
-    let shards = Shards { partition: PartitionId(0), shards: vec![Shard::of(&user)] };
-    for copy in 0..2 {
-        let mut partition = MemoryPartition::new(|builder| {
-            listed.get_or_insert_with(|| builder.list_by_shard(LISTED.id()));
-        });
-        let written = partition.transact(user.as_str(), |txn| {
-            LISTED.put(txn, (&user, copy), &());
-            Ok(())
-        });
-        written.unwrap();
-        let view = partition.view_at(partition.position());
-        assert_eq!(listed.as_ref().unwrap().of(&view, &shards), [(user.clone(), copy)]);
     }
 }

@@ -3,7 +3,7 @@
 //! Each answer is `None` if the cache cannot give it, and the pusher then asks the stores. It waits for
 //! the bodies that are due, and for no load.
 
-use std::sync::{Arc, atomic::Ordering::Relaxed};
+use std::sync::Arc;
 
 use halyard_answer::{Few, Prepared, RoomSource, Selection, Settings};
 use halyard_model::{
@@ -66,7 +66,7 @@ impl<B: Backend> Worker<B> {
     /// Begins to load the user, if they are not here yet.
     pub fn recipient(&self, user: &UserId) -> Result<Recipient<B>> {
         let user = self.0.user(user)?;
-        self.0.follow_rooms(&user, Position(self.0.lately.load(Relaxed)));
+        self.0.follow_rooms(&user);
         Ok(Recipient { shared: self.0.clone(), user })
     }
 }

@@ -1,24 +1,18 @@
 //! The state that a worker's tasks share.
 
-use std::{
-    collections::VecDeque,
-    sync::{
-        Arc, Weak,
-        atomic::{AtomicBool, AtomicU64},
-    },
+use std::sync::{
+    Arc,
+    atomic::{AtomicBool, AtomicU64},
 };
 
 use halyard_answer::Tokens;
 use halyard_budget::Turns;
 use halyard_cluster::licences::scope::Scoping;
-use halyard_model::{Epoch, Error, Frontier, PartitionId, PerPartition, Position, Result, Shard};
+use halyard_model::{Epoch, Error, Frontier, PartitionId, PerPartition, Result, Shard};
 use halyard_protocol::{Owned, Query};
 use metrics::{Counter, Gauge, Histogram, counter, gauge, histogram};
 use parking_lot::{Mutex, RwLock};
-use tokio::{
-    sync::{Notify, Semaphore, mpsc},
-    time::Instant,
-};
+use tokio::sync::{Notify, Semaphore, mpsc};
 
 use crate::{
     Backend,
@@ -31,7 +25,6 @@ use crate::{
         memo::Memo,
         misses::{Misses, Unserved},
         room::Room,
-        user::User,
     },
     published::Published,
     rollbacks::Rollbacks,
@@ -103,8 +96,6 @@ pub struct Shared<B> {
     misses: PerPartition<Misses>,
     /// The other ends of `misses`, as they are made.
     unserved: mpsc::UnboundedSender<Unserved>,
-    /// The users whose loads may have left out counts, oldest first, each with their token's position.
-    pub uncounted: Mutex<VecDeque<(Instant, Weak<User>, Position)>>,
     pub rosters_fetched: Notify,
     /// Those whose writers are to be read.
     pub opened_shards: mpsc::Sender<Shard>,
@@ -168,7 +159,6 @@ impl<B: Backend> Shared<B> {
             },
             misses: PerPartition::default(),
             unserved,
-            uncounted: Mutex::default(),
             rosters_fetched: Notify::new(),
             opened_shards,
             typed: Notify::new(),

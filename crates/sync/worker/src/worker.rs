@@ -220,7 +220,7 @@ impl<B: Backend> Worker<B> {
         let (from, to) = (tokens.parse_sync(from)?, tokens.parse_sync(to)?);
         let lists = reloading(|| async {
             let (user, frontier) = shared.fenced(user).await?;
-            shared.follow_rooms(&user, from.position);
+            shared.follow_rooms(&user);
             let since = attempt::since(&from, &frontier)?;
             let upto = attempt::since(&to, &frontier)?.position().unwrap_or(frontier.position);
             let after = since.position().unwrap_or_default();

@@ -147,10 +147,13 @@ fn an_alias_is_deleted_only_by_its_maker_or_its_own_rooms_moderator() {
 
 #[test]
 fn passes_are_read_as_of_the_horizon_and_a_record_tells_of_each_change_to_them() {
-    let mut store = with_devices(&["PHONE", "TABLET"]);
-    let first = store.position();
+    let mut store = with_devices(&["PHONE"]);
     let shards = Shards { partition: PartitionId(0), shards: vec![Shard::of(&ann())] };
-    // Both devices are listed from here on.
+    assert_eq!(store.read(ReadPasses(shards.clone())), Ok(vec![]), "format 6 lists none");
+    store.finalize();
+    store.migrate("devices-by-shard").unwrap();
+    log_in(&mut store, "TABLET");
+    let first = store.position();
     assert_eq!(store.read(ReadPasses(shards.clone())).unwrap().len(), 2);
     let devices = Devices::These(vec!["TABLET".into()]);
     store.write(DeleteDevices { user: ann(), checked: None, devices }).unwrap();

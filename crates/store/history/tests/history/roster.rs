@@ -44,6 +44,8 @@ fn a_roster_holds_a_room_once_it_has_had_a_remote_user() {
 #[test]
 fn seats_are_those_of_the_shards_local_members_as_of_the_horizon() {
     let mut room = Room::with(&["ann", "bob", "dan", "eve:there"]);
+    room.0.finalize();
+    room.0.migrate("seats-by-shard").unwrap();
     let before = room.send([member("invited", "cara", "invite")]);
     let after = room.send([member("left", "ann", "leave"), member("came", "cara", "join")]);
     let shards = ["ann", "bob", "cara", "eve:there"].map(|name| Shard::of(&user(name))).to_vec();
@@ -51,4 +53,24 @@ fn seats_are_those_of_the_shards_local_members_as_of_the_horizon() {
     let seats = |names: [&str; 2]| Ok(names.map(|it| Seat::new(&user(it), &room_id())).to_vec());
     assert_eq!(room.0.read_at(before, query.clone()), seats(["ann", "bob"]));
     assert_eq!(room.0.read_at(after, query), seats(["bob", "cara"]));
+}
+
+#[test]
+fn the_seats_from_before_format_7_are_listed_by_a_migration_of_many_steps() {
+    let mut room = Room::with(&["left", "eve:there"]);
+    let names = Vec::from_iter((0..2100).map(|number| format!("m{number}")));
+    for name in &names {
+        room.send([member(&format!("join-{name}"), name, "join")]);
+    }
+    room.send([member("invited", "cara", "invite")]);
+    let shards = Vec::from_iter((0..Shard::COUNT).map(Shard));
+    let query = ReadSeats(Shards { partition: PartitionId(0), shards });
+    assert_eq!(room.0.read(query.clone()), Ok(vec![]));
+
+    room.0.finalize();
+    room.send([member("went", "left", "leave")]);
+    room.0.migrate("seats-by-shard").unwrap();
+    let seats = room.0.read(query).unwrap();
+    assert_eq!(seats.len(), names.len());
+    assert!(names.iter().all(|name| seats.contains(&Seat::new(&user(name), &room_id()))));
 }

@@ -16,7 +16,6 @@ impl Store {
             rows: hosted.rows(upto).guarded(),
             horizon,
             translations: hosted.translations.clone(),
-            shard_index: hosted.shard_index.clone(),
         })
     }
 

@@ -20,7 +20,7 @@ use super::{
     splitting,
     turns::Task,
 };
-use crate::{Rows, shard_index::ShardIndex, view::Translations};
+use crate::{Rows, view::Translations};
 
 /// Commands that one partition has taken in and not yet answered.
 const UNANSWERED_MAX: usize = 8192;
@@ -41,7 +41,6 @@ pub(super) struct Hosted {
     pub gate: Gate,
     pub findings: Findings,
     pub translations: Translations,
-    pub shard_index: ShardIndex,
     /// The last migration that this node began.
     pub migrating: Mutex<Migrating>,
 }
@@ -171,7 +170,7 @@ async fn hold(store: &Store, id: PartitionId, first: Members) -> io::Result<bool
     let unanswered = Semaphore::new(UNANSWERED_MAX);
     let ((inbox, findings), gate) =
         (Default::default(), Gate::new(FIRST_RATE, store.0.cluster.network().meter().clone()));
-    let (translations, shard_index, migrating) = Default::default();
+    let (translations, migrating) = Default::default();
     let hosted = Arc::new(Hosted {
         id,
         group,
@@ -181,7 +180,6 @@ async fn hold(store: &Store, id: PartitionId, first: Members) -> io::Result<bool
         gate,
         findings,
         translations,
-        shard_index,
         migrating,
     });
     let slot = store.slot(id);

@@ -66,9 +66,9 @@ async fn read(store: Store, query: ReadRoster) -> Option<Arc<Roster>> {
         if held != Some((ordered.commit, ordered.hash)) || !is_migrated(&reading, &rows, upto) {
             return Ok(None);
         }
-        let (translations, shard_index) = (hosted.translations.clone(), hosted.shard_index.clone());
+        let translations = hosted.translations.clone();
         let rows = machine::rows(applied, upto);
-        let mut roster = answer(&View { rows, horizon, translations, shard_index }, query)?;
+        let mut roster = answer(&View { rows, horizon, translations }, query)?;
         let notices = head.commits_in(&unapplied).into_iter().map(|it| it.summary().notice);
         let named = notices.filter(|notice| notice.room.is_some()).flat_map(|notice| notice.users);
         Arc::make_mut(&mut roster).extend(named);

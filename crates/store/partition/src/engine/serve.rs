@@ -208,12 +208,7 @@ pub(crate) fn serve_query<Q: Query>(store: &Store, pace: Pace) {
                 let mut rows = hosted.rows(upto).guarded();
                 // Only a quick query is written to be cut short.
                 rows.allowance = if pace == Pace::Quick { allowance.bytes } else { usize::MAX };
-                View {
-                    rows,
-                    horizon: horizon.clone(),
-                    translations: hosted.translations.clone(),
-                    shard_index: hosted.shard_index.clone(),
-                }
+                View { rows, horizon: horizon.clone(), translations: hosted.translations.clone() }
             };
             let hurried = || {
                 let (view, answer, query) = (view.clone(), answer.clone(), query.clone());

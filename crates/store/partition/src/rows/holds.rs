@@ -50,7 +50,7 @@ impl TableNo {
             RoomWatches | OpenPreviews | RoomHeads | MovedOrderings | MovedMemberChanges |
             WaitingState | EventNumbers | StatePages | EventMarks | StateSlots | Transactions |
             TransactionsByHash | Purges | BlockedRooms | Shutdowns | Evicted | RedactionTasks |
-            WholePurges | DueLeaves | LogoutsOfAll | LastUses |
+            WholePurges | DueLeaves | LogoutsOfAll | LastUses | SeatsByShard | DevicesByShard |
             TimeNotes | EarliestStarts | Caveats | Departures | Doubts | Seals | FailedSticky |
             AbandonedRooms | LostAliases | Contested | Hosted | Forked | PutOff | Unheard
             | Lapsed | Errands | Omitted | Incomplete | PassedOver | ErrandPlaces | PassedOn |

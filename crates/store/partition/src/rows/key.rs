@@ -89,12 +89,6 @@ pub(super) fn owner_prefix(stored: &[u8]) -> &[u8] {
     &stored[..text_bytes(stored).expect("the key names its owner")]
 }
 
-/// Of a key in [`OF_USERS`].
-pub(crate) fn user_and_table(stored: &[u8]) -> (ruma::OwnedUserId, TableName) {
-    let table = stored[owner_prefix(stored).len()..].first_chunk();
-    (Key::decode(&mut &stored[1..]), *table.expect("the key names its table"))
-}
-
 /// The owner that a stored key has first, if any, and what follows from the table's name on.
 fn around_table(stored: &[u8]) -> Option<(&[u8], &[u8])> {
     match stored.split_first()? {

@@ -3,6 +3,7 @@
 //! Every row carries the number of the commit that wrote it, which is what lets a reader leave
 //! out whatever came after its horizon.
 
+mod by_shard;
 mod change;
 mod holds;
 mod key;
@@ -21,12 +22,13 @@ use std::{
     time::Instant,
 };
 
+pub use by_shard::{BY_SHARD_SINCE, ByShard};
 use bytes::Bytes;
 pub(crate) use change::{Change, Packed, Written, unstamp};
 use halyard_model::{CommitNo, Format};
 pub use holds::Holds;
 pub use key::{AsKey, Key, StartsWith, THIS_COMMIT};
-pub(crate) use key::{KEY_BYTES_MAX, TableName, decode_key, table_of, user_and_table};
+pub(crate) use key::{KEY_BYTES_MAX, TableName, decode_key, table_of};
 pub(crate) use owners::{owner_of, queue_apart};
 pub use registry::TableNo;
 pub use restores::Restored;

@@ -72,9 +72,10 @@ const LISTED: &[(Whose, &[TableNo])] = {
                 AliasesByRoom,
                 PendingDelays,
                 RedactionTasks,
+                DevicesByShard,
             ],
         ),
-        (Whose::Part(2), &[PeopleByPhrase, PushKeys]),
+        (Whose::Part(2), &[PeopleByPhrase, PushKeys, SeatsByShard]),
         (Whose::Queue, &[Jobs]),
         (
             Whose::Shared,

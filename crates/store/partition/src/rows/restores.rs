@@ -39,7 +39,7 @@ const LISTED: &[(Restored, &str, &[TableNo])] = {
             Accounts, ErasedAccounts, Admins, Sessions, Devices, Lives, DeviceLists, Refreshes,
             Backings, RegistrationTokens, TokenTerms, Admitted, Sharers, ServerPolicy,
             BridgeRegistry, BridgeRegistryCopy, BridgeRegistryEdition, FileMarks, BlockedRooms,
-            Shutdowns, WholePurges, RedactionTasks, DueLeaves, ServerKeys,
+            Shutdowns, WholePurges, RedactionTasks, DueLeaves, ServerKeys, DevicesByShard,
         ]),
         (Restored::GoesBack, "", &[
             LedgerHead, Commits, PositionRuns, PositionRunStarts, CommandReplies, Jobs,
@@ -48,7 +48,7 @@ const LISTED: &[(Restored, &str, &[TableNo])] = {
             Successors, Timeline, GapDates, Relations, State, Deltas, KeyChanges, NewestTotals,
             ChangedTotals, Standings, Forgotten, JoinedByServer, RoomServers, PresentMembers,
             Heroes, ReadMarks, Mentions, Receipts, ReceiptsByCommit, Lulls, Arrivals,
-            AbsenceNumbers, LastUses,
+            AbsenceNumbers, LastUses, SeatsByShard,
             Absences, EndedAbsences, HasStandings, ThreadReplies, StickyEvents, RoomsOnNetworks,
             ListedRooms, ThreadMarks, AlertExceptions, NewestAlerts, Floors, UntalliedAlerts,
             HiddenAlerts, AlertWithdrawals, Holes, ParentBounds, RekeyedByUser, RekeyedByCommit,

@@ -307,7 +307,7 @@ impl Rows {
     }
 
     /// The stored keys of all users' rows in `tables`.
-    pub(crate) fn keys_of_users(&self, tables: &[TableName]) -> impl Iterator<Item = Bytes> {
+    fn keys_of_users(&self, tables: &[TableName]) -> impl Iterator<Item = Bytes> {
         let [first, end] = OF_USERS;
         let (mut scan, mut last, mut stepped_over) = (self.range(&first, &end), Bytes::new(), 0);
         std::iter::from_fn(move || {

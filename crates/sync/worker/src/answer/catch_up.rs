@@ -41,7 +41,8 @@ impl<B: Backend> Poll<'_, B> {
         let (shared, fenced) = (self.shared, self.shared.published.now().clone());
         let upto = fenced.position;
         let own = user.with_account(upto, |account| self.check_in(account, &fenced, quiet_upto));
-        shared.follow_rooms(user, own.await??.since.position().unwrap_or_default());
+        own.await??;
+        shared.follow_rooms(user);
         // An answer from before the load would leave the device's next poll to the store as well.
         let followed = user.with_rooms(upto, |rooms| rooms.followed_upto).await?;
         let known_from = followed.max(user.loaded_at().unwrap_or_default());

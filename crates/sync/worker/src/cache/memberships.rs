@@ -154,7 +154,7 @@ impl Memberships {
         for mut own in rooms {
             let place = self.find(&own.standing.room);
             if let Some(room) = place.and_then(|place| self.rooms[place as usize].followed.as_ref())
-                && room.lacks_count(user)
+                && room.lacks_count(user, settings)
                 && let Some(counted) = own.take_count(settings)
             {
                 room.note_count(user, counted);

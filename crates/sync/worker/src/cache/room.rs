@@ -8,6 +8,7 @@ use std::{
     },
 };
 
+use halyard_answer::Settings;
 use halyard_model::{Position, RoomTotals};
 use halyard_protocol::At;
 use parking_lot::Mutex;
@@ -231,10 +232,17 @@ impl Room {
         }
     }
 
-    pub fn lacks_count(&self, user: &User) -> bool {
+    /// Whether the user's next answer would need a store to count. `settings` are theirs, if known.
+    pub fn lacks_count(&self, user: &User, settings: Option<&Settings>) -> bool {
+        let fits = |counted: &Counted| {
+            counted.unread.is_all_read()
+                || settings.is_none_or(|own| own.counting_rules(&self.id) == counted.rules)
+        };
         let State { followers, countable, .. } = &*self.state.lock();
         let follower = followers.get(&user.serial);
-        follower.is_some_and(|it| it.counted.as_ref().is_none_or(|it| !countable.continues(it)))
+        follower.is_some_and(|it| {
+            !it.counted.as_ref().is_some_and(|it| countable.continues(it) && fits(it))
+        })
     }
 
     pub fn note_count(&self, user: &User, counted: Counted) {

@@ -200,8 +200,10 @@ impl User {
     }
 
     pub fn lacks_counts(&self) -> bool {
-        let lacks = |rooms: &Memberships| rooms.all_followed().any(|(_, it)| it.lacks_count(self));
-        self.peek_at_rooms(Position(0), lacks) == Some(true)
+        let State { account, rooms, .. } = &*self.state.lock();
+        let settings = account.loaded.as_ref().map(|account| &*account.value.settings);
+        let mut followed = rooms.loaded.iter().flat_map(|rooms| rooms.value.all_followed());
+        followed.any(|(_, room)| room.lacks_count(self, settings))
     }
 
     /// Calls `read` if the rooms include everything up to `upto` already. It lets the user doze, and so

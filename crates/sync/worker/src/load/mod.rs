@@ -4,7 +4,6 @@ mod absences;
 mod batches;
 mod company;
 mod copies;
-mod counts;
 mod filters;
 mod rosters;
 mod users;
@@ -30,6 +29,5 @@ pub fn start<B: Backend>(shared: &Arc<Shared<B>>, (mut unserved, opened_shards):
     });
     shared.backend.run(writers::read_ahead(shared.clone(), opened_shards));
     shared.backend.run(company::read_ahead(shared.clone()));
-    shared.backend.run(counts::read_ahead(shared.clone()));
     shared.backend.run(fetch_missing(shared.clone()));
 }

@@ -12,7 +12,6 @@ use halyard_protocol::{
     history::{CountedRooms, MemberRoom, RoomsOf},
 };
 use ruma::{OwnedRoomId, OwnedUserId, UserId};
-use tokio::time::Instant;
 
 use crate::{
     Backend,
@@ -66,11 +65,11 @@ impl<B: Backend> Shared<B> {
         Ok(user)
     }
 
-    /// For a device that holds everything up to `since`. Quiet rooms are [counted later](super::counts).
-    pub fn follow_rooms(self: &Arc<Self>, user: &Arc<User>, since: Position) {
+    /// Every room is counted at once, so that a quiet one's next message needs no store.
+    pub fn follow_rooms(self: &Arc<Self>, user: &Arc<User>) {
         if user.subscribe_to_rooms() {
             self.directory.write().shards[Shard::of(&user.id)].relist();
-            tokio::spawn(rooms(self.clone(), user.clone(), since));
+            tokio::spawn(rooms(self.clone(), user.clone()));
         }
     }
 
@@ -119,16 +118,13 @@ async fn account<B>(shared: Arc<Shared<B>>, user: Arc<User>) {
     }
 }
 
-async fn rooms<B: Backend>(shared: Arc<Shared<B>>, user: Arc<User>, since: Position) {
+async fn rooms<B: Backend>(shared: Arc<Shared<B>>, user: Arc<User>) {
     metrics::counter!("halyard_sync_loads_total", "part" => "rooms").increment(1);
     let loading = Some(Arc::downgrade(&user));
-    match rooms_of(&shared, &user.id, loading, CountedRooms::Lively(since), |_| true).await {
+    match rooms_of(&shared, &user.id, loading, CountedRooms::ALL, |_| true).await {
         Ok(At { position, value }) => {
             let value = value.into_iter().map(LoadedRoom::from).collect();
             user.load_rooms(&shared.directory, At { position, value });
-            if since > Position(0) {
-                shared.uncounted.lock().push_back((Instant::now(), Arc::downgrade(&user), since));
-            }
         }
         Err(error) => give_up(&shared, &user, error),
     }

@@ -203,10 +203,9 @@ async fn a_count_that_a_message_overtook_is_brought_forward_if_the_room_is_follo
 }
 
 #[tokio::test(start_paused = true)]
-async fn a_returning_devices_quiet_rooms_are_counted_when_they_speak_or_else_later() {
+async fn a_returning_devices_rooms_are_all_counted_by_its_one_load() {
     let world = World::new();
     world.lock().history.counter = Some(Counter::new());
-    world.lock().read_ahead_delay = Some(Duration::from_millis(300));
     let mut ann = Client::new(&world, "ann");
     for name in ["changed", "large", "soon", "late"] {
         world.send(name, [member("bob", "join"), member("ann", "join")]);
@@ -219,16 +218,14 @@ async fn a_returning_devices_quiet_rooms_are_counted_when_they_speak_or_else_lat
     let worker = world.worker();
     ann.sync(&worker).await;
     ann.timeout = POLL;
-    for (name, pause, reads) in
-        [("changed", 0, 0), ("large", 0, 0), ("soon", 0, 1), ("late", 25, 1)]
-    {
+    for (name, pause) in [("changed", 0), ("large", 0), ("soon", 0), ("late", 25)] {
         let speak = async {
             sleep(Duration::from_secs(pause)).await;
             world.send(name, [message("bob", "second")]);
         };
         let (response, ()) = tokio::join!(ann.sync(&worker), speak);
         assert_eq!(joined(&response, name)["unread_notifications"]["notification_count"], 2);
-        assert_eq!(count_reads(&world, "Query.CountUnread"), reads, "after {name}");
+        assert_eq!(count_reads(&world, "Query.CountUnread"), 0, "after {name}");
     }
 }
 
@@ -255,9 +252,8 @@ async fn a_parcel_that_comes_after_its_record_spares_a_poll_the_wait_for_a_satur
     assert!(sent.elapsed() < Duration::from_millis(300), "{:?}", sent.elapsed());
 }
 
-/// A known issue: this asserts the fault. The second message shows that only the count waits.
 #[tokio::test(start_paused = true)]
-async fn a_quiet_rooms_first_message_after_a_restart_waits_for_a_saturated_store() {
+async fn a_quiet_rooms_first_message_after_a_restart_waits_for_no_saturated_store() {
     let world = World::new();
     world.lock().history.counter = Some(Counter::new());
     world.lock().carries_bodies = true;
@@ -269,7 +265,7 @@ async fn a_quiet_rooms_first_message_after_a_restart_waits_for_a_saturated_store
     let worker = world.worker();
     ann.sync(&worker).await;
     ann.timeout = POLL;
-    for (body, is_late) in [("first", true), ("second", false)] {
+    for body in ["first", "second"] {
         let speak = async {
             sleep(Duration::from_millis(1)).await;
             world.lock().delays_ms = vec![3000; 10];
@@ -278,7 +274,7 @@ async fn a_quiet_rooms_first_message_after_a_restart_waits_for_a_saturated_store
         };
         let (response, sent) = tokio::join!(ann.sync(&worker), speak);
         assert_eq!(bodies(&response, "quiet"), [body]);
-        assert_eq!(sent.elapsed() > Duration::from_secs(2), is_late, "the {body}");
-        assert_eq!(count_reads(&world, "Query.CountUnread"), 1);
+        assert!(sent.elapsed() < Duration::from_millis(300), "the {body}");
+        assert_eq!(count_reads(&world, "Query.CountUnread"), 0);
     }
 }

@@ -8,7 +8,7 @@ use halyard_worker::{Config, Duties, Worker};
 use serde_json::{Value, json};
 use tokio::time::sleep;
 
-use crate::{client::*, counter::Counter, slider::*, world::*};
+use crate::{client::*, counter::Counter, counts::mute, slider::*, world::*};
 
 const SECOND: Duration = Duration::from_secs(1);
 /// Long enough for a standby to hear of a new user.
@@ -187,6 +187,8 @@ async fn a_restarted_owner_and_a_standby_that_missed_records_fill_from_memory() 
 #[tokio::test(start_paused = true)]
 async fn counts_that_the_owner_reads_later_reach_the_standby() {
     let world = lived_in();
+    // A load counts only by the default rules.
+    mute(&world, "underride", "1");
     let mut ann = Client::new(&world, "ann");
     ann.sync(&world.worker()).await;
     let [owner, standby] = pair(&world, &["ann"]);
