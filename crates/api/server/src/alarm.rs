@@ -3,14 +3,17 @@
 use std::{
     future::poll_fn,
     pin::Pin,
-    sync::atomic::{AtomicBool, Ordering::SeqCst},
-    task::{Poll, ready},
+    sync::{
+        Arc,
+        atomic::{AtomicBool, Ordering::SeqCst},
+    },
+    task::{Context, Poll, Waker},
     time::Duration,
 };
 
 use tokio::{
-    sync::{Notify, futures::Notified},
-    time::{Instant, Sleep},
+    sync::{Notify, futures::OwnedNotified},
+    time::{Instant, Sleep, sleep_until},
 };
 
 /// Waits this long end together, on a grid, so that thousands of them seldom wake the machine.
@@ -20,13 +23,17 @@ const GRID_NS: u64 = 100_000_000;
 /// Tells connections that the node is stopping. Asking takes no lock.
 pub struct Drain {
     has_begun: AtomicBool,
-    begun: Notify,
+    begun: Arc<Notify>,
     grid_start: Instant,
 }
 
 impl Drain {
     pub fn new() -> Self {
-        Self { has_begun: AtomicBool::new(false), begun: Notify::new(), grid_start: Instant::now() }
+        Self {
+            has_begun: AtomicBool::new(false),
+            begun: Arc::default(),
+            grid_start: Instant::now(),
+        }
     }
 
     pub fn begin(&self) {
@@ -37,79 +44,112 @@ impl Drain {
     pub fn has_begun(&self) -> bool {
         self.has_begun.load(SeqCst)
     }
+
+    fn end_of(&self, wait: Duration, now: Instant) -> Instant {
+        if wait < LONG_WAIT {
+            return now + wait;
+        }
+        let after_start = (now + wait - self.grid_start).as_nanos() as u64;
+        self.grid_start + Duration::from_nanos(after_start.next_multiple_of(GRID_NS))
+    }
 }
 
-/// Ends one task's waits when their time is up, or when the node drains.
+/// Ends a connection's waits when their time is up, or when the node drains.
 ///
 /// Starting or stopping a timer takes a lock that all threads share, and most waits end early. So
-/// the timer is left running, and is moved on only if it goes off too soon.
-pub struct Alarm<'a> {
-    timer: Pin<&'a mut Sleep>,
-    drain: &'a Drain,
-    /// Polled once, so that the drain wakes this task.
-    _waker: Pin<Box<Notified<'a>>>,
+/// the timer is left running and untouched, and is moved on only if it goes off too soon.
+pub struct Alarm {
+    due: Instant,
+    /// When the timer goes off, and whom that and the drain then wake.
+    armed: Option<(Instant, Waker)>,
+    timer: Pin<Box<Sleep>>,
+    drained: Pin<Box<OwnedNotified>>,
 }
 
-impl<'a> Alarm<'a> {
-    pub async fn new(drain: &'a Drain, timer: Pin<&'a mut Sleep>) -> Self {
-        let mut waker = Box::pin(drain.begun.notified());
-        _ = futures::poll!(&mut waker);
-        Self { timer, drain, _waker: waker }
+impl Alarm {
+    pub fn new(drain: &Drain, wait: Duration) -> Self {
+        let due = drain.end_of(wait, Instant::now());
+        let drained = Box::pin(drain.begun.clone().notified_owned());
+        Self { due, armed: None, timer: Box::pin(sleep_until(due)), drained }
     }
 
-    /// The time runs from this call.
-    pub fn after(&mut self, wait: Duration) -> impl Future<Output = ()> {
-        let (mut due, start) = (Instant::now() + wait, self.drain.grid_start);
-        if wait >= LONG_WAIT {
-            let after_start = (due - start).as_nanos() as u64;
-            due = start + Duration::from_nanos(after_start.next_multiple_of(GRID_NS));
+    /// Begins the next wait.
+    pub fn set(&mut self, drain: &Drain, wait: Duration, now: Instant) {
+        self.due = drain.end_of(wait, now);
+    }
+
+    /// `now` must have been read since the wake-up.
+    pub fn poll(&mut self, cx: &mut Context<'_>, drain: &Drain, now: Instant) -> Poll<()> {
+        if self.due <= now || drain.has_begun() {
+            return Poll::Ready(());
         }
-        poll_fn(move |cx| {
-            if wait.is_zero() || self.drain.has_begun() {
-                return Poll::Ready(());
-            }
-            if due < self.timer.deadline() {
-                self.timer.as_mut().reset(due);
-            }
-            loop {
-                ready!(self.timer.as_mut().poll(cx));
-                if self.timer.deadline() == due {
-                    return Poll::Ready(());
-                }
-                self.timer.as_mut().reset(due);
-            }
-        })
+        let running = self.armed.as_ref().filter(|(at, _)| now < *at && *at <= self.due);
+        if running.is_some_and(|(_, waker)| waker.will_wake(cx.waker())) {
+            return Poll::Pending;
+        }
+        let at = running.map_or(self.due, |(at, _)| *at);
+        if self.timer.deadline() != at {
+            self.timer.as_mut().reset(at);
+        }
+        self.armed = Some((at, cx.waker().clone()));
+        if self.timer.as_mut().poll(cx).is_ready() {
+            cx.waker().wake_by_ref();
+        }
+        self.drained.as_mut().poll(cx)
+    }
+
+    pub fn rung(&mut self, drain: &Drain) -> impl Future<Output = ()> {
+        poll_fn(|cx| self.poll(cx, drain, Instant::now()))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use std::pin::pin;
-
-    use tokio::time::{sleep, timeout};
+    use tokio::time::timeout;
 
     use super::*;
+
+    async fn after(alarm: &mut Alarm, drain: &Drain, wait: Duration) {
+        alarm.set(drain, wait, Instant::now());
+        alarm.rung(drain).await;
+    }
 
     #[tokio::test(start_paused = true)]
     async fn each_wait_lasts_its_own_time_whatever_was_abandoned_before() {
         let (drain, seconds) = (Drain::new(), Duration::from_secs);
-        let timer = pin!(sleep(Duration::MAX));
-        let mut alarm = Alarm::new(&drain, timer).await;
+        let mut alarm = Alarm::new(&drain, seconds(75));
         for (abandoned, wait) in [(30, 75), (75, 30), (30, 30), (30, 0)] {
-            assert!(timeout(seconds(1), alarm.after(seconds(abandoned))).await.is_err());
+            let waiting = after(&mut alarm, &drain, seconds(abandoned));
+            assert!(timeout(seconds(1), waiting).await.is_err());
             let started = Instant::now();
-            alarm.after(seconds(wait)).await;
+            after(&mut alarm, &drain, seconds(wait)).await;
             assert_eq!(started.elapsed(), seconds(wait));
         }
     }
 
     #[tokio::test(start_paused = true)]
     async fn long_waits_end_on_the_grid_and_never_early() {
-        let (drain, timer) = (Drain::new(), pin!(sleep(Duration::MAX)));
-        let mut alarm = Alarm::new(&drain, timer).await;
+        let drain = Drain::new();
+        let mut alarm = Alarm::new(&drain, Duration::ZERO);
         for (wait_ms, ends_at_ms) in [(30, 30), (10_000, 10_100), (10_001, 20_200)] {
-            alarm.after(Duration::from_millis(wait_ms)).await;
+            after(&mut alarm, &drain, Duration::from_millis(wait_ms)).await;
             assert_eq!(drain.grid_start.elapsed(), Duration::from_millis(ends_at_ms));
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn the_timer_and_the_drain_wake_whoever_waited_last() {
+        for (drains, ends_at_s) in [(false, 30), (true, 2)] {
+            let (drain, seconds) = (Arc::new(Drain::new()), Duration::from_secs);
+            let (mut alarm, other) = (Alarm::new(&drain, seconds(30)), drain.clone());
+            assert!(timeout(seconds(1), alarm.rung(&drain)).await.is_err());
+            let waiting = tokio::spawn(async move { alarm.rung(&other).await });
+            tokio::time::sleep(seconds(1)).await;
+            if drains {
+                drain.begin();
+            }
+            waiting.await.unwrap();
+            assert_eq!(drain.grid_start.elapsed(), seconds(ends_at_s));
         }
     }
 }

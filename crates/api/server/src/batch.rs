@@ -2,40 +2,23 @@
 //!
 //! Each packet wakes whoever carries it on, such as a proxy or a tunnel. If that shares our core, it
 //! runs as soon as our system call returns, finds one packet, and sleeps again. So a busy worker's
-//! responses [`join`] their thread's batch, and let the other tasks go first. The first to come back
-//! sends them all, with one call where `io_uring` is allowed, and else back to back.
+//! responses are all made first, and then sent with one call where `io_uring` is allowed, and else back to back.
 //!
-//! # Invariants
-//!
-//! - A batch is sent before any of its [`Ticket`]s is gone, so its sockets are still open then.
-//! - No send waits. What a socket does not take is left to its own task, and so is finding out why.
+//! No send waits. What a socket does not take is left to its connection, and so is finding out why.
 
-use std::{
-    cell::RefCell,
-    io,
-    marker::PhantomData,
-    ops::Range,
-    os::fd::{AsRawFd, BorrowedFd, RawFd},
-    sync::{Arc, Weak},
-};
+use std::{ops::Range, os::fd::RawFd};
 
 use bytes::BytesMut;
 use nix::sys::socket::{MsgFlags, send};
-use parking_lot::Mutex;
 
 /// The first of a larger batch would wait for the last for over a millisecond.
-const MOST_RESPONSES: usize = 128;
+pub const MOST_RESPONSES: usize = 128;
 const USUAL_BYTES: usize = 32 << 10;
 
-thread_local! {
-    static OPEN: RefCell<Weak<Mutex<Batch>>> = RefCell::default();
-}
-
 #[derive(Default)]
-struct Batch {
+pub struct Batch {
     bytes: BytesMut,
     responses: Vec<Entry>,
-    is_sent: bool,
 }
 
 struct Entry {
@@ -45,62 +28,34 @@ struct Entry {
     sent: Option<usize>,
 }
 
-pub struct Ticket<'a> {
-    batch: Arc<Mutex<Batch>>,
-    nth: usize,
-    socket: PhantomData<BorrowedFd<'a>>,
-}
-
-/// `write` adds the response's bytes.
-pub fn join(socket: BorrowedFd<'_>, write: impl FnOnce(&mut BytesMut)) -> Ticket<'_> {
-    let mut batch = OPEN.with_borrow(Weak::upgrade).unwrap_or_else(open);
-    loop {
-        if let Batch { bytes, responses, is_sent: false } = &mut *batch.lock()
-            && responses.len() < MOST_RESPONSES
-        {
-            let (start, nth) = (bytes.len(), responses.len());
-            write(bytes);
-            let (socket, place) = (socket.as_raw_fd(), start..bytes.len());
-            responses.push(Entry { socket, place, sent: None });
-            return Ticket { batch: batch.clone(), nth, socket: PhantomData };
-        }
-        batch = open();
-    }
-}
-
-fn open() -> Arc<Mutex<Batch>> {
-    let bytes = BytesMut::with_capacity(USUAL_BYTES);
-    let batch = Arc::new(Mutex::new(Batch { bytes, ..Batch::default() }));
-    OPEN.set(Arc::downgrade(&batch));
-    batch
-}
-
-impl Ticket<'_> {
-    /// Returns how many of the response's bytes were sent, and how many it has.
-    pub fn send(self) -> io::Result<(usize, usize)> {
-        let mut batch = self.batch.lock();
-        batch.send();
-        let Entry { place, sent, .. } = &batch.responses[self.nth];
-        Ok((sent.ok_or_else(|| io::Error::other("the kernel refused a batch"))?, place.len()))
-    }
-}
-
-impl Drop for Ticket<'_> {
-    fn drop(&mut self) {
-        self.batch.lock().send();
-    }
-}
-
 impl Batch {
-    fn send(&mut self) {
-        if std::mem::replace(&mut self.is_sent, true) {
-            return;
-        }
+    pub fn len(&self) -> usize {
+        self.responses.len()
+    }
+
+    /// `write` adds the response's bytes. The socket must stay open until the batch is sent.
+    pub fn add(&mut self, socket: RawFd, write: impl FnOnce(&mut BytesMut)) {
+        let start = self.bytes.len();
+        self.bytes.reserve(USUAL_BYTES.saturating_sub(start));
+        write(&mut self.bytes);
+        self.responses.push(Entry { socket, place: start..self.bytes.len(), sent: None });
+    }
+
+    /// Gives what is left of each response, or `None` if that is not known.
+    pub fn send(&mut self) -> impl Iterator<Item = Option<&[u8]>> {
         #[cfg(target_os = "linux")]
-        if self.responses.len() > 1 && ring::send(self) {
-            return;
+        let is_sent = self.responses.len() > 1 && ring::send(self);
+        #[cfg(not(target_os = "linux"))]
+        let is_sent = false;
+        if !is_sent {
+            self.send_each();
         }
-        self.send_each();
+        self.responses.iter().map(|it| Some(&self.bytes[it.place.start + it.sent?..it.place.end]))
+    }
+
+    pub fn clear(&mut self) {
+        self.bytes.clear();
+        self.responses.clear();
     }
 
     fn send_each(&mut self) {
@@ -142,7 +97,8 @@ mod ring {
             if ring.submit_and_wait(left).is_err_and(|error| error.kind() != Interrupted) {
                 let untaken = batch.responses.iter_mut().rev().take(ring.submission().len());
                 untaken.for_each(|response| response.sent = Some(0));
-                std::mem::forget(std::mem::take(&mut batch.bytes));
+                let copy = batch.bytes.clone();
+                std::mem::forget(std::mem::replace(&mut batch.bytes, copy));
                 return true;
             }
             for ended in ring.completion() {
@@ -160,7 +116,7 @@ mod ring {
 mod tests {
     use std::{
         io::{Read, Write},
-        os::{fd::AsFd, unix::net::UnixStream},
+        os::{fd::AsRawFd, unix::net::UnixStream},
     };
 
     use super::*;
@@ -179,53 +135,42 @@ mod tests {
         String::from_utf8(bytes).unwrap()
     }
 
-    #[test]
-    fn each_socket_gets_its_own_bytes_once_whichever_others_are_full_or_closed() {
-        for has_ring in [true, false] {
-            let (sockets, mut clients) = pairs(MOST_RESPONSES + 20);
-            while (&sockets[1]).write(&[b'x'; 4096]).is_ok() {}
-            drop(clients.remove(0));
-            let text = |nth: usize| format!("{nth:04}");
-            let tickets = Vec::from_iter(sockets.iter().enumerate().map(|(nth, socket)| {
-                join(socket.as_fd(), |out| out.extend_from_slice(text(nth).as_bytes()))
-            }));
-            for (nth, ticket) in tickets.into_iter().enumerate() {
-                if !has_ring && !std::mem::replace(&mut ticket.batch.lock().is_sent, true) {
-                    ticket.batch.lock().send_each();
-                }
-                assert_eq!(ticket.send().unwrap(), (if nth < 2 { 0 } else { 4 }, 4));
-            }
-            (2..).zip(&clients[1..]).for_each(|(nth, it)| assert_eq!(received(it), text(nth)));
+    /// Returns how much is left of each.
+    fn send_numbers(sockets: &[UnixStream]) -> Vec<usize> {
+        let mut batch = Batch::default();
+        for (nth, socket) in sockets.iter().enumerate() {
+            batch.add(socket.as_raw_fd(), |out| {
+                out.extend_from_slice(format!("{nth:04}").as_bytes())
+            });
         }
+        batch.send().map(|unsent| unsent.unwrap().len()).collect()
     }
 
     #[test]
-    fn a_batch_leaves_with_the_first_ticket_that_goes_and_takes_no_more() {
-        let (sockets, clients) = pairs(3);
-        let join = |nth: usize| join(sockets[nth].as_fd(), |out| out.extend_from_slice(b"x"));
-        let arrivals = || Vec::from_iter(clients.iter().map(received));
-        let (first, second) = (join(0), join(1));
-        assert_eq!(arrivals(), ["", "", ""]);
-        drop(first);
-        let third = join(2);
-        assert_eq!(arrivals(), ["x", "x", ""]);
-        drop((second, third));
-        assert_eq!(arrivals(), ["", "", "x"]);
+    fn each_socket_gets_its_own_bytes_once_whichever_others_are_full_or_closed() {
+        for _has_ring in [true, false] {
+            #[cfg(target_os = "linux")]
+            ring::RING.set(ring::RING.take().filter(|_| _has_ring));
+            let (sockets, mut clients) = pairs(MOST_RESPONSES);
+            while (&sockets[1]).write(&[b'x'; 4096]).is_ok() {}
+            drop(clients.remove(0));
+            assert_eq!(send_numbers(&sockets), [&[4, 4][..], &[0; MOST_RESPONSES - 2]].concat());
+            (2..)
+                .zip(&clients[1..])
+                .for_each(|(nth, it)| assert_eq!(received(it), format!("{nth:04}")));
+        }
     }
 
     #[cfg(target_os = "linux")]
     #[test]
-    fn a_batch_that_the_kernel_refuses_is_left_to_its_tasks() {
+    fn a_batch_that_the_kernel_refuses_is_left_to_its_connections() {
         let refusing = io_uring::IoUring::builder().setup_r_disabled().build(2).ok();
-        let first = usize::from(refusing.is_none());
+        let first = if refusing.is_some() { 4 } else { 0 };
         ring::RING.set(refusing);
         let (sockets, clients) = pairs(2);
-        for sent in [first, 1] {
-            let join = |nth: usize| join(sockets[nth].as_fd(), |out| out.extend_from_slice(b"x"));
-            for (ticket, client) in [0, 1].map(join).into_iter().zip(&clients) {
-                assert_eq!(ticket.send().unwrap(), (sent, 1));
-                assert_eq!(received(client).len(), sent);
-            }
+        for unsent in [first, 0] {
+            assert_eq!(send_numbers(&sockets), [unsent; 2]);
+            clients.iter().for_each(|client| assert_eq!(received(client).len(), 4 - unsent));
         }
     }
 }

@@ -1,40 +1,39 @@
-//! One client's connection.
+//! One client's connection, in its [row](crate::rows).
 //!
-//! We read each request's head. A sync or a frequent write is answered here. `hyper` is set up for
-//! each other request, because its buffers are many times the size of all else that a parked poll holds.
+//! There it reads a poll that repeats the last one, parks it, and sends short responses. For anything
+//! that must wait on more than its client or its user's news, it leaves the row for a [task](crate::chores).
 
 use std::{
-    future::poll_fn,
     io,
-    pin::pin,
     sync::{Arc, atomic::AtomicBool},
+    task::{Context, Poll, ready},
     time::Duration,
 };
 
 use axum::Router;
-use halyard_budget as budget;
-use halyard_http::{ApiError, Call, Ctx, PeerAddress, Refusal, Shortcuts, Tally};
-use halyard_model::{Error, Result};
+use halyard_http::{Ctx, PeerAddress, Shortcuts, Tally};
+use halyard_worker::{Body, Look};
 use http::StatusCode;
 use parking_lot::Mutex;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::Instant;
+use tokio_util::task::task_tracker::TaskTrackerToken;
 
 use crate::{
     alarm::{Alarm, Drain},
-    head::{self, Head},
+    batch::Batch,
+    chores::{self, Chore},
     holders::Holders,
     pickup::{Pickup, next_pickup},
-    response::{Response, plain},
-    routed,
+    response::Response,
+    rows::{Row, Visited},
     sliding::Bodies,
-    slow::{SlowReaders, unshared},
-    socket::{Sent, Socket},
-    streamed,
+    slow::SlowReaders,
+    socket::Socket,
     sync::SyncRequest,
 };
 
 /// How long a connection may sit between requests, or take to send a request's head.
-const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
+pub const IDLE_TIMEOUT: Duration = Duration::from_secs(75);
 
 /// What all connections share.
 pub struct Server {
@@ -61,236 +60,223 @@ impl Server {
         next_pickup(now, beats.next.into(), beats.period)
     }
 
-    fn tally(&self, request: &SyncRequest) -> &Tally {
+    pub fn tally(&self, request: &SyncRequest) -> &Tally {
         request.sliding.map_or(&self.syncs, |(dialect, _)| &self.sliding_syncs[dialect as usize])
     }
 
-    fn closes_after(&self, request: &SyncRequest) -> bool {
+    pub fn closes_after(&self, request: &SyncRequest) -> bool {
         request.closes || self.drain.has_begun()
     }
 }
 
-/// All but a poll is boxed, because a connection's task is as large as its largest state.
-pub async fn converse(server: &Server, socket: &mut Socket, peer: PeerAddress) -> io::Result<()> {
-    let timer = pin!(sleep(Duration::MAX));
-    let mut alarm = Alarm::new(&server.drain, timer).await;
-    // Filled in where it lies, since the task would keep room for each place that it moves to.
-    let mut last = None;
-    loop {
-        next_sync(server, socket, &peer, &mut alarm, &mut last).await?;
-        let Some(request) = &last else { return Ok(()) };
-        // A block, or the task would keep room for the response while the poll is parked.
-        {
-            let Some(response) = answer_sync(server, socket, request, &mut alarm).await else {
-                return Ok(());
-            };
-            last.take_if(|last| !(response.status.is_success() && last.may_be_repeated()));
-            if !respond(server, socket, response).await? {
-                return Ok(());
-            }
+pub struct Connection {
+    pub server: Arc<Server>,
+    pub socket: Socket,
+    pub peer: PeerAddress,
+    pub alarm: Alarm,
+    pub stage: Stage,
+    /// The sync that is being answered, or else the last one, if that may be repeated.
+    pub sync: Option<SyncRequest>,
+    /// It is open until this is dropped.
+    _counted: TaskTrackerToken,
+}
+
+pub enum Stage {
+    AwaitsRequest,
+    /// Its sync arrived then.
+    Polls(Instant),
+    /// A task has made it.
+    Responds(Box<Response>),
+    /// Its response is in a batch.
+    Sends {
+        closes: bool,
+    },
+}
+
+impl Connection {
+    pub fn new(
+        server: Arc<Server>,
+        socket: Socket,
+        peer: PeerAddress,
+        counted: TaskTrackerToken,
+    ) -> Self {
+        if let Some(holder) = server.holder(peer) {
+            server.holders.lock().add(holder, socket.connection().0);
         }
-        server.ctx.worker.give_way().await;
+        let (alarm, stage) = (Alarm::new(&server.drain, IDLE_TIMEOUT), Stage::AwaitsRequest);
+        Self { server, socket, peer, alarm, stage, sync: None, _counted: counted }
     }
-}
 
-/// Makes `last` the next sync, or `None` if the connection ends first. Answers any other requests
-/// before it.
-async fn next_sync(
-    server: &Server,
-    socket: &mut Socket,
-    peer: &PeerAddress,
-    alarm: &mut Alarm<'_>,
-    last: &mut Option<SyncRequest>,
-) -> io::Result<()> {
-    loop {
-        let head = tokio::select! {
-            biased;
-            head = read_head(socket, &server.shortcuts, last) => head?,
-            () = alarm.after(IDLE_TIMEOUT) => break,
-        };
-        if !matches!(head, Ok(Head::Repeat(_))) {
-            server.note_client(socket, *peer);
+    /// `sync` has arrived whole, and is what the unread bytes start with.
+    pub fn begin_poll(&mut self, head_length: usize, now: Instant) {
+        let (server, Some(sync)) = (&self.server, &mut self.sync) else { return };
+        let length = head_length + sync.body_length();
+        if let Some((dialect, _)) = sync.sliding {
+            let body = &self.socket.unread()[head_length..length];
+            server.sliding_bodies.parse_into(sync, dialect, body);
         }
-        let goes_on = match head {
-            Ok(Head::Sync(request, length)) => {
-                *last = Some(request);
-                return take_in_sync(server, socket, last, length).await;
-            }
-            Ok(Head::Repeat(length)) => return take_in_sync(server, socket, last, length).await,
-            Ok(Head::Frequent(call, length)) => {
-                socket.consume(length);
-                Box::pin(answer_frequent(server, socket, call)).await?
-            }
-            Ok(Head::Other(length)) => {
-                let length = length.filter(|_| !server.drain.has_begun());
-                let goes_on = Box::pin(routed::serve(server, socket, *peer, length)).await?;
-                budget::release();
-                goes_on
-            }
-            Err(error) => {
-                let refusal = refusal(error, Instant::now(), socket).await;
-                Box::pin(socket.refuse(refusal)).await?;
-                false
-            }
+        self.socket.consume(length);
+        if let Ok(asked) = &sync.asked {
+            server.ctx.worker.begin(&mut sync.poller, &asked.params);
+            self.alarm.set(&server.drain, asked.timeout(), now);
+        }
+        self.stage = Stage::Polls(now);
+    }
+
+    /// The response to its sync.
+    pub fn answer_with(&mut self, body: Body) -> Response {
+        let sync = self.sync.as_ref().expect("it polls");
+        self.server.tally(sync).count(StatusCode::OK);
+        let response = Response::ok(body, self.server.closes_after(sync));
+        self.sync.take_if(|sync| !sync.may_be_repeated());
+        response
+    }
+
+    /// A response has gone.
+    pub fn await_request(&mut self, now: Instant) {
+        self.alarm.set(&self.server.drain, IDLE_TIMEOUT, now);
+        self.stage = Stage::AwaitsRequest;
+    }
+
+    /// Ready once there are unread bytes, and with false if the connection is to end first.
+    fn poll_request(&mut self, cx: &mut Context<'_>, now: Instant) -> Poll<io::Result<bool>> {
+        if !self.socket.unread().is_empty() || self.socket.poll_receive(cx)?.is_ready() {
+            return Poll::Ready(Ok(true));
+        }
+        self.alarm.poll(cx, &self.server.drain, now).map(|()| Ok(false))
+    }
+
+    /// The length of its head, if the request repeats the last sync and is all here.
+    fn repeats(&mut self, cx: &mut Context<'_>) -> io::Result<Option<usize>> {
+        let Some(sync) = &mut self.sync else { return Ok(None) };
+        let Some(head_length) = sync.repeat(self.socket.unread()) else { return Ok(None) };
+        let is_whole = self.socket.poll_receive_until(cx, head_length + sync.body_length())?;
+        Ok(is_whole.is_ready().then_some(head_length))
+    }
+
+    /// A draining node answers at once, so that the device's next poll goes elsewhere.
+    fn look(&mut self, cx: &mut Context<'_>, now: Instant) -> Look {
+        let Some(SyncRequest { asked: Ok(asked), poller, .. }) = &mut self.sync else {
+            return Look::NeedsAttempt;
         };
-        if !goes_on {
-            break;
+        if self.alarm.poll(cx, &self.server.drain, now).is_ready() {
+            poller.end_patience();
+        }
+        self.server.ctx.worker.look(poller, &asked.access, &asked.params, cx.waker())
+    }
+
+    pub fn count_response(&self) {
+        if self.server.ctx.worker.count_response() {
+            self.socket.delay_next_ack();
         }
     }
-    *last = None;
-    Ok(())
-}
 
-/// `None` if the client hangs up. A draining node answers at once, so that the device's next poll
-/// goes elsewhere.
-async fn answer_sync(
-    server: &Server,
-    socket: &mut Socket,
-    request: &SyncRequest,
-    alarm: &mut Alarm<'_>,
-) -> Option<Response> {
-    let arrived = Instant::now();
-    let error = match &request.asked {
-        Ok(asked) => {
-            let patience = pin!(alarm.after(asked.timeout()));
-            tokio::select! {
-                biased;
-                answer = asked.answer(&server.ctx, patience) => match answer {
-                    Ok(body) => {
-                        server.tally(request).count(StatusCode::OK);
-                        return Some(Response::ok(body, server.closes_after(request)));
-                    }
-                    Err(error) => error,
-                },
-                () = socket.hung_up() => return None,
+    fn respond(&mut self, response: Response, batch: &mut Batch) -> Poll<Option<Chore>> {
+        self.count_response();
+        if !response.is_short() {
+            return Poll::Ready(Some(Chore::Send(Box::new(response))));
+        }
+        batch.add(self.socket.connection().0, |out| _ = response.encode(out));
+        self.stage = Stage::Sends { closes: response.closes };
+        Poll::Pending
+    }
+
+    fn advance(
+        &mut self,
+        cx: &mut Context<'_>,
+        batch: &mut Batch,
+    ) -> Poll<io::Result<Option<Chore>>> {
+        let now = Instant::now();
+        if matches!(self.stage, Stage::AwaitsRequest) {
+            if !ready!(self.poll_request(cx, now))? {
+                return Poll::Ready(Ok(None));
+            }
+            match self.repeats(cx)? {
+                Some(head_length) => self.begin_poll(head_length, now),
+                None => return Poll::Ready(Ok(Some(Chore::Read))),
             }
         }
-        Err(error) => error.clone(),
-    };
-    Box::pin(stream_or_refuse(server, socket, request, error, arrived)).await
-}
-
-/// `None` if the connection is to end.
-async fn stream_or_refuse(
-    server: &Server,
-    socket: &mut Socket,
-    request: &SyncRequest,
-    mut error: Error,
-    arrived: Instant,
-) -> Option<Response> {
-    if let Ok(asked) = &request.asked
-        && error == budget::must_stream()
-    {
-        match streamed::answer(&server.ctx, asked).await {
-            Ok(pieces) => {
-                server.tally(request).count(StatusCode::OK);
-                if let Err(error) = streamed::send(server, socket, pieces).await {
-                    tracing::debug!(%error, "a streamed sync was cut short");
+        let response = match std::mem::replace(&mut self.stage, Stage::AwaitsRequest) {
+            Stage::Responds(response) => *response,
+            Stage::Polls(arrived) => {
+                self.stage = Stage::Polls(arrived);
+                match self.look(cx, now) {
+                    Look::Answer(body) => self.answer_with(body),
+                    Look::Parked => return self.socket.poll_hung_up(cx).map(|()| Ok(None)),
+                    Look::NeedsAttempt => return Poll::Ready(Ok(Some(Chore::Attempt(arrived)))),
                 }
-                return None;
             }
-            Err(again) => error = again,
-        }
+            Stage::AwaitsRequest | Stage::Sends { .. } => unreachable!("it has gone on from those"),
+        };
+        self.respond(response, batch).map(Ok)
     }
-    let refusal = refusal(error, arrived, socket).await;
-    server.tally(request).count(refusal.status);
-    Some(Response::refusal(refusal, server.closes_after(request)))
-}
 
-/// Returns whether another request may follow.
-async fn respond(server: &Server, socket: &mut Socket, response: Response) -> io::Result<bool> {
-    let closes = response.closes;
-    let sent = match server.ctx.worker.count_response() {
-        true => socket.send_in_batch(&response).await?,
-        false => socket.send_at_once(&response)?,
-    };
-    match sent {
-        Sent::All => drop(response),
-        Sent::Only(bytes) => Box::pin(send_rest(server, socket, response, bytes)).await?,
-    }
-    budget::release();
-    socket.leave_to(server.next_pickup().map(|_| &server.pickup))?;
-    Ok(!closes)
-}
-
-/// Returns whether another request may follow.
-async fn answer_frequent(
-    server: &Server,
-    socket: &mut Socket,
-    call: Box<Call<'_>>,
-) -> io::Result<bool> {
-    let answer = call.answer(&server.ctx, socket.connection(), socket.hung_up()).await;
-    budget::release();
-    let closes = server.drain.has_begun();
-    let response = match answer {
-        Ok(body) => Response::ok(plain(body), closes),
-        Err(refusal) => Response::refusal(refusal, closes),
-    };
-    respond(server, socket, response).await
-}
-
-/// Consumes the request's head, and any body that it has.
-async fn take_in_sync(
-    server: &Server,
-    socket: &mut Socket,
-    request: &mut Option<SyncRequest>,
-    head_length: usize,
-) -> io::Result<()> {
-    socket.consume(head_length);
-    if let Some(request) = request
-        && let Some((dialect, length)) = request.sliding
-    {
-        let length = length as usize;
-        if socket.unread().len() < length {
-            Box::pin(timeout(IDLE_TIMEOUT, socket.receive_until(length))).await??;
+    fn after_sending(
+        &mut self,
+        cx: &mut Context<'_>,
+        unsent: &[u8],
+    ) -> Poll<io::Result<Option<Chore>>> {
+        let (closes, now) = (matches!(self.stage, Stage::Sends { closes: true }), Instant::now());
+        if !unsent.is_empty() {
+            return Poll::Ready(Ok(Some(Chore::SendRest { rest: unsent.to_vec(), closes })));
         }
-        server.sliding_bodies.parse_into(request, dialect, &socket.unread()[..length]);
-        socket.consume(length);
-    }
-    Ok(())
-}
-
-async fn read_head<'a>(
-    socket: &mut Socket,
-    shortcuts: &'a Shortcuts,
-    last: &mut Option<SyncRequest>,
-) -> io::Result<Result<Head<'a>>> {
-    let mut seen = 0;
-    loop {
-        if socket.unread().len() == seen {
-            poll_fn(|cx| {
-                last.iter().for_each(SyncRequest::prefetch);
-                socket.poll_receive(cx)
-            })
-            .await?;
+        if closes {
+            return Poll::Ready(Ok(None));
         }
-        if seen == 0
-            && let Some(length) = last.as_mut().and_then(|last| last.repeat(socket.unread()))
-        {
-            return Ok(Ok(Head::Repeat(length)));
+        self.socket.leave_to(self.server.next_pickup().map(|_| &self.server.pickup))?;
+        self.await_request(now);
+        // One request for each visit, or a client that never stops sending would keep the thread.
+        if self.poll_request(cx, now)?.is_ready() {
+            cx.waker().wake_by_ref();
         }
-        if let Some(head) = head::parse(socket.unread(), seen, shortcuts).transpose() {
-            return Ok(head);
-        }
-        seen = socket.unread().len();
+        Poll::Pending
     }
 }
 
-fn refusal(error: Error, arrived: Instant, socket: &mut Socket) -> impl Future<Output = Refusal> {
-    budget::release();
-    Box::pin(ApiError::from(error).into_refusal_by(arrived, socket.hung_up()))
+impl Visited for Connection {
+    /// `None` if it ends.
+    type Exit = io::Result<Option<Chore>>;
+
+    fn prefetch(&self) {
+        self.socket.prefetch();
+        if let Some(sync) = &self.sync {
+            sync.poller.prefetch();
+            if matches!(self.stage, Stage::AwaitsRequest) {
+                sync.prefetch();
+            }
+        }
+    }
+
+    fn visit(&mut self, cx: &mut Context<'_>, batch: &mut Batch) -> Poll<Self::Exit> {
+        self.advance(cx, batch)
+    }
+
+    fn sent(&mut self, cx: &mut Context<'_>, unsent: Option<&[u8]>) -> Poll<Self::Exit> {
+        self.after_sending(
+            cx,
+            unsent.ok_or_else(|| io::Error::other("the kernel refused a batch"))?,
+        )
+    }
+
+    fn may_be_held(&self) -> bool {
+        matches!(self.stage, Stage::AwaitsRequest) && self.sync.is_some()
+    }
+
+    fn leave(mut self, row: Arc<Row<Self>>, exit: Self::Exit) {
+        match exit {
+            Ok(Some(chore)) => {
+                self.socket.return_spare();
+                chores::start(self, row, chore);
+            }
+            Ok(None) => {}
+            Err(error) => tracing::debug!(%error, "a client's connection ended"),
+        }
+    }
 }
 
-async fn send_rest(
-    server: &Server,
-    socket: &mut Socket,
-    response: Response,
-    sent: usize,
-) -> io::Result<()> {
-    tokio::select! {
-        biased;
-        sent = socket.send_after(&response, sent) => sent,
-        error = server.slow_readers.overflow(|| unshared(&response.body.pieces)) => Err(error),
+impl Drop for Connection {
+    fn drop(&mut self) {
+        self.server.holders.lock().remove(self.socket.connection().0);
     }
 }
 
@@ -300,10 +286,6 @@ mod tests {
 
     #[test]
     fn a_connection_holds_little_while_its_poll_is_parked() {
-        fn bytes<A, B, C, Task>(_: impl FnOnce(A, B, C) -> Task) -> usize {
-            size_of::<Task>()
-        }
-        // With the socket and the runtime's part, it then fits a block of 1,280 bytes.
-        assert!(bytes(converse) <= 980, "{}", bytes(converse));
+        assert!(size_of::<Row<Connection>>() <= 752, "{}", size_of::<Row<Connection>>());
     }
 }

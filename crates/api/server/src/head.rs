@@ -14,7 +14,7 @@ const MOST_HEADERS: usize = 100;
 
 pub enum Head<'a> {
     /// With the length of its head.
-    Sync(SyncRequest, usize),
+    Sync(Box<SyncRequest>, usize),
     /// The connection's last sync again, with the length of its head.
     Repeat(usize),
     /// With the length of the whole request, all of which is here.
@@ -108,7 +108,7 @@ fn classify(request: &Request, head: &[u8]) -> Head<'static> {
         || headers.lists("connection", "close");
     let request = SyncRequest::new(head, query, headers, closes, sliding_body);
     let may_be_a_bridge = request.asked.as_ref().is_err_and(|it| *it == AccessToken::foreign());
-    if may_be_a_bridge { other } else { Head::Sync(request, head.len()) }
+    if may_be_a_bridge { other } else { Head::Sync(Box::new(request), head.len()) }
 }
 
 /// The path and the query. A proxy may put a scheme and a host before them.
@@ -204,7 +204,7 @@ mod tests {
     #[test]
     fn a_repeat_is_just_what_parsing_would_have_made_of_it() {
         let parsed = |head: &[u8]| match parse(head, 0) {
-            Ok(Some(Head::Sync(request, length))) => Some((request, length)),
+            Ok(Some(Head::Sync(request, length))) => Some((*request, length)),
             _ => None,
         };
         let told = |(request, length): (SyncRequest, usize)| {

@@ -1,12 +1,13 @@
 //! The HTTP listener of a sync node, and `/sync` itself.
 
-// A connection's future holds all of a sync, and proving it `Send` goes that deep.
+// A task's future holds all of a sync, and proving it `Send` goes that deep.
 #![recursion_limit = "256"]
 
 mod about;
 mod alarm;
 mod batch;
 mod calls;
+mod chores;
 mod connection;
 mod door;
 mod head;
@@ -17,6 +18,7 @@ mod query;
 mod repeat;
 mod response;
 mod routed;
+mod rows;
 mod shards;
 mod sliding;
 mod slow;

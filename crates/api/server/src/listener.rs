@@ -1,10 +1,9 @@
 //! Takes connections from the [door](crate::door), up to a limit, until the node drains.
 
 use std::{
-    future::poll_fn,
     io,
     net::{IpAddr, SocketAddr, TcpListener},
-    pin::{Pin, pin},
+    pin::pin,
     sync::{Arc, atomic::Ordering::Relaxed},
     time::Duration,
 };
@@ -13,7 +12,6 @@ use halyard_budget::Class;
 use halyard_http::{ApiError, Ctx, PeerAddress, Tally, client_behind, client_of};
 use halyard_media::Media;
 use halyard_model::Error;
-use halyard_worker::prefetch;
 use http::{Method, StatusCode};
 use nix::sys::{
     resource::{Resource, getrlimit},
@@ -28,11 +26,13 @@ use tokio_util::{sync::CancellationToken, task::TaskTracker};
 
 use crate::{
     alarm::Drain,
-    connection::{Server, converse},
+    connection::{Connection, Server},
     door::{Door, HEALTH_CHECK},
     head,
     pickup::Pickup,
-    routed, sliding,
+    routed,
+    rows::Rows,
+    sliding,
     slow::SlowReaders,
     socket::{REFUSAL_TIMEOUT, Socket},
     sync::SyncRequest,
@@ -105,7 +105,7 @@ pub async fn serve(
         None => true,
         Some(displaced) => displaced < reserved / 8 && server.displace_for(peer),
     };
-    let mut unsettled = 0;
+    let (rows, mut unsettled) = (Rows::new(), 0);
     let (worker, open) = (server.ctx.worker.clone(), connections.clone());
     let checks = Tally::new(&Method::GET, "/health");
     let door = Door {
@@ -129,28 +129,10 @@ pub async fn serve(
         }
         server.is_crowded.store(2 * connections.len() >= files - reserved, Relaxed);
         match Socket::new(stream) {
-            Ok(mut socket) if has_room_for(peer.ip()) => {
+            Ok(socket) if has_room_for(peer.ip()) => {
                 unsettled = MOST_UNSETTLED.min(unsettled + 1);
-                let (server, peer) = (server.clone(), PeerAddress(peer.ip()));
-                if let Some(holder) = server.holder(peer) {
-                    server.holders.lock().add(holder, socket.connection().0);
-                }
-                connections.spawn(async move {
-                    let ended = server
-                        .ctx
-                        .cluster
-                        .network()
-                        .resources()
-                        .serve(
-                            Class::Delivery,
-                            pin!(prefetched(pin!(converse(&server, &mut socket, peer)))),
-                        )
-                        .await;
-                    if let Err(error) = ended {
-                        tracing::debug!(%error, "a client's connection ended");
-                    }
-                    server.holders.lock().remove(socket.connection().0);
-                });
+                let peer = PeerAddress(peer.ip());
+                rows.add(Connection::new(server.clone(), socket, peer, connections.token()));
             }
             Ok(socket) => {
                 refused.increment(1);
@@ -191,15 +173,8 @@ async fn turn_away(server: Arc<Server>, mut socket: Socket, peer: PeerAddress) -
     socket.refuse(ApiError::from(full).into_refusal(Instant::now()).await).await
 }
 
-fn prefetched<F: Future>(mut task: Pin<&mut F>) -> impl Future<Output = F::Output> {
-    poll_fn(move |cx| {
-        prefetch(&*task);
-        task.as_mut().poll(cx)
-    })
-}
-
 impl Server {
-    fn holder(&self, PeerAddress(peer): PeerAddress) -> Option<IpAddr> {
+    pub fn holder(&self, PeerAddress(peer): PeerAddress) -> Option<IpAddr> {
         (!self.ctx.settings.is_proxy(peer)).then(|| client_of(peer))
     }
 

@@ -128,6 +128,10 @@ impl Pickup {
 }
 
 impl Place {
+    pub fn prefetch(&self) {
+        halyard_worker::prefetch::<Flags>(&self.flags);
+    }
+
     /// Calls `read` once there may be something to read. It returns whether it may have left some.
     pub fn poll_read(
         &self,

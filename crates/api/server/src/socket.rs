@@ -4,7 +4,7 @@ use std::{
     future::poll_fn,
     io::{self, IoSlice, Write},
     net::{Shutdown, TcpStream},
-    os::fd::{AsFd, AsRawFd, RawFd},
+    os::fd::{AsRawFd, RawFd},
     pin::Pin,
     sync::Arc,
     task::{Context, Poll, ready},
@@ -12,7 +12,6 @@ use std::{
 };
 
 use bytes::{Buf, BytesMut};
-use halyard_budget::requeue;
 use halyard_http::{Connection, Refusal};
 use socket2::SockRef;
 use tokio::{
@@ -22,7 +21,6 @@ use tokio::{
 };
 
 use crate::{
-    batch,
     pickup::{Pickup, Place},
     response::Response,
     spare,
@@ -47,12 +45,6 @@ pub struct Socket {
 enum Watcher {
     Runtime(AsyncFd<RawFd>),
     Pickup(Place),
-}
-
-pub enum Sent {
-    All,
-    /// This many bytes.
-    Only(usize),
 }
 
 impl Socket {
@@ -80,7 +72,7 @@ impl Socket {
     }
 
     /// The kernel then acknowledges the next poll on its own tick, together with others.
-    fn delay_next_ack(&self) {
+    pub fn delay_next_ack(&self) {
         #[cfg(target_os = "linux")]
         let _ = SockRef::from(&self.stream).set_tcp_quickack(false);
     }
@@ -97,6 +89,18 @@ impl Socket {
         }
     }
 
+    /// Moves the unread bytes to a buffer of their own, so that the thread has its spare one again.
+    pub fn return_spare(&mut self) {
+        let own = BytesMut::from(&self.unread[..]);
+        spare::give_back(std::mem::replace(&mut self.unread, own));
+    }
+
+    pub fn prefetch(&self) {
+        if let Watcher::Pickup(place) = &self.watcher {
+            place.prefetch();
+        }
+    }
+
     /// Adds to the unread bytes, and fails if the stream has ended. Safe to cancel.
     pub fn poll_receive(&mut self, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         match self.unread.is_empty() {
@@ -106,11 +110,19 @@ impl Socket {
     }
 
     /// Until this many bytes are unread.
-    pub async fn receive_until(&mut self, length: usize) -> io::Result<()> {
+    pub fn poll_receive_until(
+        &mut self,
+        cx: &mut Context<'_>,
+        length: usize,
+    ) -> Poll<io::Result<()>> {
         while let Some(lacking @ 1..) = length.checked_sub(self.unread.len()) {
-            poll_fn(|cx| self.poll_receive_more(cx, lacking)).await?;
+            ready!(self.poll_receive_more(cx, lacking))?;
         }
-        Ok(())
+        Poll::Ready(Ok(()))
+    }
+
+    pub async fn receive_until(&mut self, length: usize) -> io::Result<()> {
+        poll_fn(|cx| self.poll_receive_until(cx, length)).await
     }
 
     /// For the rest of a request, which waits for no pickup.
@@ -143,55 +155,26 @@ impl Socket {
     }
 
     /// Sets aside what the client sends meanwhile, because the end of the stream comes after that.
-    pub async fn hung_up(&mut self) {
+    pub fn poll_hung_up(&mut self, cx: &mut Context<'_>) -> Poll<()> {
         while self.unread.len() < MOST_PIPELINED_BYTES {
-            if poll_fn(|cx| self.poll_receive(cx)).await.is_err() {
-                return;
+            if ready!(self.poll_receive(cx)).is_err() {
+                return Poll::Ready(());
             }
         }
-        std::future::pending().await
+        Poll::Pending
+    }
+
+    pub async fn hung_up(&mut self) {
+        poll_fn(|cx| self.poll_hung_up(cx)).await;
     }
 
     async fn send(&mut self, response: &Response) -> io::Result<()> {
-        match self.send_at_once(response)? {
-            Sent::All => Ok(()),
-            Sent::Only(bytes) => Box::pin(self.send_after(response, bytes)).await,
-        }
-    }
-
-    /// Sends what the kernel takes of a short response without waiting, which is usually all.
-    pub fn send_at_once(&mut self, response: &Response) -> io::Result<Sent> {
-        let mut start = spare::take();
-        let sent = match response.encode(&mut start) {
-            [] => match self.stream.write(&start) {
-                Ok(bytes) if bytes == start.len() => Sent::All,
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => Sent::Only(0),
-                written => Sent::Only(written?),
-            },
-            _ => Sent::Only(0),
-        };
-        spare::give_back(start);
-        Ok(sent)
-    }
-
-    /// The same, together with the responses of the other tasks that are ready.
-    pub async fn send_in_batch(&mut self, response: &Response) -> io::Result<Sent> {
-        self.delay_next_ack();
-        if !response.is_short() {
-            return Ok(Sent::Only(0));
-        }
-        let ticket = batch::join(self.stream.as_fd(), |out| _ = response.encode(out));
-        requeue().await;
-        let (sent, length) = ticket.send()?;
-        Ok(if sent == length { Sent::All } else { Sent::Only(sent) })
-    }
-
-    /// Sends all but the first `sent` bytes.
-    pub async fn send_after(&mut self, response: &Response, sent: usize) -> io::Result<()> {
         let mut start = BytesMut::new();
         let rest = response.encode(&mut start);
-        let pieces = std::iter::once(&start[sent..]).chain(rest.iter().map(|piece| &piece[..]));
-        self.write_all(Vec::from_iter(pieces)).await
+        self.write_all(Vec::from_iter(
+            [&start[..]].into_iter().chain(rest.iter().map(|it| &it[..])),
+        ))
+        .await
     }
 
     pub async fn write_all(&mut self, pieces: impl IntoIterator<Item = &[u8]>) -> io::Result<()> {
@@ -297,7 +280,11 @@ mod tests {
     };
 
     use super::*;
-    use crate::response::plain;
+    use crate::{
+        batch::Batch,
+        response::plain,
+        rows::{Row, Rows, Visited},
+    };
 
     async fn left_to_a_pickup() -> (TcpStream, Socket, Arc<Pickup>) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
@@ -369,17 +356,49 @@ mod tests {
     }
 
     /// Answers each request, a client's number and a length, with that many copies of the number.
-    async fn answer_as_if_busy(mut socket: Socket, pickup: Arc<Pickup>) -> io::Result<()> {
-        loop {
-            socket.leave_to(Some(&pickup))?;
-            while socket.unread().len() < 2 {
-                poll_fn(|cx| socket.poll_receive(cx)).await?;
+    struct Echo {
+        socket: Socket,
+        pickup: Arc<Pickup>,
+        answers_left: usize,
+    }
+
+    impl Visited for Echo {
+        /// What is left to send.
+        type Exit = io::Result<Vec<u8>>;
+
+        fn prefetch(&self) {}
+
+        fn visit(&mut self, cx: &mut Context<'_>, batch: &mut Batch) -> Poll<Self::Exit> {
+            self.socket.leave_to(Some(&self.pickup))?;
+            while self.socket.unread().len() < 2 {
+                ready!(self.socket.poll_receive(cx))?;
             }
-            let response = copies(socket.unread()[0], socket.unread()[1]);
-            socket.consume(2);
-            if let Sent::Only(bytes) = socket.send_in_batch(&response).await? {
-                socket.send_after(&response, bytes).await?;
+            self.answers_left = self.answers_left.checked_sub(1).ok_or(io::ErrorKind::TimedOut)?;
+            let response = copies(self.socket.unread()[0], self.socket.unread()[1]);
+            self.socket.consume(2);
+            batch.add(self.socket.connection().0, |out| {
+                let rest = response.encode(out).concat();
+                out.extend_from_slice(&rest);
+            });
+            Poll::Pending
+        }
+
+        fn sent(&mut self, cx: &mut Context<'_>, unsent: Option<&[u8]>) -> Poll<Self::Exit> {
+            cx.waker().wake_by_ref();
+            match unsent.unwrap() {
+                [] => Poll::Pending,
+                rest => Poll::Ready(Ok(rest.to_vec())),
             }
+        }
+
+        fn may_be_held(&self) -> bool {
+            self.answers_left.is_multiple_of(2)
+        }
+
+        fn leave(mut self, row: Arc<Row<Self>>, exit: Self::Exit) {
+            tokio::spawn(async move {
+                self.socket.write_all([&exit?[..]]).await.map(|()| row.put(self))
+            });
         }
     }
 
@@ -387,8 +406,8 @@ mod tests {
         Response::ok(plain(vec![byte; 100 * usize::from(hundreds)].into()), false)
     }
 
-    /// In turn, a connection reads all its answers, hangs up early, or has its task cancelled.
-    async fn come_and_go(number: u8, pickup: Arc<Pickup>) {
+    /// In turn, a connection reads all its answers, hangs up early, or is closed on.
+    async fn come_and_go(number: u8, pickup: Arc<Pickup>, rows: Arc<Rows<Echo>>) {
         let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
         let lengths = [1, 80, 3, 81, 79, 200, 0, 80, 80, 2].repeat(4);
         let requests = Vec::from_iter(lengths.iter().flat_map(|length| [number, *length]));
@@ -405,13 +424,14 @@ mod tests {
             let socket =
                 Socket::new(listener.accept().await.unwrap().0.into_std().unwrap()).unwrap();
             SockRef::from(&socket.stream).set_send_buffer_size(4096).unwrap();
-            let serving = tokio::spawn(answer_as_if_busy(socket, pickup.clone()));
+            let answers_left = if round % 3 == 2 { round } else { lengths.len() };
+            rows.add(Echo { socket, pickup: pickup.clone(), answers_left });
             client.write_all(&requests).await.unwrap();
             let mut received = vec![0; if round % 3 == 0 { answers.len() } else { 100 * round }];
             client.read_exact(&mut received).await.unwrap();
             if round % 3 != 1 {
-                serving.abort();
-                client.read_to_end(&mut received).await.unwrap();
+                client.write_all(&[number, 1]).await.ok();
+                _ = client.read_to_end(&mut received).await;
             }
             assert!(answers.starts_with(&received), "client {number}, round {round}");
         }
@@ -422,7 +442,8 @@ mod tests {
         let pickup = Pickup::new().unwrap();
         let (picking, next) = (pickup.clone(), || Some(Instant::now() + Duration::from_millis(1)));
         tokio::spawn(async move { picking.run(next).await });
-        let clients = (0..50).map(|number| come_and_go(number, pickup.clone()));
+        let rows = Rows::new();
+        let clients = (0..50).map(|number| come_and_go(number, pickup.clone(), rows.clone()));
         JoinSet::from_iter(clients).join_all().await;
     }
 }

@@ -22,6 +22,7 @@ pub fn give_back(mut buffer: BytesMut) {
     buffer.clear();
     // What has been consumed from its front counts too.
     if !buffer.try_reclaim(LARGEST_KEPT + 1) && buffer.try_reclaim(1) {
-        SPARE.set(Some(buffer));
+        let larger = SPARE.take().filter(|kept| kept.capacity() > buffer.capacity());
+        SPARE.set(larger.or(Some(buffer)));
     }
 }

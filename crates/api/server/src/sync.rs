@@ -6,7 +6,7 @@ use std::{pin::Pin, str::FromStr, time::Duration};
 use halyard_budget::{self as budget, Access, Claim, Class, Principal};
 use halyard_http::{ApiResult, Client, Ctx, access_token};
 use halyard_model::{AccessToken, Error, Result};
-use halyard_worker::{Body, SlidingDialect, SyncParams, prefetch};
+use halyard_worker::{Body, Poller, SlidingDialect, SyncParams, prefetch};
 use ruma::api::client::keys::get_key_changes::v3 as key_changes;
 
 use crate::{
@@ -29,6 +29,7 @@ pub struct SyncRequest {
     /// Of the body that `asked` was parsed from.
     pub body_hash: u64,
     pattern: Option<Pattern>,
+    pub poller: Poller,
 }
 
 #[derive(Clone)]
@@ -59,18 +60,21 @@ impl SyncRequest {
                 .and_then(|token| Pattern::of(head, token.place_in(head))),
             None => Pattern::of_whole(head),
         };
-        Self { asked, closes, sliding, body_hash: 0, pattern }
+        Self { asked, closes, sliding, body_hash: 0, pattern, poller: Poller::default() }
+    }
+
+    pub fn body_length(&self) -> usize {
+        self.sliding.map_or(0, |(_, length)| length as usize)
     }
 
     pub fn may_be_repeated(&self) -> bool {
         self.pattern.is_some()
     }
 
-    /// What [`Self::repeat`] and the next answer will read first.
+    /// What [`Self::repeat`] will read.
     pub fn prefetch(&self) {
-        if let (Some(pattern), Ok(Asked { access, params, .. })) = (&self.pattern, &self.asked) {
+        if let (Some(pattern), Ok(Asked { params, .. })) = (&self.pattern, &self.asked) {
             pattern.prefetch();
-            prefetch(access.user.as_str());
             params.since.as_deref().inspect(|since| prefetch(*since));
         }
     }
@@ -136,12 +140,22 @@ impl Asked {
         Duration::from_millis(self.timeout_ms.into())
     }
 
-    /// Delivering what is committed waits for nothing, but a sync of everything gives way.
+    /// For a sync that does not come by a connection's row.
     pub async fn answer(
         &self,
         ctx: &Ctx,
         patience: Pin<&mut impl Future<Output = ()>>,
     ) -> Result<Body> {
+        self.admitted(ctx, ctx.worker.sync(&self.access, &self.params, patience)).await
+    }
+
+    /// `None` if there is nothing to say yet.
+    pub async fn attempt(&self, ctx: &Ctx, poller: &mut Poller) -> Result<Option<Body>> {
+        self.admitted(ctx, ctx.worker.attempt(poller, &self.access, &self.params)).await
+    }
+
+    /// Delivering what is committed waits for nothing, but a sync of everything gives way.
+    async fn admitted<T>(&self, ctx: &Ctx, answer: impl Future<Output = Result<T>>) -> Result<T> {
         let principal = Principal::named(self.access.user.as_str());
         budget::answer_for(principal);
         if self.params.full_state || self.params.since.as_deref().is_none_or(str::is_empty) {
@@ -154,7 +168,7 @@ impl Asked {
             };
             Box::pin(admitting).await?;
         }
-        let answer = ctx.worker.sync(&self.access, &self.params, patience).await;
+        let answer = answer.await;
         budget::leave_gate();
         answer
     }

@@ -25,7 +25,10 @@ mod shared;
 mod sightings;
 mod worker;
 
-pub use answer::poll::SyncParams;
+pub use answer::{
+    poll::SyncParams,
+    poller::{Look, Poller},
+};
 pub use backend::{Backend, BorrowRoster, Duties, Live, Wants};
 pub use cache::{
     account::IfLocked,

@@ -35,7 +35,7 @@ pub struct Published {
 }
 
 /// The number of the first ask to leave after a request arrived.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub struct Ticket(u64);
 
 impl Published {

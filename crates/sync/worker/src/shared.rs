@@ -20,7 +20,6 @@ use crate::{
     cache::{
         aging::Aging,
         bursts::Bursts,
-        crowd::Crowds,
         directory::Directory,
         memo::Memo,
         misses::{Misses, Unserved},
@@ -76,7 +75,6 @@ pub struct Shared<B> {
     /// What the backend last said.
     pub is_stalled: AtomicBool,
     pub rollbacks: Rollbacks,
-    pub crowds: Arc<Crowds>,
     pub bursts: Arc<Bursts>,
     /// For the readers of a mass change.
     pub turns: Turns,
@@ -136,7 +134,6 @@ impl<B: Backend> Shared<B> {
             backend,
             is_stalled: AtomicBool::new(false),
             rollbacks: Rollbacks::default(),
-            crowds: Arc::default(),
             bursts: Arc::new(Bursts::new()),
             turns: Turns::for_this_runtime(),
             memo: Memo::new(config.memo_bytes),

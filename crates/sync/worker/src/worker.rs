@@ -1,9 +1,9 @@
 //! The worker's public face.
 
-use std::{pin::Pin, sync::Arc};
+use std::sync::Arc;
 
 use futures::{Stream, stream};
-use halyard_answer::{Body, DeviceLists, Since, Tokens};
+use halyard_answer::{DeviceLists, Since, Tokens};
 use halyard_cluster::{Cluster, Feed, Update};
 use halyard_model::{AccessToken, Frontier, PartitionId, Result, Roster};
 use halyard_protocol::{
@@ -14,8 +14,8 @@ use halyard_protocol::{
 use ruma::{OwnedDeviceId, OwnedUserId, UserId};
 
 use crate::{
-    Backend, BorrowRoster, Config, Copies, CopyShards, IfLocked, Live, SyncParams,
-    answer::{attempt, poll::Poll, view::View},
+    Backend, BorrowRoster, Config, Copies, CopyShards, IfLocked, Live,
+    answer::{attempt, view::View},
     cache::user::Halt,
     follow, load,
     shared::Shared,
@@ -176,21 +176,6 @@ impl<B: Backend> Worker<B> {
     /// Whether it is so busy that every lone packet counts.
     pub fn is_in_bursts(&self) -> bool {
         self.0.bursts.is_busy()
-    }
-
-    /// For a device that has been answered to wait on, before its next request is read.
-    pub async fn give_way(&self) {
-        self.0.crowds.give_way().await;
-    }
-
-    /// Answers `/sync`, waiting for something to say until `patience` ends.
-    pub fn sync<'a>(
-        &'a self,
-        access: &'a AccessToken,
-        params: &'a SyncParams,
-        patience: Pin<&mut impl Future<Output = ()>>,
-    ) -> impl Future<Output = Result<Body>> {
-        Poll::new(&self.0, access, params).run(patience)
     }
 
     /// Every room in which a local user has had a membership, as of some time during the call.

@@ -1,10 +1,10 @@
 //! One try at answering a poll: pass the fence, check the device in, and work out what changed.
 
-use std::sync::Arc;
+use std::{borrow::Cow, sync::Arc};
 
 use halyard_answer::{
-    AccountNews, Body, DeviceTag, Filter, KeyNews, Question, Response, Settings, SettingsChange,
-    ShownTyping, Since, SyncToken, Update,
+    AccountNews, Body, DeviceTag, Filter, KeyNews, Question, Response, Settings, ShownTyping,
+    Since, SyncToken, Update,
 };
 use halyard_budget as budget;
 use halyard_model::{AccountData, Error, Frontier, KeyCounts, Position, Result, ToDeviceMessage};
@@ -14,7 +14,7 @@ use halyard_protocol::{
 };
 use ruma::{DeviceId, OwnedDeviceId};
 
-use super::{poll::Poll, view::View};
+use super::{changes::Changes, poll::Poll, view::View};
 use crate::{
     Backend, IfLocked,
     cache::{
@@ -35,12 +35,12 @@ pub enum Outcome {
     },
 }
 
-/// What an attempt takes from the account under its lock.
-pub struct Own {
+/// What an answer needs of the account. One that is made under the user's lock copies none of it.
+pub struct Own<'a> {
     pub since: Since,
     synapse_ordering: Option<i64>,
-    pub typing: ShownTyping,
-    pub device: Arc<OwnedDeviceId>,
+    pub typing: Cow<'a, ShownTyping>,
+    pub device: Cow<'a, Arc<OwnedDeviceId>>,
     pub tag: DeviceTag,
     /// The last to-device message that this request's token covers.
     pub cursor: u64,
@@ -48,15 +48,33 @@ pub struct Own {
     acknowledged: u64,
     pub owed: Owed,
     /// `None` unless the device's last request named the same one.
-    pub filter: Option<Arc<NamedFilter>>,
-    pub settings: Arc<Settings>,
-    pub key_counts: At<Arc<KeyCounts>>,
+    pub filter: Option<Cow<'a, Arc<NamedFilter>>>,
+    pub settings: Cow<'a, Arc<Settings>>,
+    pub key_counts: Cow<'a, At<Arc<KeyCounts>>>,
     pub keys_changed: Position,
     /// `None` if the store must be asked.
     pub data: Option<Vec<AccountData>>,
 }
 
-impl Own {
+impl Own<'_> {
+    fn into_owned(self) -> Own<'static> {
+        Own {
+            typing: Cow::Owned(self.typing.into_owned()),
+            device: Cow::Owned(self.device.into_owned()),
+            filter: self.filter.map(|filter| Cow::Owned(filter.into_owned())),
+            settings: Cow::Owned(self.settings.into_owned()),
+            key_counts: Cow::Owned(self.key_counts.into_owned()),
+            since: self.since,
+            synapse_ordering: self.synapse_ordering,
+            tag: self.tag,
+            cursor: self.cursor,
+            acknowledged: self.acknowledged,
+            owed: self.owed,
+            keys_changed: self.keys_changed,
+            data: self.data,
+        }
+    }
+
     /// About this many rooms. `device` is its name in transactions.
     pub fn question<'a>(
         &'a self,
@@ -116,18 +134,10 @@ pub fn key_news(own_changed: Position, frontier: &Frontier, after: Position) -> 
 }
 
 impl<B: Backend> Poll<'_, B> {
-    /// `has_passed` says that the fence had, and that the answer was found not to be a usual one.
-    pub async fn attempt(
-        &self,
-        user: &Arc<User>,
-        quiet_upto: Position,
-        has_passed: bool,
-    ) -> Result<Outcome, Halt> {
-        if !has_passed {
-            self.shared.published.pass(&self.shared.backend, self.ticket).await?;
-            if let Some(outcome) = self.answer_as_usual(user, quiet_upto) {
-                return Ok(outcome);
-            }
+    pub async fn attempt(&self, user: &Arc<User>, quiet_upto: Position) -> Result<Outcome, Halt> {
+        self.shared.published.pass(&self.shared.backend, self.ticket).await?;
+        if let Some(outcome) = self.at_once(user, quiet_upto) {
+            return Ok(outcome);
         }
         if self.must_catch_up(user, quiet_upto) {
             return Box::pin(self.catch_up(user, quiet_upto)).await;
@@ -144,7 +154,7 @@ impl<B: Backend> Poll<'_, B> {
         self.check_pos(&own)?;
         let messages = self.messages(user, &frontier, &mut own).await?;
         let filter = match own.filter.take() {
-            Some(filter) => filter,
+            Some(filter) => filter.into_owned(),
             None => Box::pin(self.look_up_filter(user, &frontier)).await?,
         };
         let may_defer = filter.filter.keeps_events_whole();
@@ -158,16 +168,12 @@ impl<B: Backend> Poll<'_, B> {
             Some(data) => data,
             None => Box::pin(shared.account_data(&frontier, user, after, None)).await?,
         };
-        let reads_every_room = self.params.full_state || SettingsChange::among(&data).is_any();
-        let keys = key_news(own.keys_changed, &frontier, after);
-        let changed_after = if reads_every_room { Position(0) } else { keys.rooms_after(after) };
-        let rooms = user.with_rooms(upto, |rooms| {
-            let with_data = data.iter().filter_map(|data| data.room.as_deref());
-            let (typing, ended) = TypingReview::new(rooms, &own.typing, after, upto);
-            let changed = rooms.changed_since(changed_after, with_data.chain(ended));
-            (changed, typing, rooms.followed_upto)
+        let changes = user.with_rooms(upto, |all| {
+            let Changes { rooms, typing, keys, has_key_counts, .. } =
+                self.changes(&own, &data, all, &frontier);
+            (rooms.into_iter().cloned().collect(), typing, keys, has_key_counts, all.followed_upto)
         });
-        let (rooms, typing, followed_upto) = rooms.await?;
+        let (rooms, typing, keys, has_key_counts, followed_upto) = changes.await?;
         let mut views = View::open_all(shared, user, &frontier, rooms).await;
         views.iter_mut().for_each(|view| view.may_defer = may_defer);
 
@@ -185,7 +191,7 @@ impl<B: Backend> Poll<'_, B> {
         };
         let update = Update::work_out(question, &views, news).await?;
         if update.is_empty()
-            && own.key_counts.position <= after
+            && !has_key_counts
             && let Some(quiet) = self.keep_quiet(since, &frontier, followed_upto).await?
         {
             return Ok(quiet);
@@ -236,7 +242,7 @@ impl<B: Backend> Poll<'_, B> {
         &self,
         user: &User,
         frontier: &Frontier,
-        own: &mut Own,
+        own: &mut Own<'_>,
     ) -> Result<Vec<ToDeviceMessage>, Halt> {
         let Some(limit) = self.most_messages() else { return Ok(Vec::new()) };
         let mut messages = match &mut own.owed {
@@ -255,12 +261,13 @@ impl<B: Backend> Poll<'_, B> {
         &self,
         user: &User,
         quiet_upto: Position,
-    ) -> Result<(Arc<Frontier>, Own), Halt> {
+    ) -> Result<(Arc<Frontier>, Own<'static>), Halt> {
         loop {
             let frontier = self.shared.published.now().clone();
             let own = user.with_account(frontier.position, |account| {
                 let is_behind = frontier.position < account.settings_changed;
-                (!is_behind).then(|| self.check_in(account, &frontier, quiet_upto))
+                (!is_behind)
+                    .then(|| self.check_in(account, &frontier, quiet_upto).map(Own::into_owned))
             });
             if let Some(own) = own.await? {
                 return Ok((frontier, own?));
@@ -269,12 +276,12 @@ impl<B: Backend> Poll<'_, B> {
     }
 
     /// Fails if the device is not logged in, even if it was when its poll parked.
-    pub fn check_in(
-        &self,
-        account: &mut Account,
+    pub fn check_in<'a>(
+        &'a self,
+        account: &'a mut Account,
         frontier: &Frontier,
         quiet_upto: Position,
-    ) -> Result<Own> {
+    ) -> Result<Own<'a>> {
         let device = account.admit(&self.access.hash, IfLocked::Refuse)?;
         let token = self.token.as_ref().map_err(Error::clone)?.as_ref();
         let since = token.map(|token| since(token, frontier));
@@ -293,25 +300,27 @@ impl<B: Backend> Poll<'_, B> {
             let (user, device) = (self.access.user.clone(), (*device.id).to_owned());
             self.shared.acknowledge(AcknowledgeToDevice { user, device, upto: cursor }, frontier);
         }
-        let mut key_counts = device.key_counts.clone();
+        let account = &*account;
+        let device = account.device_with(&self.access.hash).expect("it has been admitted");
+        let mut key_counts = Cow::Borrowed(&device.key_counts);
         if frontier.may_have_lost_after(key_counts.position) {
             // Any of those keys may have been claimed, so the device must upload others.
-            let counts = Arc::make_mut(&mut key_counts.value);
+            let counts = Arc::make_mut(&mut key_counts.to_mut().value);
             counts.one_time.values_mut().for_each(|left| *left = 0);
             counts.unused_fallback.clear();
         }
         Ok(Own {
             since,
             synapse_ordering: token.and_then(SyncToken::synapse_ordering),
-            typing: token.map(|token| token.typing.clone()).unwrap_or_default(),
-            device: device.id.clone(),
+            typing: token.map(|token| Cow::Borrowed(&token.typing)).unwrap_or_default(),
+            device: Cow::Borrowed(&device.id),
             tag: device.tag,
             cursor,
             acknowledged: device.inbox.acknowledged(),
             owed: device.inbox.owed(frontier.position),
-            filter: device.filter_if_named(self.params.filter()).cloned(),
+            filter: device.filter_if_named(self.params.filter()).map(Cow::Borrowed),
             key_counts,
-            settings: account.settings.clone(),
+            settings: Cow::Borrowed(&account.settings),
             keys_changed: account.keys_changed,
             data: account.data_between(since.position().unwrap_or_default(), frontier.position),
         })

@@ -40,8 +40,7 @@ impl<B: Backend> Poll<'_, B> {
     pub async fn catch_up(&self, user: &Arc<User>, quiet_upto: Position) -> Result<Outcome, Halt> {
         let (shared, fenced) = (self.shared, self.shared.published.now().clone());
         let upto = fenced.position;
-        let own = user.with_account(upto, |account| self.check_in(account, &fenced, quiet_upto));
-        own.await??;
+        user.with_account(upto, |it| self.check_in(it, &fenced, quiet_upto).map(drop)).await??;
         shared.follow_rooms(user);
         // An answer from before the load would leave the device's next poll to the store as well.
         let followed = user.with_rooms(upto, |rooms| rooms.followed_upto).await?;

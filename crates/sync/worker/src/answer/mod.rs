@@ -2,9 +2,11 @@
 
 pub mod attempt;
 mod catch_up;
+mod changes;
 mod elsewhere;
 mod gather;
 pub mod poll;
+pub mod poller;
 mod sliding;
 mod usual;
 pub mod view;

@@ -1,10 +1,12 @@
-//! Answers a device that keeps up, without waiting, in either sync.
+//! Parks or answers a device that keeps up, without waiting, in either sync.
 //!
-//! All that it needs is then in memory, and its rooms have only [`Talk`] to tell. It checks in as
-//! any attempt does. At anything else it gives up, with nothing changed that an attempt would not
+//! All that its [`Changes`] name is then in memory, and its rooms have only [`Talk`] to tell. It checks
+//! in as any attempt does. At anything else it gives up, with nothing changed that an attempt would not
 //! change too, and the attempt is made.
+//!
+//! Only an answer needs the fence. A poll that has nothing to hear parks before that has passed.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, LazyLock, atomic::Ordering::Relaxed};
 
 use halyard_answer::{
     Few, Filter, Lately, Prepared, Response, Shown, ShownTyping, SyncToken, Talk, Update, Viewer,
@@ -16,19 +18,13 @@ use ruma::{OwnedUserId, RoomId};
 
 use super::{
     attempt::{Outcome, Own},
+    changes::Changes,
     poll::Poll,
     sliding::Sliding,
 };
 use crate::{
     Backend,
-    cache::{
-        account::Owed,
-        memberships::{Memberships, OwnRoom},
-        room::Talked,
-        shown_typing::TypingReview,
-        typing::Typist,
-        user::User,
-    },
+    cache::{account::Owed, memberships::OwnRoom, room::Talked, typing::Typist, user::User},
 };
 
 /// These bound the time for which the user is locked, and the memory that no budget knows of.
@@ -36,13 +32,14 @@ const MOST_ROOMS: usize = 8;
 const MOST_TO_DEVICE_BYTES: usize = 32 << 10;
 
 /// An answer's range, and what the account has for it.
-struct Outset<'a> {
+struct Outset<'a, 'r> {
     user: &'a User,
     frontier: &'a Frontier,
     since: Position,
-    own: &'a Own,
+    own: &'a Own<'a>,
     messages: Vec<ToDeviceMessage>,
-    rooms: &'a Memberships,
+    changes: &'a Changes<'r>,
+    is_fenced: bool,
 }
 
 struct Opened<'a> {
@@ -53,24 +50,38 @@ struct Opened<'a> {
 }
 
 impl<B: Backend> Poll<'_, B> {
-    /// The fence must have passed.
-    pub fn answer_as_usual(&self, user: &User, quiet_upto: Position) -> Option<Outcome> {
-        let Ok(Some(SyncToken { typing: ShownTyping::Listed(_), .. })) = &self.token else {
+    pub fn at_once(&self, user: &User, quiet_upto: Position) -> Option<Outcome> {
+        let Ok(Some(token @ SyncToken { typing: ShownTyping::Listed(_), .. })) = self.token else {
             return None;
         };
-        let (frontier, quiet_upto) = (self.shared.published.now(), self.heeded(quiet_upto));
-        let outcome = user.if_settled(frontier.position, |account, rooms, loaded_at| {
-            (self.shared.config.has_short_way
-                && !self.params.full_state
-                && account.settings_changed <= frontier.position)
-                .then_some(())?;
-            let mut own = self.check_in(account, &frontier, quiet_upto).ok()?;
+        // In this order, so that the frontier includes the fence.
+        let is_fenced = self.shared.published.has_passed(self.ticket);
+        let published = self.shared.published.now();
+        let (frontier, quiet_upto) = (&**published, self.heeded(quiet_upto));
+        let is_known =
+            frontier.vouches_for(token.era, token.position) && token.position <= frontier.position;
+        (is_known && (is_fenced || !self.must_answer) && !self.params.full_state).then_some(())?;
+        let outcome = user.if_settled(frontier.position, |account, all, loaded_at| {
+            let cursor = self.receipt().map_or(0, |it| it.to_device);
+            let acknowledges =
+                cursor > account.device_with(&self.access.hash)?.inbox.acknowledged();
+            let is_ahead = account.settings_changed.max(all.followed_upto) > frontier.position;
+            (!is_ahead && (is_fenced || !acknowledges)).then_some(())?;
+            let mut own = self.check_in(account, frontier, quiet_upto).ok()?;
             let since = own.since.position().filter(|since| *since >= loaded_at)?;
-            (rooms.followed_upto <= frontier.position && !frontier.may_have_lost_after(since))
-                .then_some(())?;
+            (own.filter.is_some() && self.check_pos(&own).is_ok()).then_some(())?;
             let messages = self.usual_messages(&mut own)?;
-            let outset = Outset { user, frontier: &frontier, since, own: &own, messages, rooms };
-            match &self.sliding {
+            let data = if self.wants_data() { &own.data.as_ref()?[..] } else { &[] };
+            let changes = &self.changes(&own, data, all, frontier);
+            if changes.is_empty() && messages.is_empty() && !self.must_answer {
+                return self.park_as_usual(frontier);
+            }
+            (self.shared.config.has_short_way
+                && !changes.has_account_news
+                && !frontier.may_have_lost_after(since))
+            .then_some(())?;
+            let outset = Outset { user, frontier, since, own: &own, messages, changes, is_fenced };
+            match self.sliding {
                 None => self.sync_as_usual(outset),
                 Some(sliding) => self.slide_as_usual(sliding, outset),
             }
@@ -82,7 +93,7 @@ impl<B: Backend> Poll<'_, B> {
         Some(outcome)
     }
 
-    fn usual_messages(&self, own: &mut Own) -> Option<Vec<ToDeviceMessage>> {
+    fn usual_messages(&self, own: &mut Own<'_>) -> Option<Vec<ToDeviceMessage>> {
         let Some(limit) = self.most_messages() else { return Some(Vec::new()) };
         let Owed::Here(messages) = &mut own.owed else { return None };
         messages.truncate(limit);
@@ -91,29 +102,27 @@ impl<B: Backend> Poll<'_, B> {
     }
 
     fn sync_as_usual(&self, outset: Outset) -> Option<Outcome> {
-        let Outset { user, frontier, since, own, rooms, .. } = outset;
-        let filter = &own.filter.as_ref()?.filter;
-        let terms = filter.terms()?;
-        (own.data.as_ref()?.is_empty() && own.keys_changed <= since).then_some(())?;
-        let (typing, ended) = TypingReview::new(rooms, &own.typing, since, frontier.position);
-        let mut opened = Few::new();
-        for room in rooms.among_changed(since, ended.into_iter()) {
+        let Outset { user, frontier, own, changes, is_fenced, .. } = outset;
+        let (filter, typing) = (&own.filter.as_ref()?.filter, &changes.typing);
+        let (terms, mut opened) = (filter.terms()?, Few::new());
+        for room in &changes.rooms {
             (opened.len() < MOST_ROOMS).then_some(())?;
             opened.push(outset.open(room)?);
         }
         let device = self.access.life.of(&own.device);
-        let question = &own.question(user, &device, frontier, &typing, filter, opened.len());
+        let question = &own.question(user, &device, frontier, typing, filter, opened.len());
         let mut talk = Few::new();
         for room in &opened {
             talk.extend(Some(Talk::of(question, terms, room)?).filter(Talk::has_news));
         }
         if talk.is_empty()
             && outset.messages.is_empty()
-            && own.key_counts.position <= since
+            && !changes.has_key_counts
             && !self.must_answer
         {
             return self.park_as_usual(frontier);
         }
+        self.may_answer(is_fenced).then_some(())?;
         let shown = typing.after(Talk::sent_typing(&talk), opened.iter().flat_map(Opened::notices));
         let response = Response {
             question,
@@ -124,25 +133,16 @@ impl<B: Backend> Poll<'_, B> {
             key_counts: &own.key_counts.value,
         };
         let body = response.render(Update::of(outset.messages), &talk, self.params.gzip);
-        self.unless_stalled(Outcome::Answer(body))
+        Some(Outcome::Answer(body))
     }
 
     fn slide_as_usual(&self, sliding: &Sliding, outset: Outset) -> Option<Outcome> {
         static NO_FILTER: LazyLock<Filter> = LazyLock::new(Filter::default);
         let Sliding { request, connection, .. } = sliding;
-        let Outset { user, frontier, since, own, rooms, .. } = outset;
-        let has_no_data = || own.data.as_ref().is_some_and(Vec::is_empty);
-        let is_usual = self.check_pos(own).is_ok()
-            && own.filter.is_some()
-            && connection.is_repeated_by(request)
-            && (!request.dialect.is_stable() || rooms.last_forget <= since)
-            && (!(request.wants_rooms() || request.account_data) || has_no_data())
-            && (!request.e2ee || own.keys_changed <= since);
-        let lists = is_usual.then(|| outset.lists(sliding))??;
-
-        let (typing, ended) = TypingReview::new(rooms, &own.typing, since, frontier.position);
-        let (mut opened, mut all_terms) = (Few::new(), Few::new());
-        for room in rooms.among_changed(since, [].into_iter()) {
+        let Outset { user, frontier, own, changes, is_fenced, .. } = outset;
+        let lists = connection.is_repeated_by(request).then(|| outset.lists(sliding))??;
+        let (typing, mut opened, mut all_terms) = (&changes.typing, Few::new(), Few::new());
+        for room in &changes.rooms {
             let claims = outset.claims(sliding, room);
             if claims.is_empty() {
                 outset.is_unmoved(room).then_some(())?;
@@ -153,7 +153,7 @@ impl<B: Backend> Poll<'_, B> {
             all_terms.push((claims.terms()?, claims.lists));
         }
         let device = self.access.life.of(&own.device);
-        let question = &own.question(user, &device, frontier, &typing, &NO_FILTER, opened.len());
+        let question = &own.question(user, &device, frontier, typing, &NO_FILTER, opened.len());
         let (mut talk, mut placing) = (Few::new(), Placing::default());
         for (room, (terms, lists)) in opened.iter().zip(all_terms) {
             let news = Talk::of(question, terms, room)?;
@@ -162,15 +162,17 @@ impl<B: Backend> Poll<'_, B> {
                 placing.of_talk.extend(request.dialect.is_stable().then_some(lists));
             }
         }
-        let typing_ended = sliding.untold(ended.into_iter(), Talk::sent_typing(&talk));
+        let typing_ended =
+            sliding.untold(changes.typing_ended.iter().copied(), Talk::sent_typing(&talk));
         if talk.is_empty()
             && outset.messages.is_empty()
             && typing_ended.is_empty()
-            && !(request.e2ee && own.key_counts.position > since)
+            && !changes.has_key_counts
             && !self.must_answer
         {
             return self.park_as_usual(frontier);
         }
+        self.may_answer(is_fenced).then_some(())?;
         let shown = typing.after(Talk::sent_typing(&talk), opened.iter().flat_map(Opened::notices));
         let answer = Answer {
             request,
@@ -184,21 +186,21 @@ impl<B: Backend> Poll<'_, B> {
             typing_ended,
             placing,
         };
-        self.unless_stalled(Outcome::Answer(answer.render(&lists, &talk, self.params.gzip)))
+        Some(Outcome::Answer(answer.render(&lists, &talk, self.params.gzip)))
     }
 
     fn park_as_usual(&self, frontier: &Frontier) -> Option<Outcome> {
         let quiet = Outcome::Quiet { upto: frontier.position, may_park: true };
-        (!self.shared.backend.is_stalled()).then_some(quiet)
+        (!self.shared.is_stalled.load(Relaxed)).then_some(quiet)
     }
 
     /// A poll whose time is up must not be told "nothing changed" by a worker that cannot know.
-    fn unless_stalled(&self, answer: Outcome) -> Option<Outcome> {
-        (!(self.must_answer && self.shared.backend.is_silent())).then_some(answer)
+    fn may_answer(&self, is_fenced: bool) -> bool {
+        is_fenced && !(self.must_answer && self.shared.backend.is_silent())
     }
 }
 
-impl<'a> Outset<'a> {
+impl<'a> Outset<'a, '_> {
     fn viewer(&self, room: &'a OwnRoom) -> Option<Viewer<'a>> {
         let viewer = Viewer { user: &self.user.id, memberships: &room.standing.memberships };
         viewer.has_stayed_since(self.since).then_some(viewer)

@@ -135,6 +135,10 @@ impl Account {
         self.devices.iter_mut().find(|device| Session::is_of(&device.token_hash, token_hash))
     }
 
+    pub fn device_with(&self, token_hash: &[u8; 32]) -> Option<&DeviceState> {
+        self.devices.iter().find(|device| Session::is_of(&device.token_hash, token_hash))
+    }
+
     /// The device that may act with this token.
     pub fn admit(
         &mut self,
@@ -250,14 +254,6 @@ impl DeviceState {
 
     pub fn filter_if_named(&self, name: Option<&str>) -> Option<&Arc<NamedFilter>> {
         self.filter.as_ref().filter(|known| known.name.as_deref() == name)
-    }
-
-    /// Whether a request is owed no to-device message, acknowledges none, and has a good filter.
-    pub fn has_all(&self, cursor: u64, filter: Option<&str>) -> bool {
-        let Inbox { acknowledged, stored, kept } = &self.inbox;
-        cursor.max(stored.value) <= *acknowledged
-            && kept.is_empty()
-            && self.filter_if_named(filter).is_some()
     }
 }
 

@@ -44,7 +44,7 @@ impl TypingReview {
         }
     }
 
-    pub fn of_listed<'a>(
+    fn of_listed<'a>(
         rooms: &'a Memberships,
         shown: &TypingRooms,
         upto: Position,

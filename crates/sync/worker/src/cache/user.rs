@@ -12,7 +12,7 @@ use std::sync::{
     atomic::{AtomicBool, AtomicU64, Ordering::SeqCst},
 };
 
-use halyard_answer::{Settings, ShownTyping};
+use halyard_answer::Settings;
 use halyard_model::{AccessToken, Error, Position};
 use halyard_protocol::{
     At, accounts,
@@ -29,7 +29,6 @@ use super::{
     memberships::{LoadedRoom, Memberships},
     pending::{Arrival, News, Pending},
     polls::Polls,
-    shown_typing::TypingReview,
 };
 
 pub struct User {
@@ -67,8 +66,6 @@ struct State {
     retired: Option<Halt>,
     account: Followed<Account>,
     rooms: Followed<Memberships>,
-    /// The newest record that may concern the user, of those routed since they were loaded.
-    changed: Position,
 }
 
 struct Followed<T> {
@@ -103,8 +100,9 @@ impl State {
     }
 
     fn rouse(&mut self, user: &User) {
-        let changed = self.rooms.loaded.as_mut().and_then(|rooms| rooms.value.rouse(user));
-        self.changed = self.changed.max(changed.unwrap_or_default());
+        if let Some(rooms) = &mut self.rooms.loaded {
+            rooms.value.rouse(user);
+        }
     }
 
     /// Unless they have changed since `position`, or are not known as of it.
@@ -236,15 +234,11 @@ impl User {
     }
 
     pub fn expect(&self, position: Position, about_room: bool) {
-        let mut state = self.state.lock();
-        state.changed = position.max(state.changed);
-        state.pending(about_room).expect(position);
+        self.state.lock().pending(about_room).expect(position);
     }
 
     pub fn note_change(&self, place: u32, position: Position) {
-        let mut state = self.state.lock();
-        state.changed = position.max(state.changed);
-        if let Some(rooms) = &mut state.rooms.loaded {
+        if let Some(rooms) = &mut self.state.lock().rooms.loaded {
             rooms.value.note_change(place, position);
         }
     }
@@ -341,30 +335,6 @@ impl User {
     /// The position as of which the later of the account and the rooms was loaded, once both are.
     pub fn loaded_at(&self) -> Option<Position> {
         self.state.lock().loaded_at()
-    }
-
-    /// Whether no record after `position` is known to concern the user, and `also` holds.
-    pub fn is_unchanged_since(
-        &self,
-        position: Position,
-        also: impl FnOnce(&mut Account) -> bool,
-    ) -> bool {
-        let mut state = self.state.lock();
-        state.rouse(self);
-        let followed = state.rooms.loaded.as_ref().map(|rooms| rooms.value.followed_upto);
-        let changed = state.changed.max(followed.unwrap_or_default());
-        state.retired.is_none()
-            && state.loaded_at().is_some_and(|loaded| loaded.max(changed) <= position)
-            && state.account.loaded.as_mut().is_some_and(|account| also(&mut account.value))
-    }
-
-    /// Whether a device may show typing in a room in which this worker knows of none.
-    pub fn may_typing_have_ended(&self, shown: &ShownTyping) -> bool {
-        let ShownTyping::Listed(shown) = shown else { return true };
-        let has_ended = |rooms: &At<Memberships>| {
-            !TypingReview::of_listed(&rooms.value, shown, Position(u64::MAX)).1.is_empty()
-        };
-        !shown.hints().is_empty() && self.state.lock().rooms.loaded.as_ref().is_some_and(has_ended)
     }
 
     /// Calls `read` if the account and the rooms include everything up to `upto` already, with the

@@ -16,7 +16,7 @@ pub fn start<B: Backend>(
     shared: &Arc<Shared<B>>,
     updates: impl Stream<Item = Update> + Send + 'static,
 ) {
-    let (waker, delayed_wakes) = wake::Waker::new(shared.crowds.clone(), shared.bursts.clone());
+    let (waker, delayed_wakes) = wake::Waker::new(shared.bursts.clone());
     shared.backend.run(Arc::new(records::Following { shared: shared.clone(), waker }).run(updates));
     shared.backend.run(sweep::keep_house(shared.clone()));
     shared.backend.run(standby::stand_by(shared.clone()));

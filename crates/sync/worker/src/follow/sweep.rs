@@ -14,7 +14,7 @@ use tokio::{task::consume_budget, time::sleep};
 
 use crate::{
     Backend,
-    cache::{pending::News, room::Room, user::Halt},
+    cache::{crowd, pending::News, room::Room, user::Halt},
     shared::Shared,
 };
 
@@ -54,7 +54,7 @@ async fn watch_for_stalls<B: Backend>(shared: &Shared<B>) {
         shared.is_stalled.store(is_stalled, Relaxed);
         if is_stalled {
             let users = shared.directory.read().shards.users().cloned().collect();
-            shared.crowds.wake(users, News::State);
+            crowd::wake(users, News::State);
         }
     }
 }

@@ -12,7 +12,7 @@ use std::{
 use parking_lot::Mutex;
 use tokio::{sync::Notify, time::Instant};
 
-use crate::cache::{bursts::Bursts, crowd::Crowds, pending::News, room::Room, user::User};
+use crate::cache::{bursts::Bursts, crowd, pending::News, room::Room, user::User};
 
 /// From the commit, so a signal that was held up on its way waits that much less. The response then
 /// leaves within a second.
@@ -22,7 +22,6 @@ const SIGNAL_DELAY: Duration = Duration::from_millis(950);
 pub struct Waker(Arc<Waits>);
 
 struct Waits {
-    crowds: Arc<Crowds>,
     /// A user knows when their signals are due, in nanoseconds after this.
     start: Instant,
     by_due: Mutex<BTreeMap<Instant, Vec<Weak<User>>>>,
@@ -31,9 +30,9 @@ struct Waits {
 
 impl Waker {
     /// Also returns the task that makes the delayed wake-ups.
-    pub fn new(crowds: Arc<Crowds>, bursts: Arc<Bursts>) -> (Self, impl Future<Output = ()>) {
+    pub fn new(bursts: Arc<Bursts>) -> (Self, impl Future<Output = ()>) {
         let (by_due, first_has_changed) = Default::default();
-        let waits = Arc::new(Waits { crowds, start: Instant::now(), by_due, first_has_changed });
+        let waits = Arc::new(Waits { start: Instant::now(), by_due, first_has_changed });
         (Self(waits.clone()), async move { waits.wake_when_due(&bursts).await })
     }
 
@@ -45,7 +44,7 @@ impl Waker {
         for (room, news) in rooms {
             match may_wait && news == News::Signals && !room.is_direct_chat() {
                 true => waiting.extend(room.take_wake()),
-                false => self.0.crowds.wake(room.take_wake(), news),
+                false => crowd::wake(room.take_wake(), news),
             }
         }
         self.0.delay(&waiting, due);
@@ -85,7 +84,7 @@ impl Waits {
             let (users, moment) = (self.by_due.lock().remove(&due), self.moment(due));
             let users = users.iter().flatten().filter_map(Weak::upgrade);
             let owed = users.filter(|user| user.polls.are_owed_signals_by(moment));
-            self.crowds.wake(owed.collect(), News::Signals);
+            crowd::wake(owed.collect(), News::Signals);
             tokio::task::consume_budget().await;
         }
     }

@@ -43,7 +43,7 @@ impl<'a, B: Backend> Data<'a, B> {
         user: &'a User,
         frontier: &'a Frontier,
         request: &'a Request,
-        own: &mut Own,
+        own: &mut Own<'_>,
     ) -> Result<Self> {
         let last = own.since.position();
         let mut data = Self { shared, user, frontier, request, last, written: Vec::new() };

@@ -18,14 +18,15 @@ use ruma::RoomId;
 
 use self::{data::Data, survey::Survey};
 use super::{
-    attempt::{Outcome, Own, key_news},
+    attempt::{Outcome, Own},
+    changes::Changes,
     poll::Poll,
     view::View,
 };
 use crate::{
     Backend,
     cache::{
-        shown_typing::TypingReview,
+        prefetch::prefetch,
         user::{Halt, User},
     },
 };
@@ -82,6 +83,10 @@ impl Sliding {
         Vec::from_iter(ended)
     }
 
+    pub fn prefetch(&self) {
+        prefetch::<Request>(&self.request);
+    }
+
     pub fn asks_for_more(&self) -> bool {
         !self.connection.is_repeated_by(&self.request)
     }
@@ -93,7 +98,7 @@ impl<B: Backend> Poll<'_, B> {
         sliding: &Sliding,
         user: &User,
         frontier: &Frontier,
-        mut own: Own,
+        mut own: Own<'_>,
         messages: Vec<ToDeviceMessage>,
     ) -> Result<Outcome, Halt> {
         let (shared, Sliding { request, connection, .. }) = (&**self.shared, sliding);
@@ -106,13 +111,13 @@ impl<B: Backend> Poll<'_, B> {
         if request.lists.iter().any(|list| !list.filter.spaces.is_empty()) {
             Box::pin(self.add_spaces(request, user, frontier, Arc::make_mut(&mut labels))).await?;
         }
-        let typing = user.with_rooms(upto, |rooms| {
-            let (typing, ended) =
-                TypingReview::new(rooms, &own.typing, last.unwrap_or_default(), upto);
-            let ended = Vec::from_iter(ended.into_iter().map(ToOwned::to_owned));
-            (typing, ended, rooms.followed_upto)
+        let changes = user.with_rooms(upto, |all| {
+            let Changes { typing, typing_ended, keys, has_key_counts, .. } =
+                self.changes(&own, &[], all, frontier);
+            let ended = Vec::from_iter(typing_ended.into_iter().map(ToOwned::to_owned));
+            (typing, ended, keys, has_key_counts, all.followed_upto)
         });
-        let (typing, typing_ended, followed_upto) = typing.await?;
+        let (typing, typing_ended, keys, has_key_counts, followed_upto) = changes.await?;
 
         let survey = Survey {
             shared,
@@ -185,7 +190,6 @@ impl<B: Backend> Poll<'_, B> {
         let mut device_lists = DeviceLists::default();
         if request.e2ee && since != Since::Nothing {
             let last = last.unwrap_or_default();
-            let keys = key_news(own.keys_changed, frontier, last);
             let from = keys.rooms_after(last);
             let changed = user.with_rooms(upto, |rooms| rooms.changed_since(from, [].into_iter()));
             let views = View::open_all(shared, user, frontier, changed.await?).await;
@@ -201,7 +205,7 @@ impl<B: Backend> Poll<'_, B> {
             && typing_ended.is_empty()
             && placing.relabelled.is_empty()
             && !is_recounted
-            && !(request.e2ee && Some(own.key_counts.position) > last)
+            && !has_key_counts
             && let Some(quiet) = self.keep_quiet(since, frontier, followed_upto).await?
         {
             return Ok(quiet);
@@ -246,7 +250,7 @@ impl<B: Backend> Poll<'_, B> {
         Ok(())
     }
 
-    pub fn check_pos(&self, own: &Own) -> Result<()> {
+    pub fn check_pos(&self, own: &Own<'_>) -> Result<()> {
         match &self.token {
             Ok(Some(token)) if token.is_of_synapse() => Ok(()),
             Ok(Some(token)) if self.sliding.is_some() && token.device != own.tag => {
