@@ -9,8 +9,9 @@ use std::sync::Arc;
 
 use halyard_model::{Hint, MEMBER, Membership, Position, Result, StateKey};
 use ruma::{OwnedUserId, RoomId, UserId};
+use smallvec::SmallVec;
 
-use crate::{Question, RoomSource, Several, Step, paged::steps_about};
+use crate::{Question, RoomSource, Step, paged::steps_about};
 
 /// What a token says of the typing that its device shows.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -44,7 +45,7 @@ impl Default for ShownTyping {
 
 /// The rooms in which a device may show someone typing.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct TypingRooms(Several<Hint>);
+pub struct TypingRooms(SmallVec<[Hint; 12]>);
 
 /// The rooms whose typists an answer lists, each with whether there are none.
 pub trait SentTyping<'a>: Iterator<Item = (&'a RoomId, bool)> + Clone {}
@@ -76,7 +77,7 @@ impl TypingRooms {
 
 impl FromIterator<Hint> for TypingRooms {
     fn from_iter<I: IntoIterator<Item = Hint>>(hints: I) -> Self {
-        let mut hints: Several<_> = hints.into_iter().collect();
+        let mut hints: SmallVec<_> = hints.into_iter().collect();
         hints.sort_unstable();
         hints.dedup();
         Self(hints)

@@ -3,7 +3,10 @@
 //! A short list of the most recently changed rooms answers "what changed since my token?" for a
 //! device that keeps up, however many rooms the user is in.
 
-use std::sync::{Arc, Weak};
+use std::{
+    cell::RefCell,
+    sync::{Arc, Weak},
+};
 
 use halyard_answer::{Few, Prepared, Settings};
 use halyard_model::{Hint, MEMBER, Membership, Position, Unread};
@@ -13,7 +16,10 @@ use ruma::{OwnedRoomId, OwnedUserId, RoomId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
-use super::{counting::Counted, directory::Directory, recent::Start, room::Room, user::User};
+use super::{
+    counting::Counted, directory::Directory, recent::Start, room::Room, shown_typing::Ongoing,
+    user::User,
+};
 
 const RECENT_ROOMS: usize = 32;
 
@@ -43,6 +49,7 @@ pub struct OwnRoom {
     pub followed: Option<Arc<Room>>,
     /// Nothing that concerns the user happened after this.
     pub changed: Position,
+    pub hint: Hint,
 }
 
 /// When a room's timeline or state had last changed.
@@ -104,6 +111,10 @@ pub struct Memberships {
     pub activity: Vec<Activity>,
     /// The user has forgotten no room after this.
     pub last_forget: Position,
+    /// Two of the rooms have the same hint.
+    pub has_alike: bool,
+    /// What the last review of a device's typing found.
+    pub typing: RefCell<Ongoing>,
     /// The user, while the rooms tell them of each change. Otherwise the `changed` of each is stale.
     wakeful: Option<Weak<User>>,
 }
@@ -308,9 +319,10 @@ impl Memberships {
 
     fn add(&mut self, standing: Arc<Standing>) -> u32 {
         let (hint, place) = (Hint::of(standing.room.as_str()), self.rooms.len() as u32);
+        self.has_alike |= self.alike(hint).count() > 0;
         self.by_hint
             .insert(self.by_hint.partition_point(|known| *known < (hint, place)), (hint, place));
-        self.rooms.push(OwnRoom { standing, followed: None, changed: Position(0) });
+        self.rooms.push(OwnRoom { standing, followed: None, changed: Position(0), hint });
         place
     }
 

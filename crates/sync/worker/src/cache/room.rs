@@ -207,7 +207,7 @@ impl Room {
         let state = self.state.lock();
         let typists = state.typing_at(upto).map_or(&[][..], |list| &list.value);
         TypingOutline {
-            goes_on: typists.iter().any(|one| one.if_still_typing().is_some()),
+            until: typists.iter().map(|one| one.until).max(),
             oldest_notice: typists.iter().map(|one| one.position).min(),
             changed: state.typing_changed,
         }

@@ -3,19 +3,76 @@
 use halyard_answer::{Few, SentTyping, Several, ShownTyping, TypingRooms};
 use halyard_model::{Hint, Position};
 use ruma::RoomId;
+use smallvec::SmallVec;
+use tokio::time::Instant;
 
 use super::memberships::Memberships;
 
 /// One room's typing, without the names.
 pub struct TypingOutline {
-    /// Someone's time has not run out.
-    pub goes_on: bool,
+    /// When the last typist's time runs out.
+    pub until: Option<Instant>,
     /// Of the typists whose ending the log has yet to record.
     pub oldest_notice: Option<Position>,
     /// The list has not changed after this.
     pub changed: Position,
 }
 
+/// Rooms in which someone is typing at least until a moment, unless they change after a position.
+///
+/// A device shows typing in the same rooms for many polls, and each room that is looked at is cold.
+#[derive(Default)]
+pub struct Ongoing {
+    /// Sorted.
+    hints: SmallVec<[Hint; 12]>,
+    until: Option<Instant>,
+    upto: Position,
+    /// None of their typists' notices is older.
+    oldest_notice: Option<Position>,
+}
+
+impl TypingOutline {
+    fn goes_on(&self, now: Instant) -> bool {
+        self.until > Some(now)
+    }
+}
+
+impl Ongoing {
+    /// Keeps what is still known of the `shown` rooms at `upto`.
+    fn bring_forward(
+        &mut self,
+        rooms: &Memberships,
+        shown: &TypingRooms,
+        upto: Position,
+        now: Instant,
+    ) {
+        // A token that lists no rooms has the oldest notice instead, so that must be exact.
+        let may_be_unlisted = shown.hints().len() > ShownTyping::MOST_LISTED / 2;
+        if self.until <= Some(now) || upto < self.upto || may_be_unlisted {
+            self.hints.clear();
+        }
+        if !self.hints.is_empty() {
+            let changed = rooms.among_changed(self.upto, [].into_iter()).map(|room| room.hint);
+            let changed =
+                Several::from_iter(changed.filter(|hint| self.hints.binary_search(hint).is_ok()));
+            self.hints.retain(|hint| {
+                !changed.contains(hint) && shown.hints().binary_search(hint).is_ok()
+            });
+        }
+        if self.hints.is_empty() {
+            (self.until, self.oldest_notice) = (None, None);
+        }
+        self.upto = upto;
+    }
+
+    fn add(&mut self, place: usize, hint: Hint, typing: &TypingOutline) {
+        self.hints.insert(place, hint);
+        self.until = self.until.into_iter().chain(typing.until).min();
+        self.oldest_notice = self.oldest_notice.into_iter().chain(typing.oldest_notice).min();
+    }
+}
+
+#[derive(Default)]
 pub struct TypingReview {
     /// Stands in for the list that a token lacks.
     assumed: TypingRooms,
@@ -49,19 +106,21 @@ impl TypingReview {
         shown: &TypingRooms,
         upto: Position,
     ) -> (Self, Few<&'a RoomId>) {
-        let (mut going_on, mut ended, mut oldest_notice) = (Several::new(), Few::new(), None);
+        if shown.hints().is_empty() {
+            return Default::default();
+        }
+        let (mut known, mut ended, now) = (rooms.typing.borrow_mut(), Few::new(), Instant::now());
+        known.bring_forward(rooms, shown, upto, now);
         for hint in shown.hints() {
+            let Err(place) = known.hints.binary_search(hint) else { continue };
             let alike = rooms.followed(*hint);
-            match alike.clone().map(|room| room.typing_outline(upto)).find(|typing| typing.goes_on)
-            {
-                Some(typing) => {
-                    going_on.push(*hint);
-                    oldest_notice = oldest_notice.into_iter().chain(typing.oldest_notice).min();
-                }
+            match alike.clone().map(|room| room.typing_outline(upto)).find(|it| it.goes_on(now)) {
+                Some(typing) => known.add(place, *hint, &typing),
                 None => ended.extend(alike.map(|room| &*room.id)),
             }
         }
-        let going_on = going_on.into_iter().collect();
+        let (going_on, oldest_notice) =
+            (known.hints.iter().copied().collect(), known.oldest_notice);
         let ambiguous = ambiguous(rooms, &going_on);
         (Self { assumed: TypingRooms::default(), going_on, ambiguous, oldest_notice }, ended)
     }
@@ -73,15 +132,17 @@ impl TypingReview {
         upto: Position,
         shows_unheard: bool,
     ) -> (Self, Few<&RoomId>) {
+        let now = Instant::now();
         let all =
             rooms.all_followed().map(|(hint, room)| (hint, &*room.id, room.typing_outline(upto)));
         let is_stale = |typing: &TypingOutline| shows_unheard || typing.changed > since;
         let all = Vec::from_iter(all.filter(|(.., it)| it.oldest_notice.is_some() || is_stale(it)));
         // Only a list can remember that the device was told of an ending that has no position yet.
-        let can_list = all.iter().filter(|(.., it)| it.goes_on).count() <= ShownTyping::MOST_LISTED;
+        let can_list =
+            all.iter().filter(|(.., it)| it.goes_on(now)).count() <= ShownTyping::MOST_LISTED;
         let (mut going_on, mut ended) = (Vec::new(), Few::new());
         for (hint, room, typing) in &all {
-            match !typing.goes_on && (can_list || is_stale(typing)) {
+            match !typing.goes_on(now) && (can_list || is_stale(typing)) {
                 true => ended.push(*room),
                 false => going_on.push(*hint),
             }
@@ -118,5 +179,6 @@ impl TypingReview {
 }
 
 fn ambiguous(rooms: &Memberships, shown: &TypingRooms) -> Few<Hint> {
-    shown.hints().iter().copied().filter(|hint| rooms.followed(*hint).count() > 1).collect()
+    let is_ambiguous = |hint: &Hint| rooms.has_alike && rooms.followed(*hint).count() > 1;
+    shown.hints().iter().copied().filter(is_ambiguous).collect()
 }

@@ -43,7 +43,7 @@ pub struct Typist {
     pub position: Position,
     /// They were joined at this position, or at a later one.
     pub admitted: Position,
-    until: Instant,
+    pub until: Instant,
     outgoing: bool,
     map_version: u64,
 }
@@ -81,7 +81,7 @@ impl Typists {
         Some(At { position: *position, value: value[..].into() })
     }
 
-    /// Returns whether the room's list changed.
+    /// Returns whether the room's list changed, or will end sooner.
     pub fn take_in(
         &mut self,
         record: &TypingRecord,
@@ -113,7 +113,8 @@ impl Typists {
             let had_ended = last.if_still_typing().is_none()
                 || last.map_version != log.map.version_without_deal();
             list.position = if had_ended { position } else { list.position };
-            return had_ended;
+            // Their room's followers may be counting on the later end.
+            return had_ended || until < last.until;
         }
         let has_room = list.value.len() < MOST_TYPISTS_IN_A_ROOM;
         if has_room {

@@ -160,6 +160,23 @@ async fn typing_in_many_rooms_follows_the_ignored_users_and_ends_in_a_room_that_
     }
 }
 
+#[tokio::test(start_paused = true)]
+async fn typing_that_was_found_to_go_on_ends_with_its_time_though_the_log_cannot_record_that() {
+    for (world, worker, mut ann) in Device::of_each_kind() {
+        ann.sync(&worker).await;
+        types(&world, "bob", 0..1, 20_000);
+        types(&world, "bob", 1..4, 60_000);
+        ann.expect(&worker, 0..4).await;
+        types(&world, "bob", 3..4, 5_000);
+        world.lock().refuses_appends = true;
+        ann.expect(&worker, 0..4).await;
+        for (seconds, rooms) in [(6, 0..3), (15, 1..3), (40, 0..0)] {
+            sleep(Duration::from_secs(seconds)).await;
+            ann.expect(&worker, rooms).await;
+        }
+    }
+}
+
 /// Two numbers that name rooms with the same hint.
 fn alike_rooms() -> [usize; 2] {
     let mut by_hint = HashMap::new();
