@@ -2,7 +2,7 @@
 
 use std::{collections::BTreeMap, sync::Arc};
 
-use halyard_model::{Error, Result};
+use halyard_model::{Error, Hint, Result};
 use ruma::{OwnedRoomId, RoomId};
 use serde::Deserialize;
 use serde_json::value::RawValue;
@@ -31,6 +31,8 @@ pub struct Request {
     pub lists: Vec<ListRequest>,
     /// Sorted by room.
     pub subscriptions: Vec<Subscription>,
+    /// Each subscription's hint and place, sorted, so that a search follows no pointer.
+    by_hint: Vec<(Hint, u32)>,
     /// Of the subscriptions, sorted.
     pub(super) marks: Vec<Mark>,
     pub account_data: bool,
@@ -187,10 +189,14 @@ impl Request {
         let sizes = Vec::from_iter(lists.iter().map(|list| (list.fingerprint, list.size)));
         let shape = fingerprint(&(sizes, &marks, account_data, e2ee, most_messages.is_some()));
         marks.sort_unstable();
+        let hints = subscriptions.iter().map(|it| Hint::of(it.room.as_str()));
+        let mut by_hint = Vec::from_iter(hints.zip(0..));
+        by_hint.sort_unstable();
         Ok(Self {
             dialect,
             connection: fingerprint(&conn_id) as u32,
             shape,
+            by_hint,
             marks,
             txn_id,
             lists,
@@ -213,9 +219,11 @@ impl Request {
         !self.lists.is_empty() || !self.subscriptions.is_empty()
     }
 
-    pub fn subscription(&self, room: &RoomId) -> Option<&Subscription> {
-        let place = self.subscriptions.binary_search_by(|it| (*it.room).cmp(room)).ok()?;
-        Some(&self.subscriptions[place])
+    /// `hint` is the room's.
+    pub fn subscription(&self, room: &RoomId, hint: Hint) -> Option<&Subscription> {
+        let from = &self.by_hint[self.by_hint.partition_point(|it| it.0 < hint)..];
+        let alike = from.iter().take_while(|it| it.0 == hint);
+        alike.map(|it| &self.subscriptions[it.1 as usize]).find(|it| it.room == room)
     }
 }
 

@@ -243,7 +243,7 @@ impl<'a> Outset<'a, '_> {
                 claims.add_list(Claim { wants: &list.wants, base });
             }
         }
-        if let Some(subscription) = request.subscription(id) {
+        if let Some(subscription) = request.subscription(id, room.hint) {
             claims.add_subscription(Claim { wants: &subscription.wants, base });
         }
         claims

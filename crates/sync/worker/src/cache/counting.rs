@@ -12,7 +12,7 @@ use ruma::UserId;
 const MOST_COMMITS: usize = 128;
 
 /// One member's counts at a position.
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub struct Counted {
     pub position: Position,
     pub unread: Unread,
@@ -56,14 +56,18 @@ impl Countable {
         counted.position >= self.from
     }
 
-    /// [`Self::advance`], with no new allocation.
-    pub fn advance_boxed(
+    /// [`Self::advance`], with no copy unless an answer still reads them.
+    pub fn advance_shared(
         &self,
-        mut counted: Box<Counted>,
+        mut counted: Arc<Counted>,
         user: &UserId,
         upto: Position,
-    ) -> Option<Box<Counted>> {
-        *counted = self.advance(*counted, user, upto)?;
+    ) -> Option<Arc<Counted>> {
+        self.continues(&counted).then_some(())?;
+        if self.commits.back().is_some_and(|last| last.position > counted.position) {
+            let own = Arc::make_mut(&mut counted);
+            *own = self.advance(std::mem::take(own), user, upto)?;
+        }
         Some(counted)
     }
 

@@ -63,8 +63,8 @@ struct State {
 
 struct Follower {
     name: Arc<str>,
-    /// `None` if a change may have been missed. Boxed, since up to half of a table's places are empty.
-    counted: Option<Box<Counted>>,
+    /// `None` if a change may have been missed. Apart, since up to half of a table's places are empty.
+    counted: Option<Arc<Counted>>,
     /// The position of the last answer that read the room.
     answered: Position,
 }
@@ -82,7 +82,7 @@ pub struct Glance {
 pub struct Talked {
     pub recent: Arc<Recent>,
     pub typing: Typing,
-    pub counted: Counted,
+    pub counted: Arc<Counted>,
 }
 
 impl Room {
@@ -114,7 +114,7 @@ impl Room {
 
     /// The room brings `counted` forward, or drops it if a commit since is not there.
     pub fn add_follower(&self, user: &User, counted: Option<Counted>) {
-        let (name, counted) = (user.name.clone(), counted.map(Box::new));
+        let (name, counted) = (user.name.clone(), counted.map(Arc::new));
         let follower = Follower { name, counted, answered: Position(0) };
         self.state.lock().followers.insert(user.serial, follower);
     }
@@ -249,7 +249,7 @@ impl Room {
         if let Some(follower) = self.state.lock().followers.get_mut(&user.serial)
             && follower.counted.as_ref().is_none_or(|known| known.position <= counted.position)
         {
-            follower.counted = Some(Box::new(counted));
+            follower.counted = Some(Arc::new(counted));
         }
     }
 
@@ -303,7 +303,7 @@ impl Room {
         (state.is_unmoved(after, upto) && state.recent.from <= after && state.absent.is_empty())
             .then_some(())?;
         let (recent, typing) = (state.recent.clone(), state.typing_at(upto).cloned());
-        Some(Talked { recent, typing, counted: state.counts(user, upto)? })
+        Some(Talked { recent, typing, counted: state.newest_counts(user, upto)? })
     }
 
     /// Whether it is known that neither the state nor anyone's keys changed in the range.
@@ -402,10 +402,17 @@ impl State {
             if let Some(behind) = follower.counted.take_if(|counted| counted.position < position) {
                 let user =
                     <&UserId>::try_from(&*follower.name).expect("a follower is named by its id");
-                follower.counted = self.countable.advance_boxed(behind, user, position);
+                follower.counted = self.countable.advance_shared(behind, user, position);
             }
         }
         self.countable.drop_upto(position);
+    }
+
+    /// For an answer at the newest position, which no other is about to fall behind.
+    fn newest_counts(&mut self, user: &User, upto: Position) -> Option<Arc<Counted>> {
+        let kept = &mut self.followers.get_mut(&user.serial)?.counted;
+        *kept = self.countable.advance_shared(kept.take()?, &user.id, upto);
+        kept.clone().filter(|counted| counted.position <= upto)
     }
 
     fn counts(&mut self, user: &User, upto: Position) -> Option<Counted> {
@@ -413,7 +420,7 @@ impl State {
         // What is kept lags one answer behind, since another device may be a step slower.
         let kept_upto = std::mem::replace(&mut follower.answered, upto).min(upto);
         follower.counted =
-            self.countable.advance_boxed(follower.counted.take()?, &user.id, kept_upto);
+            self.countable.advance_shared(follower.counted.take()?, &user.id, kept_upto);
         let kept = follower.counted.as_deref().filter(|counted| counted.position <= upto)?.clone();
         self.countable.advance(kept, &user.id, upto)
     }

@@ -498,7 +498,7 @@ impl<'a, B: Backend> Survey<'a, B> {
 
     fn add_subscriptions(&self, rooms: &[OwnRoom], claims: &mut [Claims<'a>]) {
         for (own, claims) in rooms.iter().zip(claims) {
-            if let Some(subscription) = self.request.subscription(&own.standing.room) {
+            if let Some(subscription) = self.request.subscription(&own.standing.room, own.hint) {
                 let base = self.since.position().filter(|_| self.connection.has(subscription));
                 claims.add_subscription(Claim { wants: &subscription.wants, base });
             }
