@@ -169,15 +169,15 @@ end
 
 -- A worker that has been down may have restarted since the deal was read, so it comes after the other
 -- holders. A shard with fewer than two that are up gets others, which share such shards evenly.
-local function entry_of(shard, standing)
+local function entry_of(shard, standing, others)
     local listed, order = holders[shard] or {}, {}
     for _, wanted in ipairs({ "trusted", "back" }) do
         for _, name in ipairs(listed) do
             order[#order + 1] = standing[name] == wanted and name or nil
         end
     end
-    for nth = 0, #up > 0 and 1 or -1 do
-        local name = up[(shard + nth) % #up + 1]
+    for nth = 0, math.min(#others, 2) - 1 do
+        local name = others[(shard + nth) % #others + 1]
         order[#order + 1] = name ~= order[1] and name or nil
     end
     local first = recovers_since and listed[1] or order[1]
@@ -197,7 +197,7 @@ local function write_table()
     end
     written_deal, written_for = deal, table.concat(summary)
     for shard = 0, SHARDS - 1 do
-        local entry = entry_of(shard, standing)
+        local entry = entry_of(shard, standing, up)
         if entry and entry ~= entries[shard] then
             core.set_map(TABLE, tostring(shard), entry)
             entries[shard] = entry

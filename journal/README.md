@@ -9,6 +9,7 @@ became of each decision.
 | Entry | Decision | Today |
 |---|---|---|
 | [Warm shards, one queue and one reading of health](warm-shards-one-queue-one-reading.md) | One design for takeovers, half the CPU, uneven machines and 1,000 nodes | Planned |
+| [The deal in the map](the-deal-in-the-map.md) | Each shard has an owner and a standby in the replicated map, and balancers follow that | Stands |
 | [One thin log](one-thin-log.md) | One log orders thin records, and partitions hold the bodies | Stands |
 | [Pushing bodies through one exchange](pushing-bodies-through-one-exchange.md) | Appends, fences, the feed and bodies share one line towards the log | Stands |
 | [Asks climb in a wave](asks-climb-in-a-wave.md) | Behind relays, one packet each way for each round of the log | **Replaced** by [one schedule](one-schedule.md) |
@@ -27,13 +28,13 @@ became of each decision.
 | [Finding the node that answers](finding-the-node-that-answers.md) | One routine retries and hedges every call | **In part.** Appends, fences and the feed now go by [the exchange] |
 | [Going round a broken link](going-round-a-broken-link.md) | Any node passes on a call | Stands |
 | [Placing replicas](placing-replicas.md) | How replicas are rebuilt and evened out | **In part.** [Zones](zones.md) changed the plan and the wait |
-| [Dealing shards by load](dealing-shards-by-load.md) | A map of shards follows how busy workers are | **In part.** The map stands, and [dealing by delay](dealing-shards-by-delay.md) replaced the rule |
-| [Dealing shards by delay](dealing-shards-by-delay.md) | Shards leave a worker that stays late, on a budget | Stands, with [time busy](dealing-by-delay-and-time-busy.md) |
+| [Dealing shards by load](dealing-shards-by-load.md) | A map of shards follows how busy workers are | **Replaced** by [the deal in the map](the-deal-in-the-map.md) |
+| [Dealing shards by delay](dealing-shards-by-delay.md) | Shards leave a worker that stays late, on a budget | **Replaced** by [the deal in the map](the-deal-in-the-map.md) |
 | [One layout for local clusters](one-layout-for-local-clusters.md) | `serve`, `cluster up` and real clusters share one configuration | Stands |
 | [Watching without shared clocks](watching-without-shared-clocks.md) | Each latency is timed on one node | Stands |
 
 [the exchange]: pushing-bodies-through-one-exchange.md
-| [Dealing by delay, and by time busy](dealing-by-delay-and-time-busy.md) | A worker that is well again gets its shards back | Stands |
+| [Dealing by delay, and by time busy](dealing-by-delay-and-time-busy.md) | A worker that is well again gets its shards back | **Replaced** by [the deal in the map](the-deal-in-the-map.md) |
 | [Zones](zones.md) | Groups are spread over zones, in trios, by bytes and load | Stands |
 | [Two releases in one cluster](two-releases-in-one-cluster.md) | Greetings carry the cluster's format, and the founding secret stays as a name | Stands |
 | [One schedule](one-schedule.md) | One beat for entries, syncs and asks, a standing fence, and parcels only where wanted | Stands |

@@ -1,0 +1,72 @@
+# The deal in the map
+
+This is the first part of [warm shards](warm-shards-one-queue-one-reading.md#1-the-deal): who holds each shard, how that changes, and how balancers follow it.
+
+## The problem
+
+On 0.5.0 a dead worker's device could be loaded three times: by the worker that the balancer's hash chose, by the one that the dealer chose 15 s later, and by its own worker,
+which got it back by the clock whether or not it coped. The map of shards lived in the memory of the log's leader, so a failover stopped dealing for a minute. A standby is of use only
+if the dealer, the balancer and the workers agree on who it is.
+
+## What was built
+
+| Part | Is |
+|---|---|
+| The deal | For each worker, four sets of shards: owned, spare, cold and going. It is in the map from format 7 |
+| A worker's report | Which shards are warm, and whether it is stopping. It is sent only while the map says otherwise |
+| The dealer | A pure function from the last deal and each worker's state to the next. What cannot wait is done every 250 ms, and planned moves every second |
+| `GET /shards` | The same lines as before, in which a later one outranks an earlier one. So the old script finds the owners in the new text, and the new script reads the old |
+
+### Where the plan was changed
+
+| The plan said | What was done, and why |
+|---|---|
+| A holder is a process, and a restarted worker holds nothing | A holder is a name, with a bit for *cold*. A restarted worker's first heartbeat says that it serves no clients, which makes all its places cold, and it waits for that before it listens. So a restart changes no other worker's places, and a rolling restart leaves the deal as it was |
+| Three changes: add, swap and drop | So it is, with a mark for the holder that a drop is meant for. Without it, a worker that is about to lose a place still counts as holding it, and is relieved again |
+| The hash serves a shard with no warm holder | A cold holder is used first, since it is about to load those users anyway |
+| The dealer paces refills | It paces those that it adds, at half of a share at a time. A restarted worker paces itself |
+| A zone that stays away is replaced where there is room | Only after a minute, so that those who took its devices are not also filling |
+
+### Bytes
+
+A set travels as runs, and a change of the map carries only the holdings that differ. Neighbouring shards go together where there are few workers. With 500 workers in three zones:
+
+| Change | Bytes that each node receives |
+|---|---|
+| A worker dies | 434 |
+| A zone dies, which changes every worker's holding | 25,335 |
+| Nothing happens | None, and no worker reports |
+
+A change of the deal alone also spares each node the search for its relays, and makes no typist look new. Before, every version of the map did both.
+
+### Steering HAProxy's retry
+
+When a worker is killed, HAProxy sends its parked polls again at once, before any check has failed. `use-server` is not evaluated again for a retry, which goes by the backend's hash. With more than
+two workers most polls would so have gone to a cold worker, whatever the table said.
+
+| Option | Why not, or why |
+|---|---|
+| A second tier of proxies for the retry | Twice the connections |
+| No retry, so that the client asks again | Real clients pause first |
+| Find a key that the consistent hash takes to the standby | It needs HAProxy's own hash of a server's number, which is not documented |
+| **A hash over the array of servers that are up** | The script computes, for each worker, a short key that `sdbm` takes to its place. The key is looked up at the moment of the retry. It needs equal weights |
+
+A test kills two of ten stand-in workers, and finds each shard at its own standby from the first request, with HAProxy 2.6 and 3.2.
+
+### A wrong guess: the first worker back
+
+The first dealer gave a shard with no live holder to any ready worker at once. After all workers had died and the log had not, the first one back then got all 4,096 shards, cold. HAProxy's test of that case failed.
+Workers that die together are also declared dead a tick apart, and the first one's shards were swapped to the second. So a worker now takes nothing once it has been silent for 1.5 s, and when most are missing
+the dealer waits for them as the balancer does. The price is that such a shard can have a dead owner for 15 s, or for a minute after a restart of everything.
+
+The first spreading of standbys counted the shards that two workers share in both directions. One of twelve workers then stood by for 274 shards in place of 341, and the first deal was rebalanced at once. It now counts by owner.
+
+## What the deal meets
+
+| It meets | |
+|---|---|
+| Forks, readers, removal, credentials, rehearsals, moves | Nothing. It names workers and shards, and no answer depends on it |
+| Retries | A report replaces the last. A late one is corrected, since its worker sees that the map is wrong |
+| Failures | A new leader goes on from the map. After a restore onto other machines, a deal that names none of the workers is made afresh. A sealed or full log cannot change it, so a worker that starts or stops waits 1.5 s at most |
+| Size | At most three places for each shard |
+| Upgrades | There is none before the finalize, and the ranges are even. The log and the relays answer the two calls of 0.5.0's workers from that |
