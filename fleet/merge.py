@@ -78,6 +78,7 @@ class Record:
             "most_files": max(sample.get("files", 0) for sample in samples),
             "received_mb_s": rate("received") / 1e6,
             "sent_mb_s": rate("sent") / 1e6,
+            "packets_per_s": rate("packets"),
         }
 
     def starved_s(self, from_s: float, to_s: float) -> float:
@@ -156,13 +157,15 @@ def merge_slices(halyard: Path, into: Path, results: list[Path]) -> tuple[str, d
 def phase_of(records: list[Record], name: str, from_s: float, to_s: float) -> dict[str, Any]:
     roles: dict[str, Figures] = defaultdict(lambda: defaultdict(float))
     metrics: dict[str, Figures] = defaultdict(lambda: defaultdict(float))
-    machines = {}
+    machines, packets_by_network = {}, {}
     # Of each machine, the life that saw most of the phase.
     by_length = sorted(records, key=lambda record: len(record.during(from_s, to_s)))
     records = [*{record.summary["name"]: record for record in by_length}.values()]
     for record in sorted(records, key=lambda record: record.summary["role"]):
         role, usage = record.summary["role"], record.usage(from_s, to_s)
         machines[record.summary["name"]] = usage
+        if usage:
+            packets_by_network[record.summary["network"]] = usage.pop("packets_per_s")
         for key, value in (usage or {}).items():
             is_most = key in ("busiest_percent", "largest_mib", "most_files")
             roles[role][key] = max(roles[role][key], value) if is_most else roles[role][key] + value
@@ -174,6 +177,7 @@ def phase_of(records: list[Record], name: str, from_s: float, to_s: float) -> di
         busiest[each["role"]].append(each["name"])
     busiest = {role: busiest[role][:BUSIEST_NAMED] for role in roles}
     figures = {"roles": roles, "machines": machines, "busiest": busiest, "metrics": metrics}
+    figures["packets_per_s"] = sum(packets_by_network.values())
     slices = [record for record in records if record.summary["role"] == SIMULATOR]
     starved = [(round(it.starved_s(from_s, to_s)), it.summary["name"]) for it in slices]
     starved_s = {each: seconds for seconds, each in sorted(starved, reverse=True) if seconds > 1}

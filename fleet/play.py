@@ -28,7 +28,7 @@ from layout import SERVER_NAME, SIMULATOR, FleetError, Layout, Machine, Port
 from meeting import STRAGGLING_SHARE, Meeting, Progress, Stage, say
 from node import Node
 from prepare import any_config
-from sampler import Sampler
+from sampler import Sampler, network_id
 from zones import TRIALS, Cutter
 
 START_WAIT_S = 180
@@ -214,6 +214,7 @@ class Part:
             "role": self.machine.role,
             "life": self.meeting.own.life,
             "cores": os.cpu_count(),
+            "network": network_id(),
             "machines": len(self.layout.machines),
             "start": self.meeting.start,
             "phases": [[it["name"], it["at_s"], end] for it, end in zip(starts, ends, strict=True)],

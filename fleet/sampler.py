@@ -16,7 +16,7 @@ SAMPLES_PER_SCRAPE = 5
 
 
 def machine_figures() -> dict[str, float]:
-    """Seconds of CPU, and bytes, since the machine started."""
+    """Seconds of CPU, bytes and packets since the machine started."""
     ticks = [int(field) for field in Path("/proc/stat").read_text().split()[1:9]]
     idle, stolen = ticks[3] + ticks[4], ticks[7]
     links = [line.split(":")[1].split() for line in read_lines("/proc/net/dev")[2:]]
@@ -28,8 +28,15 @@ def machine_figures() -> dict[str, float]:
         # A tunnel's bytes cross two links, so the links are not added up.
         "received": max(int(link[0]) for link in links),
         "sent": max(int(link[8]) for link in links),
+        "packets": max(int(link[9]) for link in links),
         "used_mib": (memory["MemTotal"] - memory["MemAvailable"]) >> 10,
     }
+
+
+def network_id() -> str:
+    """The same for processes that share their links, and so each count all of the packets."""
+    boot = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    return f"{boot} {os.readlink('/proc/self/ns/net')}"
 
 
 def count_open_files(pid: int | None) -> int:

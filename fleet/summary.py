@@ -7,6 +7,7 @@ from layout import SIMULATOR
 Table = dict[str, Any]
 
 COMMITS = "halyard_partition_commits_total"
+BETWEEN_NODES = "halyard_wire_sent_packets_total"
 STARVED_NAMED = 4
 OUTWARD = [
     ("message pushed", "pushes_per_s", "pushes"),
@@ -51,6 +52,7 @@ def line(phase: Table, headline: Table, usage: Table) -> str:
             for what, (roles, per_s) in costs.items()
             if per_s
         ),
+        packets(phase["deliveries_per_s"], usage),
         *(
             f"{phase[rate]:.0f} {what}/s, p99 {row['p99_ms']:.0f} ms"
             for row in phase["latencies"]
@@ -67,6 +69,16 @@ def line(phase: Table, headline: Table, usage: Table) -> str:
             f"worst p99 {punctual_ms:.0f} ms without {headline['late_slices']} late slices"
         )
     return f"{phase['name']}: {'; '.join(filter(None, parts))}"
+
+
+def packets(deliveries_per_s: float, usage: Table) -> str:
+    if not deliveries_per_s:
+        return ""
+    text = f"{usage['packets_per_s'] / deliveries_per_s:.2f} packets/delivery"
+    if usage["seconds"] > 10:
+        writes = sum(of_role.get(BETWEEN_NODES, 0) for of_role in usage["metrics"].values())
+        text += f", {writes / deliveries_per_s:.2f} between nodes"
+    return text
 
 
 def starvation(usage: Table) -> str:
