@@ -120,6 +120,11 @@ impl Cluster {
         self.network().schedule().note_writer(device, crate::exchange::now());
     }
 
+    /// A quiet cluster has none, and sends everything at once.
+    pub fn has_beats(&self) -> bool {
+        self.network().schedule().beats(crate::exchange::now()).is_some()
+    }
+
     pub fn map(&self) -> Arc<ClusterMap> {
         self.0.links.map.borrow().clone()
     }

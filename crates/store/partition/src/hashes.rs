@@ -18,6 +18,11 @@ pub(crate) fn digest(changes: &[Change], outline: &[u8]) -> u64 {
     parts.fold(0, |digest, part| xxh3_64_with_seed(part, digest))
 }
 
+/// Of two commands that share a commit.
+pub(crate) fn both(first: u64, second: u64) -> u64 {
+    xxh3_64_with_seed(&second.to_be_bytes(), first)
+}
+
 /// `None` if the rows lack that commit, or it is so old that its summary has expired.
 pub(crate) fn of(rows: &Rows, commit: CommitNo) -> Option<CommitHash> {
     match commit {

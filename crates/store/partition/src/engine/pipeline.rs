@@ -4,21 +4,27 @@
 //! without waiting for replication. Commits gather into one Raft entry until it is taken. A large
 //! commit is sent ahead one piece to an entry, between other owners' commits, and gets its number
 //! only after its last piece.
+//!
+//! A commit costs every copy a summary, and the log and every worker a record. So commands that tell
+//! nobody anything, such as acknowledgements, *share* one if they are decided in a row.
 
-use std::{collections::VecDeque, mem::take, sync::Arc};
+use std::{collections::VecDeque, mem::take, ops::Range, sync::Arc};
 
 use halyard_model::{
-    Added, CommitHash, CommitNo, CommitRecord, Format, PartitionId, Position, Result,
+    Added, Commit, CommitHash, CommitNo, CommitRecord, Format, PartitionId, Position, Result,
 };
 
 use super::{bodies::Body, turns::Caller, unapplied::Unapplied};
 use crate::{
     hashes,
-    ledger::{Entry, Head, Reply, Sealed, Summary},
-    rows::{Change, Overlay},
+    ledger::{Entry, Head, Notice, Reply, Sealed, Summary},
+    rows::{Change, Overlay, Packed},
     staging::{self, PIECE_BYTES, Piece, Staged},
     txn::Draft,
 };
+
+/// Each command's turn looks through the sharers.
+const SHARERS_MAX: usize = 64;
 
 /// What is owed once a commit, and so every earlier one, has a position.
 pub struct Owed {
@@ -89,6 +95,23 @@ impl Prepared {
     pub fn is_large(&self) -> bool {
         self.adopts.is_some()
     }
+
+    /// Nothing of it is in the log, and no key or kept reply needs a number of its own.
+    fn may_share(&self) -> bool {
+        let Notice { room, users, outgoing } = &self.summary.notice;
+        matches!(self.body.commit, Commit::Silent)
+            && (room.is_none() && users.is_empty() && !outgoing)
+            && self.summary.request.is_none()
+            && self.changes.iter().all(|change| change.blank.is_none())
+    }
+}
+
+/// The next commit, while further commands may join it.
+struct Shared {
+    prepared: Prepared,
+    /// Of different owners, each with its place among the changes.
+    sharers: Vec<(Owed, Range<usize>)>,
+    bytes: usize,
 }
 
 pub struct Pipeline {
@@ -101,6 +124,7 @@ pub struct Pipeline {
     entry_bytes: usize,
     consequences: Consequences,
     staging: VecDeque<(Prepared, Owed)>,
+    shared: Option<Shared>,
     /// For the partition's first commit to carry.
     pub founding_rows: Vec<Change>,
     /// The partition's as this leadership began, or the cluster's if it had no commit.
@@ -123,6 +147,7 @@ impl Pipeline {
             entry_bytes: 0,
             consequences: Consequences::default(),
             staging: VecDeque::new(),
+            shared: None,
             founding_rows: Vec::new(),
             format: Format::OLDEST_WRITTEN,
         }
@@ -130,15 +155,18 @@ impl Pipeline {
 
     /// The rows that `owner` has written and the replica may not have applied.
     pub fn overlay(&mut self, owner: &str) -> Overlay {
+        if self.shared.iter().flat_map(|it| &it.sharers).any(|(owed, _)| *owed.owner == *owner) {
+            self.seal_shared();
+        }
         self.unapplied.overlay(owner)
     }
 
     pub fn is_empty(&self) -> bool {
-        self.consequences.owed.is_empty() && self.staging.is_empty()
+        self.consequences.owed.is_empty() && self.staging.is_empty() && self.shared.is_none()
     }
 
     pub fn is_full(&self) -> bool {
-        self.entry_bytes >= PIECE_BYTES
+        self.entry_bytes + self.shared.as_ref().map_or(0, |shared| shared.bytes) >= PIECE_BYTES
     }
 
     /// Whether waiting could not make the next entry any cheaper.
@@ -158,22 +186,57 @@ impl Pipeline {
 
     /// Makes `owed` wait for the next entry, and for every commit sealed so far.
     pub fn owe(&mut self, owed: Owed) {
+        self.seal_shared();
         self.consequences.owed.push((self.head.commit, owed));
     }
 
     pub fn commit(&mut self, prepared: Prepared, owed: Owed) {
         if prepared.is_large() {
             self.staging.push_back((prepared, owed));
+        } else if prepared.may_share() {
+            self.share(prepared, owed);
         } else {
             self.seal(prepared, owed);
         }
     }
 
-    pub fn seal(
+    fn share(&mut self, mut prepared: Prepared, owed: Owed) {
+        let (changes, digest) = (take(&mut prepared.changes), take(&mut prepared.digest));
+        prepared.rows = 0;
+        let shared = self.shared.get_or_insert(Shared { prepared, sharers: Vec::new(), bytes: 0 });
+        let first = shared.prepared.changes.len();
+        shared.sharers.push((owed, first..first + changes.len()));
+        shared.bytes += changes.iter().map(Change::size).sum::<usize>();
+        shared.prepared.digest = hashes::both(shared.prepared.digest, digest);
+        shared.prepared.carry(changes);
+        if shared.sharers.len() == SHARERS_MAX {
+            self.seal_shared();
+        }
+    }
+
+    /// Whatever follows calls this first, so commits stay in the order of their decisions.
+    fn seal_shared(&mut self) {
+        let Some(Shared { prepared, sharers, .. }) = self.shared.take() else { return };
+        let commit = self.head.commit.next();
+        for (owed, own) in sharers {
+            self.unapplied.push(&owed.owner, commit, Packed::new(&prepared.changes[own], commit));
+            self.consequences.owed.push((commit, owed));
+        }
+        self.add_to_entry(prepared);
+    }
+
+    pub fn seal(&mut self, prepared: Prepared, owed: Owed) {
+        self.seal_shared();
+        let rows = self.add_to_entry(prepared);
+        self.unapplied.push(&owed.owner, self.head.commit, rows);
+        self.owe(owed);
+    }
+
+    /// Gives it the next number, and returns its rows.
+    fn add_to_entry(
         &mut self,
         Prepared { mut summary, digest, body, mut changes, rows, adopts, .. }: Prepared,
-        owed: Owed,
-    ) {
+    ) -> Packed {
         let commit = self.head.commit.next();
         self.head.commit = commit;
         if commit == CommitNo(1) {
@@ -185,14 +248,15 @@ impl Pipeline {
         summary.hash = Added::new(self.hash);
         let sealed = Sealed::new(commit, &summary, changes, adopts);
         self.entry_bytes += sealed.rows.size();
-        self.unapplied.push(&owed.owner, commit, sealed.rows.clone());
+        let packed = sealed.rows.clone();
         self.entry.commits.push(sealed);
         self.consequences.rows += rows;
         self.consequences.commits.push((summary.record(self.partition, commit), body));
-        self.owe(owed);
+        packed
     }
 
     pub fn take_entry(&mut self) -> (Entry, Consequences) {
+        self.seal_shared();
         if let Some((mut prepared, owed)) = self.staging.pop_front() {
             self.entry.piece = prepared.unsent.pop_front();
             if let Some((piece, staged)) = self.entry.piece.as_ref().zip(prepared.adopts) {
@@ -240,6 +304,33 @@ mod tests {
 
     fn read(applied: &Overlay, pending: &Overlay) -> Option<u8> {
         ROW.get(&Rows::new(Arc::new(applied.clone()), pending.clone(), THIS_COMMIT), 0_u8)
+    }
+
+    #[test]
+    fn silent_commands_in_a_row_share_a_commit_and_each_owner_reads_only_its_own_rows() {
+        const NUMBERED: Table<(CommitNo,), u8> = Table::new(TableNo::Test5);
+        let mut pipeline = Pipeline::new(PartitionId(0), Head::default(), CommitHash::NONE, vec![]);
+        let plain = |key: u8| (ROW.change(key, Some(&key)), None);
+        let numbered = (NUMBERED.change((THIS_COMMIT,), Some(&0)), None);
+        let with_reply = (plain(6).0, Some(7));
+        let commands = [plain(0), plain(1), plain(2), plain(3), numbered, plain(5), with_reply];
+        for (owner, (change, request)) in "abacdef".split_inclusive(|_| true).zip(commands) {
+            // As the leader does before it decides.
+            let own = Rows::new(Arc::new(Overlay::new()), pipeline.overlay(owner), THIS_COMMIT);
+            let has_written = change.key == plain(2).0.key;
+            assert_eq!([0_u8, 1].map(|key| ROW.contains(&own, key)), [has_written, false]);
+            let prepared = Prepared::whole(Draft::silent(vec![change]), request);
+            pipeline.commit(prepared, Owed { owner: owner.into(), ..nothing_owed() });
+        }
+        let (entry, consequences) = pipeline.take_entry();
+        let awaited = consequences.owed.iter().map(|(commit, _)| commit.0);
+        assert_eq!(Vec::from_iter(awaited), [1, 1, 2, 2, 3, 4, 5]);
+        let mut applied = Overlay::new();
+        assert!(Head::default().apply(entry, &mut applied));
+        let rows = Rows::new(Arc::new(applied), Overlay::new(), THIS_COMMIT);
+        assert_eq!(Vec::from_iter(ROW.scan(&rows, ()).map(|row| row.commit.0)), [1, 1, 2, 2, 4, 5]);
+        pipeline.applied(&consequences);
+        assert!(pipeline.overlay("a").is_empty() && pipeline.is_empty());
     }
 
     #[test]

@@ -38,6 +38,23 @@ async fn to_device_messages_come_once_and_in_order_across_workers_and_lost_respo
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_busy_clusters_acknowledgements_leave_together_and_count_on_their_worker_at_once() {
+    let (world, worker, mut ann) = ann_and_bob().await;
+    let mut without_token = ann.clone();
+    without_token.params.since = None;
+    world.lock().has_beats = true;
+    for number in [1, 2] {
+        send_to_device(&world, "ann", number);
+        ann.sync(&worker).await;
+        ann.sync(&worker).await;
+        assert!(pluck(&without_token.clone().sync(&worker).await["to_device"], "/type").is_empty());
+        assert!(world.lock().history.acknowledged.is_empty());
+        tokio::time::sleep(Duration::from_millis(1100)).await;
+    }
+    assert_eq!(world.lock().history.acknowledged.values().collect::<Vec<_>>(), [&2]);
+}
+
+#[tokio::test(start_paused = true)]
 async fn an_acknowledgement_outlasts_an_outage_of_an_hour_although_its_device_has_gone() {
     let (world, worker, mut ann) = ann_and_bob().await;
     world.lock().refuses_acknowledgements = true;
