@@ -108,9 +108,6 @@ impl Batch {
     }
 
     pub(crate) fn into_writes(self) -> impl Iterator<Item = (Slice, Option<Slice>)> {
-        // In order, each insertion finds much of its path already in the processor's cache.
-        let mut writes = Vec::from_iter(self.writes);
-        writes.sort_unstable_by(|(one, _), (other, _)| one.cmp(other));
-        writes.into_iter()
+        self.writes.into_iter()
     }
 }
