@@ -35,6 +35,8 @@ struct DailySweep {
 /// reads as of the position of the last one that cannot.
 const UNDOABLE_COMMITS: u64 = 1024;
 const SWEPT_A_COMMIT: usize = 1024;
+/// A sweep takes a scan, however little it finds.
+const COMMITS_A_SWEEP: u64 = 128;
 
 /// The newest commit whose copies may be gone, but for the daily sweep.
 pub(crate) fn settled(rows: &Rows) -> CommitNo {
@@ -113,6 +115,8 @@ pub(crate) fn range(rows: &Rows, start: &[u8], end: &[u8]) -> BTreeMap<Bytes, Op
 pub(crate) struct Sweeper {
     /// The last key deleted. Starting after it spares each scan the engine's tombstones.
     last: (CommitNo, Bytes),
+    /// The next sweep waits until this commit is settled.
+    due: CommitNo,
     /// Where the daily sweep will end, while one is under way.
     daily_upto: Option<CommitNo>,
     /// When a due sweep last found no copy at all.
@@ -128,7 +132,15 @@ impl Sweeper {
 
     /// Deletions for some commit to carry.
     pub fn sweep(&mut self, rows: &Rows) -> Vec<Change> {
-        self.sweep_upto(rows, settled(rows))
+        let settled = settled(rows);
+        if settled < self.due {
+            return Vec::new();
+        }
+        let deletions = self.sweep_upto(rows, settled);
+        if deletions.len() < SWEPT_A_COMMIT {
+            self.due = CommitNo(settled.0 + COMMITS_A_SWEEP);
+        }
+        deletions
     }
 
     /// The rows of a commit of its own, if one is due. Between two calls, readers must have had time

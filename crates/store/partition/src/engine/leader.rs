@@ -13,6 +13,7 @@ use futures::{
 use halyard_budget::contain;
 use halyard_model::{CommitNo, Error, Format, Parcel, ParcelId, Result};
 use halyard_replica::{Leadership, ProposeError, erasure_wait};
+use halyard_schedule::Beats;
 use itertools::Itertools;
 use tokio::{
     sync::{mpsc, oneshot},
@@ -22,6 +23,7 @@ use tokio::{
 
 use super::{
     Store,
+    bursts::Bursts,
     hosting::Hosted,
     jobs::Jobs,
     machine,
@@ -37,7 +39,7 @@ use crate::{
     ledger::{COMMITS, HEAD, JOBS, REPLIES, Reply},
     memo::{Memo, Memos},
     migration::PARTITION_ITSELF,
-    rows::Change,
+    rows::{Applied, Change},
     staging::DEFERRED,
     txn::{Draft, Pace, Verdict},
     undo::{self, Sweeper},
@@ -112,6 +114,7 @@ pub(super) struct Leader<'a> {
     /// Each gives `None` if its entry was lost or refused.
     replicating: FuturesOrdered<BoxFuture<'static, Option<Consequences>>>,
     next_entry: NextEntry,
+    bursts: Bursts,
     outbox: Outbox,
     awaiting_position: VecDeque<(CommitNo, Owed)>,
     jobs: Jobs,
@@ -160,6 +163,7 @@ impl<'a> Leader<'a> {
             halves: rows.halves().clone(),
             replicating: FuturesOrdered::new(),
             next_entry: NextEntry::Empty,
+            bursts: Bursts::default(),
             outbox,
             awaiting_position: owed.map(|owed| (head.commit, owed)).collect(),
             jobs: Jobs::default(),
@@ -170,18 +174,23 @@ impl<'a> Leader<'a> {
 
     async fn step(&mut self, tasks: &mut mpsc::UnboundedReceiver<Task>) -> Result<(), Stumble> {
         self.pay();
-        std::iter::from_fn(|| tasks.try_recv().ok()).for_each(|task| self.turns.push(task));
-        let slice_ends = Instant::now() + SLICE;
+        let now = Instant::now();
+        let burst = self.bursts.next.take_if(|burst| burst.begins <= now);
+        if self.bursts.next.is_none() {
+            std::iter::from_fn(|| tasks.try_recv().ok()).for_each(|task| self.turns.push(task));
+        }
         if self.has_work() {
-            // One read that hangs stops all of the partition's owners.
-            let _watched = self.store.0.host.disk().watch_reads();
-            while self.has_work() && Instant::now() < slice_ends {
-                self.work();
-            }
+            self.work_for(burst.map_or(SLICE, |burst| burst.beat - burst.begins), now);
+        }
+        // A burst that was late must not miss its beat.
+        if let Some(burst) = burst.filter(|_| self.next_entry == NextEntry::Empty)
+            && !self.pipeline.is_empty()
+        {
+            self.next_entry = NextEntry::Gathering(burst.beat);
         }
         self.turns.show_to(&self.hosted.gate);
         self.propose()?;
-        let has_work = self.has_work();
+        let (has_work, burst) = (self.has_work(), self.bursts.next.map(|burst| burst.begins));
         if has_work {
             tokio::task::yield_now().await;
         }
@@ -205,16 +214,17 @@ impl<'a> Leader<'a> {
             }
             Some((owner, deletions)) = self.jobs.finished() => self.commit_silently(owner, deletions),
             _ = self.sweeps.tick() => self.sweep_daily(),
-            Some(task) = tasks.recv() => self.turns.push(task),
+            Some(task) = tasks.recv(), if burst.is_none() => self.turns.push(task),
+            () = sleep_until(burst.unwrap_or(now)), if burst.is_some() => {}
             () = self.next_entry.beat() => self.next_entry = NextEntry::Due,
             () = std::future::ready(()), if has_work => {}
         }
         Ok(())
     }
 
-    fn rows(&mut self, owner: &str) -> Rows {
-        Rows::new(Arc::new(self.hosted.group.view()), self.pipeline.overlay(owner), THIS_COMMIT)
-            .of_format(self.pipeline.format)
+    /// `view` must hold every entry that this leader has seen applied.
+    fn rows(&mut self, view: Arc<dyn Applied>, owner: &str) -> Rows {
+        Rows::new(view, self.pipeline.overlay(owner), THIS_COMMIT).of_format(self.pipeline.format)
     }
 
     fn has_work(&self) -> bool {
@@ -223,14 +233,26 @@ impl<'a> Leader<'a> {
             && (self.turns.has_ready() || self.jobs.has_work())
     }
 
-    fn work(&mut self) {
+    fn work_for(&mut self, longest: Duration, began: Instant) {
+        // One read that hangs stops all of the partition's owners.
+        let _watched = self.store.0.host.disk().watch_reads();
+        let view: Arc<dyn Applied> = Arc::new(self.hosted.group.view());
+        let mut took = Duration::ZERO;
+        while self.has_work() && took < longest {
+            self.work(&view);
+            took = began.elapsed();
+        }
+        self.bursts.note_work(took);
+    }
+
+    fn work(&mut self, view: &Arc<dyn Applied>) {
         if let Some(owner) = self.jobs.take_due() {
-            let rows = self.rows(&owner);
+            let rows = self.rows(view.clone(), &owner);
             let log = self.hosted.findings.log();
             self.jobs.start(self.store, owner, &rows, self.outbox.ordered, log);
         }
         if let Some(owner) = self.jobs.take_stuck() {
-            let rows = self.rows(&owner);
+            let rows = self.rows(view.clone(), &owner);
             let log = self.hosted.findings.log();
             self.jobs.run_ahead(self.store, &owner, &rows, self.outbox.ordered, log);
         }
@@ -245,7 +267,7 @@ impl<'a> Leader<'a> {
         }
         let (memo, threads) = (self.memos.take(&task.owner), &self.store.0.threads.quick_commands);
         if !threads.waits.are_long() {
-            let rows = self.rows(&task.owner);
+            let rows = self.rows(view.clone(), &task.owner);
             return self.conclude(threads.waits.observe(|| decide(task, rows, Pace::Quick, memo)));
         }
         metrics::counter!("halyard_partition_commands_aside_total").increment(1);
@@ -256,8 +278,7 @@ impl<'a> Leader<'a> {
 
     /// For another thread. Only its reads are watched, since its work may rightly take long.
     fn watched_rows(&mut self, owner: &str) -> Rows {
-        let view = Arc::new(self.hosted.group.view().watched());
-        Rows::new(view, self.pipeline.overlay(owner), THIS_COMMIT).of_format(self.pipeline.format)
+        self.rows(Arc::new(self.hosted.group.view().watched()), owner)
     }
 
     fn conclude(&mut self, Decided { task, memo, outcome }: Decided) {
@@ -288,6 +309,10 @@ impl<'a> Leader<'a> {
         }
     }
 
+    fn beats(&self) -> Option<Beats> {
+        self.store.0.cluster.network().schedule().beats(Instant::now().into_std())
+    }
+
     fn may_propose(&self) -> bool {
         let is_due = self.pipeline.is_bulky() || self.next_entry.is_due();
         is_due && !self.pipeline.is_empty() && self.replicating.len() < ENTRIES_IN_FLIGHT
@@ -295,11 +320,13 @@ impl<'a> Leader<'a> {
 
     fn propose(&mut self) -> Result<(), Stumble> {
         if self.next_entry == NextEntry::Empty && !self.pipeline.is_empty() {
-            let beats = self.store.0.cluster.network().schedule().beats(Instant::now().into_std());
             self.next_entry =
-                beats.map_or(NextEntry::Due, |it| NextEntry::Gathering(it.next.into()));
+                self.beats().map_or(NextEntry::Due, |it| NextEntry::Gathering(it.next.into()));
         }
         while self.may_propose() {
+            // Bulk does not wait for a beat, and reads that wait for the disk must begin at once.
+            let is_slow = self.store.0.threads.quick_commands.waits.are_long();
+            self.bursts.plan(self.beats().filter(|_| !is_slow && !self.pipeline.is_bulky()));
             let (entry, consequences) = self.pipeline.take_entry();
             self.next_entry = NextEntry::Empty;
             self.hosted.group.keep_to_beat();
@@ -354,7 +381,7 @@ impl<'a> Leader<'a> {
     fn sweep_daily(&mut self) {
         fail::fail_point!("erasure.sweep", |_| ());
         if self.hosted.group.has_room() {
-            let rows = self.rows(PARTITION_ITSELF);
+            let rows = self.rows(Arc::new(self.hosted.group.view()), PARTITION_ITSELF);
             let changes = self.sweeper.sweep_daily(&rows, self.outbox.ordered);
             self.commit_silently(PARTITION_ITSELF.into(), changes);
         }

@@ -11,6 +11,7 @@
 pub mod archiving;
 mod audit;
 mod bodies;
+mod bursts;
 mod deciding;
 mod deriving;
 mod hosting;

@@ -2,11 +2,12 @@
 //! owners take turns, so that a busy or slow one delays only itself.
 
 use std::{
-    collections::{HashMap, HashSet, VecDeque, hash_map::Entry},
+    collections::{HashSet, VecDeque, hash_map::Entry},
     sync::Arc,
 };
 
 use bytes::Bytes;
+use foldhash::HashMap;
 use halyard_budget::Gate;
 use halyard_model::Result;
 use halyard_protocol::{Command, absences::AwaitTurns};

@@ -4,10 +4,11 @@
 //! overlay only when one asks.
 
 use std::{
-    collections::{HashMap, VecDeque, hash_map::Entry},
+    collections::{VecDeque, hash_map::Entry},
     sync::Arc,
 };
 
+use foldhash::HashMap;
 use halyard_model::CommitNo;
 
 use crate::rows::{Overlay, Packed};
