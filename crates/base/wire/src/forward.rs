@@ -39,13 +39,13 @@ impl Message for Forward {
 }
 
 /// Bytes that are already a message's encoding, and go into a frame as they are.
-pub struct Verbatim<'a>(pub &'a [u8]);
+pub struct Verbatim<B>(pub B);
 
-impl Serialize for Verbatim<'_> {
+impl<B: AsRef<[u8]>> Serialize for Verbatim<B> {
     /// As a tuple, before which `postcard` writes no length.
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        let mut tuple = serializer.serialize_tuple(self.0.len())?;
-        self.0.iter().try_for_each(|byte| tuple.serialize_element(byte))?;
+        let mut tuple = serializer.serialize_tuple(self.0.as_ref().len())?;
+        self.0.as_ref().iter().try_for_each(|byte| tuple.serialize_element(byte))?;
         tuple.end()
     }
 }

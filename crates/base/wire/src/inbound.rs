@@ -17,7 +17,7 @@ use crate::{
     handlers::Handlers,
     line::{Dialogues, Lines},
     outbound::{IDLE_LIMIT, MAX_CALLS, TICK},
-    tls,
+    reply, tls,
 };
 
 const HANDSHAKE_LIMIT: Duration = Duration::from_secs(10);
@@ -77,10 +77,11 @@ async fn dispatch(
             match header {
                 Header::Call { id, method } | Header::Question { id, method } => {
                     match answering(id, method, &body, outbox, handlers) {
-                        Ok(task) if matches!(header, Header::Call { .. }) => {
+                        Ok(None) => {}
+                        Ok(Some(task)) if matches!(header, Header::Call { .. }) => {
                             drop(tokio::spawn(task))
                         }
-                        Ok(task) => questions.start(id, task),
+                        Ok(Some(task)) => questions.start(id, task),
                         Err(error) => outbox.signal(&Header::Failure { id, error })?,
                     }
                 }
@@ -112,18 +113,16 @@ fn answering(
     body: &[u8],
     outbox: &Arc<Outbox>,
     handlers: &Handlers,
-) -> Result<impl Future<Output = ()> + use<>, WireError> {
-    // Each running call holds the outbox twice.
+) -> Result<Option<impl Future<Output = ()> + use<>>, WireError> {
+    // A call with a task holds the outbox twice.
     if Arc::strong_count(outbox) > 2 * MAX_CALLS {
         return Err(WireError::Overloaded);
     }
     let answer = handlers.answer(method, id, body, outbox.clone())?;
-    let outbox = outbox.clone();
-    Ok(async move {
-        if let Err(error) = answer.await {
-            _ = outbox.signal(&Header::Failure { id, error });
-        }
-    })
+    Ok(answer.map(|answer| {
+        let outbox = outbox.clone();
+        async move { reply::tell_failure(&outbox, id, answer.await) }
+    }))
 }
 
 /// The questions under way on one connection. Dropping this stops them.

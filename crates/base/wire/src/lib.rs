@@ -22,10 +22,11 @@ mod terms;
 mod tls;
 
 pub use error::WireError;
+pub use forward::Verbatim;
 pub use handlers::Handler;
 pub use line::{Dialogue, Line, Listener, Said};
 pub use message::{Lane, Message};
 pub use network::Network;
-pub use reply::decode_before_length;
+pub use reply::{Replier, decode_before_length};
 pub use terms::Terms;
 pub use tls::SecretId;

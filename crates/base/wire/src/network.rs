@@ -2,18 +2,19 @@
 
 use std::{io, sync::Arc, time::Duration};
 
+use futures::FutureExt;
 use halyard_budget::Resources;
 use halyard_health::Meter;
 use halyard_schedule::Schedule;
 use parking_lot::RwLock;
 use rustc_hash::FxHashMap;
-use tokio::{net::TcpListener, task::JoinHandle};
+use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Handler, Lane, Message, Terms, WireError,
+    Handler, Lane, Message, Replier, Terms, WireError,
     forward::{Forward, Verbatim},
-    handlers::{Handlers, method_of},
+    handlers::{Handlers, LocalCall, Typed, method_of},
     inbound,
     line::{Dialogue, Dialogues, Line, Listener, Said},
     outbound::{Connection, Pending, SILENCE_LIMIT},
@@ -44,7 +45,7 @@ type Reach = Box<dyn Fn(&str) -> bool + Send + Sync>;
 type Connections = RwLock<FxHashMap<String, Arc<Connection>>>;
 
 enum Started<Reply> {
-    Local(JoinHandle<Reply>),
+    Local(LocalCall<Reply>),
     Remote(Pending),
 }
 
@@ -113,7 +114,12 @@ impl Network {
     /// Serves `M`. The closure is called in the order in which one connection's calls were made,
     /// and must not block; the futures that it returns run side by side.
     pub fn on<M: Message>(&self, handler: impl Handler<M>) {
-        self.0.handlers.insert(handler);
+        self.0.handlers.insert(Typed::InTask(Box::new(move |message| handler(message).boxed())));
+    }
+
+    /// The same without a task for each call, for a handler that passes the work on to a loop.
+    pub fn on_directly<M: Message>(&self, handler: impl Fn(M, Replier) + Send + Sync + 'static) {
+        self.0.handlers.insert(Typed::Direct(Box::new(handler)));
     }
 
     /// Takes part in each line of this kind that is opened to this node.
@@ -156,7 +162,7 @@ impl Network {
         patience: Duration,
     ) -> impl Future<Output = Result<M::Reply, WireError>> + Send + use<M> {
         let started = if address == self.0.address {
-            self.0.handlers.answer_locally(message).map(tokio::spawn).map(Started::Local)
+            self.0.handlers.answer_locally(message).map(Started::Local)
         } else {
             let connection = self.connection(address, message.lane());
             connection
@@ -164,10 +170,16 @@ impl Network {
                 .map(Started::Remote)
         };
         async move {
-            match started? {
-                Started::Local(task) => task.await.map_err(|error| io::Error::from(error).into()),
-                Started::Remote(pending) => pending.reply::<M>().await,
-            }
+            let encoded = match started? {
+                Started::Local(LocalCall::InTask(task)) => {
+                    return task.await.map_err(|error| io::Error::from(error).into());
+                }
+                Started::Local(LocalCall::Direct(reply)) => {
+                    reply.await.map_err(|_| reply::stopping())?
+                }
+                Started::Remote(pending) => pending.encoded_reply().await,
+            };
+            reply::decode::<M>(encoded?).await
         }
     }
 

@@ -25,10 +25,11 @@ use tokio::{
 };
 
 use crate::{
-    Lane, Message, Terms, WireError,
+    Lane, Terms, WireError,
     frame::{Header, Inbox, Outbox, encode},
     line::{Dialogue, Line, Lines, Listener, Said},
-    reply, tls,
+    reply::{self, Replying},
+    tls,
 };
 
 pub const TICK: Duration = Duration::from_millis(50);
@@ -74,8 +75,6 @@ struct Waiter {
     reply: oneshot::Sender<Result<BytesMut, WireError>>,
 }
 
-type Replying = oneshot::Receiver<Result<BytesMut, WireError>>;
-
 /// A call that has been queued. Dropping it forgets the call, and withdraws a question.
 pub struct Pending {
     connection: Arc<Connection>,
@@ -85,13 +84,8 @@ pub struct Pending {
 }
 
 impl Pending {
-    pub async fn reply<M: Message>(self) -> Result<M::Reply, WireError> {
-        reply::decode::<M>(self.encoded_reply().await?).await
-    }
-
     pub async fn encoded_reply(mut self) -> Result<BytesMut, WireError> {
-        let stopped = |_| WireError::Disconnected("this node is stopping".into());
-        let reply = (&mut self.reply).await.map_err(stopped)?;
+        let reply = (&mut self.reply).await.map_err(|_| reply::stopping())?;
         self.is_open_question &= matches!(reply, Err(WireError::Silent));
         reply
     }

@@ -3,9 +3,11 @@
 //! A large one is encoded and decoded off the async threads. It travels in parts, at the socket's
 //! pace, and other replies pass between them.
 
-use bytes::BytesMut;
+use std::sync::Arc;
+
+use bytes::{Bytes, BytesMut};
 use serde::{Serialize, de::DeserializeOwned};
-use tokio::task::spawn_blocking;
+use tokio::{sync::oneshot, task::spawn_blocking};
 
 use crate::{
     Message, WireError,
@@ -14,14 +16,77 @@ use crate::{
 
 const PART_BYTES: usize = 256 << 10;
 
+pub type Replying = oneshot::Receiver<Result<BytesMut, WireError>>;
+
+/// The way back to one call's caller, for a handler that has no task to wait in.
+pub struct Replier(Option<Way>);
+
+enum Way {
+    Remote { outbox: Arc<Outbox>, id: u64 },
+    Local(oneshot::Sender<Result<BytesMut, WireError>>),
+}
+
+impl Replier {
+    pub(crate) fn remote(outbox: Arc<Outbox>, id: u64) -> Self {
+        Self(Some(Way::Remote { outbox, id }))
+    }
+
+    pub(crate) fn local() -> (Self, Replying) {
+        let (caller, replying) = oneshot::channel();
+        (Self(Some(Way::Local(caller))), replying)
+    }
+
+    /// `reply` must encode as the message's [`Reply`](Message::Reply) does.
+    pub fn send<T: Serialize + Send + 'static>(mut self, reply: T) {
+        match self.0.take().expect("only this and `drop` take the way") {
+            Way::Local(caller) => {
+                let encoded = postcard::to_stdvec(&reply).map(|it| Bytes::from(it).into());
+                drop(caller.send(encoded.map_err(Into::into)));
+            }
+            Way::Remote { outbox, id } => match send_whole(&outbox, id, &reply) {
+                Some(sent) => tell_failure(&outbox, id, sent),
+                None => drop(tokio::spawn(async move {
+                    tell_failure(&outbox, id, send_in_parts(&outbox, id, reply).await);
+                })),
+            },
+        }
+    }
+}
+
+impl Drop for Replier {
+    fn drop(&mut self) {
+        if let Some(Way::Remote { outbox, id }) = &self.0 {
+            tell_failure(outbox, *id, Err(stopping()));
+        }
+    }
+}
+
+pub fn stopping() -> WireError {
+    WireError::Disconnected("this node is stopping".into())
+}
+
+pub fn tell_failure(outbox: &Outbox, id: u64, sent: Result<(), WireError>) {
+    if let Err(error) = sent {
+        _ = outbox.signal(&Header::Failure { id, error });
+    }
+}
+
 pub async fn send<T: Serialize + Send + 'static>(
     outbox: &Outbox,
     id: u64,
     reply: T,
 ) -> Result<(), WireError> {
-    match encode_within(&Header::Reply { id }, &reply, PART_BYTES) {
-        Err(WireError::TooLarge(_)) => Box::pin(send_in_parts(outbox, id, reply)).await,
-        frame => outbox.push(&frame?),
+    match send_whole(outbox, id, &reply) {
+        Some(sent) => sent,
+        None => Box::pin(send_in_parts(outbox, id, reply)).await,
+    }
+}
+
+/// `None` if it is too large for that.
+fn send_whole(outbox: &Outbox, id: u64, reply: &impl Serialize) -> Option<Result<(), WireError>> {
+    match encode_within(&Header::Reply { id }, reply, PART_BYTES) {
+        Err(WireError::TooLarge(_)) => None,
+        frame => Some(frame.and_then(|frame| outbox.push(&frame))),
     }
 }
 

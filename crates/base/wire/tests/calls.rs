@@ -53,6 +53,24 @@ async fn concurrent_calls_each_get_their_own_reply() {
 }
 
 #[tokio::test]
+async fn a_handler_without_a_task_answers_later_at_any_size_and_a_dropped_call_fails() {
+    let (server, (passed_on, mut calls)) =
+        (echo_server("127.0.0.1:0").await, mpsc::unbounded_channel());
+    server.on_directly(move |Fill(bytes), replier| drop(passed_on.send((bytes, replier))));
+    for caller in [caller(), server.clone()] {
+        let replies = [0, 5, 1 << 20].map(|bytes| caller.call(server.address(), Fill(bytes)));
+        drop(calls.recv().await);
+        for _ in 1..replies.len() {
+            let (bytes, replier) = calls.recv().await.unwrap();
+            replier.send("x".repeat(bytes));
+        }
+        let replies = futures::future::join_all(replies).await;
+        let lengths = replies.iter().map(|reply| reply.as_ref().ok().map(String::len));
+        assert_eq!(Vec::from_iter(lengths), [None, Some(5), Some(1 << 20)]);
+    }
+}
+
+#[tokio::test]
 async fn a_large_message_arrives_whole() {
     let server = echo_server("127.0.0.1:0").await;
     let text = "x".repeat(10 << 20);

@@ -295,7 +295,7 @@ impl Hosted {
         Ok(Stamping::new(stamp, log, ordered).beside(move || hosted.rows(THIS_COMMIT)))
     }
 
-    fn admits(&self, era: Era, position: Position) -> bool {
+    pub fn admits(&self, era: Era, position: Position) -> bool {
         matches!(&*self.findings.latest.read(), Some(Ok(log)) if log.admits(era, position))
     }
 
@@ -345,7 +345,7 @@ impl Hosted {
             };
             let refusing = async {
                 while let Some(task) = tasks.recv().await {
-                    drop(task.caller.send(Err(refusal.clone())));
+                    task.caller.answer(Err(refusal.clone()));
                 }
             };
             tokio::select! {

@@ -37,7 +37,7 @@ pub(super) struct Hosted {
     pub applied: watch::Receiver<Readable>,
     /// Present while this node leads. `unanswered` bounds it.
     pub inbox: RwLock<Option<mpsc::UnboundedSender<Task>>>,
-    pub unanswered: Semaphore,
+    pub unanswered: Arc<Semaphore>,
     pub gate: Gate,
     pub findings: Findings,
     pub translations: Translations,
@@ -72,6 +72,13 @@ impl Hosted {
         }
     }
 
+    /// For the store's own work. It is dropped unless this node leads.
+    pub fn hand_in(&self, task: Task) {
+        if let Some(inbox) = &*self.inbox.read() {
+            drop(inbox.send(task));
+        }
+    }
+
     /// How many commands are waiting for their reply.
     pub fn writers(&self) -> usize {
         UNANSWERED_MAX - self.unanswered.available_permits()
@@ -89,6 +96,12 @@ impl Store {
 
     pub(super) fn hosted(&self, partition: PartitionId) -> Result<Arc<Hosted>, Declined> {
         self.slot(partition).read().clone().ok_or(Declined::Elsewhere { leader: None })
+    }
+
+    pub(super) fn led(&self, partition: PartitionId) -> Result<Arc<Hosted>, Declined> {
+        let hosted = self.hosted(partition)?;
+        let leads = hosted.inbox.read().is_some();
+        if leads { Ok(hosted) } else { Err(hosted.elsewhere()) }
     }
 
     pub(super) fn all_hosted(&self) -> impl Iterator<Item = Arc<Hosted>> {
@@ -167,7 +180,7 @@ async fn hold(store: &Store, id: PartitionId, first: Members) -> io::Result<bool
     let (publish, applied) = watch::channel(Readable::default());
     let ledger = Ledger::new(&store.0.builder, id, publish);
     let group = store.0.host.open(GroupId(id.0.into()), ledger, first).await?;
-    let unanswered = Semaphore::new(UNANSWERED_MAX);
+    let unanswered = Arc::new(Semaphore::new(UNANSWERED_MAX));
     let ((inbox, findings), gate) =
         (Default::default(), Gate::new(FIRST_RATE, store.0.cluster.network().meter().clone()));
     let (translations, migrating) = Default::default();

@@ -24,13 +24,14 @@ use tokio::{
 use super::{
     Store,
     bursts::Bursts,
+    callers::Paid,
     hosting::Hosted,
     jobs::Jobs,
     machine,
     outbox::Outbox,
     pipeline::{Consequences, Owed, Pipeline, Prepared},
     serve::overloaded,
-    turns::{Paid, Task, Turns},
+    turns::{Task, Turns},
 };
 use crate::{
     Rows, THIS_COMMIT, Txn,
@@ -259,11 +260,11 @@ impl<'a> Leader<'a> {
         let Some(task) = self.turns.begin() else { return };
         if !self.halves.holds(&task.owner) && &*task.owner != PARTITION_ITSELF {
             self.turns.end(&task.owner);
-            return drop(task.caller.send(Err(Error::moved())));
+            return task.caller.answer(Err(Error::moved()));
         }
         if !self.hosted.group.has_room() {
             self.turns.end(&task.owner);
-            return drop(task.caller.send(Err(Error::unavailable("the disk is full"))));
+            return task.caller.answer(Err(Error::unavailable("the disk is full")));
         }
         let (memo, threads) = (self.memos.take(&task.owner), &self.store.0.threads.quick_commands);
         if !threads.waits.are_long() {
@@ -362,14 +363,14 @@ impl<'a> Leader<'a> {
         while let Some((commit, owed)) = self.awaiting_position.pop_front_if(is_due) {
             let mut held = None;
             if let Some((caller, reply)) = owed.reply {
-                drop(caller.send(reply.map(|Reply { encoded, awaits }| {
+                caller.answer(reply.map(|Reply { encoded, awaits }| {
                     let jobs_done = awaits.queue(&owed.owner).map(|queue| {
                         let (done, jobs_done) = oneshot::channel();
                         held = Some((queue, (commit, done)));
                         jobs_done
                     });
                     Paid { encoded, jobs_done }
-                })));
+                }));
             }
             owed.queues.into_iter().for_each(|queue| self.jobs.wake(queue, None));
             if let Some((queue, held)) = held {

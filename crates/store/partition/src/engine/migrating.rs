@@ -8,11 +8,10 @@ use halyard_protocol::new_request_id;
 use halyard_wire::Message;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use tokio::{
-    sync::oneshot,
     time::{Instant, sleep},
 };
 
-use super::{Store, hosting::Hosted, turns::Task};
+use super::{Store, callers::Caller, hosting::Hosted, turns::Task};
 use crate::{
     Migration, THIS_COMMIT, Txn,
     migration::{Count, PARTITION_ITSELF, Page},
@@ -177,7 +176,7 @@ impl<'a> Run<'a> {
     ) -> R {
         let work = Arc::new(work);
         loop {
-            let ((caller, reply), work) = (oneshot::channel(), work.clone());
+            let ((caller, reply), work) = (Caller::task(), work.clone());
             let migration = self.migration.clone();
             let task = Task {
                 name: migration.name,
@@ -188,7 +187,7 @@ impl<'a> Run<'a> {
                 decide: Box::new(move |txn| Ok(encode(&work(&migration, txn)?))),
                 caller,
             };
-            drop(self.hosted.inbox.read().as_ref().map(|inbox| inbox.send(task)));
+            self.hosted.hand_in(task);
             match reply.await.unwrap_or_else(|_| Err(Error::unavailable("the leader changed"))) {
                 Ok(paid) => return decode(&paid.encoded),
                 Err(error) => self.note_failure(format!("{owner}: {error}")),

@@ -1,7 +1,7 @@
 //! Runs partitions on Raft and the log.
 //!
 //! ```text
-//! serve ─► turns ─► leader decides ─► pipeline ─► Raft ─► outbox ─► log ─► reply, jobs
+//! serve ─► inbox ─► turns ─► leader decides ─► pipeline ─► Raft ─► outbox ─► log ─► reply, jobs
 //! ```
 //!
 //! A reply leaves only after an entry proposed since its decision has been applied, and every
@@ -12,6 +12,7 @@ pub mod archiving;
 mod audit;
 mod bodies;
 mod bursts;
+mod callers;
 mod deciding;
 mod deriving;
 mod hosting;

@@ -14,7 +14,7 @@ use halyard_model::{
     Added, Commit, CommitHash, CommitNo, CommitRecord, Format, PartitionId, Position, Result,
 };
 
-use super::{bodies::Body, turns::Caller, unapplied::Unapplied};
+use super::{bodies::Body, callers::Caller, unapplied::Unapplied};
 use crate::{
     hashes,
     ledger::{Entry, Head, Notice, Reply, Sealed, Summary},

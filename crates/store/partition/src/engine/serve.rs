@@ -6,40 +6,30 @@ use std::{
 };
 
 use bytes::Bytes;
-use futures::FutureExt;
 use halyard_budget::{Budget, Claim, Class, Principal, Share, contain};
-use halyard_cluster::unless;
-use halyard_model::Error;
+use halyard_model::{Era, Error, Position};
 use halyard_protocol::{
     Allowance, Command, Declined, Import, Imports, Measured, Query, Read, Stamp, Write,
     new_request_id,
 };
 use serde::Serialize;
-use tokio::{
-    sync::{
-        mpsc::UnboundedSender,
-        oneshot::{self, error::RecvError},
-    },
-    time::timeout,
-};
+use tokio::sync::mpsc::{UnboundedSender, error::SendError};
 
 use super::{
     Store,
+    callers::{Call, Caller, in_doubt},
     hosting::Hosted,
-    turns::{Paid, Task},
+    turns::Task,
 };
 use crate::{
     THIS_COMMIT, View,
     builder::{Answer, Decide, DecideImport},
     licences,
-    rows::{decode, encode},
+    rows::encode,
     txn::Pace,
 };
 
 const QUICK_QUERY: Duration = Duration::from_millis(1);
-/// By then the caller has gone, and the call would only fill its connection.
-const LONGEST_WAIT_FOR_JOBS: Duration = Duration::from_secs(10);
-const BRIEF_WAIT_FOR_JOBS: Duration = Duration::from_millis(700);
 /// As built and as encoded.
 const REPLY_COPIES: usize = 2;
 
@@ -58,68 +48,78 @@ pub(super) fn overloaded() -> Error {
 pub(crate) fn serve_command<C: Command>(store: &Store) {
     let (serving, decide) = (store.clone(), store.0.builder.handler::<Decide<C>>(C::NAME));
     let took = metrics::histogram!("halyard_partition_command_seconds", "command" => C::NAME);
-    store.0.cluster.network().on(move |write: Write<C>| {
-        let (store, decide, took) = (serving.clone(), decide.clone(), took.clone());
-        async move {
-            let (hosted, started) = (store.hosted(write.partition)?, Instant::now());
-            if hosted.inbox.read().is_none() {
-                return Err(hosted.elsewhere());
-            }
-            let voucher = write.sender.voucher();
-            let vouched_at = voucher.map(|voucher| (voucher.era, voucher.position));
-            if let Some((era, position)) = write.stamp.and_then(Stamp::seen).or(vouched_at) {
-                hosted.audit_if_unknown(&store, era, position).await?;
-            }
-            let entered = hosted.gate.enter(write.command.claim(write.class.get())).await;
-            entered.inspect_err(|_| count_refusal()).map_err(Declined::Shed)?;
-            let admitted =
-                hosted.unanswered.try_acquire().map_err(|_| Declined::Failed(overloaded()))?;
-            let Write { request, settles, stamp, sender, command, .. } = write;
-            let (caller, reply) = oneshot::channel();
-            let stamp = stamp.map(|stamp| (stamp, hosted.clone()));
-            let voucher = voucher.map(|voucher| (voucher, hosted.clone()));
-            let cluster = store.0.cluster.clone();
-            let task = Task {
-                name: C::NAME,
-                owner: command.owner().into(),
-                request,
-                tells_repeats: command.tells_repeats(),
-                settles,
-                decide: Box::new(move |txn| {
-                    if let Some((voucher, hosted)) = &voucher {
-                        licences::check(txn, *voucher, &*hosted.findings.log()?)?;
-                    }
-                    let stamping = stamp.as_ref().map(|(stamp, hosted)| hosted.stamping(*stamp));
-                    txn.stamped(stamping.transpose()?, |txn| {
-                        let decide = |txn: &mut _| decide(txn, command.clone());
-                        Ok(encode(&txn.charged(&cluster, &sender, decide)?))
-                    })
-                }),
-                caller,
-            };
-            hand_over(&hosted, [task])?;
-            let reply = async {
-                let Paid { encoded, jobs_done } = reply.await.unwrap_or_else(in_doubt)?;
-                // The jobs may wait for another partition, and this one has nothing left to do.
-                drop(admitted);
-                if let Some(done) = jobs_done {
-                    let may_follow = || {
-                        C::JOBS_MAY_FOLLOW
-                            && started.elapsed() > BRIEF_WAIT_FOR_JOBS
-                            && store.0.cluster.is_any_down()
-                    };
-                    let done = unless(may_follow, done).map(|done| done.unwrap_or(Ok(())));
-                    let done = Box::pin(timeout(LONGEST_WAIT_FOR_JOBS, done)).await;
-                    done.map_err(|_| Error::unavailable("the write waits for another partition"))?
-                        .or_else(in_doubt)?;
-                }
-                Ok(encoded)
-            };
-            let encoded = reply.await.map_err(Declined::Failed)?;
-            took.record(started.elapsed());
-            Ok(decode(&encoded))
+    store.0.cluster.network().on_directly(move |write: Write<C>, replier| {
+        let cluster = &serving.0.cluster;
+        let call = Call::new(replier, took.clone(), C::JOBS_MAY_FOLLOW.then(|| cluster.clone()));
+        let hosted = match serving.led(write.partition) {
+            Ok(hosted) => hosted,
+            Err(why) => return call.decline(why),
+        };
+        let vouched_at = write.sender.voucher().map(|voucher| (voucher.era, voucher.position));
+        let seen = write.stamp.and_then(Stamp::seen).or(vouched_at);
+        let claim = write.command.claim(write.class.get());
+        let (store, decide) = (serving.clone(), decide.clone());
+        if seen.is_none_or(|(era, at)| hosted.admits(era, at)) && hosted.gate.try_enter(claim) {
+            return take_in(store, &hosted, write, decide, call);
         }
+        tokio::spawn(async move {
+            match wait_to_enter(&store, &hosted, seen, claim).await {
+                Ok(()) => take_in(store, &hosted, write, decide, call),
+                Err(why) => call.decline(why),
+            }
+        });
     });
+}
+
+/// For a command that names a new era, or finds the partition busy.
+async fn wait_to_enter(
+    store: &Store,
+    hosted: &Arc<Hosted>,
+    seen: Option<(Era, Position)>,
+    claim: Claim,
+) -> Result<(), Declined> {
+    if let Some((era, position)) = seen {
+        hosted.audit_if_unknown(store, era, position).await?;
+    }
+    let entered = hosted.gate.enter(claim).await;
+    entered.map(drop).inspect_err(|_| count_refusal()).map_err(Declined::Shed)
+}
+
+fn take_in<C: Command>(
+    store: Store,
+    hosted: &Arc<Hosted>,
+    Write { request, settles, stamp, sender, command, .. }: Write<C>,
+    decide: Decide<C>,
+    call: Call,
+) {
+    let Ok(place) = hosted.unanswered.clone().try_acquire_owned() else {
+        return call.decline(Declined::Failed(overloaded()));
+    };
+    let inbox = match inbox(hosted) {
+        Ok(inbox) => inbox,
+        Err(why) => return call.decline(why),
+    };
+    let partition = hosted.clone();
+    let task = Task {
+        name: C::NAME,
+        owner: command.owner().into(),
+        request,
+        tells_repeats: command.tells_repeats(),
+        settles,
+        decide: Box::new(move |txn| {
+            if let Some(voucher) = sender.voucher() {
+                licences::check(txn, voucher, &*partition.findings.log()?)?;
+            }
+            txn.stamped(stamp.map(|stamp| partition.stamping(stamp)).transpose()?, |txn| {
+                let decide = |txn: &mut _| decide(txn, command.clone());
+                Ok(encode(&txn.charged(&store.0.cluster, &sender, decide)?))
+            })
+        }),
+        caller: Caller::Node { call, _place: place },
+    };
+    if let Err(SendError(Task { caller: Caller::Node { call, .. }, .. })) = inbox.send(task) {
+        call.decline(hosted.elsewhere());
+    }
 }
 
 pub(crate) fn serve_imports<C: Import>(store: &Store) {
@@ -128,10 +128,7 @@ pub(crate) fn serve_imports<C: Import>(store: &Store) {
     store.0.cluster.network().on(move |Imports { partition, commands }: Imports<C>| {
         let (store, decide, took) = (serving.clone(), decide.clone(), took.clone());
         async move {
-            let (hosted, started) = (store.hosted(partition)?, Instant::now());
-            if hosted.inbox.read().is_none() {
-                return Err(hosted.elsewhere());
-            }
+            let (hosted, started) = (store.led(partition)?, Instant::now());
             let work = commands.len() as u32;
             let claim =
                 Claim { principal: Principal::named(C::NAME), class: Class::Background, work };
@@ -142,7 +139,7 @@ pub(crate) fn serve_imports<C: Import>(store: &Store) {
                 .filter(|_| hosted.unanswered.available_permits() >= hosted.writers())
                 .ok_or_else(|| Declined::Failed(overloaded()))?;
             let task = |command: C| {
-                let ((caller, reply), decide) = (oneshot::channel(), decide.clone());
+                let ((caller, reply), decide) = (Caller::task(), decide.clone());
                 let task = Task {
                     name: C::NAME,
                     owner: command.owner().into(),
@@ -157,10 +154,13 @@ pub(crate) fn serve_imports<C: Import>(store: &Store) {
                 (task, reply)
             };
             let (tasks, replies): (Vec<_>, Vec<_>) = commands.into_iter().map(task).unzip();
-            hand_over(&hosted, tasks)?;
+            let inbox = inbox(&hosted)?;
+            if !tasks.into_iter().all(|task| inbox.send(task).is_ok()) {
+                return Err(hosted.elsewhere());
+            }
             let mut outcomes = Vec::new();
             for reply in replies {
-                match reply.await.unwrap_or_else(in_doubt) {
+                match reply.await.unwrap_or_else(|_| Err(in_doubt())) {
                     Err(error) if !error.is_refusal() || error.is_moved() => {
                         return Err(Declined::Failed(error));
                     }
@@ -173,17 +173,9 @@ pub(crate) fn serve_imports<C: Import>(store: &Store) {
     });
 }
 
-fn hand_over(hosted: &Hosted, tasks: impl IntoIterator<Item = Task>) -> Result<(), Declined> {
+fn inbox(hosted: &Hosted) -> Result<UnboundedSender<Task>, Declined> {
     hosted.require_migrated_at(THIS_COMMIT)?;
-    let mut tasks = tasks.into_iter();
-    let send_all = |inbox: &UnboundedSender<_>| tasks.all(|task| inbox.send(task).is_ok());
-    let is_taken = hosted.inbox.read().as_ref().is_some_and(send_all);
-    is_taken.then_some(()).ok_or_else(|| hosted.elsewhere())
-}
-
-/// Not `Elsewhere`, which would tell the caller that nothing happened.
-fn in_doubt<T>(_: RecvError) -> Result<T, Error> {
-    Err(Error::unavailable("the leader changed during the write"))
+    hosted.inbox.read().clone().ok_or_else(|| hosted.elsewhere())
 }
 
 pub(crate) fn serve_query<Q: Query>(store: &Store, pace: Pace) {

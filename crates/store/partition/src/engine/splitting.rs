@@ -25,10 +25,11 @@ use halyard_cluster::admin::Testimony;
 use halyard_model::{Added, ClusterMap, PartitionId};
 use halyard_protocol::new_request_id;
 use halyard_replica::{GroupId, Leadership, erasure_wait};
-use tokio::{sync::oneshot, time::sleep};
+use tokio::time::sleep;
 
 use super::{
     Store,
+    callers::Caller,
     hosting::Hosted,
     leader::{Stumble, resume_pipeline},
     pipeline::{Owed, Prepared},
@@ -158,7 +159,7 @@ pub(super) fn has_other_half(hosted: &Hosted) -> bool {
 
 /// Says whether it succeeded.
 async fn in_own_turn(hosted: &Hosted, work: impl Fn(&mut Txn) + Send + 'static) -> bool {
-    let (caller, reply) = oneshot::channel();
+    let (caller, reply) = Caller::task();
     let task = Task {
         name: "shedding",
         owner: PARTITION_ITSELF.into(),
@@ -171,7 +172,7 @@ async fn in_own_turn(hosted: &Hosted, work: impl Fn(&mut Txn) + Send + 'static) 
         }),
         caller,
     };
-    drop(hosted.inbox.read().as_ref().map(|inbox| inbox.send(task)));
+    hosted.hand_in(task);
     matches!(reply.await, Ok(Ok(_)))
 }
 

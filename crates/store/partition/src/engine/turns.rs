@@ -11,22 +11,13 @@ use foldhash::HashMap;
 use halyard_budget::Gate;
 use halyard_model::Result;
 use halyard_protocol::{Command, absences::AwaitTurns};
-use tokio::sync::oneshot;
 
-use super::serve::overloaded;
+use super::{callers::Caller, serve::overloaded};
 use crate::Txn;
 
 const WAITING_PER_OWNER_MAX: usize = 2048;
 
-pub type Caller = oneshot::Sender<Result<Paid>>;
 type Decide = Box<dyn Fn(&mut Txn) -> Result<Bytes> + Send>;
-
-/// The reply to a command whose commit has its position.
-pub struct Paid {
-    pub encoded: Bytes,
-    /// The reply must not leave before this has come.
-    pub jobs_done: Option<oneshot::Receiver<()>>,
-}
 
 pub struct Task {
     /// The command's.
@@ -67,7 +58,7 @@ impl Turns {
                 vacant.insert([task].into());
             }
             Entry::Occupied(tasks) if tasks.get().len() >= WAITING_PER_OWNER_MAX => {
-                drop(task.caller.send(Err(overloaded())));
+                task.caller.answer(Err(overloaded()));
             }
             Entry::Occupied(mut tasks) => tasks.get_mut().push_back(task),
         }
@@ -113,7 +104,7 @@ mod tests {
             tells_repeats: true,
             settles: false,
             decide: Box::new(|_| Ok(Bytes::new())),
-            caller: oneshot::channel().0,
+            caller: Caller::task().0,
         };
         let mut turns = Turns::default();
         turns.push(task("slow", "!a"));
