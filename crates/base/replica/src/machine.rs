@@ -108,6 +108,9 @@ impl Batch {
     }
 
     pub(crate) fn into_writes(self) -> impl Iterator<Item = (Slice, Option<Slice>)> {
-        self.writes.into_iter()
+        // In order, each insertion finds much of its path already in the processor's cache.
+        let mut writes = Vec::from_iter(self.writes);
+        writes.sort_unstable_by(|(one, _), (other, _)| one.cmp(other));
+        writes.into_iter()
     }
 }

@@ -1,8 +1,7 @@
 //! A tree's newest rows, in memory.
 //!
 //! It stands in for the library's skip list, where each step of a search misses the processor's
-//! cache twice. Writes and point reads use a hash table. Keys are put in order only once a scan asks,
-//! so a follower that nobody reads from sorts them just once, for its flush.
+//! cache twice. Here a node holds the first bytes of many keys, which settle most comparisons.
 
 use std::{
     collections::{BTreeMap, VecDeque},
@@ -10,7 +9,6 @@ use std::{
     sync::Arc,
 };
 
-use indexmap::IndexMap;
 use lsm_tree::{InternalValue, SeqNo, Slice, ValueType};
 use parking_lot::RwLock;
 
@@ -56,21 +54,16 @@ impl Allotment {
 }
 
 #[derive(Default)]
-pub struct Buffer {
-    rows: RwLock<Rows>,
-    /// The places in [`Rows::newest`] of its first keys. It is locked before the rows.
-    ordered: RwLock<BTreeMap<Key, u32>>,
-}
+pub struct Buffer(RwLock<Rows>);
 
 #[derive(Default)]
 struct Rows {
-    /// Each key's newest version, in the order of the keys' first writes.
-    newest: IndexMap<Slice, u32, foldhash::fast::RandomState>,
+    /// Each key's newest version.
+    newest: BTreeMap<Key, u32>,
     versions: Vec<Version>,
     bytes: usize,
 }
 
-/// Its first bytes settle most comparisons, without a visit to the rest.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 struct Key {
     /// Padded with zeros, so it never disagrees with the order of `whole`.
@@ -101,62 +94,35 @@ impl Rows {
             .find(|version| version.seqno < before)
     }
 
-    /// The keys from this place on, in order, and their places.
-    fn sorted_from(&self, first: usize) -> Vec<(Key, u32)> {
-        let keys = self.newest[first..].keys().cloned().map(Key::new);
-        let mut keys = Vec::from_iter(keys.zip(first as u32..));
-        keys.sort_unstable();
-        keys
-    }
-
-    fn row(&self, place: u32, before: SeqNo) -> Option<InternalValue> {
-        let (key, newest) = self.newest.get_index(place as usize)?;
-        let Version { seqno, value, .. } = self.version(*newest, before)?;
+    fn row(&self, key: &Key, newest: u32, before: SeqNo) -> Option<InternalValue> {
+        let Version { seqno, value, .. } = self.version(newest, before)?;
         let kind = if value.is_some() { ValueType::Value } else { ValueType::Tombstone };
         let value = value.clone().unwrap_or_else(Slice::empty);
-        Some(InternalValue::from_components(key.clone(), value, *seqno, kind))
+        Some(InternalValue::from_components(key.whole.clone(), value, *seqno, kind))
     }
 }
 
 impl Buffer {
     /// `seqno` is at least that of every earlier write.
-    pub fn write(&self, written: impl IntoIterator<Item = (Slice, Option<Slice>)>, seqno: SeqNo) {
-        let rows = &mut *self.rows.write();
-        for (key, value) in written {
-            rows.bytes += ROW_OVERHEAD_BYTES + key.len() + value.as_ref().map_or(0, |it| it.len());
-            let replaces = rows.newest.insert(key, rows.versions.len() as u32);
-            rows.versions.push(Version { seqno, value, replaces });
-        }
+    pub fn write(&self, key: Slice, value: Option<Slice>, seqno: SeqNo) {
+        let rows = &mut *self.0.write();
+        rows.bytes += ROW_OVERHEAD_BYTES + key.len() + value.as_ref().map_or(0, |it| it.len());
+        let replaces = rows.newest.insert(Key::new(key), rows.versions.len() as u32);
+        rows.versions.push(Version { seqno, value, replaces });
     }
 
     pub fn bytes(&self) -> usize {
-        self.rows.read().bytes
+        self.0.read().bytes
     }
 
     /// What the last write before `seqno` left, if this buffer holds one.
     pub fn get(&self, key: &[u8], seqno: SeqNo) -> Option<Option<Slice>> {
-        let rows = self.rows.read();
-        Some(rows.version(*rows.newest.get(key)?, seqno)?.value.clone())
-    }
-
-    /// Puts in order the keys that have come since the last call.
-    fn order(&self) {
-        let known = self.ordered.read().len();
-        if known == self.rows.read().newest.len() {
-            return;
-        }
-        let mut ordered = self.ordered.write();
-        let new = self.rows.read().sorted_from(ordered.len());
-        if new.len() > ordered.len() {
-            ordered.append(&mut BTreeMap::from_iter(new));
-        } else {
-            ordered.extend(new);
-        }
+        let (key, rows) = (Key::new(key.into()), self.0.read());
+        Some(rows.version(*rows.newest.get(&key)?, seqno)?.value.clone())
     }
 
     /// The same for a range of keys, with tombstones. It holds no lock between two rows.
     pub fn range(self: Arc<Self>, start: Bound<Slice>, end: Bound<Slice>, seqno: SeqNo) -> Range {
-        self.order();
         let unread = Some([start.map(Key::new), end.map(Key::new)]);
         Range { buffer: self, seqno, unread, read: Default::default(), rows_a_look: ROWS_A_LOOK[0] }
     }
@@ -166,8 +132,8 @@ impl Buffer {
         &self,
         read: impl FnOnce(&mut dyn Iterator<Item = InternalValue>) -> T,
     ) -> T {
-        let rows = self.rows.read();
-        read(&mut rows.sorted_from(0).into_iter().filter_map(|(_, at)| rows.row(at, SeqNo::MAX)))
+        let rows = self.0.read();
+        read(&mut rows.newest.iter().filter_map(|(key, at)| rows.row(key, *at, SeqNo::MAX)))
     }
 }
 
@@ -196,12 +162,12 @@ impl Range {
         if is_empty(&unread) {
             return None;
         }
-        let (ordered, rows) = (self.buffer.ordered.read(), self.buffer.rows.read());
-        let mut keys = ordered.range((unread[0].as_ref(), unread[1].as_ref()));
+        let rows = self.buffer.0.read();
+        let mut keys = rows.newest.range((unread[0].as_ref(), unread[1].as_ref()));
         let mut last = None;
         for _ in 0..self.rows_a_look {
-            let (key, place) = if end == 0 { keys.next() } else { keys.next_back() }?;
-            self.read[end].extend(rows.row(*place, self.seqno));
+            let (key, newest) = if end == 0 { keys.next() } else { keys.next_back() }?;
+            self.read[end].extend(rows.row(key, *newest, self.seqno));
             last = Some(key);
         }
         unread[end] = Bound::Excluded(last?.clone());

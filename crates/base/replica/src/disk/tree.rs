@@ -142,7 +142,7 @@ impl Tree {
         self.room().await?;
         let mut writing = self.0.writing.lock();
         let seqno = self.0.seqno.next();
-        writing.open.write(rows, seqno);
+        rows.into_iter().for_each(|(key, value)| writing.open.write(key, value, seqno));
         writing.entries = entries;
         let unsealed = entries.saturating_sub(writing.sealed_entries);
         if writing.open.bytes() >= writing.allotment.bytes() || unsealed >= UNSEALED_ENTRIES_MAX {

@@ -7,9 +7,7 @@ use halyard_model::{CommitNo, Error, Format, PartitionId, Result};
 use halyard_protocol::new_request_id;
 use halyard_wire::Message;
 use serde::{Deserialize, Serialize, de::DeserializeOwned};
-use tokio::{
-    time::{Instant, sleep},
-};
+use tokio::time::{Instant, sleep};
 
 use super::{Store, callers::Caller, hosting::Hosted, turns::Task};
 use crate::{
