@@ -78,7 +78,10 @@ pub struct AuthSession<'a> {
 impl<'a> AuthSession<'a> {
     /// Completes the request's body from the session that it names, if any.
     pub fn resume<R: 'static>(seal: &'a Seal, incoming: &mut Incoming) -> Result<Self> {
-        let word = word_of::<R>().unwrap_or_default();
+        Self::resume_as(word_of::<R>().unwrap_or_default(), seal, incoming)
+    }
+
+    fn resume_as(word: &'static str, seal: &'a Seal, incoming: &mut Incoming) -> Result<Self> {
         let token = incoming.access_token().map(|token| token.hash).unwrap_or_default();
         // A refresh changes the rest of the hash.
         let token = Session::name(&token);

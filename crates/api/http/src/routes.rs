@@ -10,6 +10,7 @@ use axum::{
     routing::{MethodFilter, on},
 };
 use bytes::{Bytes, BytesMut};
+use futures::future::BoxFuture;
 use halyard_model::Error;
 use http_body_util::BodyExt;
 use ruma::api::{Metadata, OutgoingResponse, OutgoingResponseExt, path_builder::PathBuilder};
@@ -90,6 +91,8 @@ impl<T: Serialize + Send> Reply for JsonReply<T> {
     }
 }
 
+type Respond = Arc<dyn Fn(Ctx, Incoming) -> BoxFuture<'static, ApiResult<Response>> + Send + Sync>;
+
 #[derive(Default)]
 pub struct Routes(Router<Ctx>, Vec<Shortcut>);
 
@@ -118,7 +121,6 @@ impl Routes {
         Fut: Future<Output = ApiResult<R>> + Send + 'static,
         R: Reply,
     {
-        let method = MethodFilter::try_from(X::Request::METHOD).expect("a standard method");
         let handle = move |ctx: Ctx, mut incoming: Incoming| async move {
             let resume = || AuthSession::resume::<X::Request>(ctx.brief_seal(), &mut incoming);
             let session = interactive_auth::is_asked_by::<X::Request>().then(resume).transpose()?;
@@ -145,11 +147,20 @@ impl Routes {
                 }),
             });
         }
+        let respond: Respond = Arc::new(move |ctx, incoming| {
+            Box::pin(async move { handle(ctx, incoming).await?.into_reply() })
+        });
+        self.mount(X::Request::METHOD, path, X::BODY_LIMIT, respond)
+    }
+
+    /// Not generic, so that `axum`'s part is compiled once and not for each endpoint.
+    fn mount(self, method: http::Method, path: &str, body_limit: usize, respond: Respond) -> Self {
+        let method = MethodFilter::try_from(method).expect("a standard method");
         let serve = move |State(ctx): State<Ctx>, request: Request| async move {
             let arrived = Instant::now();
             let answer = async {
-                let (incoming, _charge) = read(&ctx, request, X::BODY_LIMIT).await?;
-                handle(ctx, incoming).await?.into_reply()
+                let (incoming, _charge) = read(&ctx, request, body_limit).await?;
+                respond(ctx, incoming).await
             };
             match answer.await {
                 Ok(response) => response,

@@ -7,7 +7,7 @@ use std::{
     cell::{Cell, RefCell},
     future::poll_fn,
     pin::{Pin, pin},
-    task::{self, Poll, ready},
+    task::{self, Poll},
 };
 
 use tokio::{
@@ -50,13 +50,10 @@ impl Resources {
         class: Class,
         mut work: Pin<&mut F>,
     ) -> impl Future<Output = F::Output> {
-        let may_block = || Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread;
         let step = poll_fn(move |cx| {
-            let _turn = ready!(poll_turn(cx));
-            match CONTEXT.with(|context| context.tab.begin_step()) && may_block() {
-                true => block_in_place(|| work.as_mut().poll(cx)),
-                false => work.as_mut().poll(cx),
-            }
+            let mut polled = Poll::Pending;
+            take_step(cx, &mut |cx| polled = work.as_mut().poll(cx));
+            polled
         });
         CONTEXT.scope(self.context(class, Tab::open()), step)
     }
@@ -94,6 +91,17 @@ pub fn answer_for(principal: Principal) {
 pub fn release() {
     leave_gate();
     clear_tab();
+}
+
+/// Does nothing until it is the request's turn. It is not generic, since `block_in_place` is much code.
+#[inline(never)]
+fn take_step(cx: &mut task::Context<'_>, step: &mut dyn FnMut(&mut task::Context<'_>)) {
+    let Poll::Ready(_turn) = poll_turn(cx) else { return };
+    let may_block = || Handle::current().runtime_flavor() == RuntimeFlavor::MultiThread;
+    match CONTEXT.with(|context| context.tab.begin_step()) && may_block() {
+        true => block_in_place(|| step(cx)),
+        false => step(cx),
+    }
 }
 
 fn poll_turn(cx: &mut task::Context<'_>) -> Poll<Option<Turn>> {

@@ -37,11 +37,14 @@ pub fn contain<T>(name: &'static str, work: impl FnOnce() -> T) -> Result<T> {
         done
     }));
     IS_CONTAINED.set(outer);
-    outcome.map_err(|_| {
-        tracing::error!(work = name, "a panic was contained");
-        metrics::counter!("halyard_panics_contained_total", "work" => name).increment(1);
-        Error::refused(500, "M_UNKNOWN", "This met a fault in the server, which has been logged")
-    })
+    outcome.map_err(|_| refusal(name))
+}
+
+#[cold]
+fn refusal(name: &'static str) -> Error {
+    tracing::error!(work = name, "a panic was contained");
+    metrics::counter!("halyard_panics_contained_total", "work" => name).increment(1);
+    Error::refused(500, "M_UNKNOWN", "This met a fault in the server, which has been logged")
 }
 
 /// For a part of contained work whose panic must end the process all the same.

@@ -145,10 +145,10 @@ impl Loss {
 
 /// Puts `request` to the log's leader. The caller need not be a node of the cluster, only know its
 /// secret.
-pub async fn ask<T>(
+pub async fn ask<T: Send + 'static>(
     network: &Network,
     log_addresses: &[String],
-    request: impl Message<Reply = Result<T, Declined>> + Clone,
+    request: impl Message<Reply = Result<T, Declined>> + Clone + Sync,
 ) -> Result<T> {
     let search = Search::for_leader("the log");
     Route::default()

@@ -188,13 +188,16 @@ impl Links {
     }
 
     /// Asks the log, through a relay if there is one.
-    pub async fn ask_log<T>(&self, message: impl Repeatable<T>) -> Result<T> {
+    pub async fn ask_log<T: Send + 'static>(&self, message: impl Repeatable<T>) -> Result<T> {
         let search = if self.has_relays() { THROUGH_RELAYS } else { Search::for_leader("the log") };
         self.to_log.ask(&self.network, search, || self.ways_to_log(), message).await.reply
     }
 
     /// Asks the log's leader what no relay passes on.
-    pub async fn ask_log_leader<T>(&self, message: impl Repeatable<T>) -> Result<T> {
+    pub async fn ask_log_leader<T: Send + 'static>(
+        &self,
+        message: impl Repeatable<T>,
+    ) -> Result<T> {
         let members = || self.candidates(self.log_members(&self.map.borrow()));
         Route::default()
             .ask(&self.network, Search::for_leader("the log"), members, message)
@@ -241,13 +244,21 @@ impl Links {
         reply.map_err(Error::unavailable)
     }
 
-    pub async fn ask_leader<T>(&self, id: PartitionId, message: impl Repeatable<T>) -> Answer<T> {
+    pub async fn ask_leader<T: Send + 'static>(
+        &self,
+        id: PartitionId,
+        message: impl Repeatable<T>,
+    ) -> Answer<T> {
         let search = Search::for_leader("the partition's leader");
         let route = &self.routes(id).leader;
         route.ask(&self.network, search, || self.leader_first(id), message).await
     }
 
-    pub async fn ask_replica<T>(&self, id: PartitionId, message: impl Repeatable<T>) -> Result<T> {
+    pub async fn ask_replica<T: Send + 'static>(
+        &self,
+        id: PartitionId,
+        message: impl Repeatable<T>,
+    ) -> Result<T> {
         let candidates = || {
             let map = self.map.borrow();
             let nodes = |placement| topology::read_candidates(&map, placement, &self.name);
@@ -263,13 +274,17 @@ impl Links {
 
     /// Asks any replica, but the leader first. A follower would wait a beat for the newest commit,
     /// and would have to cache a further partition's rows.
-    pub async fn read_quickly<T>(&self, id: PartitionId, message: impl Repeatable<T>) -> Result<T> {
+    pub async fn read_quickly<T: Send + 'static>(
+        &self,
+        id: PartitionId,
+        message: impl Repeatable<T>,
+    ) -> Result<T> {
         let (route, candidates) = (&self.routes(id).quick_reads, || self.leader_first(id));
         route.ask(&self.network, ANY_REPLICA, candidates, message).await.reply
     }
 
     /// Asks any replica, but the leader first, which has new commits soonest and in memory.
-    pub async fn ask_for_bodies<T>(
+    pub async fn ask_for_bodies<T: Send + 'static>(
         &self,
         id: PartitionId,
         message: impl Repeatable<T>,

@@ -10,10 +10,10 @@ mod memory;
 
 use std::time::Duration;
 
-use futures::{StreamExt, future::Either, stream::FuturesUnordered};
+use futures::{FutureExt, StreamExt, future::BoxFuture, stream::FuturesUnordered};
 use halyard_model::Result;
 use halyard_protocol::Declined;
-use halyard_wire::{Message, Network};
+use halyard_wire::{Erased, Lane, Message, Network, WireError};
 use tokio::time::{Instant, sleep_until, timeout_at};
 
 use self::{
@@ -29,8 +29,12 @@ use crate::{
 pub const SILENCE: Duration = Duration::from_millis(300);
 
 /// A call that a node may decline, and that is safe to send again.
-pub trait Repeatable<T>: Message<Reply = Result<T, Declined>> + Clone {}
-impl<T, M: Message<Reply = Result<T, Declined>> + Clone> Repeatable<T> for M {}
+pub trait Repeatable<T>: Message<Reply = Result<T, Declined>> + Clone + Sync {}
+impl<T, M: Message<Reply = Result<T, Declined>> + Clone + Sync> Repeatable<T> for M {}
+
+/// Makes one attempt, and gives its path back with the outcome.
+type Call<'a> = dyn Fn(Path) -> BoxFuture<'static, (Path, Outcome)> + Sync + 'a;
+type Outcome = Result<Result<Erased, Declined>, WireError>;
 
 #[derive(Clone, Copy)]
 pub struct Search {
@@ -69,23 +73,45 @@ impl Route {
     }
 
     /// `candidates` is called anew for each round of attempts that needs them.
-    pub async fn ask<T, M: Repeatable<T>>(
+    pub async fn ask<T: Send + 'static>(
         &self,
         network: &Network,
         mut search: Search,
-        candidates: impl Fn() -> Candidates,
-        message: M,
+        candidates: impl Fn() -> Candidates + Sync,
+        message: impl Repeatable<T>,
     ) -> Answer<T> {
         search.hedge_after *= if message.is_costly() { 10 } else { 1 };
         let call = |path: Path| {
-            let (to, message) = (&path.to, message.clone());
-            let reply = match &path.via {
-                None => Either::Left(network.call_unless_silent(to, message, SILENCE)),
-                Some(via) => Either::Right(network.call_via(via, to, message, SILENCE)),
-            };
-            async { (path, reply.await) }
+            let reply = network.call_by(path.via.as_deref(), &path.to, message.clone(), SILENCE);
+            async { (path, reply.await.map(|reply| reply.map(Erased::new))) }.boxed()
         };
-        let (rounds, lane) = (Rounds::new(network.address(), candidates), message.lane());
+        let searching = self.start(network, search, &candidates, message.lane(), &call);
+        let Answer { reply, has_strays, is_shed } = searching.await;
+        Answer { reply: reply.map(Erased::take), has_strays, is_shed }
+    }
+
+    /// Boxed, so that the search is compiled once, and not with each type of message.
+    #[inline(never)]
+    fn start<'a>(
+        &'a self,
+        network: &'a Network,
+        search: Search,
+        candidates: &'a (dyn Fn() -> Candidates + Sync),
+        lane: Lane,
+        call: &'a Call<'a>,
+    ) -> BoxFuture<'a, Answer<Erased>> {
+        self.search(network, search, candidates, lane, call).boxed()
+    }
+
+    async fn search(
+        &self,
+        network: &Network,
+        search: Search,
+        candidates: &(dyn Fn() -> Candidates + Sync),
+        lane: Lane,
+        call: &Call<'_>,
+    ) -> Answer<Erased> {
+        let rounds = Rounds::new(network.address(), candidates);
         let is_heard = |to: &str| network.hears(to, lane);
         let mut now = Instant::now();
         let mut attempts = Attempts::new(&self.memory, search, rounds, is_heard, now);
@@ -152,7 +178,7 @@ mod tests {
         atomic::{AtomicU32, Ordering::Relaxed},
     };
 
-    use futures::{FutureExt, future::join_all};
+    use futures::future::join_all;
     use halyard_budget::{Claim, Class, Principal, Resources, admit};
     use halyard_model::Error;
     use parking_lot::Mutex;

@@ -1,6 +1,6 @@
 //! The calls that this node serves, by name.
 
-use std::{any::Any, sync::Arc};
+use std::sync::Arc;
 
 use futures::{FutureExt, future::BoxFuture};
 use parking_lot::RwLock;
@@ -8,7 +8,7 @@ use rustc_hash::FxHashMap;
 use tokio::task::JoinHandle;
 
 use crate::{
-    Message, WireError,
+    Erased, Message, WireError,
     frame::Outbox,
     reply::{self, Replier, Replying},
 };
@@ -30,12 +30,12 @@ where
 pub type Answer = BoxFuture<'static, Result<(), WireError>>;
 
 /// A call to this node's own address.
-pub enum LocalCall<Reply> {
-    InTask(JoinHandle<Reply>),
+pub enum LocalCall {
+    InTask(JoinHandle<Erased>),
     Direct(Replying),
 }
 
-trait Route: Any + Send + Sync {
+trait Route: Send + Sync {
     /// `None` if the handler has taken a [`Replier`].
     fn answer(
         &self,
@@ -43,6 +43,8 @@ trait Route: Any + Send + Sync {
         body: &[u8],
         outbox: Arc<Outbox>,
     ) -> Result<Option<Answer>, WireError>;
+
+    fn answer_locally(&self, message: Erased) -> LocalCall;
 }
 
 pub enum Typed<M: Message> {
@@ -69,6 +71,22 @@ impl<M: Message> Route for Typed<M> {
             }
         })
     }
+
+    fn answer_locally(&self, message: Erased) -> LocalCall {
+        match self {
+            Self::InTask(handler) => in_task(handler(message.take()).map(Erased::new).boxed()),
+            Self::Direct(handler) => {
+                let (replier, replying) = Replier::local();
+                handler(message.take(), replier);
+                LocalCall::Direct(replying)
+            }
+        }
+    }
+}
+
+#[inline(never)]
+fn in_task(answer: BoxFuture<'static, Erased>) -> LocalCall {
+    LocalCall::InTask(tokio::spawn(answer))
 }
 
 pub fn method_of<M: Message>() -> u64 {
@@ -99,17 +117,8 @@ impl Handlers {
         self.route(method)?.answer(id, body, outbox)
     }
 
-    pub fn answer_locally<M: Message>(&self, message: M) -> Result<LocalCall<M::Reply>, WireError> {
-        let route: Arc<dyn Any> = self.route(method_of::<M>())?;
-        let typed = route.downcast_ref::<Typed<M>>();
-        Ok(match typed.unwrap_or_else(|| panic!("two messages are named {}", M::NAME)) {
-            Typed::InTask(handler) => LocalCall::InTask(tokio::spawn(handler(message))),
-            Typed::Direct(handler) => {
-                let (replier, replying) = Replier::local();
-                handler(message, replier);
-                LocalCall::Direct(replying)
-            }
-        })
+    pub fn answer_locally(&self, method: u64, message: Erased) -> Result<LocalCall, WireError> {
+        Ok(self.route(method)?.answer_locally(message))
     }
 
     fn route(&self, method: u64) -> Result<Arc<dyn Route>, WireError> {

@@ -5,6 +5,7 @@
 //! that has started runs to its end, even if the caller has gone.
 
 mod congestion;
+mod erased;
 mod error;
 mod forward;
 mod frame;
@@ -21,6 +22,7 @@ mod reply;
 mod terms;
 mod tls;
 
+pub use erased::{Erased, off_thread};
 pub use error::WireError;
 pub use forward::Verbatim;
 pub use handlers::Handler;

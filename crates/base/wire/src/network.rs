@@ -2,7 +2,8 @@
 
 use std::{io, sync::Arc, time::Duration};
 
-use futures::FutureExt;
+use bytes::BytesMut;
+use futures::{FutureExt, future::BoxFuture};
 use halyard_budget::Resources;
 use halyard_health::Meter;
 use halyard_schedule::Schedule;
@@ -12,7 +13,7 @@ use tokio::net::TcpListener;
 use tokio_util::sync::CancellationToken;
 
 use crate::{
-    Handler, Lane, Message, Replier, Terms, WireError,
+    Erased, Handler, Lane, Message, Replier, Terms, WireError,
     forward::{Forward, Verbatim},
     handlers::{Handlers, LocalCall, Typed, method_of},
     inbound,
@@ -44,9 +45,30 @@ struct Shared {
 type Reach = Box<dyn Fn(&str) -> bool + Send + Sync>;
 type Connections = RwLock<FxHashMap<String, Arc<Connection>>>;
 
-enum Started<Reply> {
-    Local(LocalCall<Reply>),
+enum Started {
+    Local(LocalCall),
     Remote(Pending),
+    /// With the callee's reply, once the node between has passed it on.
+    Forwarded(BoxFuture<'static, Result<BytesMut, WireError>>),
+}
+
+enum Replied {
+    Value(Erased),
+    Encoded(BytesMut),
+}
+
+impl Started {
+    async fn reply(self) -> Result<Replied, WireError> {
+        let encoded = match self {
+            Self::Local(LocalCall::InTask(task)) => {
+                return Ok(Replied::Value(task.await.map_err(io::Error::from)?));
+            }
+            Self::Local(LocalCall::Direct(reply)) => reply.await.map_err(|_| reply::stopping())?,
+            Self::Remote(pending) => pending.encoded_reply().await,
+            Self::Forwarded(reply) => reply.await,
+        };
+        encoded.map(Replied::Encoded)
+    }
 }
 
 impl Network {
@@ -161,26 +183,39 @@ impl Network {
         message: M,
         patience: Duration,
     ) -> impl Future<Output = Result<M::Reply, WireError>> + Send + use<M> {
-        let started = if address == self.0.address {
-            self.0.handlers.answer_locally(message).map(Started::Local)
-        } else {
-            let connection = self.connection(address, message.lane());
-            connection
-                .send(method_of::<M>(), M::IS_QUESTION, &message, patience)
-                .map(Started::Remote)
+        self.call_by(None, address, message, patience)
+    }
+
+    /// [`Self::call_via`] or, with no node to go through, [`Self::call_unless_silent`].
+    pub fn call_by<M: Message>(
+        &self,
+        via: Option<&str>,
+        address: &str,
+        message: M,
+        patience: Duration,
+    ) -> impl Future<Output = Result<M::Reply, WireError>> + Send + use<M> {
+        let method = method_of::<M>();
+        let started = match via {
+            Some(via) => Forward::of(address, &message, patience).map(|it| self.forward(via, it)),
+            None if address == self.0.address => {
+                self.0.handlers.answer_locally(method, Erased::new(message)).map(Started::Local)
+            }
+            None => (self.connection(address, message.lane()))
+                .send(method, M::IS_QUESTION, &message, patience)
+                .map(Started::Remote),
         };
         async move {
-            let encoded = match started? {
-                Started::Local(LocalCall::InTask(task)) => {
-                    return task.await.map_err(|error| io::Error::from(error).into());
-                }
-                Started::Local(LocalCall::Direct(reply)) => {
-                    reply.await.map_err(|_| reply::stopping())?
-                }
-                Started::Remote(pending) => pending.encoded_reply().await,
-            };
-            reply::decode::<M>(encoded?).await
+            match started?.reply().await? {
+                Replied::Value(reply) => Ok(reply.take()),
+                Replied::Encoded(encoded) => reply::decode::<M>(encoded).await,
+            }
         }
+    }
+
+    fn forward(&self, via: &str, forward: Forward) -> Started {
+        let patience = forward.patience;
+        let call = self.call_unless_silent(via, forward, patience);
+        Started::Forwarded(async { Ok(call.await??.into()) }.boxed())
     }
 
     /// Whether a connection to `address` is open in this lane, and no ping on it is unanswered.
@@ -201,9 +236,7 @@ impl Network {
         message: M,
         patience: Duration,
     ) -> impl Future<Output = Result<M::Reply, WireError>> + Send + use<M> {
-        let forward = Forward::of(address, &message, patience);
-        let call = forward.map(|forward| self.call_unless_silent(via, forward, patience));
-        async { reply::decode::<M>(call?.await??.into()).await }
+        self.call_by(Some(via), address, message, patience)
     }
 
     fn forward_for_others(&self) {

@@ -6,11 +6,12 @@
 use std::sync::Arc;
 
 use bytes::{Bytes, BytesMut};
+use futures::{FutureExt, future::BoxFuture};
 use serde::{Serialize, de::DeserializeOwned};
-use tokio::{sync::oneshot, task::spawn_blocking};
+use tokio::sync::oneshot;
 
 use crate::{
-    Message, WireError,
+    Erased, Message, WireError,
     frame::{Header, Outbox, encode_within},
 };
 
@@ -45,9 +46,7 @@ impl Replier {
             }
             Way::Remote { outbox, id } => match send_whole(&outbox, id, &reply) {
                 Some(sent) => tell_failure(&outbox, id, sent),
-                None => drop(tokio::spawn(async move {
-                    tell_failure(&outbox, id, send_in_parts(&outbox, id, reply).await);
-                })),
+                None => send_in_a_task(outbox, id, large(reply)),
             },
         }
     }
@@ -78,7 +77,7 @@ pub async fn send<T: Serialize + Send + 'static>(
 ) -> Result<(), WireError> {
     match send_whole(outbox, id, &reply) {
         Some(sent) => sent,
-        None => Box::pin(send_in_parts(outbox, id, reply)).await,
+        None => send_in_parts(outbox, id, large(reply)).await,
     }
 }
 
@@ -90,21 +89,30 @@ fn send_whole(outbox: &Outbox, id: u64, reply: &impl Serialize) -> Option<Result
     }
 }
 
-async fn send_in_parts<T: Serialize + Send + 'static>(
-    outbox: &Outbox,
-    id: u64,
-    reply: T,
-) -> Result<(), WireError> {
-    // The reply may hold its share of a memory budget, so it lives until the last part has left.
-    let (encoded, _reply) = off_thread(move || {
+/// Encodes a reply, and gives that back too.
+type Large = Box<dyn FnOnce() -> Result<(Vec<u8>, Erased), WireError> + Send>;
+
+fn large<T: Serialize + Send + 'static>(reply: T) -> Large {
+    Box::new(move || {
         let room = Vec::with_capacity(postcard::experimental::serialized_size(&reply)?);
-        Ok((postcard::to_io(&reply, room)?, reply))
+        Ok((postcard::to_io(&reply, room)?, Erased::new(reply)))
     })
-    .await?;
-    for part in encoded.chunks(PART_BYTES) {
-        outbox.push_part(&Header::Part { id, total: encoded.len() }, part).await?;
-    }
-    Ok(())
+}
+
+fn send_in_parts(outbox: &Outbox, id: u64, reply: Large) -> BoxFuture<'_, Result<(), WireError>> {
+    let sending = async move {
+        // The reply may hold its share of a memory budget, so it lives until the last part has left.
+        let (encoded, _reply) = off_thread(reply).await?;
+        for part in encoded.chunks(PART_BYTES) {
+            outbox.push_part(&Header::Part { id, total: encoded.len() }, part).await?;
+        }
+        Ok(())
+    };
+    sending.boxed()
+}
+
+fn send_in_a_task(outbox: Arc<Outbox>, id: u64, reply: Large) {
+    tokio::spawn(async move { tell_failure(&outbox, id, send_in_parts(&outbox, id, reply).await) });
 }
 
 /// Decodes a value that is followed only by its own length, and gives that too. The value sees the
@@ -127,5 +135,5 @@ pub async fn decode<M: Message>(encoded: BytesMut) -> Result<M::Reply, WireError
 async fn off_thread<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, WireError> + Send + 'static,
 ) -> Result<T, WireError> {
-    spawn_blocking(work).await.map_err(std::io::Error::from)?
+    crate::off_thread(work).await.map_err(std::io::Error::from)?
 }

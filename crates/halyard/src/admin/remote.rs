@@ -87,9 +87,9 @@ impl Remote {
         Ok(self.tell_log(request).await?.frontier)
     }
 
-    pub async fn tell_log<T>(
+    pub async fn tell_log<T: Send + 'static>(
         &self,
-        message: impl Message<Reply = Result<T, halyard_protocol::Declined>> + Clone,
+        message: impl Message<Reply = Result<T, halyard_protocol::Declined>> + Clone + Sync,
     ) -> Result<T> {
         Ok(admin::ask(&self.network, &self.log_addresses().await, message).await?)
     }

@@ -62,12 +62,25 @@ pub(crate) fn serve_command<C: Command>(store: &Store) {
         if seen.is_none_or(|(era, at)| hosted.admits(era, at)) && hosted.gate.try_enter(claim) {
             return take_in(store, &hosted, write, decide, call);
         }
-        tokio::spawn(async move {
-            match wait_to_enter(&store, &hosted, seen, claim).await {
-                Ok(()) => take_in(store, &hosted, write, decide, call),
-                Err(why) => call.decline(why),
-            }
-        });
+        let go_on = move |store, hosted: &_, call| take_in(store, hosted, write, decide, call);
+        enter_later(store, hosted, (seen, claim), call, Box::new(go_on));
+    });
+}
+
+type GoOn = Box<dyn FnOnce(Store, &Arc<Hosted>, Call) + Send>;
+
+fn enter_later(
+    store: Store,
+    hosted: Arc<Hosted>,
+    (seen, claim): (Option<(Era, Position)>, Claim),
+    call: Call,
+    go_on: GoOn,
+) {
+    tokio::spawn(async move {
+        match wait_to_enter(&store, &hosted, seen, claim).await {
+            Ok(()) => go_on(store, &hosted, call),
+            Err(why) => call.decline(why),
+        }
     });
 }
 

@@ -108,7 +108,7 @@ impl Readers {
             precedence.give_way().await;
         }
         // The thread is taken until the work ends, even if its caller goes away.
-        tokio::task::spawn_blocking(move || (work(), drop(running)).0).await
+        halyard_wire::off_thread(move || (work(), drop(running)).0).await
     }
 }
 
