@@ -4,7 +4,8 @@
 use std::{collections::BTreeSet, sync::Arc, time::Duration};
 
 use halyard_model::{
-    AccountWatch, ClusterMap, CountingRules, Epoch, Era, Event, Format, Hint, Json, Position, Watch,
+    AccountWatch, ClusterMap, CountingRules, Epoch, Era, Event, Format, Hint, Json, Node, Position,
+    Shard, ShardSet, Watch,
 };
 use halyard_wire::Message;
 use ruma::{OwnedDeviceId, OwnedRoomId, OwnedUserId, UserId};
@@ -18,8 +19,13 @@ use crate::{
     tasks::{Duty, Slot, TaskId},
 };
 
-pub fn push_slot(user: &UserId) -> Slot {
-    (Hint::of(user.as_str()).0 as u8).into()
+/// The slots of a cluster without a deal. Those of the shards follow them.
+const HASHED_SLOTS: Slot = 256;
+
+/// The user's slot without a deal, and with one.
+pub fn push_slots(user: &UserId) -> [Slot; 2] {
+    let hint = Hint::of(user.as_str());
+    [(hint.0 as u8).into(), HASHED_SLOTS + hint.shard().0]
 }
 
 /// Part of the disk format.
@@ -178,8 +184,12 @@ request!(Query ListPushers by user -> Vec<Pusher>);
 /// One partition's pushers.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum FindPushers {
+    /// In ascending order.
     InSlots(Vec<Slot>),
-    WithKey { app: String, key: String },
+    WithKey {
+        app: String,
+        key: String,
+    },
 }
 request!(Query FindPushers -> Vec<PusherId>);
 
@@ -189,11 +199,33 @@ impl Message for PusherId {
 }
 
 impl TaskId for PusherId {
-    const DUTY: Duty = Duty { name: "push", slots: |_| 256 };
+    const DUTY: Duty = Duty { name: "push", slots: |_| HASHED_SLOTS };
 
-    fn slot(&self, _: &ClusterMap) -> Slot {
-        push_slot(&self.user)
+    fn slot(&self, map: &ClusterMap) -> Slot {
+        push_slots(&self.user)[usize::from(map.deal().is_some())]
     }
+
+    /// The worker that the user's devices poll, whose cache has them anyway.
+    fn owner(map: &ClusterMap, slot: Slot) -> Option<(&str, &Node)> {
+        let holder = map.deal().zip(slot.checked_sub(HASHED_SLOTS)).and_then(|(deal, shard)| {
+            let live = deal.holders(Shard(shard)).filter(|(name, _)| is_live(map, name));
+            live.max_by_key(|(_, it)| (it.owned.contains(Shard(shard)), it.is_warm(Shard(shard))))
+        });
+        let holder = holder.and_then(|(name, _)| Some((name, map.nodes.get(name)?)));
+        holder.or_else(|| Self::DUTY.owner(map, slot))
+    }
+
+    fn slots_of(node: &str, map: &ClusterMap) -> Vec<Slot> {
+        let Some(deal) = map.deal() else { return Self::DUTY.slots_of(node, map) };
+        let others = deal.holdings.iter().filter(|(name, _)| *name != node && is_live(map, name));
+        let open = others.fold(ShardSet::all(), |open, (_, holding)| &open - &holding.owned);
+        let slots = open.iter().map(|shard| HASHED_SLOTS + shard.0);
+        slots.filter(|slot| Self::owner(map, *slot).is_some_and(|it| it.0 == node)).collect()
+    }
+}
+
+fn is_live(map: &ClusterMap, worker: &str) -> bool {
+    map.nodes.get(worker).is_some_and(|node| node.live)
 }
 
 /// A page of a timeline, and the surroundings of each of its events.

@@ -41,4 +41,13 @@ pub trait TaskId: Message<Reply = Result<()>> + Clone + Debug + Eq + Hash + Sync
     const DUTY: Duty;
 
     fn slot(&self, map: &ClusterMap) -> Slot;
+
+    fn owner(map: &ClusterMap, slot: Slot) -> Option<(&str, &Node)> {
+        Self::DUTY.owner(map, slot)
+    }
+
+    /// All of which `node` is the [owner](Self::owner), in ascending order.
+    fn slots_of(node: &str, map: &ClusterMap) -> Vec<Slot> {
+        Self::DUTY.slots_of(node, map)
+    }
 }

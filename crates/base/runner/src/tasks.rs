@@ -4,14 +4,14 @@
 //! a worker has, behind the fence, found the slot its own. If the slot moves after that fence, its
 //! next owner's list has the task.
 
-use std::{sync::Arc, time::Duration};
+use std::{collections::BTreeSet, mem::take, sync::Arc, time::Duration};
 
 use futures::future::join_all;
 use halyard_cluster::{Cluster, Feed};
 use halyard_model::{ClusterMap, Error, Frontier, PartitionId, Result};
 use halyard_protocol::tasks::{Slot, TaskId};
 use tokio::{
-    sync::Notify,
+    sync::{Notify, watch},
     time::{sleep, timeout},
 };
 
@@ -41,7 +41,7 @@ pub trait Tasks: Send + Sync + 'static {
 /// Tells a task's owner that it was added, changed or deleted.
 pub async fn announce<Id: TaskId>(cluster: Cluster, id: Id) -> Result<()> {
     let map = cluster.map();
-    let owner = Id::DUTY.owner(&map, id.slot(&map));
+    let owner = Id::owner(&map, id.slot(&map));
     let (_, owner) = owner.ok_or_else(|| Error::unavailable("no sync node is up"))?;
     let reply = timeout(ANNOUNCED_WITHIN, cluster.call_node(&owner.address, id)).await;
     reply.map_err(Error::unavailable)??
@@ -72,16 +72,25 @@ impl<T: Tasks> Runner<T> {
         })
     }
 
+    fn is_ours(&self, id: &T::Id, map: &ClusterMap) -> bool {
+        T::Id::owner(map, id.slot(map)).is_some_and(|(owner, _)| owner == self.cluster.name())
+    }
+
+    /// Returns whether the slot is still this node's. Either this or `follow_map` sees it go.
+    fn keep_if_ours(&self, id: &T::Id) -> bool {
+        let is_ours = self.is_ours(id, &self.cluster.map());
+        if !is_ours {
+            self.running.retain(|it| it != id || self.is_ours(id, &self.cluster.map()));
+        }
+        is_ours
+    }
+
     async fn hear(self: Arc<Self>, id: T::Id) -> Result<()> {
-        let is_ours =
-            |map: &ClusterMap| T::Id::DUTY.falls_to(self.cluster.name(), map, id.slot(map));
-        if is_ours(&self.feed.fresh().await?.map) {
+        if self.is_ours(&id, &self.feed.fresh().await?.map) {
             self.start(id.clone()).inspect(|changed| changed.notify_one());
-            // Afterwards, so that either this or `follow_map` sees a slot go.
-            if is_ours(&self.cluster.map()) {
+            if self.keep_if_ours(&id) {
                 return Ok(());
             }
-            self.running.retain(|it| *it != id || is_ours(&self.cluster.map()));
         }
         Err(Error::unavailable("another node has the task's slot"))
     }
@@ -89,40 +98,72 @@ impl<T: Tasks> Runner<T> {
     async fn follow_map(&self) {
         let mut maps = self.cluster.watch_map();
         // A new epoch may have tasks that the last one had deleted.
-        let charge = |map: &ClusterMap| {
-            let slots = T::Id::DUTY.slots_of(self.cluster.name(), map);
-            (slots, map.partitions.len(), self.feed.current().epoch)
-        };
+        let basis = |map: &ClusterMap| (map.partitions.len(), self.feed.current().epoch);
         loop {
-            let map = maps.borrow_and_update().clone();
-            let (listed, mut version) = (charge(&map), map.version);
-            self.running.retain(|id| listed.0.binary_search(&id.slot(&map)).is_ok());
-            let until_stale = async {
-                sleep(LIST_AT_MOST_EVERY).await;
-                // In a version that we did not see, another node may have been told of our tasks.
-                let is_stale = |map: &Arc<ClusterMap>| {
-                    map.version > std::mem::replace(&mut version, map.version) + 1
-                        || charge(map) != listed
-                };
-                maps.wait_for(is_stale).await.is_ok()
+            let mut map = maps.borrow_and_update().clone();
+            let (first, own) = (basis(&map), watch::Sender::new(Vec::new()));
+            let unlisted =
+                Vec::from_iter(map.partition_ids().map(|it| (it, watch::Sender::default())));
+            let follow = async {
+                let mut version = map.version;
+                while basis(&map) == first {
+                    let slots = T::Id::slots_of(self.cluster.name(), &map);
+                    let mut known = own.send_replace(slots.clone());
+                    self.running.retain(|id| slots.binary_search(&id.slot(&map)).is_ok());
+                    // In a version that we did not see, another node may have been told of our tasks.
+                    if map.version > std::mem::replace(&mut version, map.version) + 1 {
+                        known.clear();
+                    }
+                    let new =
+                        Vec::from_iter(slots.iter().filter(|it| known.binary_search(it).is_err()));
+                    for (_, unlisted) in unlisted.iter().filter(|_| !new.is_empty()) {
+                        unlisted.send_modify(|it: &mut BTreeSet<_>| it.extend(new.iter().copied()));
+                    }
+                    maps.changed().await.ok()?;
+                    map = maps.borrow_and_update().clone();
+                }
+                Some(())
             };
-            let lists = map.partition_ids().map(|it| self.keep_listing(it, &listed.0));
+            let lists =
+                unlisted.iter().map(|(id, unlisted)| self.keep_listing(*id, unlisted, &own));
             tokio::select! {
-                _ = join_all(lists), if !listed.0.is_empty() && listed.1 > 0 => {}
-                is_open = until_stale => if !is_open { return },
+                biased;
+                is_open = follow => if is_open.is_none() { return },
+                _ = join_all(lists), if !unlisted.is_empty() => {}
             }
         }
     }
 
-    /// Never returns. A partition that is down keeps back only its own.
-    async fn keep_listing(&self, partition: PartitionId, slots: &[Slot]) {
+    /// Starts the tasks of the slots that this node gains. Never returns. A partition that is down keeps
+    /// back only its own.
+    async fn keep_listing(
+        &self,
+        partition: PartitionId,
+        unlisted: &watch::Sender<BTreeSet<Slot>>,
+        own: &watch::Sender<Vec<Slot>>,
+    ) {
+        let mut gains = unlisted.subscribe();
         loop {
+            let is_due = timeout(T::LIST_EVERY, gains.wait_for(|it| !it.is_empty())).await.is_err();
+            let mut slots = Vec::new();
+            unlisted.send_modify(|it| slots.extend(take(it)));
+            if is_due {
+                slots = own.borrow().clone();
+            }
+            if slots.is_empty() {
+                continue;
+            }
             let list = || async {
                 let log = self.feed.fresh().await?;
-                self.tasks.list(&log, partition, slots).await
+                self.tasks.list(&log, partition, &slots).await
             };
-            persist(list).await.into_iter().for_each(|id| drop(self.start(id)));
-            sleep(T::LIST_EVERY).await;
+            for id in persist(list).await {
+                // `follow_map` runs on this task, and will see any later change of the map.
+                if own.borrow().binary_search(&id.slot(&self.cluster.map())).is_ok() {
+                    self.start(id);
+                }
+            }
+            sleep(LIST_AT_MOST_EVERY.min(T::LIST_EVERY)).await;
         }
     }
 }

@@ -6,7 +6,7 @@ use halyard_model::{AccountChange, Error, Hint, Result};
 use halyard_partition::{Builder, Job, Table, TableNo, Txn, View};
 use halyard_protocol::push::{
     AdvancePusher, DropPusher, FindPushers, ListPushers, NotePushFailing, Pusher, PusherId,
-    ReadPusher, SetPusher, SignPushKey, StoredPusher, push_slot, sign_of_key,
+    ReadPusher, SetPusher, SignPushKey, StoredPusher, push_slots, sign_of_key,
 };
 use ruma::{DeviceId, OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
@@ -172,7 +172,8 @@ fn find(view: &View, query: FindPushers) -> Result<Vec<PusherId>> {
     let keys: Vec<_> = match query {
         FindPushers::InSlots(slots) => {
             let all = PUSH_KEYS.scan(view, ()).map(|row| row.key);
-            all.filter(|(_, _, user)| slots.contains(&push_slot(user))).collect()
+            let is_wanted = |slot: &_| slots.binary_search(slot).is_ok();
+            all.filter(|(_, _, user)| push_slots(user).iter().any(is_wanted)).collect()
         }
         FindPushers::WithKey { app, key } => {
             PUSH_KEYS.scan(view, (app, key)).map(|row| row.key).collect()
