@@ -89,6 +89,7 @@ fn one_machine_plays_another_binarys_nodes_over_delayed_links() {
     assert_eq!(BTreeSet::from_iter(calls.lines()), ["admin", "cluster", "node"].into());
 }
 
+/// It is played with the apps' pushers too, which is all that the two files differ in.
 #[test]
 fn a_node_on_an_uneven_machine_stalls_in_its_spell() {
     let folder = tempfile::tempdir().unwrap();
@@ -109,7 +110,7 @@ fn a_node_on_an_uneven_machine_stalls_in_its_spell() {
 #[test]
 fn a_small_tern_lived_in_keeps_every_promise_to_devices_pushers_and_servers() {
     let folder = tempfile::tempdir().unwrap();
-    let workload = include_str!("../../../workloads/tern-lived-in.toml")
+    let workload = include_str!("../../../workloads/tern-pushers.toml")
         .replace("count = 3000", "count = 120")
         .replace("audited = 0.02", "audited = 0.3")
         .replace("messages_per_s = 590", "messages_per_s = 20_000")

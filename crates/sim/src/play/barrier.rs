@@ -5,7 +5,7 @@
 use std::{sync::Arc, time::Duration};
 
 use anyhow::{Context, Result};
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
 use serde_json::{Value, json};
 use tokio::time::timeout;
 
@@ -26,6 +26,8 @@ const POLL_INTERVAL_PER_SLICE: Duration = Duration::from_millis(5);
 const HEAD_START: Micros = 1_500_000;
 const GO: &str = "org.halyard.sim.go";
 const ARRIVAL: &str = "org.halyard.sim.arrival";
+const ITEMS: &str = "org.halyard.sim.items";
+const ITEMS_AN_EVENT: usize = 1000;
 
 /// The same for all slices.
 #[derive(Serialize, Deserialize)]
@@ -72,6 +74,32 @@ impl Barrier {
     pub async fn meet(&self, stage: &str) -> Result<Met> {
         let met = timeout(LONGEST_WAIT, self.wait_for_all(stage)).await;
         met.with_context(|| format!("a slice never got to {stage}"))?
+    }
+
+    /// Leaves items of up to 60 bytes for the first slice, which has them after the next meeting.
+    pub async fn hand_in(&self, items: &[impl Serialize]) -> Result<()> {
+        if let Some((device, room)) = self.meeting.as_ref().filter(|_| !self.slice.is_first()) {
+            for items in items.chunks(ITEMS_AN_EVENT) {
+                device.send(room, ITEMS, json!({ "items": items })).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// All that the other slices have handed in.
+    pub async fn collect<T: DeserializeOwned>(&self) -> Result<Vec<T>> {
+        let (mut all, mut from) = (Vec::new(), String::new());
+        while let Some((device, room)) = &self.meeting {
+            let path = format!("/rooms/{}/messages?dir=b&limit=100{from}", escape(room));
+            let page = device.get(&path).await?;
+            let events = page["chunk"].as_array().into_iter().flatten();
+            for event in events.filter(|event| event["type"] == ITEMS) {
+                all.extend(Vec::<T>::deserialize(&event["content"]["items"])?);
+            }
+            let Some(end) = page["end"].as_str() else { break };
+            from = format!("&from={}", escape(end));
+        }
+        Ok(all)
     }
 
     async fn wait_for_all(&self, stage: &str) -> Result<Met> {

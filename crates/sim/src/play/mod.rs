@@ -273,12 +273,13 @@ impl Conductor<'_> {
         server.sample(self.target.processes())?;
         own.sample(own_pid())?;
 
+        self.barrier.hand_in(&world.sent_ids.all()).await?;
         let shortfalls = self.barrier.meet("written").await?.shortfalls;
         tokio::task::block_in_place(|| survival::excuse(&world, &shortfalls));
         self.say("Checking that every device has everything");
         peers::check_durable(&world, self.side.remotes.servers()).await;
         if let Some(gateway) = &self.side.gateway {
-            gateway.check(&world).await;
+            gateway.check(&world, &self.barrier).await?;
         }
         threads::check(&world).await.or_else(|error| world.stats.give_up(error))?;
         drop(stops);

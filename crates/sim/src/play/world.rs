@@ -16,6 +16,7 @@ use super::{
     dealing::shard_of,
     forks::SavedRoom,
     poller::Seat,
+    pushes::SentIds,
     saved::{SavedWorld, Session},
     stalls::Stalls,
     stats::Stats,
@@ -49,6 +50,7 @@ pub struct Account {
 #[derive(Default)]
 pub struct Room {
     pub id: OnceLock<String>,
+    pub members: usize,
     pub record: Arc<RoomRecord>,
     /// A message for receipts to point at, and when it was acknowledged.
     pub latest: Mutex<Option<(String, Micros)>>,
@@ -93,6 +95,7 @@ pub struct World {
     pub homeserver: Homeserver,
     pub rooms: Rooms,
     pub threads: Threads,
+    pub sent_ids: SentIds,
     pub stalls: Stalls,
     pub stats: Stats,
     /// This slice's own, and then the visitors.
@@ -211,13 +214,28 @@ impl World {
     ) -> Self {
         let account = |sessions| Account { sessions, inbox: Arc::default() };
         let accounts = sessions.into_iter().map(account).collect();
-        let (name, stats, (rooms, threads)) = (name.to_owned(), Stats::new(), Default::default());
+        let (name, stats, (rooms, threads, sent_ids)) =
+            (name.to_owned(), Stats::new(), Default::default());
         let stalls = Stalls::new(plan.slice);
-        let mut world =
-            Self { plan, name, homeserver, rooms, threads, stalls, stats, accounts, visitors };
+        let mut world = Self {
+            plan,
+            name,
+            homeserver,
+            rooms,
+            threads,
+            sent_ids,
+            stalls,
+            stats,
+            accounts,
+            visitors,
+        };
         let room = |room: usize| {
             let record = RoomRecord { group: world.plan.rooms[room].group, ..Default::default() };
-            Box::new(Room { record: Arc::new(record), ..Room::default() })
+            Box::new(Room {
+                members: world.plan.rooms[room].size,
+                record: Arc::new(record),
+                ..Room::default()
+            })
         };
         let rooms = (0..world.plan.rooms.len()).map(|it| world.concerns(it).then(|| room(it)));
         world.rooms = Rooms(rooms.collect());
@@ -227,7 +245,7 @@ impl World {
     fn concerns(&self, room: usize) -> bool {
         let plan = &self.plan;
         let is_federated = plan.group_of(room).forks.is_some() || plan.peers(room) > 0;
-        let is_pushed = |account| plan.has_gateway() && plan.has_pusher(account);
+        let is_pushed = |account| plan.has_gateway() && plan.is_pushed(room, account);
         (plan.slice.is_first() && is_federated)
             || plan.members(room).any(|it| self.account(it).is_some() || is_pushed(it))
     }

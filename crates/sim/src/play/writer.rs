@@ -117,7 +117,7 @@ fn number(world: &World, write: &Write, sent_elsewhere: &mut HashMap<usize, u32>
             Some(room) => {
                 let (plan, number) = (&world.plan, room.record.messages.lock().plan());
                 let is_by_sender = plan.group_of(write.room).forks.is_none();
-                if plan.has_gateway() && is_by_sender && plan.has_pusher(write.sender) {
+                if plan.has_gateway() && is_by_sender && plan.is_pushed(write.room, write.sender) {
                     room.sent_by_pushers.lock().entry(write.sender).or_default().push(number);
                 }
                 number
@@ -175,6 +175,7 @@ pub async fn record_message(
     let event_id = send.await?;
     let acked = clock::now();
     room.record.messages.lock().acked(number, acked);
+    world.sent_ids.note(&world.plan, room, &event_id, stamp);
 
     // Only a message certainly later than the last will do, since receipts must not move back.
     let mut latest = room.latest.lock();

@@ -8,7 +8,7 @@ mod schedule;
 use std::{net::SocketAddr, num::NonZeroUsize, ops::Range, time::Duration};
 
 use anyhow::{Result, bail};
-pub use plan::{Plan, Series, Slice};
+pub use plan::{Plan, Pusher, Series, Slice};
 pub use schedule::{Action, Write};
 use serde::Deserialize;
 use toml::Spanned;
@@ -170,6 +170,15 @@ pub struct ClientKind {
 pub struct ElementX {
     /// To the account's busiest rooms.
     pub subscriptions: usize,
+    pub pusher: Option<AppPusher>,
+}
+
+/// It asks only for the ids of events, as the app's does.
+#[derive(Debug, Clone, Copy, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct AppPusher {
+    /// Its account's rooms of more members notify only of mentions.
+    pub most_members: usize,
 }
 
 #[derive(Debug, Default, Clone, Copy, Deserialize)]

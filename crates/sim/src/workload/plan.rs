@@ -5,7 +5,7 @@ use std::{fmt, ops::Range, str::FromStr};
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use super::{ClientKind, Group, Phase, Population, Workload};
+use super::{AppPusher, ClientKind, Group, Phase, Population, Workload};
 
 /// Long blocks keep a small room within one slice, where its writes and its polls can be compared.
 /// Many blocks spread the busy rooms over the slices.
@@ -84,6 +84,13 @@ pub struct Plan {
     pub block: usize,
     /// The accounts that `online` rooms draw on. Empty if there is no such room.
     online: Vec<usize>,
+}
+
+#[derive(Clone, Copy)]
+pub enum Pusher {
+    /// With the default rules.
+    OfWholeEvents,
+    OfApp(AppPusher),
 }
 
 impl Plan {
@@ -174,28 +181,47 @@ impl Plan {
         (0..self.rooms.len()).flat_map(members)
     }
 
-    pub fn has_pusher(&self, account: usize) -> bool {
-        let population = self.population();
+    /// An account has one at most.
+    pub fn pusher(&self, account: usize) -> Option<Pusher> {
+        let (population, mut devices) = (self.population(), self.devices(account));
         let place = || (account * population.connected()).div_ceil(population.accounts.get());
-        population.pushers.0 > 0.0
-            && !self.devices(account).is_empty()
-            && every(population.pushers.0, place())
+        if population.pushers.0 > 0.0 && !devices.is_empty() && every(population.pushers.0, place())
+        {
+            return Some(Pusher::OfWholeEvents);
+        }
+        devices.find_map(|device| self.client_kind(device).element_x?.pusher).map(Pusher::OfApp)
+    }
+
+    /// Whether a member has a pusher, which is owed every message of the room.
+    pub fn is_pushed(&self, room: usize, account: usize) -> bool {
+        self.pusher(account).is_some_and(|pusher| match pusher {
+            Pusher::OfWholeEvents => true,
+            Pusher::OfApp(app) => self.rooms[room].size <= app.most_members,
+        })
+    }
+
+    pub fn app_pushers(&self) -> impl Iterator<Item = AppPusher> {
+        self.population().clients.iter().filter_map(|kind| kind.element_x?.pusher)
+    }
+
+    fn has_pushers(&self) -> bool {
+        self.population().pushers.0 > 0.0 || self.app_pushers().next().is_some()
     }
 
     /// Whether this slice plays the push gateway.
     pub fn has_gateway(&self) -> bool {
-        self.slice.is_first() && self.population().pushers.0 > 0.0
+        self.slice.is_first() && self.has_pushers()
     }
 
     /// Whether any slice has pushers, or remote servers that only listen.
     pub fn has_listeners(&self) -> bool {
-        self.population().pushers.0 > 0.0 || (0..self.rooms.len()).any(|room| self.peers(room) > 0)
+        self.has_pushers() || (0..self.rooms.len()).any(|room| self.peers(room) > 0)
     }
 
     /// Those whose pushes this slice gets.
     pub fn pushed_memberships(&self) -> impl Iterator<Item = (usize, usize)> {
         let all = self.has_gateway().then(|| self.memberships()).into_iter().flatten();
-        all.filter(|&(_, account)| self.has_pusher(account))
+        all.filter(|&(room, account)| self.is_pushed(room, account))
     }
 
     /// A room's messages a second, near enough to tell an account's busiest rooms.

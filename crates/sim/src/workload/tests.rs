@@ -148,7 +148,8 @@ fn tern_lived_in_has_terns_traffic_in_thirty_rooms_each() {
     for write in plan.schedule().take_while(|write| write.at as f64 <= 2e6 / factor) {
         let mut add = |name, amount: usize| *sums.entry(name).or_default() += amount as f64 / 2.0;
         let reach = plan.members(write.room).filter(is_connected).count();
-        let is_pushed = |&account: &usize| account != write.sender && plan.has_pusher(account);
+        let is_pushed =
+            |&account: &usize| account != write.sender && plan.is_pushed(write.room, account);
         add("events", usize::from(write.action == Action::Message));
         add("other writes", usize::from(write.action != Action::Message));
         match write.action {
@@ -175,6 +176,32 @@ fn tern_lived_in_has_terns_traffic_in_thirty_rooms_each() {
     ];
     // As in Tern, a smaller world lacks the very largest rooms.
     assert!(designed.iter().all(|(name, it)| (sums[name] / it - 1.0).abs() < 0.15), "{sums:?}");
+}
+
+#[test]
+fn tern_with_pushers_adds_ten_thousand_pushes_a_second_and_nothing_else() {
+    let (plain, text) = (
+        include_str!("../../../../workloads/tern-lived-in.toml"),
+        include_str!("../../../../workloads/tern-pushers.toml"),
+    );
+    let settings = |text: &str| text.lines().filter(|it| !it.starts_with('#')).join("\n");
+    assert_eq!(settings(&text.replace(", pusher = { most_members = 30 }", "")), settings(plain));
+
+    let (factor, mut workload) = (0.1, Workload::parse(text).unwrap());
+    workload.scale(factor);
+    let plan = Plan::new(workload, Slice { index: 0, count: 1 });
+    let mut pushes = 0;
+    for write in plan.schedule().take_while(|write| write.at as f64 <= 2e6 / factor) {
+        let is_apps = |&account: &usize| {
+            matches!(plan.pusher(account), Some(Pusher::OfApp(_)))
+                && account != write.sender
+                && plan.is_pushed(write.room, account)
+        };
+        if write.action == Action::Message {
+            pushes += plan.members(write.room).filter(is_apps).count();
+        }
+    }
+    assert!((10_000..15_000).contains(&(pushes / 2)), "{pushes} in two seconds");
 }
 
 #[test]
