@@ -13,7 +13,7 @@ use halyard_schedule::{LONGEST_PERIOD, Load, Schedule};
 
 use crate::{
     packets::{Answer, Down, Follow, Stretch, Up, named_in},
-    parcels::{Overtaken, Parcels, Share, WantChanges, Wants, hints_of},
+    parcels::{Overtaken, Parcels, Share, WantChanges, Wants, wanted_of},
     reader::{Reader, WINDOW_BYTES},
     search::{Need, Search, Source, SourceKind},
     sifted::Sifted,
@@ -253,8 +253,7 @@ impl Hub {
     fn note_overtaken(&mut self, stretch: &Stretch, now: Instant) {
         let (Duty::Relay, Stretch::After(_, runs)) = (self.duty, stretch) else { return };
         let commits = runs.iter().flat_map(Sifted::whole_commits);
-        let wanted =
-            commits.filter(|it| self.wants.has_any(hints_of(it))).filter_map(|it| it.parcel);
+        let wanted = commits.flat_map(|commit| wanted_of(commit, |hint| self.wants.has(hint)));
         let missing = wanted.filter(|id| self.parcels.get(*id).is_none());
         missing.for_each(|id| self.overtaken.note(id, now));
     }

@@ -105,15 +105,14 @@ pub struct Share(Vec<(Parcel, Vec<Hint>)>);
 
 impl Share {
     pub(crate) fn new(parcels: Vec<Parcel>, records: &[Record]) -> Self {
-        let named = records.iter().filter_map(|record| match record {
-            Record::Commit(commit) => Some((commit.parcel?, commit)),
-            _ => None,
-        });
-        let named = FxHashMap::from_iter(named);
-        let with_hints = |parcel: Parcel| {
-            let hints = hints_of(named.get(&parcel.id)?).collect();
-            Some((parcel, hints))
-        };
+        let mut named = FxHashMap::default();
+        for record in records {
+            if let Record::Commit(commit) = record {
+                named.extend(commit.parcel.map(|id| (id, hints_of(commit).collect())));
+                named.extend(commit.outgoing_parcel().map(|id| (id, vec![Parcel::OUTGOING])));
+            }
+        }
+        let with_hints = |parcel: Parcel| named.remove(&parcel.id).map(|hints| (parcel, hints));
         Self(parcels.into_iter().filter_map(with_hints).collect())
     }
 
@@ -126,6 +125,15 @@ impl Share {
 
 pub fn hints_of(commit: &CommitRecord) -> impl Iterator<Item = Hint> {
     commit.room.iter().chain(&commit.users).copied()
+}
+
+/// Those of a commit's parcels that a node with such wants is sent.
+pub fn wanted_of(
+    commit: &CommitRecord,
+    is_wanted: impl Fn(Hint) -> bool,
+) -> impl Iterator<Item = ParcelId> {
+    let body = commit.parcel.filter(|_| hints_of(commit).any(&is_wanted));
+    body.into_iter().chain(commit.outgoing_parcel().filter(|_| is_wanted(Parcel::OUTGOING)))
 }
 
 /// What another node has said that it wants.
@@ -142,8 +150,12 @@ impl Wanted {
         changes
     }
 
+    pub(crate) fn has(&self, hint: Hint) -> bool {
+        self.0.contains(&hint)
+    }
+
     pub(crate) fn has_any(&self, mut hints: impl Iterator<Item = Hint>) -> bool {
-        hints.any(|hint| self.0.contains(&hint))
+        hints.any(|hint| self.has(hint))
     }
 
     pub(crate) fn into_hints(self) -> impl Iterator<Item = Hint> {
@@ -173,8 +185,8 @@ impl Wants {
         }
     }
 
-    pub fn has_any(&self, mut hints: impl Iterator<Item = Hint>) -> bool {
-        hints.any(|hint| self.counts.contains_key(&hint))
+    pub fn has(&self, hint: Hint) -> bool {
+        self.counts.contains_key(&hint)
     }
 
     pub fn take_changes(&mut self) -> WantChanges {

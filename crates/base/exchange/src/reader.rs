@@ -9,7 +9,7 @@ use halyard_model::PartitionId;
 
 use crate::{
     packets::{Answer, Down, Follow, Mark, Partitions, Stretch, Up, named_in},
-    parcels::{Cargo, Parcels, Wanted, hints_of},
+    parcels::{Cargo, Parcels, Wanted, wanted_of},
     sifted::Sifted,
     tail::Tail,
 };
@@ -93,8 +93,8 @@ impl Reader {
         let (feed, mut cargo) = (self.next_stretch(tail), Cargo::default());
         if let Some(Stretch::After(_, runs)) = &feed {
             let whole = runs.iter().flat_map(Sifted::whole_commits);
-            let wanted = whole.filter(|commit| self.wanted.has_any(hints_of(commit)));
-            cargo.extend(wanted.filter_map(|commit| parcels.get(commit.parcel?)).cloned());
+            let wanted = whole.flat_map(|commit| wanted_of(commit, |hint| self.wanted.has(hint)));
+            cargo.extend(wanted.filter_map(|id| parcels.get(id)).cloned());
             self.sent_bytes += cargo.bytes;
         }
         let (parcels, sent_bytes) = (cargo.parcels, self.sent_bytes);

@@ -1,12 +1,14 @@
-//! Small bodies, which travel to workers while the log orders their records.
+//! Small bodies, which travel to workers while the log orders their records. What a commit queues for
+//! other servers travels in the same way, to the workers that send it.
 
 use std::sync::{Arc, OnceLock};
 
 use bytes::Bytes;
 use postcard::ser_flavors::Size;
-use serde::{Deserialize, Serialize};
+use serde::{Deserialize, Serialize, de::DeserializeOwned};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::Commit;
+use crate::{Commit, CommitRecord, Format, Hint};
 
 /// A larger body is fetched by those who need it.
 const BODY_BYTES_MAX: usize = 32 << 10;
@@ -87,7 +89,29 @@ impl From<&[u8]> for ParcelId {
     }
 }
 
+impl CommitRecord {
+    /// That of the commit's row in the queue for other servers. The hash tells it from a lost commit's.
+    pub fn outgoing_parcel(&self) -> Option<ParcelId> {
+        let place = || u128::from(self.partition.0) << u64::BITS | u128::from(self.commit.0);
+        self.outgoing.then(|| ParcelId(xxh3_64_with_seed(&place().to_le_bytes(), self.hash.0)))
+    }
+}
+
 impl Parcel {
+    pub const OUTGOING_SINCE: Format = Format(7);
+    /// A worker wants this to get every [outgoing parcel](CommitRecord::outgoing_parcel).
+    pub const OUTGOING: Hint = Hint(u32::from_le_bytes(*b"outg"));
+
+    /// `None` if the row is large.
+    pub fn of_outgoing(record: &CommitRecord, row: Bytes) -> Option<Self> {
+        let id = record.outgoing_parcel().filter(|_| row.len() <= BODY_BYTES_MAX)?;
+        Some(Self { id, contents: Contents::Encoded(row) })
+    }
+
+    pub fn outgoing_row<T: DeserializeOwned>(&self) -> Option<T> {
+        postcard::from_bytes(self.contents.encoded()).ok()
+    }
+
     /// `None` if nobody needs the body, or it is large. `least_bytes` spares encoding it to find out.
     pub fn of(body: &Commit, least_bytes: usize, id: ParcelId) -> Option<Self> {
         if matches!(body, Commit::Silent) || least_bytes > BODY_BYTES_MAX {

@@ -1,7 +1,7 @@
 //! Sends what the partitions' queues owe to other homeservers, at least once and in order.
 //!
-//! Every sync node runs a sender, which serves the slots that the map gives that node. It reads
-//! each queue once for all its destinations, and keeps one transaction in flight to each. It holds
+//! Every sync node runs a sender, which serves the slots that the map gives that node. The feed
+//! brings it each new row, and it reads a queue only to catch up. It keeps one transaction in flight to each. It holds
 //! only soft state: a new owner resumes from the stored cursors and repeats the last few seconds,
 //! which receivers ignore. So two owners at once do no harm. It does the same in a new epoch, in
 //! which the numbers of lost commits are given out again, and after a split, which divides a queue.
@@ -19,6 +19,7 @@ mod pool;
 mod queue;
 mod shift;
 mod turns;
+mod unread;
 
 use std::sync::Arc;
 

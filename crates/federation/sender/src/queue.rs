@@ -9,14 +9,16 @@ use std::{
 };
 
 use halyard_cluster::stamped;
-use halyard_model::{CommitNo, Frontier, PartitionId, Result};
+use halyard_model::{CommitNo, CommitRecord, Frontier, PartitionId, Result};
 use halyard_protocol::{
     Stamp,
     outgoing::{
-        Addressees, ListMissing, Progress, ReadProgress, ReadQueue, SaveProgress, queue_name,
+        Addressees, ListMissing, Parcel, Progress, ReadProgress, ReadQueue, SaveProgress,
+        queue_name,
     },
 };
 use halyard_runner::persist;
+use parking_lot::Mutex;
 use tokio::{
     sync::{Notify, mpsc, oneshot},
     time::{Instant, sleep, sleep_until},
@@ -26,6 +28,7 @@ use crate::{
     Sender,
     convoy::{self, Page, Want},
     shift::Shift,
+    unread::Unread,
 };
 
 /// Where the servers that are behind in a queue ask for its pages. Each asks for one at a time.
@@ -34,7 +37,7 @@ type Wanted = mpsc::UnboundedReceiver<Want<oneshot::Sender<Page>>>;
 
 /// A new owner repeats about this much.
 const SAVE_EVERY: Duration = Duration::from_secs(2);
-/// A quiet queue is read at once, and a busy one in batches.
+/// While rows do not come with the feed, a busy queue is read in batches.
 const READ_AT_MOST_EVERY: Duration = Duration::from_millis(25);
 /// Between pages of servers, so that only so many are in memory, and between rounds.
 const REMIND_NEXT_AFTER: Duration = Duration::from_secs(30);
@@ -44,6 +47,7 @@ pub struct Queue<'a> {
     sender: &'a Sender,
     shift: &'a Shift,
     partition: PartitionId,
+    unread: Mutex<Unread>,
     grown: Notify,
     /// Every row up to this commit has been offered to its destinations.
     scanned: AtomicU64,
@@ -51,10 +55,20 @@ pub struct Queue<'a> {
 
 impl<'a> Queue<'a> {
     pub fn new(sender: &'a Sender, shift: &'a Shift, partition: PartitionId) -> Self {
-        Self { sender, shift, partition, grown: Notify::new(), scanned: AtomicU64::new(0) }
+        let (unread, grown, scanned) = Default::default();
+        let queue = Self { sender, shift, partition, unread, grown, scanned };
+        queue.note_gap(&shift.first);
+        queue
     }
 
-    pub fn wake(&self) {
+    pub fn note_row(&self, record: &CommitRecord) {
+        self.unread.lock().note_row(record.commit, record.outgoing_parcel());
+        self.grown.notify_one();
+    }
+
+    /// Its records up to `log` have not all been seen.
+    pub fn note_gap(&self, log: &Frontier) {
+        self.unread.lock().note_gap(log.horizon(self.partition).ordered.commit);
         self.grown.notify_one();
     }
 
@@ -109,14 +123,47 @@ impl<'a> Queue<'a> {
     }
 
     async fn keep_reading(&self) {
+        let mut may_read_at = Instant::now();
         loop {
-            let started = Instant::now();
-            if !persist(|| self.read_page()).await {
-                sleep_until(started + READ_AT_MOST_EVERY).await;
+            if self.take_from_feed() {
                 self.grown.notified().await;
-                self.shift.turns.wait().await;
+                continue;
             }
+            sleep_until(may_read_at).await;
+            self.shift.turns.wait().await;
+            may_read_at = Instant::now() + READ_AT_MOST_EVERY;
+            while persist(|| self.read_page()).await {}
         }
+    }
+
+    /// Offers the rows whose parcels are here, up to the first that is not. Says whether that was all.
+    fn take_from_feed(&self) -> bool {
+        let (mut rows, mut scanned) = (Vec::new(), self.scanned());
+        let is_all = loop {
+            let Some((commit, parcel)) = self.unread.lock().next(scanned) else { break true };
+            let parcel = parcel.and_then(|id| self.sender.feed.parcel(id));
+            let Some(mut row): Option<Vec<Parcel>> = parcel.and_then(|it| it.outgoing_row()) else {
+                break false;
+            };
+            row.retain_mut(|parcel| {
+                parcel.destinations.retain(|server| self.shift.slots.serves(server));
+                !parcel.destinations.is_empty()
+            });
+            rows.push((commit, row));
+            scanned = commit;
+        };
+        self.offer(rows, scanned);
+        is_all
+    }
+
+    fn offer(&self, rows: Vec<(CommitNo, Vec<Parcel>)>, upto: CommitNo) {
+        for (server, rows) in self.sender.pool.by_destination(rows) {
+            self.shift.update(&server, |backlog| {
+                rows.into_iter()
+                    .for_each(|(commit, row)| backlog.offer(self.partition, commit, row));
+            });
+        }
+        self.scanned.store(upto.0, Ordering::Release);
     }
 
     /// Says whether more rows may be waiting.
@@ -128,13 +175,7 @@ impl<'a> Queue<'a> {
         }
         let read = ReadQueue { after, addressed_to: Addressees::Slots(self.shift.slots) };
         let page = self.sender.cluster.read_partition(&frontier, self.partition, read).await?;
-        for (server, rows) in self.sender.pool.by_destination(page.rows) {
-            self.shift.update(&server, |backlog| {
-                rows.into_iter()
-                    .for_each(|(commit, row)| backlog.offer(self.partition, commit, row));
-            });
-        }
-        self.scanned.store(page.upto.0, Ordering::Release);
+        self.offer(page.rows, page.upto);
         Ok(page.upto < end)
     }
 

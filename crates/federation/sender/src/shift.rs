@@ -5,8 +5,8 @@
 use std::{collections::HashMap, sync::Arc, time::Duration};
 
 use futures::future::{join_all, join5};
-use halyard_cluster::Update;
-use halyard_model::{Frontier, Record};
+use halyard_cluster::{Feed, Update};
+use halyard_model::{Frontier, Parcel, Record};
 use halyard_protocol::outgoing::Slots;
 use parking_lot::Mutex;
 use ruma::{OwnedServerName, ServerName};
@@ -41,6 +41,24 @@ impl Drop for Ending<'_> {
     }
 }
 
+/// While it is held, the queues' new rows come with the feed.
+struct Wanting<'a>(&'a Feed);
+
+impl<'a> Wanting<'a> {
+    fn if_allowed(feed: &'a Feed, log: &Frontier) -> Option<Self> {
+        (log.map.format() >= Parcel::OUTGOING_SINCE).then(|| {
+            feed.want(Parcel::OUTGOING, true);
+            Self(feed)
+        })
+    }
+}
+
+impl Drop for Wanting<'_> {
+    fn drop(&mut self) {
+        self.0.want(Parcel::OUTGOING, false);
+    }
+}
+
 impl Shift {
     /// Returns when the epoch ends, or a partition is split.
     pub async fn work(sender: &Sender, slots: Slots) {
@@ -66,17 +84,25 @@ impl Shift {
         let (last_loss, losses) = watch::channel(None);
 
         let watch_feed = async {
+            let mut wanting = None;
             while records.frontier().has_owners_of(&first) {
+                wanting = wanting.or_else(|| Wanting::if_allowed(&sender.feed, records.frontier()));
                 let loss = records.frontier().last_loss();
                 last_loss.send_if_modified(|last| std::mem::replace(last, loss) != loss);
                 let Update::Batch(batch) = records.next().await else {
-                    queues.iter().for_each(Queue::wake);
+                    let log = records.frontier();
+                    queues
+                        .iter()
+                        .filter(|_| log.has_owners_of(&first))
+                        .for_each(|it| it.note_gap(log));
                     continue;
                 };
                 for record in batch.records() {
                     match record {
                         Record::Commit(record) if record.outgoing => {
-                            queues.get(usize::from(record.partition.0)).inspect(|it| it.wake());
+                            queues
+                                .get(usize::from(record.partition.0))
+                                .inspect(|it| it.note_row(record));
                         }
                         Record::Typing(record) if nudges::is_ours(slots, record) => {
                             // Under overload, typing is the first thing to go.

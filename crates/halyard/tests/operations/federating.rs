@@ -25,6 +25,32 @@ async fn send_mail(from: &Device, to: &RemoteServer, id: &str) -> Result<()> {
 }
 
 #[tokio::test]
+async fn what_is_queued_comes_with_the_feed_and_only_a_large_row_is_read() -> Result<()> {
+    const SENT: usize = 30;
+    let remotes = Remotes::start(&["far.test"]).await?;
+    let far = &remotes.servers()[0];
+    let site = Site::among(&["log-1", "store-1", "relay-1", "sync-1"], &remotes).await?;
+    let ann = site.homeserver.register("ann").await?;
+    let reads = async || site.counted("store-1", &["_count{", "Query.ReadQueue"]).await;
+    send_mail(&ann, far, "first").await?;
+    let before = reads().await?;
+    for number in 0..SENT {
+        send_mail(&ann, far, &format!("small-{number}")).await?;
+    }
+    // A relay that is late may pass on a record before its parcel.
+    let small = reads().await?;
+    assert!(small - before < SENT / 3, "{} reads", small - before);
+
+    let large = json!({ far.user("bob"): { "*": { "id": "a".repeat(40_000) } } });
+    ann.put("/sendToDevice/org.test/large", json!({ "messages": large })).await?;
+    send_mail(&ann, far, "last").await?;
+    assert!(reads().await? > small);
+    let edus = far.received_edus();
+    assert_eq!(edus[edus.len() - 2]["content"]["messages"], large);
+    Ok(())
+}
+
+#[tokio::test]
 async fn what_is_written_after_forcing_is_sent_by_a_sync_node_that_kept_running() -> Result<()> {
     let remotes = Remotes::start(&["far.test"]).await?;
     let far = &remotes.servers()[0];

@@ -130,15 +130,6 @@ async fn so_is_one_that_waited_and_that_forcing_orders_again() -> Result<()> {
     timeout(PATIENCE, await_push).await?
 }
 
-/// The sum of a node's samples whose lines have all of `parts`.
-async fn counted(site: &Site, node: &str, parts: &[&str]) -> Result<usize> {
-    let metrics = site.metrics(node).await?;
-    let lines = metrics.lines().filter(|line| parts.iter().all(|it| line.contains(it)));
-    let samples =
-        lines.filter(|line| !line.starts_with('#')).filter_map(|it| it.rsplit(' ').next());
-    Ok(samples.map(str::parse::<usize>).sum::<Result<_, _>>()?)
-}
-
 /// Every query that a pusher may make.
 async fn reads(site: &Site) -> Result<usize> {
     let mut reads = 0;
@@ -154,7 +145,7 @@ async fn reads(site: &Site) -> Result<usize> {
         "ReadState",
         "ReadTimeline",
     ] {
-        reads += counted(site, NODES[1], &["_count{", &format!("Query.{query}\"")]).await?;
+        reads += site.counted(NODES[1], &["_count{", &format!("Query.{query}\"")]).await?;
     }
     Ok(reads)
 }
@@ -202,11 +193,11 @@ async fn a_push_reads_no_store_and_commits_no_cursor_of_its_own() -> Result<()> 
     }
     assert_eq!(reads(&site).await? - before, 0);
 
-    let saves = async || counted(&site, NODES[1], &["_count{", "Command.AdvancePushers"]).await;
+    let saves = async || site.counted(NODES[1], &["_count{", "Command.AdvancePushers"]).await;
     eventually("the cursors are saved", async || Ok(saves().await? > 0)).await?;
     // There are four partitions.
     assert!(saves().await? <= 4 * began.elapsed().as_secs().div_ceil(2) as usize);
-    assert_eq!(counted(&site, NODES[1], &["_count{", "Command.AdvancePusher\""]).await?, 0);
+    assert_eq!(site.counted(NODES[1], &["_count{", "Command.AdvancePusher\""]).await?, 0);
     Ok(())
 }
 
@@ -218,7 +209,7 @@ async fn a_worker_that_starts_again_carries_on_from_the_mark() -> Result<()> {
         (site.homeserver.register("ann").await?, site.homeserver.register("bob").await?);
     let room = bob.join(&ann.create_room(json!({ "preset": "public_chat" })).await?).await?;
     set_pusher(&bob).await?;
-    let saves = async || counted(&site, NODES[1], &["_count{", "Command.AdvancePushers"]).await;
+    let saves = async || site.counted(NODES[1], &["_count{", "Command.AdvancePushers"]).await;
     // The first save adds the pusher to the mark, and the second moves only that.
     for saved in 0..2 {
         let event = ann.say(&room, "pushed").await?;
@@ -253,7 +244,7 @@ async fn a_busy_rooms_pushes_do_not_wait_for_a_fence_each() -> Result<()> {
     for event in owed {
         assert_eq!(next_event(&mut taken).await?["event_id"], event);
     }
-    let fences = counted(&site, NODES[2], &["halyard_push_fences_awaited_total"]).await?;
+    let fences = site.counted(NODES[2], &["halyard_push_fences_awaited_total"]).await?;
     assert!((1..BACKLOG / 2).contains(&fences), "{fences} fences");
     Ok(())
 }

@@ -251,6 +251,15 @@ impl Site {
         Ok(self.admin_page(node, "health").await?.status().is_success())
     }
 
+    /// The sum of a node's samples whose lines have all of `parts`.
+    pub async fn counted(&self, node: &str, parts: &[&str]) -> Result<usize> {
+        let metrics = self.metrics(node).await?;
+        let is_counted =
+            |line: &&str| !line.starts_with('#') && parts.iter().all(|it| line.contains(it));
+        let samples = metrics.lines().filter(is_counted).filter_map(|it| it.rsplit(' ').next());
+        Ok(samples.map(str::parse::<usize>).sum::<Result<_, _>>()?)
+    }
+
     pub async fn metrics(&self, node: &str) -> Result<String> {
         Ok(self.admin_page(node, "metrics").await?.text().await?)
     }

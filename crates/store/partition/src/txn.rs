@@ -18,7 +18,7 @@ use crate::{
     memo::Memo,
     migration::PARTITION_ITSELF,
     order::Stamping,
-    rows::{Change, KEY_BYTES_MAX, encode, owner_of, queue_apart},
+    rows::{Change, KEY_BYTES_MAX, TableNo, encode, owner_of, queue_apart, table_of},
 };
 
 /// Enough for all the rows of most commands.
@@ -65,6 +65,15 @@ pub(crate) struct Draft {
 }
 
 impl Draft {
+    /// The value that it adds to the queue for other servers.
+    pub fn outgoing_row(&self) -> Option<Bytes> {
+        let mut changes = self.changes.iter().take_while(|_| self.notice.outgoing);
+        let is_queue = |table| TableNo::number_in(table) == TableNo::OutgoingQueue as u16;
+        let is_row = |it: &&Change| it.blank.is_some() && table_of(&it.key).is_some_and(is_queue);
+        // A copy, since a value keeps the whole commit's rows in memory.
+        changes.find(is_row)?.value.as_deref().map(Bytes::copy_from_slice)
+    }
+
     pub fn silent(changes: Vec<Change>) -> Self {
         let (body, notice) = (Commit::Silent, Notice::default());
         Self { changes, body, notice, queues: Vec::new(), keeps_undo: false }

@@ -4,6 +4,7 @@
 
 use std::convert::Infallible;
 
+use bytes::Bytes;
 use halyard_model::{Commit, CommitNo, Error, PartitionId, Result};
 use halyard_protocol::{Declined, FetchBodies, FetchLargeBody};
 use halyard_replica::Generation;
@@ -28,6 +29,8 @@ const QUICK_REBUILD_BYTES: usize = 16 << 10;
 pub struct Body {
     pub commit: Commit,
     pub bytes: usize,
+    /// Its row in the queue for other servers, until that has been sent ahead.
+    pub outgoing: Option<Bytes>,
 }
 
 #[derive(Clone)]
@@ -145,7 +148,7 @@ impl Fetch {
         let rebuild = || {
             metrics::counter!("halyard_partition_bodies_rebuilt_total").increment(1);
             let commit = self.store.0.builder.body(&self.rows, commit, &summary);
-            Ok::<_, Infallible>(Body { commit, bytes: summary.body_bytes })
+            Ok::<_, Infallible>(Body { commit, bytes: summary.body_bytes, outgoing: None })
         };
         let Ok(body) = self.store.0.bodies.0.get_or_insert_with(&(self.partition, commit), rebuild);
         Some(body.commit)

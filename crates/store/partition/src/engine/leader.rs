@@ -146,7 +146,7 @@ impl<'a> Leader<'a> {
             Outbox::new(store.0.cluster.clone(), hosted.id, leadership.generation(), head.recorded);
         outbox.send((head.recorded.0 + 1..=head.commit.0).map(CommitNo).map(|commit| {
             let summary = COMMITS.get(&rows, commit).expect("unrecorded commits are recent");
-            (summary.record(hosted.id, commit), None)
+            (summary.record(hosted.id, commit), None, None)
         }));
         let with_jobs = JOBS.scan(&rows, ()).map(|row| Arc::<str>::from(row.key.0)).dedup();
         let owed = with_jobs.map(|owner| Owed { queues: vec![owner.clone()], owner, reply: None });
@@ -348,10 +348,11 @@ impl<'a> Leader<'a> {
         let Consequences { commits, owed, turns_ended, .. } = consequences;
         metrics::counter!("halyard_partition_entries_total").increment(1);
         metrics::counter!("halyard_partition_commits_total").increment(commits.len() as u64);
-        self.outbox.send(commits.into_iter().map(|(record, body)| {
+        self.outbox.send(commits.into_iter().map(|(record, mut body)| {
+            let outgoing = body.outgoing.take();
             let parcel = Parcel::of(&body.commit, body.bytes, ParcelId(rand::random()));
             self.store.0.bodies.insert(record.partition, record.commit, body);
-            (record, parcel)
+            (record, parcel, outgoing)
         }));
         self.awaiting_position.extend(owed);
         turns_ended.iter().for_each(|owner| self.turns.end(owner));

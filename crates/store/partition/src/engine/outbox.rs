@@ -5,6 +5,7 @@
 
 use std::{collections::VecDeque, mem::take, sync::Arc, time::Duration};
 
+use bytes::Bytes;
 use halyard_cluster::Cluster;
 use halyard_model::{CommitNo, CommitRecord, Ordered, Parcel, PartitionId, Record};
 use halyard_replica::Generation;
@@ -20,8 +21,8 @@ pub struct Outbox {
     generation: u64,
     /// Every commit up to here has a position.
     pub ordered: CommitNo,
-    /// A record may be sent several times, and its parcel goes only with the first.
-    unordered: VecDeque<(CommitRecord, Option<Parcel>)>,
+    /// A record may be sent several times, and its parcels go only with the first.
+    unordered: VecDeque<(CommitRecord, [Option<Parcel>; 2])>,
     /// The newest commit that an append has carried.
     sent: CommitNo,
     /// Each starts from the first unordered commit, so they may overtake each other.
@@ -49,10 +50,17 @@ impl Outbox {
         }
     }
 
-    pub fn send(&mut self, records: impl IntoIterator<Item = (CommitRecord, Option<Parcel>)>) {
-        self.unordered.extend(records.into_iter().map(|(record, parcel)| {
+    /// Each record comes with its body, and with its row in the queue for other servers.
+    pub fn send(
+        &mut self,
+        records: impl IntoIterator<Item = (CommitRecord, Option<Parcel>, Option<Bytes>)>,
+    ) {
+        self.unordered.extend(records.into_iter().map(|(record, parcel, outgoing)| {
+            let outgoing =
+                outgoing.filter(|_| self.cluster.map().format() >= Parcel::OUTGOING_SINCE);
+            let outgoing = outgoing.and_then(|row| Parcel::of_outgoing(&record, row));
             let (generation, id) = (self.generation, parcel.as_ref().map(|parcel| parcel.id));
-            (CommitRecord { generation, parcel: id, ..record }, parcel)
+            (CommitRecord { generation, parcel: id, ..record }, [parcel, outgoing])
         }));
         let count = self.unordered.len().min(RECORDS_PER_APPEND_MAX);
         let Some((newest, _)) = self.unordered.range(..count).next_back() else { return };
@@ -62,7 +70,8 @@ impl Outbox {
             fail::fail_point!(&format!("partition.{}.replicated_not_ordered", self.partition.0));
             self.sent = newest;
             let records = self.unordered.range(..count).map(|(record, _)| record.clone()).collect();
-            let parcels = self.unordered.range_mut(..count).filter_map(|(_, parcel)| parcel.take());
+            let parcels =
+                self.unordered.range_mut(..count).flat_map(|it| take(&mut it.1)).flatten();
             let (cluster, parcels) = (self.cluster.clone(), parcels.collect());
             self.appending.spawn(append(cluster, self.partition, records, parcels));
         }

@@ -60,7 +60,8 @@ pub struct Prepared {
 impl Prepared {
     pub fn whole(mut draft: Draft, request: Option<u128>) -> Self {
         let summary = Summary::new(&mut draft, request, CommitNo(0));
-        let body = Body { commit: draft.body, bytes: summary.body_bytes };
+        let outgoing = draft.outgoing_row();
+        let body = Body { commit: draft.body, bytes: summary.body_bytes, outgoing };
         let Draft { changes, keeps_undo, .. } = draft;
         let rows = changes.len();
         let digest = hashes::digest(&changes, &summary.outline);

@@ -288,7 +288,7 @@ impl TableNo {
         [low, high * PARTS + part]
     }
 
-    pub(super) fn number_in([low, rest]: TableName) -> u16 {
+    pub(crate) fn number_in([low, rest]: TableName) -> u16 {
         u16::from_be_bytes([rest / PARTS, low])
     }
 }
