@@ -8,6 +8,7 @@ mod keeper;
 mod liveness;
 mod operator;
 mod placement;
+mod relief;
 mod splits;
 mod weights;
 

@@ -106,7 +106,10 @@ impl Heartbeats {
         let network = &self.links.network;
         loop {
             let heard = self.be_heard("this node's heartbeat is not reaching the log");
-            let due = timeout_at(next_tick(network, HEARTBEAT_EVERY), network.meter().slowed());
+            // The dealer must soon know whether its relief was enough.
+            let is_urgent = self.serves_clients.load(Relaxed) && network.meter().read().is_slow();
+            let period = if is_urgent { HEARTBEAT_EVERY / 2 } else { HEARTBEAT_EVERY };
+            let due = timeout_at(next_tick(network, period), network.meter().slowed());
             _ = tokio::join!(heard, due);
         }
     }

@@ -8,9 +8,11 @@ mod meter;
 mod plan;
 mod reading;
 mod requeue;
+mod rest;
 mod window;
 
 pub use meter::Meter;
 pub use plan::{Load, Plan, Planner, SHOWS_AFTER};
 pub use reading::{LATE, Reading};
 pub use requeue::{requeue, wait_for_a_thread};
+pub use rest::Rest;

@@ -17,18 +17,20 @@ use serde::{Deserialize, Serialize};
 
 use crate::{LATE, Reading};
 
-/// From a move until both nodes' readings have it.
+/// From a move that takes effect at once until both nodes' readings have it.
 pub const SHOWS_AFTER: Duration = Duration::from_millis(800);
-/// A full node is relieved to this, and work comes back only up to it.
+/// A full node may have any amount more to do, so it is relieved to well below that.
+const RELIEVED: f32 = 0.6;
+/// A node has room up to this.
 const COMFORTABLE: f32 = 0.8;
-/// Every move interrupts some work, so it must lower the higher pressure by this much.
+/// Beyond that, a move must lower the higher pressure by this much.
 const WORTH_A_MOVE: f32 = 0.1;
 /// No node is busier than all of the time. Beyond that, this much delay stands for as much work again.
 const DELAY_OF_TWICE_THE_WORK: Duration = Duration::from_millis(200);
 /// Far apart, so that no move undoes another while all nodes are about equally late.
 const MUCH_LONGER: u32 = 4;
-/// A node that was slow may still be, so its work grows by one part in so many at a time.
-const RETURNS_IN_PARTS: u32 = 4;
+/// A node that was slow may still be, so it is made this much busier at a time.
+const STEP_OF_RETURN: f32 = 0.15;
 
 /// A node's reading, and the units of work that it had then.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -66,13 +68,34 @@ fn waits_much_longer(own: Reading, other: Reading) -> bool {
 }
 
 /// Remembers the moves that the readings do not show yet.
-#[derive(Default)]
+#[derive(Clone)]
 pub struct Planner {
+    shows_after: Duration,
     /// By node: the units that it has gained or lost, and when they will all show.
     booked: BTreeMap<String, (i32, Instant)>,
 }
 
+impl Default for Planner {
+    fn default() -> Self {
+        Self::new(SHOWS_AFTER)
+    }
+}
+
 impl Planner {
+    pub fn new(shows_after: Duration) -> Self {
+        Self { shows_after, booked: BTreeMap::new() }
+    }
+
+    /// A node has gained so many units, or lost them.
+    pub fn book(&mut self, node: &str, units: i32, now: Instant) {
+        let booked = (self.booked(node, now) + units, now + self.shows_after);
+        self.booked.insert(node.to_owned(), booked);
+    }
+
+    pub fn booked(&self, node: &str, now: Instant) -> i32 {
+        self.booked.get(node).filter(|(_, shows_at)| now < *shows_at).map_or(0, |it| it.0)
+    }
+
     /// `loads` are of all the nodes that may give or take.
     pub fn plan<'a>(
         &'a mut self,
@@ -97,7 +120,7 @@ pub struct Plan<'a> {
 
 impl Plan<'_> {
     fn booked(&self, node: &str) -> i32 {
-        self.planner.booked.get(node).map_or(0, |(units, _)| *units)
+        self.planner.booked(node, self.now)
     }
 
     /// With all that is booked, and so many more units.
@@ -108,7 +131,7 @@ impl Plan<'_> {
     /// Whether a node is slow, and will still be too busy or late after the moves so far.
     pub fn needs_relief(&self, node: &str) -> bool {
         let is_slow = self.loads.get(node).is_some_and(|load| load.reading.is_slow());
-        is_slow && self.expected(node, 0).is_some_and(|it| it.is_late() || it.busy > COMFORTABLE)
+        is_slow && self.expected(node, 0).is_some_and(|it| it.is_late() || it.busy > RELIEVED)
     }
 
     /// Whether moving so many units from a slow node to another would help.
@@ -120,7 +143,7 @@ impl Plan<'_> {
         let has_more_room = !self.is_overload
             && self.loads[from].reading.is_full()
             && !taker.is_resting()
-            && pressure(taker) + WORTH_A_MOVE <= pressure(giver);
+            && pressure(taker) <= COMFORTABLE.max(pressure(giver) - WORTH_A_MOVE);
         self.needs_relief(from) && (is_quicker || has_more_room)
     }
 
@@ -130,11 +153,21 @@ impl Plan<'_> {
         let Some((holder, taker)) = self.expected(from, 0).zip(self.expected(to, units)) else {
             return false;
         };
-        let part = (self.loads[to].units / RETURNS_IN_PARTS).max(units);
-        !taker.is_resting()
-            && !taker.is_late()
-            && self.booked(to).saturating_add_unsigned(units) <= part as i32
-            && taker.busy <= holder.busy.max(COMFORTABLE)
+        let is_first_piece = self.booked(to) <= 0 && taker.is_well();
+        units < self.room(to) || (is_first_piece && taker.busy <= holder.busy.max(COMFORTABLE))
+    }
+
+    /// Whether a node is well, and not too busy for more.
+    pub fn has_room(&self, node: &str) -> bool {
+        self.expected(node, 0).is_some_and(|it| it.is_well() && it.busy < COMFORTABLE)
+    }
+
+    /// How many units may go to a node now, from whichever others.
+    pub fn room(&self, node: &str) -> u32 {
+        let Some(load) = self.loads.get(node).filter(|_| self.has_room(node)) else { return 0 };
+        let busy = load.reading.busy.max(f32::EPSILON);
+        let units = (COMFORTABLE - busy).min(STEP_OF_RETURN) / busy * load.units.max(1) as f32;
+        (units - self.booked(node) as f32) as u32
     }
 
     /// Sorts the nodes that could take so many units, with the best first. Those that differ little tie.
@@ -144,10 +177,8 @@ impl Plan<'_> {
     }
 
     pub fn book(&mut self, from: &str, to: &str, units: u32) {
-        for (node, change) in [(from, -(units as i32)), (to, units as i32)] {
-            let booked = (self.booked(node) + change, self.now + SHOWS_AFTER);
-            self.planner.booked.insert(node.to_owned(), booked);
-        }
+        self.planner.book(from, -(units as i32), self.now);
+        self.planner.book(to, units as i32, self.now);
     }
 }
 

@@ -45,6 +45,10 @@ impl Reading {
         !self.worst.is_zero()
     }
 
+    pub fn is_well(&self) -> bool {
+        !self.is_resting() && !self.is_slow()
+    }
+
     pub fn is_slow(&self) -> bool {
         self.is_late() || self.is_full()
     }

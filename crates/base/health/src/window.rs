@@ -5,15 +5,10 @@
 
 use std::time::{Duration, Instant};
 
-use crate::Reading;
+use crate::{Reading, Rest};
 
 const TICK: Duration = Duration::from_millis(100);
 const TICKS: usize = 5;
-/// A node that was slow must be well for so long before it is given work again.
-const FIRST_REST: Duration = Duration::from_secs(5);
-/// That doubles if it is slow again this soon after a rest, as when the load comes with the work.
-const RELAPSE_WITHIN: Duration = Duration::from_secs(10);
-const LONGEST_REST: Duration = Duration::from_secs(40);
 
 #[derive(Default)]
 pub struct Window {
@@ -25,8 +20,7 @@ pub struct Window {
     delays: Ticks<Duration>,
     busy: Ticks<f32>,
     links: Ticks<Duration>,
-    rest: Duration,
-    rests_until: Option<Instant>,
+    rest: Rest,
 }
 
 impl Window {
@@ -44,29 +38,14 @@ impl Window {
         // A thread reports its work late, so one tick may show more than all of the time.
         let busy = self.busy.0.iter().map(|share| share.min(1.2)).sum::<f32>() / TICKS as f32;
         self.reading.busy = busy.min(1.0);
-        self.judge(now);
+        self.rest.judge(&mut self.reading, now);
         true
     }
 
     pub fn note_links_and_disk(&mut self, round_trip: Duration, hung_for: Duration, now: Instant) {
         self.links.push(round_trip);
         (self.reading.links, self.reading.disk) = (self.links.median(), hung_for);
-        self.judge(now);
-    }
-
-    fn judge(&mut self, now: Instant) {
-        if !self.reading.is_slow() {
-            if self.rests_until.is_some_and(|until| until <= now) {
-                self.reading.worst = Duration::ZERO;
-            }
-            return;
-        }
-        if !self.reading.is_resting() {
-            let is_relapse = self.rests_until.is_some_and(|until| now < until + RELAPSE_WITHIN);
-            self.rest = if is_relapse { LONGEST_REST.min(2 * self.rest) } else { FIRST_REST };
-        }
-        self.reading.worst = self.reading.worst.max(self.reading.wait());
-        self.rests_until = Some(now + self.rest);
+        self.rest.judge(&mut self.reading, now);
     }
 }
 

@@ -254,7 +254,7 @@ mod tests {
             let (mut planner, other) = (Planner::default(), load(1, 0.3, 1));
             [(); 6].map(|()| successor_by(&mut planner, ALL, 0, [own, other, other]))
         };
-        assert_eq!(of_six(load(10, 1.0, 6)), [Some(1), Some(2), None, None, None, None]);
+        assert_eq!(of_six(load(10, 0.95, 6)), [Some(1), Some(2), Some(1), None, None, None]);
         assert_eq!(of_six(load(2 * LATE.as_millis() as u32, 0.5, 6)), [1, 2, 1, 2, 1, 2].map(Some));
     }
 

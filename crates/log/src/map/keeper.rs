@@ -22,7 +22,7 @@ use halyard_replica::Leadership;
 use halyard_wire::Network;
 use itertools::Itertools;
 use parking_lot::Mutex;
-use tokio::time::{sleep_until, timeout, timeout_at};
+use tokio::time::{Instant, sleep_until, timeout, timeout_at};
 
 use super::{
     absence::Absences,
@@ -30,6 +30,7 @@ use super::{
     liveness::{Led, Liveness},
     operator,
     placement::{self, Facts},
+    relief::Relief,
     splits::{self, Splitter},
     weights::Weights,
 };
@@ -47,6 +48,7 @@ pub struct Keeper {
     weights: Mutex<Weights>,
     splitter: Mutex<Splitter>,
     dealer: Mutex<Dealer>,
+    relief: Mutex<Relief>,
     /// Each licence's holder in the next map. A worker asks until it sees that, so these may be lost.
     licences: Mutex<BTreeMap<Licence, Option<String>>>,
     /// Likewise.
@@ -71,6 +73,7 @@ impl Keeper {
             weights,
             splitter,
             dealer,
+            relief: Mutex::default(),
             licences: Mutex::default(),
             scopes: Mutex::default(),
         }
@@ -86,6 +89,9 @@ impl Keeper {
             }
             if is_worker_at(&map, &report.name, &report.node.address) {
                 self.dealer.lock().hear(&report.name, report.strain.is_some());
+                if let Some(strain) = report.strain {
+                    self.relief.lock().hear(&report.name, strain, Instant::now().into_std());
+                }
             }
             let Licensing { wanted, retired } = &report.licensing;
             let unlisted = wanted.filter(|wanted| !map.licences().contains_key(wanted));
@@ -141,6 +147,7 @@ impl Keeper {
                 Ok(Ok(())) => {
                     *self.liveness.lock() = Liveness::default();
                     *self.dealer.lock() = Dealer::default();
+                    *self.relief.lock() = Relief::default();
                 }
                 Ok(Err(_closed)) => return,
                 Err(_elapsed) => self.tick(),
@@ -229,6 +236,10 @@ impl Keeper {
         let facts = Facts { role: Role::Log, nodes, zones, is_lost, full, led, weights: &[] };
         placement::improve(facts, std::slice::from_mut(&mut map.log));
         splits::keep_parents_holders(before, &mut map);
+        if let Some(deal) = map.deal() {
+            let advice = self.relief.lock().advise(deal, Instant::now().into_std());
+            self.dealer.lock().advice = advice;
+        }
         let is_deal_alone = map == *before;
         let known = map.deal().cloned().unwrap_or_default();
         let mut deal = known.with_scopes(&map, std::mem::take(&mut *self.scopes.lock()));
