@@ -4,15 +4,15 @@
 //! One [`Plan`] turns readings into moves, for every kind of work: the lead of a Raft group, a worker's
 //! shards and a relay's readers.
 
+mod memory;
 mod meter;
 mod plan;
 mod reading;
 mod requeue;
-mod rest;
 mod window;
 
+pub use memory::Memory;
 pub use meter::Meter;
 pub use plan::{Load, Plan, Planner, SHOWS_AFTER};
 pub use reading::{LATE, Reading};
 pub use requeue::{requeue, wait_for_a_thread};
-pub use rest::Rest;

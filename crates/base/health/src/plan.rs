@@ -45,12 +45,12 @@ impl Load {
     pub fn with(self, more: i32) -> Reading {
         let units = self.units.max(1);
         let share = units.saturating_add_signed(more) as f32 / units as f32;
-        let Reading { mut delay, busy, .. } = self.reading;
+        let Reading { mut delay, busy, busy_lately, .. } = self.reading;
         // A full node's delay is its own queue. Any other's comes from outside, and would stay.
         if self.reading.is_full() {
             delay = delay.mul_f32(share.min(1.0));
         }
-        Reading { delay, busy: busy * share, ..self.reading }
+        Reading { delay, busy: busy * share, busy_lately: busy_lately * share, ..self.reading }
     }
 }
 
@@ -123,20 +123,26 @@ impl Plan<'_> {
         self.planner.booked(node, self.now)
     }
 
-    /// With all that is booked, and so many more units.
-    fn expected(&self, node: &str, more: u32) -> Option<Reading> {
-        Some(self.loads.get(node)?.with(self.booked(node).saturating_add_unsigned(more)))
+    /// With all that is booked.
+    fn as_giver(&self, node: &str) -> Option<Reading> {
+        Some(self.loads.get(node)?.with(self.booked(node)))
+    }
+
+    /// The same with so many more units, and on the safe side.
+    fn as_taker(&self, node: &str, more: u32) -> Option<Reading> {
+        let reading = self.loads.get(node)?.with(self.booked(node).saturating_add_unsigned(more));
+        Some(Reading { busy: reading.busy_at_most(), ..reading })
     }
 
     /// Whether a node is slow, and will still be too busy or late after the moves so far.
     pub fn needs_relief(&self, node: &str) -> bool {
         let is_slow = self.loads.get(node).is_some_and(|load| load.reading.is_slow());
-        is_slow && self.expected(node, 0).is_some_and(|it| it.is_late() || it.busy > RELIEVED)
+        is_slow && self.as_giver(node).is_some_and(|it| it.is_late() || it.busy > RELIEVED)
     }
 
     /// Whether moving so many units from a slow node to another would help.
     pub fn relieves(&self, from: &str, to: &str, units: u32) -> bool {
-        let Some((giver, taker)) = self.expected(from, 0).zip(self.expected(to, units)) else {
+        let Some((giver, taker)) = self.as_giver(from).zip(self.as_taker(to, units)) else {
             return false;
         };
         let is_quicker = waits_much_longer(giver, taker) && taker.busy < pressure(giver).max(1.0);
@@ -150,22 +156,24 @@ impl Plan<'_> {
     /// Whether so many units may go to a node although they need not, as when they belong there. One
     /// that is still in its spell looks well with little to do, but has no room.
     pub fn may_return(&self, from: &str, to: &str, units: u32) -> bool {
-        let Some((holder, taker)) = self.expected(from, 0).zip(self.expected(to, units)) else {
+        let Some((holder, taker)) = self.as_giver(from).zip(self.as_taker(to, units)) else {
             return false;
         };
         let is_first_piece = self.booked(to) <= 0 && taker.is_well();
-        units < self.room(to) || (is_first_piece && taker.busy <= holder.busy.max(COMFORTABLE))
+        units < self.room(to)
+            || (is_first_piece
+                && taker.busy <= holder.busy.min(holder.busy_lately).max(COMFORTABLE))
     }
 
     /// Whether a node is well, and not too busy for more.
     pub fn has_room(&self, node: &str) -> bool {
-        self.expected(node, 0).is_some_and(|it| it.is_well() && it.busy < COMFORTABLE)
+        self.as_taker(node, 0).is_some_and(|it| it.is_well() && it.busy < COMFORTABLE)
     }
 
     /// How many units may go to a node now, from whichever others.
     pub fn room(&self, node: &str) -> u32 {
         let Some(load) = self.loads.get(node).filter(|_| self.has_room(node)) else { return 0 };
-        let busy = load.reading.busy.max(f32::EPSILON);
+        let busy = load.reading.busy_at_most().max(f32::EPSILON);
         let units = (COMFORTABLE - busy).min(STEP_OF_RETURN) / busy * load.units.max(1) as f32;
         (units - self.booked(node) as f32) as u32
     }
@@ -173,7 +181,7 @@ impl Plan<'_> {
     /// Sorts the nodes that could take so many units, with the best first. Those that differ little tie.
     pub fn rank(&self, to: &str, units: u32) -> impl Ord + use<> {
         let rank = |it: Reading| (it.is_resting(), (pressure(it) / WORTH_A_MOVE) as u32);
-        self.expected(to, units).map_or((true, u32::MAX), rank)
+        self.as_taker(to, units).map_or((true, u32::MAX), rank)
     }
 
     pub fn book(&mut self, from: &str, to: &str, units: u32) {

@@ -7,8 +7,8 @@ use serde::{Deserialize, Serialize};
 /// A node whose work waits this long is slow, however little it has to do.
 pub const LATE: Duration = Duration::from_millis(50);
 /// So is one that is this busy, if its work has begun to queue. Background work alone makes no queue.
-const FULL: f32 = 0.9;
-pub(crate) const QUEUEING: Duration = Duration::from_millis(4);
+const FULL: f32 = 0.85;
+const QUEUEING: Duration = Duration::from_millis(15);
 
 /// Covers the last half second.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -22,6 +22,8 @@ pub struct Reading {
     /// The share of the time between waking and sleeping again. Time that the host takes away counts, so
     /// a slow machine looks as full as it is.
     pub busy: f32,
+    /// The same over some seconds.
+    pub busy_lately: f32,
     /// The longest wait of its last slow spell, for as long as it rests from that. Otherwise zero.
     pub worst: Duration,
 }
@@ -30,6 +32,11 @@ impl Reading {
     /// How long a round of its work waits, for whatever reason.
     pub fn wait(&self) -> Duration {
         self.delay.max(self.links).max(self.disk)
+    }
+
+    /// What a node is judged by when it is to take work, so that a lull does not pass for room.
+    pub(crate) fn busy_at_most(&self) -> f32 {
+        self.busy.max(self.busy_lately)
     }
 
     pub fn is_late(&self) -> bool {

@@ -5,7 +5,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::{Reading, Rest};
+use crate::{Memory, Reading};
 
 const TICK: Duration = Duration::from_millis(100);
 const TICKS: usize = 5;
@@ -20,7 +20,7 @@ pub struct Window {
     delays: Ticks<Duration>,
     busy: Ticks<f32>,
     links: Ticks<Duration>,
-    rest: Rest,
+    memory: Memory,
 }
 
 impl Window {
@@ -38,14 +38,14 @@ impl Window {
         // A thread reports its work late, so one tick may show more than all of the time.
         let busy = self.busy.0.iter().map(|share| share.min(1.2)).sum::<f32>() / TICKS as f32;
         self.reading.busy = busy.min(1.0);
-        self.rest.judge(&mut self.reading, now);
+        self.memory.update(&mut self.reading, now);
         true
     }
 
     pub fn note_links_and_disk(&mut self, round_trip: Duration, hung_for: Duration, now: Instant) {
         self.links.push(round_trip);
         (self.reading.links, self.reading.disk) = (self.links.median(), hung_for);
-        self.rest.judge(&mut self.reading, now);
+        self.memory.update(&mut self.reading, now);
     }
 }
 
@@ -125,7 +125,7 @@ mod tests {
         let mut node = Node::new();
         assert!(!node.after(20, 1, 1.0).is_slow());
         node.after(5, 1, 0.5);
-        assert!(node.after(5, 8, 1.0).is_full());
+        assert!(node.after(5, 15, 1.0).is_full());
     }
 
     #[test]

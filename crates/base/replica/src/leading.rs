@@ -14,6 +14,7 @@ use futures::{
     future::ready,
     stream::{FuturesOrdered, FuturesUnordered},
 };
+use halyard_health::Planner;
 use openraft::{
     ChangeMembers, ServerState, async_runtime::WatchReceiver, impls::ProgressResponder,
     raft::WriteOption,
@@ -258,6 +259,9 @@ async fn steer(
         let mut reports = replica.own_report()?;
         reports.extend(replica.ask(&members.wanted).await);
         let stored = raft.metrics().borrow_watched().membership_config.clone();
+        if let Some(id) = preferred_without_room(replica, &members, &reports) {
+            probations.lock().begin_again(id);
+        }
         let trusted = probations.lock().trusted();
         let (step, fitness) =
             possible_step(replica, stored.membership(), &members, reports, &trusted).await;
@@ -283,6 +287,19 @@ async fn steer(
             _ = opening.changed() => {}
         }
     }
+}
+
+fn preferred_without_room(
+    replica: &Replica,
+    members: &Members,
+    reports: &Reports,
+) -> Option<ReplicaId> {
+    let (me, preferred) = (replica.name(), &members.wanted.first()?.name);
+    let loads = reports.iter().map(|(name, report)| (name.as_str(), report.standing.load()));
+    // Other groups' handovers only make this one wait for its turn, so none is booked here.
+    let mut planner = Planner::default();
+    let health = planner.plan(loads, Instant::now().into_std());
+    reports.get(preferred)?.id.filter(|_| !health.may_return(me, preferred, UNITS_OF_A_LEAD))
 }
 
 /// A node that answers may still be unable to call anyone, or be slow to, or to sync its vote. So a

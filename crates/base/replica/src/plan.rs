@@ -232,10 +232,10 @@ mod tests {
     #[test]
     fn a_full_leader_gives_way_only_to_a_voter_with_room() {
         let successor = |one, other| {
-            let loads = [load(10, 0.98, 1), load(1, one, 1), load(1, other, 1)];
+            let loads = [load(15, 0.98, 1), load(1, one, 1), load(1, other, 1)];
             successor_by(&mut Planner::default(), ALL, 0, loads)
         };
-        let successors = [successor(0.6, 0.45), successor(0.45, 0.6), successor(0.75, 0.75)];
+        let successors = [successor(0.55, 0.4), successor(0.4, 0.55), successor(0.7, 0.7)];
         assert_eq!(successors, [Some(2), Some(1), None]);
     }
 
@@ -245,16 +245,16 @@ mod tests {
             let loads = [load(3, busy, 0), load(1, 0.8, 2), load(1, 0.6, 1)];
             successor_by(&mut Planner::default(), ALL, 1, loads)
         };
-        assert_eq!([0.6, 0.36].map(successor), [None, Some(0)]);
+        assert_eq!([0.45, 0.25].map(successor), [None, Some(0)]);
     }
 
     #[test]
     fn a_nodes_groups_leave_for_different_voters_and_only_as_many_as_must() {
         let of_six = |own| {
-            let (mut planner, other) = (Planner::default(), load(1, 0.3, 1));
+            let (mut planner, other) = (Planner::default(), load(1, 0.25, 1));
             [(); 6].map(|()| successor_by(&mut planner, ALL, 0, [own, other, other]))
         };
-        assert_eq!(of_six(load(10, 0.95, 6)), [Some(1), Some(2), Some(1), None, None, None]);
+        assert_eq!(of_six(load(15, 0.95, 6)), [Some(1), Some(2), Some(1), None, None, None]);
         assert_eq!(of_six(load(2 * LATE.as_millis() as u32, 0.5, 6)), [1, 2, 1, 2, 1, 2].map(Some));
     }
 

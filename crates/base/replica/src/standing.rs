@@ -4,7 +4,7 @@
 //! leader that is slow gives way to a replica that would do better, as [`plan`](crate::plan) decides.
 //!
 //! A node cannot measure its own absence. So a leader also watches whether the others answer it, and
-//! hands the lead back only to one that has done so throughout its *probation*. That doubles each time,
+//! hands the lead back only to one that has done so, and has had room, throughout its *probation*. That doubles each time,
 //! so a node that keeps failing ends up left alone.
 
 use std::{collections::BTreeMap, convert::Infallible, time::Duration};
@@ -21,9 +21,9 @@ use crate::{
 
 /// A follower that is unheard for longer would have been replaced, had it led.
 pub const ANSWERS_WITHIN: Duration = TICK.saturating_mul(3);
-/// Leading a group takes about twice as much of a node as keeping a copy of it does, on top of that.
+/// Leading a group takes about four times as much of a node as keeping a copy of it does, on top of that.
 const UNITS_OF_A_COPY: u32 = 1;
-pub const UNITS_OF_A_LEAD: u32 = 2;
+pub const UNITS_OF_A_LEAD: u32 = 4;
 const FIRST_PROBATION: Duration = Duration::from_secs(1);
 const MOST_DOUBLINGS: u32 = 6;
 /// So much time without a handover to a node takes one doubling back.
@@ -85,6 +85,10 @@ impl Probations {
 
     fn steady_for(&self, id: ReplicaId) -> Duration {
         self.steady.get(&id).copied().unwrap_or_default()
+    }
+
+    pub fn begin_again(&mut self, id: ReplicaId) {
+        self.steady.remove(&id);
     }
 
     pub fn note_handover(&mut self, to: ReplicaId) {

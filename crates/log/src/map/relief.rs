@@ -10,7 +10,7 @@ use std::{
 };
 
 use halyard_cluster::shards::Strain;
-use halyard_health::{Load, Plan, Planner, Reading, Rest};
+use halyard_health::{Load, Memory, Plan, Planner, Reading};
 use halyard_model::{Deal, Holding};
 use itertools::Itertools;
 
@@ -39,7 +39,7 @@ pub struct Relief {
 struct Worker {
     reading: Reading,
     heard: Instant,
-    rest: Rest,
+    memory: Memory,
     /// At the last tick.
     owned: Option<usize>,
     /// The mean time busy for a unit, and of how many ticks that is.
@@ -56,11 +56,11 @@ impl Default for Relief {
 impl Relief {
     pub fn hear(&mut self, name: &str, Strain { delay, busy }: Strain, now: Instant) {
         let worker = self.workers.entry(name.to_owned()).or_insert_with(|| {
-            let (reading, rest, owned, cost) = Default::default();
-            Worker { reading, heard: now, rest, owned, cost, share: 1.0 }
+            let (reading, memory, owned, cost) = Default::default();
+            Worker { reading, heard: now, memory, owned, cost, share: 1.0 }
         });
         (worker.reading.delay, worker.reading.busy, worker.heard) = (delay, busy, now);
-        worker.rest.judge(&mut worker.reading, now);
+        worker.memory.update(&mut worker.reading, now);
     }
 
     /// Call it on each tick, with the deal as it then is.

@@ -75,12 +75,13 @@ const AT_EASE: Reading = Reading {
     links: Duration::ZERO,
     disk: Duration::ZERO,
     busy: 0.3,
+    busy_lately: 0.3,
     worst: Duration::ZERO,
 };
 const FULL: Reading = Reading {
-    delay: Duration::from_millis(10),
+    delay: Duration::from_millis(15),
     busy: 1.0,
-    worst: Duration::from_millis(10),
+    worst: Duration::from_millis(15),
     ..AT_EASE
 };
 

@@ -99,7 +99,7 @@ fn a_leader_that_is_full_gives_way_and_leads_again_only_once_it_has_room() {
     // In pieces so short that nothing waits long enough to count as late.
     let rival = cluster.node(0).runtime.spawn(async {
         loop {
-            sleep(Duration::from_millis(6));
+            sleep(Duration::from_millis(9));
             tokio::task::yield_now().await;
         }
     });

@@ -70,7 +70,7 @@ impl World {
         }
         self.dealer.advice = self.relief.advise(&deal, self.now);
         if let Some(holdings) = self.dealer.tick(TICK, &self.map) {
-            self.map.set_deal(Arc::new(Deal { holdings, versions: 0 }));
+            self.map.set_deal(Arc::new(Deal { holdings, ..Deal::default() }));
         }
         self.deals.remove(0);
         self.deals.push(self.map.deal().cloned().unwrap_or_default());
