@@ -1,7 +1,7 @@
 //! Runs a [queue](crate::queue): it keeps the time, sends the probes and wakes the waiters.
 //!
-//! Each worker has one gate for its clients' requests, and each partition one for its commands.
-//! Deliveries, Raft, the feed and fences pass none, and so come first.
+//! Each worker has one gate for its clients' requests, each partition one for its commands, and
+//! each store one for the reads that give way. Deliveries, Raft, the feed and fences pass none, and so come first.
 
 use std::{
     sync::{
@@ -32,6 +32,7 @@ const LINE_WATCHED_EVERY: Duration = Duration::from_millis(5);
 
 type Probe = Box<dyn Fn() -> BoxFuture<'static, ()> + Send + Sync>;
 
+#[derive(Clone)]
 pub struct Gate(Arc<Shared>);
 
 struct Shared {
@@ -41,16 +42,16 @@ struct Shared {
     /// How many have left the line behind the gate, and how many have joined it.
     line: [AtomicU64; 2],
     /// Is told how long writes wait here.
-    meter: Arc<Meter>,
+    meter: Option<Arc<Meter>>,
 }
 
 impl Gate {
     /// `first_rate` is a guess at the work a second that gets done, for the first moments of a delay.
-    pub fn new(first_rate: u32, meter: Arc<Meter>) -> Self {
+    pub fn new(first_rate: u32, meter: Option<Arc<Meter>>) -> Self {
         Self::probing(first_rate, meter, Box::new(|| wait_for_a_thread().boxed()))
     }
 
-    fn probing(first_rate: u32, meter: Arc<Meter>, probe: Probe) -> Self {
+    fn probing(first_rate: u32, meter: Option<Arc<Meter>>, probe: Probe) -> Self {
         let queue = Mutex::new(Queue::new(Instant::now(), first_rate));
         Self(Arc::new(Shared { queue, probe, line: Default::default(), meter }))
     }
@@ -60,6 +61,12 @@ impl Gate {
     pub fn note_line(&self, begun: u64, ready: usize) {
         self.0.line[0].store(begun, Relaxed);
         self.0.line[1].store(begun + ready as u64, Relaxed);
+    }
+
+    /// The same, for a line that nobody counts. Work stands in it until the result is dropped.
+    pub fn join_line(&self) -> InLine {
+        self.0.line[1].fetch_add(1, Relaxed);
+        InLine(self.clone())
     }
 
     /// Lets the work in if it need not wait. Otherwise nothing has happened.
@@ -131,8 +138,18 @@ impl Shared {
 
     fn end_round(&self, in_line_since: Instant) -> Option<Instant> {
         let (mut queue, now) = (self.queue.lock(), Instant::now());
-        self.meter.note_wait(now - in_line_since + queue.wait_of_writes(now));
+        if let Some(meter) = &self.meter {
+            meter.note_wait(now - in_line_since + queue.wait_of_writes(now));
+        }
         queue.end_round(now)
+    }
+}
+
+pub struct InLine(Gate);
+
+impl Drop for InLine {
+    fn drop(&mut self) {
+        self.0.0.line[0].fetch_add(1, Relaxed);
     }
 }
 

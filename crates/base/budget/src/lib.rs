@@ -30,7 +30,7 @@ pub use bodies::BodyShare;
 pub use budget::{Budget, Share};
 pub use class::{Claim, Class, work_of};
 pub use context::{answer_for, class, is_taking_turns, release, take_turns, with_tab};
-pub use gate::{Gate, overloaded};
+pub use gate::{Gate, InLine, overloaded};
 pub use halyard_health::requeue;
 pub use json::{check_tree_of_event, parsed_size};
 pub use panics::{abort_on_other_panics, contain, uncontained};

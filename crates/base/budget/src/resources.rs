@@ -30,7 +30,7 @@ impl Default for Resources {
 impl Resources {
     pub fn new(meter: Arc<Meter>) -> Self {
         let (allotments, answers, bodies) = Default::default();
-        let gate = Gate::new(FIRST_RATE, meter);
+        let gate = Gate::new(FIRST_RATE, Some(meter));
         Self(Box::leak(Box::new(Shared { gate, allotments, answers, bodies })))
     }
 }

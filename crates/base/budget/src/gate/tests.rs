@@ -307,7 +307,7 @@ async fn a_long_overload_leaves_no_mark_on_the_delays_of_the_next() {
 
 #[tokio::test(start_paused = true)]
 async fn a_line_behind_the_gate_counts_as_delay() {
-    let gate = Gate::new(800, Arc::default());
+    let gate = Gate::new(800, None);
     gate.note_line(7, 3);
     assert!(gate.try_enter(user(0)));
     sleep(200 * MS).await;

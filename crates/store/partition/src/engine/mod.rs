@@ -23,7 +23,6 @@ mod machine;
 mod migrating;
 mod outbox;
 mod pipeline;
-mod precedence;
 mod reshaping;
 mod rosters;
 mod serve;

@@ -1,13 +1,18 @@
 //! Bounded room for reads, and for work that must stay off the async threads.
+//!
+//! A delivery may need a query, such as a quiet room's first unread count. So clients' reads,
+//! catch-ups and loads pass a gate, which slows them while queries or the store's threads are late.
 
 use std::{num::NonZero, sync::Arc};
 
+use halyard_budget::{Claim, Class, Gate, Principal};
 use halyard_model::{Error, Result};
-use tokio::{sync::Semaphore, task::JoinError, time::Instant};
-
-use super::{
-    deciding::Deciding, in_place::InPlace, precedence::Precedence, serve::overloaded, waits::Waits,
+use tokio::{
+    sync::{Semaphore, SemaphorePermit},
+    task::JoinError,
 };
+
+use super::{deciding::Deciding, in_place::InPlace, serve::overloaded, waits::Waits};
 
 const READS_WAITING_MAX: usize = 16_384;
 /// Several even on one core, so that a long piece of work does not hold up a short one.
@@ -17,6 +22,10 @@ const CORES_PER_LONG_QUERY: usize = 4;
 /// Enough for 3,000 commands a second that each wait for 5 ms.
 const WAITING_COMMANDS_PER_CORE: usize = 16;
 const WAITING_COMMANDS_MAX: usize = 128;
+/// Short reads a second that any store manages.
+const FIRST_RATE: u32 = 5000;
+/// In short reads.
+const WORK_OF_A_BATCH: u32 = 32;
 
 pub struct Threads {
     pub queries: Readers,
@@ -39,9 +48,18 @@ pub struct Readers {
     in_place: InPlace,
     /// Of the short work that is meant for these threads, wherever it has run.
     pub waits: Arc<Waits>,
-    /// Is told how long this work waits for its turn.
-    goes_first: Option<Arc<Precedence>>,
-    gives_way: Option<Arc<Precedence>>,
+    role: Role,
+}
+
+/// What these readers have to do with the store's gate for reads.
+enum Role {
+    Apart,
+    /// The gate is told how long this work waits for its turn.
+    GoesFirst(Gate),
+    /// The same, and the work passes the gate, which may refuse it.
+    GivesWay(Gate),
+    /// It passes the gate, and is not refused there. Its callers bound how much waits.
+    Loads(Gate),
 }
 
 impl Default for Threads {
@@ -53,16 +71,18 @@ impl Default for Threads {
             running: Arc::new(Semaphore::new(threads)),
             in_place: InPlace::new(cores, 1.0),
             waits: Arc::default(),
-            goes_first: None,
-            gives_way: None,
+            role: Role::Apart,
         };
-        let precedence = Some(Arc::default());
-        let yielding = |threads| Readers { gives_way: precedence.clone(), ..readers(threads) };
+        let gate = Gate::new(FIRST_RATE, None);
         Self {
-            queries: Readers { goes_first: precedence.clone(), ..readers(threads) },
-            giving_way: Readers { in_place: InPlace::new(cores, 0.25), ..yielding(threads / 2) },
+            queries: Readers { role: Role::GoesFirst(gate.clone()), ..readers(threads) },
+            giving_way: Readers {
+                in_place: InPlace::new(cores, 0.25),
+                role: Role::GivesWay(gate.clone()),
+                ..readers(threads / 2)
+            },
             long_queries: readers(cores.div_ceil(CORES_PER_LONG_QUERY)),
-            batches: yielding(cores.max(BATCH_THREADS_MIN)),
+            batches: Readers { role: Role::Loads(gate), ..readers(cores.max(BATCH_THREADS_MIN)) },
             bodies: readers(threads),
             deciding: Deciding::new(threads),
             quick_commands: readers((cores * WAITING_COMMANDS_PER_CORE).min(WAITING_COMMANDS_MAX)),
@@ -71,10 +91,29 @@ impl Default for Threads {
 }
 
 impl Readers {
+    async fn admit(&self) -> Result<SemaphorePermit<'_>> {
+        let admitted = self.admitted.try_acquire().map_err(|_| overloaded())?;
+        // Workers have shared their reads out among users already, so here they go in order.
+        let claim = |work| Claim {
+            principal: Principal::named(rand::random::<u64>()),
+            class: Class::Read,
+            work,
+        };
+        match &self.role {
+            Role::GivesWay(gate) => _ = gate.enter(claim(1)).await?,
+            Role::Loads(gate) => gate.wait_for_turn(claim(WORK_OF_A_BATCH)).await,
+            Role::Apart | Role::GoesFirst(_) => {}
+        }
+        Ok(admitted)
+    }
+
     fn queued<T, F: FnOnce() -> T>(&self, work: F) -> impl FnOnce() -> T + use<T, F> {
-        let queued = self.goes_first.clone().map(|precedence| (precedence, Instant::now()));
+        let in_line = match &self.role {
+            Role::GoesFirst(gate) | Role::GivesWay(gate) => Some(gate.join_line()),
+            Role::Apart | Role::Loads(_) => None,
+        };
         move || {
-            queued.inspect(|(precedence, at)| precedence.note_turn(*at));
+            drop(in_line);
             work()
         }
     }
@@ -84,7 +123,7 @@ impl Readers {
         &self,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> Result<T> {
-        let _admitted = self.admitted.try_acquire().map_err(|_| overloaded())?;
+        let _admitted = self.admit().await?;
         let (waits, work) = (self.waits.clone(), self.queued(work));
         self.in_place.run(move || waits.observe(work)).await
     }
@@ -93,7 +132,7 @@ impl Readers {
         &self,
         work: impl FnOnce() -> Result<T> + Send + 'static,
     ) -> Result<T> {
-        let _admitted = self.admitted.try_acquire().map_err(|_| overloaded())?;
+        let _admitted = self.admit().await?;
         self.run_admitted(work).await.map_err(Error::unavailable)?
     }
 
@@ -104,9 +143,6 @@ impl Readers {
     ) -> Result<T, JoinError> {
         let work = self.queued(work);
         let running = self.running.clone().acquire_owned().await;
-        if let Some(precedence) = &self.gives_way {
-            precedence.give_way().await;
-        }
         // The thread is taken until the work ends, even if its caller goes away.
         halyard_wire::off_thread(move || (work(), drop(running)).0).await
     }
@@ -114,31 +150,29 @@ impl Readers {
 
 #[cfg(test)]
 mod tests {
-    use std::{pin::pin, time::Duration};
+    use std::time::Duration;
 
-    use futures::poll;
-    use tokio::time::advance;
+    use futures::FutureExt;
+    use tokio::time::sleep;
 
     use super::*;
 
     #[tokio::test(start_paused = true)]
-    async fn a_crowds_reads_are_held_only_after_a_query_has_waited() {
+    async fn a_crowds_reads_are_held_only_while_a_query_waits_for_long() {
         let threads = Threads::default();
-        let is_held = async |readers: &Readers| {
-            let began = Instant::now();
-            readers.run(|| Ok(())).await.unwrap();
-            !began.elapsed().is_zero()
-        };
+        let is_held = |readers: &Readers| readers.admit().now_or_never().is_none();
         for (waited_ms, crowds) in
             [(10, &threads.batches), (300, &threads.batches), (300, &threads.giving_way)]
         {
-            let mut query = pin!(threads.queries.run_in_place(|| ()));
-            assert!(poll!(&mut query).is_pending());
-            advance(Duration::from_millis(waited_ms)).await;
-            query.await.unwrap();
-            assert!(!is_held(&threads.queries).await && !is_held(&threads.bodies).await);
-            assert_eq!(is_held(crowds).await, waited_ms > 10);
-            assert!(!is_held(crowds).await);
+            let query = threads.queries.queued(|| ());
+            assert!(!is_held(crowds));
+            sleep(Duration::from_millis(waited_ms)).await;
+            assert!(!is_held(&threads.queries) && !is_held(&threads.bodies));
+            assert_eq!(is_held(crowds), waited_ms > 10);
+            query();
+            sleep(Duration::from_secs(1)).await;
+            assert!(!is_held(crowds));
+            sleep(Duration::from_secs(1)).await;
         }
     }
 }
