@@ -59,6 +59,7 @@ def line(phase: Table, headline: Table, usage: Table) -> str:
             for name, rate, what in OUTWARD
             if row["name"] == name
         ),
+        overload(phase),
         f"{phase['violations']} violations",
         ", ".join(f"{n} {what.replace('_', ' ')}" for what, n in phase["incidents"].items()),
         phase["warning"],
@@ -79,6 +80,16 @@ def packets(deliveries_per_s: float, usage: Table) -> str:
         writes = sum(of_role.get(BETWEEN_NODES, 0) for of_role in usage["metrics"].values())
         text += f", {writes / deliveries_per_s:.2f} between nodes"
     return text
+
+
+def overload(phase: Table) -> str:
+    writes = f"goodput {phase['goodput_per_s']:.0f} writes/s"
+    refusals = [
+        f"{row['count']} refusals, p99 {row['p99_ms']:.0f} ms"
+        for row in phase["latencies"]
+        if row["name"] == "refused with 429"
+    ]
+    return ", ".join([writes, *refusals])
 
 
 def starvation(usage: Table) -> str:

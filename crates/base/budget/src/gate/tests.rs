@@ -46,7 +46,7 @@ impl Node {
         let probed = free_at.clone();
         let gate = Gate::probing(
             800,
-            Arc::default(),
+            None,
             Box::new(move || sleep_until(*probed.lock()).boxed()),
         );
         Rc::new(Self { gate, began: now, free_at, link })
