@@ -27,6 +27,10 @@ impl Class {
     /// In their order.
     pub const ALL: [Self; 6] =
         [Self::Delivery, Self::Write, Self::External, Self::Read, Self::Signal, Self::Background];
+
+    pub(crate) fn name(self) -> &'static str {
+        ["delivery", "write", "external", "read", "signal", "background"][self as usize]
+    }
 }
 
 #[derive(Clone, Copy)]

@@ -76,11 +76,22 @@ impl Gate {
 
     /// Returns whether the work had to wait.
     pub async fn enter(&self, claim: Claim) -> Result<bool> {
-        let Some(mut waiter) = self.arrive(claim, true)? else { return Ok(false) };
-        match Box::pin(timeout(LONGEST_WAIT, &mut waiter.called)).await {
-            Ok(Ok(())) => Ok(true),
-            _ => Err(self.0.queue.lock().refusal(Instant::now(), waiter.place)),
+        let class = claim.class.name();
+        let count = |when| {
+            metrics::counter!("halyard_queue_refusals_total", "class" => class, "when" => when)
+                .increment(1);
+        };
+        let arrived = self.arrive(claim, true).inspect_err(|_| count("at once"))?;
+        let Some(mut waiter) = arrived else { return Ok(false) };
+        let began = Instant::now();
+        let called = Box::pin(timeout(LONGEST_WAIT, &mut waiter.called)).await;
+        if called == Ok(Ok(())) {
+            metrics::histogram!("halyard_queue_wait_seconds", "class" => class)
+                .record(began.elapsed());
+            return Ok(true);
         }
+        count(if called.is_ok() { "displaced" } else { "timed out" });
+        Err(self.0.queue.lock().refusal(Instant::now(), waiter.place))
     }
 
     /// For work that would only come again if it were refused. The caller bounds how many wait.

@@ -20,6 +20,7 @@ use crate::{
 
 /// The percentages of the room, from [`Class::Write`] on, and lastly for [`EXCESS`].
 const WEIGHTS: [f64; 6] = [56.0, 10.0, 20.0, 8.0, 2.0, 4.0];
+const SIGNALS: usize = Class::Signal as usize - Class::Write as usize;
 /// The lane of users who have lately had far more than others, so that they cannot spend their class's share.
 const EXCESS: usize = 5;
 /// The [rank](Ranks::charge) from which work goes there.
@@ -28,6 +29,10 @@ const EXCESSIVE: Duration = Duration::from_millis(100);
 const USUAL_BACKLOG: (Duration, usize) = (Duration::from_millis(1200), 256);
 /// The same in an overload. It covers the swings of the rate.
 const SHORT_BACKLOG: (Duration, usize) = (Duration::from_millis(100), 16);
+/// Only a waiter that came so lately is refused in a newcomer's place, so that refusals stay quick.
+const DISPLACED_WITHIN: Duration = Duration::from_millis(50);
+/// The backlog stays short until nothing was refused for this long.
+const SHORT_FOR: Duration = Duration::from_secs(3);
 /// Each holds a connection.
 const MOST_WAITING: usize = 32_768;
 /// Of the lanes' recent work.
@@ -68,7 +73,8 @@ struct Lane {
 
 struct Waiter {
     claim: Claim,
-    may_be_refused: bool,
+    /// When it came, unless it may not be refused.
+    came: Option<Instant>,
     call: Call,
 }
 
@@ -109,8 +115,12 @@ impl Queue {
         let rank = self.ranks.charge(claim, claim.work.into());
         let (nth, due) = (lane_of(claim, rank), (now + rank, self.arrivals));
         if may_be_refused && self.is_full(now, nth) {
-            match self.lanes[nth].waiting.iter().rfind(|(_, waiter)| waiter.may_be_refused) {
-                Some((&last, _)) if due < last => self.withdraw(Place(nth, last)),
+            let is_new =
+                |waiter: &Waiter| waiter.came.is_some_and(|at| now < at + DISPLACED_WITHIN);
+            match self.lanes[nth].waiting.last_key_value() {
+                Some((&last, waiter)) if due < last && is_new(waiter) => {
+                    self.withdraw(Place(nth, last))
+                }
                 _ => {
                     self.ranks.charge(claim, -i64::from(claim.work));
                     return Arrival::Refused(self.refusal(now, Place(nth, due)));
@@ -120,7 +130,8 @@ impl Queue {
         let lane = &mut self.lanes[nth];
         lane.served = lane.served.max(self.served);
         lane.waiting_work += f64::from(claim.work);
-        lane.waiting.insert(due, Waiter { claim, may_be_refused, call: call() });
+        lane.waiting
+            .insert(due, Waiter { claim, came: may_be_refused.then_some(now), call: call() });
         Arrival::Waits(Place(nth, due))
     }
 
@@ -203,11 +214,13 @@ impl Queue {
 
     fn is_full(&self, now: Instant, nth: usize) -> bool {
         let lane = &self.lanes[nth];
-        let is_overload = lane.refusals.are_going_on(now) && !self.pace.is_at_ease(now);
+        let is_overload = lane.refusals.any_within(SHORT_FOR, now) && !self.pace.is_at_ease(now);
         let ((time, least), rate) = match is_overload {
             true => (SHORT_BACKLOG, self.pace.rate()),
             false => (USUAL_BACKLOG, self.pace.rate().max(self.pace.usual_rate())),
         };
+        // Nobody minds if these are refused in a burst.
+        let least = if nth == SIGNALS { SHORT_BACKLOG.1 } else { least };
         // While work of lower classes is still taken, this had better wait than be refused.
         let has_lower = is_overload && self.lanes_in_use().any(|other| other > nth);
         let time = if has_lower { 2 * time } else { time };

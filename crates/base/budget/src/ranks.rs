@@ -66,14 +66,14 @@ struct Overload {
 }
 
 impl Refusals {
-    pub fn are_going_on(&self, now: Instant) -> bool {
-        self.0.as_ref().is_some_and(|overload| now < overload.refused_at + CALM)
+    pub fn any_within(&self, time: Duration, now: Instant) -> bool {
+        self.0.as_ref().is_some_and(|overload| now < overload.refused_at + time)
     }
 
     /// Gives each refusal the next free time, so that however many there are, they return more
     /// slowly than work gets done at this `pace`. Refusing them again would take the node's time.
     pub fn refuse(&mut self, now: Instant, pace: Duration, is_at_ease: bool) -> Error {
-        let going_on = self.are_going_on(now).then(|| self.0.take()).flatten();
+        let going_on = self.any_within(CALM, now).then(|| self.0.take()).flatten();
         let (began, last) = going_on.map_or((now, now), |it| (it.began, it.last_return));
         let pace = if now < began + YOUNG { pace.min(UNHINDERED_PACE) } else { pace };
         let latest = if is_at_ease { LATEST_RETURN_AT_EASE } else { LATEST_RETURN };

@@ -44,11 +44,7 @@ impl Node {
         let now = Instant::now();
         let free_at = Arc::new(Mutex::new(now));
         let probed = free_at.clone();
-        let gate = Gate::probing(
-            800,
-            None,
-            Box::new(move || sleep_until(*probed.lock()).boxed()),
-        );
+        let gate = Gate::probing(800, None, Box::new(move || sleep_until(*probed.lock()).boxed()));
         Rc::new(Self { gate, began: now, free_at, link })
     }
 
