@@ -25,7 +25,7 @@ use crate::{
     holders::Holders,
     pickup::{Pickup, next_pickup},
     response::Response,
-    rows::{Row, Visited},
+    rows::{Awaits, Row, Visited},
     sliding::Bodies,
     slow::SlowReaders,
     socket::Socket,
@@ -258,8 +258,12 @@ impl Visited for Connection {
         )
     }
 
-    fn may_be_held(&self) -> bool {
-        matches!(self.stage, Stage::AwaitsRequest) && self.sync.is_some()
+    fn awaits(&self) -> Awaits {
+        match (&self.stage, &self.sync) {
+            (Stage::Polls(_), _) => Awaits::News,
+            (Stage::AwaitsRequest, Some(_)) => Awaits::NextPoll,
+            _ => Awaits::Request,
+        }
     }
 
     fn leave(mut self, row: Arc<Row<Self>>, exit: Self::Exit) {

@@ -105,7 +105,7 @@ pub async fn serve(
         None => true,
         Some(displaced) => displaced < reserved / 8 && server.displace_for(peer),
     };
-    let (rows, mut unsettled) = (Rows::new(), 0);
+    let (rows, mut unsettled) = (Rows::new(server.ctx.cluster.network().resources()), 0);
     let (worker, open) = (server.ctx.worker.clone(), connections.clone());
     let checks = Tally::new(&Method::GET, "/health");
     let door = Door {

@@ -4,6 +4,9 @@
 //! that its user, its socket or its timer, only lists it here. The loop runs while any are listed, on as
 //! many threads as they keep busy. It knows which rows come next, and so fetches their memory ahead.
 //!
+//! When the worker is short of time, the lists grow and the threads' own queues do not. Answers merge as they
+//! wait, while requests are still read and refused at once. The gate is told how long the answers wait.
+//!
 //! # Invariants
 //!
 //! - A row is listed once at most, and counts as listed until its visit is over. So no two threads visit it.
@@ -13,12 +16,13 @@ use std::{
     collections::VecDeque,
     sync::{
         Arc,
-        atomic::{AtomicBool, AtomicU8, Ordering::SeqCst},
+        atomic::{AtomicU8, Ordering::SeqCst},
     },
     task::{Context, Poll, Wake, Waker},
     time::Duration,
 };
 
+use halyard_budget::Resources;
 use halyard_worker::prefetch;
 use parking_lot::Mutex;
 use tokio::{
@@ -38,6 +42,17 @@ const RESTING: u8 = 0;
 const LISTED: u8 = 1;
 const WOKEN_AGAIN: u8 = 2;
 
+/// What a row waits for, which decides its list.
+#[derive(Clone, Copy, Default)]
+pub enum Awaits {
+    /// A request that is likely no poll, or the sending of what a task has made.
+    #[default]
+    Request,
+    News,
+    /// It has been answered, and would only bring the device's next poll.
+    NextPoll,
+}
+
 /// What a row holds. None of these may wait.
 pub trait Visited: Send + Sized + 'static {
     /// Why it leaves its row.
@@ -51,8 +66,7 @@ pub trait Visited: Send + Sized + 'static {
     /// Its response has gone to the kernel, which has taken all but `unsent`, if that is known.
     fn sent(&mut self, cx: &mut Context<'_>, unsent: Option<&[u8]>) -> Poll<Self::Exit>;
 
-    /// Whether it has been answered, and would only bring the device's next poll.
-    fn may_be_held(&self) -> bool;
+    fn awaits(&self) -> Awaits;
 
     /// It may [come back](Row::put).
     fn leave(self, row: Arc<Row<Self>>, exit: Self::Exit);
@@ -60,47 +74,56 @@ pub trait Visited: Send + Sized + 'static {
 
 pub struct Row<T> {
     state: AtomicU8,
-    may_be_held: AtomicBool,
+    /// An [`Awaits`].
+    awaits: AtomicU8,
     rows: Arc<Rows<T>>,
     content: Mutex<Option<T>>,
 }
 
 pub struct Rows<T> {
     runtime: Handle,
+    resources: Resources,
     listed: Mutex<Listed<T>>,
 }
 
 /// A device asks again as soon as it is answered, and reading that request costs about as much as the
 /// answer did. So while a crowd is woken, those requests are held for the others' answers.
 struct Listed<T> {
-    first: VecDeque<Arc<Row<T>>>,
-    held: VecDeque<Arc<Row<T>>>,
+    /// By what they have awaited.
+    lists: [VecDeque<Arc<Row<T>>>; 3],
     held_since: Instant,
+    timed: Timed,
     loops: usize,
 }
 
+/// One woken poll at a time is timed, from the end of its list to the front.
+struct Timed {
+    since: Instant,
+    ahead: usize,
+    /// That of the one before.
+    last_wait: Duration,
+}
+
 impl<T: Visited> Rows<T> {
-    pub fn new() -> Arc<Self> {
-        let (first, held) = Default::default();
-        let listed = Mutex::new(Listed { first, held, held_since: Instant::now(), loops: 0 });
-        Arc::new(Self { runtime: Handle::current(), listed })
+    pub fn new(resources: Resources) -> Arc<Self> {
+        let (lists, now) = (Default::default(), Instant::now());
+        let timed = Timed { since: now, ahead: 0, last_wait: Duration::ZERO };
+        let listed = Mutex::new(Listed { lists, held_since: now, timed, loops: 0 });
+        Arc::new(Self { runtime: Handle::current(), resources, listed })
     }
 
     pub fn add(self: &Arc<Self>, content: T) {
-        let (state, may_be_held, empty) = Default::default();
-        Arc::new(Row { state, may_be_held, rows: self.clone(), content: empty }).put(content);
+        let (state, awaits, empty) = Default::default();
+        Arc::new(Row { state, awaits, rows: self.clone(), content: empty }).put(content);
     }
 
     fn list(self: &Arc<Self>, row: Arc<Row<T>>) {
         let mut listed = self.listed.lock();
-        if !row.may_be_held.load(SeqCst) {
-            listed.first.push_back(row);
-        } else {
-            if listed.held.is_empty() {
-                listed.held_since = Instant::now();
-            }
-            listed.held.push_back(row);
+        let nth = usize::from(row.awaits.load(SeqCst));
+        if nth == Awaits::NextPoll as usize && listed.lists[nth].is_empty() {
+            listed.held_since = Instant::now();
         }
+        listed.lists[nth].push_back(row);
         let is_short = listed.len() > listed.loops * MOST_RESPONSES;
         if is_short && listed.loops < self.runtime.metrics().num_workers() {
             listed.loops += 1;
@@ -112,7 +135,7 @@ impl<T: Visited> Rows<T> {
     async fn run(self: Arc<Self>) {
         let (mut rows, mut batch) = (Vec::new(), Batch::default());
         loop {
-            self.listed.lock().take(&mut rows);
+            self.listed.lock().take(&mut rows, self.resources);
             // Tokio would take the rows' sockets and timers for one task's, and soon call none ready.
             unconstrained(async { serve(&rows, &mut batch) }).await;
             rows.drain(..).for_each(Row::end_visit);
@@ -129,16 +152,38 @@ impl<T: Visited> Rows<T> {
 
 impl<T> Listed<T> {
     fn len(&self) -> usize {
-        self.first.len() + self.held.len()
+        self.lists.iter().map(VecDeque::len).sum()
     }
 
-    /// As many as one batch has room for. Those that have been held for long get half of that.
-    fn take(&mut self, rows: &mut Vec<Arc<Row<T>>>) {
-        let is_overdue =
-            self.first.len() > MOST_RESPONSES / 2 && self.held_since.elapsed() > LONGEST_HOLD;
-        let overdue = if is_overdue { self.held.len().min(MOST_RESPONSES / 2) } else { 0 };
-        rows.extend(self.first.drain(..self.first.len().min(MOST_RESPONSES - overdue)));
-        rows.extend(self.held.drain(..self.held.len().min(MOST_RESPONSES - rows.len())));
+    /// As many as one batch has room for. Requests get half of that, and polls that have been held
+    /// for long get half of the rest.
+    fn take(&mut self, rows: &mut Vec<Arc<Row<T>>>, resources: Resources) {
+        let ([requests, woken, held], now) = (&mut self.lists, Instant::now());
+        let mut take = |list: &mut VecDeque<_>, leaving: usize| {
+            let count = list.len().min(MOST_RESPONSES - rows.len() - leaving);
+            rows.extend(list.drain(..count));
+            count
+        };
+        let rest = MOST_RESPONSES - take(requests, MOST_RESPONSES / 2);
+        let overdue =
+            if now - self.held_since > LONGEST_HOLD { held.len().min(rest / 2) } else { 0 };
+        let answers = take(woken, overdue);
+        take(held, 0);
+        take(requests, 0);
+        resources.note_answers_wait(self.timed.wait(now, answers, woken.len()));
+    }
+}
+
+impl Timed {
+    /// So many have just been `taken` from the list, and so many are `left`.
+    fn wait(&mut self, now: Instant, taken: usize, left: usize) -> Duration {
+        let has_arrived = self.ahead <= taken;
+        let waited = if self.ahead == 0 || left == 0 { Duration::ZERO } else { now - self.since };
+        match has_arrived {
+            true => *self = Self { since: now, ahead: left, last_wait: waited },
+            false => self.ahead -= taken,
+        }
+        waited.max(self.last_wait)
     }
 }
 
@@ -173,13 +218,15 @@ impl<T: Visited> Row<T> {
     /// It is visited soon.
     pub fn put(self: Arc<Self>, content: T) {
         *self.content.lock() = Some(content);
-        self.may_be_held.store(false, SeqCst);
+        self.awaits.store(Awaits::Request as u8, SeqCst);
         self.wake();
     }
 
     fn settle(self: &Arc<Self>, content: &mut Option<T>, visit: Poll<T::Exit>) {
         match visit {
-            Poll::Pending => self.may_be_held.store(content.iter().any(T::may_be_held), SeqCst),
+            Poll::Pending => {
+                content.iter().for_each(|it| self.awaits.store(it.awaits() as u8, SeqCst))
+            }
             Poll::Ready(exit) => content.take().expect("it was visited").leave(self.clone(), exit),
         }
     }
@@ -217,7 +264,7 @@ mod tests {
     #[derive(Default)]
     struct Probe {
         number: usize,
-        may_be_held: bool,
+        awaits: Awaits,
         visits: Visits,
         told_and_seen: Arc<[AtomicUsize; 2]>,
     }
@@ -238,8 +285,8 @@ mod tests {
             unreachable!("it has no response")
         }
 
-        fn may_be_held(&self) -> bool {
-            self.may_be_held
+        fn awaits(&self) -> Awaits {
+            self.awaits
         }
 
         fn leave(self, _: Arc<Row<Self>>, (): ()) {}
@@ -255,10 +302,10 @@ mod tests {
     #[tokio::test(start_paused = true)]
     async fn a_request_waits_for_a_crowds_answers_but_not_for_long() {
         const CROWD: usize = 10 * MOST_RESPONSES;
-        let (rows, visits) = (Rows::new(), Visits::default());
+        let (rows, visits) = (Rows::new(Resources::default()), Visits::default());
         for number in 0..=CROWD {
-            let (may_be_held, visits) = (number == 0, visits.clone());
-            rows.add(Probe { number, may_be_held, visits, ..Probe::default() });
+            let awaits = if number == 0 { Awaits::NextPoll } else { Awaits::News };
+            rows.add(Probe { number, awaits, visits: visits.clone(), ..Probe::default() });
         }
         let all = next_visits(&visits, CROWD + 1).await;
         for (waited, place) in [(Duration::ZERO, CROWD), (2 * LONGEST_HOLD, MOST_RESPONSES - 1)] {
@@ -270,9 +317,33 @@ mod tests {
         }
     }
 
+    #[tokio::test(start_paused = true)]
+    async fn other_requests_pass_a_crowds_answers_but_never_stop_them() {
+        const CROWD: usize = 4 * MOST_RESPONSES;
+        let (rows, visits) = (Rows::new(Resources::default()), Visits::default());
+        for number in 0..2 * CROWD {
+            let awaits = if number < CROWD { Awaits::News } else { Awaits::Request };
+            rows.add(Probe { number, awaits, visits: visits.clone(), ..Probe::default() });
+        }
+        next_visits(&visits, 2 * CROWD).await.iter().for_each(|(_, waker)| waker.wake_by_ref());
+        let order = next_visits(&visits, 2 * CROWD).await;
+        let answers = order[..MOST_RESPONSES].iter().filter(|(number, _)| *number < CROWD);
+        assert_eq!(answers.count(), MOST_RESPONSES / 2);
+    }
+
+    #[test]
+    fn the_wait_of_answers_is_that_of_the_last_to_be_timed_or_of_a_slower_one() {
+        let (began, ms) = (Instant::now(), Duration::from_millis);
+        let mut timed = Timed { since: began, ahead: 0, last_wait: Duration::ZERO };
+        let steps =
+            [(0, 10, 20), (100, 10, 30), (200, 10, 30), (300, 10, 20), (500, 10, 10), (600, 10, 0)];
+        let waits = steps.map(|(at, taken, left)| timed.wait(began + ms(at), taken, left));
+        assert_eq!(waits, [0, 100, 200, 200, 300, 0].map(ms));
+    }
+
     #[tokio::test(flavor = "multi_thread", worker_threads = 3)]
     async fn no_wake_up_is_lost_whenever_it_comes() {
-        let rows = Rows::new();
+        let rows = Rows::new(Resources::default());
         let tell = |_| {
             let probe = Probe::default();
             let (visits, numbers) = (probe.visits.clone(), probe.told_and_seen.clone());

@@ -283,7 +283,7 @@ mod tests {
     use crate::{
         batch::Batch,
         response::plain,
-        rows::{Row, Rows, Visited},
+        rows::{Awaits, Row, Rows, Visited},
     };
 
     async fn left_to_a_pickup() -> (TcpStream, Socket, Arc<Pickup>) {
@@ -391,8 +391,8 @@ mod tests {
             }
         }
 
-        fn may_be_held(&self) -> bool {
-            self.answers_left.is_multiple_of(2)
+        fn awaits(&self) -> Awaits {
+            if self.answers_left.is_multiple_of(2) { Awaits::NextPoll } else { Awaits::News }
         }
 
         fn leave(mut self, row: Arc<Row<Self>>, exit: Self::Exit) {
@@ -442,7 +442,7 @@ mod tests {
         let pickup = Pickup::new().unwrap();
         let (picking, next) = (pickup.clone(), || Some(Instant::now() + Duration::from_millis(1)));
         tokio::spawn(async move { picking.run(next).await });
-        let rows = Rows::new();
+        let rows = Rows::new(Default::default());
         let clients = (0..50).map(|number| come_and_go(number, pickup.clone(), rows.clone()));
         JoinSet::from_iter(clients).join_all().await;
     }

@@ -41,6 +41,7 @@ struct Shared {
     probe: Probe,
     /// How many have left the line behind the gate, and how many have joined it.
     line: [AtomicU64; 2],
+    answers_wait_ms: AtomicU64,
     /// Is told how long writes wait here.
     meter: Option<Arc<Meter>>,
 }
@@ -53,7 +54,13 @@ impl Gate {
 
     fn probing(first_rate: u32, meter: Option<Arc<Meter>>, probe: Probe) -> Self {
         let queue = Mutex::new(Queue::new(Instant::now(), first_rate));
-        Self(Arc::new(Shared { queue, probe, line: Default::default(), meter }))
+        Self(Arc::new(Shared {
+            queue,
+            probe,
+            line: Default::default(),
+            answers_wait_ms: 0.into(),
+            meter,
+        }))
     }
 
     /// For work that stands in a line of its own behind the gate, as a partition's commands do: so
@@ -67,6 +74,10 @@ impl Gate {
     pub fn join_line(&self) -> InLine {
         self.0.line[1].fetch_add(1, Relaxed);
         InLine(self.clone())
+    }
+
+    pub(crate) fn note_answers_wait(&self, wait: Duration) {
+        self.0.answers_wait_ms.store(wait.as_millis() as u64, Relaxed);
     }
 
     /// Lets the work in if it need not wait. Otherwise nothing has happened.
@@ -152,7 +163,7 @@ impl Shared {
         if let Some(meter) = &self.meter {
             meter.note_wait(now - in_line_since + queue.wait_of_writes(now));
         }
-        queue.end_round(now)
+        queue.end_round(now, Duration::from_millis(self.answers_wait_ms.load(Relaxed)))
     }
 }
 

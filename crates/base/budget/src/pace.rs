@@ -5,6 +5,9 @@
 //! next is a *round*. While probes are late, new work starts at a limited rate, which settles where
 //! the delay is at its target.
 //!
+//! Woken polls wait in a list of their own, and may wait much longer: an answer then tells of more
+//! writes at the same cost, so that a worker carries several times as many.
+//!
 //! Time spent waiting for another node never counts. So a dead partition, a slow link or a silent
 //! server holds back nothing here.
 
@@ -33,6 +36,9 @@ const EASY_FOR: Duration = Duration::from_millis(300);
 const BURST: Duration = Duration::from_millis(100);
 /// The limit ends when it has held nothing back for this long.
 const UNUSED: Duration = Duration::from_millis(500);
+/// Woken polls may wait for this long before it counts as delay, and the rest counts for a part.
+const ANSWERS_SLACK: Duration = Duration::from_millis(200);
+const ANSWERS_PART: u32 = 5;
 /// Units of work a second. A node that is late for other reasons still starts that much.
 const LEAST_RATE: f64 = 200.0;
 /// What the node has lately done without being late is less than it can do.
@@ -88,9 +94,7 @@ impl Pace {
     pub fn has_room(&mut self, now: Instant) -> bool {
         let overdue = self.probe.map_or(Duration::ZERO, |due| now.saturating_duration_since(due));
         if self.limit.is_none() && overdue >= LATE {
-            let (rate, room) = (self.rate(), 0.0);
-            self.limit =
-                Some(Limit { rate, room, filled_at: now, held_back_at: now, strained_at: now });
+            self.begin_limit(now);
         }
         let Some(limit) = &mut self.limit else { return true };
         let elapsed = now - std::mem::replace(&mut limit.filled_at, now);
@@ -99,6 +103,12 @@ impl Pace {
         let gained = limit.rate * ratio(delay) * elapsed.as_secs_f64();
         limit.room = (limit.room + gained).min(limit.rate * BURST.as_secs_f64());
         limit.room > 0.0
+    }
+
+    fn begin_limit(&mut self, now: Instant) {
+        let (rate, room) = (self.rate(), 0.0);
+        self.limit =
+            Some(Limit { rate, room, filled_at: now, held_back_at: now, strained_at: now });
     }
 
     pub fn spend(&mut self, work: f64) {
@@ -122,9 +132,18 @@ impl Pace {
     }
 
     /// The probe has come through. Returns when the next is due, if there is a limit.
-    pub fn end_round(&mut self, now: Instant, recent_rate: f64) -> Option<Instant> {
+    pub fn end_round(
+        &mut self,
+        now: Instant,
+        recent_rate: f64,
+        answers_wait: Duration,
+    ) -> Option<Instant> {
         self.has_room(now);
-        let delay = now.saturating_duration_since(self.probe.take()?);
+        let probed = now.saturating_duration_since(self.probe.take()?);
+        let delay = probed.max(answers_wait.saturating_sub(ANSWERS_SLACK) / ANSWERS_PART);
+        if self.limit.is_none() && delay >= LATE {
+            self.begin_limit(now);
+        }
         // One stall between prompt probes does not show a lack of room.
         let lasting = delay.min(std::mem::replace(&mut self.last_delay, delay));
         let began = self.round_began.replace(now).unwrap_or(now);
@@ -137,7 +156,7 @@ impl Pace {
         if delay >= TARGET / 4 {
             limit.strained_at = now;
         }
-        let round = PAUSE + delay;
+        let round = PAUSE + probed;
         if lasting > TARGET || limit.held_back_at >= began {
             let settling = if now >= limit.strained_at + EASY_FOR { REOPENING } else { SETTLING };
             let change = ratio(lasting).max(0.25).powf(round.div_duration_f64(settling).min(0.5));

@@ -1,6 +1,6 @@
 //! The queue and the budgets that one node shares out. Nodes in one process share none of them.
 
-use std::{fmt, sync::Arc};
+use std::{fmt, sync::Arc, time::Duration};
 
 use halyard_health::Meter;
 
@@ -32,6 +32,11 @@ impl Resources {
         let (allotments, answers, bodies) = Default::default();
         let gate = Gate::new(FIRST_RATE, Some(meter));
         Self(Box::leak(Box::new(Shared { gate, allotments, answers, bodies })))
+    }
+
+    /// For how long woken polls now wait to be answered. The gate holds requests back if that is long.
+    pub fn note_answers_wait(self, wait: Duration) {
+        self.0.gate.note_answers_wait(wait);
     }
 }
 

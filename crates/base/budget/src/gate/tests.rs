@@ -302,6 +302,28 @@ async fn a_long_overload_leaves_no_mark_on_the_delays_of_the_next() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn answers_may_wait_and_merge_until_they_are_late() {
+    let node = Node::behind(10 * MS);
+    // Each write of the last second makes woken polls wait a millisecond longer.
+    let write = async || {
+        let waits = &node.gate.0.answers_wait_ms;
+        waits.fetch_add(1, Relaxed);
+        sleep(1000 * MS).await;
+        waits.fetch_sub(1, Relaxed);
+    };
+    let wait = async |_| node.gate.0.answers_wait_ms.load(Relaxed);
+    let (easy, _, during, waits) = tokio::join!(
+        node.offer(0..5, 600, user, write),
+        node.offer(5..15, 2000, user, write),
+        node.offer(15..25, 2000, user, write),
+        node.each(15..25, 10, wait),
+    );
+    assert_eq!(served(&easy), 5 * 600);
+    assert!(served(&during) >= 10 * 350, "{}", served(&during));
+    assert!(waits.iter().all(|ms| *ms < 700), "{waits:?}");
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_line_behind_the_gate_counts_as_delay() {
     let gate = Gate::new(800, None);
     gate.note_line(7, 3);

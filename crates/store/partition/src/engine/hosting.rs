@@ -181,8 +181,10 @@ async fn hold(store: &Store, id: PartitionId, first: Members) -> io::Result<bool
     let ledger = Ledger::new(&store.0.builder, id, publish);
     let group = store.0.host.open(GroupId(id.0.into()), ledger, first).await?;
     let unanswered = Arc::new(Semaphore::new(UNANSWERED_MAX));
-    let ((inbox, findings), gate) =
-        (Default::default(), Gate::new(FIRST_RATE, Some(store.0.cluster.network().meter().clone())));
+    let ((inbox, findings), gate) = (
+        Default::default(),
+        Gate::new(FIRST_RATE, Some(store.0.cluster.network().meter().clone())),
+    );
     let (translations, migrating) = Default::default();
     let hosted = Arc::new(Hosted {
         id,
