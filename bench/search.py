@@ -13,7 +13,7 @@ import random
 import tempfile
 import time
 import uuid
-from concurrent.futures import ProcessPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
 from statistics import median, quantiles
@@ -32,6 +32,8 @@ TERMS = {
     "a word of rank 100 to 10,000": lambda: random.choice(WORDS[100:10_000]),
     "two words": lambda: f"{random.choice(WORDS[:100])} {random.choice(WORDS[100:1000])}",
 }
+# One account may write only so much.
+AUTHORS = 20
 SENDERS = 2
 CONNECTIONS_A_SENDER = 128
 
@@ -70,7 +72,7 @@ def zipf(count: int) -> list[float]:
     return list(itertools.accumulate(1 / rank for rank in range(1, count + 1)))
 
 
-def send(url: str, token: str, rooms: list[str], count: int) -> None:
+def send(url: str, tokens: list[str], rooms: list[str], count: int) -> None:
     """With no HTTP library, which would take more CPU than the server."""
     words = random.choices(WORDS, cum_weights=zipf(len(WORDS)), k=4_000_000)
     paths = [f"/_matrix/client/v3/rooms/{quote(room)}/send/m.room.message" for room in rooms]
@@ -83,6 +85,7 @@ def send(url: str, token: str, rooms: list[str], count: int) -> None:
             text = " ".join(words[start : start + random.randint(2, 24)])
             body = f'{{"msgtype":"m.text","body":"{text}"}}'
             head = f"PUT {path}/{random.getrandbits(64):x} HTTP/1.1\r\nHost: {address.netloc}"
+            token = random.choice(tokens)
             head += f"\r\nAuthorization: Bearer {token}\r\nContent-Length: {len(body)}"
             while True:
                 writer.write(f"{head}\r\n\r\n{body}".encode())
@@ -110,13 +113,23 @@ def found_scene(url: str) -> dict[str, Any]:
     rooms = [create() for _ in range(ROOMS)]
     for room in rooms[:: ROOMS // ROOMS_OF_A_MEMBER][:ROOMS_OF_A_MEMBER]:
         member.call("POST", f"/join/{quote(room)}", {})
-    return {"owner": owner.token, "member": member.token, "rooms": rooms, "messages": 0}
+    authors = [Client(url, register(url)) for _ in range(AUTHORS)]
+    join_all = lambda author: [author.call("POST", f"/join/{quote(it)}", {}) for it in rooms]
+    with ThreadPoolExecutor(AUTHORS) as pool:
+        list(pool.map(join_all, authors))
+    return {
+        "owner": owner.token,
+        "authors": [author.token for author in authors],
+        "member": member.token,
+        "rooms": rooms,
+        "messages": 0,
+    }
 
 
 def fill(url: str, scene: dict[str, Any], messages: int) -> None:
     began, missing = time.monotonic(), max(messages - scene["messages"], 0)
     with ProcessPoolExecutor(SENDERS) as pool:
-        scenes = [itertools.repeat(it) for it in (url, scene["owner"], scene["rooms"])]
+        scenes = [itertools.repeat(it) for it in (url, scene["authors"], scene["rooms"])]
         list(pool.map(send, *scenes, shares(missing, SENDERS)))
     scene["messages"] += missing
     print(f"Sent {missing} messages in {time.monotonic() - began:.0f} s", flush=True)

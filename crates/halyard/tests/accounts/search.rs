@@ -118,6 +118,7 @@ async fn nothing_is_found_or_counted_that_the_user_may_not_read() -> Result<()> 
     bob.join(room).await?;
     let regretted = ann.say(room, "plan regretted").await?;
     eve.say(room, "plan of Eve").await?;
+    ann.send(room, "m.room.topic", json!({ "topic": "a plan that is no state" })).await?;
     assert_eq!(find(bob, "plan").await?, ["plan of Eve", "plan regretted", "plan shared"]);
 
     ann.put(&format!("/rooms/{room}/redact/{}/1", escape(&regretted)), json!({})).await?;

@@ -22,7 +22,7 @@ use tantivy::{
 use crate::words::Words;
 
 /// Raise it with any change of what an event becomes, tokens included. Older indexes are then made again.
-pub const VERSION: u32 = 1;
+pub const VERSION: u32 = 2;
 const TOKENIZER: &str = "words";
 
 pub const START: Place = Place { commit: CommitNo(0), index: i64::MIN };
@@ -115,7 +115,10 @@ impl Text {
             rich_topic: Value,
             url: Option<IgnoredAny>,
         }
-        let key = Key::of_kind(&event.kind).filter(|_| !event.is_hidden())?;
+        // A topic without a state key would be a message that ignoring its sender did not hide.
+        let is_true_to_kind = |key: &Key| (*key == Key::Body) == event.state_key.is_none();
+        let key =
+            Key::of_kind(&event.kind).filter(is_true_to_kind).filter(|_| !event.is_hidden())?;
         let content = event.content.parse::<Content>().ok()?;
         let words = match key {
             Key::Body => content.body.as_str()?.to_owned(),

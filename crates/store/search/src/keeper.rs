@@ -12,20 +12,22 @@ use std::{
 };
 
 use anyhow::Result;
-use halyard_budget::contain;
 use halyard_cluster::Cluster;
 use halyard_model::{CommitNo, Frontier, Horizon, PartitionId};
 use halyard_partition::{Store, View};
 use halyard_protocol::search::SINCE;
-use halyard_replica::{Disk, GroupId, WallTime, erasure_wait, lower_priority};
+use halyard_replica::{Disk, GroupId, WallTime, erasure_wait};
 use parking_lot::Mutex;
 use ruma::OwnedRoomId;
 use tokio::{
-    sync::{Notify, oneshot, watch},
+    sync::{Notify, watch},
     time::timeout,
 };
 
-use crate::index::{self, Index, Snapshot, WRITER_BYTES};
+use crate::{
+    background::in_background,
+    index::{self, Index, Snapshot, WRITER_BYTES},
+};
 
 /// For how long one step reads rows.
 const STEP: Duration = Duration::from_secs(1);
@@ -256,7 +258,7 @@ impl Keeper {
             }
             Ok((lent, has_room, wishes))
         };
-        match in_background(work).await {
+        match off_thread(work).await {
             Ok((lent, has_room, left)) => {
                 *upkeep = lent;
                 slot.index.send_replace(upkeep.index.as_ref().map(|it| (it.snapshot(), log)));
@@ -282,20 +284,14 @@ impl Keeper {
     async fn discard(&self, partition: PartitionId, slot: &Slot) {
         slot.index.send_replace(None);
         let folder = self.folder_of(partition);
-        if let Err(error) = in_background(move || Ok(index::delete(&folder)?)).await {
+        if let Err(error) = off_thread(move || Ok(index::delete(&folder)?)).await {
             tracing::warn!(%partition, %error, "cannot delete a search index");
         }
     }
 }
 
-/// The threads that `work` starts inherit its low priority.
-async fn in_background<T: Send + 'static>(
+async fn off_thread<T: Send + 'static>(
     work: impl FnOnce() -> Result<T> + Send + 'static,
 ) -> Result<T> {
-    let (finished, outcome) = oneshot::channel();
-    std::thread::Builder::new().name("search-index".into()).spawn(move || {
-        lower_priority();
-        _ = finished.send(contain("indexing", work));
-    })?;
-    outcome.await??
+    in_background("indexing", work).await?
 }

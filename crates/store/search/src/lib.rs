@@ -11,6 +11,7 @@
 //!              └──────────────────────────┴──► matching ──► sight ──► hits
 //! ```
 
+mod background;
 mod backlog;
 mod document;
 mod index;

@@ -7,7 +7,6 @@ use std::{
     time::{Duration, Instant},
 };
 
-use halyard_budget::contain;
 use halyard_cluster::Cluster;
 use halyard_model::{Error, PartitionId, Result};
 use halyard_partition::{Store, View};
@@ -19,6 +18,7 @@ use halyard_replica::Disk;
 use tokio::{sync::Semaphore, time::timeout};
 
 use crate::{
+    background::in_background,
     index::Snapshot,
     keeper::{Keeper, Shelf, Slot},
     matching::{Outcome, search},
@@ -34,7 +34,7 @@ struct Searches {
     cluster: Cluster,
     shelf: Arc<Shelf>,
     admitted: Semaphore,
-    /// Searches get half of a store's cores at most.
+    /// One for each core, and at least two, so that a long search does not hold up all others.
     running: Arc<Semaphore>,
 }
 
@@ -47,7 +47,7 @@ pub fn start(store: Store, cluster: &Cluster, disk: &Disk, data_dir: &Path) {
         cluster: cluster.clone(),
         shelf: shelf.clone(),
         admitted: Semaphore::new(MOST_WAITING),
-        running: Arc::new(Semaphore::new(cores.div_ceil(2))),
+        running: Arc::new(Semaphore::new(cores.max(2))),
     });
     let told = shelf.clone();
     network.on(move |KeepIndex(partition)| {
@@ -112,10 +112,10 @@ impl Searches {
         let running = self.running.clone().acquire_owned().await;
         let work = move || {
             let _running = running;
-            let outcome = contain(SearchRooms::NAME, || search(&view, index.as_ref(), &query))?;
+            let outcome = search(&view, index.as_ref(), &query);
             view.require_exact().and(outcome)
         };
-        tokio::task::spawn_blocking(work).await.map_err(Error::unavailable)?
+        in_background("searching", work).await?
     }
 
     fn tell_others(&self, partition: PartitionId, slot: &Slot) {
