@@ -265,6 +265,7 @@ def first_days(home: Synapse, away: Synapse) -> SimpleNamespace:
     # Synapse writes a whole state after a hundred changes.
     for nth in range(105):
         ann.call("PUT", f"/rooms/{room}/state/org.example.board/{nth % 50}", {"nth": nth})
+    bob.call("PUT", f"/profile/{bob.id}/m.tz", {"m.tz": "Europe/Oslo"})
     loud = ["notify", {"set_tweak": "highlight"}]
     bob.call("PUT", "/pushrules/global/content/cake", {"pattern": "cake", "actions": loud})
     bob.call("PUT", "/pushrules/global/content/tea", {"pattern": "tea", "actions": loud})

@@ -269,3 +269,24 @@ def test_registration_tokens(synadm: Synadm, home: Halyard) -> None:
         assert (is_valid(), "welcome" in listed) == (valid, valid)
     synadm("-o", "human", "regtok", "delete", "welcome")
     assert not is_valid()
+
+
+@pytest.mark.parametrize("version", ["10", "12"])
+def test_an_admin_takes_a_room_over_and_joins_a_user_to_it(
+    synadm: Synadm, admin: User, home: Halyard, version: str
+) -> None:
+    owner, bob = home.register("owner"), home.register("bob")
+    room = owner.create_room(False, preset="private_chat", room_version=version)
+    assert synadm("room", "join", room, bob.id)["errcode"] == "M_FORBIDDEN"
+
+    assert synadm("room", "make-admin", room) == {}
+    act(admin, "join", room)
+    assert admin.power(room) == {"10": 100, "12": 150}[version]
+    for _ in range(2):
+        assert synadm("room", "join", room, bob.id) == {"room_id": room}
+    assert set(owner.members(room)) == {owner.id, admin.id, bob.id}
+
+    act(owner, "leave", room)
+    act(admin, "leave", room)
+    assert "may change" in synadm("room", "make-admin", room)["error"]
+    assert synadm("room", "join", room, f"@nobody:{home.name}")["errcode"] == "M_NOT_FOUND"

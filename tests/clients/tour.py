@@ -174,6 +174,8 @@ class Tour:
 
     def finding(self) -> None:
         self.call("GET /v1/rooms/{roomId}/threads")
+        self.call("GET /v1/rooms/{roomId}/timestamp_to_event", query="ts=0&dir=f")
+        self.call("GET /v1/mutual_rooms", query="user_id=@somebody:a.test")
         around = {"before_limit": 1, "after_limit": 1, "include_profile": True}
         criteria = {"search_term": "hello", "order_by": "recent", "event_context": around}
         self.call("POST /search", {"search_categories": {"room_events": criteria}})

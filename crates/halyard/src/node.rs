@@ -315,6 +315,9 @@ impl Node {
             server_limiter: limiter(2000, 10),
             settings: Settings {
                 open_registration: clients.open_registration,
+                share_directory: self.config.federation.share_directory,
+                list_everyone: clients.list_everyone,
+                default_rooms: clients.default_rooms.clone(),
                 trusted_proxies: clients.trusted_proxies,
                 public_url: clients.public_url.map(|url| url.0),
                 calls: self.config.calls.open()?,

@@ -107,6 +107,7 @@ async fn copy_batch(pass: Arc<Pass>, users: Vec<String>, refused: Refused) -> Re
     batch.add_data().await?;
     batch.add_push_rules().await?;
     batch.add_filters().await?;
+    batch.add_profile_fields().await?;
     let mut stores = batch.stores().await?;
     let sending = batch.accounts.values_mut().map(|account| {
         let (stores, pass) = (stores.remove(&account.user).unwrap_or_default(), &*pass);

@@ -9,14 +9,13 @@ const SCHEMA: i64 = 96;
 const RELEASE: &str = "1.167";
 
 /// Each with the rows that are counted.
-const LEFT_BEHIND: [(&str, &str); 14] = [
+const LEFT_BEHIND: [(&str, &str); 13] = [
     ("copies of other servers' files", "remote_media_cache WHERE quarantined_by IS NULL"),
     ("dehydrated devices", "dehydrated_devices"),
     ("delayed events", "delayed_events"),
     ("email addresses and phone numbers", "user_threepids"),
     ("exemptions from rate limits", "ratelimit_override"),
     ("expiry times of events", "event_expiry"),
-    ("profiles' further fields", "profiles WHERE fields IS NOT NULL"),
     ("quarantined files", "local_media_repository WHERE quarantined_by IS NOT NULL"),
     ("reports of events", "event_reports"),
     ("reports of rooms", "room_reports"),

@@ -7,12 +7,14 @@ use halyard_cluster::Cluster;
 use halyard_model::{Error, Life, Position, Result};
 use halyard_protocol::history::RoomsOf;
 use halyard_protocol::{
-    accounts::{CreateAccount, DescribeAccounts, Devices, ReadCredentials, SetPassword},
+    accounts::{
+        CreateAccount, DescribeAccounts, Devices, NewAccount, ReadCredentials, SetPassword,
+    },
     backing::{EndBacking, RemoveLink},
     bridges::ReadRegistry,
     sign_on::{EndBridgedSessions, ExternalId, FindBridgedSessions, GotBy},
 };
-use ruma::{OwnedUserId, UserId};
+use ruma::{OwnedRoomOrAliasId, OwnedUserId, UserId};
 
 use crate::passwords;
 
@@ -33,6 +35,7 @@ pub async fn create_account(
     user: OwnedUserId,
     password: String,
     is_for_owner: bool,
+    default_rooms: &[OwnedRoomOrAliasId],
 ) -> Result<()> {
     let password_hash = Some(hash_password(password).await?);
     let create = CreateAccount { user: user.clone(), password_hash, login: None };
@@ -40,7 +43,7 @@ pub async fn create_account(
         return halyard_bridges::create_for_owner(cluster, create).await;
     }
     LostNames::among(cluster, vec![user.clone()]).await?.refuse(&user)?;
-    cluster.write(create).await
+    crate::create_person(cluster, NewAccount::Own(create), default_rooms).await
 }
 
 /// Names that have no account, and have joined a room that is still here.

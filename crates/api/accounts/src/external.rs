@@ -6,7 +6,7 @@
 use halyard_http::{Services, sign_on::Person};
 use halyard_model::{Error, Result, now_ms};
 use halyard_protocol::{
-    accounts::{ReadCredentials, name_in_use},
+    accounts::{NewAccount, ReadCredentials, name_in_use},
     backing::{Backing, NoteBacking},
     sign_on::{CreateAccountFor, Link, ReadLink},
 };
@@ -14,7 +14,7 @@ use ruma::{OwnedUserId, UserId};
 
 use crate::{
     proofs::{Decision, Proof, Topic},
-    registration::{free_user_id, new_user_id},
+    registration::{create_person, free_user_id, new_user_id},
     sessions::deactivated,
 };
 
@@ -68,7 +68,8 @@ async fn enrol_as(services: &Services, person: Person, name: &str, when: Vouched
             id: id.clone(),
             display_name: display_name.clone(),
         };
-        match services.cluster.write(create).await {
+        let (account, rooms) = (NewAccount::ForProvider(create), &services.settings.default_rooms);
+        match create_person(&services.cluster, account, rooms).await {
             Err(error) if chosen != user && error == name_in_use(&chosen) => lost += 1,
             made => break made.map(|()| chosen)?,
         }

@@ -41,7 +41,7 @@ pub use passwords::hash as hash_password;
 pub use profiles::{checked as checked_profile_field, of_invitee as profile_of_invitee};
 pub use reauthentication::require_password;
 pub use registration::{
-    check_registration_possible, free_user_id, has_ever_joined, sign_up,
+    check_registration_possible, create_person, free_user_id, has_ever_joined, sign_up,
     token_hash as registration_token_hash,
 };
 pub use remote::ask as ask_server;

@@ -1,10 +1,13 @@
-//! Display names and avatars, ours and other servers'.
+//! Profiles, ours and other servers'.
 
 use std::time::Duration;
 
 use halyard_http::{ApiResult, Client, Ctx, JsonReply, Open, Routes, Services, Signed};
-use halyard_model::{Error, Result};
-use halyard_protocol::accounts::{Profile, ProfileField, ReadProfile, SetProfile};
+use halyard_model::{Error, Json, Result};
+use halyard_protocol::accounts::{
+    PROFILE_FIELDS_SINCE, Profile, ProfileField, ReadProfile, ReadProfileFields, SetProfile,
+    SetProfileField,
+};
 use ruma::{
     OwnedUserId,
     api::{
@@ -23,6 +26,7 @@ use crate::{check_own, remote};
 const DISPLAY_NAME: &str = "displayname";
 const AVATAR_URL: &str = "avatar_url";
 const MAX_FIELD_BYTES: usize = 1024;
+const MAX_NAME_BYTES: usize = 255;
 const PATIENCE_OF_AN_INVITE: Duration = Duration::from_secs(2);
 
 type Fields = JsonReply<JsonObject>;
@@ -39,20 +43,29 @@ pub fn routes() -> Routes {
         .ruma(set_display_name)
         .ruma(set_avatar_url)
         .ruma_at(&path("{field}"), get_other_field)
-        .ruma_at(&path("{field}"), refuse_other_field::<set_profile_field::v3::Request>)
-        .ruma_at(&path("{field}"), refuse_other_field::<delete_profile_field::v3::Request>)
+        .ruma_at(&path("{field}"), set_other_field)
+        .ruma_at(&path("{field}"), delete_other_field)
         .ruma(answer_server)
 }
 
 /// The fields that are set.
 async fn read_local(services: &Services, user: OwnedUserId) -> Result<JsonObject> {
-    let profile = services.read(ReadProfile { user }).await?;
+    let (log, cluster) = (services.feed.fresh().await?, &services.cluster);
+    let further = async {
+        match cluster.format() >= PROFILE_FIELDS_SINCE {
+            true => cluster.read(&log, ReadProfileFields { user: user.clone() }).await,
+            false => Ok(Default::default()),
+        }
+    };
+    let (profile, further) =
+        futures::try_join!(cluster.read(&log, ReadProfile { user: user.clone() }), further)?;
     let profile = profile.ok_or_else(|| Error::not_found("There is no such user"))?;
-    let fields = [(DISPLAY_NAME, profile.displayname), (AVATAR_URL, profile.avatar_url)];
-    Ok(fields.into_iter().filter_map(|(name, value)| Some((name.into(), value?.into()))).collect())
+    let usual = [(DISPLAY_NAME, profile.displayname), (AVATAR_URL, profile.avatar_url)];
+    let usual = usual.into_iter().filter_map(|(name, value)| Some((name.into(), value?.into())));
+    let further = further.into_iter().filter_map(|(name, value)| Some((name, value.parse().ok()?)));
+    Ok(further.chain(usual).collect())
 }
 
-/// Another server's user may have further fields, such as a time zone.
 async fn read(services: &Services, user: OwnedUserId) -> Result<JsonObject> {
     if services.is_local(&user) {
         return read_local(services, user).await;
@@ -95,8 +108,47 @@ async fn get_other_field(
     Ok(found)
 }
 
-async fn refuse_other_field<R>(_: Ctx, _: Client<R>) -> ApiResult<Fields> {
-    Err(Error::forbidden("A profile here has only `displayname` and `avatar_url`").into())
+async fn set_other_field(
+    ctx: Ctx,
+    Client { user, body, .. }: Client<set_profile_field::v3::Request>,
+) -> ApiResult<set_profile_field::v3::Response> {
+    check_own(&user, &body.user_id)?;
+    let (name, value) = (body.value.field_name().to_string(), Json::of(&body.value.value()));
+    if name.len() > MAX_NAME_BYTES {
+        let message = format!("A field's name has at most {MAX_NAME_BYTES} bytes");
+        return Err(Error::refused(400, "M_KEY_TOO_LARGE", message).into());
+    }
+    let is_allowed =
+        |it: char| it.is_ascii_lowercase() || it.is_ascii_digit() || "._-".contains(it);
+    if !name.starts_with(|it: char| it.is_ascii_lowercase()) || !name.chars().all(is_allowed) {
+        let message = "A field's name begins with a-z, and has only those, 0-9 and ._-";
+        return Err(Error::invalid_param(message).into());
+    }
+    write_other_field(&ctx, SetProfileField { user, name, value: Some(value) }).await?;
+    Ok(set_profile_field::v3::Response::new())
+}
+
+async fn delete_other_field(
+    ctx: Ctx,
+    Client { user, body, .. }: Client<delete_profile_field::v3::Request>,
+) -> ApiResult<delete_profile_field::v3::Response> {
+    check_own(&user, &body.user_id)?;
+    write_other_field(&ctx, SetProfileField { user, name: body.field.to_string(), value: None })
+        .await?;
+    Ok(delete_profile_field::v3::Response::new())
+}
+
+async fn write_other_field(services: &Services, command: SetProfileField) -> Result<()> {
+    // Only a path that spells them with escapes brings these here.
+    if [DISPLAY_NAME, AVATAR_URL].contains(&&*command.name) {
+        return Err(Error::invalid_param(format!("Write `{}` in the path as it is", command.name)));
+    }
+    if services.cluster.format() < PROFILE_FIELDS_SINCE {
+        return Err(Error::forbidden(
+            "Until this server's upgrade is finalized, a profile has no such field",
+        ));
+    }
+    services.cluster.write(command).await
 }
 
 async fn get_profile(ctx: Ctx, request: Open<get_profile::v3::Request>) -> ApiResult<Fields> {

@@ -3,18 +3,19 @@
 use std::net::IpAddr;
 
 use futures::future::OptionFuture;
+use halyard_cluster::Cluster;
 use halyard_http::{ApiResult, Ctx, Open, Routes, Services, WithToken};
 use halyard_model::{Error, Holder, Membership, Result, now_ms};
 use halyard_protocol::{
     accounts::{
-        CheckedPassword, CreateAccount, FindRegistrationToken, IsAdmitted, Login, ReadCredentials,
-        RefundRegistrationToken, SpendRegistrationToken, name_in_use,
+        CheckedPassword, CreateAccount, CreateNewcomer, FindRegistrationToken, IsAdmitted, Login,
+        NewAccount, ReadCredentials, RefundRegistrationToken, SpendRegistrationToken, name_in_use,
     },
     bridges::Registration,
     history::MemberRoom,
 };
 use ruma::{
-    OwnedDeviceId, OwnedUserId, ServerName, UserId,
+    OwnedDeviceId, OwnedRoomOrAliasId, OwnedUserId, ServerName, UserId,
     api::client::{
         account::{
             check_registration_token_validity as check_token,
@@ -165,7 +166,8 @@ async fn create(
     let checked = CheckedPassword(password_hash.clone().unwrap_or_default());
     let mut attempt = Attempt::new(services, user.clone(), REGISTER);
     let device = login.as_ref().map_or_else(String::new, |it| it.session.device.to_string());
-    let write = services.cluster.write(CreateAccount { user: user.clone(), password_hash, login });
+    let account = NewAccount::Own(CreateAccount { user: user.clone(), password_hash, login });
+    let write = create_person(&services.cluster, account, &services.settings.default_rooms);
     let created = attempt.make(&device, write).await;
     if let Some(token) = registration_token
         && created.as_ref().is_err_and(Error::is_refusal)
@@ -175,6 +177,21 @@ async fn create(
     }
     created.map_err(|error| if registration_token.is_some() { error.in_doubt() } else { error })?;
     Ok(attempt.answer(Proof { user, checked }))
+}
+
+/// Every account but a bridge's or an imported one is made here, and so joins the default rooms.
+pub async fn create_person(
+    cluster: &Cluster,
+    account: NewAccount,
+    default_rooms: &[OwnedRoomOrAliasId],
+) -> Result<()> {
+    match account {
+        account if !default_rooms.is_empty() && cluster.format() >= CreateNewcomer::SINCE => {
+            cluster.write(CreateNewcomer { account, rooms: default_rooms.into() }).await
+        }
+        NewAccount::Own(create) => cluster.write(create).await,
+        NewAccount::ForProvider(create) => cluster.write(create).await,
+    }
 }
 
 fn answer(

@@ -26,6 +26,7 @@ use quick_cache::sync::Cache;
 pub use round::Round;
 use ruma::{
     EventId, OwnedEventId, OwnedServerName, RoomId, api::federation::backfill::get_backfill,
+    api::federation::event::get_event_by_timestamp::v1 as by_date,
 };
 use serde_json::value::RawValue;
 use tokio::time::{Instant, timeout};
@@ -98,6 +99,21 @@ pub async fn fetch_event(services: &Services, room: &RoomId, event: &EventId) ->
     let end = Moment { origin_server_ts: end.origin_server_ts + CLOCK_SKEW_MS, ..end };
     let asking = ask_in_turn(services, room, servers, &events, Some(end));
     timeout(MAX_TIME_AN_EVENT, asking).await.map_err(|_| nothing())?.map(drop)
+}
+
+/// The event that the room's likeliest servers have closest to a date. It is only their word.
+pub async fn ask_for_date(
+    services: &Services,
+    request: by_date::Request,
+) -> Result<Option<OwnedEventId>> {
+    const PATIENCE: Duration = Duration::from_secs(3);
+    let mut servers = likeliest_servers(services, &request.room_id).await?;
+    servers.truncate(MAX_SERVERS_AN_EVENT);
+    let asks = servers.iter().map(|it| timeout(PATIENCE, services.peers.send(it, request.clone())));
+    let answers = futures::future::join_all(asks).await.into_iter().flatten().flatten();
+    let distance =
+        |it: &by_date::Response| u64::from(it.origin_server_ts.0).abs_diff(request.ts.0.into());
+    Ok(answers.min_by_key(distance).map(|answer| answer.event_id))
 }
 
 /// The room's other servers. The one that made it is the likeliest to have all of it.

@@ -40,13 +40,13 @@ mod vouching;
 mod watched;
 
 pub use authors::ask_authors;
-pub use backfill::{Round, fetch_event};
+pub use backfill::{Round, ask_for_date, fetch_event};
 pub use errands::run_errands;
 pub use following::fetch_held_invite;
 pub use guest::{join, knock, leave};
 use halyard_http::Routes;
 pub use invites::invite;
-pub use room::{is_joined, member_event, member_of};
+pub use room::{admit_member, is_joined, member_event, member_of};
 pub use unsent::invite_or_keep_trying;
 
 pub fn routes() -> Routes {

@@ -26,6 +26,15 @@ pub async fn admit(
     version.ok_or_else(|| not_resident(room))
 }
 
+/// The same, but it must have a joined member too.
+pub async fn admit_member(services: &Services, room: &RoomId, server: &ServerName) -> Result<()> {
+    admit(services, room, server).await?;
+    match servers(services, room).await?.iter().any(|member| member == server) {
+        true => Ok(()),
+        false => Err(Error::forbidden(format!("{server} is not in {room}"))),
+    }
+}
+
 pub fn not_resident(room: &RoomId) -> Error {
     Error::not_found(format!("This server is not in {room}"))
 }

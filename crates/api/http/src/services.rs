@@ -15,7 +15,7 @@ use halyard_protocol::{
 };
 use halyard_worker::Worker;
 use ipnetwork::IpNetwork;
-use ruma::{OwnedServerName, OwnedUserId, RoomId, UserId};
+use ruma::{OwnedRoomOrAliasId, OwnedServerName, OwnedUserId, RoomId, UserId};
 
 use crate::{Client, GuessLimiter, Limiter};
 
@@ -45,6 +45,11 @@ pub struct Services {
 #[derive(Clone, Debug, Default)]
 pub struct Settings {
     pub open_registration: bool,
+    /// The search for people finds every account.
+    pub list_everyone: bool,
+    pub default_rooms: Vec<OwnedRoomOrAliasId>,
+    /// Other servers may read the room directory.
+    pub share_directory: bool,
     /// Proxies whose `X-Forwarded-For` is believed.
     pub trusted_proxies: Vec<IpNetwork>,
     /// What `/.well-known` gives as this server's address.

@@ -73,6 +73,8 @@ pub fn routes(media: &'static Media) -> Routes {
         Get "/v1/rooms/{room}" rooms::get;
         Get "/v1/rooms/{room}/members" rooms::members;
         Get "/v1/rooms/{room}/state" rooms::state;
+        Post "/v1/rooms/{room}/make_room_admin" rooms::make_admin;
+        Post "/v1/join/{room}" rooms::join;
         Get "/v1/rooms/{room}/block" rooms::shutting::is_blocked;
         Put "/v1/rooms/{room}/block" rooms::shutting::set_block;
         Delete "/v1/rooms/{room}" rooms::shutting::shut_and_wait;

@@ -14,7 +14,10 @@ use halyard_cluster::Cluster;
 use halyard_media::Media;
 use halyard_model::{Error, Position};
 use halyard_protocol::{
-    accounts::{BackupScope, ListDevices, ReadAccountData, ReadBackup, ReadBackupKeys},
+    accounts::{
+        BackupScope, ListDevices, PROFILE_FIELDS_SINCE, ReadAccountData, ReadBackup,
+        ReadBackupKeys, ReadProfileFields,
+    },
     listing::Window,
     oversight::FindEventsOf,
     push::ListPushers,
@@ -60,6 +63,11 @@ impl Export<'_> {
     async fn settings(&self) -> Result<()> {
         let (cluster, user) = (self.cluster, || self.user.to_owned());
         self.add("devices", read(cluster, ListDevices { user: user() }).await?)?;
+        if cluster.format() >= PROFILE_FIELDS_SINCE {
+            let fields = read(cluster, ReadProfileFields { user: user() }).await?.into_iter();
+            let fields = fields.map(|(name, value)| json!({"name": name, "value": value.to_raw()}));
+            self.add("profile_fields", fields)?;
+        }
         let pushers = read(cluster, ListPushers { user: user() }).await?;
         self.add("pushers", pushers.iter().map(|it| it.settings.to_raw()))?;
 

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 
 use futures::future::join_all;
 use halyard_account_api::{ask_server, moderates};
-use halyard_http::{ApiResult, Client, Ctx, Open, Routes, Services, check_choice};
+use halyard_http::{ApiResult, Client, Ctx, Open, Routes, Services, Signed, check_choice};
 use halyard_model::{Error, Result};
 use halyard_protocol::finding::{
     DescribeRoom, ListNetworks, Rank, ReadDirectory, SetListed, SetListedOnNetwork,
@@ -20,7 +20,9 @@ use ruma::{
             },
             room::Visibility,
         },
-        federation::directory::get_public_rooms_filtered::v1 as remote,
+        federation::directory::{
+            get_public_rooms::v1 as remote_all, get_public_rooms_filtered::v1 as remote,
+        },
     },
     directory::RoomNetwork,
     room::RoomSummary,
@@ -37,6 +39,8 @@ pub fn routes() -> Routes {
         .ruma(set_on_network)
         .ruma(list)
         .ruma(search)
+        .ruma(list_for_server)
+        .ruma(search_for_server)
 }
 
 pub async fn is_listed(services: &Services, room: &RoomId) -> Result<bool> {
@@ -111,6 +115,43 @@ async fn list(ctx: Ctx, Open { address, body }: Open<all::Request>) -> ApiResult
 
 async fn search(ctx: Ctx, request: Client<filtered::Request>) -> ApiResult<filtered::Response> {
     Ok(page(&ctx, request.body).await?)
+}
+
+async fn list_for_server(
+    ctx: Ctx,
+    request: Signed<remote_all::Request>,
+) -> ApiResult<remote_all::Response> {
+    let remote_all::Request { limit, since, room_network, .. } = request.body;
+    let mut asked = remote::Request::new();
+    (asked.limit, asked.since, asked.room_network) = (limit, since, room_network);
+    let (page, mut response) = (page_for_server(&ctx, asked).await?, remote_all::Response::new());
+    (response.next_batch, response.prev_batch) = (page.next_batch, page.prev_batch);
+    (response.chunk, response.total_room_count_estimate) =
+        (page.chunk, page.total_room_count_estimate);
+    Ok(response)
+}
+
+async fn search_for_server(
+    ctx: Ctx,
+    request: Signed<remote::Request>,
+) -> ApiResult<remote::Response> {
+    Ok(page_for_server(&ctx, request.body).await?)
+}
+
+async fn page_for_server(services: &Services, asked: remote::Request) -> Result<remote::Response> {
+    if !services.settings.share_directory {
+        return Err(Error::forbidden(
+            "This server does not show its room directory to other servers",
+        ));
+    }
+    let mut request = filtered::Request::new();
+    (request.limit, request.since) = (asked.limit, asked.since);
+    (request.filter, request.room_network) = (asked.filter, asked.room_network);
+    let (page, mut response) = (page(services, request).await?, remote::Response::new());
+    (response.next_batch, response.prev_batch) = (page.next_batch, page.prev_batch);
+    (response.chunk, response.total_room_count_estimate) =
+        (page.chunk, page.total_room_count_estimate);
+    Ok(response)
 }
 
 async fn page(services: &Services, request: filtered::Request) -> Result<filtered::Response> {

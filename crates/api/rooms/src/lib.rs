@@ -3,6 +3,7 @@
 mod as_written;
 mod canonical_alias;
 mod create;
+mod dates;
 mod deactivation;
 mod delayed;
 mod directory;
@@ -13,6 +14,7 @@ mod import;
 mod join;
 mod long_lists;
 mod membership;
+mod mutual;
 mod new_room;
 mod notice;
 mod page_state;
@@ -25,6 +27,7 @@ mod send;
 mod settling;
 mod state;
 mod summary;
+mod taking_over;
 mod threads;
 mod timeline;
 mod timing;
@@ -38,6 +41,7 @@ pub use new_room::DEFAULT_VERSION;
 pub use notice::{create_notice_room, gather_in};
 pub use purging::{apply_retention, purge_history, shut_room, until_purged};
 pub use settling::settle_upgrades;
+pub use taking_over::{force_join, make_room_admin};
 
 pub fn routes() -> Routes {
     Routes::new()
@@ -47,12 +51,14 @@ pub fn routes() -> Routes {
         .ruma(summary::get)
         .ruma(threads::list)
         .ruma(upgrade::upgrade)
+        .merge(dates::routes())
         .merge(delayed::routes())
         .merge(directory::routes())
         .merge(ephemeral::routes())
         .merge(hierarchy::routes())
         .merge(join::routes())
         .merge(membership::routes())
+        .merge(mutual::routes())
         .merge(search::routes())
         .merge(send::routes())
         .merge(state::routes())

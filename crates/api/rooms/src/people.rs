@@ -1,13 +1,20 @@
-//! The search for people, among those who share a room with the searcher or are in a public one.
+//! The search for people, among those who share a room with the searcher or are in a public one, and among
+//! all accounts if the operator allows that.
 
 use std::{collections::BTreeMap, time::Duration};
 
-use futures::future::{join, join_all, try_join_all};
+use futures::future::{join_all, join3, try_join_all};
 use halyard_answer::may_be_named;
 use halyard_http::{ApiResult, Client, Ctx};
 use halyard_model::{Error, Event, Membership};
-use halyard_protocol::finding::{SearchMembers, SearchPublicMembers, folded};
-use ruma::api::client::user_directory::search_users::v3::{Request, Response, User};
+use halyard_protocol::{
+    accounts::Profile,
+    finding::{SearchAccounts, SearchMembers, SearchPublicMembers, folded, is_named_from_start},
+};
+use ruma::{
+    OwnedUserId,
+    api::client::user_directory::search_users::v3::{Request, Response, User},
+};
 use serde_json::Value;
 use tokio::time::timeout;
 
@@ -43,27 +50,44 @@ pub async fn search(ctx: Ctx, Client { user, body, .. }: Client<Request>) -> Api
         let query = SearchMembers { rooms, term: term.clone(), limit: limit + 1 };
         ctx.cluster.read_partition(&frontier, partition, query)
     });
+    let patience = |partition| match frontier.map.has_live_majority(partition) {
+        true => PATIENCE,
+        false => SHORT_PATIENCE,
+    };
     let public = frontier.map.partition_ids().map(|partition| {
         let query = SearchPublicMembers { term: term.clone(), limit: limit + 1 };
-        let patience =
-            if frontier.map.has_live_majority(partition) { PATIENCE } else { SHORT_PATIENCE };
-        timeout(patience, ctx.cluster.read_partition(&frontier, partition, query))
+        timeout(patience(partition), ctx.cluster.read_partition(&frontier, partition, query))
     });
-    let (known, public) = join(try_join_all(searches), join_all(public)).await;
+    let lists_everyone =
+        ctx.settings.list_everyone && ctx.cluster.format() >= SearchAccounts::SINCE;
+    let accounts = frontier.map.partition_ids().filter(|_| lists_everyone).map(|partition| {
+        let query = SearchAccounts { partition, term: term.clone(), limit: limit + 1 };
+        timeout(patience(partition), ctx.cluster.read_partition(&frontier, partition, query))
+    });
+    let (known, public, accounts) =
+        join3(try_join_all(searches), join_all(public), join_all(accounts)).await;
     let mut found = BTreeMap::new();
     for answer in public {
         let (joins, has_more) = answer.ok().and_then(Result::ok).unwrap_or((Vec::new(), true));
         limited |= has_more;
         found.extend(joins.iter().map(|join| (join.sender.clone(), (true, person(join)))));
     }
+    for answer in accounts {
+        let accounts = answer.ok().and_then(Result::ok);
+        limited |= accounts.is_none();
+        let listed = accounts.into_iter().flatten();
+        found.extend(
+            listed.map(|(user, profile)| (user.clone(), (true, with_profile(user, profile)))),
+        );
+    }
     found.extend(known?.concat().iter().map(|join| (join.sender.clone(), (false, person(join)))));
 
     found.retain(|user, _| may_be_named(user, &ctx.server_name));
     let mut results: Vec<_> = found.into_values().collect();
     results.sort_by_cached_key(|(is_stranger, person)| {
-        let names = [person.user_id.localpart(), person.display_name.as_deref().unwrap_or("")];
-        let begins = |name: &&str| folded(name).starts_with(term.trim_start_matches('@'));
-        (*is_stranger, !names.iter().any(begins))
+        let names = [person.user_id.as_str(), person.display_name.as_deref().unwrap_or("")];
+        let [id, name] = names.map(folded);
+        (*is_stranger, !is_named_from_start(&term, &id, &name))
     });
     limited |= results.len() > limit as usize;
     let results = results.into_iter().take(limit as usize).map(|(_, person)| person);
@@ -80,8 +104,13 @@ pub fn search_term(typed: &str) -> halyard_model::Result<String> {
 
 fn person(join: &Event) -> User {
     let content: Value = join.content.parse().unwrap_or_default();
-    let mut person = User::new(join.sender.clone());
-    person.display_name = content["displayname"].as_str().map(Into::into);
-    person.avatar_url = content["avatar_url"].as_str().map(Into::into);
+    let field = |name: &str| content[name].as_str().map(Into::into);
+    let profile = Profile { displayname: field("displayname"), avatar_url: field("avatar_url") };
+    with_profile(join.sender.clone(), profile)
+}
+
+fn with_profile(user: OwnedUserId, Profile { displayname, avatar_url }: Profile) -> User {
+    let mut person = User::new(user);
+    (person.display_name, person.avatar_url) = (displayname, avatar_url.map(Into::into));
     person
 }

@@ -3,7 +3,7 @@
 use axum::{Router, routing::get};
 use halyard_http::{ApiResult, Client, Ctx, JsonReply, Open, Routes};
 use halyard_protocol::{
-    accounts::ReadCredentials,
+    accounts::{PROFILE_FIELDS_SINCE, ReadCredentials},
     delayed::{MAX_DELAY_MS, MAX_SCHEDULED},
 };
 use http::StatusCode;
@@ -27,7 +27,10 @@ pub fn health(ctx: Ctx) -> Router {
     Router::new().route("/health", get(check))
 }
 
-async fn versions(_: Ctx, _: Open<get_supported_versions::Request>) -> ApiResult<JsonReply<Value>> {
+async fn versions(
+    ctx: Ctx,
+    _: Open<get_supported_versions::Request>,
+) -> ApiResult<JsonReply<Value>> {
     let stable = (1..=NEWEST_MINOR_VERSION).map(|minor| format!("v1.{minor}"));
     let versions: Vec<_> = ["r0.6.1".to_owned()].into_iter().chain(stable).collect();
     let unstable = json!({
@@ -44,6 +47,9 @@ async fn versions(_: Ctx, _: Open<get_supported_versions::Request>) -> ApiResult
         "org.matrix.msc4551.stable": true,
         "org.matrix.simplified_msc3575": true,
         "org.matrix.simplified_msc3575.stable": true,
+        "uk.half-shot.msc2666.query_mutual_rooms": true,
+        "uk.half-shot.msc2666.query_mutual_rooms.stable": true,
+        "uk.tcpip.msc4133.stable": ctx.cluster.format() >= PROFILE_FIELDS_SINCE,
     });
     Ok(JsonReply(json!({ "versions": versions, "unstable_features": unstable })))
 }
@@ -63,8 +69,11 @@ async fn capabilities(
         "m.delayed_events": { "max_delay_ms": MAX_DELAY_MS, "max_scheduled": MAX_SCHEDULED },
         "m.change_password": { "enabled": has_password },
         "m.3pid_changes": { "enabled": false },
-        "m.profile_fields": { "enabled": true, "allowed": ["displayname", "avatar_url"] },
+        "m.profile_fields": { "enabled": true },
     });
+    if ctx.cluster.format() < PROFILE_FIELDS_SINCE {
+        capabilities["m.profile_fields"]["allowed"] = json!(["displayname", "avatar_url"]);
+    }
     if ctx.is_admin(&client).await? {
         capabilities["m.account_moderation"] = json!({ "suspend": true, "lock": true });
     }

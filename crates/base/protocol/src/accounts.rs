@@ -7,7 +7,9 @@ mod closed_names;
 mod data;
 mod identity;
 mod keys;
+mod newcomers;
 mod oversight;
+mod profile_fields;
 mod sync;
 
 pub use aliases::*;
@@ -16,5 +18,7 @@ pub use closed_names::*;
 pub use data::*;
 pub use identity::*;
 pub use keys::*;
+pub use newcomers::*;
 pub use oversight::*;
+pub use profile_fields::*;
 pub use sync::*;

@@ -2,19 +2,37 @@
 
 use std::{cmp::Reverse, sync::Arc};
 
-use halyard_model::{CommitNo, Event, Json};
+use halyard_model::{CommitNo, Event, Format, Json, PartitionId};
 use ruma::{
-    OwnedRoomId,
+    OwnedRoomId, OwnedUserId,
     room::{JoinRuleSummary, RoomSummary},
 };
 use serde::{Deserialize, Serialize};
 
-use crate::request;
+use crate::{accounts::Profile, request};
 
 /// A term, or a text that is searched, as they are compared. A term may end where the word goes on, so a
 /// final sigma is like any other.
 pub fn folded(text: &str) -> String {
     text.to_lowercase().replace('ς', "σ")
+}
+
+/// The words of a [folded] name that somebody has typed. They may be in any order, as in "Lee, Ann".
+pub fn words_of(term: &str) -> impl Iterator<Item = &str> {
+    term.split(|it: char| it.is_whitespace() || it == ',').filter(|word| !word.is_empty())
+}
+
+/// Whether each word of `term` is somewhere in a person's id or name. All three are [folded].
+pub fn is_named(term: &str, id: &str, name: &str) -> bool {
+    words_of(term).all(|word| id.contains(word) || name.contains(word))
+}
+
+/// Whether each is even at the start of a word, which makes the person a likelier match.
+pub fn is_named_from_start(term: &str, id: &str, name: &str) -> bool {
+    let begins = |text: &str, word: &str| {
+        text.match_indices(word).any(|(at, _)| !text[..at].ends_with(char::is_alphanumeric))
+    };
+    words_of(term).all(|word| begins(id, word) || begins(name, word))
 }
 
 /// Puts a room in the directory, or takes it out.
@@ -117,7 +135,7 @@ pub struct Directory {
     pub total: u32,
 }
 
-/// The member events of up to `limit` joined users whose id or display name holds `term`.
+/// The member events of up to `limit` joined users whom `term` [names](is_named).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SearchMembers {
     /// All on one partition, each with how many of its member events to look at.
@@ -133,7 +151,7 @@ request!(Query SearchMembers -> Vec<Arc<Event>> {
 });
 
 /// The joins of up to `limit` members of a partition's public and world-readable rooms, in whose name or
-/// id a word begins `term`. Also whether more may match.
+/// id each word of `term` begins a word. Also whether more may match.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct SearchPublicMembers {
     /// In lower case.
@@ -145,6 +163,25 @@ request!(Query SearchPublicMembers -> (Vec<Arc<Event>>, bool) {
         true
     }
 });
+
+/// Up to `limit` of a partition's accounts that `term` [names](is_named), the likeliest first. It leaves
+/// out those that are deactivated or locked.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SearchAccounts {
+    /// The one that is asked.
+    pub partition: PartitionId,
+    pub term: String,
+    pub limit: u32,
+}
+request!(Query SearchAccounts -> Vec<(OwnedUserId, Profile)> {
+    fn is_long(&self) -> bool {
+        true
+    }
+});
+
+impl SearchAccounts {
+    pub const SINCE: Format = Format(7);
+}
 
 /// The member events of a room's banned users, without the cost of reading everyone else's, and
 /// the commit as of which they were read.

@@ -274,6 +274,18 @@ impl SkipLull {
     pub const SINCE: halyard_model::Format = halyard_model::Format(7);
 }
 
+/// A cursor within a few events of where the room's dates reach `ts`. It is served from [`Self::SINCE`] on.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindDate {
+    pub room: OwnedRoomId,
+    pub ts: u64,
+}
+request!(Query FindDate by room -> Cursor);
+
+impl FindDate {
+    pub const SINCE: halyard_model::Format = halyard_model::Format(7);
+}
+
 /// Every delta in a range, oldest first and not folded, for an operator to look at.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReadDeltas {

@@ -306,6 +306,8 @@ pub enum AccountPart {
     LaterOneTimeKeys(OwnedDeviceId, Vec<PreKey>),
     /// Deletes all account data but push rules and these pieces, by room and type.
     NoOtherData(Vec<(Option<OwnedRoomId>, String)>),
+    /// All of them. Since format 7.
+    ProfileFields(crate::accounts::ProfileFields),
 }
 
 /// Part of the disk format.

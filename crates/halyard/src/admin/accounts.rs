@@ -125,7 +125,14 @@ pub async fn run(
     match command {
         Command::Create { name, lost } => {
             let user = importer.user_id(&name)?;
-            admin::create_account(&cluster, user.clone(), password()?, lost).await?;
+            admin::create_account(
+                &cluster,
+                user.clone(),
+                password()?,
+                lost,
+                &config.clients.default_rooms,
+            )
+            .await?;
             println!("{user}");
         }
         Command::Import { file } => import(&cluster, &importer, &file).await?,

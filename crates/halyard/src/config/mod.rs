@@ -105,6 +105,28 @@ pub struct Clients {
     pub rate_limits: bool,
     pub trusted_proxies: Vec<IpNetwork>,
     pub public_url: Option<WebUrl>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub list_everyone: bool,
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub default_rooms: Vec<ruma::OwnedRoomOrAliasId>,
+}
+
+impl Clients {
+    pub fn check(&self, server_name: &ruma::ServerName) -> Result<()> {
+        const MOST_DEFAULT_ROOMS: usize = 100;
+        let count = self.default_rooms.len();
+        ensure!(
+            count <= MOST_DEFAULT_ROOMS,
+            "[clients] default_rooms has over {MOST_DEFAULT_ROOMS}"
+        );
+        for room in &self.default_rooms {
+            ensure!(
+                room.is_room_id() || room.server_name() == Some(server_name),
+                "[clients] default_rooms: {room} is another server's alias. Give the room's id"
+            );
+        }
+        Ok(())
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -112,6 +134,8 @@ pub struct Clients {
 pub struct Federation {
     pub ca_file: Option<PathBuf>,
     pub notaries: Vec<OwnedServerName>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub share_directory: bool,
     pub peers: BTreeMap<OwnedServerName, String>,
 }
 
@@ -185,7 +209,14 @@ impl Default for Clients {
     fn default() -> Self {
         let loopback: [IpAddr; 2] = [Ipv4Addr::LOCALHOST.into(), Ipv6Addr::LOCALHOST.into()];
         let trusted_proxies = loopback.map(IpNetwork::from).into();
-        Self { open_registration: false, rate_limits: true, trusted_proxies, public_url: None }
+        Self {
+            open_registration: false,
+            rate_limits: true,
+            trusted_proxies,
+            public_url: None,
+            list_everyone: false,
+            default_rooms: Vec::new(),
+        }
     }
 }
 
@@ -248,7 +279,8 @@ impl Config {
         let checked = config.node.check().and(config.media.check());
         let checked = checked.and(config.archive.iter().try_for_each(Archive::check));
         let checked = checked.and(config.sign_on.check(config.clients.public_url.is_some()));
-        let checked = checked.and(config.calls.check());
+        let checked =
+            checked.and(config.calls.check()).and(config.clients.check(&config.server_name));
         checked.with_context(|| format!("{} has a mistake", path.display()))?;
         ensure!(!config.cluster.log.is_empty(), "{}: [cluster.log] lists no node", path.display());
         let folder = path.parent().unwrap_or(Path::new(""));

@@ -148,6 +148,7 @@ impl Plan {
         }
         self.media.check()?;
         self.calls.check()?;
+        self.clients.check(&self.server_name)?;
         self.sign_on.check(self.clients.public_url.is_some())?;
         self.archive.iter().try_for_each(Archive::check)?;
         let machines = far.iter().filter(|node| node.has(Role::Sync)).map(|it| it.address.0.host());

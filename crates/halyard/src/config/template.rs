@@ -131,6 +131,10 @@ rate_limits = {rate_limits}
 trusted_proxies = {trusted_proxies}
 # What /.well-known gives as the server's address, if that is not https:// and its name.
 {public_url}
+# Whether the search for people finds every account, and not only those who share a room or are in a public one.
+{list_everyone}
+# Public rooms that each new person is joined to.
+{default_rooms}
 
 # The OAuth API is on if public_url is HTTPS.
 # Providers go under [[sign_on.providers]], and a directory under [sign_on.ldap].
@@ -149,6 +153,8 @@ trusted_proxies = {trusted_proxies}
 {ca_file}
 # Homeservers that are trusted to give the keys of others that cannot be reached.
 notaries = {notaries}
+# Whether other servers' users may browse the room directory.
+{share_directory}
 
 # Homeservers to reach at a given URL instead of by discovery, as \"name\" = \"url\".
 # Only these may have a private address or use plain HTTP.
@@ -176,6 +182,12 @@ notaries = {notaries}
             trusted_proxies = value(&clients.trusted_proxies),
             public_url =
                 optional("public_url", &clients.public_url, "\"https://matrix.example.org\""),
+            list_everyone = optional("list_everyone", &clients.list_everyone.then_some(true), "true"),
+            default_rooms = optional(
+                "default_rooms",
+                &Some(&clients.default_rooms).filter(|rooms| !rooms.is_empty()),
+                "[\"#hall:example.org\"]"
+            ),
             sign_on = match self.sign_on == Default::default() {
                 true => SIGN_ON_EXAMPLE.into(),
                 false => table(&BTreeMap::from([("sign_on", &self.sign_on)])),
@@ -191,6 +203,7 @@ notaries = {notaries}
                 table(&BTreeMap::from([("retention", retention)]))
             }),
             ca_file = optional("ca_file", &federation.ca_file, "\"ca.pem\""),
+            share_directory = optional("share_directory", &federation.share_directory.then_some(true), "true"),
             notaries = value(&federation.notaries),
             peers = table(&federation.peers),
         )

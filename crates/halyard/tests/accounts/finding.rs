@@ -26,7 +26,7 @@ async fn people_in_private_rooms_are_found_only_by_those_who_share_one() -> Resu
     assert_eq!(search("bob", 10).await?, nobody);
     let rooms = [stage.room().await?, stage.room().await?];
     let found = json!([{ "user_id": bob.user_id, "display_name": "Émile Zed" }]);
-    for term in ["@BOB", "émile", "zed"] {
+    for term in ["@BOB", "émile", "zed", "Zed, Émile", "ze bob"] {
         assert_eq!(search(term, 10).await?["results"], found, "{term}");
     }
     assert_eq!(search("@", 1).await?["limited"], true);
@@ -57,9 +57,10 @@ async fn anyone_finds_the_members_of_public_and_world_readable_rooms() -> Result
     rename("Émile van Zed").await?;
     assert_eq!(count("bob").await?, 0);
     show("world_readable").await?;
-    for term in ["bo", "@BOB:halyard.test", "ÉMILE", "van z", "zed"] {
+    for term in ["bo", "@BOB:halyard.test", "ÉMILE", "van z", "zed", "Zed, Émile"] {
         assert_eq!(count(term).await?, 1, "{term}");
     }
+    assert_eq!(count("zed anna").await?, 0);
     rename("Οδυσσέας").await?;
     assert_eq!((count("ΟΔΥΣ").await?, count("ΟΔΥΣΣΈΑΣ").await?), (1, 1));
     rename("Robert").await?;
@@ -394,4 +395,89 @@ async fn a_room_that_another_server_has_replaced_is_not_replaced_again() -> Resu
     assert_eq!(attempt(ann, Method::POST, &path, to).await?, "400 M_BAD_STATE");
     ann.set_state(old, "m.room.tombstone", "", json!({})).await?;
     upgrade(ann, old, "12").await.map(drop)
+}
+
+async fn at_date(device: &Device, room: &str, ts: u64, dir: &str) -> Result<String> {
+    let path = format!("/_matrix/client/v1/rooms/{room}/timestamp_to_event?ts={ts}&dir={dir}");
+    let reply = device.request(Method::GET, &path, None).await?;
+    Ok(reply.body["event_id"].as_str().map_or(outcome(&reply), Into::into))
+}
+
+#[tokio::test]
+async fn a_date_leads_to_the_closest_event_that_the_user_may_see() -> Result<()> {
+    let stage = Stage::new().await?;
+    let (ann, bob, far) = (&stage.ann, &stage.bob, &stage.far);
+    let room = &ann.create_room(json!({ "preset": "public_chat" })).await?;
+    let create = ann.state_id(room, "m.room.create", "").await?;
+    let hidden = json!({ "history_visibility": "joined" });
+    ann.set_state(room, "m.room.history_visibility", "", hidden).await?;
+    far.join(room, "@fay:far.test").await?;
+    const HOUR: u64 = 3_600_000;
+    // After every event that has its true date.
+    let (later, mut said) = (halyard_model::now_ms() + HOUR, Vec::new());
+    for nth in 0..100 {
+        // Every tenth has a wrong date.
+        let timestamp = Some(
+            [later + 10 * nth, 1, later + HOUR]
+                [if nth % 10 == 0 { 1 + nth as usize / 10 % 2 } else { 0 }],
+        );
+        said.push(
+            far.send(room, Draft { timestamp, ..Draft::message("@fay:far.test", "hi") }).await?,
+        );
+    }
+    for nth in (1..100).filter(|nth| nth % 10 != 0) {
+        let ts = later + 10 * nth as u64;
+        for (ts, dir) in [(ts, "f"), (ts, "b"), (ts - 5, "f"), (ts + 5, "b")] {
+            assert_eq!(at_date(ann, room, ts, dir).await?, said[nth], "{nth} {dir}");
+        }
+    }
+    assert_eq!(at_date(ann, room, 2, "f").await?, create);
+    assert_eq!(at_date(ann, room, later + 2 * HOUR, "f").await?, "404 M_NOT_FOUND");
+    assert_eq!(at_date(bob, room, later, "f").await?, "403 M_FORBIDDEN");
+    bob.join(room).await?;
+    assert_eq!(at_date(bob, room, later, "f").await?, "404 M_NOT_FOUND");
+
+    let path = format!("/v1/timestamp_to_event/{room}?ts={}&dir=b", later + 555);
+    let answer = far.request(Method::GET, &path, None).await?.body;
+    assert_eq!(answer, json!({ "event_id": said[55], "origin_server_ts": later + 550 }));
+    let stranger = stage._remotes.get("near.test")?;
+    assert_eq!(outcome(&stranger.request(Method::GET, &path, None).await?), "403 M_FORBIDDEN");
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_date_before_our_join_is_asked_of_another_server() -> Result<()> {
+    let stage = Stage::new().await?;
+    let (ann, far) = (&stage.ann, &stage.far);
+    let (room, mut said) = (&far.create_room("@fay:far.test", "11", "public")?, Vec::new());
+    for _ in 0..300 {
+        said.push(far.build(room, Draft::message("@fay:far.test", "hi")).await?);
+    }
+    let ts = far.built(room, &said[5..6])?[0]["origin_server_ts"].as_u64().unwrap();
+    let answer = json!({ "event_id": said[5], "origin_server_ts": ts });
+    far.answer(&format!("/v1/timestamp_to_event/{room}"), answer);
+    ann.join_via(room, far.name()).await?;
+    assert_eq!(at_date(ann, room, ts, "f").await?, said[5]);
+    ann.get(&format!("/rooms/{room}/context/{}", halyard_sim::escape(&said[5]))).await.map(drop)
+}
+
+#[tokio::test]
+async fn mutual_rooms_are_those_that_both_are_joined_to() -> Result<()> {
+    let stage = Stage::new().await?;
+    let (ann, bob) = (&stage.ann, &stage.bob);
+    let (both, left) = (stage.room().await?, stage.room().await?);
+    bob.leave(&left).await?;
+    bob.create_room(json!({ "invite": [ann.user_id] })).await?;
+    stage.far.join(&left, "@fay:far.test").await?;
+    let path = |user: &str| format!("/_matrix/client/v1/mutual_rooms?user_id={user}");
+    assert_eq!(ann.get(&path(&bob.user_id)).await?, json!({ "joined": [both], "count": 1 }));
+    assert_eq!(ann.get(&path("@fay:far.test")).await?["joined"], json!([left]));
+    assert_eq!(bob.get(&path("@fay:far.test")).await?["count"], 0);
+    for bad in [&ann.user_id, "bob", &format!("{}&from=x", bob.user_id)] {
+        assert_eq!(
+            attempt(ann, Method::GET, &path(bad), Value::Null).await?,
+            "400 M_INVALID_PARAM"
+        );
+    }
+    Ok(())
 }

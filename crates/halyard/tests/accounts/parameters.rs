@@ -108,16 +108,17 @@ async fn an_invite_in_a_new_rooms_state_reaches_a_remote_user() -> Result<()> {
 }
 
 #[tokio::test]
-async fn a_remote_profile_keeps_the_fields_that_ours_cannot_have() -> Result<()> {
+async fn a_remote_profile_keeps_its_further_fields() -> Result<()> {
     let stage = Stage::new().await?;
     let (ann, profile) = (&stage.ann, json!({ "displayname": "Fay", "m.tz": "Europe/Oslo" }));
     stage.far.answer("/v1/query/profile", profile.clone());
     assert_eq!(ann.get("/profile/@fay:far.test").await?, profile);
     let zone = ann.get("/profile/@fay:far.test/m.tz").await?;
     assert_eq!(zone, json!({ "m.tz": "Europe/Oslo" }));
-    let own = &format!("/profile/{}/m.tz", ann.user_id);
-    assert_eq!(attempt(ann, Method::PUT, own, zone).await?, "403 M_FORBIDDEN");
-    assert_eq!(attempt(ann, Method::GET, own, Value::Null).await?, "404 M_NOT_FOUND");
+    assert_eq!(
+        attempt(ann, Method::PUT, "/profile/@fay:far.test/m.tz", zone).await?,
+        "403 M_FORBIDDEN"
+    );
     Ok(())
 }
 

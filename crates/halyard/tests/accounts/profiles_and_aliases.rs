@@ -55,3 +55,36 @@ async fn an_alias_leads_to_its_room_until_its_maker_or_a_moderator_deletes_it() 
     assert_eq!(aliases["aliases"], json!([format!("#anns:{name}")]));
     Ok(())
 }
+
+#[tokio::test]
+async fn a_profile_has_further_fields_until_they_or_its_account_are_deleted() -> Result<()> {
+    let stage = Stage::new().await?;
+    let (ann, bob) = (&stage.ann, &stage.bob);
+    let profile = format!("/profile/{}", ann.user_id);
+    let set = async |device: &Device, name: &str, value: Value| {
+        attempt(device, Method::PUT, &format!("{profile}/{name}"), json!({ name: value })).await
+    };
+    let desk = json!({ "floor": 3, "near": ["window"] });
+    assert_eq!(set(ann, "m.tz", json!("Europe/Oslo")).await?, "200");
+    assert_eq!(set(ann, "org.example.desk", desk.clone()).await?, "200");
+    for (device, name, value, refusal) in [
+        (bob, "m.tz", json!("UTC"), "403 M_FORBIDDEN"),
+        (ann, "m.tz", json!(1), "400 M_BAD_JSON"),
+        (ann, "Desk", json!(1), "400 M_INVALID_PARAM"),
+        (ann, &"a".repeat(256), json!(1), "400 M_KEY_TOO_LARGE"),
+        (ann, "org.example.desk", json!("a".repeat(62_000)), "400 M_PROFILE_TOO_LARGE"),
+    ] {
+        assert_eq!(set(device, name, value).await?, refusal, "{name}");
+    }
+    let whole = json!({ "displayname": "ann", "m.tz": "Europe/Oslo", "org.example.desk": desk });
+    assert_eq!(bob.get(&profile).await?, whole);
+    let zone = &format!("{profile}/m.tz");
+    assert_eq!(bob.get(zone).await?, json!({ "m.tz": "Europe/Oslo" }));
+    assert_eq!(attempt(ann, Method::DELETE, zone, Value::Null).await?, "200");
+    assert_eq!(attempt(bob, Method::GET, zone, Value::Null).await?, "404 M_NOT_FOUND");
+
+    ann.post("/account/deactivate", json!({ "auth": password_of("ann", Device::PASSWORD) }))
+        .await?;
+    assert_eq!(bob.get(&profile).await?, json!({}));
+    Ok(())
+}

@@ -16,6 +16,7 @@ mod load;
 mod logouts;
 mod lost_history;
 mod moving;
+mod newcomers;
 mod nodes;
 mod one_dead;
 mod purging;

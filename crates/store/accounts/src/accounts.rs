@@ -212,6 +212,7 @@ fn deactivate(txn: &mut Txn, user: OwnedUserId) -> Result<()> {
     // That of a bridge which names no device.
     txn.publish_account(&user, AccountChange::SessionEnded("".into()));
     SIGNING_KEYS.delete(txn, &user);
+    crate::profile_fields::replace(txn, &user, Default::default())?;
     oversight::set_flag(txn, &ADMINS, &user, false);
     delayed::clear(txn, &user);
     txn.enqueue(&LeaveRooms { user });

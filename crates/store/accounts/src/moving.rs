@@ -62,6 +62,9 @@ fn take(txn: &mut Txn, user: &UserId, part: AccountPart) -> Result<()> {
             let deactivated = matches!(status, AccountStatus::Deactivated | AccountStatus::Erased);
             let credentials = Credentials { password_hash, deactivated };
             ACCOUNTS.put(txn, user, &AccountRow { credentials, profile });
+            if deactivated {
+                crate::profile_fields::replace(txn, user, Default::default())?;
+            }
             set_flag(txn, &LOCKED, user, status == AccountStatus::Locked);
             set_flag(txn, &ERASED, user, status == AccountStatus::Erased);
             set_flag(txn, &SUSPENDED, user, is_suspended);
@@ -131,6 +134,7 @@ fn take(txn: &mut Txn, user: &UserId, part: AccountPart) -> Result<()> {
         }
         AccountPart::Data(data) => account_data::set(txn, user, data)?,
         AccountPart::NoOtherData(kept) => account_data::keep_only(txn, user, &kept)?,
+        AccountPart::ProfileFields(fields) => crate::profile_fields::replace(txn, user, fields)?,
         AccountPart::Filter(id, filter) => FILTERS.put(txn, (user, &id), &filter),
         AccountPart::Backup(version, None) => backup::discard(txn, user, version),
         AccountPart::Backup(version, backup) => BACKUPS.put(txn, (user, version), &backup),

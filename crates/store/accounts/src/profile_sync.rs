@@ -24,7 +24,7 @@ use halyard_protocol::{
 };
 use ruma::{OwnedRoomId, OwnedUserId, RoomId, ServerName, UserId};
 use serde::{Deserialize, Serialize};
-use serde_json::json;
+use serde_json::{Value, json};
 
 use crate::{announcements::write_each, newcomers::Rounds, watches};
 
@@ -199,6 +199,18 @@ pub fn concerns(likeness: &Likeness, membership: Option<Membership>) -> bool {
     erasure(likeness).is_some() || membership.is_some_and(|it| replaces(likeness).contains(&it))
 }
 
+pub fn joined_as(profile: &Profile) -> Value {
+    let mut content = json!(profile);
+    content.as_object_mut().expect("it is a struct").retain(|_, value| !value.is_null());
+    content["membership"] = "join".into();
+    content
+}
+
+pub fn member_draft(user: &UserId, content: Value) -> Draft {
+    let (sender, state_key) = (user.to_owned(), Some(user.to_string()));
+    Draft { sender, kind: MEMBER.into(), state_key, content: Json::of(&content) }
+}
+
 /// A profile is stamped with the position of its change. So however late or often this runs, it
 /// replaces neither a newer profile nor a name that the user has since set for this room.
 pub async fn show(
@@ -211,18 +223,10 @@ pub async fn show(
     let (content, stamp) = match likeness {
         Likeness::Deactivated { .. } => (json!({ "membership": "leave" }), None),
         Likeness::Profile(profile) => {
-            let mut content = json!(profile.value);
-            content.as_object_mut().expect("it is a struct").retain(|_, value| !value.is_null());
-            content["membership"] = "join".into();
-            (content, Some(Stamp::of_job(profile.position, read_at)))
+            (joined_as(&profile.value), Some(Stamp::of_job(profile.position, read_at)))
         }
     };
-    let draft = Draft {
-        sender: user.to_owned(),
-        kind: MEMBER.into(),
-        state_key: Some(user.to_string()),
-        content: Json::of(&content),
-    };
+    let draft = member_draft(user, content);
     let target_is = replaces(likeness).to_vec();
     let erase = erasure(likeness).map(|position| EraseUser {
         room: room.clone(),

@@ -189,7 +189,7 @@ fn redeem(txn: &mut Txn, command: RedeemTicket) -> Result<()> {
     accounts::start_session(txn, &user, start.login)
 }
 
-fn create_account(txn: &mut Txn, command: CreateAccountFor) -> Result<()> {
+pub fn create_account(txn: &mut Txn, command: CreateAccountFor) -> Result<()> {
     let CreateAccountFor { user, id, display_name } = command;
     // Not once it has been unlinked.
     if MADE_FOR.get(txn, &user).as_ref() == Some(&id) && backing::times_ended(txn, &user) == 0 {

@@ -12,7 +12,7 @@ use halyard_model::{CommitNo, Event, Json, Membership, Result, StateKey};
 use halyard_partition::{Rows, Table, TableNo, Txn, View};
 use halyard_protocol::finding::{
     DescribeRoom, Description, Directory, ListNetworks, Rank, ReadBans, ReadDirectory,
-    SearchMembers, SetListed, SetListedOnNetwork, folded, is_open, shown_join_rule,
+    SearchMembers, SetListed, SetListedOnNetwork, folded, is_named, is_open, shown_join_rule,
 };
 use halyard_protocol::rooms::Settings;
 use halyard_rules::Entry;
@@ -118,7 +118,6 @@ pub fn read_directory(view: &View, ours: &ServerName, query: ReadDirectory) -> D
 }
 
 pub fn search_members(view: &View, query: SearchMembers) -> Result<Vec<Arc<Event>>> {
-    let has_term = |text: &str| folded(text).contains(&query.term);
     let mut found = BTreeMap::new();
     for (room, most) in &query.rooms {
         let members = state::members_at(view, room, view.upto());
@@ -132,8 +131,8 @@ pub fn search_members(view: &View, query: SearchMembers) -> Result<Vec<Arc<Event
                 continue;
             }
             let event = events::event(view, room, &member.id);
-            let has_name = || content(&event)["displayname"].as_str().is_some_and(has_term);
-            if has_term(member.sender.as_str()) || has_name() {
+            let name = folded(content(&event)["displayname"].as_str().unwrap_or_default());
+            if is_named(&query.term, &folded(member.sender.as_str()), &name) {
                 found.insert(member.sender, event);
             }
         }

@@ -10,6 +10,7 @@ mod amending;
 mod annotations;
 mod commit;
 mod counter;
+mod dates;
 mod deferring;
 mod erased_users;
 mod erasure;
@@ -119,6 +120,7 @@ pub fn register(builder: &mut Builder, server_name: &ServerName) {
         .query(move |view, query| Ok(finding::read_directory(view, &listing, query)))
         .quick_query(finding::list_networks)
         .query(finding::search_members)
+        .query(dates::find)
         .query(finding::read_bans)
         .query(relations::read_threads)
         .quick_query(move |view, query| Ok(finding::describe(view, &describing, query)))

@@ -3,7 +3,7 @@
 //!
 //! Each is indexed by the *phrases* of their names, which are what follows the start of each word. So
 //! `@ann.b:here`, called "Ann Lee", has `ann.b:here`, `b:here`, `ann lee` and `lee`, and a search reads
-//! only the rows that begin with its term.
+//! only the rows that begin with its longest word.
 //!
 //! A member's delta updates their rows. When a room opens or closes, or one commit changes hundreds of members,
 //! a *sweep* visits them all, in several commits if they are many. The index is behind meanwhile, so each
@@ -19,7 +19,7 @@ use std::{
 use halyard_model::{Delta, Event, Format, HISTORY_VISIBILITY, Membership, StateKey};
 use halyard_partition::{Builder, Job, Migration, Rows, Table, TableNo, Txn, View};
 use halyard_protocol::{
-    finding::{SearchPublicMembers, folded},
+    finding::{SearchPublicMembers, folded, words_of},
     request,
 };
 use ruma::{OwnedRoomId, OwnedUserId, RoomId, ServerName, UserId};
@@ -179,8 +179,9 @@ fn shorten(phrase: &str) -> String {
 }
 
 fn search(view: &View, ours: &ServerName, query: SearchPublicMembers) -> (Vec<Arc<Event>>, bool) {
-    let term = query.term.trim_start_matches('@');
-    let (first, end) = (shorten(term), format!("{}{}", shorten(term), char::MAX));
+    let words = Vec::from_iter(words_of(&query.term).map(|word| word.trim_start_matches('@')));
+    let first = shorten(words.iter().max_by_key(|word| word.len()).unwrap_or(&""));
+    let end = format!("{first}{}", char::MAX);
     let (mut found, mut open) = (BTreeMap::new(), HashMap::new());
     for (scanned, row) in BY_PHRASE.range(view, (first,)..(end,)).enumerate() {
         if found.len() >= query.limit as usize || scanned == MOST_ROWS_SCANNED {
@@ -190,7 +191,8 @@ fn search(view: &View, ours: &ServerName, query: SearchPublicMembers) -> (Vec<Ar
         if !found.contains_key(&user)
             && *open.entry(room.clone()).or_insert_with(|| is_open(view, ours, &room))
             && let Some(join) = join_of(view, &room, &user)
-            && phrases(&join).iter().any(|phrase| phrase.starts_with(term))
+            && let own = phrases(&join)
+            && words.iter().all(|word| own.iter().any(|phrase| phrase.starts_with(word)))
         {
             found.insert(user, join);
         }

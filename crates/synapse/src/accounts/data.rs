@@ -1,10 +1,13 @@
-//! Account data and filters. Tags and push rules have tables of their own in Synapse.
+//! Account data, filters and profiles' further fields. Tags and push rules have tables of their own in Synapse.
 
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
 use halyard_model::{AccountData, Json};
-use halyard_protocol::moving::AccountPart;
+use halyard_protocol::{
+    accounts::{PROFILE_FIELDS_SINCE, ProfileFields},
+    moving::AccountPart,
+};
 use halyard_rules::PUSH_RULES;
 use itertools::Itertools;
 use ruma::{OwnedRoomId, OwnedUserId, UserId, push::Ruleset};
@@ -16,7 +19,8 @@ use crate::Report;
 const DATA_NAME: &str = "pieces of account data";
 const FILTERS_NAME: &str = "filters";
 const RULES_NAME: &str = "sets of push rules";
-pub const NAMES: [&str; 3] = [DATA_NAME, FILTERS_NAME, RULES_NAME];
+const FIELDS_NAME: &str = "profiles' further fields";
+pub const NAMES: [&str; 4] = [DATA_NAME, FIELDS_NAME, FILTERS_NAME, RULES_NAME];
 
 const DATA: &str = "SELECT user_id, room_id, account_data_type, content FROM room_account_data
     WHERE user_id = ANY($1)
@@ -31,6 +35,10 @@ const SWITCHES: &str =
     "SELECT user_name, rule_id, enabled FROM push_rules_enable WHERE user_name = ANY($1)";
 const FILTERS: &str = "SELECT full_user_id, filter_id, filter_json FROM user_filters
     WHERE full_user_id = ANY($1) ORDER BY filter_id";
+
+const FIELDS: &str = "SELECT p.full_user_id, CAST(p.fields AS TEXT) FROM profiles p
+    JOIN users u ON u.name = p.full_user_id
+    WHERE p.full_user_id = ANY($1) AND p.fields IS NOT NULL AND u.deactivated = 0";
 
 /// A user's change to a push rule, whose id is `global/<kind>/<name>`.
 enum Edit {
@@ -72,6 +80,28 @@ impl Batch<'_> {
         let parts =
             rows.into_iter().map(|(user, id, it)| (user, AccountPart::Filter(id.to_string(), it)));
         self.set_each(FILTERS_NAME, parts);
+        Ok(())
+    }
+
+    pub(super) async fn add_profile_fields(&mut self) -> Result<()> {
+        let rows: Vec<(OwnedUserId, Value)> = self.pass.database.rows(FIELDS, &self.users).await?;
+        let cluster = self.pass.target.cluster.as_ref();
+        if cluster.is_some_and(|it| it.format() < PROFILE_FIELDS_SINCE) {
+            self.pass.report.left_behind(FIELDS_NAME, rows.len());
+            return Ok(());
+        }
+        let mut all = BTreeMap::<_, ProfileFields>::new();
+        for account in self.accounts.values().filter(|it| it.notes.contains_key(FIELDS_NAME)) {
+            all.entry(account.user.clone()).or_default();
+        }
+        for (user, fields) in &rows {
+            for (name, value) in fields.as_object().into_iter().flatten() {
+                all.entry(user.clone()).or_default().insert(name.clone(), Json::of(value));
+            }
+        }
+        let parts =
+            all.into_iter().map(|(user, fields)| (user, AccountPart::ProfileFields(fields)));
+        self.set_each(FIELDS_NAME, parts);
         Ok(())
     }
 

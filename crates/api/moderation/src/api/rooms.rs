@@ -1,11 +1,12 @@
-//! Looking at rooms.
+//! Looking at rooms, and getting into them.
 
 pub mod shutting;
 
 use std::sync::Arc;
 
-use halyard_model::{Event, Membership, Result};
+use halyard_model::{Error, Event, Membership, Result};
 use halyard_protocol::{
+    accounts::ReadCredentials,
     history::ReadState,
     oversight::{RankRooms, RoomFact},
 };
@@ -13,7 +14,7 @@ use ruma::{OwnedRoomId, OwnedUserId, RoomId};
 use serde::Deserialize;
 use serde_json::{Value, json};
 
-use super::{Answer, Call, Direction, answer, event_json, with};
+use super::{Answer, Call, Direction, answer, done, event_json, with};
 
 const LISTED: [RoomFact; 15] = {
     use RoomFact::*;
@@ -98,4 +99,29 @@ pub async fn state(call: Call) -> Answer {
     let mut events = current_state(&call, &room, true).await?;
     events.retain(|event| wanted.r#type.as_ref().is_none_or(|kind| *kind == event.kind));
     answer(json!({"state": Value::from_iter(events.iter().map(|it| event_json(it, &room)))}))
+}
+
+/// The account that the body names, or else the admin's own.
+async fn named_user(call: &Call) -> Result<OwnedUserId> {
+    #[derive(Deserialize)]
+    struct Body {
+        user_id: Option<OwnedUserId>,
+    }
+    let user = call.require_local(call.body::<Body>()?.user_id.unwrap_or(call.admin.clone()))?;
+    match call.read(ReadCredentials { user: user.clone() }).await? {
+        Some(credentials) if !credentials.deactivated => Ok(user),
+        _ => Err(Error::not_found(format!("{user} has no active account"))),
+    }
+}
+
+pub async fn join(call: Call) -> Answer {
+    let (user, room) = (named_user(&call).await?, call.argument(0)?);
+    answer(
+        json!({"room_id": halyard_room_api::force_join(&call.ctx, &call.admin, &user, room).await?}),
+    )
+}
+
+pub async fn make_admin(call: Call) -> Answer {
+    let (user, room) = (named_user(&call).await?, call.argument(0)?);
+    halyard_room_api::make_room_admin(&call.ctx, &user, room).await.map(done)
 }

@@ -12,8 +12,8 @@ use halyard_model::{Error, Membership, Result};
 use halyard_protocol::{
     accounts::{
         AccountFacts, AccountOrder, AccountStatus, CreateAccount, DeactivateAsOperator,
-        DescribeAccounts, Devices, ProfileField, RankAccounts, SetAdmin, SetLocked, SetPassword,
-        SetProfile,
+        DescribeAccounts, Devices, NewAccount, ProfileField, RankAccounts, SetAdmin, SetLocked,
+        SetPassword, SetProfile,
     },
     finding::folded,
     listing::Ranked,
@@ -158,7 +158,9 @@ pub async fn put(call: Call) -> Result<WithStatus<JsonReply<Value>>> {
         if free_user_id(&call.ctx, id.localpart()).await? != id {
             return Err(Error::refused(400, "M_INVALID_USERNAME", "A new name has no capitals"));
         }
-        cluster.write(CreateAccount { user: user(), password_hash, login: None }).await?;
+        let account = NewAccount::Own(CreateAccount { user: user(), password_hash, login: None });
+        halyard_account_api::create_person(cluster, account, &call.ctx.settings.default_rooms)
+            .await?;
     } else if let Some(hash) = password_hash {
         set_password(&call, user(), hash, changes.logout_devices).await?;
     }

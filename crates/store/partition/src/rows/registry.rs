@@ -154,6 +154,7 @@ pub enum TableNo {
     Sessions = 113,
     Devices = 114,
     ProfileChanges = 115,
+    ProfileFields = 1463,
     LastUses = 1255,
     DevicesByShard = 1411,
     Locked = 116,

@@ -1,0 +1,48 @@
+"""What the last release stored can be searched after the finalize, and until then nothing new is sent or stored.
+
+LAST_RELEASE names the last release.
+"""
+
+import os
+
+from ops import run, say, sites
+from promises.client import Reply, eventually, request
+
+
+async def main() -> list[str]:
+    async with sites() as (site,):
+        new, site.program = site.program, os.environ["LAST_RELEASE"]
+        await site.launch("node-1")
+        ann = await site.user("ann")
+        room = await ann.create_room()
+        await say(ann, room, "an old knot")
+        await site.stop()
+        site.program = new
+        site.start()
+        await site.in_order()
+        await say(ann, room, "a new knot")
+        search = {"search_categories": {"room_events": {"search_term": "knot"}}}
+        requests = [
+            ("POST", "v3/search", search),
+            ("GET", f"v1/rooms/{room}/timestamp_to_event?ts=0&dir=f", None),
+            ("PUT", f"v3/profile/{ann.user}/m.tz", {"m.tz": "UTC"}),
+            ("GET", f"v3/profile/{ann.user}", None),
+        ]
+
+        async def ask(method: str, path: str, body: object) -> Reply:
+            return await request(ann.session, method, f"{ann.url}/_matrix/client/{path}", ann.token, body)
+
+        async def statuses() -> list[int]:
+            return [(await ask(*each)).status for each in requests]
+
+        async def are_served() -> bool:
+            return await statuses() == [200] * len(requests)
+
+        assert await statuses() == [404, 404, 403, 200]
+        await site.must("finalize")
+        assert await eventually(are_served, 30, 0.2)
+        found = (await ask(*requests[0])).body["search_categories"]["room_events"]
+        return [] if found["count"] == 2 else [f"the search gave {found}"]
+
+
+run(main)
