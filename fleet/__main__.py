@@ -80,7 +80,7 @@ def parse() -> argparse.Namespace:
         help="then kill a tenth of the workers, or restart every node in turn",
     )
     planning.add_argument("--away-s", type=int, default=30, help="for such a zone or tenth")
-    planning.add_argument("--restart-s", type=int, default=10, help="for each node in turn")
+    planning.add_argument("--restart-s", type=int, default=20, help="for each node in turn")
     planning.add_argument(
         "--spend-world", action="store_true", help="play on the world and not on a copy, once"
     )

@@ -4,7 +4,7 @@ use std::{
     future::poll_fn,
     pin::Pin,
     sync::{
-        Arc,
+        Arc, OnceLock,
         atomic::{AtomicBool, Ordering::SeqCst},
     },
     task::{Context, Poll, Waker},
@@ -13,17 +13,23 @@ use std::{
 
 use tokio::{
     sync::{Notify, futures::OwnedNotified},
-    time::{Instant, Sleep, sleep_until},
+    time::{Instant, Sleep, sleep, sleep_until},
 };
 
 /// Waits this long end together, on a grid, so that thousands of them seldom wake the machine.
 const LONG_WAIT: Duration = Duration::from_secs(5);
 const GRID_NS: u64 = 100_000_000;
+/// Several times what a device's move costs its standby.
+const EASING_PER_CONNECTION: Duration = Duration::from_micros(1000);
+const LONGEST_EASING: Duration = Duration::from_secs(6);
 
 /// Tells connections that the node is stopping. Asking takes no lock.
 pub struct Drain {
     has_begun: AtomicBool,
     begun: Arc<Notify>,
+    eases_until: OnceLock<Instant>,
+    /// Each alarm holds this until the easing, and `begun` from then on.
+    eased_or_begun: Arc<Notify>,
     grid_start: Instant,
 }
 
@@ -32,12 +38,24 @@ impl Drain {
         Self {
             has_begun: AtomicBool::new(false),
             begun: Arc::default(),
+            eases_until: OnceLock::new(),
+            eased_or_begun: Arc::default(),
             grid_start: Instant::now(),
         }
     }
 
+    /// Ends the parked polls one after another, so that their devices do not reach the standbys as a crowd.
+    pub async fn ease(&self) {
+        let connections = Arc::strong_count(&self.eased_or_begun) as u32 - 1;
+        let lasts = LONGEST_EASING.min(EASING_PER_CONNECTION * connections);
+        self.eases_until.get_or_init(|| Instant::now() + lasts);
+        self.eased_or_begun.notify_waiters();
+        sleep(lasts).await;
+    }
+
     pub fn begin(&self) {
         self.has_begun.store(true, SeqCst);
+        self.eased_or_begun.notify_waiters();
         self.begun.notify_waiters();
     }
 
@@ -64,13 +82,15 @@ pub struct Alarm {
     armed: Option<(Instant, Waker)>,
     timer: Pin<Box<Sleep>>,
     drained: Pin<Box<OwnedNotified>>,
+    knows_of_easing: bool,
 }
 
 impl Alarm {
     pub fn new(drain: &Drain, wait: Duration) -> Self {
         let due = drain.end_of(wait, Instant::now());
-        let drained = Box::pin(drain.begun.clone().notified_owned());
-        Self { due, armed: None, timer: Box::pin(sleep_until(due)), drained }
+        let drained = Box::pin(drain.eased_or_begun.clone().notified_owned());
+        let timer = Box::pin(sleep_until(due));
+        Self { due, armed: None, timer, drained, knows_of_easing: false }
     }
 
     /// Begins the next wait.
@@ -78,8 +98,20 @@ impl Alarm {
         self.due = drain.end_of(wait, now);
     }
 
+    /// For a parked poll, whose wait an [easing](Drain::ease) also ends.
+    pub fn poll_parked(&mut self, cx: &mut Context<'_>, drain: &Drain, now: Instant) -> Poll<()> {
+        if let Some(end) = drain.eases_until.get().filter(|end| now < **end && **end < self.due) {
+            self.due = now + (*end - now).mul_f32(rand::random());
+        }
+        self.poll(cx, drain, now)
+    }
+
     /// `now` must have been read since the wake-up.
     pub fn poll(&mut self, cx: &mut Context<'_>, drain: &Drain, now: Instant) -> Poll<()> {
+        if !self.knows_of_easing && drain.eases_until.get().is_some() {
+            self.drained.set(drain.begun.clone().notified_owned());
+            (self.knows_of_easing, self.armed) = (true, None);
+        }
         if self.due <= now || drain.has_begun() {
             return Poll::Ready(());
         }
@@ -92,10 +124,10 @@ impl Alarm {
             self.timer.as_mut().reset(at);
         }
         self.armed = Some((at, cx.waker().clone()));
-        if self.timer.as_mut().poll(cx).is_ready() {
+        if self.timer.as_mut().poll(cx).is_ready() || self.drained.as_mut().poll(cx).is_ready() {
             cx.waker().wake_by_ref();
         }
-        self.drained.as_mut().poll(cx)
+        Poll::Pending
     }
 
     pub fn rung(&mut self, drain: &Drain) -> impl Future<Output = ()> {
@@ -135,6 +167,30 @@ mod tests {
             after(&mut alarm, &drain, Duration::from_millis(wait_ms)).await;
             assert_eq!(drain.grid_start.elapsed(), Duration::from_millis(ends_at_ms));
         }
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn an_easing_ends_parked_polls_evenly_and_leaves_idle_connections_to_the_drain() {
+        let drain = Arc::new(Drain::new());
+        let wait = |is_parked| {
+            let (mut alarm, drain) = (Alarm::new(&drain, Duration::from_secs(30)), drain.clone());
+            tokio::spawn(async move {
+                let poll = if is_parked { Alarm::poll_parked } else { Alarm::poll };
+                poll_fn(|cx| poll(&mut alarm, cx, &drain, Instant::now())).await;
+                drain.grid_start.elapsed()
+            })
+        };
+        let (idle, polls) = (wait(false), Vec::from_iter((1..4000).map(|_| wait(true))));
+        sleep(Duration::from_secs(1)).await;
+        drain.ease().await;
+        sleep(Duration::from_secs(1)).await;
+        drain.begin();
+        let mut by_second = [0; 7];
+        for poll in polls {
+            by_second[poll.await.unwrap().as_secs() as usize] += 1;
+        }
+        assert!(by_second[1..5].iter().all(|it| (800..1200).contains(it)), "{by_second:?}");
+        assert_eq!((by_second[0], by_second[6], idle.await.unwrap().as_secs()), (0, 0, 6));
     }
 
     #[tokio::test(start_paused = true)]

@@ -159,7 +159,7 @@ impl Connection {
         let Some(SyncRequest { asked: Ok(asked), poller, .. }) = &mut self.sync else {
             return Look::NeedsAttempt;
         };
-        if self.alarm.poll(cx, &self.server.drain, now).is_ready() {
+        if self.alarm.poll_parked(cx, &self.server.drain, now).is_ready() {
             poller.end_patience();
         }
         self.server.ctx.worker.look(poller, &asked.access, &asked.params, cx.waker())

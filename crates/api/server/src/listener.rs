@@ -94,6 +94,8 @@ pub async fn serve(
         drain: Drain::new(),
         pickup,
     });
+    let easing = server.clone();
+    server.ctx.cluster.after_handover(async move { easing.drain.ease().await });
     let picking = server.clone();
     let pickups = tokio::spawn(async move { picking.pickup.run(|| picking.next_pickup()).await });
     let files = getrlimit(Resource::RLIMIT_NOFILE).map_or(usize::MAX, |(soft, _)| soft as usize);

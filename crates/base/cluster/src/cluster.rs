@@ -55,6 +55,7 @@ struct Shared {
     meter: Meter,
     heartbeats: Arc<Heartbeats>,
     warmth: watch::Sender<Warmth>,
+    handed_over: watch::Sender<()>,
 }
 
 impl Cluster {
@@ -90,6 +91,7 @@ impl Cluster {
             frontiers: Batcher::start(&links.network, usize::MAX, get_frontier),
             roll_calls: roll_calls(&links),
             warmth: Default::default(),
+            handed_over: Default::default(),
             throttle: Default::default(),
             meter: Meter::default(),
             heartbeats,
@@ -385,6 +387,10 @@ impl Cluster {
 
     pub(crate) fn roll_calls(&self) -> &RollCalls {
         &self.0.roll_calls
+    }
+
+    pub(crate) fn handed_over(&self) -> &watch::Sender<()> {
+        &self.0.handed_over
     }
 
     pub(crate) fn warmth(&self) -> &watch::Sender<Warmth> {

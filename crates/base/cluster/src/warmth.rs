@@ -66,6 +66,17 @@ impl Cluster {
         drop(timeout(SHOWN_WITHIN, self.watch_map().wait_for(is_honest)).await);
     }
 
+    /// Has [`Self::hand_over_shards`] end with `task`, once the balancers send its devices elsewhere.
+    pub fn after_handover(&self, task: impl Future<Output = ()> + Send + 'static) {
+        let mut handed_over = self.handed_over().subscribe();
+        self.network().spawn(async move {
+            if handed_over.changed().await.is_ok() {
+                task.await;
+            }
+            drop(handed_over);
+        });
+    }
+
     /// For a worker that is about to stop. It waits until warm standbys own its shards and the balancers
     /// have followed, unless no worker is left to take them or the log is away.
     pub async fn hand_over_shards(&self) {
@@ -85,7 +96,9 @@ impl Cluster {
                 return;
             } else if own.owned.is_empty() || began.elapsed() > HAND_OVER_WITHIN {
                 tracing::info!(left = own.owned.len(), "other workers have taken over its shards");
-                return sleep(FOLLOWED_WITHIN).await;
+                sleep(FOLLOWED_WITHIN).await;
+                self.handed_over().send_replace(());
+                return self.handed_over().closed().await;
             }
             sleep(LOOK_EVERY).await;
         }

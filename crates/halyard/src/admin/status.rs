@@ -26,6 +26,9 @@ use super::{
 use crate::config::Cluster;
 
 const LOST: &str = "history is lost";
+/// `--wait` lets workers fill their shards, so that the next one to be restarted finds warm standbys.
+/// One that has no room for them holds nothing up for longer than this.
+const FILL_STALLS_AFTER: Duration = Duration::from_secs(10);
 const WAIT_INTERVAL: Duration = Duration::from_millis(250);
 
 #[derive(Serialize)]
@@ -96,6 +99,7 @@ pub async fn show(
     wait: Option<Duration>,
 ) -> Result<()> {
     let deadline = Instant::now() + wait.unwrap_or_default();
+    let (mut cold, mut filled_at) = (0, Instant::now());
     let (report, survey) = loop {
         let report = match remote.survey().await {
             Ok(survey) => {
@@ -114,8 +118,14 @@ pub async fn show(
             }
             Err(error) => Err(error),
         };
-        if report.as_ref().is_ok_and(|(it, _)| it.problems.is_empty()) || Instant::now() >= deadline
+        if let Ok((_, survey)) = &report
+            && std::mem::replace(&mut cold, cold_shards(survey)) != cold
         {
+            filled_at = Instant::now();
+        }
+        let is_filling = cold > 0 && filled_at.elapsed() < FILL_STALLS_AFTER;
+        let is_in_order = report.as_ref().is_ok_and(|(it, _)| it.problems.is_empty());
+        if is_in_order && !is_filling || Instant::now() >= deadline {
             break report?;
         }
         sleep(WAIT_INTERVAL).await;
@@ -129,6 +139,13 @@ pub async fn show(
     }
     ensure!(wait.is_none() || report.problems.is_empty(), "the cluster is not yet in order");
     Ok(())
+}
+
+/// The places of running workers that they have yet to fill.
+fn cold_shards(survey: &Survey) -> usize {
+    let holdings = survey.map.deal().into_iter().flat_map(|deal| &deal.holdings);
+    let running = holdings.filter(|(name, _)| survey.nodes.get(*name).is_some_and(Result::is_ok));
+    running.map(|(_, holding)| holding.cold.len()).sum()
 }
 
 /// Names only steps that can work.
