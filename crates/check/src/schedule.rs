@@ -61,6 +61,9 @@ pub enum Kind {
     Flap(u64),
     /// It befalls every node of the zone whose number is the fault's rank. Only schedules of zones have it.
     Zone(Loss),
+    /// A worker suffers this, and then the next one dies, for half of whose shards it stands by. Only
+    /// schedules of standbys have it.
+    Takeover(Standby),
     OldDisk,
     EmptyDisk,
     CorruptDisk,
@@ -85,6 +88,20 @@ pub enum Loss {
     /// Its nodes still reach each other.
     CutOff,
     Paused,
+}
+
+/// What a standby has just been through when its owner dies.
+#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+pub enum Standby {
+    Well,
+    /// It is starting again.
+    Killed,
+    /// It wakes at that moment, seconds behind the log.
+    Paused,
+    /// It runs for a tenth of the time, and goes on so.
+    Starved,
+    /// It has heard no other node until that moment.
+    Deaf,
 }
 
 impl Kind {
@@ -201,6 +218,8 @@ pub enum Ordeal {
     NoSpace,
     /// Workers fail and restart behind HAProxy
     Balanced,
+    /// Behind HAProxy, a worker dies just after its standby has been killed, paused, starved or deaf
+    Standbys,
     /// One of the runbook's four main procedures
     Drill,
     /// The same, with faults in the middle of it
@@ -315,6 +334,13 @@ impl Schedule {
             Ordeal::Balanced => {
                 [Kind::Kill, Kind::Pause, Kind::Isolate].map(|kind| episode((kind, Sync))).into()
             }
+            Ordeal::Standbys => {
+                use Standby::*;
+                let states = [Well, Killed, Paused, Starved, Deaf].into_iter().zip(seed as usize..);
+                states
+                    .map(|(it, rank)| Episode::of(Kind::Takeover(it), Sync, rank, A_WHILE / 2))
+                    .collect()
+            }
             Ordeal::Hangs => {
                 let hangs = [0, 1].map(|rank| Episode::of(Kind::Pause, Sync, rank, A_WHILE));
                 hangs
@@ -336,6 +362,7 @@ impl Schedule {
         match ordeal {
             // As many as `deploy/haproxy.cfg` names.
             Ordeal::Balanced => resize(Sync, 2),
+            Ordeal::Standbys => resize(Sync, 3),
             Ordeal::Relays => resize(Relay, TREE),
             Ordeal::Zones => {
                 resize(Store, 2 * ZONES);

@@ -48,6 +48,7 @@ the_promises_hold! {
     in_drill_15: Drill 15,
     // Partitions that no grant can mend, since the stores that remain lack their last commits.
     in_forcing_old_stores_0: ForceOld 0,
+    while_standbys_are_killed_paused_and_starved_0: Standbys 0,
     while_partitions_split_11: Split 11,
     // With bridges, `/v4/sync`, purges, delayed events, the account page and OAuth.
     for_the_side_load_while_workers_hang_1: Hangs 1 with_side_load,

@@ -109,6 +109,7 @@ impl Rig {
                 }
             }
             Kind::Zone(loss) => return self.lose_zone(fault.rank, loss).await,
+            Kind::Takeover(state) => return self.force_takeover(state, target, next).await,
             Kind::Flicker => self.flicker(fault.detail).await,
             Kind::OldDisk => self.nodes[target].roll_back().await?,
             Kind::EmptyDisk => self.nodes[target].wipe().await?,

@@ -7,6 +7,7 @@ mod growth;
 mod links;
 mod node;
 mod operator;
+mod standbys;
 mod zones;
 
 use std::{
@@ -123,7 +124,7 @@ impl Rig {
         if schedule.ordeal == Ordeal::Zones {
             rig.name_zones();
         }
-        if schedule.ordeal == Ordeal::Balanced {
+        if matches!(schedule.ordeal, Ordeal::Balanced | Ordeal::Standbys) {
             rig.balance()?;
         }
         for node in &mut rig.nodes {
@@ -147,11 +148,16 @@ impl Rig {
     /// Starts HAProxy as the runbook does, on the first node's address.
     fn balance(&mut self) -> Result<()> {
         let mut proxy = Node::new("haproxy".into(), Role::Sync, self.nodes[0].machine, &self.setup);
-        fs::write(proxy.path("cfg"), include_str!("../../../../deploy/haproxy.cfg"))?;
+        let further = (1..).zip(self.workers()).skip(2);
+        let further = further.map(|(number, at)| format!("    server sync-{number} {at}\n"));
+        let shipped = include_str!("../../../../deploy/haproxy.cfg");
+        fs::write(proxy.path("cfg"), shipped.to_owned() + &String::from_iter(further))?;
         let script = include_str!("../../../../deploy/haproxy-shards.lua");
         fs::write(proxy.path("cfg").with_file_name("haproxy-shards.lua"), script)?;
-        (proxy.executable, proxy.arguments) =
-            ("haproxy".into(), vec!["-f".into(), proxy.path("cfg").into()]);
+        (proxy.executable, proxy.arguments) = (
+            "haproxy".into(),
+            vec!["-n".into(), "2000".into(), "-f".into(), proxy.path("cfg").into()],
+        );
         let addresses = [balancer_address(&proxy)].into_iter().chain(self.workers());
         let variables = ["HALYARD_LISTEN", "HALYARD_SYNC_1", "HALYARD_SYNC_2"].into_iter();
         proxy.environment.extend(variables.zip(addresses.map(|at| at.to_string().into())));

@@ -17,6 +17,7 @@ mod side_branches;
 mod sliding;
 mod sticky;
 mod story;
+mod takeovers;
 mod tips;
 mod to_device;
 mod tokens;
