@@ -10,18 +10,18 @@
 use std::{cmp::Reverse, collections::HashMap, ops::Range, sync::Arc};
 
 use halyard_exchange::{Source, SourceKind};
-use halyard_model::{ClusterMap, Node, Placement, Role, affinity};
+use halyard_model::{ClusterMap, Format, Node, Placement, Role, affinity};
 use itertools::Itertools;
 
 /// How many of the workers' relays the log's leader feeds.
 const TOP_RELAYS: usize = 12;
-/// How many relays one relay feeds. Each costs a small machine nearly a tenth of its time at peak.
-const RELAY_FAN_OUT: usize = 6;
+/// How many relays one relay feeds. At Tern's peak each takes about 5 MB/s, of a small machine's 27.
+const RELAY_FAN_OUT: usize = 4;
 const RELAYS_PER_STORES_RELAY: usize = 5;
 /// And how many of the stores'.
 const TOP_STORES_RELAYS: usize = 4;
-/// The most nodes that may turn to the log at once: its own relays, and those just below them.
-const CALLERS_OF_LOG: usize = TOP_RELAYS * (1 + RELAY_FAN_OUT) + TOP_STORES_RELAYS;
+/// The most nodes that may turn to the log at once. Its own relays and those just below them are fewer.
+const CALLERS_OF_LOG: usize = 88;
 /// How many relays a node uses, and how many more it tries if it reaches none of those.
 const RELAYS_TRIED: usize = 3;
 /// Few, so that an outage does not make every node connect to every other.
@@ -165,10 +165,12 @@ pub fn sources(upstream: &Upstream, log: &[String], go_betweens: &[String]) -> V
     sources.unique_by(|source| source.address.clone()).collect()
 }
 
-/// The nodes that are handed parcels sideways: the workers' relays, and workers that have none.
+/// The nodes that are handed parcels sideways: the workers' top relays, and workers that have no relay.
+/// So a stores' relay has as few peers in any cluster. A relay of format 6 tells its parent no wants.
 pub fn takers_of_parcels(map: &ClusterMap) -> Vec<String> {
     let tree = relay_tree(map);
-    let relays = tree[..for_stores(tree.len()).start].iter().map(|(_, node)| *node);
+    let most = if map.format() < Format(7) { usize::MAX } else { TOP_RELAYS };
+    let relays = tree[..for_stores(tree.len()).start.min(most)].iter().map(|(_, node)| *node);
     let relays = relays.filter(|node| node.live).collect_vec();
     let workers = map.nodes.values().filter(|node| node.live && node.roles.contains(&Role::Sync));
     let direct = workers.filter(|node| relays.is_empty() || node.roles.contains(&Role::Log));
@@ -270,6 +272,7 @@ mod tests {
             let uses = map.nodes.iter().map(|(name, node)| upstream_of(&map, name, node).log);
             let callers = uses.filter(|log| *log != LogUse::Never).count();
             assert_eq!(callers, TOP_RELAYS * (1 + RELAY_FAN_OUT) + TOP_STORES_RELAYS);
+            assert!(callers <= CALLERS_OF_LOG);
             assert_eq!(upstream_of(&map, "sync-1", &worker).log, LogUse::Never);
         }
     }
@@ -336,7 +339,7 @@ mod tests {
     fn numbered_workers_are_shared_out_evenly() {
         let (map, worker) = (map_of(Role::Relay, 100), Node::new("worker", [Role::Sync]));
         let relay_of = |n| relays_for(&map, &format!("sync-{n}"), &worker).remove(0);
-        assert_eq!((1..=340).map(relay_of).counts().values().all_equal_value(), Ok(&5));
+        assert_eq!((1..=315).map(relay_of).counts().values().all_equal_value(), Ok(&5));
     }
 
     #[test]

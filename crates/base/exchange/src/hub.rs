@@ -375,17 +375,18 @@ impl Hub {
         let Some((line, source)) = &self.search.line else { return };
         let Some((ask, mut parcels)) = self.uplink.send(beats, now) else { return };
         self.asks_sent += 1;
-        // Parcels keep out of the tree of relays, whose top would have to carry them all.
-        let carries_parcels = source.kind == SourceKind::Node && self.duty != Duty::Relay;
+        // Parcels do not climb the tree of relays, whose top would have to carry them all to the log.
+        let has_node_above = source.kind == SourceKind::Node;
+        let carries_parcels = has_node_above && self.duty != Duty::Relay;
         if !carries_parcels && !parcels.is_empty() {
             self.actions.push(Action::Share(Share::new(take(&mut parcels), &ask.records)));
         }
         let follow = (reads_feed && !self.line.is_following)
-            .then(|| Follow { after: tail.mark(), tells_wants: carries_parcels });
+            .then(|| Follow { after: tail.mark(), takes_stubs: carries_parcels });
         let mut wants = if follow.is_some() { self.wants.told() } else { Vec::new() };
         let changes = self.wants.take_changes();
         wants.extend(&changes);
-        wants.retain(|_| carries_parcels);
+        wants.retain(|_| has_node_above);
         if self.duty == Duty::Relay && !changes.is_empty() {
             self.actions.push(Action::Wants(changes));
         }

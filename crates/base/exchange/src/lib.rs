@@ -13,7 +13,7 @@
 //!
 //! Up a line go *asks*. One holds all that the node and its readers have gathered, and is both an
 //! append and a fence. Down come the answers, the feed, and the bodies that the reader wants. Bodies
-//! never reach the log: a store's relay hands them sideways, straight to the workers' relays.
+//! never reach the log: a store's relay hands them sideways, straight to the workers' top relays.
 //! Wants travel the other way, so a body goes only towards the workers that have a use for it, and
 //! the others get only a stub of its record.
 

@@ -81,8 +81,8 @@ impl Up {
 pub(crate) struct Follow {
     /// `None` if the reader has no frontier yet.
     pub after: Option<Mark>,
-    /// It tells this source its wants, and needs only stubs of the rest.
-    pub tells_wants: bool,
+    /// It needs only stubs of what it does not want. A relay keeps whole records, for its later readers.
+    pub takes_stubs: bool,
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

@@ -123,9 +123,9 @@ impl Reader {
 
     fn next_stretch(&mut self, tail: &Tail) -> Option<Stretch> {
         let has_room = self.sent_bytes < self.received_bytes + WINDOW_BYTES;
-        let Follow { after, tells_wants } = self.follow.as_mut().filter(|_| has_room)?;
+        let Follow { after, takes_stubs } = self.follow.as_mut().filter(|_| has_room)?;
         let sift =
-            |run| if *tells_wants { Sifted::new(run, &self.wanted) } else { Sifted::from(run) };
+            |run| if *takes_stubs { Sifted::new(run, &self.wanted) } else { Sifted::from(run) };
         let (stretch, bytes, end) = match after.and_then(|at| Some((at, tail.packet_after(at)?))) {
             Some((_, (runs, ..))) if runs.is_empty() => return None,
             Some((mark, (runs, bytes, end))) => {

@@ -44,6 +44,8 @@ pub struct Judge {
     /// Both by the sender: what went sideways, and what went down its lines.
     pub shared_parcels: BTreeMap<usize, usize>,
     pub sent_bytes: BTreeMap<usize, usize>,
+    /// The nodes that were handed parcels sideways.
+    pub takers: BTreeSet<usize>,
     pub pushed: usize,
     pub fetched: usize,
     pub reloads: usize,
@@ -84,6 +86,7 @@ impl Judge {
             packets: BTreeMap::new(),
             shared_parcels: BTreeMap::new(),
             sent_bytes: BTreeMap::new(),
+            takers: BTreeSet::new(),
             pushed: 0,
             fetched: 0,
             reloads: 0,

@@ -130,6 +130,16 @@ fn further_relays_take_their_share_of_the_parcels() {
     }
 }
 
+/// The larger tree has three levels.
+#[test]
+fn twelve_relays_take_parcels_sideways_and_bring_them_down_with_the_feed() {
+    for relays in [40, 100] {
+        let judge = play(Shape { relays, stores: 16, workers: 70, ..SMALL }, Faults::None, 4, 1);
+        assert_eq!(judge.takers.len(), 12);
+        assert!(judge.pushed > 10_000 && judge.fetched * 50 < judge.pushed, "{judge}");
+    }
+}
+
 /// Each worker wants a third of the commits, whose parcels take some 25 bytes here.
 #[test]
 fn a_relay_sends_its_workers_only_stubs_of_what_they_do_not_want() {

@@ -126,13 +126,15 @@ impl World {
             .iter()
             .enumerate()
             .map(|(n, role)| halyard_model::Node::new(n.to_string(), [*role]));
-        let map = Arc::new(ClusterMap {
+        let mut map = ClusterMap {
             version: 1,
             nodes: names.iter().cloned().zip(listed).collect(),
             partitions: vec![Placement::default(); stores],
             log: Placement::on(names[..LOGS].to_vec()),
             ..ClusterMap::default()
-        });
+        };
+        map.raise_format(Format::NEWEST);
+        let map = Arc::new(map);
         let began = Instant::now();
         let mut world = Self {
             nodes: roles.into_iter().map(|role| Node::new(role, began)).collect(),
@@ -445,6 +447,7 @@ impl World {
                 for reader in self.takers_of_parcels.clone() {
                     let at = self.network.arrival(index, reader, self.now, &mut self.rng);
                     let parcels = share.for_one_that(self.wanted.get(&reader));
+                    self.judge.takers.insert(reader);
                     *self.judge.shared_parcels.entry(index).or_default() += parcels.len();
                     self.schedule(at, Event::Shared(reader, parcels));
                 }
