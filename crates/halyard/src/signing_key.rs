@@ -30,7 +30,10 @@ use tokio::{
 use crate::config::Address;
 
 const STORES_ASKED_FIRST: usize = 3;
-const SYNC_NODES_ASKED: usize = 9;
+/// The first stores by name, which are compared with every node that signs.
+const ANCHORS: usize = 9;
+/// Of further stores, and of sync nodes.
+const OTHERS_ASKED: usize = 9;
 const ROUNDS: usize = 30;
 /// A node or a partition that is down delays a start by no more than this.
 const PATIENCE: Duration = Duration::from_millis(500);
@@ -73,18 +76,19 @@ fn judge<'a>(ours: &str, signers: impl Iterator<Item = &'a Signer>) -> Verdict {
     }
 }
 
-/// Every pair that holds a store is compared, which connects all nodes. One that the map has as
-/// down may be starting just now.
-fn whom_to_ask<'a>(
-    we_store: bool,
-    others: impl Iterator<Item = (&'a String, &'a Node)>,
-) -> Vec<(&'a String, &'a Node)> {
-    let signers =
-        others.filter(|(_, it)| it.roles.contains(&Role::Store) || it.roles.contains(&Role::Sync));
-    let (mut asked, mut rest): (Vec<_>, Vec<_>) =
-        signers.partition(|(_, node)| we_store || node.roles.contains(&Role::Store));
-    rest.sort_by_key(|(_, node)| !node.live);
-    asked.extend(rest.into_iter().take(SYNC_NODES_ASKED));
+/// Every pair that holds an anchor is compared, which links all nodes with few connections. One that the
+/// map has as down may be starting just now.
+fn whom_to_ask<'a>(own: &str, nodes: &'a BTreeMap<String, Node>) -> Vec<(&'a String, &'a Node)> {
+    let is_store = |(_, it): &(&String, &Node)| it.roles.contains(&Role::Store);
+    let signers = nodes.iter().filter(|it| is_store(it) || it.1.roles.contains(&Role::Sync));
+    let (mut asked, syncs): (Vec<_>, Vec<_>) = signers.partition(is_store);
+    let stores = asked.split_off(ANCHORS.min(asked.len()));
+    let most = if asked.iter().any(|(name, _)| *name == own) { usize::MAX } else { OTHERS_ASKED };
+    for mut rest in [stores, syncs] {
+        rest.sort_by_key(|(name, node)| (*name == own, !node.live));
+        asked.extend(rest.into_iter().take(most));
+    }
+    asked.retain(|(name, _)| *name != own);
     asked
 }
 
@@ -130,8 +134,7 @@ pub async fn require_shared(cluster: &Cluster, identity: &Identity) -> Result<()
     let mut round = 0;
     loop {
         let map = cluster.map();
-        let others = map.nodes.iter().filter(|(name, _)| *name != cluster.name());
-        let asked = whom_to_ask(cluster.node().roles.contains(&Role::Store), others);
+        let asked = whom_to_ask(cluster.name(), &map.nodes);
         let asked = Vec::from_iter(asked.into_iter().map(|(name, it)| (name, it.address.clone())));
         let answers = ask(network, asked).await;
         round += 1;
@@ -223,8 +226,23 @@ mod tests {
             BTreeMap::from_iter((10..30).map(|nth| (format!("sync-{nth}"), down(Role::Sync))));
         nodes.insert("log".into(), down(Role::Log));
         nodes.insert("the-store".into(), down(Role::Store));
-        assert_eq!(whom_to_ask(true, nodes.iter()).len(), 21);
-        let asked = whom_to_ask(false, nodes.iter());
-        assert_eq!((asked[0].0.as_str(), asked.len()), ("the-store", 1 + SYNC_NODES_ASKED));
+        nodes.insert("a-store".into(), down(Role::Store));
+        assert_eq!(whom_to_ask("a-store", &nodes).len(), 21);
+        let asked = whom_to_ask("sync-10", &nodes);
+        assert_eq!((asked[1].0.as_str(), asked.len()), ("the-store", 2 + OTHERS_ASKED));
+    }
+
+    #[test]
+    fn among_hundreds_only_the_anchors_ask_everyone_and_everyone_asks_them() {
+        let node = |role: Role, nth| (format!("{role}-{nth:03}"), Node::new("", [role]));
+        let stores = (0..150).map(|nth| node(Role::Store, nth));
+        let nodes = BTreeMap::from_iter(stores.chain((0..500).map(|nth| node(Role::Sync, nth))));
+        let anchors = Vec::from_iter(nodes.keys().take(ANCHORS));
+        for name in nodes.keys() {
+            let asked = Vec::from_iter(whom_to_ask(name, &nodes).into_iter().map(|it| it.0));
+            let count = if anchors.contains(&name) { 649 } else { ANCHORS + 2 * OTHERS_ASKED };
+            assert_eq!(asked.len(), count);
+            assert!(anchors.iter().all(|anchor| asked.contains(anchor) != (*anchor == name)));
+        }
     }
 }

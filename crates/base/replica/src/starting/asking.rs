@@ -27,6 +27,8 @@ use crate::{
 };
 
 const ASK_INTERVAL: Duration = Duration::from_millis(50);
+/// Before a group is founded its replicas ask every store, and so do those of all other groups.
+const ASK_INTERVAL_PER_PEER: Duration = Duration::from_millis(10);
 const ASK_LOG_INTERVAL: Duration = Duration::from_millis(200);
 /// Once in so many tries, a replica that is stuck asks more widely or afresh.
 pub const WIDER_TRY: u64 = 20;
@@ -136,7 +138,8 @@ pub async fn wait_for_peers(
             }
         }
         let has_asked_log = witness.is_some() || reports.values().any(Report::is_rival);
-        sleep(if has_asked_log { ASK_LOG_INTERVAL } else { ASK_INTERVAL }).await;
+        let least = if has_asked_log { ASK_LOG_INTERVAL } else { ASK_INTERVAL };
+        sleep(least.max(ASK_INTERVAL_PER_PEER * reports.len() as u32)).await;
     }
 }
 
