@@ -131,8 +131,13 @@ impl Cluster {
         self.0.links.map.borrow().clone()
     }
 
+    /// Is not woken by steps of the deal, of which there may be four a second.
     pub fn watch_map(&self) -> watch::Receiver<Arc<ClusterMap>> {
         self.0.links.map.subscribe()
+    }
+
+    pub fn watch_map_and_deal(&self) -> watch::Receiver<Arc<ClusterMap>> {
+        self.0.links.map_with_deal.subscribe()
     }
 
     /// Calls one node, through another if the link is broken. It may get `message` more than once.

@@ -59,7 +59,10 @@ pub struct Links {
     pub name: String,
     pub node: Node,
     pub zone: Option<String>,
+    /// It is always the newest, but a change of the deal alone wakes none of its watchers.
     pub map: watch::Sender<Arc<ClusterMap>>,
+    /// The same, for those who watch the deal too.
+    pub map_with_deal: watch::Sender<Arc<ClusterMap>>,
     /// Where the log was in the last answer to a heartbeat, and when that came.
     pub last_heard: RwLock<Option<(Mark, Instant)>>,
     /// Without the addresses that have left the map, where an old copy of the log may yet boot.
@@ -104,6 +107,7 @@ impl Links {
             node,
             zone: seeds.zone,
             map: watch::Sender::default(),
+            map_with_deal: watch::Sender::default(),
             last_heard: RwLock::default(),
             configured_log: RwLock::new(seeds.log),
             go_betweens: RwLock::default(),
@@ -116,10 +120,11 @@ impl Links {
 
     pub fn adopt(&self, map: &Arc<ClusterMap>) {
         self.map.send_if_modified(|held| {
-            let newer = map.version > held.version;
-            if newer && map.version_without_deal() == held.version_without_deal() {
-                *held = map.clone();
-            } else if newer {
+            if map.version <= held.version {
+                return false;
+            }
+            let is_more_than_dealt = map.version_without_deal() != held.version_without_deal();
+            if is_more_than_dealt {
                 let lists =
                     |map: &ClusterMap, at: &str| map.nodes.values().any(|it| it.address == at);
                 self.configured_log.write().retain(|at| lists(map, at) || !lists(held, at));
@@ -133,9 +138,12 @@ impl Links {
                     topology::sources(&new, &self.log_members(map), &self.go_betweens.read());
                 self.exchange.tell(|hub| hub.set_sources(sources));
                 self.exchange.share_with(topology::takers_of_parcels(map));
-                *held = map.clone();
             }
-            newer
+            *held = map.clone();
+            is_more_than_dealt
+        });
+        self.map_with_deal.send_if_modified(|held| {
+            (map.version > held.version).then(|| *held = map.clone()).is_some()
         });
     }
 

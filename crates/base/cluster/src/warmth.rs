@@ -63,7 +63,7 @@ impl Cluster {
             let shown = map.deal().map(|deal| deal.holding(self.name()).warm());
             shown.is_none_or(|shown| (&shown - &self.warmth().borrow().warm).is_empty())
         };
-        drop(timeout(SHOWN_WITHIN, self.watch_map().wait_for(is_honest)).await);
+        drop(timeout(SHOWN_WITHIN, self.watch_map_and_deal().wait_for(is_honest)).await);
     }
 
     /// Has [`Self::hand_over_shards`] end with `task`, once the balancers send its devices elsewhere.
@@ -105,7 +105,7 @@ impl Cluster {
     }
 
     pub(crate) async fn keep_warmth_known(self) {
-        let (mut maps, mut own) = (self.watch_map(), self.warmth().subscribe());
+        let (mut maps, mut own) = (self.watch_map_and_deal(), self.warmth().subscribe());
         loop {
             let (map, warmth) = (maps.borrow_and_update().clone(), own.borrow_and_update().clone());
             if warmth.is_shown_by(&map, self.name()) {

@@ -200,6 +200,7 @@ impl Message for PusherId {
 
 impl TaskId for PusherId {
     const DUTY: Duty = Duty { name: "push", slots: |_| HASHED_SLOTS };
+    const FOLLOWS_DEAL: bool = true;
 
     fn slot(&self, map: &ClusterMap) -> Slot {
         push_slots(&self.user)[usize::from(map.deal().is_some())]

@@ -39,6 +39,8 @@ impl Duty {
 /// added, changed or deleted. Any other node fails that call.
 pub trait TaskId: Message<Reply = Result<()>> + Clone + Debug + Eq + Hash + Sync {
     const DUTY: Duty;
+    /// Whether its [owners](Self::owner) depend on the deal.
+    const FOLLOWS_DEAL: bool = false;
 
     fn slot(&self, map: &ClusterMap) -> Slot;
 

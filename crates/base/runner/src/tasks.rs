@@ -96,7 +96,10 @@ impl<T: Tasks> Runner<T> {
     }
 
     async fn follow_map(&self) {
-        let mut maps = self.cluster.watch_map();
+        let (mut maps, version_of): (_, fn(&ClusterMap) -> u64) = match T::Id::FOLLOWS_DEAL {
+            true => (self.cluster.watch_map_and_deal(), |map| map.version),
+            false => (self.cluster.watch_map(), ClusterMap::version_without_deal),
+        };
         // A new epoch may have tasks that the last one had deleted.
         let basis = |map: &ClusterMap| (map.partitions.len(), self.feed.current().epoch);
         loop {
@@ -105,13 +108,14 @@ impl<T: Tasks> Runner<T> {
             let unlisted =
                 Vec::from_iter(map.partition_ids().map(|it| (it, watch::Sender::default())));
             let follow = async {
-                let mut version = map.version;
+                let mut version = version_of(&map);
                 while basis(&map) == first {
                     let slots = T::Id::slots_of(self.cluster.name(), &map);
                     let mut known = own.send_replace(slots.clone());
                     self.running.retain(|id| slots.binary_search(&id.slot(&map)).is_ok());
                     // In a version that we did not see, another node may have been told of our tasks.
-                    if map.version > std::mem::replace(&mut version, map.version) + 1 {
+                    let last = std::mem::replace(&mut version, version_of(&map));
+                    if version.wrapping_sub(last) > 1 {
                         known.clear();
                     }
                     let new =
