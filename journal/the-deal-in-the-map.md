@@ -61,6 +61,38 @@ the dealer waits for them as the balancer does. The price is that such a shard c
 
 The first spreading of standbys counted the shards that two workers share in both directions. One of twelve workers then stood by for 274 shards in place of 341, and the first deal was rebalanced at once. It now counts by owner.
 
+## Trials
+
+9,000 lived-in devices with 10 rooms each, three workers in three zones, and everything on four cores, of which it needs three. Builds were running on the same cores, at a load of 100 to 190 on 32,
+so these are rough. The build had standbys, and neither the worker's loop nor the planner. Each figure is one run, and every promise was kept.
+
+| Slowest delivery; slowest write; p99 while away; p99 of the return, in ms | At the usual priority | At a higher one |
+|---|---|---|
+| No fault | 365; 240; p99 207 | 199; 180; p99 96 |
+| A zone is killed | 2,015; 1,556; 249; 295 | 1,221; 877; 109; 64 |
+| A zone is cut off | 5,931; 4,293; 225; 198 | 2,032; 1,712; 86; 147 |
+| A zone is paused | 6,783; 2,638; 1,130; 590 | 3,555; 2,507; 520; 406 |
+| One worker is killed | 4,719; 1,442; 1,311; 762 | 3,015; 2,605; 82; 148 |
+| The workers restart in turn, 8 s apart | 7,176; 4,391; p99 3,424 | Not run |
+
+The one takeover that was long enough for its metrics to be read, the killed worker's in the first run, loaded fewer than 15 users a second from the stores. In every takeover the simulators were themselves late, by 240 to 940 ms at p99.
+The same death of a worker took 1.2 s with its whole zone and 3.0 s alone, so what is over 2 s here follows the machine's load. That is inferred, and needs a quiet machine to be shown.
+
+The rolling restart showed two faults of ours.
+
+| Seen | Change |
+|---|---|
+| The second worker stopped before the first was warm again, waited its 10 s, and left 608 shards cold. The third left 1,856 | `halyard admin status --wait`, which the runbook puts between restarts, now also waits while a worker is filling. It is no *problem*, since a worker without room never gets warm, and must not hold an upgrade up. `fleet` gives each node the 20 s that the Helm chart gives a worker |
+| A worker that had handed everything over still answered all its parked polls at one moment, which is a takeover's crowd | It ends them at random over 1 ms for each connection, and 6 s at most, while it still listens |
+
+In the same rig a worker took 312 MiB before standbys, and 290 MiB with standbys and the worker's loop.
+
+## The fault check
+
+The ordeal `standbys` puts three workers behind HAProxy, so that users poll at their owners and are copied. An owner is killed five times: when its standby is well, is starting again, has just woken from a pause,
+runs for a tenth of the time, and has just been deaf. A standby suffers for 2 s, so that the deal still calls it warm. A story kills the owner as soon as a merge of 20,000 joins is committed, brings it back, and kills the other as
+all the joins are deleted. No answer may show a part of either. Both passed at the first try, so neither has yet shown that it can fail.
+
 ## What the deal meets
 
 | It meets | |
