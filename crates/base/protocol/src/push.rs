@@ -28,6 +28,11 @@ pub fn push_slots(user: &UserId) -> [Slot; 2] {
     [(hint.0 as u8).into(), HASHED_SLOTS + hint.shard().0]
 }
 
+/// `None` for a slot of a cluster without a deal.
+pub fn shard_of_slot(slot: Slot) -> Option<Shard> {
+    slot.checked_sub(HASHED_SLOTS).map(Shard)
+}
+
 /// Part of the disk format.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct PusherId {
@@ -208,9 +213,9 @@ impl TaskId for PusherId {
 
     /// The worker that the user's devices poll, whose cache has them anyway.
     fn owner(map: &ClusterMap, slot: Slot) -> Option<(&str, &Node)> {
-        let holder = map.deal().zip(slot.checked_sub(HASHED_SLOTS)).and_then(|(deal, shard)| {
-            let live = deal.holders(Shard(shard)).filter(|(name, _)| is_live(map, name));
-            live.max_by_key(|(_, it)| (it.owned.contains(Shard(shard)), it.is_warm(Shard(shard))))
+        let holder = map.deal().zip(shard_of_slot(slot)).and_then(|(deal, shard)| {
+            let live = deal.holders(shard).filter(|(name, _)| is_live(map, name));
+            live.max_by_key(|(_, it)| (it.owned.contains(shard), it.is_warm(shard)))
         });
         let holder = holder.and_then(|(name, _)| Some((name, map.nodes.get(name)?)));
         holder.or_else(|| Self::DUTY.owner(map, slot))

@@ -3,10 +3,12 @@
 use std::time::Duration;
 
 use halyard_model::{AccountChange, Error, Hint, Result};
-use halyard_partition::{Builder, Job, Table, TableNo, Txn, View};
+use halyard_partition::{
+    BY_SHARD_SINCE, Builder, ByShard, Job, Migration, Table, TableNo, Txn, View,
+};
 use halyard_protocol::push::{
     AdvancePusher, DropPusher, FindPushers, ListPushers, NotePushFailing, Pusher, PusherId,
-    ReadPusher, SetPusher, SignPushKey, StoredPusher, push_slots, sign_of_key,
+    ReadPusher, SetPusher, SignPushKey, StoredPusher, push_slots, shard_of_slot, sign_of_key,
 };
 use ruma::{DeviceId, OwnedUserId, UserId};
 use serde::{Deserialize, Serialize};
@@ -20,6 +22,10 @@ use crate::{
 const FAILING: Table<(OwnedUserId, String, String), Duration> = Table::new(TableNo::FailingPushers);
 /// Each account's latest, which a scan must find before their pushers are stored.
 const SIGNS: Table<String, Vec<Hint>> = Table::new(TableNo::PushKeySigns);
+/// By app and key. Shards move often, and each new owner asks every partition for their pushers.
+const BY_SHARD: ByShard<(String, String)> = ByShard::new(TableNo::PushersByShard);
+/// The migration that adds those of earlier releases.
+const LISTING: &str = "pushers-by-shard";
 
 const MAX_PUSHERS: usize = 20;
 
@@ -47,6 +53,7 @@ pub fn register(builder: &mut Builder) {
         roster.extend(SIGNS.scan(rows, ()).flat_map(|row| row.value));
     });
     builder
+        .migration(Migration::of_users(LISTING, list_old).in_background(BY_SHARD_SINCE))
         .command(set)
         .command(sign)
         .job(|cluster, SignLate(sign)| async move { cluster.write(sign).await })
@@ -110,6 +117,7 @@ fn set(txn: &mut Txn, SetPusher { id, pusher }: SetPusher) -> Result<()> {
     PUSHERS.put(txn, key, &pusher);
     CURSOR_EPOCHS.put(txn, key, &epoch);
     PUSH_KEYS.put(txn, (&id.app, &id.key, &id.user), &());
+    BY_SHARD.set(txn, &id.user, (&id.app, &id.key), true);
     let sign = sign_of_key(&id.app, &id.key);
     if !SIGNS.get(txn, id.user.as_str()).is_some_and(|it| it.contains(&sign)) {
         txn.enqueue(&SignLate(SignPushKey { user: id.user.clone(), sign }));
@@ -125,6 +133,7 @@ fn delete(txn: &mut Txn, id: PusherId) {
         CURSOR_EPOCHS.delete(txn, (&id.user, &id.app, &id.key));
         FAILING.delete(txn, (&id.user, &id.app, &id.key));
         PUSH_KEYS.delete(txn, (&id.app, &id.key, &id.user));
+        BY_SHARD.set(txn, &id.user, (&id.app, &id.key), false);
         txn.publish_account(&id.user, AccountChange::Pushers);
         txn.enqueue(&AnnouncePusher(id));
     }
@@ -168,8 +177,22 @@ fn drop_rejected(txn: &mut Txn, DropPusher { id, rejected }: DropPusher) -> Resu
     Ok(())
 }
 
+fn list_old(txn: &mut Txn, user: &UserId, _: Option<()>) -> Result<Option<()>> {
+    for (_, app, key) in Vec::from_iter(PUSHERS.scan(txn, (user,)).map(|row| row.key)) {
+        BY_SHARD.set(txn, user, (app, key), true);
+    }
+    Ok(None)
+}
+
 fn find(view: &View, query: FindPushers) -> Result<Vec<PusherId>> {
     let keys: Vec<_> = match query {
+        FindPushers::InSlots(slots)
+            if let Some(shards) =
+                Option::<Vec<_>>::from_iter(slots.iter().copied().map(shard_of_slot))
+                && view.has_migrated(LISTING) =>
+        {
+            BY_SHARD.of(view, &shards).map(|(user, (app, key))| (app, key, user)).collect()
+        }
         FindPushers::InSlots(slots) => {
             let all = PUSH_KEYS.scan(view, ()).map(|row| row.key);
             let is_wanted = |slot: &_| slots.binary_search(slot).is_ok();

@@ -266,6 +266,11 @@ impl Rows {
         reached.unwrap_or(self.least_format)
     }
 
+    /// Whether the reader sees all steps of the migration with this name.
+    pub fn has_migrated(&self, name: &str) -> bool {
+        matches!(PROGRESS.get(self, name), Some(Progress::Done | Progress::NotNeeded))
+    }
+
     /// Those whose names start with `kind`, each with the commit that set it.
     pub(crate) fn notes(&self, kind: &str) -> impl Iterator<Item = (String, CommitNo)> {
         let all = PROGRESS.scan(self, ()).map(|row| (row.key, row.commit));

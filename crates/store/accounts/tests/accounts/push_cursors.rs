@@ -1,6 +1,7 @@
 use halyard_model::{ClusterMap, Epoch, Era, Json, PartitionId};
 use halyard_protocol::push::{
-    AdvancePushers, CursorMove, MarkId, Pusher, PusherId, ReadPusher, SetPusher,
+    AdvancePushers, CursorMove, FindPushers, MarkId, Pusher, PusherId, ReadPusher, SetPusher,
+    push_slots,
 };
 
 use super::*;
@@ -87,4 +88,17 @@ fn a_mark_that_is_followed_outlasts_a_sweep_and_a_split() {
     };
     assert_eq!(cursor(&own, "phone"), 20);
     assert_eq!(advance(&mut other, 0, &[("phone", 40, true)], 40), [0]);
+}
+
+#[test]
+fn a_shards_pushers_are_found_without_reading_the_others() {
+    let mut store = with_pushers(&["old"]);
+    store.finalize();
+    store.migrate("pushers-by-shard").unwrap();
+    ["new", "gone"].iter().for_each(|key| set(&mut store, key, SINCE));
+    store.write(SetPusher { id: id("gone"), pusher: None }).unwrap();
+    let find = |slot| store.read(FindPushers::InSlots(vec![slot])).unwrap();
+    let slots = push_slots(&ann());
+    assert_eq!(slots.map(find), [[id("new"), id("old")], [id("new"), id("old")]]);
+    assert_eq!(find(slots[1] ^ 1), []);
 }

@@ -73,6 +73,7 @@ const LISTED: &[(Whose, &[TableNo])] = {
                 PendingDelays,
                 RedactionTasks,
                 DevicesByShard,
+                PushersByShard,
             ],
         ),
         (Whose::Part(2), &[PeopleByPhrase, PushKeys, SeatsByShard]),

@@ -192,6 +192,7 @@ pub enum TableNo {
     CursorEpochs = 172,
     PushProgress = 1470,
     PushMarks = 1471,
+    PushersByShard = 1472,
     Retold = 173,
     Copies = 175,
     ErasedAccounts = 426,

@@ -65,7 +65,7 @@ const LISTED: &[(Restored, &str, &[TableNo])] = {
             FallbackKeys, SigningKeys, SignedMasterKeys, OneTimeKeysReplaced, Inboxes, Acknowledged,
             MailCounts, Deliveries, DataRevisions, DataContents, DataByCommit, DataKib, Backups,
             BackupKeys, Aliases, AliasesByRoom, CheckingCopies, Pushers, PushKeys, CursorEpochs,
-            PushProgress, PushMarks,
+            PushProgress, PushMarks, PushersByShard,
             Retold, Copies, WrittenBytes, FetchedBytes, FollowedUpgrades, AccountWatches,
             DelayedEvents, DelayedContents, PendingDelays, SpentDelays, DelayPrivileges,
             InvitesAside, DoubtedDelays, Unanswered, FailingPushers, Decisions, Reports,
