@@ -69,10 +69,15 @@ impl Cluster {
 
     /// For a short-lived tool, which fetches the map once and is never in it.
     pub async fn visit(network: Network, log: Vec<String>) -> Result<Self> {
+        let cluster = Self::visitor(network, log);
+        cluster.report(Vec::new()).await?;
+        Ok(cluster)
+    }
+
+    /// The same, without a map until its first [report](Self::report). A network can have only one.
+    pub fn visitor(network: Network, log: Vec<String>) -> Self {
         let (seeds, node) = (Seeds { log, ..Seeds::default() }, Node::new(network.address(), []));
-        let heartbeats = Heartbeats::new(Arc::new(Links::new(network, seeds, String::new(), node)));
-        heartbeats.reports.submit(Vec::new()).await?;
-        Ok(Self::over(heartbeats))
+        Self::over(Heartbeats::new(Arc::new(Links::new(network, seeds, String::new(), node))))
     }
 
     fn over(heartbeats: Arc<Heartbeats>) -> Self {

@@ -40,7 +40,7 @@ pub async fn run(remote: &Remote, command: Command) -> Result<()> {
     match command {
         Command::Add { files, take_over } => add(remote, &files, take_over).await?,
         Command::List => {
-            let cluster = remote.cluster().await?;
+            let cluster = remote.visit().await?;
             for bridge in cluster.read(&*cluster.frontier().await?, ReadRegistry).await?.all() {
                 println!(
                     "{}\t{}\t{}",
@@ -50,13 +50,13 @@ pub async fn run(remote: &Remote, command: Command) -> Result<()> {
                 );
             }
         }
-        Command::Remove { id } => remove(&remote.cluster().await?, &id).await?,
+        Command::Remove { id } => remove(&remote.visit().await?, &id).await?,
         Command::EndOldLogins { file } => {
             let (bridge, _) = halyard_bridges::parse_registration(
                 &read_text(&file)?,
                 &remote.config.server_name,
             )?;
-            let cluster = remote.cluster().await?;
+            let cluster = remote.visit().await?;
             end_old_sessions(&cluster, |user| bridge.has_user(user)).await?;
             println!("The old logins of {}'s users have ended.", bridge.id);
         }
@@ -148,7 +148,7 @@ async fn add(remote: &Remote, files: &[PathBuf], takes_over: bool) -> Result<()>
         }
         bridges.push(Arc::new(bridge));
     }
-    let cluster = remote.cluster().await?;
+    let cluster = remote.visit().await?;
     for (file, bridge) in files.iter().zip(bridges) {
         if !takes_over && let Some(sign) = sign_of_an_owner(remote, &cluster, &bridge).await? {
             bail!(

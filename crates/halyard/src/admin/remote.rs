@@ -2,7 +2,11 @@
 //!
 //! A survey asks each node directly and needs no quorum, so it works when the cluster does not.
 
-use std::{collections::BTreeMap, sync::Arc, time::Duration};
+use std::{
+    collections::BTreeMap,
+    sync::{Arc, OnceLock},
+    time::Duration,
+};
 
 use anyhow::{Context, Result, bail};
 use futures::future::join_all;
@@ -26,6 +30,7 @@ pub struct Remote {
     pub config: Config,
     pub network: Network,
     is_confined: OnceCell<()>,
+    visitor: OnceLock<Cluster>,
 }
 
 pub struct Survey {
@@ -50,8 +55,12 @@ impl Remote {
         logs
     }
 
+    /// Each call fetches the map anew.
     pub async fn visit(&self) -> Result<Cluster> {
-        Ok(Cluster::visit(self.network.clone(), self.log_addresses().await).await?)
+        let logs = self.log_addresses().await;
+        let cluster = self.visitor.get_or_init(|| Cluster::visitor(self.network.clone(), logs));
+        cluster.report(Vec::new()).await?;
+        Ok(cluster.clone())
     }
 
     /// A whole id is taken as it is, since a bridge's users and old accounts may have capitals.
@@ -70,17 +79,18 @@ impl Remote {
 
     pub fn new(config: Config) -> Result<Self> {
         halyard_http::sign_on::lasting_seal(&config.cluster_key()?.founding);
-        Ok(Self { network: config.network("operator")?, config, is_confined: OnceCell::new() })
+        Ok(Self {
+            network: config.network("operator")?,
+            config,
+            is_confined: OnceCell::new(),
+            visitor: OnceLock::new(),
+        })
     }
 
     pub async fn call<M: Message>(&self, address: &str, message: M) -> Result<M::Reply> {
         let reply = timeout(CALL_TIMEOUT, self.network.call(address, message)).await;
         let reply = reply.with_context(|| format!("{address} does not answer"))?;
         reply.with_context(|| address.to_owned())
-    }
-
-    pub async fn cluster(&self) -> Result<Cluster> {
-        self.visit().await
     }
 
     pub async fn ask_log(&self, request: Request) -> Result<Arc<Frontier>> {
