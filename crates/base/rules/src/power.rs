@@ -139,8 +139,9 @@ pub fn creators(
 }
 
 /// Who may do what in one state of a room.
+#[derive(Clone, Debug)]
 pub struct Powers {
-    creators: BTreeSet<OwnedUserId>,
+    creators: Arc<BTreeSet<OwnedUserId>>,
     /// From room version 12, creators outrank every level and are not listed.
     creators_outrank: bool,
     levels: Option<Arc<Levels>>,
@@ -154,8 +155,13 @@ impl Powers {
         content: &str,
         levels: Option<Arc<Levels>>,
     ) -> Result<Self, String> {
-        let creators = creators(rules, sender, content)?;
+        let creators = Arc::new(creators(rules, sender, content)?);
         Ok(Self { creators, creators_outrank: rules.explicitly_privilege_room_creators, levels })
+    }
+
+    /// In the same room, under other power levels.
+    pub fn under(&self, levels: Option<Arc<Levels>>) -> Self {
+        Self { creators: self.creators.clone(), levels, ..*self }
     }
 
     /// `state` finds the event of a type that has an empty state key. `None` for a state that the

@@ -13,6 +13,8 @@ use halyard_model::{Error, Json, Result};
 use serde::Serialize;
 use serde_json::{Serializer, Value, ser::Formatter, value::RawValue};
 
+use crate::untrusted::string_bytes;
+
 /// What `serde_json` parses.
 const MAX_DEPTH: usize = 127;
 
@@ -114,13 +116,7 @@ impl<'a> Source<'a> {
         let rest = self.json[span.start as usize..span.end as usize].trim_ascii_start();
         let ends_word = |byte: &u8| b"[]{},:".contains(byte) || byte.is_ascii_whitespace();
         let length = match rest.first()? {
-            b'"' => {
-                let mut at = 1;
-                while rest[at] != b'"' {
-                    at += 1 + usize::from(rest[at] == b'\\');
-                }
-                at + 1
-            }
+            b'"' => string_bytes(rest).expect("the JSON is well formed"),
             _ => rest.iter().position(ends_word).unwrap_or(rest.len()).max(1),
         };
         span.start = span.end - (rest.len() - length) as u32;

@@ -110,6 +110,18 @@ fn hazards(json: &[u8]) -> impl Iterator<Item = (Range<usize>, &'static [u8])> {
     })
 }
 
+/// The length of the string that `json` starts with, with its quotes. `None` if it does not end.
+pub(crate) fn string_bytes(json: &[u8]) -> Option<usize> {
+    let mut at = 1;
+    loop {
+        at += memchr::memchr2(b'"', b'\\', json.get(at..)?)?;
+        if json[at] == b'"' {
+            return Some(at + 1);
+        }
+        at += 2;
+    }
+}
+
 fn tokens(json: &[u8]) -> impl Iterator<Item = Token> {
     let mut next = 0;
     std::iter::from_fn(move || {
@@ -120,10 +132,7 @@ fn tokens(json: &[u8]) -> impl Iterator<Item = Token> {
                 b'{' | b'[' => return Some(Token::Open),
                 b'}' | b']' => return Some(Token::Close),
                 b'"' => {
-                    while *json.get(next)? != b'"' {
-                        next += if json[next] == b'\\' { 2 } else { 1 };
-                    }
-                    next += 1;
+                    next = start + string_bytes(&json[start..])?;
                     if json[next..].trim_ascii_start().starts_with(b":") {
                         return Some(Token::Key(start..next));
                     }

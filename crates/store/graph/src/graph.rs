@@ -378,7 +378,7 @@ impl<'a> Graph<'a> {
     }
 
     pub(crate) fn visibility_set_by(event: Option<Arc<Node>>) -> Visibility {
-        event.and_then(|event| event.pdu.content_field("history_visibility")).unwrap_or_default()
+        event.map(|event| event.pdu.visibility()).unwrap_or_default()
     }
 
     pub(crate) fn is_local(&self, user: &UserId) -> bool {

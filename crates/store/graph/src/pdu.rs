@@ -7,9 +7,9 @@ use std::{
 };
 
 use halyard_identity::{MAX_EVENT_BYTES, Object, cited_ids, ids_are_hashes};
-use halyard_model::{Json, Membership, SignedEvent, StateKey, Sticky, now_ms};
+use halyard_model::{Json, Membership, SignedEvent, StateKey, Sticky, Visibility, now_ms};
 use halyard_protocol::rooms::Moment;
-use halyard_rules::Levels;
+use halyard_rules::{Levels, Powers};
 use ruma::{
     MilliSecondsSinceUnixEpoch, OwnedEventId, OwnedRoomId, OwnedUserId, RoomId, UInt, UserId,
     events::TimelineEventType, room_version_rules::AuthorizationRules,
@@ -26,7 +26,16 @@ pub struct Pdu {
     pub signed: SignedEvent,
     pub fields: Fields,
     pub membership: Option<Membership>,
+    facts: OnceLock<Box<Facts>>,
+}
+
+/// What every later event's checks read in a state event. Each is parsed once, and stays with its
+/// event in the leader's memo of the room.
+#[derive(Clone, Debug, Default)]
+struct Facts {
     levels: OnceLock<Result<Arc<Levels>, String>>,
+    powers: OnceLock<Result<Powers, String>>,
+    visibility: OnceLock<Visibility>,
 }
 
 /// An event's type. It prints as it was written, while ruma's enum renames some unstable types.
@@ -100,7 +109,7 @@ pub struct Fields {
 impl Pdu {
     pub fn parse(signed: SignedEvent) -> serde_json::Result<Self> {
         let fields = signed.pdu.parse()?;
-        let mut pdu = Self { signed, fields, membership: None, levels: OnceLock::new() };
+        let mut pdu = Self { signed, fields, membership: None, facts: OnceLock::new() };
         if pdu.fields.kind == TimelineEventType::RoomMember && pdu.fields.state_key.is_some() {
             pdu.membership = pdu.content_field("membership");
         }
@@ -159,11 +168,26 @@ impl Pdu {
         self.fields.kind.as_str() == kind && self.fields.state_key.as_deref() == Some(key)
     }
 
-    /// The content read as power levels. It is parsed once, since every event's checks need them.
+    fn facts(&self) -> &Facts {
+        self.facts.get_or_init(Box::default)
+    }
+
+    /// The content read as power levels.
     pub(crate) fn levels(&self, rules: &AuthorizationRules) -> Result<Arc<Levels>, String> {
-        self.levels
-            .get_or_init(|| Levels::parse(rules, self.fields.content.get()).map(Arc::new))
-            .clone()
+        let parse = || Levels::parse(rules, self.fields.content.get()).map(Arc::new);
+        self.facts().levels.get_or_init(parse).clone()
+    }
+
+    /// Those that a create event gives by itself.
+    pub(crate) fn powers(&self, rules: &AuthorizationRules) -> Result<&Powers, String> {
+        let parse = || Powers::new(rules, &self.fields.sender, self.fields.content.get(), None);
+        self.facts().powers.get_or_init(parse).as_ref().map_err(String::clone)
+    }
+
+    /// The content read as a history visibility.
+    pub(crate) fn visibility(&self) -> Visibility {
+        let parse = || self.content_field("history_visibility").unwrap_or_default();
+        *self.facts().visibility.get_or_init(parse)
     }
 
     /// The timestamp as it was signed, which resolution sorts by. It may be negative.

@@ -84,7 +84,7 @@ impl<'a> Room<'a> {
         let create = state("m.room.create", "").ok_or("the state has no create event")?;
         let levels =
             state("m.room.power_levels", "").map(|event| event.pdu.levels(rules)).transpose()?;
-        let powers = Powers::new(rules, create.sender(), create.content().get(), levels)?;
+        let powers = create.pdu.powers(rules)?.under(levels);
         Ok(Self { rules, state, create, powers })
     }
 

@@ -177,7 +177,7 @@ impl<'a> Counter<'a> {
 
 /// For a new alert with this number.
 pub fn thread(rows: &Rows, room: &RoomId, root: OwnedEventId, number: u64) -> Thread {
-    Thread { first: Label::InThread(&root).first(rows, room).unwrap_or(number), root }
+    Thread { first: Label::InThread(&root).first(rows, room, number).unwrap_or(number), root }
 }
 
 /// That of a stored event, if it has one.

@@ -99,7 +99,11 @@ impl<'a> Label<'a> {
         numbers
     }
 
-    pub fn first(self, rows: &Rows, room: &RoomId) -> Option<u64> {
+    /// `newest` is at least the room's last number.
+    pub fn first(self, rows: &Rows, room: &RoomId, newest: u64) -> Option<u64> {
+        if newest / NUMBERS_A_CHUNK < MOST_POINT_READS {
+            return self.read(rows, room, &(0..=newest)).min();
+        }
         let (table, name) = self.stored();
         table.scan(rows, (room, &name)).find_map(|row| row.value.numbers(row.key.2).min())
     }

@@ -32,11 +32,16 @@ const MOST_CAUGHT_UP: usize = 1000;
 /// command is run again.
 fn load<'a>(txn: &mut Txn, room: &RoomId, memo: &'a mut HistoryMemo) -> Option<&'a mut Watchlist> {
     if memo.watchlist.is_none() {
-        if WATCHES.scan(txn, (room,)).flat_map(|row| row.value).nth(MOST_LOADED_AT_ONCE).is_some() {
+        let read = |rows: &Rows, most| {
+            Vec::from_iter(WATCHES.scan(rows, (room,)).flat_map(|row| row.value).take(most))
+        };
+        let mut watches = read(txn, MOST_LOADED_AT_ONCE + 1);
+        if watches.len() > MOST_LOADED_AT_ONCE {
             txn.need_time().ok()?;
+            watches = read(txn, usize::MAX);
         }
         let list = memo.watchlist.insert(Watchlist::default());
-        WATCHES.scan(txn, (room,)).flat_map(|row| row.value).for_each(|(watch, _)| list.add(watch));
+        watches.into_iter().for_each(|(watch, _)| list.add(watch));
     }
     memo.watchlist.as_mut()
 }
