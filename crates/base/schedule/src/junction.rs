@@ -79,15 +79,19 @@ impl<Path: Eq + Hash> Junction<Path> {
 
     fn best_slot(&self, beats: Beats) -> Duration {
         let bins = beats.period.as_micros().div_ceil(BIN.as_micros()) as usize;
-        // Squares, since the slowest deliveries matter more than the mean.
-        let cost = |bins_caught: &usize| -> u64 {
-            let (caught, missed) = self.weights[..bins].split_at(*bins_caught);
-            let by_wait = caught.iter().rev().chain(missed.iter().rev()).zip(0..);
-            by_wait
-                .map(|(weight, wait)| weight.saturating_mul(wait * wait))
-                .fold(0, u64::saturating_add)
+        let weights = self.weights[..bins].iter().copied().map(u128::from);
+        let sum = |power| -> u128 {
+            weights.clone().rev().zip(0_u128..).map(|(weight, wait)| weight * wait.pow(power)).sum()
         };
-        BIN * (1..=bins).min_by_key(cost).unwrap_or(0) as u32
+        // Squares, since the slowest deliveries matter more than the mean.
+        let (all, mut waits, mut squares, period) = (sum(0), sum(1), sum(2), bins as u128);
+        // With a slot one bin later, all wait one longer, but the bin that it now catches not at all.
+        let costs = weights.map(|caught| {
+            squares = squares + 2 * waits + all - caught * period * period;
+            waits = waits + all - caught * period;
+            squares
+        });
+        BIN * costs.zip(1..).min().map_or(0, |(_, bins_caught)| bins_caught)
     }
 }
 
