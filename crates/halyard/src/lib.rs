@@ -4,6 +4,8 @@ pub mod admin;
 mod clocks;
 pub mod config;
 pub mod demo;
+#[cfg(target_os = "linux")]
+mod huge_pages;
 pub mod local;
 mod media_folder;
 mod monitor;

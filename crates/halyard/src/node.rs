@@ -192,6 +192,8 @@ impl Node {
         upgrades::follow_map(&cluster)?;
         log.iter().for_each(|log| log.keep_rosters(&cluster));
         self.monitor.watch_cluster(cluster.clone());
+        #[cfg(target_os = "linux")]
+        network.spawn(crate::huge_pages::use_when_busy(cluster.clone()));
         if let (Some(host), Some(folder)) = (&self.vitals.host, self.folder.clone()) {
             let maps = cluster.watch_map();
             host.locate_groups(move |group| holders(&maps.borrow(), group));
