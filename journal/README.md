@@ -107,6 +107,7 @@ became of each decision.
 | [Reads that wait for the disk](reads-that-wait.md) | Commands leave the async threads while reads wait for the disk | Stands |
 | [No fence before a message](no-fence-before-a-message.md) | Workers hold licences, and a logout has each catch up or bars it | Stands |
 | [A store's flat profile](a-flat-profile.md) | Commands leave at once, every entry waits for the beat, and buffers grow with their trees | Stands |
+| [A beat's commands in one burst](a-beats-commands-in-one-burst.md) | A leader decides just before the beat, commands have no tasks, and silent ones share a commit | Stands |
 | [Purging up to a floor](purging-up-to-a-floor.md) | What a purge deletes, and how sync learns of it | Stands |
 | [Moving in from Synapse](moving-in-from-synapse.md) | How Synapse's rooms and sessions come in | Stands |
 | [Nodes with cores to spare](cores-to-spare.md) | A node with cores to spare holds nothing back | Stands |
