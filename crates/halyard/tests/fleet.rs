@@ -83,7 +83,8 @@ fn one_machine_plays_another_binarys_nodes_over_delayed_links() {
     let line = "local workload.toml log+store:1 sync:1 sim:1 --server=server --steps=1x2";
     let line = format!("{line} --round-trip-ms=10 --first-address={}.1", own_net());
     let (printed, report) = fleet(folder.path(), &Vec::from_iter(line.split(' ')));
-    assert!(printed.contains("µs/response; 0 violations"), "{printed}");
+    let figures = ["µs/response; ", " packets/delivery; ", "; 0 violations"];
+    assert!(figures.iter().all(|figure| printed.contains(figure)), "{printed}");
     assert!(report["headlines"][0]["busiest_small_rooms_p50_ms"].as_f64() > Some(10.0));
     let calls = fs::read_to_string(folder.path().join("calls")).unwrap();
     assert_eq!(BTreeSet::from_iter(calls.lines()), ["admin", "cluster", "node"].into());
