@@ -3,9 +3,12 @@
 **Problem.** On lived-in data a commit cost the stores 850 to 900 µs, against a floor of about 185. Half of the commits are receipts, markers and
 acknowledgements, whose cost is the call. [The plan](warm-shards-one-queue-one-reading.md#4-half-the-cpu) was to fold those, and to decide a batch in one loop.
 
-**Result. The floor is far off.** What is here takes a sixth to a fifth off a store (R). The plan reckoned on over a third.
+**Result. The goal of 0.65 cores is missed, and the floor is far off.** What is here takes about a fifth off a store (R), where the plan reckoned on over a third.
 
-Every run shared its four cores with compilers, at load averages of 65 to 150. So runs cannot be compared with each other. Where a figure
+On a quiet 32-core machine, a twelfth of lived-in Tern took the stores 1.17, 1.17 and 1.07 cores in `345801ae`, against 1.87, 2.19 and 1.65 in 0.5.0, played in turn.
+That is 918, 920 and 847 µs for each of the now fewer commits. The build had the first four changes below and others' work, but still pushed from the stores.
+
+Every other run shared its four cores with compilers, at load averages of 65 to 150. So runs cannot be compared with each other. Where a figure
 is a gain, one cluster switched the change on and off every few seconds, and it is the median of those windows. (R) marks what is reckoned from a profile.
 
 | Rig, both with one partition on three stores and the beat held at 20 ms | Commands a second |
@@ -15,7 +18,7 @@ is a gain, one cluster switched the change on and off every few seconds, and it 
 
 ## Where the time goes
 
-The light rig, with bursts on half of the time, and before the last three changes below. It took 810 µs a commit. A store that leads one of three partitions shares each sync among
+The light rig, with bursts on half of the time, and before the last three changes below and the end of the tasks. It took 810 µs a commit. A store that leads one of three partitions shares each sync among
 three times the commits. Merges did not fall into this window. One in the lived-in rig took 12% of 28 s.
 
 | | µs | Floor (R) | The largest single part |
@@ -42,7 +45,7 @@ allocation after another was 3 to 4% of a store. So we think that a store mostly
 | Copies for readers who lag are swept every 128 commits, and not with each commit that makes one | 0.5% (R) | |
 | A cold room's watches take one scan and not two, and a reply in a thread takes none. A room's creators and visibility stay parsed in its memo. Strings in JSON are skipped with `memchr` | About 2.5% (R) | |
 | A junction finds its slot in one pass | 0.4% (R), and as many µs on each other node | |
-HUGE
+| Once there are beats, a node has Linux map its code in huge pages | In the light rig 6% of the stores' async threads, 276 to 259 ms a second, and 7% of the workers', 335 to 312. Copies in anonymous memory had gained 8% on stores in both rigs, and 9% on lived-in workers | All 124 MiB of code are resident, once for a machine, and each process counts them. The program's address has 9 random bits less |
 
 **A shared commit changes no order.** Any other commit, and any reply that waits for earlier commits, first closes the shared one. So does a second command of one of its owners.
 A command does not share if a key of its holds the commit's number, or if its reply is kept. The entry's bytes are as before, so it needs no new format, and 0.5.0 applies it.
@@ -70,5 +73,7 @@ We had guessed that the tasks and channels were a large part of serving a call. 
 
 The log's nodes have the same shape: Raft's tasks are 28% of them, sockets and sleeping 30%, and the disk 16%. Their own machine is under 2%.
 
-Only two things can still take a fifth. One is a longer beat, since Raft, the syncs and the sleeping are paid for each beat. The other is whatever
+The stores took nearly as much at half of the peak, in the first 15 s after a start. One such flat cost is that each worker reads the members of about 36 rooms a second ahead, with a call for each.
+
+Besides such reads, only two things can still take a fifth. One is a longer beat, since Raft, the syncs and the sleeping are paid for each beat. The other is whatever
 packs all code alike, such as link-time optimization and [a guided build](a-guided-build.md).
