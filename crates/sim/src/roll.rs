@@ -3,7 +3,8 @@
 //! Each slice tells the first, four times a second, up to which moment of the schedule all its writes
 //! are acknowledged, and how its wards among the workers are. It learns which workers are down, and which
 //! slices are *absent*: silent or late within the last few seconds. No request passes through one of
-//! those, and the next slice checks its wards.
+//! those, and the next slice checks its wards. A ward's fall goes round at once, since each real balancer
+//! checks every worker itself, and waits for nobody's word.
 //!
 //! A slice that stays silent while the others wait for it is *lost*: its later messages are owed to
 //! nobody. If it comes back, it is told so and ends. If it had said that it has failed, the run still fails.
@@ -34,6 +35,8 @@ use crate::{Homeserver, clock::Micros, report::Counter, workload::Slice};
 const INTERVAL: Duration = Duration::from_millis(250);
 /// With no answer to a new call for this long, a slice doubts its own network.
 const OVERDUE: Duration = Duration::from_millis(400);
+/// In place of a call's number, for a call or an answer that only brings news of workers.
+const OUT_OF_TURN: u64 = 0;
 const CALLS_UNTIL_THE_FIRST_IS_ABSENT: u64 = 3;
 const LOST_EXIT_CODE: i32 = 3;
 const LARGEST_PACKET_BYTES: usize = 1 << 16;
@@ -72,15 +75,17 @@ pub struct Roll {
     punctual: Mutex<Option<Range<Instant>>>,
     /// Only the first slice keeps it.
     register: Mutex<Register>,
+    /// The first slice's.
+    address: OnceLock<String>,
     has_failed: OnceLock<Box<dyn Fn() -> bool + Send + Sync>>,
 }
 
 impl Roll {
     pub fn new(slice: Slice) -> Arc<Self> {
         let peers = (0..slice.count).map(|_| Peer::default()).collect();
-        let (writes, punctual, has_failed) = Default::default();
+        let (writes, punctual, address, has_failed) = Default::default();
         let register = Mutex::new(Register::new(slice.count));
-        Arc::new(Self { own: slice.index, peers, writes, punctual, register, has_failed })
+        Arc::new(Self { own: slice.index, peers, writes, punctual, register, address, has_failed })
     }
 
     /// Takes the first slice's address. It has a thread of its own, which a busy runtime cannot hold up.
@@ -91,9 +96,18 @@ impl Roll {
             if is_first { Ok(socket) } else { socket.connect(address).map(|()| socket) }
         };
         let socket = open().with_context(|| format!("cannot call the roll at {address}"))?;
+        self.address.get_or_init(|| address.to_owned());
         let take_part = if is_first { Self::lead } else { Self::follow };
         thread::spawn(move || take_part(&roll, &socket, &homeserver));
         Ok(())
+    }
+
+    /// Says out of turn how this slice's wards are. If that is lost, the next call says it.
+    pub fn tell_of_wards(&self, homeserver: &Homeserver) {
+        let call = self.next_call(OUT_OF_TURN, &Answer::default(), homeserver);
+        if let (Some(first), Ok(socket)) = (self.address.get(), UdpSocket::bind("0.0.0.0:0")) {
+            socket.send_to(&serde_json::to_vec(&call).unwrap_or_default(), first).ok();
+        }
     }
 
     /// Takes a way to tell whether this slice has seen a promise broken, or has given up on a request.
@@ -204,7 +218,9 @@ impl Roll {
                     let unbroken = punctual.take().filter(|span| now - span.end <= OVERDUE);
                     *punctual = Some(unbroken.map_or(now, |span| span.start)..now);
                 }
-                if answer.nth > last.nth {
+                if answer.nth == OUT_OF_TURN {
+                    self.adopt(&answer, homeserver);
+                } else if answer.nth > last.nth {
                     self.adopt(&answer, homeserver);
                     last = answer;
                 }
@@ -213,7 +229,7 @@ impl Roll {
     }
 
     fn lead(&self, socket: &UdpSocket, homeserver: &Homeserver) {
-        let mut last = Answer::default();
+        let (mut last, mut callers) = (Answer::default(), BTreeSet::new());
         loop {
             let call = self.next_call(0, &last, homeserver);
             let own = self.register.lock().hear(call).expect("the first slice is on the roll");
@@ -225,7 +241,14 @@ impl Roll {
             last = own;
             for_an_interval(socket, |call, caller| {
                 let Some(answer) = self.register.lock().hear(call) else { return };
-                socket.send_to(&serde_json::to_vec(&answer).unwrap_or_default(), caller).ok();
+                let bytes = serde_json::to_vec(&answer).unwrap_or_default();
+                if answer.nth != OUT_OF_TURN {
+                    callers.insert(caller);
+                    socket.send_to(&bytes, caller).ok();
+                } else if !answer.is_lost {
+                    self.adopt(&answer, homeserver);
+                    callers.iter().for_each(|slice| _ = socket.send_to(&bytes, slice));
+                }
             });
             self.register.lock().sweep();
         }
@@ -252,5 +275,32 @@ fn say_if_changed<'a, I: ExactSizeIterator<Item = &'a usize> + Clone>(what: &str
     if !old.eq(new.clone()) {
         let (count, named) = (new.len(), new.take(NAMED_IN_A_LINE).map(|index| index + 1));
         eprintln!("{what}: {count} [{}]", named.format(" "));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::balancer::State;
+
+    /// The test is the second and the third slice. The third calls once, and so gets only one answer in turn.
+    #[test]
+    fn a_wards_fall_reaches_a_slice_that_has_not_called_again() -> Result<()> {
+        let address = crate::free_address()?.to_string();
+        let homeserver = Homeserver::new("a", &["http://127.0.0.1:1"])?;
+        Roll::new(Slice { index: 0, count: 3 }).call(&address, &homeserver)?;
+        let [second, third] = [UdpSocket::bind("127.0.0.1:0")?, UdpSocket::bind("127.0.0.1:0")?];
+        third.set_read_timeout(Some(Duration::from_secs(60)))?;
+        let answer_to = |socket: &UdpSocket, call: Call| {
+            socket.send_to(&serde_json::to_vec(&call)?, &address)?;
+            let mut buffer = [0; 1024];
+            let length = third.recv(&mut buffer)?;
+            anyhow::Ok(serde_json::from_slice::<Answer>(&buffer[..length])?)
+        };
+        assert!(answer_to(&third, Call { slice: 2, nth: 1, ..Call::default() })?.down.is_empty());
+        let wards = crate::balancer::States::from([(0, State::Silent)]);
+        let fall = Call { slice: 1, nth: OUT_OF_TURN, wards: wards.clone(), ..Call::default() };
+        assert_eq!(answer_to(&second, fall)?.down, wards);
+        Ok(())
     }
 }

@@ -269,6 +269,7 @@ async fn keep_checking(homeserver: Homeserver, roll: Arc<Roll>) {
         };
         if homeserver.balancer.write().health.hear(worker, found) {
             homeserver.count(Counter::MarkDowns);
+            roll.tell_of_wards(&homeserver);
         }
     };
     loop {
