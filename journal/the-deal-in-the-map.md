@@ -87,6 +87,30 @@ The rolling restart showed two faults of ours.
 
 In the same rig a worker took 312 MiB before standbys, and 290 MiB with standbys and the worker's loop.
 
+### Where a takeover's time goes
+
+On a quiet 32-core machine, with 50,000 devices, twelve workers on six cores and twelve slices on one core each, one run of each gave this.
+
+| Slowest delivery; slowest write; all poll again, in ms | 0.5.0 | With standbys |
+|---|---|---|
+| A zone is killed | 9,568; 8,258; 9,568 | 2,007; 1,802; 1,901 |
+| A zone is paused | 19,005; 11,862; 13,173 | 2,916; 2,245; 1,688 |
+| A zone is cut off | 9,241; 8,389; 8,061 | 2,769; 2,277; 1,827 |
+
+That misses 2 s. The killed zone's return also had a p99 of 420 ms, which has not been traced. The small rig was then profiled through a kill, with the worker's loop, on cores that builds still shared.
+It gave 1,065 ms for the kill and 1,417 for a pause.
+
+| About 5,200 connections moved | CPU beyond the usual | For each |
+|---|---|---|
+| The two workers | 0.48 s | 0.09 ms |
+| The two simulators, two thirds of it in the kernel | 0.77 s | 0.15 ms |
+
+In the large rig all of a dead worker's 7,200 connections belong to one slice on one core. At 0.15 ms each, beside its usual work, that is about 1.4 s of the 1.7 to 1.9 (reckoned). Four slices with three cores each would
+spread it over all twelve, which has not been run.
+
+The slices also heard of another's ward only by the roll call, up to 0.5 s after its checks had failed. No real balancer waits so, since each checks every worker. A fall now goes round at once. That changes the measure and not the server,
+and its gain has not been measured.
+
 ## The fault check
 
 The ordeal `standbys` puts three workers behind HAProxy, so that users poll at their owners and are copied. An owner is killed five times: when its standby is well, is starting again, has just woken from a pause,
