@@ -8,7 +8,7 @@ became of each decision.
 
 | Entry | Decision | Today |
 |---|---|---|
-| [Warm shards, one queue and one reading of health](warm-shards-one-queue-one-reading.md) | One design for takeovers, half the CPU, uneven machines and 1,000 nodes | Planned |
+| [Warm shards, one queue and one reading of health](warm-shards-one-queue-one-reading.md) | One design for takeovers, half the CPU, uneven machines and 1,000 nodes | Mostly built |
 | [The deal in the map](the-deal-in-the-map.md) | Each shard has an owner and a standby in the replicated map, and balancers follow that | Stands |
 | [Standbys copy from memory](standbys-copy-from-memory.md) | A standby asks the owner for its users, users without a request doze, and a licence covers only some shards | Stands |
 | [One thin log](one-thin-log.md) | One log orders thin records, and partitions hold the bodies | Stands |
@@ -25,6 +25,7 @@ became of each decision.
 | [A crowd at the log](a-crowd-at-the-log.md) | Nodes start through relays, the map travels as changes, and elections back off | Stands, with twelve top relays for four |
 | [Dealing out relays](dealing-out-relays.md) | By the number in a node's name | Stands. Stores now have a fifth of the relays to themselves |
 | [Calls between nodes](calls-between-nodes.md) | Calls share packets, and pings tell slow from dead | Stands, corrected by the next |
+| [One copy of the code that carries a call](one-copy-of-the-call-path.md) | Erasing the types of messages shortens every build | Stands |
 | [Congestion control](congestion-control.md) | A gap between packets that follows the queueing delay | Stands. [What an entry costs](what-an-entry-costs.md#gaps-between-packets) bounds the gap |
 | [Finding the node that answers](finding-the-node-that-answers.md) | One routine retries and hedges every call | **In part.** Appends, fences and the feed now go by [the exchange] |
 | [Going round a broken link](going-round-a-broken-link.md) | Any node passes on a call | Stands |
@@ -237,6 +238,7 @@ These hold measurements and findings, for the builds that they name. [Performanc
 
 | Entry | Holds |
 |---|---|
+| [The redesign, first timed](the-redesign-first-timed.md) | Lived-in Tern with standbys, at the peak and through the loss of a zone |
 | [What the fixes to 0.5.0 cost](what-the-fixes-to-0.5.0-cost.md) | Three minutes of lived-in Tern, before and after |
 | [Where streamed and whole answers differ](streamed-and-whole-answers.md) | Three differences, of which none loses a change |
 | [What the fixes to 0.4.0 cost](what-the-fixes-to-0.4.0-cost.md) | Three minutes at the peak, before and after |

@@ -3,8 +3,8 @@
 This is one design for three goals: a lost worker or zone goes unnoticed, lived-in Tern takes half the CPU, and the promises hold on
 uneven machines and on 1,000. They are designed together because each changes the worker and the dealer, and each spends what another saves.
 
-**Nothing here is built yet.** A figure marked (M) was measured on 0.5.0, mostly in single runs. One marked (R) is reckoned. Each part gets an
-entry of its own when it is built, with what it gained by itself and where this plan was wrong.
+**This is the plan, as it stood before anything was built.** [The first timing](the-redesign-first-timed.md) shows how far it held. A figure marked (M) was measured on 0.5.0, mostly in single runs. One marked (R) is reckoned. Each part has an
+entry of its own, with what it gained by itself and where this plan was wrong.
 
 ## The problem
 
