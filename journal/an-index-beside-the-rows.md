@@ -27,6 +27,17 @@ Only changes behind a room's mark need a note: a redaction, history in a gap, an
 - **Single characters and phrases for Chinese and Japanese.** A dictionary is tens of megabytes, and misses a word that it has cut differently.
 - **An erased user's messages are found by nobody,** though some members can still read them. That is stricter than `/messages`.
 
+## What was measured
+
+[The manual](../docs/search.md#times) has the table. All runs were on a busy machine.
+
+- Indexing 2 million messages took 74 s of CPU, against 9 s for the same start and searches with the index in place. That is 33 µs a message. Nothing is indexed until somebody searches.
+  Its effect on deliveries under a lived-in load was not measured.
+- An earlier run on 6 million indexed 5.1 million in four and a half minutes, in 395 MB, and was stopped before it had timed any search.
+- Ten million would have taken over 7 GB and an hour to send, and were not run.
+- A search of 1,000 rooms takes 110 ms even for a rare word. So what each room costs before any match is the next thing to cut. Each takes the user's standing twice,
+  its floor, and two scans for its backlog. That is a reading of the code, and no profile.
+
 ## What it meets
 
 | It meets | What it does | Tested by |
