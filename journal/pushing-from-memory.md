@@ -20,8 +20,10 @@ sides between two pages.
 Most events that reach a pusher are from large rooms that its user has muted. So they are *sifted* first, by the traits that unread counts use, which needs no parsed rules.
 The sieve may only err towards trying the rules. It gives up on a mention, on a keyword that notifies, and on an account beyond the quota.
 
-The cache's counts do not say which events are calls. A pusher notes the room's tally when it last could not rule out a call, and asks the store only while something
-older than that is unread.
+The cache's counts do not say which events are calls. At first a pusher watched for calls itself, and asked the store about anything unread that was older than its own start.
+And a user is loaded with the counts of the default rules, so each muted room was counted again. With a pusher on every phone, nearly every push of a run is some pusher's first, and
+those two made 0.9 reads a push. Now a room's totals say before which alert its calls lie. And rules that only set a room to mentions count nothing where the default ones highlight nothing,
+which spares sync that read too.
 
 ## Cursors
 
@@ -53,6 +55,46 @@ follow one another.
 So such a call can miss a redaction that was acknowledged up to 200 ms earlier and has not reached its node, where before that time was the length of one fence. A room's first call, and
 every retry, still has its own.
 
+## Who serves a pusher
+
+The owner of its user's shard does, since that cache has the user, and the standby's has them after a takeover. Shards move far more often than the old slots did. So a worker lists only the
+slots that it gains, and a partition lists pushers by shard, where it scanned them all for each asker.
+
+## Other servers
+
+A sender read a partition's queue whenever that grew, at most every 25 ms. The queue's row now travels as a second parcel, whose id follows from the record's partition, number and hash. Only senders want it.
+
+| Option | Verdict |
+|---|---|
+| Add the row to the body's parcel | Every worker with a member of the room would get each event twice |
+| The leader calls the senders | Up to eight more packets in each beat |
+| **A parcel of its own** | Chosen. It rides in packets that leave anyway, and one that is lost costs a read |
+
+The reads were paced, so they never grew with the traffic: eight senders made 1,000 a second at most. That they were 28% of all queries is true only of a small play.
+A parcel holds the row as it was first written. What has waited over a second is still checked for redactions before it leaves.
+
+## Measured
+
+These are plays of `fleet local` at `--scale 0.015 --rooms 0.33 --age 60`, in three zones, for 40 s at the peak. All nodes and the simulators shared four cores of a machine whose load was 125 to 270,
+so **the counts are good and the CPU is rough.** The first column is one run of the build before, and the others are two runs each, in turn. The later build has other changes too.
+
+| A second | Before | From memory | From memory, `tern-pushers.toml` |
+|---|---|---|---|
+| Pushes | 58 | 58, 58 | 280, 278 |
+| `ReadToPush`, `ReadPusher` | 71 | 0, 0 | 0, 0 |
+| `RoomsOf`, mostly for pushers | 23 | 0.6, 0.6 | 0.5, 0 |
+| `CountBadge` | 87 | 5, 4 | 106, 110 |
+| `CountUnread` | 246, for other reasons | 0, 0 | 137, 151 |
+| Commits of cursors | 22.5 | 4.4, 4.4 | 4.5, 4.6 |
+| `ReadQueue` | 117 | 0.6, 0 | 0, 0 |
+| All commits | 317 | 290, 298 | 297, 296 |
+| Cores | 2.23 | 1.91, 1.86 | 2.19, 2.20 |
+| Of which workers | 0.68 | 0.58, 0.53 | 0.70, 0.71 |
+| p99 of a push, ms | 188 | 2,163, 49 | 91, 94 |
+
+So pushes from memory take 3 queries and 0.3 commits off each push, and the parcels take 117 queries a second off this play. The variant cost 15 and 18% more than the workload without.
+In the run with 2,163 ms, deliveries stalled as long, the simulator was up to 334 ms late at its p99, and Prompt was broken four times. The variant's counts were read before the change to calls and muted rooms above.
+
 ## What it meets
 
 | It meets | |
@@ -65,5 +107,5 @@ every retry, still has its own.
 | Failures | A new epoch, a recorded loss or a split begins new marks. Both halves of a split keep the old ones. A partition that is down holds back only its own pushers' cursors |
 | Rehearsals | The tasks run only while the outlet is open, as before |
 | Size | One row for each pusher. A partition deletes the marks that nobody follows at every 1,024th. A worker follows 50,000 users for their pushers |
-| Upgrades | Before the finalize every read goes to the stores, and each cursor is a commit |
+| Upgrades | Before the finalize every read goes to the stores, each cursor is a commit, and no row is sent ahead. Pushers are listed by shard once a migration has added the old ones |
 | Moves | An imported pusher has no row, and begins at its own cursor |

@@ -6,14 +6,12 @@
 use std::{sync::Arc, time::Duration};
 
 use futures::{StreamExt, stream};
-use halyard_answer::Prepared;
 use halyard_model::{Frontier, Result, Unread};
 use halyard_protocol::push::{Badge, CountBadge};
-use halyard_worker::RoomToPush;
 use ruma::RoomId;
 use tokio::time::{Instant, timeout_at};
 
-use crate::{judge::Rules, reader::Reader, registry::Span};
+use crate::{judge::Rules, reader::Reader};
 
 const ROOMS_AT_ONCE: usize = 8;
 /// A notification then goes without counts, as when one of the user's partitions is down.
@@ -27,30 +25,15 @@ pub struct Share {
     counted: Badge,
     /// The room has not changed since it was counted.
     is_current: bool,
-    /// No unread call has an alert with a higher number, if that is known.
-    calls_upto: Option<u64>,
+    /// The store has found no unread call with a lower number.
+    no_calls_before: u64,
 }
 
 impl Share {
-    /// Takes in a span of the room's commits. Returns whether the share may have fallen.
-    pub fn note_change(&mut self, held: Option<&RoomToPush>, span: Span) -> bool {
-        let may_add_call = |commit: &Prepared| {
-            let mut kinds = commit.timeline.iter().map(|it| &it.entry.event.event.kind);
-            commit.withdraws || kinds.any(|kind| kind.eq_ignore_ascii_case("m.call.invite"))
-        };
-        let commits = held.and_then(|it| it.commits(span.after, span.upto));
-        let tally = |at| Some(held?.totals(at)?.tally.notifying);
-        self.calls_upto = match commits.is_none_or(|mut all| all.any(may_add_call)) {
-            true => tally(span.upto),
-            false => self.calls_upto.or_else(|| tally(span.after)),
-        };
+    /// Returns whether the share may have fallen.
+    pub fn note_change(&mut self) -> bool {
         self.is_current = false;
         self.counted.unread > 0
-    }
-
-    fn may_have_calls(&self, unread: &Unread) -> bool {
-        let mut all = unread.threads.values().chain([&unread.main, &unread.unlisted]);
-        all.any(|it| !it.is_empty() && self.calls_upto.is_none_or(|upto| it.read < upto))
     }
 
     async fn count(&mut self, reader: &Reader<'_>, room: &RoomId, rules: &Rules) -> Result<()> {
@@ -63,7 +46,15 @@ impl Share {
                 unread = Box::pin(recipient.unread(room, rules.clone())).await;
             }
         }
-        self.counted = match unread.filter(|it| !self.may_have_calls(it)) {
+        // After the counts, so that it covers all of them.
+        let held = reader.room_in_memory(&shared.ctx.feed.current(), room).await;
+        let calls_before = held
+            .and_then(|it| it.newest_totals())
+            .map(|totals| totals.calls_before.map_or(totals.tally.notifying + 1, u64::from));
+        let has_no_calls = |unread: &Unread| {
+            calls_before.is_some_and(|it| it <= self.no_calls_before || !unread.may_have_before(it))
+        };
+        self.counted = match unread.filter(has_no_calls) {
             Some(unread) => Badge { unread: unread.total().notifications, missed_calls: 0 },
             None => {
                 let _place = shared.place_to_read(room.as_str()).await;
@@ -71,7 +62,7 @@ impl Share {
                 Box::pin(shared.ctx.cluster.read(&shared.ctx.feed.current(), query)).await?
             }
         };
-        self.calls_upto = (self.counted.missed_calls == 0).then_some(0);
+        self.no_calls_before = calls_before.filter(|_| self.counted.missed_calls == 0).unwrap_or(0);
         self.is_current = true;
         Ok(())
     }
@@ -96,7 +87,7 @@ impl Counter {
         if let Some(old) = self.rules.replace(rules.clone()).filter(|old| !old.judge_as(&rules)) {
             for (room, share) in &mut shares {
                 if old.settings.counting_rules(room) != rules.settings.counting_rules(room) {
-                    (share.is_current, share.calls_upto) = (false, None);
+                    (share.is_current, share.no_calls_before) = (false, 0);
                 }
             }
         }

@@ -205,13 +205,12 @@ impl<'a> Task<'a> {
         let (user, mut may_fall) = (self.reader.user(), false);
         let account = self.reader.account_in_memory(log).await;
         for (hint, Span { after, upto }) in due.0 {
-            let whole = Span { after, upto: upto.min(log.position) };
-            let span = Span { after: after.max(self.taken), ..whole };
+            let span = Span { after: after.max(self.taken), upto: upto.min(log.position) };
             for place in self.alike(hint) {
                 let Room { watched, changed, share, .. } = &mut self.rooms[place];
                 *changed = span.upto;
                 let held = self.reader.room_in_memory(log, &watched.room).await;
-                may_fall |= share.as_mut().is_some_and(|it| it.note_change(held.as_ref(), whole));
+                may_fall |= share.as_mut().is_some_and(Share::note_change);
                 let commits = held.as_ref().and_then(|it| it.commits(span.after, span.upto));
                 let is_silent = commits.zip(account.as_ref()).is_some_and(|(mut all, account)| {
                     all.all(|it| choosing::is_silent(it, &watched.room, user, &account.settings))

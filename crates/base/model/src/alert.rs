@@ -158,6 +158,15 @@ impl CountingRules {
         own.unwrap_or(&DEFAULT)
     }
 
+    /// Whether they notify of nothing that the default ones do not highlight, as in a room that is set to mentions.
+    pub fn notify_only_of_highlights(&self) -> bool {
+        let silence = CountingRule::new(Traits::NONE, Urgency::Silent);
+        let defaults = Self::or_default(None).rules.iter();
+        let overrides = defaults.take_while(|rule| rule.urgency != Urgency::Notify);
+        let alike = self.rules.iter().zip(overrides).take_while(|(own, default)| own == default);
+        self.rules.get(alike.count()) == Some(&silence)
+    }
+
     pub fn watches(&self) -> impl Iterator<Item = WatchId> {
         self.rules.iter().filter_map(|rule| rule.watch)
     }

@@ -1,6 +1,6 @@
 //! The body of a commit: everything that sync learns about one position.
 
-use std::{collections::BTreeSet, sync::Arc};
+use std::{collections::BTreeSet, num::NonZeroU64, sync::Arc};
 
 use ruma::{OwnedEventId, OwnedRoomId, OwnedUserId};
 use serde::{Deserialize, Serialize};
@@ -163,6 +163,8 @@ pub struct RoomTotals {
     /// How many commits have listed events where a client may have read past. A sync is `limited` if
     /// its two tokens differ in this.
     pub late_listings: u32,
+    /// Every [alert](crate::Alert) of a call has a lower number. `None` until its first event in format 7.
+    pub calls_before: Option<NonZeroU64>,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -183,12 +185,22 @@ enum Traits {
         sticky_until_ts: u64,
         late_listings: u32,
     },
+    /// Since format 7.
+    WithCalls {
+        encrypted: bool,
+        sticky_until_ts: u64,
+        late_listings: u32,
+        calls_before: NonZeroU64,
+    },
 }
 
 impl From<RoomTotals> for EncodedTotals {
     fn from(totals: RoomTotals) -> Self {
         let RoomTotals { encrypted, sticky_until_ts, late_listings, .. } = totals;
         let traits = match (encrypted, sticky_until_ts, late_listings) {
+            _ if let Some(calls_before) = totals.calls_before => {
+                Traits::WithCalls { encrypted, sticky_until_ts, late_listings, calls_before }
+            }
             (false, 0, 0) => Traits::Plain,
             (true, 0, 0) => Traits::Encrypted,
             (_, until_ts, 0) => Traits::Sticky { encrypted, until_ts },
@@ -200,15 +212,20 @@ impl From<RoomTotals> for EncodedTotals {
 
 impl From<EncodedTotals> for RoomTotals {
     fn from(EncodedTotals(joined, invited, traits, tally): EncodedTotals) -> Self {
+        let calls_before = match traits {
+            Traits::WithCalls { calls_before, .. } => Some(calls_before),
+            _ => None,
+        };
         let (encrypted, sticky_until_ts, late_listings) = match traits {
             Traits::Plain => (false, 0, 0),
             Traits::Encrypted => (true, 0, 0),
             Traits::Sticky { encrypted, until_ts } => (encrypted, until_ts, 0),
-            Traits::Late { encrypted, sticky_until_ts, late_listings } => {
+            Traits::Late { encrypted, sticky_until_ts, late_listings }
+            | Traits::WithCalls { encrypted, sticky_until_ts, late_listings, .. } => {
                 (encrypted, sticky_until_ts, late_listings)
             }
         };
-        Self { joined, invited, encrypted, tally, sticky_until_ts, late_listings }
+        Self { joined, invited, encrypted, tally, sticky_until_ts, late_listings, calls_before }
     }
 }
 

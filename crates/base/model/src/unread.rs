@@ -207,9 +207,30 @@ impl Unread {
         threads.fold(self.main.count + self.unlisted.count, |sum, count| sum + count)
     }
 
-    /// The same under other rules, if it takes no store to tell.
-    pub fn under_other_rules(&self) -> Option<Self> {
-        self.is_all_read().then(|| Self { watched_after: None, ..self.clone() })
+    /// The same under `new` rules, if it takes no store to tell. It was counted under `old` ones.
+    pub fn under_other_rules(
+        &self,
+        old: Option<&CountingRules>,
+        new: Option<&CountingRules>,
+    ) -> Option<Self> {
+        let is_all_silenced = old.is_none()
+            && self.total().highlights == 0
+            && new.is_some_and(CountingRules::notify_only_of_highlights);
+        let newest = |it: &Backlog| if it.is_empty() { 0 } else { it.newest };
+        let in_threads = self.threads.values().chain([&self.unlisted]).map(newest);
+        (self.is_all_read() || is_all_silenced).then(|| Self {
+            tally: self.tally,
+            read_in_threads: self.read_in_threads,
+            silenced_in_main: self.silenced_in_main.max(newest(&self.main)),
+            silenced_in_threads: in_threads.fold(self.silenced_in_threads, u64::max),
+            ..Self::default()
+        })
+    }
+
+    /// Whether it may count an alert with a lower number.
+    pub fn may_have_before(&self, number: u64) -> bool {
+        let mut all = self.threads.values().chain([&self.main, &self.unlisted]);
+        all.any(|it| !it.is_empty() && it.read + 1 < number)
     }
 
     /// Then the counts are zero under any rules.

@@ -202,6 +202,34 @@ async fn a_push_reads_no_store_and_commits_no_cursor_of_its_own() -> Result<()> 
 }
 
 #[tokio::test]
+async fn the_first_badge_is_counted_without_the_store_unless_a_call_is_unread() -> Result<()> {
+    let (site, mut taken) = site_with_gateway(Arc::default()).await?;
+    let (ann, bob) =
+        (site.homeserver.register("ann").await?, site.homeserver.register("bob").await?);
+    let mut rooms = Vec::new();
+    for _ in 0..4 {
+        let room = bob.join(&ann.create_room(json!({ "preset": "public_chat" })).await?).await?;
+        ann.say(&room, "old").await?;
+        rooms.push(room);
+    }
+    let [plain, muted, mentioning, ringing] = &rooms[..] else { unreachable!() };
+    for room in [muted, mentioning] {
+        bob.put(&format!("/pushrules/global/room/{room}"), json!({ "actions": [] })).await?;
+    }
+    let mention = json!({ "body": "look", "m.mentions": { "user_ids": [bob.user_id] } });
+    ann.send(mentioning, "m.room.message", mention).await?;
+    ann.send(ringing, "m.call.invite", json!({})).await?;
+    set_pusher(&bob).await?;
+    let count = async |query| site.counted(NODES[1], &["_count{", query]).await;
+    eventually("it is served", async || Ok(count("Query.ReadPusher").await? > 0)).await?;
+
+    ann.say(plain, "new").await?;
+    assert_eq!(next_event(&mut taken).await?["counts"], json!({ "unread": 5, "missed_calls": 1 }));
+    assert_eq!([count("Query.CountUnread").await?, count("Query.CountBadge").await?], [1, 1]);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_worker_that_starts_again_carries_on_from_the_mark() -> Result<()> {
     let is_down = Arc::new(AtomicBool::new(false));
     let (mut site, mut taken) = site_with_gateway(is_down.clone()).await?;

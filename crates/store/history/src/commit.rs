@@ -117,7 +117,7 @@ pub fn commit(
     let placed = placed.collect();
     body.timeline = timeline::extend(txn, room, placed);
     body.redacted.extend(previews::erase(txn, room, &redacted_keys));
-    body.totals.tally = counter.tally;
+    (body.totals.tally, body.totals.calls_before) = (counter.tally, counter.calls_before);
     counter.save(txn, &mut body);
     let restated = state::note_redacted(txn, room, &mut body.deltas, &rewritten);
     let restated: Vec<_> = restated.iter().filter_map(Move::of).collect();

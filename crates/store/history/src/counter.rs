@@ -1,11 +1,14 @@
 //! Follows a commit's timeline: describes each event once for all members, and moves the room's
 //! tally and its senders' marks.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::{
+    collections::{BTreeSet, HashMap, HashSet},
+    num::NonZeroU64,
+};
 
 use halyard_model::{
-    Alert, Event, MEMBER, Membership, Reach, RoomCommit, RoomTotals, Tally, Thread, TimelineEvent,
-    Traits, UnreadChanges,
+    Alert, Event, Format, MEMBER, Membership, Reach, RoomCommit, RoomTotals, Tally, Thread,
+    TimelineEvent, Traits, UnreadChanges,
 };
 use halyard_partition::{Rows, Txn};
 use ruma::{EventId, OwnedEventId, OwnedUserId, RoomId, ServerName, UserId};
@@ -27,6 +30,8 @@ pub struct Counter<'a> {
     room: &'a RoomId,
     server_name: &'a ServerName,
     pub tally: Tally,
+    /// See [`RoomTotals::calls_before`].
+    pub calls_before: Option<NonZeroU64>,
     joined: u32,
     search: Search<'a>,
     marks: Marks<'a>,
@@ -43,14 +48,29 @@ impl<'a> Counter<'a> {
         txn: &mut Txn,
         server_name: &'a ServerName,
         room: &'a RoomId,
-        RoomTotals { tally, joined, .. }: RoomTotals,
+        RoomTotals { tally, joined, calls_before, .. }: RoomTotals,
         search: Search<'a>,
         joiners: HashSet<&'a UserId>,
     ) -> Self {
         let mut marks = Marks::new(room);
         joiners.iter().for_each(|user| marks.join(txn, user, tally));
         let (changes, relations) = Default::default();
-        Self { room, server_name, tally, joined, search, marks, changes, joiners, relations }
+        // Any alert of an earlier format may be a call.
+        let after_all =
+            || NonZeroU64::new(tally.notifying + 1).filter(|_| txn.format() >= Format(7));
+        let calls_before = calls_before.or_else(after_all);
+        Self {
+            room,
+            server_name,
+            tally,
+            calls_before,
+            joined,
+            search,
+            marks,
+            changes,
+            joiners,
+            relations,
+        }
     }
 
     pub fn count(&mut self, txn: &mut Txn, TimelineEvent { event, audience, .. }: &TimelineEvent) {
@@ -73,6 +93,9 @@ impl<'a> Counter<'a> {
 
         if may_notify {
             self.tally.notifying += 1;
+            if alert.traits.has(Traits::CALL) {
+                self.calls_before = self.calls_before.and(NonZeroU64::new(alert.number + 1));
+            }
             let hidden_from = audience.shuts_out().chain((!speaks).then_some(sender));
             alert.hidden_from = self.members_among(txn, hidden_from.cloned().collect());
             alert.thread = root.clone().map(|root| thread(txn, self.room, root, alert.number));

@@ -52,8 +52,8 @@ impl RoomToPush {
         (self.0.from <= after).then(|| self.0.between(after, upto))
     }
 
-    pub fn totals(&self, at: Position) -> Option<RoomTotals> {
-        self.0.totals(at)
+    pub fn newest_totals(&self) -> Option<RoomTotals> {
+        self.0.totals(Position(u64::MAX))
     }
 
     /// Whether an event may have been redacted or purged since then.
@@ -137,7 +137,10 @@ impl<B: Backend> Recipient<B> {
         let now = self.shared.published.now().clone();
         let room = self.with_rooms(&now, |rooms| rooms.get(room)?.followed.clone()).await?;
         let counted = room.glance(&self.user, now.position).await.counted?;
-        (counted.rules == *rules || counted.unread.is_all_read()).then_some(counted.unread)
+        match counted.rules == *rules {
+            true => Some(counted.unread),
+            false => counted.unread.under_other_rules(counted.rules.as_deref(), rules.as_deref()),
+        }
     }
 
     /// As of now. The cache keeps what is read for this, and brings it forward.

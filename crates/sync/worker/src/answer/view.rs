@@ -616,7 +616,12 @@ impl<B: Backend> RoomSource for View<'_, B> {
             {
                 return Ok(known.unread.clone());
             }
-            Some(known) if let Some(unread) = known.unread.under_other_rules() => unread,
+            Some(known)
+                if let Some(unread) =
+                    known.unread.under_other_rules(known.rules.as_deref(), rules.as_deref()) =>
+            {
+                unread
+            }
             _ => {
                 let (room, user, rules) = (self.room(), self.user.id.clone(), rules.clone());
                 let threads_listed =

@@ -194,7 +194,9 @@ async fn counts_that_the_owner_reads_later_reach_the_standby() {
     let [owner, standby] = pair(&world, &["ann"]);
     ann.sync(&owner).await;
     sleep(ROUND).await;
-    world.send("1", [message("bob", "first")]);
+    // Without a mention, the worker could tell the muted room's counts by itself.
+    let mention = json!({"body": "first", "m.mentions": {"user_ids": [user("ann")]}});
+    world.send("1", [event("bob", "m.room.message", None, mention)]);
     ann.sync(&owner).await;
     assert!(reads(&world).contains(&"Query.CountUnread"));
     sleep(70 * SECOND).await;

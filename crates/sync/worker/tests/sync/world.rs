@@ -285,6 +285,7 @@ impl World {
             tally,
             sticky_until_ts,
             late_listings: 0,
+            calls_before: None,
         };
         let audience = Audience { visibility: change.visibility, exceptions: Vec::new() };
         let place = |event| TimelineEvent { event, audience: audience.clone(), backfill: false };
