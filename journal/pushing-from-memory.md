@@ -95,6 +95,27 @@ so **the counts are good and the CPU is rough.** The first column is one run of 
 So pushes from memory take 3 queries and 0.3 commits off each push, and the parcels take 117 queries a second off this play. The variant cost 15 and 18% more than the workload without.
 In the run with 2,163 ms, deliveries stalled as long, the simulator was up to 334 ms late at its p99, and Prompt was broken four times. The variant's counts were read before the change to calls and muted rooms above.
 
+A third play of the variant, under `perf`, took 2.41 cores with the same counts. Push was about 17% of the workers' CPU there, and flat: calling the gateway 7.5%, the badge 2.7%, parsing each user's
+rules once 1.4%, and sifting under 1%.
+
+### Other inputs
+
+These [scripted cases](../docs/simulator.md#scripted-cases) were played once with each build, at sizes that nothing was tuned to, on the same four busy cores.
+
+| Case | Before | After |
+|---|---|---|
+| 600 pushers in one room with ten messages a second: p99 of a push | 3,783 ms | 160 ms |
+| The same: CPU of the workers, and of the stores | 11.3 s, 7.3 s | 7.5 s, 2.6 s |
+| A remote server's 7,000 events, into one room | 988 a second | 1,413 |
+| The same over 50 rooms | 760 | 711 |
+| A remote server's mixed transaction, median | 26 ms | 21 ms |
+| An old token, with all of 1,400 rooms changed, cold | 345 ms | 368 ms |
+| That account's first sync, cold | 298 ms | 312 ms |
+| The first join to a remote room of 5,600 | 2.0 s | 2.2 s |
+| 1,400 devices return | 757 a second | 780 |
+
+Only the first two rows are this entry's doing. The widest gap that is left is the backlog over many rooms, where an event costs the stores 1.1 ms, against 0.3 in one room. It has not been traced.
+
 ## What it meets
 
 | It meets | |
