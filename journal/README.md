@@ -11,6 +11,7 @@ became of each decision.
 | [Warm shards, one queue and one reading of health](warm-shards-one-queue-one-reading.md) | One design for takeovers, half the CPU, uneven machines and 1,000 nodes | Mostly built |
 | [The deal in the map](the-deal-in-the-map.md) | Each shard has an owner and a standby in the replicated map, and balancers follow that | Stands |
 | [Standbys copy from memory](standbys-copy-from-memory.md) | A standby asks the owner for its users, users without a request doze, and a licence covers only some shards | Stands |
+| [One reading, and one rule that moves work](one-reading-one-rule.md) | Leads, shards and readers leave a slow node for one with room, and return after its spell | Stands |
 | [One thin log](one-thin-log.md) | One log orders thin records, and partitions hold the bodies | Stands |
 | [Pushing bodies through one exchange](pushing-bodies-through-one-exchange.md) | Appends, fences, the feed and bodies share one line towards the log | Stands |
 | [Asks climb in a wave](asks-climb-in-a-wave.md) | Behind relays, one packet each way for each round of the log | **Replaced** by [one schedule](one-schedule.md) |
@@ -53,7 +54,7 @@ became of each decision.
 | [Leading a group](leading-a-group.md) | Election timing and handing over | Stands, with the heartbeats of the next |
 | [What an entry costs](what-an-entry-costs.md) | Fewer Raft entries on a busy node, and one timer for all its replicas | **In part.** The next replaced how syncs are shared |
 | [One sync for each beat](one-sync-for-each-beat.md) | A beat that all stores share, reads that no flush holds up, and the shipped build | **In part.** [One schedule](one-schedule.md) replaced the beat |
-| [Limping nodes](limping-nodes.md) | A leader that runs late hands over | Stands, as part of [one figure](judging-leaders-by-progress.md) |
+| [Limping nodes](limping-nodes.md) | A leader that runs late hands over | **Replaced** by [one reading](one-reading-one-rule.md) |
 | [One disk for many groups](one-disk-for-many-groups.md) | One database and one writing thread | **In part.** It stands for Raft's logs. The next replaced it for rows |
 | [Rows without a journal](rows-without-a-journal.md) | A tree for each group's rows, recovered from its Raft log | Stands. [The cost of a commit](the-cost-of-a-commit.md) changed its buffer and merges |
 | [Surviving an old disk](surviving-an-old-disk.md) | A starting replica asks its peers before it votes | Stands |
@@ -67,13 +68,13 @@ became of each decision.
 | [One record says that history may be lost](one-record-of-lost-history.md) | Restores, forcing and rollbacks write one record, which starts the same repairs | Stands |
 | [Going on with one machine dead](going-on-with-one-dead.md) | The log grants partitions a new generation, and its own replicas leave pledges | Stands |
 | [The operator's word after a power cut](the-operators-word-after-a-power-cut.md) | One command, kept in the memory of the log's leader, stands in for a dead store | Stands |
-| [Judging leaders by progress](judging-leaders-by-progress.md) | One figure for timer, links and disk, and a probation | Stands |
+| [Judging leaders by progress](judging-leaders-by-progress.md) | One figure for timer, links and disk, and a probation | **In part.** The probation stands, and [one reading](one-reading-one-rule.md) replaced the figure |
 | [The archive, and copies made of files](the-archive.md) | Raft entries after a daily base of files. Rebuilds copy files too | Stands, but for who may write to it |
 | [Which cluster is the server](which-cluster-is-the-server.md) | A restored or copied cluster at other addresses reaches nothing outside | Stands |
 | [A folder at a new address](a-folder-at-a-new-address.md) | The operator says whether a node has moved or is a copy | Stands |
 | [A snapshot over a shorter tail](a-snapshot-over-a-shorter-tail.md) | A snapshot that `openraft` 0.10.2 would install wrongly is declined | Stands |
 | [Quiet groups, and an idle node's wake-ups](quiet-groups.md) | Idle groups share one roll call for each pair of nodes | Stands |
-| [Leaders whose commands queue](leaders-whose-commands-queue.md) | Such a leader hands over to a peer that does better | Stands |
+| [Leaders whose commands queue](leaders-whose-commands-queue.md) | Such a leader hands over to a peer that does better | **Replaced** by [one reading](one-reading-one-rule.md) |
 | [Starved leaders](starved-leaders.md) | A leader that is short of CPU waits for late answers | Stands |
 | [Amending a restore](amending-a-restore.md) | What a restore keeps of later times | Replaced for access by the next |
 | [One rule for restores](one-rule-for-restores.md) | A restore copies access whole, and closes what histories disagree on | Stands |

@@ -15,6 +15,8 @@ use crate::{
 
 /// A replica this many entries behind the leader still counts as caught up.
 const MAX_LAG: u64 = 500;
+/// Writes wait while a successor applies what it lacks. With more than this, that would be noticed.
+const MAX_UNAPPLIED: u64 = 16;
 /// Nodes that started together are cleared of doubt within less.
 const LASTING_DOUBT: Duration = Duration::from_secs(1);
 
@@ -99,15 +101,23 @@ impl Group<'_> {
             let id = report.id.filter(|id| voters.contains(id) && report.can_lead && agrees)?;
             let to = &member.name;
             let is_better = health.relieves(me, to, UNITS_OF_A_LEAD);
+            let applied = |it: &Report| it.history.as_ref()?.applied.map(|last| last.index);
+            let is_behind = applied(report).map(|index| index + MAX_UNAPPLIED) < applied(own);
             // Every handover interrupts writes, so a second choice is not worth one.
-            let is_its_turn = rank == 0 && health.may_return(me, to, UNITS_OF_A_LEAD);
+            let is_its_turn = rank == 0 && !is_behind && health.may_return(me, to, UNITS_OF_A_LEAD);
             // A leader in doubt takes no writes, which outweighs any slowness.
             let adds_doubt = own.doubt.is_none() && report.doubt.is_some();
             let ends_doubt =
                 own.doubt.is_some_and(|it| it.age >= LASTING_DOUBT) && report.doubt.is_none();
             let is_trusted = trusted.contains(&id);
             let is_due = ends_doubt || is_better || (is_its_turn && is_trusted);
-            let fit = (adds_doubt, !is_trusted, !is_its_turn, health.rank(to, UNITS_OF_A_LEAD));
+            let fit = (
+                adds_doubt,
+                is_behind,
+                !is_trusted,
+                !is_its_turn,
+                health.rank(to, UNITS_OF_A_LEAD),
+            );
             (must_go || (is_due && !adds_doubt)).then_some((fit, rank, id))
         });
         able.min().map(|(.., id)| id)
@@ -148,7 +158,10 @@ mod tests {
     use halyard_model::Format;
 
     use super::*;
-    use crate::recovery::{Standing, State};
+    use crate::{
+        recovery::{History, Standing, State},
+        types::LogId,
+    };
 
     const ALL: &[u64] = &[0, 1, 2];
     const MS: Duration = Duration::from_millis(1);
@@ -181,13 +194,30 @@ mod tests {
         leader: u64,
         loads: [Load; 3],
     ) -> Option<ReplicaId> {
+        successor_having_applied([1000; 3], planner, trusted, leader, loads)
+    }
+
+    /// All hold the same entries.
+    fn successor_having_applied(
+        applied: [u64; 3],
+        planner: &mut Planner,
+        trusted: &[u64],
+        leader: u64,
+        loads: [Load; 3],
+    ) -> Option<ReplicaId> {
         let names = ["0", "1", "2"];
         let member = |id: u64| Member { name: id.to_string(), address: String::new() };
         let nodes = BTreeMap::from([0, 1, 2].map(|id| (id, member(id))));
         let members = Members { wanted: nodes.values().cloned().collect(), ..Members::default() };
         let membership = Membership::new(vec![nodes.keys().copied().collect()], nodes).unwrap();
         let ready = Report { state: State::Ready, can_lead: true, ..Report::default() };
-        let reports = (0..3).map(|id| (id.to_string(), Report { id: Some(id), ..ready.clone() }));
+        let reports = (0..).zip(applied).map(|(id, applied_count): (u64, u64)| {
+            let [last, applied] =
+                [1000, applied_count].map(|it| Some(LogId::new_term_index(1, it)));
+            let history =
+                History { term: 1, last, applied, applied_count, membership: <_>::default() };
+            (id.to_string(), Report { id: Some(id), history: Some(history), ..ready.clone() })
+        });
         let mut health = planner.plan(names.into_iter().zip(loads), Instant::now());
         let me = names[leader as usize];
         let step = next_step(me, &membership, &members, &reports.collect(), trusted, &health)?;
@@ -211,6 +241,18 @@ mod tests {
         assert_eq!(successor_among(&[2], 1, [1, 1, 1]), None);
         assert_eq!(successor_among(&[2], 1, [1, 200, 1]), Some(2));
         assert_eq!(successor_among(&[], 1, [1, 200, 1]), Some(0));
+    }
+
+    #[test]
+    fn a_replica_that_has_much_to_apply_gets_the_lead_only_if_no_other_can_take_it() {
+        let successor = |leader, applied, delays: [u32; 3]| {
+            let loads = delays.map(|ms| load(ms, 0.0, 0));
+            successor_having_applied(applied, &mut Planner::default(), ALL, leader, loads)
+        };
+        assert_eq!(successor(1, [900, 1000, 1000], [1; 3]), None);
+        assert_eq!(successor(1, [995, 1000, 1000], [1; 3]), Some(0));
+        assert_eq!(successor(0, [1000, 900, 1000], [200, 1, 1]), Some(2));
+        assert_eq!(successor(0, [1000, 900, 900], [200, 1, 1]), Some(1));
     }
 
     #[test]

@@ -16,7 +16,7 @@ use parking_lot::Mutex;
 use crate::{
     pace::TICK,
     replica::Replica,
-    types::{Raft, ReplicaId},
+    types::{GroupId, Raft, ReplicaId},
 };
 
 /// A follower that is unheard for longer would have been replaced, had it led.
@@ -24,6 +24,8 @@ pub const ANSWERS_WITHIN: Duration = TICK.saturating_mul(3);
 /// Leading a group takes about four times as much of a node as keeping a copy of it does, on top of that.
 const UNITS_OF_A_COPY: u32 = 1;
 pub const UNITS_OF_A_LEAD: u32 = 4;
+/// The log's leader runs no commands, so a copy is a larger part of its work.
+const UNITS_OF_THE_LOGS_COPY: u32 = 2;
 const FIRST_PROBATION: Duration = Duration::from_secs(1);
 const MOST_DOUBLINGS: u32 = 6;
 /// So much time without a handover to a node takes one doubling back.
@@ -31,15 +33,15 @@ const FORGIVEN_AFTER: Duration = Duration::from_secs(600);
 
 /// Adds this replica's work and waits to its node's load, and watches the others while it leads.
 pub async fn watch(replica: &Replica, raft: &Raft, probations: &Mutex<Probations>) -> Infallible {
+    let copy = if replica.group == GroupId::LOG { UNITS_OF_THE_LOGS_COPY } else { UNITS_OF_A_COPY };
     loop {
         replica.pulse.ticks(1).await;
         if !raft.is_leader() {
-            replica.pulse.note_replica(UNITS_OF_A_COPY, Duration::ZERO, replica.disk.stall());
+            replica.pulse.note_replica(copy, Duration::ZERO, replica.disk.stall());
             probations.lock().tick([]);
             continue;
         }
-        let (units, trip) =
-            (UNITS_OF_A_COPY + UNITS_OF_A_LEAD, round_trip_to_majority(replica, raft));
+        let (units, trip) = (copy + UNITS_OF_A_LEAD, round_trip_to_majority(replica, raft));
         replica.pulse.note_replica(units, trip, replica.disk.stall());
         let metrics = raft.metrics();
         let now = metrics.borrow_watched();
