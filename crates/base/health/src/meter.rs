@@ -12,14 +12,13 @@ use tokio::{
 use crate::{
     Reading,
     requeue::{wait_for_a_thread, work_so_far},
-    window::Window,
+    window::{ON_TIME, Window},
 };
 
 /// It divides no other period, so probes do not keep meeting the same work.
 const PROBE_EVERY: Duration = Duration::from_millis(23);
 /// A node that is busy for less than this share of the time, and on time, probes only when it wakes anyway.
 const IDLE: f32 = 0.05;
-const ON_TIME: Duration = Duration::from_millis(5);
 const IDLE_PROBE_EVERY: Duration = Duration::from_millis(200);
 
 /// All of a node's roles share one.
@@ -46,7 +45,7 @@ impl Meter {
             let (now, worked) = (Instant::now(), work_so_far());
             if self.update(|window| window.note_probe(now - due, worked, now.into_std())) {
                 let reading = self.read();
-                is_idle = reading.busy < IDLE && reading.delay.max(now - due) < ON_TIME;
+                is_idle = reading.busy < IDLE && reading.delay.max(now - due) <= ON_TIME;
                 delay.set(reading.delay);
                 busy.set(reading.busy);
                 slow.set(u8::from(reading.is_slow()));

@@ -15,7 +15,7 @@ use std::{
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LATE, Reading};
+use crate::{LATE, Reading, reading::HELD};
 
 /// From a move that takes effect at once until both nodes' readings have it.
 pub const SHOWS_AFTER: Duration = Duration::from_millis(800);
@@ -45,12 +45,13 @@ impl Load {
     pub fn with(self, more: i32) -> Reading {
         let units = self.units.max(1);
         let share = units.saturating_add_signed(more) as f32 / units as f32;
-        let Reading { mut delay, busy, busy_lately, .. } = self.reading;
-        // A full node's delay is its own queue. Any other's comes from outside, and would stay.
-        if self.reading.is_full() {
+        let Reading { mut delay, busy, busy_lately, held, .. } = self.reading;
+        // The delay of a node that is full of work is its own queue. Any other's comes from outside, and would stay.
+        if self.reading.is_full() && held < busy / 2.0 {
             delay = delay.mul_f32(share.min(1.0));
         }
-        Reading { delay, busy: busy * share, busy_lately: busy_lately * share, ..self.reading }
+        let [busy, busy_lately] = [busy, busy_lately].map(|it| held + (it - held).max(0.0) * share);
+        Reading { delay, busy, busy_lately, ..self.reading }
     }
 }
 
@@ -160,9 +161,9 @@ impl Plan<'_> {
             return false;
         };
         let is_first_piece = self.booked(to) <= 0 && taker.is_well();
-        units < self.room(to)
-            || (is_first_piece
-                && taker.busy <= holder.busy.min(holder.busy_lately).max(COMFORTABLE))
+        let most = holder.busy.min(holder.busy_lately).max(COMFORTABLE);
+        let is_still_held = taker.delay > holder.delay.max(HELD);
+        !is_still_held && (units < self.room(to) || (is_first_piece && taker.busy <= most))
     }
 
     /// Whether a node is well, and not too busy for more.

@@ -7,8 +7,10 @@ use serde::{Deserialize, Serialize};
 /// A node whose work waits this long is slow, however little it has to do.
 pub const LATE: Duration = Duration::from_millis(50);
 /// So is one that is this busy, if its work has begun to queue. Background work alone makes no queue.
-const FULL: f32 = 0.85;
+const FULL: f32 = 0.7;
 const QUEUEING: Duration = Duration::from_millis(15);
+/// With less delay, whatever a host takes away is not worth counting.
+pub(crate) const HELD: Duration = Duration::from_millis(7);
 
 /// Covers the last half second.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -19,11 +21,13 @@ pub struct Reading {
     pub links: Duration,
     /// For how long its disk has hung.
     pub disk: Duration,
-    /// The share of the time between waking and sleeping again. Time that the host takes away counts, so
-    /// a slow machine looks as full as it is.
+    /// The share of the time in which new work could not have begun at once. Time that the host takes away
+    /// counts, so a slow machine looks as full as it is.
     pub busy: f32,
     /// The same over some seconds.
     pub busy_lately: f32,
+    /// The part of that in which it did no work, but was kept from waking.
+    pub held: f32,
     /// The longest wait of its last slow spell, for as long as it rests from that. Otherwise zero.
     pub worst: Duration,
 }

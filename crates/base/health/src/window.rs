@@ -5,20 +5,25 @@
 
 use std::time::{Duration, Instant};
 
-use crate::{Memory, Reading};
+use crate::{Memory, Reading, reading::HELD};
 
 const TICK: Duration = Duration::from_millis(100);
 const TICKS: usize = 5;
+/// A timer may be this late on a machine with nothing to do.
+pub const ON_TIME: Duration = Duration::from_millis(3);
 
 #[derive(Default)]
 pub struct Window {
     pub reading: Reading,
     probes: Mean,
+    late_probes: u32,
     pub waits: Mean,
     /// When this tick began, and for how long an average thread had worked by then.
     began: Option<(Instant, Duration)>,
     delays: Ticks<Duration>,
-    busy: Ticks<f32>,
+    /// These two are shares: of the time, and of the probes.
+    worked: Ticks<f32>,
+    late: Ticks<f32>,
     links: Ticks<Duration>,
     memory: Memory,
 }
@@ -27,17 +32,22 @@ impl Window {
     /// Returns whether the probe ended a tick.
     pub fn note_probe(&mut self, late: Duration, worked: Duration, now: Instant) -> bool {
         self.probes.add(late);
+        self.late_probes += u32::from(late > ON_TIME);
         let (began, worked_before) = *self.began.get_or_insert((now, worked));
         if now - began < TICK {
             return false;
         }
         self.began = Some((now, worked));
+        self.late.push(std::mem::take(&mut self.late_probes) as f32 / self.probes.count as f32);
         self.delays.push(self.probes.take().max(self.waits.take()));
-        self.busy.push(worked.saturating_sub(worked_before).div_duration_f32(now - began));
-        self.reading.delay = self.delays.median();
         // A thread reports its work late, so one tick may show more than all of the time.
-        let busy = self.busy.0.iter().map(|share| share.min(1.2)).sum::<f32>() / TICKS as f32;
-        self.reading.busy = busy.min(1.0);
+        self.worked
+            .push(worked.saturating_sub(worked_before).div_duration_f32(now - began).min(1.2));
+        // A host that takes time from a sleeping node shows only in the probes.
+        let worked = self.worked.mean().min(1.0);
+        let delay = self.delays.median();
+        let busy = if delay < HELD { worked } else { worked.max(self.late.mean()) };
+        self.reading = Reading { delay, busy, held: busy - worked, ..self.reading };
         self.memory.update(&mut self.reading, now);
         true
     }
@@ -74,6 +84,12 @@ impl<T> Ticks<T> {
     fn push(&mut self, newest: T) {
         self.0.rotate_right(1);
         self.0[0] = newest;
+    }
+}
+
+impl Ticks<f32> {
+    fn mean(&self) -> f32 {
+        self.0.iter().sum::<f32>() / TICKS as f32
     }
 }
 
@@ -126,6 +142,12 @@ mod tests {
         assert!(!node.after(20, 1, 1.0).is_slow());
         node.after(5, 1, 0.5);
         assert!(node.after(5, 15, 1.0).is_full());
+    }
+
+    #[test]
+    fn a_node_that_is_kept_from_waking_is_full_however_little_it_works() {
+        let reading = Node::new().after(5, 20, 0.25);
+        assert!(reading.is_full() && (reading.held - 0.75).abs() < 0.01, "{reading:?}");
     }
 
     #[test]

@@ -76,6 +76,7 @@ const AT_EASE: Reading = Reading {
     disk: Duration::ZERO,
     busy: 0.3,
     busy_lately: 0.3,
+    held: 0.0,
     worst: Duration::ZERO,
 };
 const FULL: Reading = Reading {
