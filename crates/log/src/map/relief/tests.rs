@@ -115,3 +115,60 @@ fn speeds_make_no_difference_while_the_workers_have_little_to_do() {
     let owned = World::settled([3.0, 4.0, 5.0, 6.0, 7.0, 8.0]).owned();
     assert!(owned.iter().all(|it| it.abs_diff(4096 / WORKERS) <= 1), "{owned:?}");
 }
+
+/// How many shards change their owner while `change` is applied before each of so many seconds.
+fn swaps(world: &mut World, seconds: u32, mut change: impl FnMut(&mut World, u32)) -> usize {
+    let mut swaps = 0;
+    for tick in 0..4 * seconds {
+        if tick.is_multiple_of(4) {
+            change(world, tick / 4);
+        }
+        let before = world.deal();
+        world.tick();
+        let after = world.deal();
+        let gained =
+            after.holdings.iter().map(|(name, it)| &it.owned - &before.holding(name).owned);
+        swaps += gained.map(|shards| shards.len()).sum::<usize>();
+    }
+    swaps
+}
+
+#[test]
+fn nothing_goes_back_and_forth_when_the_load_rises_while_workers_stay_slow() {
+    let mut world = World::settled([0.6, 0.7, 1.0, 1.0, 1.1, 1.1]);
+    let rise = |world: &mut World, _| world.speeds.iter_mut().for_each(|speed| *speed *= 0.998);
+    assert!(swaps(&mut world, 100, rise) < 4096 / WORKERS / 4, "{:?}", world.owned());
+    assert_eq!(swaps(&mut world, 60, |_, _| {}), 0);
+}
+
+/// A swap to a warm standby loads nothing, so each spell is relieved. It costs at most one way there and back.
+#[test]
+fn spells_that_pass_from_worker_to_worker_move_no_more_than_each_ones_shards_and_back() {
+    let mut world = World::settled([1.0; WORKERS]);
+    let pass_on = |world: &mut World, second| {
+        world.speeds = [1.0; WORKERS];
+        world.speeds[second as usize / 10 % WORKERS] = 0.5;
+    };
+    let swaps = swaps(&mut world, 120, pass_on);
+    assert!(swaps <= 12 * 2 * 4096 / WORKERS, "{swaps}");
+}
+
+#[test]
+fn whatever_workers_report_each_sheds_its_shards_at_most_once_in_a_rest() {
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+    let (mut world, mut dice) = (World::settled([1.0; WORKERS]), StdRng::seed_from_u64(1));
+    let at_random = |world: &mut World, _| {
+        world.backlogs = [(); WORKERS].map(|()| TICK * dice.random_range(0..3));
+        world.speeds = [(); WORKERS].map(|()| dice.random_range(0.2..3.0));
+    };
+    let swaps = swaps(&mut world, 120, at_random);
+    assert!(swaps <= 120 / 40 * 2 * 4096, "{swaps}");
+}
+
+#[test]
+fn nothing_moves_while_all_workers_load_their_users_after_a_start() {
+    let mut world = World::settled([1.0; WORKERS]);
+    (world.dealer, world.relief) = Default::default();
+    world.backlogs = [8, 9, 10, 8, 9, 10].map(|ticks| TICK * ticks);
+    assert_eq!(swaps(&mut world, 4, |_, _| {}), 0);
+}
