@@ -19,7 +19,7 @@ A follower that has lost half of its machine reads twice as busy, is reckoned tw
 | The log's leader plans all moves | Whoever holds the work asks the same planner. By the code's timers, a handover through the map would wait for a heartbeat, the keeper's tick, and the next heartbeat of both stores: about a second more. The log's own group needs the local way anyway, and a slow leader of the log then holds up no other move |
 | The mean delay, with stalls | The median of five ticks. One stall is over by the time that it is seen, and a handover after it only adds an interruption |
 | Readings travel in a new heartbeat | The heartbeat of format 6 already has a worker's delay and time busy, which is all that the dealer needs. A replica's report and the exchange's packet each gained a field of format 7 |
-| A store asks through two relays | Not built. Its reader leaves a slow relay as a worker does, and that cost too little below to pay for a second peer |
+| A store asks through two relays | Not built. A store leaves a slow relay as a worker does. In the exchange's simulation that takes under 250 ms from the relay's reading, and it needs no second peer |
 | Congestion is replaced too | It stays. It spaces one connection's packets, and moves no work |
 
 Two givers can still choose one taker in the same moment, since each books only its own moves. The taker then turns full and gives one of them away.
@@ -41,7 +41,19 @@ These were changed together, so we do not know what each gained by itself.
 
 ## Measured
 
-MEASURED
+All of these are single runs of `fleet local --uneven` on four cores of a machine that was building other things: 3 log nodes, 3 relays, 3 stores and 4 workers,
+with 2,100 devices and about 980 writes a second. **Such a cluster is too small to collapse,** since its batches grow as it slows. So the goal on 32 cores is still to be measured.
+
+One node at a time lost 55% of its machine for 20 s. Each build had allowances from its own needs, at 60 to 70% busy.
+
+| p99; slowest write, ms | No spell | A store | A worker | A relay | The log's leader |
+|---|---|---|---|---|---|
+| The build before | 104; 145 | 340; 1,204 | 127; 289 | 95; 131 | 123; 165 |
+| The rule with the changes above | 79; 120 | 391; 344 | 245; 573 | 114; 264 | 231; 406 |
+
+That was no gain, though the simulator was up to 182 ms late in the second run. The readings showed why. **Time that is taken from a sleeping node is not time busy.**
+The relay used 98% of what it had left and read 5 to 28%, so it kept its readers at a delay of 20 ms. The store gave way only after 8 s, and the log's leader never.
+From a delay of 7 ms a node is now at least as busy as the share of its probes that are late, and it is full from 70%.
 
 ## What the readings meet
 
@@ -53,6 +65,11 @@ They are soft state, and decide only where work is done. No answer depends on on
 | A node that says nothing | It neither gives nor takes. Elections, the balancer's checks and a line's 300 ms deal with it as before |
 | The last release, and the time before the finalize | Reports carry one wait, which 0.5.0 reads as a limp. Late leaders give way by that. Nothing moves for fullness, and readers do not hear of their relays |
 | Size | One reading for each worker on the log's leader, and one booking for each node that has just moved work |
+
+## The return of a zone
+
+On a quiet 32-core machine, a killed zone's return had a p99 of 420 ms and a write of 938 ms. By reading, a replica counted as caught up with 500 entries to come and any number to apply,
+and writes wait for those after a handover. The lead now returns only to one that has applied all but 16. We did not measure whether that was the cause.
 
 ## Left
 

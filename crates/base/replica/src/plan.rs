@@ -232,7 +232,7 @@ mod tests {
         assert_eq!(successor(0, [200, 200, 1]), Some(2));
         assert_eq!(successor(1, [200, 200, 1]), Some(2));
         assert_eq!(successor(1, [200, 1, 1]), None);
-        assert_eq!(successor(1, [50, 1, 1]), None);
+        assert_eq!(successor(1, [40, 1, 1]), None);
         assert_eq!(successor(1, [5, 1, 1]), Some(0));
     }
 
