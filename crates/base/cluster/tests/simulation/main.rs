@@ -14,6 +14,7 @@ use std::{collections::BTreeSet, ops::Range, time::Duration};
 
 use faults::Faults;
 use halyard_health::Reading;
+use halyard_model::Format;
 use world::{Shape, World};
 
 const SYNC: Duration = Duration::from_millis(1);
@@ -25,10 +26,16 @@ const SMALL: Shape = Shape {
     devices: 100_000,
     sync: SYNC,
     replication: Duration::ZERO,
+    format: Format::NEWEST,
 };
 const FLAT: Shape = Shape { relays: 4, stores: 6, workers: 12, ..SMALL };
 const TREE: Shape = Shape { relays: 20, stores: 6, workers: 30, commits_per_s: 100.0, ..SMALL };
 const LARGE: Shape = Shape { relays: 90, stores: 207, workers: 700, commits_per_s: 20.0, ..SMALL };
+
+/// The shapes that a seed is played on.
+fn shapes_of(seed: u64) -> impl Iterator<Item = (Shape, u64)> {
+    [SMALL, FLAT, TREE][seed as usize % 3].in_each_format().into_iter().map(move |it| (it, seed))
+}
 
 fn play(shape: Shape, faults: Faults, seconds: u64, seed: u64) -> judge::Judge {
     println!("seed {seed}, {faults:?}, {shape:?}");
@@ -39,7 +46,7 @@ fn play(shape: Shape, faults: Faults, seconds: u64, seed: u64) -> judge::Judge {
 
 #[test]
 fn without_faults_nearly_every_wanted_body_comes_with_its_record() {
-    for shape in [SMALL, FLAT, TREE] {
+    for shape in [SMALL, FLAT, TREE].into_iter().flat_map(Shape::in_each_format) {
         let judge = play(shape, Faults::None, 4, 1);
         assert!(judge.pushed > 300 && judge.fetched * 50 < judge.pushed, "{judge}");
         assert_eq!(judge.reloads, 0);
@@ -48,7 +55,8 @@ fn without_faults_nearly_every_wanted_body_comes_with_its_record() {
 
 #[test]
 fn a_relay_that_stalls_still_sends_each_body_with_its_record() {
-    for shape in [FLAT, Shape { relays: 10, workers: 24, ..FLAT }, TREE] {
+    let shapes = [FLAT, Shape { relays: 10, workers: 24, ..FLAT }, TREE];
+    for shape in shapes.into_iter().flat_map(Shape::in_each_format) {
         let mut world =
             World::new(Shape { commits_per_s: 3000.0, ..shape }, Faults::StallingRelays, 1);
         world.network.loss = 0.0;
@@ -123,8 +131,9 @@ fn a_parcel_goes_only_to_the_relays_whose_workers_want_it() {
 /// A fifth of the relays are the stores', and only four of those read from the log.
 #[test]
 fn further_relays_take_their_share_of_the_parcels() {
-    for relays in [20, 40, 80] {
-        let judge = play(Shape { relays, stores: 16, workers: 60, ..SMALL }, Faults::None, 4, 1);
+    let shapes = [20, 40, 80].map(|relays| Shape { relays, stores: 16, workers: 60, ..SMALL });
+    for shape @ Shape { relays, .. } in shapes.into_iter().flat_map(Shape::in_each_format) {
+        let judge = play(shape, Faults::None, 4, 1);
         assert!(judge.fetched * 25 < judge.pushed, "{judge}");
         let shared = || judge.shared_parcels.values();
         assert!(shared().max().unwrap() * (relays / 5) * 2 < shared().sum::<usize>() * 3);
@@ -153,8 +162,8 @@ fn a_relay_sends_its_workers_only_stubs_of_what_they_do_not_want() {
 
 #[test]
 fn no_single_failure_holds_up_a_write_or_a_delivery_for_long() {
-    for seed in 0..12 {
-        let judge = play([SMALL, FLAT, TREE][seed as usize % 3], Faults::OneAtATime, 30, seed);
+    for (shape, seed) in (0..12).flat_map(shapes_of) {
+        let judge = play(shape, Faults::OneAtATime, 30, seed);
         let slowest = judge.slowest_write.max(judge.slowest_delivery);
         assert!(slowest > Duration::from_millis(300), "no fault hit anything");
         judge.assert_prompt();
@@ -163,8 +172,8 @@ fn no_single_failure_holds_up_a_write_or_a_delivery_for_long() {
 
 #[test]
 fn overlapping_failures_cost_time_and_never_a_right_answer() {
-    for seed in 100..112 {
-        play([SMALL, FLAT, TREE][seed as usize % 3], Faults::Overlapping, 20, seed);
+    for (shape, seed) in (100..112).flat_map(shapes_of) {
+        play(shape, Faults::Overlapping, 20, seed);
     }
 }
 
@@ -182,8 +191,7 @@ fn fences_do_not_wait_for_the_logs_disks() {
 
 #[test]
 fn a_mark_sent_ahead_is_fresh_whatever_fails() {
-    for seed in 200..206 {
-        let shape = [SMALL, FLAT, TREE][seed as usize % 3];
+    for (shape, seed) in (200..206).flat_map(shapes_of) {
         play(Shape { sync: Duration::from_millis(60), ..shape }, Faults::Overlapping, 10, seed);
     }
 }
@@ -215,6 +223,11 @@ fn links_that_lag_steadily_make_no_record_seem_newer() {
 #[test]
 fn a_thousand_nodes_stay_prompt() {
     play(LARGE, Faults::OneAtATime, 13, 7).assert_prompt();
+}
+
+#[test]
+fn a_thousand_nodes_stay_prompt_before_the_finalize() {
+    play(Shape { format: Format(6), ..LARGE }, Faults::OneAtATime, 13, 7).assert_prompt();
 }
 
 #[test]

@@ -46,6 +46,15 @@ pub struct Shape {
     pub sync: Duration,
     /// The same for a partition's entry, on average. One in a hundred takes three times as long.
     pub replication: Duration,
+    pub format: Format,
+}
+
+impl Shape {
+    /// In each format in which it behaves differently. Before format 7 every relay takes parcels sideways.
+    pub fn in_each_format(self) -> Vec<Self> {
+        let earlier = Some(Self { format: Format(6), ..self }).filter(|_| self.relays > 15);
+        earlier.into_iter().chain([self]).collect()
+    }
 }
 
 pub enum Event {
@@ -133,7 +142,7 @@ impl World {
             log: Placement::on(names[..LOGS].to_vec()),
             ..ClusterMap::default()
         };
-        map.raise_format(Format::NEWEST);
+        map.raise_format(shape.format);
         let map = Arc::new(map);
         let began = Instant::now();
         let mut world = Self {
