@@ -12,6 +12,7 @@ became of each decision.
 | [The deal in the map](the-deal-in-the-map.md) | Each shard has an owner and a standby in the replicated map, and balancers follow that | Stands |
 | [Standbys copy from memory](standbys-copy-from-memory.md) | A standby asks the owner for its users, users without a request doze, and a licence covers only some shards | Stands |
 | [One reading, and one rule that moves work](one-reading-one-rule.md) | Leads, shards and readers leave a slow node for one with room, and return after its spell | Stands |
+| [What grows with the nodes](what-grows-with-the-nodes.md) | Twelve relays take parcels sideways, and starting nodes ask few others | Stands. It has not run on many machines |
 | [One thin log](one-thin-log.md) | One log orders thin records, and partitions hold the bodies | Stands |
 | [Pushing bodies through one exchange](pushing-bodies-through-one-exchange.md) | Appends, fences, the feed and bodies share one line towards the log | Stands |
 | [Asks climb in a wave](asks-climb-in-a-wave.md) | Behind relays, one packet each way for each round of the log | **Replaced** by [one schedule](one-schedule.md) |

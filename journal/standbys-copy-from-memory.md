@@ -49,12 +49,16 @@ python3 fleet local workloads/tern-lived-in.toml log:3 relay:3 store:3 sync:3 si
 The standby's CPU is below this machine's noise. Its memory was 18 KiB a device **with 10 rooms each**, and will be more with 30, or where fewer rooms are shared.
 Every promise was kept in both runs. Scopes of licences were not timed: a test counts which workers a logout calls.
 
+On a quiet 32-core machine, with twelve workers and a later build that has other changes too, the slowest delivery after a zone was killed, paused or cut off
+was 2.0, 2.9 and 2.8 s, against 9.6, 19.0 and 9.2 s on 0.5.0. That is one run of each, and misses the goal of 2 s. A worker had 433 to 443 MiB, against 387 to 401.
+
 `licences/model.rs` has a second search of 172,802 states for scopes. Each of their four safeguards, when left out, lets a token write after its logout.
 The least obvious is that a worker may not vouch by a scope that it read two requests ago, since the log may be at the one between.
 
 ## What is left
 
 - A worker reads the members of encrypted rooms from the stores in the background, also as a standby. Their hashes have a key of each process's own, so they cannot be copied.
+  That is about 36 calls a second from each worker, whatever the load, until all are read.
 - A fault in one cache now outlives its process, since a rolling restart copies it along. A release that mends such a fault must rename `sync.CopyShards`.
   Model tests compare a standby's answers with the truth, but nothing compares copies with the stores in a running cluster.
 - Counts under a user's own push rules are copied once. Those that the owner reads later are read again after a takeover.
