@@ -100,7 +100,7 @@ pub struct Memberships {
     rooms: Vec<OwnRoom>,
     /// Each room's hint and place, sorted, so that a search follows no pointer.
     by_hint: Vec<(Hint, u32)>,
-    /// The places of all rooms that changed after `recent_from`.
+    /// The places of all rooms that changed after `recent_from`, in the order of their last changes.
     recent: SmallVec<[u32; 4]>,
     recent_from: Position,
     /// Records up to here may have changed a room without waking the user.
@@ -173,18 +173,18 @@ impl Memberships {
         }
     }
 
-    /// Learns what changed while the user dozed, and returns the newest such position.
-    pub fn rouse(&mut self, user: &User) -> Option<Position> {
-        self.wakeful.is_none().then_some(())?;
-        self.wakeful = Some(user.weak());
-        (0..self.rooms.len() as u32).filter_map(|place| self.rouse_in(user, place)).max()
+    /// Learns what changed while the user dozed.
+    pub fn rouse(&mut self, user: &User) {
+        if self.wakeful.is_none() {
+            self.wakeful = Some(user.weak());
+            (0..self.rooms.len() as u32).for_each(|place| self.rouse_in(user, place));
+        }
     }
 
-    fn rouse_in(&mut self, user: &User, place: u32) -> Option<Position> {
-        let room = self.rooms[place as usize].followed.as_ref()?;
-        let changed = room.rouse(self.wakeful.as_ref()?, user.serial, place);
-        self.note_change(place, changed);
-        Some(changed)
+    fn rouse_in(&mut self, user: &User, place: u32) {
+        if let (Some(room), Some(weak)) = (&self.rooms[place as usize].followed, &self.wakeful) {
+            self.note_change(place, room.rouse(weak, user.serial, place));
+        }
     }
 
     pub fn doze(&mut self, user: &User) {
@@ -243,17 +243,21 @@ impl Memberships {
 
     pub fn note_change(&mut self, place: u32, position: Position) {
         let changed = &mut self.rooms[place as usize].changed;
-        *changed = position.max(*changed);
-        if position <= self.recent_from || self.recent.contains(&place) {
+        if position <= *changed {
             return;
         }
-        if self.recent.len() < RECENT_ROOMS {
-            return self.recent.push(place);
+        *changed = position;
+        if position <= self.recent_from {
+            return;
         }
-        let changed = |place: u32| self.rooms[place as usize].changed;
-        let stalest = self.recent.iter_mut().min_by_key(|place| changed(**place));
-        let dropped = std::mem::replace(stalest.expect("the list is full"), place);
-        self.recent_from = self.recent_from.max(changed(dropped));
+        let changed = |place: &u32| self.rooms[*place as usize].changed;
+        match self.recent.iter().rposition(|known| *known == place) {
+            Some(nth) => _ = self.recent.remove(nth),
+            None if self.recent.len() < RECENT_ROOMS => {}
+            None => self.recent_from = self.recent_from.max(changed(&self.recent.remove(0))),
+        }
+        let later = self.recent.iter().rev().take_while(|it| changed(it) > position).count();
+        self.recent.insert(self.recent.len() - later, place);
     }
 
     /// The rooms that may have changed after `since`, and those of `also` that the user has.
@@ -274,7 +278,7 @@ impl Memberships {
         let mut places = SmallVec::<[u32; RECENT_ROOMS]>::new();
         let changed = |place: &u32| self.rooms[*place as usize].changed > since;
         match since >= self.recent_from {
-            true => places.extend(self.recent.iter().copied().filter(changed)),
+            true => places.extend(self.recent.iter().rev().copied().take_while(changed)),
             false => places.extend((0..self.rooms.len() as u32).filter(changed)),
         }
         places.extend(also.filter_map(|room| self.find(room)));
@@ -348,5 +352,29 @@ impl Memberships {
             room.remove_follower(user);
         }
         self.note_change(place, position);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+    use super::*;
+
+    #[test]
+    fn the_short_list_finds_just_the_changed_rooms_in_whatever_order_changes_are_noted() {
+        let (mut all, mut random) = (Memberships::default(), StdRng::seed_from_u64(1));
+        let count = 3 * RECENT_ROOMS as u32;
+        for nth in 0..count {
+            all.add(Arc::new(Standing::new(format!("!{nth}:a").try_into().unwrap())));
+        }
+        for now in 100..3000 {
+            let mut lately = || Position(now - random.random_range(0..100));
+            let (position, since) = (lately(), lately());
+            all.note_change(random.random_range(0..count), position);
+            let changed = all.rooms.iter().filter(|room| room.changed > since);
+            let found = all.among_changed(since, [].into_iter());
+            assert!(found.map(|room| room.hint).eq(changed.map(|room| room.hint)));
+        }
     }
 }

@@ -18,6 +18,7 @@ pub fn start<B: Backend>(
 ) {
     let (waker, delayed_wakes) = wake::Waker::new(shared.bursts.clone());
     shared.backend.run(Arc::new(records::Following { shared: shared.clone(), waker }).run(updates));
+    shared.backend.run(sweep::fence_for_parked_polls(shared.clone()));
     shared.backend.run(sweep::keep_house(shared.clone()));
     shared.backend.run(standby::stand_by(shared.clone()));
     shared.backend.run(delayed_wakes);

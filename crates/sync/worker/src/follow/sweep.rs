@@ -32,7 +32,6 @@ const VISITOR_SWEEPS: u64 = 10;
 
 pub async fn keep_house<B: Backend>(shared: Arc<Shared<B>>) {
     tokio::join!(
-        fence_for_parked_polls(&shared),
         watch_for_stalls(&shared),
         end_typing(&shared),
         shared.repeat_acknowledgements(),
@@ -42,7 +41,9 @@ pub async fn keep_house<B: Backend>(shared: Arc<Shared<B>>) {
 }
 
 /// Each ask that leaves after a poll has parked is its fence, whether or not earlier ones are answered.
-async fn fence_for_parked_polls<B: Backend>(Shared { published, backend, .. }: &Shared<B>) {
+/// It wakes several times a beat, and so has a task of its own.
+pub async fn fence_for_parked_polls<B: Backend>(shared: Arc<Shared<B>>) {
+    let Shared { published, backend, .. } = &*shared;
     let tickets = stream::repeat(()).then(|()| published.next_to_pass());
     tickets.for_each_concurrent(None, |ticket| published.pass_unhurried(backend, ticket)).await;
 }

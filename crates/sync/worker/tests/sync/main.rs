@@ -17,6 +17,7 @@ mod ignored;
 mod loads;
 mod model;
 mod neighbours;
+mod poller;
 mod racing;
 mod readings;
 mod returns;
