@@ -16,14 +16,20 @@ use tokio::{
 };
 
 const PERIOD: Duration = Duration::from_millis(100);
-/// With fewer responses a second, the core has time for each by itself.
-const BUSY_RATE: f64 = 1000.0;
+/// One large room's message is a period's worth of responses, so the rate is a mean over several.
+const MEMORY: Duration = Duration::from_millis(500);
+/// In responses a second. With fewer, reading each request as it comes wakes the worker no more
+/// often than reading twice a beat.
+const BUSY_RATE: f64 = 400.0;
+/// Each turn between busy and quiet moves every socket to another set, at two system calls each.
+const QUIET_RATE: f64 = 200.0;
 
 pub struct Bursts {
     is_busy: AtomicBool,
     begun: Notify,
     responses: AtomicU64,
-    counted_since: Mutex<Instant>,
+    /// The rate, and when it was last worked out.
+    rate: Mutex<(f64, Instant)>,
 }
 
 impl Bursts {
@@ -32,17 +38,19 @@ impl Bursts {
             is_busy: AtomicBool::new(false),
             begun: Notify::new(),
             responses: AtomicU64::new(0),
-            counted_since: Mutex::new(Instant::now()),
+            rate: Mutex::new((0.0, Instant::now())),
         }
     }
 
     /// A packet of the feed has come.
     pub fn begin(&self) {
-        let (now, mut since) = (Instant::now(), self.counted_since.lock());
+        let (now, (rate, since)) = (Instant::now(), &mut *self.rate.lock());
         let period = now - *since;
         if period >= PERIOD {
-            let rate = self.responses.swap(0, Relaxed) as f64 / period.as_secs_f64();
-            self.is_busy.store(rate >= BUSY_RATE, Relaxed);
+            let lately = self.responses.swap(0, Relaxed) as f64 / period.as_secs_f64();
+            *rate += (lately - *rate) * period.div_duration_f64(MEMORY).min(1.0);
+            self.is_busy
+                .store(*rate >= if self.is_busy() { QUIET_RATE } else { BUSY_RATE }, Relaxed);
             *since = now;
         }
         self.begun.notify_waiters();
@@ -102,9 +110,23 @@ mod tests {
     }
 
     #[tokio::test(start_paused = true)]
+    async fn a_worker_whose_responses_come_in_clumps_turns_busy_once_and_quiet_when_they_end() {
+        let (bursts, mut turns) = (Bursts::new(), Vec::new());
+        let clumps = [10, 150, 0, 0, 90, 20, 0, 130].repeat(20);
+        for (nth, responses) in clumps.iter().chain(&[0; 10]).enumerate() {
+            let was_busy = bursts.is_busy();
+            (0..*responses).for_each(|_| bursts.count_response());
+            sleep(PERIOD).await;
+            bursts.begin();
+            turns.extend((bursts.is_busy() != was_busy).then_some(nth));
+        }
+        assert!(matches!(turns[..], [0..10, quiet] if quiet >= clumps.len()), "{turns:?}");
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn a_busy_worker_does_what_is_nearly_due_in_a_burst() {
         let due_in = Duration::from_millis(50);
-        for (responses, wait) in [(90, due_in), (110, 3 * GAP)] {
+        for (responses, wait) in [(190, due_in), (210, 3 * GAP)] {
             let bursts = after_a_period_of(responses).await;
             assert_eq!(with_feed(&bursts, bursts.near(Instant::now() + due_in)).await, wait);
         }
