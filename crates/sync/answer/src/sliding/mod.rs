@@ -9,6 +9,7 @@ mod entry;
 mod labels;
 mod list_filter;
 mod render;
+mod repeats;
 mod request;
 mod selection;
 mod wants;

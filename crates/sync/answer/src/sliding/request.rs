@@ -11,6 +11,7 @@ use super::{
     Dialect, ListFilter, Wants,
     connection::Mark,
     fingerprint,
+    repeats::{self, Subscriptions},
     selection::{Selection, Selections},
     wants::RoomExtensions,
 };
@@ -72,7 +73,7 @@ struct Body<'a> {
     txn_id: Option<String>,
     #[serde(borrow)]
     lists: BTreeMap<String, &'a RawValue>,
-    room_subscriptions: BTreeMap<OwnedRoomId, &'a RawValue>,
+    room_subscriptions: Subscriptions<'a>,
     extensions: Extensions,
 }
 
@@ -140,8 +141,10 @@ impl Request {
     }
 
     pub fn parse(dialect: Dialect, json: &[u8], selections: &Selections) -> Result<Self> {
+        let (rest, taken_out) = repeats::split(json).unzip();
         let Body { conn_id, txn_id, lists, room_subscriptions, mut extensions } =
-            Self::decode(json)?;
+            Self::decode(rest.as_deref().unwrap_or(json))?;
+        let room_subscriptions = taken_out.unwrap_or(room_subscriptions);
         extensions.normalize(dialect)?;
         if lists.len().max(room_subscriptions.len()) > MOST_SELECTIONS {
             return Err(Error::invalid_param(format!(
