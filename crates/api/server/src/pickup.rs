@@ -88,23 +88,31 @@ impl Pickup {
 
     /// Never ends. `next` gives the next pickup, or `None` while requests are to be read as they come.
     pub async fn run(&self, next: impl Fn() -> Option<Instant>) {
+        // Kept while the worker is quiet, since the kernel visits every socket whenever this is made.
+        let mut watched = None;
         loop {
             match next() {
-                Some(due) => sleep_until(due).await,
-                None if self.until_any_is_readable().await.is_err() => sleep(LEADS[0]).await,
+                Some(due) => {
+                    watched = None;
+                    sleep_until(due).await;
+                }
+                None if self.until_readable(&mut watched).await.is_err() => sleep(LEADS[0]).await,
                 None => {}
             }
             self.wake_readers();
         }
     }
 
-    async fn until_any_is_readable(&self) -> io::Result<()> {
-        // SAFETY: `self` keeps the set open for longer than this.
-        #[expect(unsafe_code, reason = "the runtime may watch the set only meanwhile")]
-        let set = unsafe {
-            AsyncFd::register_with_interest(self.registry.as_raw_fd(), Interest::READABLE)
-        }?;
-        set.readable().await.map(drop)
+    async fn until_readable(&self, watched: &mut Option<AsyncFd<RawFd>>) -> io::Result<()> {
+        let set = match watched {
+            Some(set) => set,
+            // SAFETY: `self` keeps the set open for longer than `run` keeps this.
+            #[expect(unsafe_code, reason = "the runtime may watch the set only meanwhile")]
+            None => watched.insert(unsafe {
+                AsyncFd::register_with_interest(self.registry.as_raw_fd(), Interest::READABLE)
+            }?),
+        };
+        set.readable().await.map(|mut readiness| readiness.clear_ready())
     }
 
     pub fn wake_readers(&self) {
