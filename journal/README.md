@@ -127,7 +127,7 @@ became of each decision.
 | [Answers wait for their own bodies](answers-wait-for-their-own-bodies.md) | A missing body holds back only its users | Stands |
 | [Parking polls outside `hyper`](parking-polls-outside-hyper.md) | A parked poll holds no buffers | Stands |
 | [Parking without a fence](parking-without-a-fence.md) | A poll parks first, and needs a fence only to answer | Stands |
-| [Letting typing wait](letting-typing-wait.md) | In larger rooms, typing and receipts wait 500 ms for a message | Stands. [A write asks no store](a-write-asks-no-store.md) removed its reads |
+| [Letting typing wait](letting-typing-wait.md) | In larger rooms, typing and receipts wait 500 ms for a message | **In part.** [A burst in one loop](a-burst-in-one-loop.md) replaced the wait, and [A write asks no store](a-write-asks-no-store.md) removed its reads |
 | [What a worker shares](what-a-worker-shares.md) | Reads and renderings serve many responses | Stands, extended by the next |
 | [Sharing reads between tokens](sharing-reads-between-tokens.md) | Different old tokens share reads | Stands |
 | [Cold loads](cold-loads.md) | Rosters, and batched loads of users | Stands |
@@ -141,6 +141,7 @@ became of each decision.
 | [Parameters without effect](parameters-without-effect.md) | What the spec asks of each, and why `state.limit` is ignored | Stands |
 | [A short way to answer](a-short-way-to-answer.md) | A device that keeps up is answered from what is already rendered | Stands |
 | [One thread for a short burst](one-thread-for-a-short-burst.md) | Other threads are woken only for over 4 ms of work | Stands |
+| [A burst in one loop](a-burst-in-one-loop.md) | A parked poll is a row, and typing waits a second for each user | Stands |
 | [Picking up requests, and sending in batches](pickups-and-batches.md) | A busy worker reads requests twice a beat, and sends a burst with one call | Stands |
 | [What a returning device costs](a-returning-device.md) | A returning device's quiet rooms are counted later | Stands |
 | [A worker under a crowd](a-worker-under-a-crowd.md) | Health checks come first, and nobody is loaded in vain | Stands |
