@@ -431,7 +431,9 @@ mod tests {
             client.read_exact(&mut received).await.unwrap();
             if round % 3 != 1 {
                 client.write_all(&[number, 1]).await.ok();
-                _ = client.read_to_end(&mut received).await;
+                // Closing on unread requests resets the connection.
+                let ended = client.read_to_end(&mut received).await;
+                assert!(ended.is_ok() || round % 3 == 2, "{ended:?}");
             }
             assert!(answers.starts_with(&received), "client {number}, round {round}");
         }
