@@ -12,7 +12,9 @@ That is far harsher than 300 machines, so it shows only what work there is.
 | All nodes at one priority | After 108 s no partition had answered a query. The log was past its fortieth term, since its leaders waited 0.3 to 0.8 s for a CPU |
 | `nice` 0 for the log, 2 for relays, 6 for stores and 12 for workers | All partitions were founded after about 75 s, and the 21 workers that were asked were healthy at 111 s. There were 87,731 sockets, and half of the CPU was the kernel's |
 
-The changes below were not timed one by one.
+With the changes below and the same priorities, all partitions were founded at 36 s, and the same 21 workers were healthy at 56 s. There were 78,226 sockets. That is one run,
+on a machine whose other load was lower, and the changes were not timed one by one. **The four CPUs stayed full**: partitions had begun 584 terms by 89 s, and the log 21.
+The stores answered 15,801 reads of rosters and 25,232 listings of pushers and delayed events. A start at one priority was not repeated, and none was made on more CPUs.
 
 | Found | Change |
 |---|---|
