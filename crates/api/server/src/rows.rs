@@ -22,7 +22,7 @@ use std::{
     time::Duration,
 };
 
-use halyard_budget::Resources;
+use halyard_budget::{Answering, Resources};
 use halyard_worker::prefetch;
 use parking_lot::Mutex;
 use tokio::{
@@ -133,12 +133,15 @@ impl<T: Visited> Rows<T> {
     }
 
     async fn run(self: Arc<Self>) {
-        let (mut rows, mut batch) = (Vec::new(), Batch::default());
+        let (mut rows, mut batch, mut longest) = (Vec::new(), Batch::default(), Duration::ZERO);
         loop {
-            self.listed.lock().take(&mut rows, self.resources);
+            let began = Instant::now();
+            let wait = self.listed.lock().take(&mut rows, began);
             // Tokio would take the rows' sockets and timers for one task's, and soon call none ready.
             unconstrained(async { serve(&rows, &mut batch) }).await;
             rows.drain(..).for_each(Row::end_visit);
+            longest = began.elapsed().max(longest * 7 / 8);
+            self.resources.note_answering(Answering { wait, batch: longest });
             if let mut listed = self.listed.lock()
                 && listed.len() == 0
             {
@@ -156,9 +159,9 @@ impl<T> Listed<T> {
     }
 
     /// As many as one batch has room for. Requests get half of that, and polls that have been held
-    /// for long get half of the rest.
-    fn take(&mut self, rows: &mut Vec<Arc<Row<T>>>, resources: Resources) {
-        let ([requests, woken, held], now) = (&mut self.lists, Instant::now());
+    /// for long get half of the rest. Returns how long woken polls wait.
+    fn take(&mut self, rows: &mut Vec<Arc<Row<T>>>, now: Instant) -> Duration {
+        let [requests, woken, held] = &mut self.lists;
         let mut take = |list: &mut VecDeque<_>, leaving: usize| {
             let count = list.len().min(MOST_RESPONSES - rows.len() - leaving);
             rows.extend(list.drain(..count));
@@ -170,7 +173,7 @@ impl<T> Listed<T> {
         let answers = take(woken, overdue);
         take(held, 0);
         take(requests, 0);
-        resources.note_answers_wait(self.timed.wait(now, answers, woken.len()));
+        self.timed.wait(now, answers, woken.len())
     }
 }
 

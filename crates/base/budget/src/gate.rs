@@ -21,7 +21,7 @@ use tokio::{
 };
 
 use crate::{
-    Claim,
+    Answering, Claim,
     queue::{Arrival, Place, Queue},
 };
 
@@ -41,7 +41,6 @@ struct Shared {
     probe: Probe,
     /// How many have left the line behind the gate, and how many have joined it.
     line: [AtomicU64; 2],
-    answers_wait_ms: AtomicU64,
     /// Is told how long writes wait here.
     meter: Option<Arc<Meter>>,
 }
@@ -54,13 +53,7 @@ impl Gate {
 
     fn probing(first_rate: u32, meter: Option<Arc<Meter>>, probe: Probe) -> Self {
         let queue = Mutex::new(Queue::new(Instant::now(), first_rate));
-        Self(Arc::new(Shared {
-            queue,
-            probe,
-            line: Default::default(),
-            answers_wait_ms: 0.into(),
-            meter,
-        }))
+        Self(Arc::new(Shared { queue, probe, line: Default::default(), meter }))
     }
 
     /// For work that stands in a line of its own behind the gate, as a partition's commands do: so
@@ -76,8 +69,8 @@ impl Gate {
         InLine(self.clone())
     }
 
-    pub(crate) fn note_answers_wait(&self, wait: Duration) {
-        self.0.answers_wait_ms.store(wait.as_millis() as u64, Relaxed);
+    pub(crate) fn note_answering(&self, answering: Answering) {
+        self.0.queue.lock().pace.answering = answering;
     }
 
     /// Lets the work in if it need not wait. Otherwise nothing has happened.
@@ -163,7 +156,7 @@ impl Shared {
         if let Some(meter) = &self.meter {
             meter.note_wait(now - in_line_since + queue.wait_of_writes(now));
         }
-        queue.end_round(now, Duration::from_millis(self.answers_wait_ms.load(Relaxed)))
+        queue.end_round(now)
     }
 }
 

@@ -33,6 +33,7 @@ pub use context::{answer_for, class, is_taking_turns, release, take_turns, with_
 pub use gate::{Gate, InLine, overloaded};
 pub use halyard_health::requeue;
 pub use json::{check_tree_of_event, parsed_size};
+pub use pace::Answering;
 pub use panics::{abort_on_other_panics, contain, uncontained};
 pub use principal::Principal;
 pub use resources::Resources;

@@ -6,7 +6,8 @@
 //! the delay is at its target.
 //!
 //! Woken polls wait in a list of their own, and may wait much longer: an answer then tells of more
-//! writes at the same cost, so that a worker carries several times as many.
+//! writes at the same cost, so that a worker carries several times as many. They are answered in
+//! batches, and a probe's wait for those says only that the worker is not idle.
 //!
 //! Time spent waiting for another node never counts. So a dead partition, a slow link or a silent
 //! server holds back nothing here.
@@ -39,12 +40,25 @@ const UNUSED: Duration = Duration::from_millis(500);
 /// Woken polls may wait for this long before it counts as delay, and the rest counts for a part.
 const ANSWERS_SLACK: Duration = Duration::from_millis(200);
 const ANSWERS_PART: u32 = 5;
+/// A probe waits for a batch of answers at each of its steps: its timer, and two queues.
+const BATCHES_MET: u32 = 3;
+/// The most of a probe's wait that batches explain.
+const MOST_FOR_BATCHES: Duration = Duration::from_millis(150);
 /// Units of work a second. A node that is late for other reasons still starts that much.
 const LEAST_RATE: f64 = 200.0;
 /// What the node has lately done without being late is less than it can do.
 const HEADROOM: f64 = 1.2;
 
+/// How a worker's woken polls fare.
+#[derive(Clone, Copy, Default)]
+pub struct Answering {
+    pub wait: Duration,
+    /// What a long batch of them has lately taken.
+    pub batch: Duration,
+}
+
 pub struct Pace {
+    pub answering: Answering,
     /// Where the rate begins if the node has lately done less.
     first_rate: f64,
     /// The work a second when a probe was last on time.
@@ -70,7 +84,8 @@ struct Limit {
 impl Pace {
     pub fn new(first_rate: u32) -> Self {
         let (easy_rate, probe, round_began, last_delay, limit) = Default::default();
-        Self { first_rate: first_rate.into(), easy_rate, probe, round_began, last_delay, limit }
+        let (answering, first_rate) = (Answering::default(), first_rate.into());
+        Self { answering, first_rate, easy_rate, probe, round_began, last_delay, limit }
     }
 
     /// Units of work a second that the node is thought to manage now.
@@ -86,13 +101,13 @@ impl Pace {
 
     /// Whether probes have long been far quicker than the target, so that there is room for more.
     pub fn is_at_ease(&self, now: Instant) -> bool {
-        let is_overdue = self.probe.is_some_and(|due| now >= due + TARGET / 4);
+        let is_overdue = self.overdue(now) >= TARGET / 4;
         !is_overdue && self.limit.as_ref().is_none_or(|limit| now >= limit.strained_at + EASY_FOR)
     }
 
     /// Room comes steadily and not once a round. Batches would make the delay swing.
     pub fn has_room(&mut self, now: Instant) -> bool {
-        let overdue = self.probe.map_or(Duration::ZERO, |due| now.saturating_duration_since(due));
+        let overdue = self.overdue(now);
         if self.limit.is_none() && overdue >= LATE {
             self.begin_limit(now);
         }
@@ -103,6 +118,12 @@ impl Pace {
         let gained = limit.rate * ratio(delay) * elapsed.as_secs_f64();
         limit.room = (limit.room + gained).min(limit.rate * BURST.as_secs_f64());
         limit.room > 0.0
+    }
+
+    /// For how long the probe under way has waited for other work than answers.
+    fn overdue(&self, now: Instant) -> Duration {
+        let for_batches = MOST_FOR_BATCHES.min(BATCHES_MET * self.answering.batch);
+        self.probe.map_or(Duration::ZERO, |due| now.saturating_duration_since(due + for_batches))
     }
 
     fn begin_limit(&mut self, now: Instant) {
@@ -132,15 +153,11 @@ impl Pace {
     }
 
     /// The probe has come through. Returns when the next is due, if there is a limit.
-    pub fn end_round(
-        &mut self,
-        now: Instant,
-        recent_rate: f64,
-        answers_wait: Duration,
-    ) -> Option<Instant> {
+    pub fn end_round(&mut self, now: Instant, recent_rate: f64) -> Option<Instant> {
         self.has_room(now);
+        let of_answers = self.answering.wait.saturating_sub(ANSWERS_SLACK) / ANSWERS_PART;
+        let delay = self.overdue(now).max(of_answers);
         let probed = now.saturating_duration_since(self.probe.take()?);
-        let delay = probed.max(answers_wait.saturating_sub(ANSWERS_SLACK) / ANSWERS_PART);
         if self.limit.is_none() && delay >= LATE {
             self.begin_limit(now);
         }

@@ -160,15 +160,14 @@ impl Queue {
 
     /// The probe has come through. Starts the waiters that there is room for, and returns when
     /// the next probe is due, if one is needed.
-    pub fn end_round(&mut self, now: Instant, answers_wait: Duration) -> Option<Instant> {
+    pub fn end_round(&mut self, now: Instant) -> Option<Instant> {
         let faded = now - std::mem::replace(&mut self.faded_at, now);
         let kept = (-faded.div_duration_f64(MEMORY)).exp();
         self.lanes.iter_mut().for_each(|lane| lane.recent *= kept);
         if self.next_lane().is_some() {
             self.pace.note_held_back(now);
         }
-        let next_probe =
-            self.pace.end_round(now, self.recent() / MEMORY.as_secs_f64(), answers_wait);
+        let next_probe = self.pace.end_round(now, self.recent() / MEMORY.as_secs_f64());
         self.start_waiters(now);
         next_probe
     }

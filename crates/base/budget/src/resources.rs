@@ -1,10 +1,10 @@
 //! The queue and the budgets that one node shares out. Nodes in one process share none of them.
 
-use std::{fmt, sync::Arc, time::Duration};
+use std::{fmt, sync::Arc};
 
 use halyard_health::Meter;
 
-use crate::{Gate, bodies::Bodies, drawn::Answers, principal::Allotments};
+use crate::{Answering, Gate, bodies::Bodies, drawn::Answers, principal::Allotments};
 
 /// Requests a second that any worker manages.
 const FIRST_RATE: u32 = 800;
@@ -34,9 +34,9 @@ impl Resources {
         Self(Box::leak(Box::new(Shared { gate, allotments, answers, bodies })))
     }
 
-    /// For how long woken polls now wait to be answered. The gate holds requests back if that is long.
-    pub fn note_answers_wait(self, wait: Duration) {
-        self.0.gate.note_answers_wait(wait);
+    /// The gate holds requests back while woken polls wait for long.
+    pub fn note_answering(self, answering: Answering) {
+        self.0.gate.note_answering(answering);
     }
 }
 

@@ -306,12 +306,11 @@ async fn answers_may_wait_and_merge_until_they_are_late() {
     let node = Node::behind(10 * MS);
     // Each write of the last second makes woken polls wait a millisecond longer.
     let write = async || {
-        let waits = &node.gate.0.answers_wait_ms;
-        waits.fetch_add(1, Relaxed);
+        node.gate.0.queue.lock().pace.answering.wait += MS;
         sleep(1000 * MS).await;
-        waits.fetch_sub(1, Relaxed);
+        node.gate.0.queue.lock().pace.answering.wait -= MS;
     };
-    let wait = async |_| node.gate.0.answers_wait_ms.load(Relaxed);
+    let wait = async |_| node.gate.0.queue.lock().pace.answering.wait;
     let (easy, _, during, waits) = tokio::join!(
         node.offer(0..5, 600, user, write),
         node.offer(5..15, 2000, user, write),
@@ -320,7 +319,26 @@ async fn answers_may_wait_and_merge_until_they_are_late() {
     );
     assert_eq!(served(&easy), 5 * 600);
     assert!(served(&during) >= 10 * 350, "{}", served(&during));
-    assert!(waits.iter().all(|ms| *ms < 700), "{waits:?}");
+    assert!(waits.iter().all(|wait| *wait < 700 * MS), "{waits:?}");
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_worker_that_answers_without_pause_and_keeps_up_refuses_nothing() {
+    let batch = 25 * MS;
+    let gate = Gate::probing(800, None, Box::new(move || sleep(3 * batch).boxed()));
+    gate.note_answering(Answering { wait: 150 * MS, batch });
+    let node =
+        Node { gate, began: Instant::now(), free_at: Arc::new(Instant::now().into()), link: MS };
+    // A stall begins a limit, which must not last.
+    let stall = async {
+        sleep(1000 * MS).await;
+        node.gate.note_line(0, 1);
+        sleep(500 * MS).await;
+        node.gate.note_line(1, 0);
+    };
+    let (outcomes, ()) = tokio::join!(node.offer(0..15, 700, user, async || ()), stall);
+    assert_eq!(served(&outcomes), 15 * 700);
+    assert_eq!(slowest(&outcomes[5 * 700..]), Duration::ZERO);
 }
 
 #[tokio::test(start_paused = true)]
