@@ -188,7 +188,7 @@ became of each decision.
 | [A budget for request bodies](a-budget-for-request-bodies.md) | All large bodies share one budget | Stands |
 | [A budget for answers](a-budget-for-answers.md) | So do large answers | Stands |
 | [Admitting by delay](admitting-by-delay.md) | Gates follow queueing delay, with fair shares | **In part.** [Shedding overload](shedding-overload.md) changed its targets and delays |
-| [Shedding overload](shedding-overload.md) | Retries are spread, workers refuse for a full partition, and reads give way | Stands |
+| [Shedding overload](shedding-overload.md) | Retries are spread, workers refuse for a full partition, and reads give way | **In part.** [One queue](one-queue-by-own-delay.md) replaced its gates |
 | [What grows with age](what-grows-with-age.md) | Caches fill slowly, and no leak was found | Stands |
 | [Files beside the cluster](files-beside-the-cluster.md) | Media is in a folder or a bucket | Stands |
 | [Busy neighbours, at two sizes](neighbours-at-two-sizes.md) | A case for each, and a transaction's events go to their room without a read | Stands |
@@ -204,7 +204,8 @@ became of each decision.
 | [A queue for each bridge](a-queue-for-each-bridge.md) | Each commit queues a pointer for each bridge that wants it | Stands |
 | [Sign-on without state](sign-on-without-state.md) | Tokens, clients and pages are sealed, so a refresh changes no session | Stands |
 | [A provider's refusal](a-providers-refusal.md) | A refusal counts if it names the token or outlasts another's renewal, and `offline_access` must be set | Stands |
-| [Waiting out a crowd](waiting-out-a-crowd.md) | Gates are patient while devices return | Stands |
+| [Waiting out a crowd](waiting-out-a-crowd.md) | Gates are patient while devices return | **Replaced** by [one queue](one-queue-by-own-delay.md) |
+| [One queue, by the node's own delay](one-queue-by-own-delay.md) | Work starts at the rate that keeps a node's line short, and classes share it | Stands. Its goals for an overload have not been shown |
 | [A delayed event is claimed before it is sent](a-delayed-event-is-claimed.md) | A delayed event is sent once | Stands |
 | [Takedowns without a read](takedowns-without-a-read.md) | A suspended account has no pass, and redacting scans instead of keeping an index | Stands |
 | [What the quotas drop](what-the-quotas-drop.md) | What can be lost after a 200, and the prices of keeping it |
