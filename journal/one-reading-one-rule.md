@@ -66,6 +66,18 @@ They are soft state, and decide only where work is done. No answer depends on on
 | The last release, and the time before the finalize | Reports carry one wait, which 0.5.0 reads as a limp. Late leaders give way by that. Nothing moves for fullness, and readers do not hear of their relays |
 | Size | One reading for each worker on the log's leader, and one booking for each node that has just moved work |
 
+Then one node at a time lost 75% (the log's leader 80%), with the same allowances for both builds. The later build has other changes too, which make it cheaper.
+
+| p50; p99; slowest write, ms | No spell | A store | A worker | A relay | The log's leader |
+|---|---|---|---|---|---|
+| The build before | 20; 41; 63 | 22; 236; 502 | 22; 387; 518 | 25; 128; 342 | 72; 172; 241 |
+| The final rule | 20; 49; 85 | 20; 65; 385 | 19; 328; 1,425 | 17; 43; 117 | 19; 375; 414 |
+| Seconds in which deliveries took over 45 ms on average, after the spell's start | | None | 3 | None | 2 |
+
+The store and the log's leader each handed over once, within about 2 s, and led again only after their spells. Before, the store's lead returned in mid-spell, and the log's leader stayed.
+The simulator was 148 ms late in the last phase. **The worker is the worst gap:** a swap waits for a heartbeat, the keeper's tick, the balancer and each device's next request.
+Shares also drifted by up to a tenth every few seconds with no spell, while the usual worker was near the 30% from which speeds are weighed.
+
 ## The return of a zone
 
 On a quiet 32-core machine, a killed zone's return had a p99 of 420 ms and a write of 938 ms. By reading, a replica counted as caught up with 500 entries to come and any number to apply,
