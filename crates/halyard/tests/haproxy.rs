@@ -247,6 +247,24 @@ async fn the_first_worker_back_from_an_outage_of_all_gets_only_its_own_users() -
     Ok(())
 }
 
+/// A pause loses no cache, so this one is still the other's standby.
+#[tokio::test]
+async fn the_first_worker_back_from_a_pause_of_all_gets_those_for_whom_it_stands_by() -> Result<()>
+{
+    let stage = Stage::new().await?;
+    (0..2).try_for_each(|worker| stage.signal(worker, Signal::SIGSTOP))?;
+    tokio::time::sleep(Duration::from_secs(3)).await;
+    ensure!(stage.worker_of(&stage.users[0], false).await.is_err(), "no worker is up");
+    stage.signal(1, Signal::SIGKILL)?;
+    stage.signal(0, Signal::SIGCONT)?;
+    let is_down = async || stage.worker_of(&stage.users[0], false).await.is_err();
+    timeout(PATIENCE, async { while is_down().await {} }).await?;
+    for user in &stage.users {
+        assert_eq!(stage.worker_of(user, false).await?, "sync-1");
+    }
+    Ok(())
+}
+
 /// Stand in for workers. Each has the shard of its number, from 1, and answers with that number.
 struct Mocks {
     /// So many of the first.
