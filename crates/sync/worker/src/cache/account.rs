@@ -71,6 +71,8 @@ pub struct Inbox {
     stored: At<u64>,
     /// Every message after that, though the device may poll elsewhere: it may come here at any time.
     kept: VecDeque<At<ToDeviceMessage>>,
+    /// When the device last asked here without a cursor.
+    asked_afresh: Position,
 }
 
 /// The messages that follow a device's cursor.
@@ -239,7 +241,12 @@ impl DeviceState {
             id: Arc::new(session.device),
             token_hash: session.token_hash,
             key_counts: At { position: counts.position, value: Arc::new(counts.value) },
-            inbox: Inbox { acknowledged: 0, stored, kept: VecDeque::new() },
+            inbox: Inbox {
+                acknowledged: 0,
+                stored,
+                kept: VecDeque::new(),
+                asked_afresh: Position(0),
+            },
             filter: None,
         }
     }
@@ -288,6 +295,15 @@ impl Inbox {
         let is_news = cursor > self.acknowledged && (self.stored.value > 0 || kept.len() < before);
         self.acknowledged = self.acknowledged.max(cursor);
         is_news
+    }
+
+    /// For a request without a cursor. The device may have had the messages up to `synced` from another
+    /// worker, and only the store knows whether it acknowledged them there.
+    pub fn ask_afresh(&mut self, synced: Position, now: Position) {
+        let asked = std::mem::replace(&mut self.asked_afresh, now);
+        if self.kept.iter().any(|message| asked < message.position && message.position <= synced) {
+            self.forget_upto(synced);
+        }
     }
 
     pub fn acknowledged(&self) -> u64 {

@@ -118,6 +118,28 @@ async fn a_takeover_reads_no_store_and_answers_as_the_owner_would() {
 }
 
 #[tokio::test(start_paused = true)]
+async fn a_device_that_starts_afresh_at_the_standby_gets_only_what_it_has_not_acknowledged() {
+    for is_acknowledged in [true, false] {
+        let world = lived_in();
+        let [owner, standby] = pair(&world, &["ann"]);
+        let mut ann = Client::new(&world, "ann");
+        let mut afresh = ann.clone();
+        ann.sync(&owner).await;
+        sleep(ROUND).await;
+        to_device(&world, "ann", 1);
+        let count = |answer: Value| answer["to_device"]["events"].as_array().map_or(0, Vec::len);
+        assert_eq!(count(ann.sync(&owner).await), 1);
+        if is_acknowledged {
+            ann.sync(&owner).await;
+        }
+        sleep(ROUND).await;
+        kill_owner(&world);
+        assert_eq!(count(afresh.sync(&standby).await), usize::from(!is_acknowledged));
+        assert_eq!(count(afresh.sync(&standby).await), 0);
+    }
+}
+
+#[tokio::test(start_paused = true)]
 async fn a_copy_that_is_overtaken_on_its_way_undoes_no_logout_and_no_ban() {
     for after_ms in (0..5000).step_by(250) {
         let world = lived_in();
