@@ -50,10 +50,10 @@ follow one another.
 |---|---|
 | Several calls of one room at once | The gateway may take them in any order |
 | Hold back each redaction's answer for as long as a fence is shared | Strict, but every redaction would pay for it, and sync shows one before its answer anyway |
-| **A call that has waited behind another uses the node's last fence, if that began within 200 ms** | Chosen. The next fence passes beside the calls |
+| A call that has waited behind another uses the node's last fence, if that began within 200 ms | Built in `98acbfcd`, and taken out again. A backlog of 100 then waited for fewer than 50 fences |
 
-So such a call can miss a redaction that was acknowledged up to 200 ms earlier and has not reached its node, where before that time was the length of one fence. A room's first call, and
-every retry, still has its own.
+Such a call could miss a redaction that was acknowledged up to 200 ms earlier and had not reached its node. That is a weaker promise, so each call has its own fence again, and a busy room still falls behind.
+A licence might do both: a redaction would then wait for the holders of its room's pushers, as a logout waits for a shard's.
 
 ## Who serves a pusher
 

@@ -35,13 +35,12 @@ pub struct Backlog {
     waiting: VecDeque<Notification>,
     /// Where the next page begins, if there is one.
     after: Option<Cursor>,
-    has_begun: bool,
 }
 
 impl Backlog {
     pub fn new(hint: Hint, room: Arc<Watched>, span: Span, quiet_upto: Position) -> Self {
         let after = Some(Cursor::end_of(span.after));
-        Self { hint, room, span, quiet_upto, waiting: VecDeque::new(), after, has_begun: false }
+        Self { hint, room, span, quiet_upto, waiting: VecDeque::new(), after }
     }
 
     pub fn is_done(&self) -> bool {
@@ -49,8 +48,7 @@ impl Backlog {
     }
 
     pub fn pop(&mut self) -> Option<Notification> {
-        let next = self.waiting.pop_front()?;
-        Some(Notification { is_queued: std::mem::replace(&mut self.has_begun, true), ..next })
+        self.waiting.pop_front()
     }
 
     /// Reads and judges the room's next page, unless some of the last still wait.
@@ -99,7 +97,7 @@ pub async fn notifications(
             if let Some(target) = reader.target(log).await? {
                 reader.complete(&mut scene, target.needs).await?;
             }
-            chosen.push(Notification { about: Some(scene), manner, is_queued: false });
+            chosen.push(Notification { about: Some(scene), manner });
         }
     }
     Ok(chosen)

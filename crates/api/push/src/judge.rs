@@ -102,8 +102,6 @@ pub struct Notification {
     /// `None` if it has only counts to tell.
     pub about: Option<Scene>,
     pub manner: Manner,
-    /// It has waited behind another of its room.
-    pub is_queued: bool,
 }
 
 /// A pusher, with its settings taken apart.

@@ -62,7 +62,6 @@ impl Turn<'_> {
             let mut failing_for = target.stored.failing_for;
             let (untried, mut rejected, mut is_taken) = (left.len(), None, false);
             for (notification, (target, outcome)) in tried.into_iter().zip(attempts) {
-                let notification = Notification { is_queued: false, ..notification };
                 match (outcome, &notification.about) {
                     (Outcome::Taken, _) => is_taken = true,
                     // Counts that the gateway refuses are not offered again.
@@ -140,10 +139,7 @@ impl Turn<'_> {
         let (mut awaited, mut notification) = (None, Cow::Borrowed(notification));
         loop {
             // Whatever waits between this and the call starts the loop again.
-            let log = match notification.is_queued {
-                true => shared.recent_fence().await?,
-                false => shared.fence().await?,
-            };
+            let log = shared.fence().await?;
             let Some(target) = reader.target(&log).await? else { return Ok(None) };
             let mut is_withheld = target.stored.is_locked;
             if let Some(scene) = notification.about.as_ref().filter(|_| !is_withheld) {

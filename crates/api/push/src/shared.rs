@@ -12,10 +12,7 @@ use halyard_protocol::{
 use halyard_runner::{Bounds, Place, Places, Tasks, run_tasks};
 use parking_lot::Mutex;
 use ruma::OwnedUserId;
-use tokio::{
-    sync::{Notify, Semaphore},
-    time::Instant,
-};
+use tokio::sync::{Notify, Semaphore};
 
 use crate::{
     pusher,
@@ -31,8 +28,6 @@ const JUDGING_SLOWLY: Bounds = Bounds { all: 4, each: 1, spare: 0 };
 const SENDING: Bounds = Bounds { all: 512, each: 256, spare: 128 };
 /// The users whom the worker follows for their pushers. Any others are read from the stores.
 const MOST_FOLLOWED: usize = 50_000;
-/// A fence takes tens of milliseconds, so with one for each call a busy room would fall behind.
-const FENCE_SHARED_FOR: Duration = Duration::from_millis(200);
 /// The wait after the cluster itself failed to answer.
 pub const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
@@ -50,9 +45,6 @@ pub struct Shared {
     has_pushers: Notify,
     /// Some pusher has a cursor to store.
     pub has_progress: Notify,
-    /// When the last fence that has passed began.
-    fenced: Mutex<Option<Instant>>,
-    wants_fence: Notify,
 }
 
 /// Runs until the cluster's network closes.
@@ -69,12 +61,9 @@ pub fn start(ctx: Ctx) {
         followed: Arc::new(Semaphore::new(MOST_FOLLOWED)),
         has_pushers: Notify::new(),
         has_progress: Notify::new(),
-        fenced: Mutex::default(),
-        wants_fence: Notify::new(),
     });
     run_tasks(shared.ctx.cluster.clone(), shared.ctx.feed.clone(), shared.clone());
     network.spawn(saving::keep_saving(shared.clone()));
-    network.spawn(shared.clone().fence_ahead());
     network.spawn(async move { shared.follow_records().await });
 }
 
@@ -120,33 +109,7 @@ impl Shared {
     /// A frontier with all that was acknowledged before this call.
     pub async fn fence(&self) -> Result<Arc<Frontier>> {
         metrics::counter!("halyard_push_fences_awaited_total").increment(1);
-        self.pass_fence().await
-    }
-
-    async fn pass_fence(&self) -> Result<Arc<Frontier>> {
-        let began = Instant::now();
-        let log = self.ctx.feed.fresh().await?;
-        let mut fenced = self.fenced.lock();
-        *fenced = fenced.max(Some(began));
-        Ok(log)
-    }
-
-    /// A frontier with all that this node has heard of, and all that was acknowledged
-    /// [a moment](FENCE_SHARED_FOR) before this call.
-    pub async fn recent_fence(&self) -> Result<Arc<Frontier>> {
-        if self.fenced.lock().is_none_or(|began| began.elapsed() > FENCE_SHARED_FOR) {
-            return self.fence().await;
-        }
-        self.wants_fence.notify_one();
-        Ok(self.ctx.feed.current())
-    }
-
-    /// While a backlog is being sent, the next fence passes beside its calls.
-    async fn fence_ahead(self: Arc<Self>) {
-        loop {
-            self.wants_fence.notified().await;
-            _ = self.pass_fence().await;
-        }
+        self.ctx.feed.fresh().await
     }
 
     async fn follow_records(&self) {

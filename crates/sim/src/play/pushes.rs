@@ -132,9 +132,13 @@ impl Gateway {
         }
         let stamp = |(id, number, scheduled)| (id, Stamp { mark: Mark::Number(number), scheduled });
         let stamps: FxHashMap<_, _> = sent.into_iter().map(stamp).collect();
-        let identify = |(pushed, at)| match pushed {
+        let identify = |account, (pushed, at)| match pushed {
             Pushed::Stamp(stamp) => Some((stamp, at)),
-            Pushed::Id(id) => Some((*stamps.get(&id)?, at)),
+            Pushed::Id(id) if matches!(world.plan.pusher(account), Some(Pusher::OfApp(_))) => {
+                Some((*stamps.get(&id)?, at))
+            }
+            // Any other pusher has asked for whole events.
+            Pushed::Id(_) => None,
         };
         let mut owed = Owed::new(world, Series::Pushed, Counter::Pushes);
         let pushed = Vec::from_iter(world.plan.pushed_memberships());
@@ -143,7 +147,7 @@ impl Gateway {
             let own = world.rooms[room].sent_by_pushers.lock().remove(&account);
             let drain = || {
                 let came = self.heard.lock().pushes.remove(&key).unwrap_or_default();
-                came.into_iter().filter_map(identify).collect()
+                came.into_iter().filter_map(|it| identify(account, it)).collect()
             };
             let last_heard = || self.heard.lock().last.get(&account).copied().unwrap_or(0);
             let name = || format!("the pusher of {}", world.user_id(account));
