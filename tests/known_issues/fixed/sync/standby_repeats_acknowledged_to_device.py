@@ -1,4 +1,4 @@
-"""A to-device message that was acknowledged, and deleted from the store, must not come again (docs/sync.md: "repeated until a later token acknowledges them").
+"""A to-device message that was acknowledged, and deleted from the store, must not come again (docs/sync.md).
 
 Bob polls only at the worker that owns his shard. He gets a message and acknowledges it. Some seconds later that worker dies, and he
 syncs without a token at the standby, which has kept the message from the feed and has not heard of the acknowledgement.
