@@ -268,7 +268,11 @@ impl Rows {
 
     /// Whether the reader sees all steps of the migration with this name.
     pub fn has_migrated(&self, name: &str) -> bool {
-        matches!(PROGRESS.get(self, name), Some(Progress::Done | Progress::NotNeeded))
+        match PROGRESS.stamped(self, name) {
+            Some((commit, Progress::Done)) => commit <= self.upto(),
+            Some((_, Progress::NotNeeded)) => true,
+            Some((_, Progress::Running { .. })) | None => false,
+        }
     }
 
     /// Those whose names start with `kind`, each with the commit that set it.

@@ -94,7 +94,10 @@ fn a_mark_that_is_followed_outlasts_a_sweep_and_a_split() {
 fn a_shards_pushers_are_found_without_reading_the_others() {
     let mut store = with_pushers(&["old"]);
     store.finalize();
+    let before = store.position();
     store.migrate("pushers-by-shard").unwrap();
+    let late = store.read_at(before, FindPushers::InSlots(vec![push_slots(&ann())[1]]));
+    assert_eq!(late, Ok(vec![id("old")]), "a reader from before the migration misses nobody");
     ["new", "gone"].iter().for_each(|key| set(&mut store, key, SINCE));
     store.write(SetPusher { id: id("gone"), pusher: None }).unwrap();
     let find = |slot| store.read(FindPushers::InSlots(vec![slot])).unwrap();
