@@ -39,7 +39,7 @@ allocation after another was 3 to 4% of a store. So we think that a store mostly
 
 | Change | Gains by itself | Costs |
 |---|---|---|
-| In a busy cluster, a worker gathers acknowledgements for 2 s. Commands that tell nobody anything share a commit if they come in a row | 620 commands made 511 commits, where they had made 627. That is 18% fewer records for the log and every worker, and about 5% of a store (R) | A delivered message stays stored for 2 s more, and [other workers do not know of the acknowledgement meanwhile](../docs/inherent-limits.md#acknowledgements) |
+| In a busy cluster, a worker gathers acknowledgements for 2 s. Commands that tell nobody anything share a commit if they come in a row | 620 commands made 511 commits, where they had made 627. That is 18% fewer records for the log and every worker, and about 5% of a store (R) | A delivered message stays stored for 2 s more, and [other workers do not know of the acknowledgement meanwhile](../docs/inherent-limits.md#the-client-and-bridge-apis) |
 | Commands stay in the inbox until just before the beat, and are decided in one burst on one view | 5% of the stores' async threads in the light rig, 268 to 255 ms a second. In the lived-in rig 3%, but that was saturated and so had bursts anyway | A command that needs a thread of its own begins later, and more often misses its beat |
 | A command has no task and no channel of its own. The leader's loop writes its reply, as it was encoded | About 2% (R) | A second kind of handler in `base/wire` |
 | Copies for readers who lag are swept every 128 commits, and not with each commit that makes one | 0.5% (R) | |

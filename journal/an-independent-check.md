@@ -13,14 +13,14 @@ and judge were written from the docs, before reading the code that they test. Th
 | Private | No room that the user is not in, and nothing after a leave | Held |
 | Recovers | No crash, no 5xx but 503, and the status is in order after each fault | Held, but see below |
 | [Unread counts](../docs/sync.md#unread-counts) | They equal a count of the record, through mentions, receipts, redactions, mutes and purges. Devices change workers, and return to restarted ones | Held |
-| [Logouts](../docs/architecture.md#logouts) | No worker serves a later request, and no such message is stored. Sessions end in seven ways, revocation among them | Held |
+| [Logouts](../docs/sync-nodes.md#logouts) | No worker serves a later request, and no such message is stored. Sessions end in seven ways, revocation among them | Held |
 | [Moderation](../docs/moderation.md) | Once a lock, a suspension, a room's block or its end is acknowledged, every worker follows it, also one that was paused | Held |
 | [Calls](../docs/calls.md) | A delayed event is sent once, never early, and not after an acknowledged cancel. A joined device holds every sticky event | Held |
 | Contained | Every copy of a partition dies, and all workers restart. A sync is whole or refused, and is served if the user's rooms can be read | Held, eight times |
 | [Purges and retention](../docs/retention.md) | Old tokens get exact state and `limited`. Nothing purged returns, nothing else goes, and a purged room cannot be joined | Held |
 | [Bridges](../docs/bridges.md) | Each event of a followed room and no other, in order. A retry has the same id and body. Only the last is repeated | **Broken**, and fixed |
-| [Splits](../docs/splits.md), [zones](../docs/cluster.md#zones), quiet groups | All of the above, through splits, losses of a zone, and losses of a store after 4 s without a commit | Held |
-| [The archive](../docs/archive.md) | Every disk is wiped under load. The restore is one position, loses at most 10 s, undoes no older purge or logout, and resets every token | Held: 0.3 to 3.8 s lost |
+| [Splits](../docs/cluster.md#splits), [zones](../docs/operations.md#spread-over-zones), quiet groups | All of the above, through splits, losses of a zone, and losses of a store after 4 s without a commit | Held |
+| [The archive](../docs/backup.md) | Every disk is wiped under load. The restore is one position, loses at most 10 s, undoes no older purge or logout, and resets every token | Held: 0.3 to 3.8 s lost |
 | [Upgrades](../docs/upgrades.md) | All of the above, while nodes roll forward, partly back and forward between faults, and one is killed during `finalize` | Held, in two plays |
 | Large answers | One of 150 MB stays whole and right through stores' deaths, a split, a redaction and a purge | Held, once each |
 
@@ -81,7 +81,7 @@ sending, but only in what it had heard of the log.
 | Send only within a second of asking, and otherwise ask again | Chosen. Storing the transaction counts as asking, so a healthy courier pays nothing |
 
 [The test](../tests/known_issues/fixed/bridges/paused_worker_repeats_an_old_transaction.py) failed three times of three before, and passed three after. It must also cut the
-worker's link to the log, or the log's news waits in its socket and wins. A request that is on its way [cannot be called back](../docs/inherent-limits.md#requests-to-a-bridge).
+worker's link to the log, or the log's news waits in its socket and wins. A request that is on its way [cannot be called back](../docs/inherent-limits.md#the-client-and-bridge-apis).
 
 Twice the judge reported a dead worker. Each died of SIGHUP, and was paused just as the shell that had started the play ended. That was put down to the rig.
 

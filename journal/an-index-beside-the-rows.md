@@ -29,7 +29,7 @@ Only changes behind a room's mark need a note: a redaction, history in a gap, an
 
 ## What was measured
 
-[The manual](../docs/search.md#times) has the table. All runs were on a busy machine.
+[The manual](figures-of-0.4.0-and-0.5.0.md#search) has the table. All runs were on a busy machine.
 
 - Indexing 2 million messages took 74 s of CPU, against 9 s for the same start and searches with the index in place. That is 33 µs a message. Nothing is indexed until somebody searches.
   Its effect on deliveries under a lived-in load was not measured.

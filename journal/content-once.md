@@ -2,7 +2,7 @@
 
 A message with 735 bytes of content took 2,700 in release 0.3.0, and a row for its alert had been added since. The goal was its content
 and 500, and 900 for a membership. **Both are missed**: a message takes its content and 780, and a join of a public room 2,080.
-[The figures](../docs/rows.md) are counted by a test.
+[The figures](../docs/storage.md#what-a-write-stores) are counted by a test.
 
 ## Which copy stays
 

@@ -166,7 +166,7 @@ load average of 5 to 62. The server had 8 cores and the simulator 2, not to them
 - A bystander's message took at most 87 ms, except for **2.8 s in one large run of `huge-room`**. In six further runs of that
   it took 1.3 s once, and otherwise at most 59 ms. We do not know whether the server or the busy machine is to blame.
 
-See also [endpoints' times](../docs/endpoint-times.md) and [sizing](../docs/sizing.md).
+See also [endpoints' times](figures-of-0.4.0-and-0.5.0.md#how-endpoints-times-grow) and [sizing](../docs/sizing.md).
 
 ## Four tenths of the target, on one machine
 

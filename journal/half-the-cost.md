@@ -2,7 +2,7 @@
 
 **Problem.** A sixth of Tern was to take 2.9 cores at the peak, and four times the peak a p99 of 100 ms on 9.
 
-**Result. Both are missed.** [In turn with 0.2.0](../docs/performance.md#a-sixth-of-tern), the median is about halved and the cores fall by about an eighth, to 4.1. Nearly all of that is the workers'.
+**Result. Both are missed.** [In turn with 0.2.0](figures-of-0.4.0-and-0.5.0.md#a-sixth-of-tern), the median is about halved and the cores fall by about an eighth, to 4.1. Nearly all of that is the workers'.
 Four times the peak is now held for two minutes, at a p99 of 154 and 182 ms on 11.6 cores.
 
 ## Fewer, fuller nodes

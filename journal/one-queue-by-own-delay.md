@@ -1,6 +1,6 @@
 # One queue, which judges by the node's own delay
 
-This is part 3 of [the design](warm-shards-one-queue-one-reading.md#3-one-context-and-one-queue). [Limits](../docs/limits.md#overload) describes the result.
+This is part 3 of [the design](warm-shards-one-queue-one-reading.md#3-one-context-and-one-queue). [Limits](../docs/overload.md) describes the result.
 
 **Problem.** A worker had one gate for writes and one for reads, and each partition had one. They limited what was under way by the whole time of a request, so
 they could not tell their own overload from a slow store, a dead partition or a silent server. Each such case had a patch: stepping aside, outages, discounted

@@ -4,7 +4,7 @@ Each that we accepted and passed over was read against the spec.
 
 | Parameter | The spec | Verdict |
 |---|---|---|
-| `txnId` | Binds only the sender | [Not needed](../docs/federation.md#parameters-without-effect) |
+| `txnId` | Binds only the sender | [Not needed](../docs/federation-design.md#parameters-without-effect) |
 | `omit_members` | Members *may* be omitted | The same |
 | `timeout_ms` | For a file that is still being uploaded | The same |
 | `animated=false` | The thumbnail *must not* be animated | We broke it. Past the largest size we went by the file's declared type, and gave an APNG that was sent as `image/png`. Now its first bytes decide |

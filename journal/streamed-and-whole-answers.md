@@ -1,7 +1,7 @@
 # Where streamed and whole answers differ
 
 A random play syncs twice from each of 150 old tokens in forked rooms: once for an answer that is built whole, and once for one that is
-[streamed](../docs/limits.md#streamed-answers). In a dozen plays, three things differed. A missing user in `device_lists.changed` would be the worst kind of fault, so each was traced.
+[streamed](../docs/overload.md#streamed-answers). In a dozen plays, three things differed. A missing user in `device_lists.changed` would be the worst kind of fault, so each was traced.
 
 | The streamed answer | Cause | Verdict |
 |---|---|---|

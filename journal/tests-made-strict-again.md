@@ -55,7 +55,7 @@ one that is at ease reads 1 to 3 ms, whatever its room. We tried to meet both fr
 | The simulator's stalls, and its lost slices | Stalls count against the server again when it plays alone. With several slices both are still excused: a test of the fleet pauses one on purpose |
 | A fleet's copied world | Still loses its `origin`, so no run at scale meets the repairs after a loss |
 
-The fault check also has a [side load](../docs/promises.md#the-side-load) now. On release 0.4.0 it found known bugs in its first two runs: a bridge was sent a message from
+The fault check also has a [side load](../docs/testing.md#running-the-check) now. On release 0.4.0 it found known bugs in its first two runs: a bridge was sent a message from
 after its kick, a restore sent a cancelled delayed event, and another a second time, an abandoned rename landed late, and a login by OAuth was ended before its logout.
 
 Models' second readings of the later changes found these looser:

@@ -54,7 +54,7 @@ A rehearsal that starts while the real cluster is down still passes for its repl
 
 ## What it gives
 
-One run of `bench/copies.py`, whose figures are in [Performance](../docs/performance.md#copies). A rebuild took the p99 to 1.7 times its usual value, and the bases left
+One run of `bench/copies.py`, whose figures are in [Performance](figures-of-0.4.0-and-0.5.0.md#copies). A rebuild took the p99 to 1.7 times its usual value, and the bases left
 it as it was. Files and the throttle were not measured apart, and the 290 ms above are of other data.
 
 A single backup still took it to 3.9 times. The command shared a core with the sync node, and synced each file only at its end. It now syncs each piece, and on a quiet machine doubles the p99. Lowering the command's priority made no difference that the noise let us see. There a rebuild took it from 5 ms to 12.5.

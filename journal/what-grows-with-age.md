@@ -59,6 +59,6 @@ the disk. That shows no leak, but two samples cannot rule out a small one.
 
 ## Ten million messages
 
-[The figures](../docs/performance.md#ageing) are level from three million to ten, and a message's CPU from the first. But the p99 and a cold sync both grew by half between one
+[The figures](figures-of-0.4.0-and-0.5.0.md#ageing) are level from three million to ten, and a message's CPU from the first. But the p99 and a cold sync both grew by half between one
 million and three, which we did not trace. The first figures are also the only ones from a server that had never been restarted, or had its files dropped from the kernel's cache.
 Memory says little on a machine whose caches may take more than all the rows.

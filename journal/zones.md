@@ -40,7 +40,7 @@ killed for 25 s: no group lost its majority, and the longest write or wake-up to
 
 Four nodes with all roles were restarted in turn, each after 20 s away. No replica was copied, and the longest wait was 1.1 s.
 
-At [a sixth of Tern](../docs/performance.md#zones), a killed zone met the goal of 2 s, and a silent one took twice that. At a thirtieth of that size, five such trials
+At [a sixth of Tern](figures-of-0.4.0-and-0.5.0.md#zones), a killed zone met the goal of 2 s, and a silent one took twice that. At a thirtieth of that size, five such trials
 of six took 1.4 to 1.5 s, and one 2.7. So the groups fail over in time, and the rest is the crowd: 33,000 devices needed 2.8 and 3.2 s to poll again once the
 balancer had cut them, against 1.8 s after a kill. About a second of each is the simulators' own. Queries took 8 to 23 ms at the four stores that were left. We did not mend this.
 

@@ -17,7 +17,7 @@ One that finds its own second over reads the items once more, since a pause may 
 
 ## What is left
 
-A request that is [held up on its way](../../../docs/inherent-limits.md#requests-to-a-bridge).
+A request that is [held up on its way](../../../docs/inherent-limits.md#the-client-and-bridge-apis).
 
 ## Test
 

@@ -1,4 +1,4 @@
-"""A rehearsal as docs/archive.md describes it."""
+"""A rehearsal as docs/backup.md describes it."""
 
 from ops import Site
 from promises.client import eventually

@@ -1,4 +1,4 @@
-"""What is done between two restores is kept by the second (archive.md), also a logout of all devices.
+"""What is done between two restores is kept by the second (backup.md), also a logout of all devices.
 
 1. Backup 1 is taken on LAST_RELEASE. The cluster is upgraded and finalized. Ann logs in on a phone. Backup 2.
 2. Backup 1 is restored. She logs out of all devices, and the cluster is finalized again.

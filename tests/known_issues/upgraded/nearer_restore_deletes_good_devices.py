@@ -1,7 +1,7 @@
 """A restore has the logins from before its backup (promises.md, Restore), unless they have ended since.
 
 1. Backup 1 is taken on LAST_RELEASE. The cluster is upgraded and finalized. Ann registers. Backup 2.
-2. Backup 1 is restored, as on the way back. Ann's account is kept without devices, as archive.md says.
+2. Backup 1 is restored, as on the way back. Ann's account is kept without devices, as backup.md says.
 3. Backup 2 is restored. Her device is in it, and nobody ever logged it out. Its token must work.
 
 With --control backup 1 is taken after the finalize.

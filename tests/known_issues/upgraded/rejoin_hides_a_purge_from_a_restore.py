@@ -1,4 +1,4 @@
-"""A purge between two restores is carried out again by the second (archive.md), also if one of our users has joined again.
+"""A purge between two restores is carried out again by the second (backup.md), also if one of our users has joined again.
 
 1. Bob, of another server, writes abuse. Backup 1. Ann writes. Backup 2.
 2. Backup 1 is restored. The room is purged and unblocked, and Ann joins again. The abuse is gone.

@@ -1,4 +1,4 @@
-"""A restore carries out a later `redact` again (archive.md), also on the way back to the last release (LAST_RELEASE).
+"""A restore carries out a later `redact` again (backup.md), also on the way back to the last release (LAST_RELEASE).
 
 1. One node of the last release has an archive. Bob sends 100 messages, and it is backed up, upgraded and finalized.
 2. The operator redacts all that Bob sent, and deactivates him.

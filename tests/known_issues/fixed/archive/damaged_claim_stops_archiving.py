@@ -1,4 +1,4 @@
-"""A damaged object in the archive does not affect later moments, and the archive catches up (docs/archive.md).
+"""A damaged object in the archive does not affect later moments, and the archive catches up (docs/backup.md).
 
 1. One bit flips in the object `claim`, which holds no data and which the running cluster rewrites every 3 s.
 2. Ann says "later", and 40 s pass. That is twice the watch for another writer.

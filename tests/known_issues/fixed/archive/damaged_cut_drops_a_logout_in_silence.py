@@ -1,4 +1,4 @@
-"""If a later object is damaged, a restore is refused, and undoes no logout (archive.md).
+"""If a later object is damaged, a restore is refused, and undoes no logout (backup.md).
 
 1. A backup is taken beside an archive. Ann's stolen phone is logged out, which makes the archive's last cut.
 2. One bit of that cut flips.

@@ -1,4 +1,4 @@
-"""One damaged object leaves the archive's other moments restorable (docs/archive.md#when-something-fails).
+"""One damaged object leaves the archive's other moments restorable (docs/runbook.md#the-archive-is-failing).
 
 Ann says "first". Every disk is lost. One bit of the small object `halyard-archive`, which holds no data of any moment,
 is flipped. `restore --archive` must give her message. With --deleted that object is deleted instead.

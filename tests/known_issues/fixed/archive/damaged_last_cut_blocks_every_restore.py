@@ -1,4 +1,4 @@
-"""archive.md: when an object is damaged, "moments from before it ... are not affected".
+"""backup.md: when an object is damaged, "moments from before it ... are not affected".
 
 1. One node archives to a folder. Ann sends a message, a moment is noted, and she sends more over some seconds.
 2. The node's disk is lost. One byte of the archive's newest cut is changed.

@@ -1,4 +1,4 @@
-"""archive.md: each hour the leader deletes what no moment needs, and redacted text leaves within `keep_days` + 8 days.
+"""backup.md: each hour the leader deletes what no moment needs, and redacted text leaves within `keep_days` + 8 days.
 
 That must also hold when the archive's disk is full, where it is the only way to get room again.
 

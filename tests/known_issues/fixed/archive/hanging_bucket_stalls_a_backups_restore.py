@@ -1,4 +1,4 @@
-"""A restore that cannot read its archive is refused in good time, and names `--exactly`, which needs none (archive.md).
+"""A restore that cannot read its archive is refused in good time, and names `--exactly`, which needs none (backup.md).
 
 1. A server of 16 partitions is backed up beside an archive in a bucket. Its users then log out.
 2. The bucket still gives its lists and cuts, and hangs on every other object.

@@ -1,4 +1,4 @@
-"""A restore carries out `rooms purge` again on nothing that it had not taken (archive.md).
+"""A restore carries out `rooms purge` again on nothing that it had not taken (backup.md).
 
 1. A room shared with another server is purged. Backup 1.
 2. It is unblocked. Ann joins again and writes. Backup 2.

@@ -1,7 +1,7 @@
 """A rehearsal changes nothing in the real cluster, where an acknowledged cancellation of a delayed event holds.
 
 1. Ann shares a room with Zed's server. She schedules a message and a topic.
-2. The archive's latest moment is restored on another machine while the real cluster runs, as docs/archive.md advises.
+2. The archive's latest moment is restored on another machine while the real cluster runs, as docs/backup.md advises.
    Its status says that it is a rehearsal. Nobody uses it.
 3. On the real cluster Ann cancels both, and sets another topic. Their time passes, and Zed speaks.
 4. Neither Zed nor Ann may see the cancelled message or topic.

@@ -1,5 +1,5 @@
 """After two minutes in which parents cannot be fetched, a room's events go to the inbox and the rest go on
-(federation.md, "Missing parents" and "The inbox").
+(federation-design.md, "Missing parents" and "The inbound queue").
 
 Alice, Bob and Carol share 40 rooms. c.test cannot reach b.test, and b.test's requests to a.test get no answer, while a.test
 reaches b.test directly, with no proxy. While b.test is paused for a few seconds, Carol writes in each room and Alice replies, so one

@@ -1,4 +1,4 @@
-"""`status --wait` ends only once the archive can be restored, and until then says so (docs/archive.md).
+"""`status --wait` ends only once the archive can be restored, and until then says so (docs/backup.md).
 
 1. The node's folder is copied. Ann then says "given up", which is archived.
 2. The node goes back to the copy, as the runbook says, and `status --wait` ends.

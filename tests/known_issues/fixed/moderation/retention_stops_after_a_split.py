@@ -1,4 +1,4 @@
-"""A retention policy purges what has expired (retention.md), also after a split (splits.md).
+"""A retention policy purges what has expired (retention.md), also after a split (cluster.md).
 
 1. Messages are kept for 4 s. There are 12 rooms, each with an alias. The partition is split.
 2. A message is sent to each. All must be gone within 50 s.

@@ -1,4 +1,4 @@
-"""A cluster "keeps serving" while it splits (splits.md), and 429 is for overload (limits.md).
+"""A cluster "keeps serving" while it splits (cluster.md), and 429 is for overload (limits.md).
 
 1. An idle server has 12 rooms, each with an alias. One partition is split, and the status is in order again.
 2. `rooms list` and the admin API's list of rooms must answer within 5 s.

@@ -1,4 +1,4 @@
-"""`rooms purge` and `redact` "are carried out again as the cluster starts" after a restore (archive.md).
+"""`rooms purge` and `redact` "are carried out again as the cluster starts" after a restore (backup.md).
 
 1. Bob sets an abusive topic in one room, and sends 100 messages to another. That is the moment.
 2. The operator redacts Bob. Then the first room is purged, and the second is shut with `purge: false`.

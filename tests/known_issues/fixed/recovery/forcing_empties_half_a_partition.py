@@ -1,4 +1,4 @@
-"""Forcing over old disks may lose only the writes since they were copied (splits.md, "Forcing").
+"""Forcing over old disks may lose only the writes since they were copied (cluster.md, "Splits").
 
 1. Six stores hold two partitions, three stores each. Users register and write. The folders of partition-0's stores are copied.
 2. partition-0 is split, and then partition-1.

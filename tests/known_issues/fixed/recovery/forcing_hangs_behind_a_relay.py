@@ -1,4 +1,4 @@
-"""Forcing gives the cluster the splits that the stores' disks have (splits.md), also if the cluster has a relay.
+"""Forcing gives the cluster the splits that the stores' disks have (cluster.md), also if the cluster has a relay.
 
 1. There are three log nodes, three stores, a relay and a worker. The log's disks are copied, or with `--stores` the stores'.
 2. A partition is split.

@@ -1,4 +1,4 @@
-"""Forcing gives the cluster the splits that the stores' disks have, whether the log has more, fewer or none (splits.md).
+"""Forcing gives the cluster the splits that the stores' disks have, whether the log has more, fewer or none (cluster.md).
 
 1. Six stores hold two partitions, three stores each. The folders of the log and of partition-0's stores are copied,
    as if they shared machines.

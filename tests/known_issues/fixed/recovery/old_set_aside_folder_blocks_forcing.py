@@ -1,4 +1,4 @@
-"""If a parent's disks and its child's are from before the split, forcing gives the split up (splits.md, "Forcing").
+"""If a parent's disks and its child's are from before the split, forcing gives the split up (cluster.md, "Splits").
 
 1. store-3's database is damaged. It sets that aside and is rebuilt, and all is in order again. Users write.
 2. The stores' folders are copied, and the partition is split.

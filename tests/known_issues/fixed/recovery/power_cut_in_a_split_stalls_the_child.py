@@ -1,4 +1,4 @@
-"""After a power cut, everybody is served as soon as the status is in order, also if a split was under way (Recovers, and splits.md).
+"""After a power cut, everybody is served as soon as the status is in order, also if a split was under way (Recovers, and cluster.md).
 
 1. Thirty users keep sending messages, each to a room of their own, and repeat a request that fails.
 2. The operator asks for a split. As soon as the log has named it, every node is killed, and started again.

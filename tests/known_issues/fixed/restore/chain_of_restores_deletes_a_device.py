@@ -1,4 +1,4 @@
-"""A restore keeps a device of its moment that nobody has logged out (archive.md), also after other restores.
+"""A restore keeps a device of its moment that nobody has logged out (backup.md), also after other restores.
 
 1. Backup 1. Ann registers. Backup 2. Backup 1 is restored, which keeps her account. Backup 3.
 2. Backup 2 is restored. She logs in on a phone. Backup 4.

@@ -1,4 +1,4 @@
-"""What was done after one restore is kept by a nearer one (archive.md), also if a later moment was restored with
+"""What was done after one restore is kept by a nearer one (backup.md), also if a later moment was restored with
 --exactly in between.
 
 1. Backup 1. Ann and Bob register. Backup 2. Backup 1 is restored, which keeps both.

@@ -1,4 +1,4 @@
-"""What was done after one restore is kept by a nearer one (archive.md), also if a forcing came in between.
+"""What was done after one restore is kept by a nearer one (backup.md), also if a forcing came in between.
 
 1. Backup 1. Ann and Bob register. Backup 2. Backup 1 is restored, which keeps both.
 2. The store's folder is copied. Ann logs out, and Bob's password is reset. The store returns to its copy, and

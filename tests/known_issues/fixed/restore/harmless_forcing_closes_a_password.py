@@ -1,4 +1,4 @@
-"""A recovery that lost nothing leaves no two histories to disagree, so a later restore closes nothing (archive.md).
+"""A recovery that lost nothing leaves no two histories to disagree, so a later restore closes nothing (backup.md).
 
 1. A backup is taken. Ann gets a new password, a bridge a new token, and Bob, who has many devices, one more.
 2. The node restarts on a current copy of its folder. With --split a partition is then split. All three change again.

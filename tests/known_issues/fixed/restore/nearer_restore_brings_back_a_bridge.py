@@ -1,4 +1,4 @@
-"""A restore brings back no bridge that has been removed (archive.md: bridges' tokens that have ended hold).
+"""A restore brings back no bridge that has been removed (backup.md: bridges' tokens that have ended hold).
 
 1. Backup 1 has no bridge. `irc` and `relay` are added. Backup 2.
 2. Backup 1 is restored. The operator adds `relay` again from its file, and then removes it.

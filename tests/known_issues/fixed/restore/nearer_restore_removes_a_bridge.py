@@ -1,4 +1,4 @@
-"""A restore has the bridges of its backup, unless their tokens have ended since (archive.md).
+"""A restore has the bridges of its backup, unless their tokens have ended since (backup.md).
 
 1. A server has the bridge `first`. Backup 1. The bridge `second` is added. Backup 2.
 2. Backup 1 is restored, and then backup 2. Nobody touches a bridge in between.

@@ -1,4 +1,4 @@
-"""A purge of a room between two restores is carried out again by the second (archive.md).
+"""A purge of a room between two restores is carried out again by the second (backup.md).
 
 1. Ann writes abuse. Backup 1. She writes once more. Backup 2.
 2. Backup 1 is restored, and the room is purged.

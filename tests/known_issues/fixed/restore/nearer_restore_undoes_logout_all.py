@@ -1,4 +1,4 @@
-"""What is done between two restores is kept by the second (archive.md), also a logout of all devices and a demotion.
+"""What is done between two restores is kept by the second (backup.md), also a logout of all devices and a demotion.
 
 1. Backup 1. Ann logs in on a phone and is made an admin. Backup 2.
 2. Backup 1 is restored. She is made an admin again, as the docs say, and later unmade. She logs out of all devices.

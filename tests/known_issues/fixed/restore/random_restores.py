@@ -1,4 +1,4 @@
-"""A restore keeps access as the archive's latest moment has it, and nothing that was ended works again (archive.md).
+"""A restore keeps access as the archive's latest moment has it, and nothing that was ended works again (backup.md).
 
 One node plays logins, logouts, new passwords and changes of bridges, with restores of random earlier backups in between.
 Each restore must leave the same tokens, passwords and bridges working as before it. The last follows a return to a copy

@@ -1,4 +1,4 @@
-"""`redact` "goes on after any crash" (moderation.md), and a restore keeps it (archive.md).
+"""`redact` "goes on after any crash" (moderation.md), and a restore keeps it (backup.md).
 
 1. Bob has sent 4,000 messages. The operator redacts him, and a backup is taken meanwhile.
 2. Once all are redacted, he is deactivated, in the order that the guide asks for.

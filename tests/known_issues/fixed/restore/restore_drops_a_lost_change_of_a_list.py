@@ -1,4 +1,4 @@
-"""The takedowns of a history that a forcing has left hold after a restore (archive.md), also if the cluster has
+"""The takedowns of a history that a forcing has left hold after a restore (backup.md), also if the cluster has
 changed the same list since.
 
 1. Bridges `one` and `two` are added. The store's folder is copied. Ann registers, and a backup is taken.

@@ -1,4 +1,4 @@
-"""A history that a forcing has left still ends rights after a restore (archive.md), also if the cluster has changed the same row since.
+"""A history that a forcing has left still ends rights after a restore (backup.md), also if the cluster has changed the same row since.
 
 1. An admin makes a registration token. The store's folder is copied. Bob registers, and a backup is taken.
 2. The admin takes away all the token's uses. The store returns to its copy, and recovery is forced.

@@ -1,4 +1,4 @@
-"""A restore "lets nobody back in", and keeps "that one of your users left a room, or was kicked or banned" (archive.md).
+"""A restore "lets nobody back in", and keeps "that one of your users left a room, or was kicked or banned" (backup.md).
 
 1. Ann invites Bob and Cy to her private room. That is the moment.
 2. Both join. She bans Bob and kicks Cy.

@@ -1,4 +1,4 @@
-"""Going back lets nobody back in (docs/archive.md), so a bridge does not get back the users that were taken from it.
+"""Going back lets nobody back in (docs/backup.md), so a bridge does not get back the users that were taken from it.
 
 A bridge's namespace has Ann. A backup is taken, the bridge is narrowed so that it lacks her, and the backup is restored.
 It must not be able to act as Ann. With --control the backup is taken after the narrowing.

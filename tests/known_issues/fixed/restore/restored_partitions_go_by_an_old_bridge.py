@@ -1,4 +1,4 @@
-"""After a restore, every partition goes by a bridge's latest registration from its first commit (archive.md).
+"""After a restore, every partition goes by a bridge's latest registration from its first commit (backup.md).
 
 1. Four stores, so that one lacks the registry's partition. A bridge has the users `lost0` to `lost7`. A backup is taken.
 2. The bridge gets `gained0` to `gained7` in their place, exclusively, and another `hs_token`.

@@ -1,4 +1,4 @@
-"""All copies of a partition hold the same after a restore, also if a forcing has lost part of its moment (archive.md).
+"""All copies of a partition hold the same after a restore, also if a forcing has lost part of its moment (backup.md).
 
 1. Four stores, four partitions. Eight users, two in each. The stores' folders are copied.
 2. One user logs in on another device. A backup is taken. All eight log out.

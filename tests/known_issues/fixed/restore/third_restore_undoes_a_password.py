@@ -1,4 +1,4 @@
-"""What a restore kept is kept again (archive.md), also if the restored cluster was itself restored once.
+"""What a restore kept is kept again (backup.md), also if the restored cluster was itself restored once.
 
 1. Backups 1 and 2. Then Ann's password is changed.
 2. Backup 1 is restored, and runs until its position is past backup 2's. Backup 3 is taken, and restored.
