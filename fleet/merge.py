@@ -1,28 +1,21 @@
 """Turns the machines' output folders into one report, with what each role used in each phase."""
 
-import gzip
 import json
 import lzma
 import subprocess
 import tempfile
-import zlib
 from argparse import Namespace
 from collections import defaultdict
-from contextlib import suppress
-from dataclasses import dataclass
-from itertools import pairwise
 from pathlib import Path
 from typing import Any
 
 from layout import SIMULATOR, FleetError
-from play import RESULT, SAMPLES, SUMMARY
+from play import RESULT, SUMMARY
+from record import Figures, Record, is_counter
 from summary import starvation, summary
-
-Figures = dict[str, float]
+from time_spent import time_spent
 
 BUSIEST_NAMED = 3
-# A simulator's machine is starved in a second in which its host steals this share of its cores.
-STARVED_SHARE = 0.5
 COLUMNS = {
     "machines": "machines",
     "busy_cores": "busy cores",
@@ -34,76 +27,6 @@ COLUMNS = {
     "received_mb_s": "MB/s in",
     "sent_mb_s": "MB/s out",
 }
-
-
-@dataclass
-class Record:
-    """What one machine noted in one life."""
-
-    summary: dict[str, Any]
-    samples: list[dict[str, Any]]
-
-    @staticmethod
-    def read(folder: Path) -> "Record":
-        samples: list[dict[str, Any]] = []
-        # A loss of power leaves the file without its end.
-        with gzip.open(folder / SAMPLES, "rt") as lines, suppress(EOFError, zlib.error):
-            samples.extend(map(json.loads, lines))
-        metrics: Figures = {}
-        for sample in samples:
-            if sample.get("metrics") is not None:
-                sample["metrics"] = metrics = metrics | sample["metrics"]
-        return Record(json.loads((folder / SUMMARY).read_text()), samples)
-
-    def during(self, from_s: float, to_s: float) -> list[dict[str, Any]]:
-        start = self.summary["start"]
-        return [it for it in self.samples if start and from_s <= it["at"] - start <= to_s]
-
-    def usage(self, from_s: float, to_s: float) -> Figures | None:
-        samples = self.during(from_s, to_s)
-        if len(samples) < 2:
-            return None
-
-        def rate(key: str) -> float:
-            return (samples[-1][key] - samples[0][key]) / (samples[-1]["at"] - samples[0]["at"])
-
-        busy = max(self.summary["cores"] - rate("idle_s"), 0)
-        return {
-            "machines": 1,
-            "busy_cores": busy,
-            "process_cores": rate("process_s"),
-            "stolen_cores": rate("stolen_s"),
-            "busiest_percent": 100 * busy / self.summary["cores"],
-            "largest_mib": max(sample["process_mib"] for sample in samples),
-            "most_files": max(sample.get("files", 0) for sample in samples),
-            "received_mb_s": rate("received") / 1e6,
-            "sent_mb_s": rate("sent") / 1e6,
-            "packets_per_s": rate("packets"),
-        }
-
-    def starved_s(self, from_s: float, to_s: float) -> float:
-        spans = [
-            (new["at"] - old["at"], (new["stolen_s"] - old["stolen_s"]) / self.summary["cores"])
-            for old, new in pairwise(self.during(from_s, to_s))
-        ]
-        return sum(length for length, stolen in spans if stolen > STARVED_SHARE * length)
-
-    def metrics(self, from_s: float, to_s: float) -> Figures:
-        """Counters by the second, and each gauge's last value."""
-        scrapes = [it for it in self.during(from_s, to_s) if it.get("metrics") is not None]
-        if len(scrapes) < 2:
-            return {}
-        figures = dict(scrapes[-1]["metrics"])
-        for name in filter(is_counter, figures):
-            values = [scrape["metrics"].get(name, 0) for scrape in scrapes]
-            # A counter that has fallen belongs to a node that restarted.
-            growth = sum(new - old if new >= old else new for old, new in pairwise(values))
-            figures[name] = growth / (scrapes[-1]["at"] - scrapes[0]["at"])
-        return figures
-
-
-def is_counter(name: str) -> bool:
-    return name.partition("{")[0].endswith(("_total", "_sum", "_count"))
 
 
 def merge(args: Namespace) -> int:
@@ -124,7 +47,10 @@ def write_report(halyard: Path, outputs: list[Path], into: Path) -> dict[str, An
         raise FleetError("those folders hold no machine's output")
     records = [record for _, record in by_life.values()]
     into.mkdir(parents=True, exist_ok=True)
-    text, report = merge_slices(halyard, into, [folder / RESULT for folder, _ in by_life.values()])
+    results = {
+        name: it / RESULT for (name, _), (it, _) in by_life.items() if (it / RESULT).exists()
+    }
+    text, report = merge_slices(halyard, into, [*results.values()])
 
     notes = sorted({note for record in records for note in record.summary["notes"]})
     if missing := records[0].summary["machines"] - len({name for name, _ in by_life}):
@@ -137,13 +63,14 @@ def write_report(halyard: Path, outputs: list[Path], into: Path) -> dict[str, An
     (into / "report.json").write_text(json.dumps(report))
     (into / "summary.txt").write_text(summary(report))
     (into / "metrics.txt").write_text("\n".join(map(metrics_table, phases + steps)))
+    (into / "time.txt").write_text(time_spent(records, results, phases))
     return report
 
 
 def merge_slices(halyard: Path, into: Path, results: list[Path]) -> tuple[str, dict[str, Any]]:
     with tempfile.TemporaryDirectory() as scratch:
         command = [halyard.resolve(), "sim", "merge", "--survivors"]
-        for number, result in enumerate(filter(Path.exists, results)):
+        for number, result in enumerate(results):
             command.append(Path(scratch, f"{number}.json"))
             Path(command[-1]).write_bytes(lzma.decompress(result.read_bytes()))
         plot = ["--plot", into / "latency.svg"]

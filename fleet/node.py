@@ -30,6 +30,7 @@ class Node:
     def __init__(self, layout: Layout, machine: Machine, command: list[Path | str], data: Path):
         self.log, self.data = data / "node.log", data / "live"
         self.crashes = 0
+        self.started_at = 0.0  # By time.monotonic().
         self._layout, self._machine, self._command = layout, machine, command
         self._process: subprocess.Popen[bytes] | None = None
         self._rivals: list[subprocess.Popen[bytes]] = []
@@ -45,6 +46,7 @@ class Node:
         environment = os.environ | {"HALYARD__NODE__DATA_DIR": str(self.data)}
         with self._lock, self.log.open("ab") as log:
             self._process = subprocess.Popen(self._command, env=environment, stdout=log, stderr=log)
+            self.started_at = time.monotonic()
             self.log.with_name(PID_FILE).write_text(str(self._process.pid))
 
     def revive(self) -> None:

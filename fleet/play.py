@@ -28,7 +28,7 @@ from layout import SERVER_NAME, SIMULATOR, FleetError, Layout, Machine, Port
 from meeting import STRAGGLING_SHARE, Meeting, Progress, Stage, say
 from node import Node
 from prepare import any_config
-from sampler import Sampler, network_id
+from sampler import Sampler, measure_speed, network_id
 from zones import TRIALS, Cutter
 
 START_WAIT_S = 180
@@ -118,6 +118,9 @@ class Part:
             [*self.workload.get("faults", []), *layout.faults], key=lambda fault: fault["at_s"]
         )
         self.notes: list[str] = []
+        self.speed = measure_speed()
+        # By time.monotonic(), when the node was started, and when it then was healthy.
+        self.starts: dict[float, float] = {}
         self.began: list[tuple[str, float]] = []  # The steps outside the run, by time.monotonic().
 
     def play(self) -> None:
@@ -214,6 +217,8 @@ class Part:
             "role": self.machine.role,
             "life": self.meeting.own.life,
             "cores": os.cpu_count(),
+            "speed": self.speed,
+            "starts": [*self.starts.items()],
             "network": network_id(),
             "machines": len(self.layout.machines),
             "start": self.meeting.start,
@@ -252,8 +257,14 @@ class NodePart(Part):
 
     def tend(self) -> None:
         self.node.revive()
+        self.time_start()
         if self.node.crashes > CRASHES_ALLOWED:
             raise FleetError(f"the node keeps ending: {self.node.log.read_bytes()[-400:]!r}")
+
+    def time_start(self) -> None:
+        started = self.node.started_at
+        if self.node.pid and started not in self.starts and self.node.is_healthy():
+            self.starts[started] = time.monotonic()
 
     def strike(self, fault: dict[str, Any]) -> None:
         super().strike(fault)

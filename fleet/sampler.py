@@ -25,12 +25,20 @@ def machine_figures() -> dict[str, float]:
         # Counted from idle time, which the kernel measures, where it only samples the rest.
         "idle_s": idle / TICKS_PER_S,
         "stolen_s": stolen / TICKS_PER_S,
+        "disk_s": ticks[4] / TICKS_PER_S,  # The part of the idle time in which a task waits for it.
         # A tunnel's bytes cross two links, so the links are not added up.
         "received": max(int(link[0]) for link in links),
         "sent": max(int(link[8]) for link in links),
         "packets": max(int(link[9]) for link in links),
         "used_mib": (memory["MemTotal"] - memory["MemAvailable"]) >> 10,
     }
+
+
+def measure_speed() -> float:
+    """Rounds of a fixed piece of work for each second of CPU. It only compares machines."""
+    began = time.thread_time()
+    sorted(nth * 7919 % 10_007 for nth in range(200_000))
+    return 1 / (time.thread_time() - began)
 
 
 def network_id() -> str:
@@ -65,7 +73,7 @@ class Sampler:
         scrape: Callable[[], str | None],
     ) -> None:
         self._meeting, self._pid, self._scrape = meeting, pid, scrape
-        self._cpu_by_pid: dict[int, float] = {}
+        self._cpu_by_pid: dict[int, tuple[int, int]] = {}  # Ticks in its code, and in the kernel.
         self._metrics: dict[str, float] = {}
         self._ending = threading.Event()
         self._thread = threading.Thread(target=self._run, args=[path])
@@ -93,11 +101,15 @@ class Sampler:
         try:
             if pid := self._pid():
                 fields = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()
-                self._cpu_by_pid[pid] = (int(fields[11]) + int(fields[12])) / TICKS_PER_S
+                self._cpu_by_pid[pid] = int(fields[11]), int(fields[12])
                 resident = int(fields[21]) * os.sysconf("SC_PAGE_SIZE") >> 20
         except OSError:
             pass  # It has just ended.
-        process = {"process_s": round(sum(self._cpu_by_pid.values()), 2), "process_mib": resident}
+        code_s, kernel_s = (
+            sum(ticks[part] for ticks in self._cpu_by_pid.values()) / TICKS_PER_S for part in (0, 1)
+        )
+        process = {"process_s": round(code_s + kernel_s, 2), "kernel_s": kernel_s}
+        process["process_mib"] = resident
         return {"at": round(time.monotonic(), 3)} | process | machine_figures()
 
     def _changed_metrics(self) -> dict[str, float] | None:

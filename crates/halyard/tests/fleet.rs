@@ -86,6 +86,9 @@ fn one_machine_plays_another_binarys_nodes_over_delayed_links() {
     let figures = ["µs/response; ", " packets/delivery; ", "; 0 violations"];
     assert!(figures.iter().all(|figure| printed.contains(figure)), "{printed}");
     assert!(report["headlines"][0]["busiest_small_rooms_p50_ms"].as_f64() > Some(10.0));
+    let time = fs::read_to_string(folder.path().join("fleet/report/time.txt")).unwrap();
+    let rows = ["\nall messages delivered ", "\nlog+store healthy, s ", "\nSlowest slices: sim-1 "];
+    assert!(rows.iter().all(|row| time.contains(row)), "{time}");
     let calls = fs::read_to_string(folder.path().join("calls")).unwrap();
     assert_eq!(BTreeSet::from_iter(calls.lines()), ["admin", "cluster", "node"].into());
 }
