@@ -262,6 +262,7 @@ These hold measurements and findings, for the builds that they name. [Performanc
 | [What each release fixed](what-each-release-fixed.md) | The faults of 0.1.0 to 0.4.0, and what their fixes cost |
 | [Tuned values at format 7](tuned-values-at-format-7.md) | The exact intervals and rarest cases that the design pages leave to the code |
 | [Tern, lived in, loses a zone's power](losing-a-zone-on-machines.md) | Three plays on machines, and why they miss |
+| [The redesign on machines](the-redesign-on-machines.md) | Standbys, the queue and the planner on small machines |
 
 ## Bugs
 
