@@ -466,6 +466,8 @@ class SlicePart(Part):
         if self.workload["population"]["polls_by_shard"]:
             command += [f"--front={at(each, Port.FRONTS)}" for each in slices]
         environment = os.environ | {"HALYARD_ADMIN_PASSWORD": layout.admin_password}
+        # Or each broken connection could cost a backtrace.
+        environment["RUST_LIB_BACKTRACE"] = "0"
         stderr = subprocess.PIPE if part == self.machine else None
         return subprocess.Popen(command, env=environment, stderr=stderr, text=True)
 
